@@ -1,0 +1,37 @@
+//! The descriptors that a guest starts with, and the regions of its memory file.
+
+/// The member's memory file: a sparse memfd of [`MEMORY_FILE_BYTES`], sealed against shrinking.
+/// Apart from its processes' private memory, it holds the whole state of the member.
+pub const MEMORY_FD: i32 = 3;
+/// The cluster's [`WarpPage`](crate::WarpPage) on this host, a real file.
+pub const WARP_PAGE_FD: i32 = 4;
+/// A `SOCK_SEQPACKET` Unix socket to the agent, used only to fork.
+///
+/// Before [`Phase::Fork`](crate::Phase::Fork), the agent sends one byte with the copy's
+/// descriptors in the order of [`FORK_FDS`]. Each process of the copy then sends one
+/// byte on the copy's own socket, so that the agent learns its process id.
+pub const CONTROL_FD: i32 = 5;
+/// The root folder of the read-only base system.
+pub const BASE_FD: i32 = 6;
+/// The root of a read-only tree that holds the member's `files` at their guest paths.
+pub const FILES_FD: i32 = 7;
+/// The descriptors that a copy replaces.
+pub const FORK_FDS: [i32; 3] = [MEMORY_FD, WARP_PAGE_FD, CONTROL_FD];
+
+/// The length of the memory file. The [`Device`](crate::Device) is at offset 0.
+pub const MEMORY_FILE_BYTES: u64 = 1 << 62;
+/// Where the guest kernel's statics and heap start.
+pub const ARENA_OFFSET: u64 = 1 << 24;
+/// Where file contents and shared mappings start.
+pub const STORE_OFFSET: u64 = 1 << 40;
+
+/// The size of each mailbox.
+pub const MAILBOX_BYTES: usize = 1 << 20;
+/// The largest IP packet.
+pub const MAX_PACKET_BYTES: usize = 65_535;
+/// The most bytes of output or channel data in one message.
+pub const MAX_CHUNK_BYTES: usize = 32 * 1024;
+/// How many bytes either side may send on a channel before it is given more credit.
+pub const CHANNEL_WINDOW_BYTES: u32 = 256 * 1024;
+/// The most host processes that one member has at once.
+pub const MAX_PROCESSES: usize = 1024;

@@ -1,0 +1,127 @@
+//! The messages in the mailboxes.
+
+use alloc::{boxed::Box, string::String, vec::Vec};
+use serde::{Deserialize, Serialize};
+
+/// From the agent to a guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToGuest<'a> {
+    /// Boots the command, on the disk that earlier boots left.
+    PowerOn(Box<Boot>),
+    /// Ends every process and connection in silence, within this turn and whatever its limit.
+    /// The disk stays, and [`Channel::ReadFiles`] still works.
+    PowerOff { lose_unsynced: bool },
+    /// An IPv4 or IPv6 packet.
+    Packet(&'a [u8]),
+    /// Answers [`FromGuest::Flush`].
+    Flushed { id: u64 },
+    /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
+    FaultAnswered { id: u64, accepted: bool },
+    /// The first message that a fork's copy gets.
+    Forked { entropy: [u8; 32], branch: Option<&'a str> },
+    /// The member is over its memory cap: its largest process is killed.
+    OutOfMemory,
+    /// Opens a byte stream for an outside caller.
+    Open { channel: u64, to: Channel },
+    /// Input for a channel, within the credit given.
+    Input { channel: u64, bytes: &'a [u8] },
+    /// No more input will come.
+    InputEnd { channel: u64 },
+    /// The guest may send this many more bytes.
+    Credit { channel: u64, bytes: u32 },
+    /// The caller is gone: the command is killed, or the connection closed.
+    Close { channel: u64 },
+}
+
+/// From a guest to the agent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromGuest<'a> {
+    /// An IP packet for the member with this index.
+    Packet { to: u16, sent_ns: u64, bytes: &'a [u8] },
+    /// What the member's command printed.
+    Output { stream: Stream, at_ns: u64, bytes: &'a [u8] },
+    /// A disk flush, in flight until it is answered.
+    Flush { id: u64 },
+    /// A line written to `/run/lockstep/fault`.
+    Fault { id: u64, line: &'a str },
+    /// The member's command ended, with 128 plus the signal if it was killed.
+    Exited { code: i32 },
+    /// After `Exited`: what the member sent has been delivered, and it has powered off.
+    PoweredOff,
+    /// A program made a call that the kernel lacks.
+    Unsupported { call: &'a str },
+    /// A crash, a full disk or the like, in words for the report.
+    Notice { at_ns: u64, text: &'a str },
+    /// One system call, when [`Boot::strace`] is set.
+    Trace { at_ns: u64, line: &'a str },
+    /// How often this owner's timers ended an idle spell, since the last such message.
+    /// Sent now and then, and at power-off.
+    Wakeups { owner: &'a str, count: u64, busy_ns: u64 },
+    /// Output of a channel, within the credit given.
+    ChannelOutput { channel: u64, stream: Stream, bytes: &'a [u8] },
+    /// On a [`Channel::ReadFiles`], the output that follows belongs to this file.
+    ChannelFile { channel: u64, path: &'a str },
+    /// The agent may send this many more bytes.
+    Credit { channel: u64, bytes: u32 },
+    /// A channel's last message: a command's exit code, zero otherwise, or why it failed.
+    Closed { channel: u64, result: Result<i32, &'a str> },
+    /// The guest kernel hit a bug and cannot go on.
+    Panic { text: &'a str },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    Stdout,
+    Stderr,
+}
+
+/// What a channel leads to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// A command, run with the member's environment.
+    Exec { command: Vec<String> },
+    /// A TCP connection to one of the member's ports.
+    Connect { port: u16 },
+    /// The regular files at or under a path.
+    ReadFiles { path: String },
+}
+
+/// All that a member needs to boot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Boot {
+    /// This member's place in `members`.
+    pub index: u16,
+    /// Every member's host name. The one at index `i` has the address 10.0.0.0 + `i` + 1.
+    pub members: Vec<String>,
+    pub command: Vec<String>,
+    /// The whole environment, as `NAME=value`.
+    pub env: Vec<String>,
+    pub working_dir: String,
+    /// `CLOCK_REALTIME` at cluster time zero.
+    pub epoch_ns: u64,
+    pub entropy: [u8; 32],
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// The contents of `/run/lockstep/branch`.
+    pub branch: String,
+    pub guest_faults: bool,
+    /// The disk must remember what was last flushed, since a power-off may drop the rest.
+    pub track_unsynced: bool,
+    pub strace: bool,
+}
+
+/// Appends a value to a mailbox's contents.
+pub fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
+    *into = postcard::to_extend(value, core::mem::take(into)).expect("messages always serialize");
+}
+
+/// Bytes that are not a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Malformed;
+
+/// Takes the next value off the front of a mailbox's contents.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+    *bytes = rest;
+    Ok(value)
+}

@@ -1,0 +1,110 @@
+//! The device region at the start of the memory file.
+
+use crate::{Malformed, layout::MAILBOX_BYTES};
+use alloc::vec::Vec;
+use core::{
+    cell::UnsafeCell,
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
+use rustix::thread::futex;
+
+/// Whose turn it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum Phase {
+    /// The guest is parked, or has not started yet.
+    Agent = 0,
+    /// The guest runs. The inbox holds messages and then a `Grant` in `terms`.
+    Guest = 1,
+    /// Each of the guest's host processes copies itself. No kernel state changes,
+    /// so the agent copies the memory file before this phase.
+    Fork = 2,
+    /// The guest is parked, and the host refused to copy one of its processes.
+    ForkFailed = 3,
+}
+
+/// Bytes that one side writes during its turn and the other reads during the next.
+#[repr(C, align(64))]
+pub struct Mailbox<const BYTES: usize> {
+    len: AtomicU32,
+    bytes: UnsafeCell<[u8; BYTES]>,
+}
+
+// SAFETY: the bytes are only ever copied in and out through raw pointers, no reference to them
+// is formed, and any bit pattern is a valid copy. A racing writer garbles the copy and no more.
+unsafe impl<const BYTES: usize> Sync for Mailbox<BYTES> {}
+
+impl<const BYTES: usize> Mailbox<BYTES> {
+    /// Replaces the contents. Panics if they do not fit.
+    pub fn put(&self, contents: &[u8]) {
+        assert!(contents.len() <= BYTES, "a mailbox overflowed");
+        // SAFETY: the length fits, as just checked, and `contents` cannot be this
+        // mailbox, since no reference to its bytes exists.
+        unsafe { self.bytes.get().cast::<u8>().copy_from_nonoverlapping(contents.as_ptr(), contents.len()) };
+        self.len.store(u32::try_from(contents.len()).unwrap_or(u32::MAX), Ordering::Release);
+    }
+
+    /// Copies the contents over `into`, and empties the mailbox.
+    pub fn take(&self, into: &mut Vec<u8>) -> Result<(), Malformed> {
+        into.clear();
+        let len = self.len.load(Ordering::Acquire) as usize;
+        if len > BYTES {
+            return Err(Malformed);
+        }
+        self.len.store(0, Ordering::Relaxed);
+        into.reserve(len);
+        // SAFETY: `len` was read once and fits both the mailbox and the reserved capacity,
+        // and the copy initializes every byte that `set_len` exposes.
+        unsafe {
+            into.as_mut_ptr().copy_from_nonoverlapping(self.bytes.get().cast::<u8>(), len);
+            into.set_len(len);
+        }
+        Ok(())
+    }
+}
+
+/// One member's device. All zeroes is its state before the first turn.
+#[repr(C)]
+pub struct Device {
+    phase: AtomicU32,
+    /// An encoded `Grant` on the way in, and an encoded `Yield` on the way out.
+    pub terms: Mailbox<188>,
+    /// Encoded `ToGuest` messages.
+    pub inbox: Mailbox<MAILBOX_BYTES>,
+    /// Encoded `FromGuest` messages.
+    pub outbox: Mailbox<MAILBOX_BYTES>,
+}
+
+impl Device {
+    /// The present phase, unless the guest wrote something else there.
+    pub fn phase(&self) -> Result<Phase, Malformed> {
+        match self.phase.load(Ordering::Acquire) {
+            0 => Ok(Phase::Agent),
+            1 => Ok(Phase::Guest),
+            2 => Ok(Phase::Fork),
+            3 => Ok(Phase::ForkFailed),
+            _ => Err(Malformed),
+        }
+    }
+
+    /// Enters a phase and wakes the other side.
+    pub fn pass(&self, phase: Phase) {
+        self.phase.store(phase as u32, Ordering::Release);
+        self.nudge();
+    }
+
+    /// Ends the other side's [`wait`](Self::wait) without changing the phase.
+    pub fn nudge(&self) {
+        let _ = futex::wake(&self.phase, futex::Flags::empty(), i32::MAX.unsigned_abs());
+    }
+
+    /// Sleeps while the phase is `phase`. It may return early, so check the phase again.
+    pub fn wait(&self, phase: Phase, timeout: Option<Duration>) {
+        // The other side often takes its whole turn during `pass`, on the same core.
+        if self.phase() == Ok(phase) {
+            let timeout = timeout.and_then(|timeout| futex::Timespec::try_from(timeout).ok());
+            let _ = futex::wait(&self.phase, futex::Flags::empty(), phase as u32, timeout.as_ref());
+        }
+    }
+}
