@@ -1,0 +1,35 @@
+//! The stated limits. Input past one of them is refused before anything starts.
+
+/// Members of one cluster.
+pub const MAX_MEMBERS: usize = 250;
+/// Faults of one episode, or of one branch.
+pub const MAX_FAULTS: usize = 10_000;
+/// Branches of one episode, drawn ones included.
+pub const MAX_BRANCHES: usize = 10_000;
+/// The size of an episode file.
+pub const MAX_EPISODE_FILE_BYTES: u64 = 4 << 20;
+/// The size of one entry of a member's `files`, a folder's contents together.
+pub const MAX_FILES_BYTES: u64 = 4 << 30;
+/// The length of a member's name, which is also a host name.
+pub const MAX_MEMBER_NAME_BYTES: usize = 63;
+/// The length of an episode's or a branch's name. Both together must fit in a file name.
+pub const MAX_NAME_BYTES: usize = 120;
+/// A member's command and environment together.
+pub const MAX_COMMAND_BYTES: usize = 256 << 10;
+/// Every duration and cluster time: ten years, so that sums of a few cannot overflow.
+pub const MAX_DURATION_NS: u64 = 3650 * 86_400 * 1_000_000_000;
+/// The least `memory`.
+pub const MIN_MEMORY_BYTES: u64 = 4 << 20;
+/// The most `memory`, `disk` or `output`.
+pub const MAX_CAP_BYTES: u64 = 1 << 40;
+
+/// The default `limit`.
+pub const DEFAULT_LIMIT_NS: u64 = 3600 * 1_000_000_000;
+/// The default `slack`, in slack mode.
+pub const DEFAULT_SLACK_NS: u64 = 1_000_000;
+/// The default `memory`.
+pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
+/// The default `disk`.
+pub const DEFAULT_DISK_BYTES: u64 = 4 << 30;
+/// The default `output`.
+pub const DEFAULT_OUTPUT_BYTES: u64 = 2 << 30;

@@ -1,0 +1,200 @@
+//! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
+
+use crate::{Action, Fault, FaultError, limits};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, net::Ipv4Addr, path::PathBuf};
+
+/// The value of [`Episode::version`] that this build writes and accepts.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// A cluster and what happens to it. Check one that came from outside with [`Episode::validate`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Episode {
+    pub version: u32,
+    pub name: String,
+    /// Reaching this cluster time ends the episode as a timeout.
+    pub limit_ns: u64,
+    pub warp: Warp,
+    /// The one-way delay between members, on links that no fault has changed.
+    pub latency_ns: u64,
+    /// The exact number of hosts to use. Without it, the farm chooses.
+    pub spread: Option<u16>,
+    /// Guests may write to `/run/lockstep/fault`.
+    pub guest_faults: bool,
+    /// Capture every packet between members.
+    pub pcap: bool,
+    /// In address order.
+    pub members: Vec<Member>,
+    /// In time order; equal times keep the file's order. Those after the fork happen in every branch.
+    pub faults: Vec<Fault>,
+    /// Set exactly when there are branches.
+    pub fork_at_ns: Option<u64>,
+    pub branches: Vec<Branch>,
+}
+
+/// How idle time is skipped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Warp {
+    /// The stock clock.
+    Off,
+    /// No timer is early or late.
+    #[default]
+    Jump,
+    /// A timer may be this late, so that one warp serves several.
+    Slack { slack_ns: u64 },
+}
+
+/// One machine of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Member {
+    /// Also its host name.
+    pub name: String,
+    /// Empty only with an image, whose entry point then runs.
+    pub command: Vec<String>,
+    /// Laid over the image's environment and the default `PATH`.
+    pub env: BTreeMap<String, String>,
+    /// Without it, the image's working folder or `/`.
+    pub working_dir: Option<String>,
+    /// A root folder or an image archive. Without it, the host's system folders.
+    pub image: Option<Source>,
+    pub files: Vec<GuestFile>,
+    /// Guest paths of files or folders to collect when the episode ends.
+    pub results: Vec<String>,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// The most output that is kept, both streams together.
+    pub output_bytes: u64,
+    /// The cluster time of its first boot.
+    pub start_ns: u64,
+    /// The episode ends when all such members have exited, and passes if all exited 0.
+    pub verdict: bool,
+    /// Trace its system calls.
+    pub strace: bool,
+}
+
+/// A file or folder that a member sees at `path`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GuestFile {
+    /// Absolute, with no `.` or `..` parts.
+    pub path: String,
+    pub source: Source,
+}
+
+/// Where the contents of a file, folder or image are.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// An absolute path on the machine that holds this value.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    Local(PathBuf),
+    /// The digest of an upload to the farm.
+    Stored(String),
+}
+
+/// One continuation of the cluster after the fork.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Branch {
+    pub name: String,
+    /// Its own faults, in time order and none before the fork.
+    pub faults: Vec<Fault>,
+}
+
+/// The address of the member at this index.
+pub fn member_address(index: u16) -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(10, 0, 0, 1).to_bits() + u32::from(index))
+}
+
+impl Member {
+    /// A member with every default.
+    pub fn new(name: impl Into<String>, command: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            name: name.into(),
+            command: command.into_iter().map(Into::into).collect(),
+            env: BTreeMap::new(),
+            working_dir: None,
+            image: None,
+            files: Vec::new(),
+            results: Vec::new(),
+            memory_bytes: limits::DEFAULT_MEMORY_BYTES,
+            disk_bytes: limits::DEFAULT_DISK_BYTES,
+            output_bytes: limits::DEFAULT_OUTPUT_BYTES,
+            start_ns: 0,
+            verdict: false,
+            strace: false,
+        }
+    }
+}
+
+impl Episode {
+    /// An episode with every default and no faults.
+    pub fn new(name: impl Into<String>, members: Vec<Member>) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            name: name.into(),
+            limit_ns: limits::DEFAULT_LIMIT_NS,
+            warp: Warp::Jump,
+            latency_ns: 0,
+            spread: None,
+            guest_faults: false,
+            pcap: false,
+            members,
+            faults: Vec::new(),
+            fork_at_ns: None,
+            branches: Vec::new(),
+        }
+    }
+
+    pub fn member_names(&self) -> Vec<String> {
+        self.members.iter().map(|member| member.name.clone()).collect()
+    }
+
+    pub fn member_index(&self, name: &str) -> Option<u16> {
+        self.members.iter().position(|member| member.name == name).and_then(|index| index.try_into().ok())
+    }
+
+    /// Whether anything but the limit can end the episode.
+    pub fn has_verdict(&self) -> bool {
+        self.members.iter().any(|member| member.verdict)
+    }
+
+    /// Reads a one-line fault such as `kill = "etcd3"`.
+    pub fn parse_fault(&self, line: &str) -> Result<Action, FaultError> {
+        crate::parse_fault(line, &self.member_names())
+    }
+
+    /// The name of a branch's own episode.
+    pub fn branch_name(&self, branch: &Branch) -> String {
+        format!("{}.{}", self.name, branch.name)
+    }
+
+    /// The episode that runs one branch from the start, with no fork.
+    pub fn only_branch(&self, branch: &Branch) -> Self {
+        let mut faults = [self.faults.as_slice(), &branch.faults].concat();
+        faults.sort_by_key(|fault| fault.at_ns);
+        let (name, members) = (self.branch_name(branch), self.members.clone());
+        Self { name, members, faults, fork_at_ns: None, branches: Vec::new(), ..*self }
+    }
+
+    /// Whether a fault in the file, in any branch, drops this member's unflushed writes.
+    pub fn loses_unsynced(&self, index: u16) -> bool {
+        self.faults.iter().chain(self.branches.iter().flat_map(|branch| &branch.faults)).any(|fault| {
+            matches!(fault.action,
+                Action::Kill { member, lose_unsynced: true } | Action::Restart { member, lose_unsynced: true }
+                if member == index)
+        })
+    }
+
+    /// Every image and file, for a client to upload or an agent to fetch.
+    pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
+        self.members
+            .iter_mut()
+            .flat_map(|member| member.image.iter_mut().chain(member.files.iter_mut().map(|file| &mut file.source)))
+    }
+}

@@ -1,0 +1,263 @@
+//! The rules that every resolved episode keeps, whether it came from a file or over the API.
+
+use crate::{Action, Episode, FORMAT_VERSION, Fault, Member, Warp, limits::*, units};
+use std::collections::HashSet;
+
+/// A broken rule.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}; {help}")]
+pub struct Invalid {
+    /// The key of the episode file that breaks it.
+    pub key: &'static str,
+    pub message: String,
+    pub help: String,
+}
+
+macro_rules! require {
+    ($holds:expr, $key:expr, $message:literal, $help:literal) => {
+        if !$holds {
+            return Err(Invalid { key: $key, message: format!($message), help: format!($help) });
+        }
+    };
+}
+
+impl Episode {
+    /// Checks every rule and limit. After it, member indexes are in range and names are safe as file names.
+    pub fn validate(&self) -> Result<(), Invalid> {
+        self.check_settings()?;
+        let mut names = HashSet::new();
+        for member in &self.members {
+            self.check_member(member, &mut names)?;
+        }
+        self.check_faults(&self.faults, 0)?;
+        let mut names = HashSet::new();
+        for branch in &self.branches {
+            check_branch_name(&branch.name, &mut names)?;
+            self.check_faults(&branch.faults, self.fork_at_ns.unwrap_or(0))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_settings(&self) -> Result<(), Invalid> {
+        let (version, members, branches) = (self.version, self.members.len(), self.branches.len());
+        require!(
+            version == FORMAT_VERSION,
+            "version",
+            "the episode has format version {version}",
+            "this build reads version {FORMAT_VERSION}"
+        );
+        check_name(&self.name)?;
+        require!(members > 0, "member", "the episode has no members", "add a [[member]] with a name and a command");
+        check_member_count(members)?;
+        require!(self.limit_ns > 0, "limit", "the limit is zero", "give the cluster time that the episode may take");
+        check_duration("limit", self.limit_ns)?;
+        check_duration("latency", self.latency_ns)?;
+        if let Warp::Slack { slack_ns } = self.warp {
+            check_duration("slack", slack_ns)?;
+        }
+        if let Some(spread) = self.spread {
+            require!(
+                (1..=members).contains(&spread.into()),
+                "spread",
+                "{members} member(s) cannot be spread over {spread} hosts",
+                "use a spread from 1 to {members}"
+            );
+        }
+        check_branch_count(branches)?;
+        match self.fork_at_ns {
+            None => require!(
+                branches == 0,
+                "branch",
+                "there are branches, but no `fork_at`",
+                "add a line such as fork_at = \"60s\" at the top of the file"
+            ),
+            Some(at_ns) => {
+                require!(branches > 0, "fork_at", "`fork_at` has no branches", "add a [[branch]] or a [[sweep]]");
+                self.check_within_limit("fork_at", at_ns)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_member(&self, member: &Member, taken: &mut HashSet<String>) -> Result<(), Invalid> {
+        let name = &member.name;
+        require!(
+            name.len() <= MAX_MEMBER_NAME_BYTES
+                && name.starts_with(|c: char| c.is_ascii_alphabetic())
+                && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+                && !name.eq_ignore_ascii_case("localhost"),
+            "name",
+            "{name:?} cannot be a member's host name",
+            "start with a letter, and use at most {MAX_MEMBER_NAME_BYTES} ASCII letters, digits, `-` and `_`"
+        );
+        // Host names are looked up without regard to case.
+        require!(taken.insert(name.to_lowercase()), "name", "two members are named `{name}`", "rename one of them");
+        require!(
+            member.command.first().map_or(member.image.is_some(), |program| !program.is_empty()),
+            "command",
+            "`{name}` has no command",
+            "give the program and its arguments, such as command = [\"sleep\", \"60\"]"
+        );
+        for key in member.env.keys() {
+            require!(
+                !key.is_empty() && !key.contains('='),
+                "env",
+                "{key:?} cannot be the name of a variable",
+                "write env = {{ NAME = \"value\" }}"
+            );
+        }
+        let words = || member.command.iter().chain(member.env.keys()).chain(member.env.values());
+        require!(
+            words().all(|word| !word.contains('\0')),
+            "command",
+            "the command or environment of `{name}` holds a NUL character",
+            "remove it: Linux cannot pass one to a program"
+        );
+        require!(
+            words().map(|word| word.len() + 1).sum::<usize>() <= MAX_COMMAND_BYTES,
+            "command",
+            "the command and environment of `{name}` are over {MAX_COMMAND_BYTES} bytes",
+            "pass the data in `files`"
+        );
+        member.working_dir.iter().filter(|path| *path != "/").try_for_each(|path| check_path("working_dir", path))?;
+        member.results.iter().try_for_each(|path| check_path("results", path))?;
+        member.files.iter().try_for_each(|file| check_path("files", &file.path))?;
+        let caps = [
+            ("memory", member.memory_bytes, MIN_MEMORY_BYTES),
+            ("disk", member.disk_bytes, 0),
+            ("output", member.output_bytes, 0),
+        ];
+        for (key, bytes, least) in caps {
+            let (given, from) = (units::format_size(bytes), units::format_size(least));
+            require!(
+                (least..=MAX_CAP_BYTES).contains(&bytes),
+                key,
+                "`{key}` cannot be {given}",
+                "use a size from {from} to 1TiB"
+            );
+        }
+        self.check_within_limit("start", member.start_ns)
+    }
+
+    fn check_faults(&self, faults: &[Fault], from_ns: u64) -> Result<(), Invalid> {
+        check_fault_count(faults.len())?;
+        require!(faults.is_sorted_by_key(|fault| fault.at_ns), "at", "faults are out of order", "sort them by time");
+        faults.iter().try_for_each(|fault| self.check_fault(fault, from_ns))
+    }
+
+    pub(crate) fn check_fault(&self, fault: &Fault, from_ns: u64) -> Result<(), Invalid> {
+        if fault.at_ns < from_ns {
+            let (at, fork) = (units::format_duration(fault.at_ns), units::format_duration(from_ns));
+            let message = format!("a branch's fault at {at} comes before the fork at {fork}");
+            return Err(Invalid { key: "at", message, help: "move it later, or make it a top-level [[fault]]".into() });
+        }
+        check_duration("at", fault.at_ns)?;
+        fault.action.validate(self.members.len())
+    }
+
+    fn check_within_limit(&self, key: &'static str, at_ns: u64) -> Result<(), Invalid> {
+        let (at, limit) = (units::format_duration(at_ns), units::format_duration(self.limit_ns));
+        require!(at_ns < self.limit_ns, key, "{at} is not before the episode's limit of {limit}", "raise `limit`");
+        Ok(())
+    }
+}
+
+impl Action {
+    /// Checks the action for a cluster of this many members.
+    pub fn validate(&self, members: usize) -> Result<(), Invalid> {
+        let named = match *self {
+            Self::Kill { member, .. }
+            | Self::Restart { member, .. }
+            | Self::Freeze { member }
+            | Self::Thaw { member } => {
+                vec![member]
+            }
+            Self::Heal => Vec::new(),
+            Self::Partition { ref sides } => {
+                require!(
+                    sides.len() >= 2 && sides.iter().all(|side| !side.is_empty()),
+                    "partition",
+                    "a partition needs two or more sides, none of them empty",
+                    "write partition = [[\"a\", \"b\"], [\"c\"]]; members on no side reach all"
+                );
+                let mut seen = HashSet::new();
+                require!(
+                    sides.iter().flatten().all(|member| seen.insert(member)),
+                    "partition",
+                    "a member is listed twice in the partition",
+                    "put each member on one side at most"
+                );
+                sides.concat()
+            }
+            Self::Link { from, to, latency_ns, loss } => {
+                require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
+                require!((0.0..=1.0).contains(&loss), "link", "`loss` cannot be {loss}", "use 0 to 1: 0.05 is 5%");
+                check_duration("link", latency_ns)?;
+                vec![from, to]
+            }
+            Self::Disk { member, flush_ns } => {
+                check_duration("disk", flush_ns)?;
+                vec![member]
+            }
+        };
+        for index in named {
+            require!(
+                usize::from(index) < members,
+                "fault",
+                "there is no member {index}",
+                "use an index below {members}"
+            );
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn check_member_count(count: usize) -> Result<(), Invalid> {
+    require!(count <= MAX_MEMBERS, "count", "{count} members are too many", "a cluster has at most {MAX_MEMBERS}");
+    Ok(())
+}
+
+pub(crate) fn check_branch_count(count: usize) -> Result<(), Invalid> {
+    require!(count <= MAX_BRANCHES, "count", "{count} branches are too many", "an episode has at most {MAX_BRANCHES}");
+    Ok(())
+}
+
+pub(crate) fn check_fault_count(count: usize) -> Result<(), Invalid> {
+    require!(count <= MAX_FAULTS, "fault", "{count} faults are too many", "the most is {MAX_FAULTS}");
+    Ok(())
+}
+
+pub(crate) fn check_branch_name(name: &str, taken: &mut HashSet<String>) -> Result<(), Invalid> {
+    check_name(name)?;
+    require!(taken.insert(name.to_owned()), "name", "two branches are named `{name}`", "rename one of them");
+    Ok(())
+}
+
+/// An episode's or a branch's name becomes a folder's.
+fn check_name(name: &str) -> Result<(), Invalid> {
+    require!(
+        (1..=MAX_NAME_BYTES).contains(&name.len())
+            && !name.starts_with('.')
+            && !name.contains(|c: char| c == '/' || c.is_control()),
+        "name",
+        "{name:?} cannot be the name of a folder of results",
+        "set `name` to 1 to {MAX_NAME_BYTES} bytes, with no `/` and no leading `.`"
+    );
+    Ok(())
+}
+
+fn check_duration(key: &'static str, ns: u64) -> Result<(), Invalid> {
+    require!(ns <= MAX_DURATION_NS, key, "`{key}` is too long", "the longest duration is 3650d");
+    Ok(())
+}
+
+fn check_path(key: &'static str, path: &str) -> Result<(), Invalid> {
+    let plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= 255 && !part.contains('\0');
+    require!(
+        path.len() < 4096 && path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(plain)),
+        key,
+        "{path:?} in `{key}` is not a plain guest path",
+        "write an absolute path below `/`, such as \"/app/data\", with no `.` or `..` parts"
+    );
+    Ok(())
+}
