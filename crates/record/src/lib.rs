@@ -1,0 +1,26 @@
+//! What a cluster leaves behind.
+//!
+//! Each host's part of a cluster ends with a [`Record`], and [`Record::merge`] joins them. It also fills a folder:
+//!
+//! | file | contents |
+//! |---|---|
+//! | `<member>.stdout`, `<member>.stderr` | what the member printed |
+//! | `<member>.index` | when it printed it, for [`output::Lines`] |
+//! | `<member>.strace` | its system calls, if traced |
+//! | `results/<member>/<path>` | the files that it names as results |
+//! | `capture-<part>.pcap` | the packets that the part's members sent, if captured |
+
+mod histogram;
+pub mod output;
+mod record;
+mod timeline;
+
+pub use histogram::Histogram;
+pub use record::{Declined, Event, EventKind, MemberRecord, Notice, Outcome, Record, Wakeups};
+pub use timeline::Timeline;
+
+/// Adds two series item by item. The shorter counts as padded with zeroes.
+fn add_each(sums: &mut Vec<u64>, more: &[u64]) {
+    sums.resize(sums.len().max(more.len()), 0);
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum = sum.saturating_add(*more));
+}

@@ -1,0 +1,191 @@
+//! A member's output, and the index that stamps it in cluster time.
+//!
+//! An index is [`INDEX_HEADER`] and then one [`Chunk`] for each write, in order.
+
+use serde::{Deserialize, Serialize};
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    fs::File,
+    io::{self, BufRead, BufReader, ErrorKind, Read},
+    path::Path,
+};
+
+/// The format's name and version.
+pub const INDEX_HEADER: [u8; 8] = *b"LSINDEX1";
+/// A longer line is given in pieces.
+pub const MAX_LINE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Stream {
+    Stdout,
+    Stderr,
+}
+
+impl Stream {
+    pub const BOTH: [Self; 2] = [Self::Stdout, Self::Stderr];
+
+    pub fn file_name(self, member: &str) -> String {
+        format!("{member}.{}", ["stdout", "stderr"][self as usize])
+    }
+}
+
+pub fn index_file_name(member: &str) -> String {
+    format!("{member}.index")
+}
+
+/// The next `len` bytes of a stream were written at this cluster time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub at_ns: u64,
+    pub stream: Stream,
+    pub len: u16,
+}
+
+impl Chunk {
+    pub const BYTES: usize = 11;
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [self.stream as u8; Self::BYTES];
+        bytes[1..3].copy_from_slice(&self.len.to_le_bytes());
+        bytes[3..].copy_from_slice(&self.at_ns.to_le_bytes());
+        bytes
+    }
+
+    pub fn from_bytes([stream, low, high, at_ns @ ..]: [u8; Self::BYTES]) -> Self {
+        let stream = Stream::BOTH[usize::from(stream != 0)];
+        Self { at_ns: u64::from_le_bytes(at_ns), stream, len: u16::from_le_bytes([low, high]) }
+    }
+}
+
+/// One line, without its newline, stamped with the write that ended it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    pub at_ns: u64,
+    pub stream: Stream,
+    pub text: Vec<u8>,
+}
+
+/// One member's lines from both streams, in the order written. Files that are still growing give what they have.
+pub struct Lines<R> {
+    index: R,
+    streams: [R; 2],
+    chunk: Chunk,
+    unfinished: [Vec<u8>; 2],
+}
+
+impl Lines<BufReader<File>> {
+    pub fn open(folder: &Path, member: &str) -> io::Result<Self> {
+        let open = |name: String| File::open(folder.join(name)).map(BufReader::new);
+        let [stdout, stderr] = Stream::BOTH.map(|stream| open(stream.file_name(member)));
+        Self::new(open(index_file_name(member))?, stdout?, stderr?)
+    }
+}
+
+impl<R: BufRead> Lines<R> {
+    pub fn new(mut index: R, stdout: R, stderr: R) -> io::Result<Self> {
+        if read_whole(&mut index)?.is_some_and(|header| header != INDEX_HEADER) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
+        }
+        let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
+        Ok(Self { index, streams: [stdout, stderr], chunk, unfinished: Default::default() })
+    }
+
+    fn read_line(&mut self) -> io::Result<Option<Line>> {
+        loop {
+            if self.chunk.len == 0 {
+                let Some(bytes) = read_whole(&mut self.index)? else {
+                    let left = Stream::BOTH.into_iter().find(|stream| !self.unfinished[*stream as usize].is_empty());
+                    return Ok(left.map(|stream| self.finish(stream)));
+                };
+                self.chunk = Chunk::from_bytes(bytes);
+            }
+            let stream = self.chunk.stream;
+            let text = &mut self.unfinished[stream as usize];
+            let room = usize::from(self.chunk.len).min(MAX_LINE_BYTES - text.len());
+            let read = self.streams[stream as usize].by_ref().take(room as u64).read_until(b'\n', text)?;
+            self.chunk.len = if read == 0 { 0 } else { self.chunk.len - read as u16 };
+            if text.pop_if(|last| *last == b'\n').is_some() || text.len() == MAX_LINE_BYTES {
+                return Ok(Some(self.finish(stream)));
+            }
+        }
+    }
+
+    fn finish(&mut self, stream: Stream) -> Line {
+        Line { at_ns: self.chunk.at_ns, stream, text: std::mem::take(&mut self.unfinished[stream as usize]) }
+    }
+}
+
+impl<R: BufRead> Iterator for Lines<R> {
+    type Item = io::Result<Line>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_line().transpose()
+    }
+}
+
+fn read_whole<const BYTES: usize>(from: &mut impl Read) -> io::Result<Option<[u8; BYTES]>> {
+    let mut bytes = [0; BYTES];
+    match from.read_exact(&mut bytes) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+        result => result.map(|()| Some(bytes)),
+    }
+}
+
+/// Merges members' lines in cluster time. Each comes with its member's place in `members`.
+pub fn merge<R: BufRead>(mut members: Vec<Lines<R>>) -> impl Iterator<Item = io::Result<(usize, Line)>> {
+    let mut heads: Vec<Option<Line>> = vec![None; members.len()];
+    let mut unread: Vec<usize> = (0..members.len()).collect();
+    let mut order = BinaryHeap::new();
+    std::iter::from_fn(move || {
+        while let Some(member) = unread.pop() {
+            match members[member].next() {
+                Some(Ok(line)) => order.push(Reverse((heads[member].insert(line).at_ns, member))),
+                Some(Err(error)) => return Some(Err(error)),
+                None => {}
+            }
+        }
+        let Reverse((_, member)) = order.pop()?;
+        unread.push(member);
+        heads[member].take().map(|line| Ok((member, line)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Stream::*, *};
+    use std::io::Cursor;
+
+    fn lines(writes: &[(u64, Stream, &str)]) -> Lines<Cursor<Vec<u8>>> {
+        let (mut index, mut streams) = (INDEX_HEADER.to_vec(), [Vec::new(), Vec::new()]);
+        for &(at_ns, stream, text) in writes {
+            index.extend(Chunk { at_ns, stream, len: text.len() as u16 }.to_bytes());
+            streams[stream as usize].extend(text.bytes());
+        }
+        let [stdout, stderr] = streams.map(Cursor::new);
+        Lines::new(Cursor::new(index), stdout, stderr).unwrap()
+    }
+
+    #[test]
+    fn lines_merge_by_the_write_that_ended_them() {
+        let first = lines(&[(1, Stdout, "a"), (2, Stderr, "b\n\n"), (5, Stdout, "c\nd")]);
+        let merged = merge(vec![first, lines(&[(3, Stdout, "e\n")])]).map(Result::unwrap);
+        let merged: Vec<_> =
+            merged.map(|(member, line)| format!("{member}@{}:{}", line.at_ns, line.text.escape_ascii())).collect();
+        assert_eq!(merged, ["0@2:b", "0@2:", "1@3:e", "0@5:ac", "0@5:d"]);
+    }
+
+    #[test]
+    fn an_endless_line_comes_in_pieces() {
+        let text = "x".repeat(50_000);
+        let lengths: Vec<_> = lines(&[(1, Stdout, &*text); 2]).map(|line| line.unwrap().text.len()).collect();
+        assert_eq!(lengths, [MAX_LINE_BYTES, 100_000 - MAX_LINE_BYTES]);
+    }
+
+    #[test]
+    fn another_version_is_refused() {
+        assert!(Lines::new(&b"LSINDEX2"[..], &[], &[]).is_err());
+    }
+}

@@ -1,0 +1,157 @@
+//! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
+
+use crate::{Histogram, Timeline};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How a cluster ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "kebab-case")]
+pub enum Outcome {
+    Pass,
+    Fail,
+    Timeout,
+    /// There is no verdict: a host or a guest's kernel was lost.
+    ClusterFailed,
+}
+
+/// A fork's record starts as a copy of its source's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Record {
+    /// Set once the cluster has ended.
+    pub outcome: Option<Outcome>,
+    /// Why it did not pass, in words.
+    pub reason: Option<String>,
+    /// The member that made it fail, if one did.
+    pub culprit: Option<String>,
+    pub clock_ns: u64,
+    /// The date at cluster time zero, from the Unix epoch.
+    pub epoch_ns: u64,
+    /// The real time for which the cluster was running.
+    pub wall_ns: u64,
+    pub warps: u64,
+    /// The time in which all members were idle, skipped or not.
+    pub idle_ns: u64,
+    /// The sum of all warps.
+    pub skipped_ns: u64,
+    pub declined: Declined,
+    /// The real time that each warp took.
+    pub pauses: Histogram,
+    /// The same, for only those warps that needed a message between hosts.
+    pub cross_host_pauses: Histogram,
+    /// The length of each warp. Slack absorbs those that are shorter than it.
+    pub gaps: Histogram,
+    /// In address order.
+    pub members: Vec<MemberRecord>,
+    /// In time order. Past a limit, later ones are left out.
+    pub events: Vec<Event>,
+    pub timeline: Timeline,
+}
+
+/// Idle spells that were not skipped at once, by reason.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Declined {
+    pub busy: u64,
+    pub message: u64,
+    pub disk: u64,
+    pub hold: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MemberRecord {
+    pub index: u16,
+    pub name: String,
+    /// Of its last boot, if the command ended. A power-off counts as 137.
+    pub exit_code: Option<i32>,
+    /// The sum of all warps, as its own kernel last gave it.
+    pub offset_ns: u64,
+    /// The time for which it ran.
+    pub busy_ns: u64,
+    pub turns: u64,
+    /// The warps that ended at one of its timers.
+    pub warps: u64,
+    pub packets_sent: u64,
+    pub flushes: u64,
+    /// Crashes, limits reached and the like. Past a limit, later ones are left out.
+    pub notices: Vec<Notice>,
+    /// How often it made each call that guests do not support.
+    pub unsupported: BTreeMap<String, u64>,
+    /// By the thread or kernel part that owns the timers.
+    pub wakeups: BTreeMap<String, Wakeups>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Notice {
+    pub at_ns: u64,
+    pub text: String,
+}
+
+/// How often one owner's timers ended an idle spell, and how long it ran.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Wakeups {
+    pub count: u64,
+    pub busy_ns: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Event {
+    pub at_ns: u64,
+    pub kind: EventKind,
+    /// The index of the member that it happened to.
+    pub member: Option<u16>,
+    /// Such as `kill etcd0` or `driver exited with 1`.
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Boot,
+    Exit,
+    Fault,
+    Fork,
+}
+
+impl Record {
+    /// Joins the records of a cluster's parts, in any order.
+    pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut whole = parts.into_iter().reduce(Self::join).unwrap_or_default();
+        whole.members.sort_by_key(|member| member.index);
+        whole.events.sort_by_key(|event| event.at_ns);
+        whole
+    }
+
+    fn join(mut self, other: Self) -> Self {
+        // A part that saw the cause names a member, while its peers only saw it go.
+        if (other.outcome, other.culprit.is_some()) > (self.outcome, self.culprit.is_some()) {
+            (self.outcome, self.reason, self.culprit) = (other.outcome, other.reason, other.culprit);
+        }
+        self.clock_ns = self.clock_ns.max(other.clock_ns);
+        self.wall_ns = self.wall_ns.max(other.wall_ns);
+        self.warps = self.warps.max(other.warps);
+        self.skipped_ns = self.skipped_ns.max(other.skipped_ns);
+        // Each part knows only its own members, so the least is the closest bound.
+        self.idle_ns = self.idle_ns.min(other.idle_ns).max(self.skipped_ns);
+        self.declined.busy += other.declined.busy;
+        self.declined.message += other.declined.message;
+        self.declined.disk += other.declined.disk;
+        self.declined.hold += other.declined.hold;
+        self.pauses.merge(&other.pauses);
+        self.cross_host_pauses.merge(&other.cross_host_pauses);
+        if other.gaps.count() > self.gaps.count() {
+            self.gaps = other.gaps;
+        }
+        self.members.extend(other.members);
+        self.events.extend(other.events);
+        self.timeline.merge(other.timeline);
+        self
+    }
+}

@@ -1,0 +1,96 @@
+//! Where cluster time went, in bounded space however long the episode is.
+
+use serde::{Deserialize, Serialize};
+
+/// Series over cluster time. Item `i` of each covers `i * bucket_ns..(i + 1) * bucket_ns`, and missing items are zero.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Timeline {
+    /// A power of two, doubled whenever a series would outgrow [`Timeline::MAX_BUCKETS`].
+    pub bucket_ns: u64,
+    /// The time that warps skipped.
+    pub skipped_ns: Vec<u64>,
+    /// For each member by index, the time that it ran.
+    pub busy_ns: Vec<Vec<u64>>,
+}
+
+impl Default for Timeline {
+    fn default() -> Self {
+        Self { bucket_ns: 1 << 20, skipped_ns: Vec::new(), busy_ns: Vec::new() }
+    }
+}
+
+impl Timeline {
+    pub const MAX_BUCKETS: u64 = 1024;
+
+    pub fn add_skipped(&mut self, from_ns: u64, to_ns: u64) {
+        self.cover(to_ns);
+        let shift = self.bucket_ns.trailing_zeros();
+        for bucket in from_ns >> shift..=to_ns >> shift {
+            let overlap_ns = to_ns.min((bucket + 1) << shift) - from_ns.max(bucket << shift);
+            add(&mut self.skipped_ns, bucket, overlap_ns);
+        }
+    }
+
+    /// Counts a short run in the bucket where it ended.
+    pub fn add_busy(&mut self, member: usize, at_ns: u64, busy_ns: u64) {
+        self.cover(at_ns);
+        if member >= self.busy_ns.len() {
+            self.busy_ns.resize_with(member + 1, Vec::new);
+        }
+        add(&mut self.busy_ns[member], at_ns >> self.bucket_ns.trailing_zeros(), busy_ns);
+    }
+
+    /// Joins another part's timeline. Parts have their own members, and see the same warps.
+    pub fn merge(&mut self, mut other: Self) {
+        self.widen(other.bucket_ns);
+        other.widen(self.bucket_ns);
+        if other.skipped_ns.iter().sum::<u64>() > self.skipped_ns.iter().sum() {
+            self.skipped_ns = other.skipped_ns;
+        }
+        self.busy_ns.resize_with(self.busy_ns.len().max(other.busy_ns.len()), Vec::new);
+        self.busy_ns.iter_mut().zip(&other.busy_ns).for_each(|(sums, more)| crate::add_each(sums, more));
+    }
+
+    fn cover(&mut self, at_ns: u64) {
+        self.widen(at_ns / Self::MAX_BUCKETS + 1);
+    }
+
+    fn widen(&mut self, least_bucket_ns: u64) {
+        while self.bucket_ns < least_bucket_ns {
+            self.bucket_ns = self.bucket_ns.max(1).saturating_mul(2);
+            for series in self.busy_ns.iter_mut().chain([&mut self.skipped_ns]) {
+                *series = series.chunks(2).map(|pair| pair.iter().sum()).collect();
+            }
+        }
+    }
+}
+
+fn add(series: &mut Vec<u64>, bucket: u64, ns: u64) {
+    let bucket = bucket as usize;
+    if bucket >= series.len() {
+        series.resize(bucket + 1, 0);
+    }
+    series[bucket] += ns;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn it_stays_bounded_and_loses_no_time(gaps in proptest::collection::vec((0..1u64 << 50, 0..50u32), 0..50)) {
+            let (mut timeline, mut now_ns) = (Timeline::default(), 0);
+            for (bits, shift) in &gaps {
+                timeline.add_skipped(now_ns, now_ns + (bits >> shift));
+                now_ns += bits >> shift;
+                timeline.add_busy(1, now_ns, 7);
+            }
+            assert_eq!(timeline.skipped_ns.iter().sum::<u64>(), now_ns);
+            assert_eq!(timeline.busy_ns.iter().flatten().sum::<u64>(), 7 * gaps.len() as u64);
+            assert!(timeline.skipped_ns.len() as u64 <= Timeline::MAX_BUCKETS);
+            assert!(timeline.skipped_ns.iter().all(|ns| *ns <= timeline.bucket_ns));
+        }
+    }
+}
