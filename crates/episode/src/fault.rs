@@ -1,6 +1,5 @@
-//! Faults, resolved and as written.
+//! Resolved faults.
 
-use crate::{suggest, units};
 use serde::{Deserialize, Serialize};
 
 /// An action at a cluster time.
@@ -50,70 +49,4 @@ pub enum Action {
         member: u16,
         flush_ns: u64,
     },
-}
-
-/// A one-line fault that cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct FaultError(String);
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Written {
-    kill: Option<String>,
-    restart: Option<String>,
-    freeze: Option<String>,
-    thaw: Option<String>,
-    partition: Option<Vec<Vec<String>>>,
-    heal: Option<bool>,
-    link: Option<Link>,
-    disk: Option<Disk>,
-    #[serde(default)]
-    lose_unsynced: bool,
-}
-
-#[derive(Deserialize)]
-struct Link {
-    from: String,
-    to: String,
-    latency: Option<String>,
-    #[serde(default)]
-    loss: f64,
-}
-
-#[derive(Deserialize)]
-struct Disk {
-    member: String,
-    flush: String,
-}
-
-/// Reads a one-line fault such as `kill = "etcd3"` or `kill = "a", lose_unsynced = true`.
-pub fn parse_fault(line: &str, members: &[String]) -> Result<Action, FaultError> {
-    let table = format!("{{{}}}", line.trim());
-    let bad = |error: toml::de::Error| FaultError(error.message().to_owned());
-    let written = Written::deserialize(toml::de::ValueDeserializer::parse(&table).map_err(bad)?).map_err(bad)?;
-    let index = |name: &String| match members.iter().position(|member| member == name) {
-        Some(index) => Ok(index as u16),
-        None => Err(FaultError(suggest::choose_from(name, members.iter().map(String::as_str)))),
-    };
-    let time = |text: &str| units::parse_duration(text).map_err(|error| FaultError(error.to_string()));
-    let lose_unsynced = written.lose_unsynced;
-    Ok(match &written {
-        Written { kill: Some(name), .. } => Action::Kill { member: index(name)?, lose_unsynced },
-        Written { restart: Some(name), .. } => Action::Restart { member: index(name)?, lose_unsynced },
-        Written { freeze: Some(name), .. } => Action::Freeze { member: index(name)? },
-        Written { thaw: Some(name), .. } => Action::Thaw { member: index(name)? },
-        Written { partition: Some(sides), .. } => Action::Partition {
-            sides: sides.iter().map(|side| side.iter().map(index).collect()).collect::<Result<_, _>>()?,
-        },
-        Written { heal: Some(true), .. } => Action::Heal,
-        Written { link: Some(link), .. } => Action::Link {
-            from: index(&link.from)?,
-            to: index(&link.to)?,
-            latency_ns: link.latency.as_deref().map_or(Ok(0), time)?,
-            loss: link.loss,
-        },
-        Written { disk: Some(disk), .. } => Action::Disk { member: index(&disk.member)?, flush_ns: time(&disk.flush)? },
-        _ => return Err(FaultError("a fault needs an action".to_owned())),
-    })
 }

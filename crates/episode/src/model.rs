@@ -7,6 +7,9 @@ use std::{collections::BTreeMap, net::Ipv4Addr, path::PathBuf};
 /// The value of [`Episode::version`] that this build writes and accepts.
 pub const FORMAT_VERSION: u32 = 1;
 
+/// A member's `PATH`, unless its image or its `env` sets one.
+pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
 /// A cluster and what happens to it. Check one that came from outside with [`Episode::validate`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -13,6 +13,12 @@ pub struct Invalid {
     pub help: String,
 }
 
+impl Invalid {
+    pub(crate) fn new(key: &'static str, message: impl Into<String>, help: impl Into<String>) -> Self {
+        Self { key, message: message.into(), help: help.into() }
+    }
+}
+
 macro_rules! require {
     ($holds:expr, $key:expr, $message:literal, $help:literal) => {
         if !$holds {
@@ -30,6 +36,7 @@ impl Episode {
             self.check_member(member, &mut names)?;
         }
         self.check_faults(&self.faults, 0)?;
+        self.check_fork()?;
         let mut names = HashSet::new();
         for branch in &self.branches {
             check_branch_name(&branch.name, &mut names)?;
@@ -39,7 +46,7 @@ impl Episode {
     }
 
     pub(crate) fn check_settings(&self) -> Result<(), Invalid> {
-        let (version, members, branches) = (self.version, self.members.len(), self.branches.len());
+        let (version, members) = (self.version, self.members.len());
         require!(
             version == FORMAT_VERSION,
             "version",
@@ -63,20 +70,24 @@ impl Episode {
                 "use a spread from 1 to {members}"
             );
         }
-        check_branch_count(branches)?;
-        match self.fork_at_ns {
-            None => require!(
-                branches == 0,
-                "branch",
-                "there are branches, but no `fork_at`",
-                "add a line such as fork_at = \"60s\" at the top of the file"
-            ),
-            Some(at_ns) => {
-                require!(branches > 0, "fork_at", "`fork_at` has no branches", "add a [[branch]] or a [[sweep]]");
-                self.check_within_limit("fork_at", at_ns)?;
-            }
-        }
-        Ok(())
+        self.fork_at_ns.map_or(Ok(()), |at_ns| self.check_within_limit("fork_at", at_ns))
+    }
+
+    fn check_fork(&self) -> Result<(), Invalid> {
+        let branches = self.branches.len();
+        require!(
+            branches == 0 || self.fork_at_ns.is_some(),
+            "branch",
+            "there are branches, but no `fork_at`",
+            "add a line such as fork_at = \"60s\" at the top of the file"
+        );
+        require!(
+            branches > 0 || self.fork_at_ns.is_none(),
+            "fork_at",
+            "`fork_at` has no branches",
+            "add a [[branch]] or a [[sweep]]"
+        );
+        check_branch_count(branches)
     }
 
     pub(crate) fn check_member(&self, member: &Member, taken: &mut HashSet<String>) -> Result<(), Invalid> {
@@ -149,7 +160,7 @@ impl Episode {
         if fault.at_ns < from_ns {
             let (at, fork) = (units::format_duration(fault.at_ns), units::format_duration(from_ns));
             let message = format!("a branch's fault at {at} comes before the fork at {fork}");
-            return Err(Invalid { key: "at", message, help: "move it later, or make it a top-level [[fault]]".into() });
+            return Err(Invalid::new("at", message, "move it later, or make it a top-level [[fault]]"));
         }
         check_duration("at", fault.at_ns)?;
         fault.action.validate(self.members.len())

@@ -1,0 +1,153 @@
+//! Expands member tables, and checks that what they name exists.
+
+use super::{
+    error::{Locate, Problem},
+    syntax::{At, EpisodeFile, MemberTable},
+};
+use crate::{DEFAULT_PATH, GuestFile, Invalid, Member, Source, limits, member_address, suggest, units, validate};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+/// The members that one table makes.
+pub struct Group<'a> {
+    pub table: &'a At<MemberTable>,
+    pub members: Vec<Member>,
+}
+
+pub fn expand<'a>(file: &'a EpisodeFile, folder: &Path) -> Result<Vec<Group<'a>>, Problem> {
+    let mut groups = Vec::new();
+    let mut total = 0;
+    for table in &file.member {
+        let count = table.count.unwrap_or(1);
+        if count == 0 {
+            return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);
+        }
+        validate::check_member_count(usize::from(total) + usize::from(count)).within(table)?;
+        let shared = shared_settings(table, file.image.as_ref(), folder)?;
+        let members = (0..count).map(|index| {
+            let name = if table.count.is_some() { format!("{}{index}", table.name) } else { table.name.clone() };
+            let (index, address) = (index.to_string(), member_address(total + index).to_string());
+            let fill =
+                |text: &String| text.replace("{ip}", &address).replace("{index}", &index).replace("{name}", &name);
+            let command = table.command.iter().map(fill).collect();
+            let env = table.env.iter().map(|(key, value)| (key.clone(), fill(value))).collect();
+            Member { name, command, env, ..shared.clone() }
+        });
+        groups.push(Group { table, members: members.collect() });
+        total += count;
+    }
+    Ok(groups)
+}
+
+fn shared_settings(table: &MemberTable, default_image: Option<&At<PathBuf>>, folder: &Path) -> Result<Member, Problem> {
+    let tidy = |path: &String| if path.len() > 1 { path.trim_end_matches('/').to_owned() } else { path.clone() };
+    let files = table.files.iter().map(|(path, written)| {
+        let source = existing(written, folder)?;
+        check_size(&source, written)?;
+        Ok(GuestFile { path: tidy(path), source: Source::Local(source) })
+    });
+    let image = table.image.as_ref().or(default_image).map(|image| existing(image, folder)).transpose()?;
+    Ok(Member {
+        name: String::new(),
+        command: Vec::new(),
+        env: Default::default(),
+        working_dir: table.working_dir.as_ref().map(tidy),
+        image: image.map(Source::Local),
+        files: files.collect::<Result<_, Problem>>()?,
+        results: table.results.iter().map(tidy).collect(),
+        memory_bytes: table.memory.map_or(limits::DEFAULT_MEMORY_BYTES, |size| size.0),
+        disk_bytes: table.disk.map_or(limits::DEFAULT_DISK_BYTES, |size| size.0),
+        output_bytes: table.output.map_or(limits::DEFAULT_OUTPUT_BYTES, |size| size.0),
+        start_ns: table.start.map_or(0, |start| start.0),
+        verdict: table.verdict,
+        strace: table.strace,
+    })
+}
+
+/// The real path of a file or folder that the episode names.
+fn existing(written: &At<PathBuf>, folder: &Path) -> Result<PathBuf, Problem> {
+    let path = folder.join(&**written);
+    let problem = |what: String, help| Problem::new(Some(written.span()), format!("{}: {what}", path.display()), help);
+    let real = fs::canonicalize(&path).map_err(|error| {
+        let help = similar_file(&path.file_name().unwrap_or_default().to_string_lossy(), path.parent());
+        problem(error.to_string(), help.unwrap_or_else(|| "paths are relative to the episode file".into()))
+    })?;
+    if !real.is_file() && !real.is_dir() {
+        return Err(problem("not a file or a folder".into(), "a guest cannot share a device, pipe or socket".into()));
+    }
+    Ok(real)
+}
+
+fn check_size(path: &Path, written: &At<PathBuf>) -> Result<(), Problem> {
+    let problem = |message: String, help| Problem::new(Some(written.span()), message, help);
+    let mut bytes = 0;
+    for entry in walkdir::WalkDir::new(path) {
+        let metadata = entry.and_then(|entry| entry.metadata());
+        bytes += metadata.map_err(|error| problem(error.to_string(), "make it readable"))?.len();
+        if bytes > limits::MAX_FILES_BYTES {
+            let message = format!("{} holds over {}", path.display(), units::format_size(limits::MAX_FILES_BYTES));
+            return Err(problem(message, "name only what the member needs, or use an `image`"));
+        }
+    }
+    Ok(())
+}
+
+fn similar_file<'a>(name: &str, folders: impl IntoIterator<Item = &'a Path>) -> Option<String> {
+    let entries = folders.into_iter().filter_map(|folder| fs::read_dir(folder).ok()).flatten();
+    let mut names: Vec<_> = entries.filter_map(|entry| entry.ok()?.file_name().into_string().ok()).collect();
+    names.sort();
+    suggest::nearest(name, names.iter().map(String::as_str)).map(|nearest| format!("did you mean `{nearest}`?"))
+}
+
+/// Whose system folders the members will see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Programs {
+    /// This machine's, so a missing program can be refused with its line.
+    OnThisMachine,
+    /// A farm's, whose agents look for the programs themselves.
+    OnTheFarm,
+}
+
+impl Programs {
+    pub(super) fn check(self, member: &Member) -> Result<(), Invalid> {
+        // An image is searched by the agent that unpacks it.
+        let (Self::OnThisMachine, None, Some(program)) = (self, &member.image, member.command.first()) else {
+            return Ok(());
+        };
+        let search = member.env.get("PATH").map_or(DEFAULT_PATH, String::as_str);
+        let folders: Vec<_> = if program.contains('/') { vec![""] } else { search.split(':').collect() };
+        let start = Path::new(member.working_dir.as_deref().unwrap_or("/"));
+        let paths = folders.iter().flat_map(|folder| on_host(member, &start.join(folder).join(program)));
+        let found: Vec<_> = paths.filter_map(|path| Some((fs::metadata(&path).ok()?, path))).collect();
+        if found.iter().any(|(metadata, _)| metadata.is_file() && metadata.permissions().mode() & 0o111 != 0) {
+            return Ok(());
+        }
+        let help = if let Some((_, path)) = found.first() {
+            format!("make it executable with `chmod +x {}`", path.display())
+        } else if program.contains(' ') {
+            "give each argument its own string, as in [\"sleep\", \"60\"]".to_owned()
+        } else if let Some(help) =
+            similar_file(program, folders.iter().map(Path::new)).filter(|_| !program.contains('/'))
+        {
+            format!("{help} If not, install it or add it to `files`")
+        } else {
+            "a member sees /usr, /bin, /sbin, /lib and its `files`: install the program, or add it to `files`"
+                .to_owned()
+        };
+        Err(Invalid::new("command", format!("`{}` cannot run `{program}`", member.name), help))
+    }
+}
+
+/// The host paths that may back a guest path.
+fn on_host(member: &Member, path: &Path) -> Vec<PathBuf> {
+    let given = member.files.iter().filter_map(|file| match (&file.source, path.strip_prefix(&file.path)) {
+        (Source::Local(source), Ok(rest)) => Some(source.iter().chain(rest).collect()),
+        _ => None,
+    });
+    let top = path.iter().nth(1).and_then(|top| top.to_str()).unwrap_or_default();
+    let in_base = ["usr", "bin", "sbin", "etc"].contains(&top) || top.starts_with("lib");
+    given.chain(in_base.then(|| path.to_owned())).collect()
+}

@@ -1,0 +1,116 @@
+//! Episode files: reading them, saying what is wrong with them, and writing them.
+
+mod error;
+mod faults;
+mod members;
+mod sweep;
+mod syntax;
+mod write;
+
+pub use error::FileError;
+pub use faults::{FaultError, parse_fault};
+pub use members::Programs;
+
+use crate::{Branch, Episode, Warp, limits, units, validate};
+use error::{Locate, Problem};
+use faults::Names;
+use std::{collections::HashSet, fs::File, io::Read, path::Path};
+use syntax::{EpisodeFile, WarpMode};
+
+/// Reads, resolves and checks an episode file, and the files that it names.
+pub fn load(path: &Path, programs: Programs) -> Result<Episode, FileError> {
+    let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
+    let mut bytes = Vec::new();
+    File::open(path).and_then(|file| file.take(limits::MAX_EPISODE_FILE_BYTES + 1).read_to_end(&mut bytes)).map_err(
+        |error| refuse(format!("cannot read it: {error}"), "check the path, or make one with `lockstep init`"),
+    )?;
+    if bytes.len() as u64 > limits::MAX_EPISODE_FILE_BYTES {
+        let most = units::format_size(limits::MAX_EPISODE_FILE_BYTES);
+        return Err(refuse(
+            format!("it is over {most}"),
+            "keep data in `files`, and draw many branches with a [[sweep]]",
+        ));
+    }
+    let text =
+        String::from_utf8(bytes).map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))?;
+    parse(&text, path, programs)
+}
+
+/// As [`load`], for text that stands for the file at `path`.
+pub fn parse(text: &str, path: &Path, programs: Programs) -> Result<Episode, FileError> {
+    // A script in a multi-line string must not get a carriage return because of the editor that saved it.
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+    toml::from_str(&text)
+        .map_err(Problem::from)
+        .and_then(|file| resolve(&file, path, programs))
+        .map_err(|problem| problem.in_file(path, &text))
+}
+
+/// The JSON Schema of episode files, for editors.
+pub fn json_schema() -> schemars::Schema {
+    schemars::generate::SchemaSettings::draft07().into_generator().into_root_schema_for::<EpisodeFile>()
+}
+
+fn resolve(file: &EpisodeFile, path: &Path, programs: Programs) -> Result<Episode, Problem> {
+    let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
+    let folder = path.parent().unwrap_or(&path);
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    let groups = members::expand(file, folder)?;
+
+    let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
+    episode.members = groups.iter().flat_map(|group| group.members.clone()).collect();
+    episode.limit_ns = file.limit.map_or(limits::DEFAULT_LIMIT_NS, |limit| limit.0);
+    episode.warp = warp(file)?;
+    episode.latency_ns = file.latency.map_or(0, |latency| latency.0);
+    episode.spread = file.spread;
+    episode.guest_faults = file.guest_faults;
+    episode.pcap = file.pcap;
+    episode.fork_at_ns = file.fork_at.map(|at| at.0);
+    episode.check_settings().map_err(Problem::at_top)?;
+
+    let mut taken = HashSet::new();
+    for group in &groups {
+        for member in &group.members {
+            episode.check_member(member, &mut taken).within(group.table)?;
+            programs.check(member).within(group.table)?;
+        }
+    }
+    let names = Names::of_groups(&groups);
+    episode.faults = names.faults(&episode, &file.fault, 0)?;
+    episode.branches = branches(file, &episode, &names)?;
+    episode.validate().map_err(Problem::at_top)?;
+    Ok(episode)
+}
+
+fn warp(file: &EpisodeFile) -> Result<Warp, Problem> {
+    match (file.warp, file.slack) {
+        (WarpMode::Slack, slack) => {
+            Ok(Warp::Slack { slack_ns: slack.map_or(limits::DEFAULT_SLACK_NS, |slack| slack.0) })
+        }
+        (_, Some(_)) => {
+            let invalid =
+                crate::Invalid::new("slack", "`slack` has no effect here", "add warp = \"slack\", or remove it");
+            Err(Problem::at_top(invalid))
+        }
+        (WarpMode::Jump, None) => Ok(Warp::Jump),
+        (WarpMode::Off, None) => Ok(Warp::Off),
+    }
+}
+
+fn branches(file: &EpisodeFile, episode: &Episode, names: &Names) -> Result<Vec<Branch>, Problem> {
+    let mut branches = Vec::new();
+    let mut taken = HashSet::new();
+    for written in &file.branch {
+        validate::check_branch_name(&written.name, &mut taken).within(written)?;
+        let faults = names.faults(episode, &written.fault, episode.fork_at_ns.unwrap_or(0))?;
+        branches.push(Branch { name: written.name.clone(), faults });
+    }
+    for written in &file.sweep {
+        validate::check_branch_count(branches.len() + usize::from(written.count)).within(written)?;
+        for branch in sweep::draw(written, episode, names)? {
+            validate::check_branch_name(&branch.name, &mut taken).within(written)?;
+            branches.push(branch);
+        }
+    }
+    Ok(branches)
+}

@@ -1,0 +1,136 @@
+//! Writes resolved episodes and faults back as text that reads to the same value.
+
+use crate::{
+    Action, Episode, Fault, Member, Source, Warp,
+    units::{format_duration, format_size},
+};
+use toml::Value;
+
+/// The keys of a table that differ from their defaults, in the order in which people write them.
+#[derive(Default)]
+struct Keys(Vec<String>);
+
+impl Keys {
+    fn set(&mut self, key: &str, value: impl Into<Value>) {
+        self.0.push(format!("{key} = {}", value.into()));
+    }
+
+    fn set_if(&mut self, wanted: bool, key: &str, value: impl Into<Value>) {
+        if wanted {
+            self.set(key, value);
+        }
+    }
+
+    fn set_some(&mut self, key: &str, value: Option<impl Into<Value>>) {
+        value.into_iter().for_each(|value| self.set(key, value));
+    }
+
+    fn set_table(&mut self, key: &str, fill: impl FnOnce(&mut Self)) {
+        let mut inner = Self::default();
+        fill(&mut inner);
+        self.0.push(format!("{key} = {{ {} }}", inner.0.join(", ")));
+    }
+
+    fn begin(&mut self, table: &str) {
+        self.0.push(format!("\n[[{table}]]"));
+    }
+
+    fn member(&mut self, member: &Member) {
+        let default = Member::new("", [""]);
+        self.begin("member");
+        self.set("name", member.name.as_str());
+        self.set_if(!member.command.is_empty(), "command", member.command.clone());
+        self.set_if(!member.env.is_empty(), "env", member.env.clone());
+        self.set_some("working_dir", member.working_dir.clone());
+        self.set_some("image", member.image.as_ref().map(location));
+        let files: toml::Table = member.files.iter().map(|file| (file.path.clone(), location(&file.source))).collect();
+        self.set_if(!files.is_empty(), "files", files);
+        self.set_if(!member.results.is_empty(), "results", member.results.clone());
+        self.set_if(member.memory_bytes != default.memory_bytes, "memory", format_size(member.memory_bytes));
+        self.set_if(member.disk_bytes != default.disk_bytes, "disk", format_size(member.disk_bytes));
+        self.set_if(member.output_bytes != default.output_bytes, "output", format_size(member.output_bytes));
+        self.set_if(member.start_ns > 0, "start", format_duration(member.start_ns));
+        self.set_if(member.verdict, "verdict", true);
+        self.set_if(member.strace, "strace", true);
+    }
+
+    fn faults(&mut self, table: &str, faults: &[Fault], members: &[String]) {
+        for fault in faults {
+            self.begin(table);
+            self.set("at", format_duration(fault.at_ns));
+            self.action(&fault.action, members);
+        }
+    }
+
+    fn action(&mut self, action: &Action, members: &[String]) {
+        let name = |index: &u16| members[usize::from(*index)].as_str();
+        match action {
+            Action::Kill { member, lose_unsynced } | Action::Restart { member, lose_unsynced } => {
+                self.set(if matches!(action, Action::Kill { .. }) { "kill" } else { "restart" }, name(member));
+                self.set_if(*lose_unsynced, "lose_unsynced", true);
+            }
+            Action::Freeze { member } => self.set("freeze", name(member)),
+            Action::Thaw { member } => self.set("thaw", name(member)),
+            Action::Partition { sides } => {
+                self.set("partition", Vec::from_iter(sides.iter().map(|side| Vec::from_iter(side.iter().map(name)))));
+            }
+            Action::Heal => self.set("heal", true),
+            Action::Link { from, to, latency_ns, loss } => self.set_table("link", |link| {
+                link.set("from", name(from));
+                link.set("to", name(to));
+                link.set("latency", format_duration(*latency_ns));
+                link.set("loss", *loss);
+            }),
+            Action::Disk { member, flush_ns } => self.set_table("disk", |disk| {
+                disk.set("member", name(member));
+                disk.set("flush", format_duration(*flush_ns));
+            }),
+        }
+    }
+}
+
+fn location(source: &Source) -> Value {
+    match source {
+        Source::Local(path) => path.to_string_lossy().as_ref().into(),
+        Source::Stored(digest) => digest.as_str().into(),
+    }
+}
+
+impl Action {
+    /// The action as [`parse_fault`](crate::parse_fault) reads it. It must be valid for these members.
+    pub fn to_line(&self, members: &[String]) -> String {
+        let mut keys = Keys::default();
+        keys.action(self, members);
+        keys.0.join(", ")
+    }
+}
+
+impl Episode {
+    /// A valid episode as a file, with every member and drawn fault spelled out.
+    pub fn to_toml(&self) -> String {
+        let (mut keys, names) = (Keys::default(), self.member_names());
+        keys.set("name", self.name.as_str());
+        keys.set("limit", format_duration(self.limit_ns));
+        match self.warp {
+            Warp::Jump => {}
+            Warp::Off => keys.set("warp", "off"),
+            Warp::Slack { slack_ns } => {
+                keys.set("warp", "slack");
+                keys.set("slack", format_duration(slack_ns));
+            }
+        }
+        keys.set_if(self.latency_ns > 0, "latency", format_duration(self.latency_ns));
+        keys.set_some("spread", self.spread.map(i64::from));
+        keys.set_if(self.guest_faults, "guest_faults", true);
+        keys.set_if(self.pcap, "pcap", true);
+        keys.set_some("fork_at", self.fork_at_ns.map(format_duration));
+        self.members.iter().for_each(|member| keys.member(member));
+        keys.faults("fault", &self.faults, &names);
+        for branch in &self.branches {
+            keys.begin("branch");
+            keys.set("name", branch.name.as_str());
+            keys.faults("branch.fault", &branch.faults, &names);
+        }
+        keys.0.join("\n") + "\n"
+    }
+}

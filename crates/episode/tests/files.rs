@@ -1,0 +1,130 @@
+//! Episode files that must be read, and ones that must be refused with a line and a fix.
+
+use lockstep_episode::{Action, Episode, FileError, Programs, Source, load, parse, parse_fault};
+use std::{fs, path::Path};
+
+const SECOND: u64 = 1_000_000_000;
+const MEMBERS: &str = "[[member]]\nname = \"db\"\ncount = 3\ncommand = [\"sh\"]\n";
+
+fn read(text: &str) -> Result<Episode, FileError> {
+    parse(text, Path::new("/nowhere/case.toml"), Programs::OnThisMachine)
+}
+
+#[test]
+fn members_are_expanded_and_only_known_braces_are_replaced() {
+    let episode = read(
+        r#"
+        [[member]]
+        name = "first"
+        command = ["sh"]
+        [[member]]
+        name = "db"
+        count = 2
+        command = ["sh", "{name} {index} {ip} ${HOME} {} {other}"]
+        env = { ME = "{name}" }
+        "#,
+    )
+    .unwrap();
+    assert_eq!(episode.name, "case");
+    assert_eq!(episode.member_names(), ["first", "db0", "db1"]);
+    assert_eq!(episode.members[2].command[1], "db1 1 10.0.0.3 ${HOME} {} {other}");
+    assert_eq!(episode.members[1].env["ME"], "db0");
+}
+
+#[test]
+fn faults_are_in_time_order_and_ties_keep_the_files_order() {
+    let faults = r#"fault = [{ at = "2s", kill = "db1" }, { at = "2s", restart = "db1" }, { at = "1s", heal = true }]"#;
+    let episode = read(&format!("{faults}\n{MEMBERS}")).unwrap();
+    let lines = episode.faults.iter().map(|fault| fault.action.to_line(&episode.member_names()));
+    assert_eq!(Vec::from_iter(lines), ["heal = true", "kill = \"db1\"", "restart = \"db1\""]);
+}
+
+#[test]
+fn a_tables_name_stands_for_its_members_in_a_partition() {
+    let rest = "[[member]]\nname = 'app'\ncommand = ['sh']\n[[fault]]\nat = '1s'\npartition = [['db'], ['app']]";
+    let episode = read(&format!("{MEMBERS}{rest}")).unwrap();
+    assert_eq!(episode.faults[0].action, Action::Partition { sides: vec![vec![0, 1, 2], vec![3]] });
+}
+
+#[test]
+fn windows_files_in_odd_folders_read_the_same() {
+    let folder = tempfile::Builder::new().prefix("my épisodes ").tempdir().unwrap();
+    fs::write(folder.path().join("a b.sh"), "").unwrap();
+    let text = "# 試験\n[[member]]\nname = 'a'\ncommand = ['sh', '-c', '''\necho é\necho ü\n''']\nfiles = { '/a' = 'a b.sh' }\n";
+    let path = folder.path().join("naïve case.toml");
+    fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    let episode = load(&path, Programs::OnThisMachine).unwrap();
+    assert_eq!(episode.name, "naïve case");
+    assert_eq!(episode.members[0].command[2], "echo é\necho ü\n");
+    assert_eq!(episode.members[0].files[0].source, Source::Local(folder.path().canonicalize().unwrap().join("a b.sh")));
+}
+
+#[test]
+fn mistakes_are_refused_with_their_line_and_a_fix() {
+    // Lines 1 to 4 are `MEMBERS`.
+    let cases = [
+        ("verdcit = true", 5, "unknown key `verdcit`", "did you mean `verdict`?"),
+        ("limit = '1h'", 5, "unknown key `limit`", "top of the file"),
+        ("start = '5 parsecs'", 5, "not a duration", "90s"),
+        ("start = 5", 5, "integer", "with a unit"),
+        ("start = 5s", 5, "", ""),
+        ("start = '2h'", 5, "limit of 1h", "raise `limit`"),
+        ("memory = '512'", 5, "not a size", "512MiB"),
+        ("memory = '1KiB'", 5, "cannot be 1KiB", "from 4MiB"),
+        ("files = { '/a' = 'absent' }", 5, "/nowhere/absent", "relative to the episode file"),
+        ("files = { '/a/../..' = '/bin/sh' }", 5, "not a plain guest path", "absolute"),
+        ("files = { '/a' = '/dev/null' }", 5, "not a file", "device"),
+        ("[[member]]\nname = 'x'\ncommand = ['slepe']", 7, "cannot run `slepe`", "did you mean `sleep`?"),
+        ("[[member]]\nname = 'x'\ncommand = ['sleep 1']", 7, "cannot run", "its own string"),
+        ("[[member]]\nname = 'x'\ncommand = 'sleep 1'", 7, "expected a list", "brackets"),
+        ("[[member]]\nname = 'x'", 5, "no command", "command ="),
+        ("[[member]]\ncommand = ['sh']", 5, "`name` is missing", "add"),
+        ("[[member]]\ncommand = ['sh']\nname = 'DB1'", 7, "two members", "rename"),
+        ("[[member]]\ncommand = ['sh']\nname = '../x'", 7, "host name", "letter"),
+        ("[[member]]\nname = 'x'\ncount = 300", 7, "303 members", "at most 250"),
+        ("[fault]\nat = '1s'", 5, "list of tables", "double brackets"),
+        ("[[fault]]\nat = '1s'\nkill = 'db7'", 7, "no member `db7`", "did you mean `db0`?"),
+        ("[[fault]]\nkill = 'db0'", 5, "no time", "at ="),
+        ("[[fault]]\nat = '1s'", 5, "no action", "kill"),
+        ("[[fault]]\nat = '1s'\nkill = 'db0'\nheal = true", 5, "several actions", "of its own"),
+        ("[[fault]]\nat = '1s'\npartition = [['db'], ['db1']]", 7, "twice", "one side"),
+        ("[[fault]]\nat = '1s'\nlink = { from = 'db0', to = 'db1', loss = 5 }", 7, "cannot be 5", "0.05 is 5%"),
+        ("[[branch]]\nname = 'b'", 5, "no `fork_at`", "top of the file"),
+        ("[[sweep]]\ncount = 20000", 6, "too many", "at most 10000"),
+        ("[[sweep]]\ncount = 2\nactions = ['kil']", 7, "unknown value", "did you mean `kill`?"),
+    ];
+    for (rest, line, message, help) in cases {
+        let error = read(&format!("{MEMBERS}{rest}")).expect_err(rest);
+        assert!(error.line == Some(line) && error.message.contains(message) && error.help.contains(help), "{error}");
+    }
+}
+
+#[test]
+fn a_branch_cannot_act_before_the_fork() {
+    let text = format!("fork_at = '9s'\n{MEMBERS}[[branch]]\nname = 'b'\nfault = [\n{{ at = '8s', heal = true }},\n]");
+    let error = read(&text).unwrap_err();
+    assert_eq!((error.line, error.message.as_str()), (Some(9), "a branch's fault at 8s comes before the fork at 9s"));
+}
+
+#[test]
+fn an_endless_file_is_refused() {
+    assert_eq!(load(Path::new("/dev/zero"), Programs::OnTheFarm).unwrap_err().message, "it is over 4MiB");
+}
+
+#[test]
+fn a_farm_may_have_programs_that_this_machine_lacks() {
+    let text = "[[member]]\nname = 'a'\ncommand = ['no-such-program']";
+    assert!(parse(text, Path::new("a.toml"), Programs::OnTheFarm).is_ok());
+}
+
+#[test]
+fn one_line_faults_are_checked_like_a_files() {
+    let members = ["a".to_owned(), "b".to_owned()];
+    let read = |line| parse_fault(line, &members).map_err(|error| error.to_string());
+    assert_eq!(read("kill = \"b\", lose_unsynced = true\n"), Ok(Action::Kill { member: 1, lose_unsynced: true }));
+    assert_eq!(read("disk = { member = 'a', flush = '1s' }"), Ok(Action::Disk { member: 0, flush_ns: SECOND }));
+    assert_eq!(read("kil = 'a'").unwrap_err(), "unknown key `kil`; did you mean `kill`?");
+    for bad in ["", "kill = 'c'", "kill = 'a', at = '1s'", "kill = 'a'}, {", "freeze = 'a', lose_unsynced = true"] {
+        assert!(read(bad).is_err(), "{bad}");
+    }
+}

@@ -1,0 +1,91 @@
+//! Seeded property tests of units, sweeps and writing episodes back.
+
+use lockstep_episode::{Action, Episode, Programs, limits, parse, parse_fault, units};
+use proptest::{prelude::*, test_runner::RngSeed};
+use std::path::Path;
+
+fn read(text: &str) -> Result<Episode, lockstep_episode::FileError> {
+    parse(text, Path::new("case.toml"), Programs::OnTheFarm)
+}
+
+fn sweep(members: u16, count: u16, seed: u32) -> Episode {
+    let actions = "['kill', 'restart', 'freeze', 'partition', 'link', 'disk']";
+    read(&format!(
+        "fork_at = '1m'\nlatency = '200us'\n\
+         [[member]]\nname = 'db'\ncount = {members}\ncommand = ['db']\n\
+         [[member]]\nname = 'driver'\ncommand = ['driver']\nverdict = true\n\
+         [[sweep]]\ncount = {count}\nseed = {seed}\nfaults = 4\nactions = {actions}\nlose_unsynced = true"
+    ))
+    .unwrap()
+}
+
+#[test]
+fn decimal_durations_are_exact() {
+    for (text, ns) in [("0.1s", 100_000_000), ("1m30s", 90_000_000_000), ("1.5 us", 1500), (".5ms", 500_000)] {
+        assert_eq!(units::parse_duration(text), Ok(ns));
+    }
+    for text in ["", "s", "5", "-1s", "1..2s", ".s", "1S", "3651d", "99999999999999999999999999999999999999d"] {
+        assert!(units::parse_duration(text).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn branches_of_a_sweep_differ() {
+    let episode = sweep(5, 200, 0);
+    let firsts: std::collections::HashSet<_> = episode.branches.iter().map(|b| format!("{:?}", b.faults[0])).collect();
+    assert!(firsts.len() > 195, "{}", firsts.len());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn units_read_back(number in 0..3650u64, scale in 0..8usize) {
+        let ns = number * [1, 7, 1000, 1_000_000, 1_000_000_000, 60_000_000_000, 3_600_000_000_000, 86_400_000_000_000][scale];
+        prop_assert_eq!(units::parse_duration(&units::format_duration(ns)), Ok(ns));
+        let bytes = ns % limits::MAX_CAP_BYTES;
+        prop_assert_eq!(units::parse_size(&units::format_size(bytes)), Ok(bytes));
+    }
+
+    #[test]
+    fn a_written_episode_reads_back(members in 2..9u16, seed: u32, word in "[^\\x00{]*", script in "[a\\r\\n'\"\\\\]*") {
+        let mut episode = sweep(members, 3, seed);
+        episode.members[0].command.extend([word.clone(), script.clone()]);
+        episode.members[1].env.extend([("odd name".into(), word), ("B".into(), script)]);
+        prop_assert_eq!(&read(&episode.to_toml()).unwrap(), &episode);
+        let alone = episode.only_branch(&episode.branches[1]);
+        prop_assert_eq!(&read(&alone.to_toml()).unwrap(), &alone);
+        for fault in &alone.faults {
+            let names = alone.member_names();
+            prop_assert_eq!(&parse_fault(&fault.action.to_line(&names), &names).unwrap(), &fault.action);
+        }
+    }
+
+    #[test]
+    fn a_larger_sweep_starts_with_the_smaller(members in 2..9u16, seed: u32) {
+        prop_assert_eq!(&sweep(members, 3, seed).branches[..], &sweep(members, 6, seed).branches[..3]);
+    }
+
+    #[test]
+    fn a_sweep_spares_the_driver_and_the_majority(members in 2..9u16, seed: u32) {
+        let episode = sweep(members, 4, seed);
+        for fault in episode.branches.iter().flat_map(|branch| &branch.faults) {
+            prop_assert!(fault.action.validate(members.into()).is_ok());
+            if let Action::Partition { sides } = &fault.action {
+                prop_assert!(sides[0].len() <= sides[1].len());
+                prop_assert_eq!(sides.concat().len(), usize::from(members));
+            }
+        }
+    }
+
+    #[test]
+    fn a_damaged_file_is_valid_or_refused_at_one_of_its_lines(at in 0..2000usize, cut in 0..6usize, junk in "[\\[\\]{}=\"0-9a-zé\n]{0,4}") {
+        let mut text = sweep(3, 2, 0).to_toml();
+        let at = at % (text.len() - cut);
+        text.replace_range(at..at + cut, &junk);
+        match read(&text) {
+            Ok(episode) => prop_assert!(episode.validate().is_ok()),
+            Err(error) => prop_assert!(error.line.is_none_or(|line| line <= text.lines().count() + 1)),
+        }
+    }
+}
