@@ -1,0 +1,61 @@
+//! Batches: episodes that the farm queues, runs and keeps a verdict for.
+
+use crate::{ClusterId, Report};
+use lockstep_episode::Episode;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Submission {
+    /// Their files and images must have been uploaded.
+    pub episodes: Vec<Episode>,
+    /// How often to run each one.
+    #[schema(minimum = 1)]
+    pub repeat: u32,
+    /// The most clusters that the batch may have at once.
+    #[schema(minimum = 1)]
+    pub jobs: Option<u32>,
+    /// Also store each warp log, which can take megabytes.
+    #[serde(default)]
+    pub keep_warps: bool,
+}
+
+/// A batch's progress. Each branch of each repeat counts as one episode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Batch {
+    pub id: String,
+    pub state: BatchState,
+    pub episodes: u64,
+    pub queued: u64,
+    pub running: u64,
+    pub passed: u64,
+    pub failed: u64,
+    pub timed_out: u64,
+    pub cluster_failed: u64,
+    /// Why nothing is starting, if the reason is not just that the farm is busy.
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BatchState {
+    Running,
+    Finished,
+    Cancelled,
+}
+
+/// The one result of one episode of a batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Verdict {
+    /// Verdicts are numbered from 0 in the order in which they were kept.
+    pub seq: u64,
+    /// The index in [`Submission::episodes`].
+    pub episode: u32,
+    /// Which repeat, from 0.
+    pub repeat: u32,
+    /// The index in [`Episode::branches`].
+    pub branch: Option<u32>,
+    /// The cluster whose logs and files belong to this verdict.
+    pub cluster: ClusterId,
+    pub report: Report,
+}

@@ -1,0 +1,207 @@
+//! The Rust client.
+
+mod operations;
+
+use crate::{Error, ErrorKind, Result, socket::Socket, tls};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
+use reqwest::{Method, RequestBuilder, Response, Url, header};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+use tokio_tungstenite::tungstenite::{
+    handshake::client::generate_key,
+    protocol::{Role, WebSocketConfig},
+};
+use tokio_util::{
+    codec::{FramedRead, LinesCodec},
+    io::StreamReader,
+};
+
+pub type ByteStream = BoxStream<'static, std::io::Result<Bytes>>;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How soon a controller whose machine has vanished is noticed.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a request that is safe to repeat waits for another controller to take over.
+const FAILOVER_PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_GAP: Duration = Duration::from_millis(200);
+
+/// A connection to a farm. Clones share it.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    servers: Arc<[Url]>,
+    /// Counts the controllers that have failed, and so picks the one to use.
+    failures: Arc<AtomicUsize>,
+    /// Whether a controller has ever answered. Until one has, a failure is more likely a wrong address than an outage.
+    answered: Arc<AtomicBool>,
+    token: Arc<str>,
+    shares_files: bool,
+}
+
+impl Client {
+    /// `servers` is one controller's URL, or several with commas between them. Nothing is sent yet.
+    pub fn new(servers: &str, token: &str) -> Result<Self> {
+        let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls::client_config(token)))
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .tcp_keepalive(Duration::from_secs(2))
+            .tcp_keepalive_interval(Duration::from_secs(2))
+            .tcp_user_timeout(DEAD_PEER_TIMEOUT)
+            .build()?;
+        Ok(Self {
+            http,
+            servers,
+            failures: Arc::default(),
+            answered: Arc::default(),
+            token: token.into(),
+            shares_files: false,
+        })
+    }
+
+    /// For a farm that reads the caller's files in place, so that [`Client::upload`] has nothing to do.
+    pub fn sharing_files(self) -> Self {
+        Self { shares_files: true, ..self }
+    }
+
+    /// The controller that requests go to now.
+    pub fn server(&self) -> &Url {
+        &self.servers[self.failures.load(Ordering::Relaxed) % self.servers.len()]
+    }
+
+    /// Sends later requests to the next controller.
+    pub fn fail_over(&self) {
+        self.failures.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// The underlying connection pool, which trusts only this farm.
+    pub fn http(&self) -> &reqwest::Client {
+        &self.http
+    }
+
+    /// Starts a request for `/v1/` and these path segments, which are escaped.
+    pub fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = self.server().clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").clear().push("v1").extend(path);
+        self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    /// Sends a request that must not happen twice. It goes to another controller only if it never left.
+    pub async fn send(&self, request: impl Fn() -> RequestBuilder) -> Result<Response> {
+        let mut left = self.servers.len();
+        loop {
+            left -= 1;
+            let failures = self.failures.load(Ordering::Relaxed);
+            let error = match request().send().await {
+                Ok(response) => return self.check(response).await,
+                Err(error) => error,
+            };
+            // Of many requests that fail together, only one moves on to the next controller.
+            let _ = self.failures.compare_exchange(failures, failures + 1, Ordering::Relaxed, Ordering::Relaxed);
+            let never_left = error.is_connect();
+            let error = Error::from(error);
+            if error.message.contains("invalid peer certificate") {
+                return Err(ErrorKind::Unauthorized.because("the token is not this farm's: its certificate differs"));
+            }
+            if !never_left || left == 0 {
+                return Err(error.kind.because(format!("cannot reach the farm: {error}")));
+            }
+        }
+    }
+
+    async fn check(&self, response: Response) -> Result<Response> {
+        self.answered.store(true, Ordering::Relaxed);
+        let status = response.status();
+        if !status.is_client_error() && !status.is_server_error() {
+            return Ok(response);
+        }
+        let body = response.bytes().await?;
+        Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
+            ErrorKind::Internal.because(format!("the server answered {status}: {}", String::from_utf8_lossy(&body)))
+        }))
+    }
+
+    /// Repeats something that is safe to repeat, while the farm changes controllers.
+    pub async fn patiently<T, F: Future<Output = Result<T>>>(&self, mut attempt: impl FnMut() -> F) -> Result<T> {
+        let mut first_failure = None;
+        loop {
+            match attempt().await {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && self.answered.load(Ordering::Relaxed)
+                        && first_failure.get_or_insert_with(Instant::now).elapsed() < FAILOVER_PATIENCE =>
+                {
+                    tokio::time::sleep(RETRY_GAP).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Sends a request that is safe to repeat, and reads its JSON answer.
+    async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
+        self.patiently(|| async { json(self.send(&request).await?).await }).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
+        self.ask(|| self.request(Method::GET, path)).await
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Result<T> {
+        json(self.send(|| self.request(Method::POST, path).json(body)).await?).await
+    }
+
+    /// The body of a `GET`, as it arrives.
+    pub async fn download(&self, path: &[&str], query: &(impl Serialize + ?Sized)) -> Result<ByteStream> {
+        let response = self.patiently(|| self.send(|| self.request(Method::GET, path).query(query))).await?;
+        Ok(response.bytes_stream().map_err(|error| Error::from(error).into()).boxed())
+    }
+
+    /// Opens a WebSocket.
+    pub async fn socket(&self, path: &[&str], query: &[(&str, &str)]) -> Result<Socket> {
+        let request = || {
+            self.request(Method::GET, path)
+                .query(query)
+                .header(header::CONNECTION, "upgrade")
+                .header(header::UPGRADE, "websocket")
+                .header(header::SEC_WEBSOCKET_VERSION, "13")
+                .header(header::SEC_WEBSOCKET_KEY, generate_key())
+        };
+        let upgraded = self.send(request).await?.upgrade().await?;
+        // The default buffer is zeroed before each read, which costs more than a small message does.
+        let config = WebSocketConfig::default().read_buffer_size(16 << 10).max_frame_size(None);
+        Ok(Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await)
+    }
+}
+
+fn parse_server(text: &str) -> Result<Url> {
+    let bad = |why: &str| ErrorKind::BadInput.because(format!("the server {text:?} {why}"));
+    let url = Url::parse(text.trim()).map_err(|_| bad("is not a URL such as https://farm.example:7480"))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let loopback = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+    match url.scheme() {
+        "https" => Ok(url),
+        "http" if loopback => Ok(url),
+        "http" => Err(bad("is not on this machine, so it needs https://")),
+        _ => Err(bad("must start with https://, or http:// on loopback")),
+    }
+}
+
+async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
+    let body = response.bytes().await?;
+    Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)
+}
+
+/// Reads a JSON value from each line.
+fn json_lines<T: DeserializeOwned + Send + 'static>(bytes: ByteStream) -> BoxStream<'static, Result<T>> {
+    let lines = FramedRead::new(StreamReader::new(bytes), LinesCodec::new());
+    lines.map(|line| Ok(serde_json::from_str(&line.map_err(crate::socket::broken)?)?)).boxed()
+}

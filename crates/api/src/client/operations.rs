@@ -1,0 +1,229 @@
+//! One method for each operation of the API.
+
+use super::{ByteStream, Client, json, json_lines};
+use crate::{
+    socket::{FrameSink, FrameStream, frames},
+    *,
+};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use lockstep_episode::{Episode, Source};
+use reqwest::Method;
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+use tokio_util::io::ReaderStream;
+
+/// Files.
+impl Client {
+    /// Uploads every local file and image that the farm lacks, and makes the episodes name them by digest.
+    pub async fn upload(&self, episodes: &mut [Episode]) -> Result<()> {
+        if self.shares_files {
+            return Ok(());
+        }
+        let mut digests = HashMap::new();
+        for source in episodes.iter_mut().flat_map(Episode::sources_mut) {
+            let Source::Local(path) = source else { continue };
+            let digest = match digests.entry(path.clone()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(self.patiently(|| self.upload_one(path.clone())).await?),
+            };
+            *source = Source::Stored(digest.clone());
+        }
+        Ok(())
+    }
+
+    async fn upload_one(&self, path: PathBuf) -> Result<String> {
+        let (file, digest) = tokio::task::spawn_blocking(move || upload::pack(&path)).await??;
+        if !self.get::<bool>(&["files", &digest, "present"]).await? {
+            let body = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10);
+            self.put_stream(&["files", &digest], body.boxed()).await?;
+        }
+        Ok(digest)
+    }
+
+    /// Sends a body that can be read only once, so with no second try.
+    pub async fn put_stream(&self, path: &[&str], body: ByteStream) -> Result<()> {
+        let response = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send().await?;
+        json(self.check(response).await?).await
+    }
+}
+
+/// Batches.
+impl Client {
+    /// Queues a batch under an id of the caller's choice, such as [`random_name`]. The same submission under the same
+    /// id is not run again. The batch is durable when this returns.
+    pub async fn submit(&self, id: &str, submission: &Submission) -> Result<Batch> {
+        self.ask(|| self.request(Method::PUT, &["batches", id]).json(submission)).await
+    }
+
+    pub async fn batches(&self) -> Result<Vec<Batch>> {
+        self.get(&["batches"]).await
+    }
+
+    pub async fn batch(&self, id: &str) -> Result<Batch> {
+        self.get(&["batches", id]).await
+    }
+
+    /// Stops what is running and drops what is queued. Verdicts so far are kept.
+    pub async fn cancel(&self, id: &str) -> Result<Batch> {
+        self.ask(|| self.request(Method::POST, &["batches", id, "cancel"])).await
+    }
+
+    /// Cancels a batch, and deletes its results.
+    pub async fn remove_batch(&self, id: &str) -> Result<()> {
+        json(self.send(|| self.request(Method::DELETE, &["batches", id])).await?).await
+    }
+
+    /// Every verdict from number `from` on, each once, whichever controllers die meanwhile.
+    /// With `follow` the stream ends when the batch does, and without it at the last verdict so far.
+    pub fn verdicts(&self, id: &str, from: u64, follow: bool) -> BoxStream<'static, Result<Verdict>> {
+        let start = (self.clone(), id.to_owned(), from, None::<BoxStream<'static, Result<Verdict>>>);
+        let verdicts = stream::try_unfold(start, move |(client, id, next, mut open)| async move {
+            loop {
+                let mut lines = match open.take() {
+                    Some(lines) => lines,
+                    None => {
+                        let query = [("from", next.to_string()), ("follow", follow.to_string())];
+                        json_lines(client.download(&["batches", &id, "verdicts"], &query).await?)
+                    }
+                };
+                match lines.try_next().await {
+                    Ok(verdict) => return Ok(verdict.map(|verdict| (verdict, (client, id, next + 1, Some(lines))))),
+                    Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(super::RETRY_GAP).await,
+                    Err(error) => return Err(error),
+                }
+            }
+        });
+        verdicts.boxed()
+    }
+}
+
+/// Clusters.
+impl Client {
+    /// Starts a cluster for the caller to work with. It is not run again if it loses a host.
+    pub async fn start(&self, request: &StartRequest) -> Result<Cluster> {
+        self.post(&["clusters"], request).await
+    }
+
+    /// Those that are on hosts now, and those that callers started and have not removed.
+    pub async fn clusters(&self) -> Result<Vec<Cluster>> {
+        self.get(&["clusters"]).await
+    }
+
+    pub async fn status(&self, id: ClusterId) -> Result<Cluster> {
+        self.get(&["clusters", &id.to_string()]).await
+    }
+
+    /// Returns when the cluster has a report.
+    pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
+        self.get(&["clusters", &id.to_string(), "wait"]).await
+    }
+
+    pub async fn remove(&self, id: ClusterId) -> Result<()> {
+        json(self.send(|| self.request(Method::DELETE, &["clusters", &id.to_string()])).await?).await
+    }
+
+    pub async fn pause(&self, id: ClusterId) -> Result<Cluster> {
+        self.ask(|| self.request(Method::POST, &["clusters", &id.to_string(), "pause"])).await
+    }
+
+    pub async fn resume(&self, id: ClusterId, until_ns: Option<u64>) -> Result<Cluster> {
+        self.post(&["clusters", &id.to_string(), "resume"], &ResumeRequest { until_ns }).await
+    }
+
+    /// Makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
+    pub async fn fork(&self, id: ClusterId, request: ForkRequest) -> Result<Vec<Cluster>> {
+        self.post(&["clusters", &id.to_string(), "forks"], &request).await
+    }
+
+    /// Returns when a fault such as `kill = "etcd3"` is in force.
+    pub async fn fault(&self, id: ClusterId, action: &str) -> Result<Reading> {
+        self.post(&["clusters", &id.to_string(), "faults"], &FaultRequest { action: action.to_owned() }).await
+    }
+
+    /// Returns once no warp can begin.
+    pub async fn hold(&self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
+        self.post(&["clusters", &id.to_string(), "holds"], &HoldRequest { lease_ms }).await
+    }
+
+    /// Starts a hold's lease again. It fails with [`ErrorKind::Conflict`] if the hold was lost.
+    pub async fn renew(&self, id: ClusterId, hold: u32) -> Result<()> {
+        self.ask(|| self.request(Method::PUT, &["clusters", &id.to_string(), "holds", &hold.to_string()])).await
+    }
+
+    /// Ends a hold. Success shows that it lasted until the reading given.
+    pub async fn release(&self, id: ClusterId, hold: u32) -> Result<Reading> {
+        let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
+        json(self.send(|| self.request(Method::DELETE, &path)).await?).await
+    }
+
+    /// Renews a hold for as long as it is awaited, and returns only to say that the hold was lost.
+    pub async fn keep_hold(&self, id: ClusterId, hold: u32, lease_ms: u32) -> Error {
+        let lease = Duration::from_millis(lease_ms.into());
+        let mut renewed = Instant::now();
+        loop {
+            tokio::time::sleep(lease / 4).await;
+            let asked = Instant::now();
+            match tokio::time::timeout_at((renewed + lease).into(), self.renew(id, hold)).await {
+                Ok(Ok(())) => renewed = asked,
+                Ok(Err(error)) => return error,
+                Err(_) => return ErrorKind::Conflict.because("the hold was lost: it could not be renewed in time"),
+            }
+        }
+    }
+
+    /// Runs a command in a member, under a hold. Dropping both halves kills it.
+    pub async fn exec(&self, id: ClusterId, member: &str, command: &[String]) -> Result<(FrameSink, FrameStream)> {
+        let query: Vec<_> = command.iter().map(|word| ("arg", word.as_str())).collect();
+        Ok(frames(self.socket(&["clusters", &id.to_string(), "members", member, "exec"], &query).await?))
+    }
+
+    /// Connects to a member's TCP port, under a hold.
+    pub async fn connect(&self, id: ClusterId, member: &str, port: u16) -> Result<(FrameSink, FrameStream)> {
+        let path = ["clusters", &id.to_string(), "members", member, "ports", &port.to_string()];
+        Ok(frames(self.socket(&path, &[]).await?))
+    }
+}
+
+/// What a cluster has written, while it runs or afterwards.
+impl Client {
+    /// What members printed, merged in cluster time.
+    pub async fn logs(&self, id: ClusterId, query: &LogQuery) -> Result<BoxStream<'static, Result<LogLine>>> {
+        Ok(json_lines(self.download(&["clusters", &id.to_string(), "logs"], query).await?))
+    }
+
+    pub async fn warps(&self, id: ClusterId) -> Result<BoxStream<'static, Result<WarpRecord>>> {
+        Ok(json_lines(self.download(&["clusters", &id.to_string(), "warps"], &()).await?))
+    }
+
+    /// All that the report sums up, and the timeline.
+    pub async fn record(&self, id: ClusterId) -> Result<Record> {
+        self.get(&["clusters", &id.to_string(), "record"]).await
+    }
+
+    /// Fills a folder, made if need be, with the files of all the cluster's parts, as [`lockstep_record`] lists them.
+    /// A cluster that failed may lack some or all of them.
+    pub async fn save_output(&self, id: ClusterId, folder: &Path) -> Result<()> {
+        self.patiently(|| async {
+            let archives = self.download(&["clusters", &id.to_string(), "output"], &()).await?;
+            upload::unpack_output(archives, folder.to_owned()).await
+        })
+        .await
+    }
+}
+
+/// Hosts.
+impl Client {
+    pub async fn hosts(&self) -> Result<Vec<Host>> {
+        self.get(&["hosts"]).await
+    }
+
+    pub async fn drain(&self, name: &str, drain: bool) -> Result<Host> {
+        self.ask(|| self.request(Method::PUT, &["hosts", name, "drain"]).json(&DrainRequest { drain })).await
+    }
+}

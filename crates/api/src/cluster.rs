@@ -1,0 +1,160 @@
+//! Clusters, and what callers ask of one.
+
+use crate::{Error, ErrorKind, Report};
+use lockstep_episode::Episode;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt, str::FromStr};
+use utoipa::ToSchema;
+
+/// Names one attempt at one episode. No id is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9a-f]{16}$")]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let id = u64::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_string() == text);
+        id.ok_or_else(|| ErrorKind::NotFound.because(format!("no cluster has the id {text:?}; an id is 16 hex digits")))
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self, Error> {
+        text.parse()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Cluster {
+    pub id: ClusterId,
+    pub name: String,
+    pub state: ClusterState,
+    /// In a list of clusters, this and the counts are as last reported, up to a second ago.
+    pub clock_ns: u64,
+    pub limit_ns: u64,
+    pub warps: u64,
+    pub members: BTreeMap<String, MemberStatus>,
+    /// The cluster that it was forked from.
+    pub source: Option<ClusterId>,
+    pub batch: Option<String>,
+    /// Set once it has ended or failed.
+    pub report: Option<Report>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ClusterState {
+    Starting,
+    Running,
+    Paused,
+    /// It has a verdict.
+    Ended,
+    /// It lost a host, or could not go on for another reason that is not its programs'.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemberStatus {
+    /// Its place in the episode file.
+    pub index: u16,
+    pub host: String,
+    pub address: String,
+    pub state: MemberState,
+    /// The sum of all warps that it has received.
+    pub offset_ns: u64,
+    pub exit_code: Option<i32>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// Its first boot is still to come.
+    #[default]
+    Waiting,
+    Running,
+    Frozen,
+    /// Killed, or its command has exited.
+    Off,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StartRequest {
+    /// Its files and images must have been uploaded.
+    pub episode: Episode,
+    /// Answer only once the cluster is paused at this cluster time, or has ended.
+    pub until_ns: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ResumeRequest {
+    /// Answer only once the cluster is paused at this cluster time, or has ended.
+    pub until_ns: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ForkRequest {
+    /// All copies start from one reading of the clock.
+    #[schema(minimum = 1, maximum = 1000)]
+    pub count: u32,
+    /// Leave the copies paused.
+    #[serde(default)]
+    pub paused: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FaultRequest {
+    /// One action as an episode file has it, such as `kill = "etcd3"`.
+    pub action: String,
+}
+
+/// The cluster time at which something took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reading {
+    pub clock_ns: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HoldRequest {
+    /// The hold ends after this much real time, unless it is renewed.
+    #[schema(minimum = 1, maximum = 600_000)]
+    pub lease_ms: u32,
+}
+
+/// While it lasts, no warp happens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    pub id: u32,
+    /// The cluster time at which it was granted.
+    pub clock_ns: u64,
+}
+
+/// One line of the warp log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WarpRecord {
+    pub seq: u64,
+    pub from_ns: u64,
+    pub to_ns: u64,
+}

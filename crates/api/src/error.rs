@@ -1,0 +1,87 @@
+//! The one error type of the API. It is also the body of every failed response.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a request failed, in words for the person who made it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorKind {
+    /// The request is wrong, and would be wrong at any time.
+    BadInput,
+    /// The token is missing or wrong.
+    Unauthorized,
+    NotFound,
+    /// The request does not suit the present state, such as a fork of a cluster that has ended.
+    Conflict,
+    /// No host has the memory for it.
+    NoRoom,
+    /// A controller, an agent or a store is out of reach. Asking again may work.
+    Unavailable,
+    Internal,
+}
+
+impl ErrorKind {
+    pub fn because(self, message: impl ToString) -> Error {
+        Error { kind: self, message: message.to_string() }
+    }
+
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::BadInput => 400,
+            Self::Unauthorized => 401,
+            Self::NotFound => 404,
+            Self::Conflict | Self::NoRoom => 409,
+            Self::Internal => 500,
+            Self::Unavailable => 503,
+        }
+    }
+}
+
+impl Error {
+    /// Describes an error and all its causes, since libraries often keep the useful part in the last one.
+    pub fn with_causes(kind: ErrorKind, error: &(dyn std::error::Error + 'static)) -> Self {
+        let causes: Vec<_> =
+            std::iter::successors(Some(error), |error| error.source()).map(|e| e.to_string()).collect();
+        kind.because(causes.join(": "))
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().unwrap_or_else(|error| ErrorKind::Internal.because(error))
+    }
+}
+
+impl From<Error> for std::io::Error {
+    fn from(error: Error) -> Self {
+        Self::other(error)
+    }
+}
+
+impl From<serde_json::Error> for Error {
+    fn from(error: serde_json::Error) -> Self {
+        ErrorKind::Internal.because(format!("unreadable JSON: {error}"))
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        Self::with_causes(if error.is_builder() { ErrorKind::BadInput } else { ErrorKind::Unavailable }, &error)
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        ErrorKind::Internal.because(error)
+    }
+}

@@ -1,0 +1,39 @@
+//! The farm's agents, as callers see them.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    pub name: String,
+    /// The agent's process on its own machine.
+    pub pid: u32,
+    pub state: HostState,
+    /// How many clusters have members here.
+    pub clusters: usize,
+    /// Where other agents reach it.
+    pub address: String,
+    pub cores: usize,
+    /// How many cores its clusters keep busy.
+    pub busy_cores: f64,
+    pub memory_bytes: u64,
+    pub available_memory_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HostState {
+    Up,
+    /// It finishes what it has, and gets nothing new.
+    Draining,
+    /// It has gone quiet, and gets nothing new until it is heard from.
+    Silent,
+    /// Its lease ran out, and its clusters were failed.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DrainRequest {
+    /// False gives the host work again.
+    pub drain: bool,
+}

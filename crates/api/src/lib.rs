@@ -1,0 +1,29 @@
+//! The farm's HTTP API: what callers, controllers and agents say to each other, and a client.
+
+mod batch;
+mod client;
+mod cluster;
+mod error;
+mod host;
+mod log;
+mod report;
+pub mod socket;
+pub mod tls;
+pub mod upload;
+
+pub use batch::{Batch, BatchState, Submission, Verdict};
+pub use client::{ByteStream, Client};
+pub use cluster::{
+    Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Reading,
+    ResumeRequest, StartRequest, WarpRecord,
+};
+pub use error::{Error, ErrorKind, Result};
+pub use host::{DrainRequest, Host, HostState};
+pub use lockstep_record::{Declined, Outcome, Record};
+pub use log::{LogLine, LogQuery};
+pub use report::{Notice, Pauses, Report};
+
+/// A fresh secret or identifier: 128 random bits in hexadecimal.
+pub fn random_name() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

@@ -1,0 +1,102 @@
+//! `report.json`: how one episode went.
+
+use lockstep_record::{Declined, Histogram, Outcome, Record};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    pub name: String,
+    pub outcome: Outcome,
+    /// Why it did not pass.
+    pub reason: Option<String>,
+    /// The member that made it fail, if one did.
+    pub culprit: Option<String>,
+    /// How often it was started, the attempt that gave this report included.
+    pub attempts: u32,
+    pub cluster_seconds: f64,
+    pub wall_seconds: f64,
+    pub warps: u64,
+    /// The cluster time in which all members were idle.
+    pub idle_seconds: f64,
+    pub skipped_seconds: f64,
+    /// The last exit code of each member whose command has ended.
+    pub exit_codes: BTreeMap<String, i32>,
+    /// The reason for each attempt that was lost.
+    pub retries: Vec<String>,
+    pub declined: Declined,
+    pub pause_us: Pauses,
+    /// The pauses of the warps that took a message between hosts.
+    pub cross_host_pause_us: Pauses,
+    /// Each member's host.
+    pub hosts: BTreeMap<String, String>,
+    /// For each member, the calls that it made and the guest kernel lacks, and how often.
+    pub unsupported_calls: BTreeMap<String, BTreeMap<String, u64>>,
+    pub notices: Vec<Notice>,
+}
+
+/// The real time that warps took, in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Pauses {
+    pub count: u64,
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+/// A crash, a full disk or the like.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = MemberNotice)]
+pub struct Notice {
+    pub at_ns: u64,
+    pub member: String,
+    pub text: String,
+}
+
+impl Report {
+    /// Sums up a whole cluster's record. `retries` has a reason for each attempt before this one.
+    pub fn new(name: String, record: &Record, hosts: BTreeMap<String, String>, retries: Vec<String>) -> Self {
+        let seconds = |ns: u64| ns as f64 / 1e9;
+        let members = || record.members.iter();
+        let notices = members().flat_map(|member| member.notices.iter().map(move |notice| (member, notice)));
+        let mut notices: Vec<_> = notices
+            .map(|(member, notice)| Notice {
+                at_ns: notice.at_ns,
+                member: member.name.clone(),
+                text: notice.text.clone(),
+            })
+            .collect();
+        notices.sort_by_key(|notice| notice.at_ns);
+        Self {
+            name,
+            outcome: record.outcome.unwrap_or(Outcome::ClusterFailed),
+            reason: record.reason.clone(),
+            culprit: record.culprit.clone(),
+            attempts: retries.len() as u32 + 1,
+            cluster_seconds: seconds(record.clock_ns),
+            wall_seconds: seconds(record.wall_ns),
+            warps: record.warps,
+            idle_seconds: seconds(record.idle_ns),
+            skipped_seconds: seconds(record.skipped_ns),
+            exit_codes: members().filter_map(|member| Some((member.name.clone(), member.exit_code?))).collect(),
+            retries,
+            declined: record.declined,
+            pause_us: (&record.pauses).into(),
+            cross_host_pause_us: (&record.cross_host_pauses).into(),
+            hosts,
+            unsupported_calls: members()
+                .filter(|member| !member.unsupported.is_empty())
+                .map(|member| (member.name.clone(), member.unsupported.clone()))
+                .collect(),
+            notices,
+        }
+    }
+}
+
+impl From<&Histogram> for Pauses {
+    fn from(pauses: &Histogram) -> Self {
+        let micros = |share| pauses.quantile_ns(share) as f64 / 1e3;
+        Self { count: pauses.count(), p50: micros(0.5), p99: micros(0.99), max: micros(1.0) }
+    }
+}

@@ -1,0 +1,74 @@
+//! The WebSocket that carries a command's input and output, or a forwarded connection.
+//!
+//! Every message is binary, and its first byte says what the rest is.
+
+use crate::{Error, ErrorKind, Result};
+use bytes::Bytes;
+use futures_util::{Sink, SinkExt, Stream, StreamExt, future};
+use std::pin::Pin;
+use tokio_tungstenite::{WebSocketStream, tungstenite::Message};
+
+/// An open WebSocket to a controller.
+pub type Socket = WebSocketStream<reqwest::Upgraded>;
+pub type FrameSink = Pin<Box<dyn Sink<Frame, Error = Error> + Send>>;
+pub type FrameStream = Pin<Box<dyn Stream<Item = Result<Frame>> + Send>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame {
+    /// 0, from the caller: a command's input, or bytes for a port.
+    Input(Bytes),
+    /// 1: a command's standard output, or bytes from a port.
+    Output(Bytes),
+    /// 2: a command's standard error.
+    Errors(Bytes),
+    /// 3, from the caller: no more input will come.
+    InputEnd,
+    /// 4, last: a command's exit code in JSON, or 0 when a port's connection has closed.
+    Exit(i32),
+    /// 5, last: an [`Error`] in JSON.
+    Failed(Error),
+}
+
+impl Frame {
+    pub fn encode(&self) -> Bytes {
+        let tagged = |tag: u8, rest: &[u8]| Bytes::from([&[tag], rest].concat());
+        match self {
+            Self::Input(bytes) => tagged(0, bytes),
+            Self::Output(bytes) => tagged(1, bytes),
+            Self::Errors(bytes) => tagged(2, bytes),
+            Self::InputEnd => tagged(3, &[]),
+            Self::Exit(code) => tagged(4, code.to_string().as_bytes()),
+            Self::Failed(error) => tagged(5, &serde_json::to_vec(error).expect("an error is plain data")),
+        }
+    }
+
+    pub fn decode(message: &Bytes) -> Result<Self> {
+        Ok(match message.first() {
+            Some(0) => Self::Input(message.slice(1..)),
+            Some(1) => Self::Output(message.slice(1..)),
+            Some(2) => Self::Errors(message.slice(1..)),
+            Some(3) => Self::InputEnd,
+            Some(4) => Self::Exit(serde_json::from_slice(&message[1..])?),
+            Some(5) => Self::Failed(serde_json::from_slice(&message[1..])?),
+            _ => return Err(ErrorKind::BadInput.because("a message must start with a byte from 0 to 5")),
+        })
+    }
+}
+
+/// Speaks [`Frame`]s on a socket. A stream that ends with no `Exit` or `Failed` was cut off.
+pub fn frames(socket: Socket) -> (FrameSink, FrameStream) {
+    let (sink, stream) = socket.split();
+    let sink = sink.sink_map_err(broken).with(|frame: Frame| future::ok(Message::Binary(frame.encode())));
+    let stream = stream.filter_map(|message| {
+        future::ready(match message {
+            Ok(Message::Binary(bytes)) => Some(Frame::decode(&bytes)),
+            Ok(_) => None,
+            Err(error) => Some(Err(broken(error))),
+        })
+    });
+    (Box::pin(sink), Box::pin(stream))
+}
+
+pub fn broken(error: impl std::fmt::Display) -> Error {
+    ErrorKind::Unavailable.because(format!("the connection to the farm broke: {error}"))
+}

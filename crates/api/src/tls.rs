@@ -1,0 +1,137 @@
+//! A farm's TLS identity, derived from its token.
+//!
+//! Every holder of the token computes the same certificate authority, so both ends of a connection can prove that
+//! they belong to the farm and nobody has to hand out certificates. Certificates are valid at any date, since hosts'
+//! dates may differ.
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
+use rustls::{
+    ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
+    client::{
+        WebPkiServerVerifier,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
+    server::WebPkiClientVerifier,
+};
+use std::sync::Arc;
+
+/// The name in every node's certificate, whatever its address.
+pub const SERVER_NAME: &str = "lockstep.invalid";
+/// Anyone can test guesses at the token against a certificate, so a short one is refused.
+pub const MIN_TOKEN_BYTES: usize = 24;
+
+/// RFC 8410's PKCS #8 wrapping of an Ed25519 seed.
+const ED25519_PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+const WELL_FORMED: &str = "derived keys and certificates are well formed";
+
+fn derive_key(purpose: &str, token: &str) -> KeyPair {
+    let seed = blake3::derive_key(purpose, token.as_bytes());
+    let der = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], &seed].concat());
+    KeyPair::from_pkcs8_der_and_sign_algo(&der, &rcgen::PKCS_ED25519).expect(WELL_FORMED)
+}
+
+fn authority(token: &str) -> CertifiedIssuer<'static, KeyPair> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Lockstep farm");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    CertifiedIssuer::self_signed(params, derive_key("lockstep farm authority v1", token)).expect(WELL_FORMED)
+}
+
+/// The authority's certificate, for clients such as `curl` that cannot derive it.
+pub fn authority_pem(token: &str) -> String {
+    authority(token).pem()
+}
+
+struct Identity {
+    provider: Arc<CryptoProvider>,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+fn identity(token: &str) -> Identity {
+    let (authority, key) = (authority(token), derive_key("lockstep farm node v1", token));
+    let mut params = CertificateParams::new([SERVER_NAME.to_owned()]).expect(WELL_FORMED);
+    params.use_authority_key_identifier_extension = true;
+    let mut roots = RootCertStore::empty();
+    roots.add(authority.der().clone()).expect(WELL_FORMED);
+    Identity {
+        provider: Arc::new(rustls::crypto::ring::default_provider()),
+        roots: Arc::new(roots),
+        chain: vec![params.signed_by(&key, &authority).expect(WELL_FORMED).der().clone()],
+        key: PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
+    }
+}
+
+/// For streams between agents: the client must show the farm's certificate too.
+pub fn server_config(token: &str) -> Arc<ServerConfig> {
+    server(token, true)
+}
+
+/// For the HTTP API, whose clients show the token itself.
+pub fn api_server_config(token: &str) -> Arc<ServerConfig> {
+    server(token, false)
+}
+
+fn server(token: &str, needs_certificate: bool) -> Arc<ServerConfig> {
+    let Identity { provider, roots, chain, key } = identity(token);
+    let verifier = match needs_certificate {
+        true => WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build().expect(WELL_FORMED),
+        false => WebPkiClientVerifier::no_client_auth(),
+    };
+    let builder = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let builder = builder.expect(WELL_FORMED).with_client_cert_verifier(verifier);
+    Arc::new(builder.with_single_cert(chain, key).expect(WELL_FORMED))
+}
+
+/// Trusts the farm's nodes, at any address, and nobody else.
+pub fn client_config(token: &str) -> Arc<ClientConfig> {
+    let Identity { provider, roots, chain, key } = identity(token);
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build().expect(WELL_FORMED);
+    let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let builder = builder.expect(WELL_FORMED).dangerous().with_custom_certificate_verifier(Arc::new(AnyNode(verifier)));
+    Arc::new(builder.with_client_auth_cert(chain, key).expect(WELL_FORMED))
+}
+
+/// The usual checks, against [`SERVER_NAME`] in place of the address that was dialled.
+#[derive(Debug)]
+struct AnyNode(Arc<WebPkiServerVerifier>);
+
+impl ServerCertVerifier for AnyNode {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _dialled: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let name = ServerName::try_from(SERVER_NAME).expect(WELL_FORMED);
+        self.0.verify_server_cert(end_entity, intermediates, &name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}

@@ -1,0 +1,86 @@
+//! The form in which files, folders and images travel: a tar archive with one top entry, named by its BLAKE3 digest.
+
+use crate::{ByteStream, ErrorKind, Result};
+use std::{
+    fs::File,
+    io::{self, BufWriter, Read, Seek},
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+/// The top entry's name. A later form of the archive would use another.
+const ROOT: &str = "v1";
+
+/// Whether this could be a digest, and so is safe as a file name.
+pub fn is_digest(text: &str) -> bool {
+    text.len() == 64 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+/// Packs a file or folder into an unnamed temporary file, and gives its digest.
+///
+/// Modes and modification times are kept: Python, for one, checks its cached byte code against them.
+pub fn pack(source: &Path) -> Result<(File, String)> {
+    let packed = || -> io::Result<_> {
+        let source = source.canonicalize()?;
+        let mut archive = tar::Builder::new(BufWriter::new(tempfile::tempfile()?));
+        for entry in walkdir::WalkDir::new(&source).sort_by_file_name() {
+            let entry = entry?;
+            let inside = entry.path().strip_prefix(&source).map_err(io::Error::other)?;
+            let name: PathBuf = Path::new(ROOT).join(inside).components().collect();
+            let (metadata, mut header) = (entry.metadata()?, tar::Header::new_gnu());
+            header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
+            header.set_mode(metadata.permissions().mode() & 0o7777);
+            header.set_mtime(metadata.mtime().try_into().unwrap_or(0));
+            if metadata.is_symlink() {
+                archive.append_link(&mut header, name, entry.path().read_link()?)?;
+            } else if metadata.is_file() {
+                archive.append_data(&mut header, name, File::open(entry.path())?.take(metadata.len()))?;
+            } else if metadata.is_dir() {
+                archive.append_data(&mut header, name, io::empty())?;
+            }
+        }
+        let mut file = archive.into_inner()?.into_inner()?;
+        file.rewind()?;
+        let digest = blake3::Hasher::new().update_reader(&file)?.finalize().to_string();
+        file.rewind()?;
+        Ok((file, digest))
+    };
+    packed().map_err(|error| ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display())))
+}
+
+/// Unpacks an upload into an empty folder. [`content`] then gives the file or folder that was packed.
+pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
+    let mut archive = tar::Archive::new(archive);
+    archive.set_preserve_permissions(true);
+    // Set-id bits mean nothing to a guest, which is root, and would be a danger to the host.
+    archive.set_mask(0o6000);
+    archive.unpack(folder)?;
+    // A link here would be followed on the host.
+    match content(folder).symlink_metadata() {
+        Ok(top) if !top.is_symlink() => Ok(()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the upload has no file or folder named {ROOT}"))),
+    }
+}
+
+pub fn content(folder: &Path) -> PathBuf {
+    folder.join(ROOT)
+}
+
+/// Unpacks a cluster's output, which is one tar archive after another, one for each part.
+pub async fn unpack_output(archives: ByteStream, folder: PathBuf) -> Result<()> {
+    let reader = SyncIoBridge::new(StreamReader::new(archives));
+    let unpacked = tokio::task::spawn_blocking(move || {
+        std::fs::create_dir_all(&folder)?;
+        let mut archives = tar::Archive::new(reader);
+        archives.set_ignore_zeros(true);
+        archives.set_preserve_mtime(false);
+        archives.unpack(folder)
+    });
+    unpacked.await?.map_err(|error| {
+        // Whether to try again depends on whether it was the download that failed.
+        let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        let download = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
+        download.unwrap_or_else(|| crate::Error::with_causes(ErrorKind::Internal, &error))
+    })
+}
