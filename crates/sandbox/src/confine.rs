@@ -1,0 +1,80 @@
+//! What the warden, an init and a guest each give up.
+
+use crate::{Doing, raw};
+use nix::sys::signal::SigSet;
+use rustix::{
+    process::{self, Gid, Pid, Resource, Rlimit, Uid},
+    thread::{self, CapabilitySet, CapabilitySets, CpuSet, UnshareFlags},
+};
+use std::{
+    fs, io,
+    os::fd::{BorrowedFd, RawFd},
+};
+
+/// The most host processes in a cluster and all its forks together, on one host.
+pub const MAX_FAMILY_PROCESSES: u64 = 8192;
+/// The user and group of guests whose agent is root. Root is exempt from the process limit, and owns secrets.
+pub const NOBODY: u32 = 65_534;
+/// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
+pub const DESCRIPTOR_LIMIT: RawFd = 256;
+
+/// Enters a mount namespace and an empty network namespace.
+pub fn warden(as_root: bool) -> io::Result<()> {
+    // When the host runs out of memory, it should take a guest and not the agent.
+    fs::write("/proc/self/oom_score_adj", "1000").doing("raising the out-of-memory score")?;
+    if !as_root {
+        let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
+        raw::unshare(UnshareFlags::NEWUSER).doing("making a user namespace")?;
+        fs::write("/proc/self/setgroups", "deny").doing("setting up a user namespace")?;
+        fs::write("/proc/self/uid_map", format!("0 {user} 1"))?;
+        fs::write("/proc/self/gid_map", format!("0 {group} 1"))?;
+    }
+    raw::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWNET).doing("making mount and network namespaces")
+}
+
+/// Leaves the host's files and every privilege behind. The host counts processes per user namespace.
+pub fn init(as_root: bool, empty: BorrowedFd) -> io::Result<()> {
+    thread::set_name(c"lockstep-init")?;
+    if as_root {
+        let (user, group) = (Uid::from_raw(NOBODY), Gid::from_raw(NOBODY));
+        thread::set_thread_groups(&[])?;
+        thread::set_thread_res_gid(group, group, group)?;
+        thread::set_thread_res_uid(user, user, user)?;
+    }
+    raw::unshare(UnshareFlags::NEWUSER).doing("making a user namespace")?;
+    process::fchdir(empty)?;
+    process::chroot(".")?;
+    let none = CapabilitySet::empty();
+    thread::set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })?;
+    Ok(())
+}
+
+/// The last step before the seccomp filter and the exec.
+pub fn guest(cpu: Option<usize>) -> io::Result<()> {
+    SigSet::empty().thread_set_mask()?;
+    raw::schedule_as_batch()?;
+    if let Some(cpu) = cpu {
+        pin(None, cpu).doing(format_args!("moving to CPU {cpu}"))?;
+    }
+    for (resource, most) in [
+        (Resource::Nproc, MAX_FAMILY_PROCESSES),
+        (Resource::Sigpending, 4 * MAX_FAMILY_PROCESSES),
+        (Resource::Nofile, DESCRIPTOR_LIMIT as u64),
+        (Resource::Memlock, 0),
+        // Unlike zero, one also stops a dump into a pipe.
+        (Resource::Core, 1),
+    ] {
+        let limit = Some(process::getrlimit(resource).maximum.map_or(most, |hard| hard.min(most)));
+        process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?;
+    }
+    Ok(())
+}
+
+pub fn pin(pid: Option<Pid>, cpu: usize) -> rustix::io::Result<()> {
+    if cpu >= CpuSet::MAX_CPU {
+        return Err(rustix::io::Errno::INVAL);
+    }
+    let mut cpus = CpuSet::new();
+    cpus.set(cpu);
+    thread::sched_setaffinity(pid, &cpus)
+}

@@ -1,0 +1,89 @@
+//! The host calls that a guest may make. Any other kills its process. None of them names another process.
+
+use crate::confine::DESCRIPTOR_LIMIT;
+use libc::*;
+use lockstep_device::layout::{CONTROL_FD, FILES_FD, FORK_FDS, MEMORY_FD};
+use seccompiler::{
+    BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule, TargetArch,
+};
+use std::collections::BTreeMap;
+
+const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
+
+/// Allowed with any arguments.
+const PLAIN: &[c_long] = &[
+    SYS_munmap,
+    SYS_mprotect,
+    SYS_mremap,
+    SYS_madvise,
+    SYS_msync,
+    SYS_mincore,
+    SYS_timer_settime,
+    SYS_rt_sigaction,
+    SYS_rt_sigprocmask,
+    SYS_rt_sigreturn,
+    SYS_sigaltstack,
+    SYS_exit_group,
+    SYS_newfstatat,
+    SYS_fstat,
+    SYS_readlinkat,
+    SYS_getdents64,
+    SYS_pread64,
+    SYS_getrusage,
+    SYS_sched_yield,
+    SYS_restart_syscall,
+];
+
+/// An argument's index, and how its low 32 bits must compare with a value.
+type Test = (u8, SeccompCmpOp, c_int);
+
+fn is(argument: u8, value: c_int) -> Test {
+    (argument, SeccompCmpOp::Eq, value)
+}
+
+fn lacks(argument: u8, bits: c_int) -> Test {
+    (argument, SeccompCmpOp::MaskedEq(bits as u64), 0)
+}
+
+/// A descriptor that the guest opened or was sent, as opposed to one it started with.
+fn is_own_descriptor(argument: u8) -> Test {
+    (argument, SeccompCmpOp::Gt, FILES_FD)
+}
+
+/// Each row allows a call whose arguments pass all the row's tests.
+fn guarded() -> Vec<(c_long, Vec<Test>)> {
+    let mut rows = vec![
+        // Anonymous shared memory would escape the memory cap, and leak between a guest and its copies.
+        (SYS_mmap, vec![lacks(3, MAP_ANONYMOUS)]),
+        (SYS_mmap, vec![lacks(3, MAP_SHARED | MAP_HUGETLB)]),
+        (SYS_futex, vec![lacks(1, !(FUTEX_WAIT | FUTEX_WAKE | FUTEX_PRIVATE_FLAG))]),
+        (SYS_clock_gettime, vec![is(0, CLOCK_MONOTONIC)]),
+        (SYS_timer_create, vec![is(0, CLOCK_MONOTONIC)]),
+        (SYS_prctl, vec![is(0, PR_SET_SYSCALL_USER_DISPATCH)]),
+        (SYS_prctl, vec![is(0, PR_SET_TSC)]),
+        (SYS_clone, vec![is(0, CLONE_PARENT | SIGCHLD)]),
+        (SYS_openat, vec![lacks(2, O_ACCMODE | O_CREAT | O_TRUNC | (O_TMPFILE & !O_DIRECTORY))]),
+        (SYS_close, vec![is_own_descriptor(0)]),
+        (SYS_pwrite64, vec![is(0, MEMORY_FD)]),
+        (SYS_fallocate, vec![is(0, MEMORY_FD)]),
+        (SYS_lseek, vec![is(0, MEMORY_FD)]),
+        (SYS_recvmsg, vec![is(0, CONTROL_FD)]),
+        (SYS_sendto, vec![is(0, CONTROL_FD)]),
+        (SYS_write, vec![is(0, STDERR_FILENO)]),
+        (SYS_execveat, vec![is(0, DESCRIPTOR_LIMIT)]),
+    ];
+    rows.extend(FORK_FDS.map(|fd| (SYS_dup3, vec![is_own_descriptor(0), is(1, fd)])));
+    rows
+}
+
+pub fn allowlist() -> Result<BpfProgram, BackendError> {
+    let mut rules: BTreeMap<_, _> = PLAIN.iter().map(|&call| (call, Vec::new())).collect();
+    for (call, tests) in guarded() {
+        let conditions = tests.into_iter().map(|(argument, comparison, value)| {
+            SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
+        });
+        rules.entry(call).or_default().push(SeccompRule::new(conditions.collect::<Result<_, _>>()?)?);
+    }
+    SeccompFilter::new(rules, SeccompAction::KillProcess, SeccompAction::Allow, TargetArch::x86_64)?.try_into()
+}

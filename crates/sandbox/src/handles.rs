@@ -1,0 +1,181 @@
+//! The agent's handles on the warden and on inits.
+
+use crate::{
+    Doing, Member, MemoryFile, raw,
+    wire::{self, Answer, ToInit, ToWarden, Tree},
+};
+use rustix::{
+    fs::{self, MemfdFlags, SealFlags},
+    net::{self, RecvFlags, SendFlags, Shutdown},
+    process::{self, Pid, Resource, Rlimit},
+};
+use std::{
+    collections::HashMap,
+    fs::File,
+    io::{self, Write},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::process::CommandExt,
+    },
+    path::Path,
+    process::{Child, Command, Stdio},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+/// Starts families of guests. An agent needs one, and clones share it.
+#[derive(Clone)]
+pub struct Sandbox {
+    kernel: Arc<File>,
+    warden: Arc<Mutex<Warden>>,
+}
+
+struct Warden {
+    socket: OwnedFd,
+    process: Child,
+}
+
+/// A cluster's members on this host, with all their copies. It lasts as long as any of them.
+#[derive(Clone)]
+pub struct Family(Arc<Shared>);
+
+struct Shared {
+    sandbox: Sandbox,
+    init: OwnedFd,
+    init_pid: Pid,
+    trees: Mutex<HashMap<Tree, Arc<OwnedFd>>>,
+    census: Mutex<Option<(Instant, Census)>>,
+}
+
+/// The host's ids of each process group's processes.
+type Census = HashMap<Pid, Vec<Pid>>;
+
+/// What a member starts with.
+#[derive(Clone, Copy)]
+pub struct Launch<'a> {
+    pub memory: &'a MemoryFile,
+    pub warp_page: BorrowedFd<'a>,
+    /// An image's root folder, or `None` for the host's system folders.
+    pub base: Option<&'a Path>,
+    /// A folder that holds the member's `files` at their guest paths.
+    pub files: Option<&'a Path>,
+    pub cpu: Option<usize>,
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Sandbox {
+    /// `kernel` is the static program that every member runs. The warden sets itself up in
+    /// the background, so a host that refuses namespaces shows in [`family`](Self::family).
+    pub fn start(kernel: &[u8]) -> io::Result<Self> {
+        // Each member takes a few of the agent's descriptors, and the usual soft limit is only 1,024.
+        let hard = process::getrlimit(Resource::Nofile).maximum;
+        process::setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard })?;
+        let warden = Warden::start()?;
+        let mut image = File::from(fs::memfd_create("guest", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+        image.write_all(kernel)?;
+        fs::fcntl_add_seals(&image, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
+        Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)) })
+    }
+
+    /// Makes the namespaces for a new cluster.
+    pub fn family(&self) -> io::Result<Family> {
+        let init = self.ask(&ToWarden::Family, &[self.kernel.as_fd()])?;
+        let (answer, enclosed) = wire::receive::<Answer>(&init, RecvFlags::empty()).doing("starting a sandbox")?;
+        answer.map_err(io::Error::other)?;
+        let init_pid = enclosed.sender.ok_or_else(|| io::Error::other("the sandbox's init gave no process id"))?;
+        let (trees, census) = Default::default();
+        Ok(Family(Arc::new(Shared { sandbox: self.clone(), init, init_pid, trees, census })))
+    }
+
+    fn ask(&self, request: &ToWarden, fds: &[BorrowedFd]) -> io::Result<OwnedFd> {
+        let mut warden = lock(&self.warden);
+        if warden.process.try_wait()?.is_some() {
+            *warden = Warden::start()?;
+        }
+        wire::send(&warden.socket, request, fds, SendFlags::empty()).doing("reaching the sandbox")?;
+        let (answer, enclosed) =
+            wire::receive::<Answer>(&warden.socket, RecvFlags::empty()).doing("reaching the sandbox")?;
+        answer.map_err(io::Error::other)?;
+        enclosed.exactly().map(|[fd]| fd)
+    }
+}
+
+impl Warden {
+    fn start() -> io::Result<Self> {
+        let (socket, warden_end) = wire::pair()?;
+        let process = Command::new("/proc/self/exe")
+            .arg0(raw::WARDEN_NAME)
+            .env_clear()
+            .stdin(warden_end)
+            .stdout(Stdio::null())
+            // Ctrl-C is the agent's to handle.
+            .process_group(0)
+            .spawn()
+            .doing("starting the sandbox")?;
+        Ok(Self { socket, process })
+    }
+}
+
+impl Drop for Warden {
+    fn drop(&mut self) {
+        let _ = net::shutdown(&self.socket, Shutdown::Both);
+        let _ = self.process.wait();
+    }
+}
+
+impl Family {
+    /// Starts a member, without waiting for it. If it cannot start, [`Member::death`] says why.
+    pub fn launch(&self, launch: Launch) -> io::Result<Member> {
+        let base = self.tree(launch.base, Tree::HostBase)?;
+        let files = self.tree(launch.files, Tree::Empty)?;
+        let (control, guest_end) = wire::pair()?;
+        let given = [launch.memory.as_fd(), launch.warp_page, guest_end.as_fd(), base.as_fd(), files.as_fd()];
+        let line = self.admit(&ToInit::Launch { cpu: launch.cpu }, &given)?;
+        Ok(Member::new(self.clone(), line, control))
+    }
+
+    fn tree(&self, folder: Option<&Path>, otherwise: Tree) -> io::Result<Arc<OwnedFd>> {
+        let tree = folder.map(std::path::absolute).transpose()?.map_or(otherwise, |path| Tree::Folder(path.into()));
+        let mut trees = lock(&self.0.trees);
+        if let Some(open) = trees.get(&tree) {
+            return Ok(open.clone());
+        }
+        let open = Arc::new(self.0.sandbox.ask(&ToWarden::Tree(tree.clone()), &[])?);
+        trees.insert(tree, open.clone());
+        Ok(open)
+    }
+
+    /// Tells the init of a new member, and returns the member's line.
+    pub(crate) fn admit(&self, request: &ToInit, fds: &[BorrowedFd]) -> io::Result<OwnedFd> {
+        let (line, init_end) = wire::pair()?;
+        wire::send(&self.0.init, request, &[&[init_end.as_fd()], fds].concat(), SendFlags::empty())
+            .doing("reaching the sandbox")?;
+        Ok(line)
+    }
+
+    /// One listing covers the whole family, so members that can bear it share one up to `max_age` old.
+    pub(crate) fn processes_in(&self, group: Pid, max_age: Duration) -> io::Result<Vec<Pid>> {
+        let mut slot = lock(&self.0.census);
+        let fresh = slot.take().filter(|(taken, census)| taken.elapsed() < max_age && census.contains_key(&group));
+        let (_, census) = slot.insert(match fresh {
+            Some(fresh) => fresh,
+            None => (Instant::now(), self.take_census()?),
+        });
+        Ok(census.get(&group).cloned().unwrap_or_default())
+    }
+
+    fn take_census(&self) -> io::Result<Census> {
+        let init = self.0.init_pid.as_raw_pid();
+        let children = std::fs::read_to_string(format!("/proc/{init}/task/{init}/children"))?;
+        let mut census = Census::new();
+        for pid in children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)) {
+            if let Ok(group) = process::getpgid(Some(pid)) {
+                census.entry(group).or_default().push(pid);
+            }
+        }
+        Ok(census)
+    }
+}

@@ -1,0 +1,245 @@
+//! The first process of a family's PID namespace, and the parent of all its guests' processes.
+//!
+//! A member is a process group. Guests cannot change groups, so every process is always in
+//! some member's. When this process ends, the host kills everything in the namespace.
+
+use crate::{
+    confine, raw,
+    wire::{self, Answer, Enclosed, News, ToInit},
+};
+use lockstep_device::layout::MAX_PROCESSES;
+use nix::sys::{
+    signal::{self, SigSet},
+    signalfd::{SfdFlags, SignalFd},
+};
+use rustix::{
+    buffer::spare_capacity,
+    event::epoll::{self, EventData, EventFlags},
+    io::retry_on_intr,
+    net::{RecvFlags, SendFlags},
+    pipe::{self, PipeFlags},
+    process::{self, Pid, PidfdFlags, Signal, WaitOptions, WaitStatus},
+    thread::UnshareFlags,
+};
+use seccompiler::BpfProgram;
+use std::{
+    collections::BTreeMap,
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+};
+
+/// Event keys. A member's is its number, which counts up from `FIRST_MEMBER`.
+const AGENT: u64 = 0;
+const CHILD_ENDED: u64 = 1;
+const FIRST_MEMBER: u64 = 2;
+
+#[derive(Default)]
+struct Member {
+    /// To the agent. It is gone once the agent has dropped the member.
+    line: Option<OwnedFd>,
+    /// A copy's control socket. It is read to its end even after the line has closed,
+    /// since a process that is left unclaimed would stay in its source's group.
+    arrivals: Option<OwnedFd>,
+    group: Option<Pid>,
+    cpu: Option<usize>,
+    joined: u32,
+    reported: u32,
+    dead: bool,
+}
+
+struct Init<'a> {
+    kernel: BorrowedFd<'a>,
+    filter: &'a BpfProgram,
+    events: OwnedFd,
+    /// The two ends of the pipe that is every guest's standard error.
+    last_words: (OwnedFd, OwnedFd),
+    members: BTreeMap<u64, Member>,
+    next_member: u64,
+}
+
+/// Serves the agent until it closes the socket.
+pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram) -> io::Result<()> {
+    let child_ended = SigSet::from(signal::SIGCHLD);
+    child_ended.thread_block()?;
+    let signals = SignalFd::with_flags(&child_ended, SfdFlags::SFD_NONBLOCK)?;
+    let mut init = Init {
+        kernel,
+        filter,
+        events: epoll::create(epoll::CreateFlags::empty())?,
+        last_words: pipe::pipe_with(PipeFlags::NONBLOCK)?,
+        members: BTreeMap::new(),
+        next_member: FIRST_MEMBER,
+    };
+    init.watch(agent, AGENT)?;
+    init.watch(&signals, CHILD_ENDED)?;
+    wire::send(agent, &Answer::Ok(()), &[], SendFlags::empty())?;
+    let mut ready = Vec::with_capacity(64);
+    loop {
+        retry_on_intr(|| epoll::wait(&init.events, spare_capacity(&mut ready), None))?;
+        for event in ready.drain(..) {
+            match event.data.u64() {
+                AGENT => {
+                    let (request, enclosed) = wire::receive(agent, RecvFlags::empty())?;
+                    init.admit(request, enclosed)?;
+                }
+                CHILD_ENDED => {
+                    signals.read_signal()?;
+                    init.reap()?;
+                }
+                member => init.serve(member),
+            }
+        }
+    }
+}
+
+impl Init<'_> {
+    fn watch(&self, fd: impl AsFd, key: u64) -> io::Result<()> {
+        Ok(epoll::add(&self.events, fd, EventData::new_u64(key), EventFlags::IN)?)
+    }
+
+    fn admit(&mut self, request: ToInit, mut enclosed: Enclosed) -> io::Result<()> {
+        if enclosed.descriptors.is_empty() {
+            return Ok(());
+        }
+        let (number, line) = (self.next_member, enclosed.descriptors.remove(0));
+        self.next_member += 1;
+        self.watch(&line, number)?;
+        let mut member = Member { line: Some(line), ..Member::default() };
+        let started = match request {
+            ToInit::Launch { cpu } => self.launch(enclosed, cpu).and_then(|pid| self.join(&mut member, pid)),
+            ToInit::Adopt { cpu } => enclosed.exactly().and_then(|[arrivals]| {
+                member.cpu = cpu;
+                self.watch(member.arrivals.insert(arrivals), number)
+            }),
+        };
+        if let Err(error) = started {
+            member.die(format!("its host process could not start: {error}"));
+        }
+        self.members.insert(number, member);
+        Ok(())
+    }
+
+    fn launch(&self, enclosed: Enclosed, cpu: Option<usize>) -> io::Result<Pid> {
+        let given: [OwnedFd; 5] = enclosed.exactly()?;
+        if let Some(child) = raw::fork(UnshareFlags::empty())? {
+            return Ok(child);
+        }
+        // The parent does this too, so it is done whichever of them runs first.
+        let _ = process::setpgid(None, None);
+        let standard = [self.last_words.1.as_fd(); 3];
+        let descriptors: Vec<_> = standard.into_iter().chain(given.iter().map(AsFd::as_fd)).collect();
+        raw::exec(self.kernel, confine::DESCRIPTOR_LIMIT, &descriptors, || {
+            confine::guest(cpu)?;
+            seccompiler::apply_filter(self.filter).map_err(io::Error::other)
+        })
+    }
+
+    /// Moves a process into a member's group. The first one leads it.
+    fn join(&mut self, member: &mut Member, pid: Pid) -> io::Result<()> {
+        let group = member.group.unwrap_or(pid);
+        let moved = process::setpgid(Some(pid), Some(group));
+        if process::getpgid(Some(pid))? != group {
+            return Ok(moved?);
+        }
+        member.joined += 1;
+        if member.group.replace(group).is_none() {
+            // A group's number is free for reuse once its last process is gone.
+            self.members.values_mut().filter(|old| old.group == Some(group)).for_each(|old| old.group = None);
+            member.report_joined(&[process::pidfd_open(pid, PidfdFlags::empty())?.as_fd()]);
+        }
+        Ok(member.cpu.map_or(Ok(()), |cpu| confine::pin(Some(pid), cpu))?)
+    }
+
+    /// Takes in the processes of a copy that have announced themselves, and kills a member that the agent dropped.
+    fn serve(&mut self, number: u64) {
+        let Some(mut member) = self.members.remove(&number) else { return };
+        while let Some(arrivals) = &member.arrivals {
+            match wire::receive::<u8>(arrivals, RecvFlags::DONTWAIT) {
+                Ok((_, Enclosed { sender: Some(pid), .. })) if (member.joined as usize) < MAX_PROCESSES => {
+                    if let Err(error) = self.join(&mut member, pid) {
+                        let _ = process::kill_process(pid, Signal::KILL);
+                        member.die(format!("a process of its copy could not be taken over: {error}"));
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                _ => self.forget(&mut member.arrivals),
+            }
+        }
+        if member.joined > member.reported {
+            member.report_joined(&[]);
+        }
+        let closed = |line| rustix::net::recv(line, &mut [0], RecvFlags::DONTWAIT) != Err(rustix::io::Errno::AGAIN);
+        if member.line.as_ref().is_some_and(closed) {
+            self.forget(&mut member.line);
+            member.dead = true;
+        }
+        if member.dead {
+            member.kill();
+        }
+        if member.line.is_some() || member.arrivals.is_some() {
+            self.members.insert(number, member);
+        }
+    }
+
+    fn forget(&self, socket: &mut Option<OwnedFd>) {
+        // Closing is not enough while another process has the same socket open.
+        socket.take().map(|socket| epoll::delete(&self.events, socket));
+    }
+
+    fn reap(&mut self) -> io::Result<()> {
+        while let Some(pid) = raw::ended_child() {
+            let group = process::getpgid(Some(pid))?;
+            let Some((_, status)) = process::waitpid(Some(pid), WaitOptions::empty())? else { continue };
+            if status.exit_status() == Some(0) {
+                continue;
+            }
+            if let Some(member) = self.members.values_mut().find(|member| member.group == Some(group) && !member.dead) {
+                let mut words = Vec::with_capacity(1024);
+                let _ = rustix::io::read(&self.last_words.0, spare_capacity(&mut words));
+                member.die(describe(status, String::from_utf8_lossy(&words).trim()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Member {
+    fn tell(&self, news: &News, fds: &[BorrowedFd]) {
+        if let Some(line) = &self.line {
+            let _ = wire::send(line, news, fds, SendFlags::DONTWAIT);
+        }
+    }
+
+    fn report_joined(&mut self, fds: &[BorrowedFd]) {
+        self.reported = self.joined;
+        self.tell(&News::Joined(self.joined), fds);
+    }
+
+    /// The rest would wait for ever for the process that is missing, so they go too.
+    fn die(&mut self, reason: String) {
+        if !std::mem::replace(&mut self.dead, true) {
+            self.tell(&News::Died(reason), &[]);
+        }
+        self.kill();
+    }
+
+    fn kill(&self) {
+        if let Some(group) = self.group {
+            let _ = process::kill_process_group(group, Signal::KILL);
+        }
+    }
+}
+
+fn describe(status: WaitStatus, last_words: &str) -> String {
+    let how = match status.terminating_signal() {
+        Some(libc::SIGSYS) => "made a host call that the sandbox forbids".to_owned(),
+        Some(libc::SIGKILL) => "was killed on the host, which may have run out of memory".to_owned(),
+        Some(number) => match signal::Signal::try_from(number) {
+            Ok(name) => format!("died of {name}"),
+            Err(_) => format!("died of signal {number}"),
+        },
+        None => format!("exited with status {}", status.exit_status().unwrap_or_default()),
+    };
+    let colon = if last_words.is_empty() { "" } else { ": " };
+    format!("one of its host processes {how}{colon}{last_words}")
+}

@@ -1,0 +1,39 @@
+//! Starts, confines, copies and ends the host processes of guests.
+//!
+//! ```text
+//! agent ── warden            one per agent: the empty network namespace, and the read-only trees
+//!            └─ init         one per family of forks: user and PID namespaces, an empty root
+//!                 └─ guests  one process group per member, under seccomp and resource limits
+//! ```
+//!
+//! Each level ends when its socket to the agent closes, so nothing outlives the agent.
+
+mod confine;
+mod filter;
+mod handles;
+mod init;
+mod member;
+mod memory;
+#[allow(unsafe_code)]
+mod raw;
+mod trees;
+mod warden;
+mod wire;
+
+pub use confine::MAX_FAMILY_PROCESSES;
+pub use handles::{Family, Launch, Sandbox};
+pub use member::Member;
+pub use memory::MemoryFile;
+
+use std::io;
+
+/// Says what was being done when a call failed.
+trait Doing<T> {
+    fn doing(self, what: impl std::fmt::Display) -> io::Result<T>;
+}
+
+impl<T, E: Into<io::Error>> Doing<T> for Result<T, E> {
+    fn doing(self, what: impl std::fmt::Display) -> io::Result<T> {
+        self.map_err(Into::into).map_err(|error| io::Error::new(error.kind(), format!("{what}: {error}")))
+    }
+}

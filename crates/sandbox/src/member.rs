@@ -1,0 +1,138 @@
+//! The agent's handle on one member's host processes.
+
+use crate::{
+    Doing, Family, MemoryFile, confine,
+    handles::lock,
+    wire::{self, News, ToInit},
+};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
+    net::{RecvFlags, SendFlags, sockopt},
+    process::Pid,
+};
+use std::{
+    fs, io,
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    sync::{Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+/// How long a new process may go unseen by [`Member::private_bytes`].
+const CENSUS_AGE: Duration = Duration::from_millis(20);
+
+/// A running member or copy. Dropping it kills all its processes.
+pub struct Member {
+    family: Family,
+    line: OwnedFd,
+    control: OwnedFd,
+    known: Mutex<Known>,
+}
+
+/// What the init has said so far.
+#[derive(Default)]
+struct Known {
+    group: Option<Pid>,
+    joined: u32,
+    death: Option<String>,
+}
+
+impl Member {
+    pub(crate) fn new(family: Family, line: OwnedFd, control: OwnedFd) -> Self {
+        Self { family, line, control, known: Mutex::default() }
+    }
+
+    /// Why the member is dead, if a process of its ended abnormally. It does not block.
+    pub fn death(&self) -> Option<String> {
+        self.known().death.clone()
+    }
+
+    /// Hands a parked member the descriptors of its copy. The caller must then pass it `Phase::Fork`,
+    /// and wait for [`await_processes`](Self::await_processes) on the copy before either runs.
+    pub fn fork(&self, memory: &MemoryFile, warp_page: BorrowedFd, cpu: Option<usize>) -> io::Result<Member> {
+        let (control, guest_end) = wire::pair()?;
+        sockopt::set_socket_passcred(&control, true)?;
+        let line = self.family.admit(&ToInit::Adopt { cpu }, &[control.as_fd()])?;
+        wire::send(&self.control, &0u8, &[memory.as_fd(), warp_page, guest_end.as_fd()], SendFlags::DONTWAIT)
+            .doing("handing a member its copy's descriptors")?;
+        Ok(Self::new(self.family.clone(), line, control))
+    }
+
+    /// Waits until `count` processes of a copy have left their source's care.
+    pub fn await_processes(&self, count: u32, timeout: Duration) -> io::Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            match &*self.known() {
+                Known { death: Some(reason), .. } => return Err(io::Error::other(reason.clone())),
+                Known { joined, .. } if *joined >= count => return Ok(()),
+                _ => {}
+            }
+            let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+            if poll(&mut [PollFd::new(&self.line, PollFlags::IN)], left.as_ref()) == Ok(0) {
+                return Err(io::Error::new(io::ErrorKind::TimedOut, "a member's processes did not all arrive"));
+            }
+        }
+    }
+
+    /// The host's ids of the member's processes.
+    pub fn processes(&self) -> io::Result<Vec<Pid>> {
+        self.listed(Duration::ZERO)
+    }
+
+    /// The memory that its processes hold outside the memory file, page tables included.
+    /// A page that several processes share since a fork counts for each.
+    pub fn private_bytes(&self) -> io::Result<u64> {
+        let of_process = |pid: &Pid| {
+            let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_pid())).unwrap_or_default();
+            ["RssAnon:", "VmSwap:", "VmPTE:"].iter().filter_map(|name| field::<u64>(&status, name)).sum::<u64>()
+        };
+        Ok(self.listed(CENSUS_AGE)?.iter().map(of_process).sum::<u64>() * 1024)
+    }
+
+    /// Moves a parked member to one CPU.
+    pub fn pin(&self, cpu: usize) -> io::Result<()> {
+        self.processes()?.into_iter().try_for_each(|pid| match confine::pin(Some(pid), cpu) {
+            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Err(error) => Err(error.into()),
+        })
+    }
+
+    fn listed(&self, max_age: Duration) -> io::Result<Vec<Pid>> {
+        let group = self.known().group;
+        group.map_or(Ok(Vec::new()), |group| self.family.processes_in(group, max_age))
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        let mut known = lock(&self.known);
+        while known.death.is_none() {
+            match wire::receive(&self.line, RecvFlags::DONTWAIT) {
+                Ok((News::Joined(count), enclosed)) => {
+                    known.joined = count;
+                    known.group = known.group.or_else(|| host_pid(enclosed.descriptors.first()?));
+                }
+                Ok((News::Died(reason), _)) => known.death = Some(reason),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(_) => known.death = Some("its sandbox was killed on the host".to_owned()),
+            }
+        }
+        known
+    }
+}
+
+/// Readable when [`Member::death`] may have something new to say.
+impl AsFd for Member {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.line.as_fd()
+    }
+}
+
+/// The init knows processes only by their ids in its own namespace.
+fn host_pid(pidfd: &OwnedFd) -> Option<Pid> {
+    let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", pidfd.as_raw_fd())).ok()?;
+    Pid::from_raw(field::<i32>(&info, "Pid:")?.max(0))
+}
+
+/// The number after `name` in a file of `/proc`.
+fn field<T: std::str::FromStr>(text: &str, name: &str) -> Option<T> {
+    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+}

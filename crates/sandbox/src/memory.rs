@@ -1,0 +1,54 @@
+//! The file that holds a member's state.
+
+use lockstep_device::layout::MEMORY_FILE_BYTES;
+use rustix::{
+    fs::{self, MemfdFlags, SealFlags, SeekFrom},
+    io::Errno,
+};
+use std::{
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+};
+
+/// A sparse file in memory, whose length nobody can change.
+#[derive(Debug)]
+pub struct MemoryFile(OwnedFd);
+
+impl MemoryFile {
+    pub fn new() -> io::Result<Self> {
+        let file = fs::memfd_create("lockstep-member", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        fs::ftruncate(&file, MEMORY_FILE_BYTES)?;
+        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok(Self(file))
+    }
+
+    /// Copies the parts that hold data. The member must be parked.
+    pub fn copy(&self) -> io::Result<Self> {
+        let copy = Self::new()?;
+        let mut offset = 0;
+        loop {
+            offset = match fs::seek(self, SeekFrom::Data(offset)) {
+                Err(Errno::NXIO) => return Ok(copy),
+                start => start?,
+            };
+            let end = fs::seek(self, SeekFrom::Hole(offset))?;
+            while offset < end {
+                let (mut target, len) = (offset, (end - offset) as usize);
+                if fs::copy_file_range(self, Some(&mut offset), &copy, Some(&mut target), len)? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+        }
+    }
+
+    /// The host memory that the file takes: the guest kernel's heap, the disk and shared mappings.
+    pub fn allocated_bytes(&self) -> io::Result<u64> {
+        Ok(fs::fstat(self)?.st_blocks.unsigned_abs() * 512)
+    }
+}
+
+impl AsFd for MemoryFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

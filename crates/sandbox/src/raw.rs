@@ -1,0 +1,129 @@
+//! The calls that no library wraps safely. This is the crate's only `unsafe`.
+
+use libc::{c_char, c_int, c_long};
+use rustix::{process::Pid, thread::UnshareFlags};
+use std::{
+    ffi::CStr,
+    io,
+    os::fd::{AsRawFd, BorrowedFd, RawFd},
+    ptr::null,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+/// The `argv[0]` under which the agent's own binary becomes the warden.
+pub const WARDEN_NAME: &str = "lockstep-sandbox";
+
+/// Set in the warden and its descendants, none of which ever starts a thread.
+static SINGLE_THREADED: AtomicBool = AtomicBool::new(false);
+
+/// Runs before `main`, so that any binary that links this crate can be its own warden, tests included.
+#[used]
+// SAFETY: glibc calls each entry of this section once, with this signature, after it has set itself up.
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn(c_int, *const *const c_char) = before_main;
+
+extern "C" fn before_main(argc: c_int, argv: *const *const c_char) {
+    // SAFETY: with `argc` at 1, `argv[0]` is a C string that lives as long as the process.
+    if argc == 1 && unsafe { CStr::from_ptr(*argv) }.to_bytes() == WARDEN_NAME.as_bytes() {
+        SINGLE_THREADED.store(true, Ordering::Relaxed);
+        // SAFETY: nothing has run yet, so no object owns an inherited descriptor.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+        exit(crate::warden::run().is_err().into());
+    }
+}
+
+fn check(result: impl Into<c_long>) -> io::Result<c_long> {
+    match result.into() {
+        -1 => Err(io::Error::last_os_error()),
+        value => Ok(value),
+    }
+}
+
+/// Ends the process without running exit handlers, which belong to the agent's `main`.
+pub fn exit(code: i32) -> ! {
+    // SAFETY: it takes no pointer and does not return.
+    unsafe { libc::_exit(code) }
+}
+
+/// Forks into new namespaces. The child gets `None`.
+pub fn fork(namespaces: UnshareFlags) -> io::Result<Option<Pid>> {
+    assert!(SINGLE_THREADED.load(Ordering::Relaxed), "only the warden and its descendants may fork");
+    let flags = (namespaces.bits() & (libc::CLONE_NEWPID | libc::CLONE_NEWUSER) as u32) | libc::SIGCHLD as u32;
+    // SAFETY: the flags share nothing with the child, and there is no other thread whose locks it could inherit.
+    let pid = check(unsafe { libc::syscall(libc::SYS_clone, c_long::from(flags), 0, 0, 0, 0) })?;
+    Ok(Pid::from_raw(pid as i32))
+}
+
+/// Chooses whether the host reaps this process's children for it.
+pub fn reap_automatically(on: bool) {
+    // SAFETY: neither disposition is a handler, so no code runs on a signal.
+    unsafe { libc::signal(libc::SIGCHLD, if on { libc::SIG_IGN } else { libc::SIG_DFL }) };
+}
+
+/// A child that has ended, left unreaped so that its process group can still be read.
+pub fn ended_child() -> Option<Pid> {
+    // SAFETY: all zeroes is a valid `siginfo_t`. The call fills it in as for SIGCHLD or leaves the id at zero.
+    unsafe {
+        let mut info: libc::siginfo_t = std::mem::zeroed();
+        libc::waitid(libc::P_ALL, 0, &raw mut info, libc::WEXITED | libc::WNOHANG | libc::WNOWAIT);
+        Pid::from_raw(info.si_pid())
+    }
+}
+
+/// Stops this process from preempting the one that wakes it.
+pub fn schedule_as_batch() -> io::Result<()> {
+    let priority = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads `priority`, which outlives it.
+    check(unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &raw const priority) }).map(drop)
+}
+
+/// Sets `MOUNT_ATTR_*` flags on a whole tree. With `owners`, file owners are seen through that user namespace.
+pub fn set_mount_flags(tree: BorrowedFd, flags: u64, owners: Option<BorrowedFd>) -> io::Result<()> {
+    let attributes = libc::mount_attr {
+        attr_set: flags | owners.map_or(0, |_| libc::MOUNT_ATTR_IDMAP),
+        attr_clr: 0,
+        propagation: libc::MS_PRIVATE,
+        userns_fd: owners.map_or(0, |fd| fd.as_raw_fd() as u64),
+    };
+    let (at, size) = (libc::AT_EMPTY_PATH | libc::AT_RECURSIVE, size_of_val(&attributes));
+    // SAFETY: the call only reads the path and `size` bytes of `attributes`, which both outlive it.
+    check(unsafe { libc::syscall(libc::SYS_mount_setattr, tree.as_raw_fd(), c"".as_ptr(), at, &attributes, size) })
+        .map(drop)
+}
+
+/// Becomes `program` with exactly `descriptors`, numbered from zero. `program` is moved to the number
+/// `program_fd` first, and `last_step` runs just before the exec. Exits with 127 if anything fails.
+pub fn exec(
+    program: BorrowedFd,
+    program_fd: RawFd,
+    descriptors: &[BorrowedFd],
+    last_step: impl FnOnce() -> io::Result<()>,
+) -> ! {
+    let attempt = || -> io::Result<c_long> {
+        let count = descriptors.len() as RawFd;
+        // SAFETY: this process has one thread and never returns from here, so the owners of the descriptors that
+        // are replaced never use them again. The exec reads only an empty path and two empty, null-ended lists.
+        unsafe {
+            let out_of_the_way = |fd: &BorrowedFd| check(libc::fcntl(fd.as_raw_fd(), libc::F_DUPFD, program_fd + 1));
+            let spares = descriptors.iter().map(out_of_the_way).collect::<io::Result<Vec<_>>>()?;
+            check(libc::dup2(out_of_the_way(&program)? as RawFd, program_fd))?;
+            for (number, spare) in (0..).zip(spares) {
+                check(libc::dup2(spare as RawFd, number))?;
+            }
+            check(libc::syscall(libc::SYS_close_range, count, u32::MAX, libc::CLOSE_RANGE_CLOEXEC))?;
+            last_step()?;
+            let none = [null::<c_char>()];
+            check(libc::syscall(libc::SYS_execveat, program_fd, c"".as_ptr(), &none, &none, libc::AT_EMPTY_PATH))
+        }
+    };
+    if let Err(error) = attempt() {
+        let _ = rustix::io::write(io::stderr(), format!("cannot start the guest kernel: {error}").as_bytes());
+    }
+    exit(127)
+}
+
+/// Enters new namespaces.
+pub fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
+    // SAFETY: only a descriptor table that is no longer shared could invalidate another thread's descriptors.
+    Ok(unsafe { rustix::thread::unshare_unsafe(namespaces - UnshareFlags::FILES) }?)
+}

@@ -1,0 +1,106 @@
+//! Messages with descriptors, between the agent, the warden and inits. Guests never write these.
+
+use rustix::{
+    io::retry_on_intr,
+    net::{
+        self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+        SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+    },
+    process::Pid,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    ffi::OsString,
+    io::{self, IoSlice, IoSliceMut},
+    mem::MaybeUninit,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+};
+
+const MAX_DESCRIPTORS: usize = 8;
+const MAX_MESSAGE_BYTES: usize = 8192;
+
+/// Each is answered with an [`Answer`] and, on success, one descriptor.
+#[derive(Serialize, Deserialize)]
+pub enum ToWarden {
+    /// Asks for a read-only tree.
+    Tree(Tree),
+    /// Starts an init and asks for the socket to it. Carries the kernel's image.
+    Family,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Tree {
+    Empty,
+    HostBase,
+    Folder(OsString),
+}
+
+pub type Answer = Result<(), String>;
+
+/// Each carries the member's line first. Closing the line kills the member.
+#[derive(Serialize, Deserialize)]
+pub enum ToInit {
+    /// Also carries the guest's five descriptors, in order.
+    Launch { cpu: Option<usize> },
+    /// Also carries the agent's end of a copy's control socket, where its processes announce themselves.
+    Adopt { cpu: Option<usize> },
+}
+
+/// From an init, on a member's line.
+#[derive(Serialize, Deserialize)]
+pub enum News {
+    /// The member has this many processes in its group. The first such message carries the leader's pidfd.
+    Joined(u32),
+    Died(String),
+}
+
+/// What came with a message.
+#[derive(Default)]
+pub struct Enclosed {
+    pub descriptors: Vec<OwnedFd>,
+    /// Known if the socket has `SO_PASSCRED` set.
+    pub sender: Option<Pid>,
+}
+
+impl Enclosed {
+    pub fn exactly<const N: usize>(self) -> io::Result<[OwnedFd; N]> {
+        self.descriptors.try_into().map_err(|_| io::Error::other("descriptors were lost: too many files are open"))
+    }
+}
+
+pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    Ok(net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
+}
+
+pub fn send(socket: impl AsFd, message: &impl Serialize, fds: &[BorrowedFd], flags: SendFlags) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        return Err(rustix::io::Errno::NAMETOOLONG.into());
+    }
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    assert!(fds.is_empty() || control.push(SendAncillaryMessage::ScmRights(fds)));
+    retry_on_intr(|| net::sendmsg(&socket, &[IoSlice::new(&bytes)], &mut control, flags | SendFlags::NOSIGNAL))?;
+    Ok(())
+}
+
+/// The next message. A closed socket is an error of kind `UnexpectedEof`.
+pub fn receive<T: DeserializeOwned>(socket: impl AsFd, flags: RecvFlags) -> io::Result<(T, Enclosed)> {
+    let mut bytes = [0; MAX_MESSAGE_BYTES];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTORS), ScmCredentials(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = flags | RecvFlags::CMSG_CLOEXEC;
+    let len = retry_on_intr(|| net::recvmsg(&socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags))?.bytes;
+    if len == 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let mut enclosed = Enclosed::default();
+    for item in control.drain() {
+        match item {
+            RecvAncillaryMessage::ScmRights(fds) => enclosed.descriptors.extend(fds),
+            RecvAncillaryMessage::ScmCredentials(credentials) => enclosed.sender = Some(credentials.pid),
+            _ => {}
+        }
+    }
+    Ok((postcard::from_bytes(&bytes[..len]).map_err(io::Error::other)?, enclosed))
+}

@@ -1,0 +1,279 @@
+//! What a guest can do once it has taken over its kernel. `probe.c` makes whatever host call a test asks for.
+
+use libc::*;
+use lockstep_device::{Device, Mapped, Phase, layout::*};
+use lockstep_sandbox::{Family, Launch, MAX_FAMILY_PROCESSES, Member, MemoryFile, Sandbox};
+use rustix::process::{Pid, Signal};
+use std::{
+    fs::{self, Permissions},
+    io::{BufRead, BufReader},
+    os::{
+        fd::AsFd,
+        unix::{
+            fs::{PermissionsExt, symlink},
+            process::CommandExt,
+        },
+    },
+    path::Path,
+    process::{Command, Stdio},
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Where the probe maps the memory file, and the offsets in its `struct page`.
+const PAGE: i64 = 0x1000_0000;
+const ARGUMENTS: u64 = 8;
+const RESULT: u64 = 64;
+const TEXT: u64 = 72;
+/// The probe's orders, which share the device's phase word.
+const CALL: Phase = Phase::Guest;
+const BOMB: Phase = Phase::ForkFailed;
+
+static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("probe.c"), include_str!("probe.c")).unwrap();
+    let flags = ["-O1", "-static", "-nostdlib", "-fno-stack-protector", "probe.c", "-o", "probe"];
+    assert!(Command::new("cc").args(flags).current_dir(&folder).status().unwrap().success());
+    fs::read(folder.path().join("probe")).unwrap()
+});
+
+fn family() -> Family {
+    Sandbox::start(&PROBE).unwrap().family().unwrap()
+}
+
+struct Probe {
+    member: Member,
+    memory: MemoryFile,
+}
+
+impl Probe {
+    fn start(family: &Family, base: Option<&Path>, files: Option<&Path>) -> Self {
+        let (memory, warp_page) = (MemoryFile::new().unwrap(), tempfile::tempfile().unwrap());
+        let launch = Launch { memory: &memory, warp_page: warp_page.as_fd(), base, files, cpu: None };
+        let member = family.launch(launch).unwrap();
+        member.await_processes(1, PATIENCE).unwrap();
+        Self { member, memory }
+    }
+
+    fn order(&self, order: Phase, words: &[i64]) -> Result<i64, String> {
+        let bytes: Vec<u8> = words.iter().chain(&[0; 7]).take(7).flat_map(|word| word.to_ne_bytes()).collect();
+        rustix::io::pwrite(&self.memory, &bytes, ARGUMENTS).unwrap();
+        let device = Mapped::<Device>::new(&self.memory).unwrap();
+        device.pass(order);
+        eventually(|| device.phase() == Ok(Phase::Agent) || self.member.death().is_some());
+        let mut result = [0; 8];
+        rustix::io::pread(&self.memory, &mut result, RESULT).unwrap();
+        self.member.death().map_or(Ok(i64::from_ne_bytes(result)), Err)
+    }
+
+    fn call(&self, number: c_long, arguments: &[i32]) -> Result<i64, String> {
+        let words: Vec<_> = [number].into_iter().chain(arguments.iter().map(|&word| word.into())).collect();
+        self.order(CALL, &words)
+    }
+
+    fn text(&self, text: &str) -> i32 {
+        rustix::io::pwrite(&self.memory, format!("{text}\0").as_bytes(), TEXT).unwrap();
+        (PAGE + TEXT as i64) as i32
+    }
+
+    fn can_read(&self, folder: i32, path: &str) -> bool {
+        self.call(SYS_openat, &[folder, self.text(path), O_RDONLY]).unwrap() >= 0
+    }
+
+    fn fork(&self) -> Self {
+        let (memory, warp_page) = (self.memory.copy().unwrap(), tempfile::tempfile().unwrap());
+        let member = self.member.fork(&memory, warp_page.as_fd(), None).unwrap();
+        self.order(Phase::Fork, &[]).unwrap();
+        member.await_processes(1, PATIENCE).unwrap();
+        Self { member, memory }
+    }
+
+    fn is_alive(&self) -> bool {
+        self.call(SYS_sched_yield, &[]) == Ok(0)
+    }
+
+    fn pid(&self) -> Pid {
+        self.member.processes().unwrap()[0]
+    }
+}
+
+fn eventually(mut done: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !done() {
+        assert!(start.elapsed() < PATIENCE, "it never happened");
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
+
+fn proc_file(pid: Pid, name: &str) -> std::path::PathBuf {
+    format!("/proc/{}/{name}", pid.as_raw_pid()).into()
+}
+
+#[test]
+fn a_guest_has_its_descriptors_and_nothing_else() {
+    let probe = Probe::start(&family(), None, None);
+    assert!(probe.is_alive());
+    let read = |name| fs::read_to_string(proc_file(probe.pid(), name)).unwrap();
+    assert_eq!(fs::read_dir(proc_file(probe.pid(), "fd")).unwrap().count(), FILES_FD as usize + 1);
+    assert_eq!(read("environ"), "");
+    let status = read("status");
+    for line in ["CapPrm:\t0000000000000000", "CapEff:\t0000000000000000", "NoNewPrivs:\t1", "Seccomp:\t2"] {
+        assert!(status.contains(line), "{line} is not in {status}");
+    }
+    assert!(!status.contains("Uid:\t0\t"));
+    for namespace in ["ns/user", "ns/mnt", "ns/pid", "ns/net"] {
+        let ours = fs::read_link(Path::new("/proc/self").join(namespace)).unwrap();
+        assert_ne!(fs::read_link(proc_file(probe.pid(), namespace)).unwrap(), ours);
+    }
+    assert!(!read("net/fib_trie").contains("LOCAL"), "its network namespace has an address");
+}
+
+#[test]
+fn the_default_base_has_programs_and_no_secrets() {
+    let probe = Probe::start(&family(), None, None);
+    for path in ["usr/bin/env", "bin/sh", "etc/passwd", "etc/ld.so.cache"] {
+        assert!(probe.can_read(BASE_FD, path), "{path}");
+    }
+    for path in ["etc/shadow", "etc/ssh", "etc/ssl/private", "etc/hostname", "root", "home", "proc", "../proc", "/usr"]
+    {
+        assert!(!probe.can_read(BASE_FD, path), "{path}");
+    }
+    assert!(!probe.can_read(AT_FDCWD, "../../../usr"));
+}
+
+#[test]
+fn no_path_leads_out_of_a_folder() {
+    let outer = tempfile::tempdir().unwrap();
+    let (inner, secret) = (outer.path().join("inner"), outer.path().join("secret"));
+    fs::create_dir(&inner).unwrap();
+    fs::write(&secret, "").unwrap();
+    fs::write(inner.join("private"), "").unwrap();
+    fs::set_permissions(inner.join("private"), Permissions::from_mode(0o600)).unwrap();
+    symlink("../secret", inner.join("relative")).unwrap();
+    symlink(&secret, inner.join("absolute")).unwrap();
+    let probe = Probe::start(&family(), Some(&inner), Some(&inner));
+    for folder in [BASE_FD, FILES_FD] {
+        assert!(probe.can_read(folder, "private") && probe.can_read(folder, "../../private"));
+        for path in ["../secret", "relative", "absolute", secret.to_str().unwrap()] {
+            assert!(!probe.can_read(folder, path), "{path}");
+        }
+    }
+}
+
+#[test]
+fn calls_off_the_allowlist_kill_only_their_member() {
+    let family = family();
+    let bystander = Probe::start(&family, None, None);
+    let forbidden: &[(c_long, &[i32])] = &[
+        (SYS_socket, &[AF_INET, SOCK_STREAM]),
+        (SYS_kill, &[1, 0]),
+        (SYS_ptrace, &[-1]),
+        (SYS_setpgid, &[]),
+        (SYS_clock_gettime, &[CLOCK_REALTIME]),
+        (SYS_gettimeofday, &[]),
+        (SYS_sysinfo, &[]),
+        (SYS_clone, &[SIGCHLD]),
+        (SYS_unshare, &[CLONE_NEWUSER]),
+        (SYS_execveat, &[BASE_FD]),
+        (SYS_openat, &[BASE_FD, 0, O_RDWR]),
+        (SYS_openat, &[BASE_FD, 0, O_CREAT]),
+        (SYS_pwrite64, &[WARP_PAGE_FD]),
+        (SYS_dup3, &[WARP_PAGE_FD, MEMORY_FD]),
+        (SYS_close, &[MEMORY_FD]),
+        (SYS_ftruncate, &[MEMORY_FD]),
+        (SYS_mmap, &[0, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1]),
+    ];
+    for (number, arguments) in forbidden {
+        let death = Probe::start(&family, None, None).call(*number, arguments).unwrap_err();
+        assert!(death.contains("forbids"), "call {number}: {death}");
+    }
+    assert!(bystander.is_alive());
+}
+
+#[test]
+fn a_failing_guest_is_quoted() {
+    let probe = Probe::start(&family(), None, None);
+    probe.call(SYS_write, &[2, probe.text("no vDSO"), 7]).unwrap();
+    let death = probe.call(SYS_exit_group, &[3]).unwrap_err();
+    assert_eq!(death, "one of its host processes exited with status 3: no vDSO");
+}
+
+#[test]
+fn a_fork_bomb_is_capped_and_leaves_nothing() {
+    // A few of these at once would use up the process ids of a host with the default 32,768.
+    let one_at_a_time = fs::File::open("/tmp").unwrap();
+    one_at_a_time.lock().unwrap();
+    let sandbox = Sandbox::start(&PROBE).unwrap();
+    let bomb = Probe::start(&sandbox.family().unwrap(), None, None);
+    let made = bomb.order(BOMB, &[0, 2 * MAX_FAMILY_PROCESSES as i64]).unwrap();
+    assert!((100..MAX_FAMILY_PROCESSES as i64).contains(&made), "{made}");
+    let neighbour = Probe::start(&sandbox.family().unwrap(), None, None);
+    assert_eq!(neighbour.order(BOMB, &[0, 10]), Ok(10));
+    let pids = bomb.member.processes().unwrap();
+    assert_eq!(pids.len() as i64, made + 1);
+    drop(bomb);
+    eventually(|| pids.iter().all(|&pid| !proc_file(pid, "").exists()));
+}
+
+#[test]
+fn a_copy_and_its_source_live_and_die_apart() {
+    let source = Probe::start(&family(), None, None);
+    rustix::io::pwrite(&source.memory, b"far", MEMORY_FILE_BYTES - 3).unwrap();
+    let (copy, killed) = (source.fork(), source.fork());
+    let mut far = [0; 3];
+    rustix::io::pread(&copy.memory, &mut far, MEMORY_FILE_BYTES - 3).unwrap();
+    assert_eq!(&far, b"far");
+    assert!(copy.memory.allocated_bytes().unwrap() <= source.memory.allocated_bytes().unwrap());
+
+    rustix::process::kill_process(killed.pid(), Signal::KILL).unwrap();
+    assert!(killed.call(SYS_sched_yield, &[]).unwrap_err().contains("killed"));
+    assert!(source.is_alive());
+
+    let source_pid = source.pid();
+    drop(source);
+    eventually(|| !proc_file(source_pid, "").exists());
+    assert!(copy.is_alive() && copy.fork().is_alive());
+}
+
+#[test]
+fn memory_is_counted_and_processes_move() {
+    let probe = Probe::start(&family(), None, None);
+    let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
+    probe.call(SYS_mmap, &[0, 16 << 20, PROT_READ | PROT_WRITE, flags, -1]).unwrap();
+    assert_eq!(probe.member.private_bytes().unwrap() >> 20, 16);
+    let cpu = rustix::thread::sched_getcpu();
+    probe.member.pin(cpu).unwrap();
+    let status = fs::read_to_string(proc_file(probe.pid(), "status")).unwrap();
+    assert!(status.contains(&format!("Cpus_allowed_list:\t{cpu}\n")));
+}
+
+/// Runs itself again as the agent, and kills that.
+#[test]
+fn no_guest_outlives_its_agent() {
+    if std::env::var_os("BE_THE_AGENT").is_some() {
+        let source = Probe::start(&family(), None, None);
+        let copy = source.fork();
+        println!("\npids {} {}", source.pid().as_raw_pid(), copy.pid().as_raw_pid());
+        return std::thread::sleep(PATIENCE);
+    }
+    let mut again = Command::new("/proc/self/exe");
+    again.args(["no_guest_outlives_its_agent", "--nocapture"]).env("BE_THE_AGENT", "1").stdout(Stdio::piped());
+    let mut agent = again.spawn().unwrap();
+    let mut lines = BufReader::new(agent.stdout.take().unwrap()).lines();
+    let pids = lines.find_map(|line| Some(line.unwrap().strip_prefix("pids ")?.to_owned())).unwrap();
+    agent.kill().unwrap();
+    agent.wait().unwrap();
+    eventually(|| pids.split(' ').all(|pid| !Path::new("/proc").join(pid).exists()));
+}
+
+/// Root takes another path into the sandbox, so under root every other test runs once more without it.
+#[test]
+fn all_of_this_holds_for_an_ordinary_user() {
+    let mut again = Command::new("/proc/self/exe");
+    again.args(["--skip", "ordinary_user"]).current_dir("/").env_remove("TMPDIR");
+    if rustix::process::geteuid().is_root() {
+        let output = again.uid(54_321).gid(54_321).env("PATH", "/usr/bin:/bin").output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    }
+}
