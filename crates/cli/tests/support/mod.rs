@@ -1,0 +1,206 @@
+//! Drives the real `lockstep` binary from end-to-end tests.
+
+#![allow(dead_code, reason = "each test binary uses its own part")]
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_lockstep");
+
+/// A path in the repository.
+pub fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+/// Polls until `probe` gives a value. The deadline only ends a test that would hang.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        if let Some(value) = probe() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// A temporary folder in which commands run.
+pub struct Scratch {
+    folder: tempfile::TempDir,
+    /// The variables that point commands at a farm.
+    env: Vec<(String, String)>,
+}
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Self { folder: tempfile::Builder::new().prefix("lockstep-test-").tempdir().unwrap(), env: Vec::new() }
+    }
+}
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) -> &Self {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), contents).unwrap();
+        self
+    }
+
+    #[track_caller]
+    pub fn read(&self, name: &str) -> String {
+        let bytes = fs::read(self.path(name)).unwrap_or_else(|error| panic!("{name}: {error}"));
+        String::from_utf8_lossy(&bytes).into_owned()
+    }
+
+    /// Points later commands at a farm, or sets any other variable for them.
+    pub fn set_env(&mut self, name: &str, value: &str) {
+        self.env.push((name.to_owned(), value.to_owned()));
+    }
+
+    /// `lockstep ARGS`, not yet started.
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(args).current_dir(self.folder.path()).stdin(Stdio::null());
+        command.env_remove("LOCKSTEP_SERVER").env_remove("LOCKSTEP_TOKEN").envs(self.env.iter().cloned());
+        command
+    }
+
+    /// Runs `lockstep ARGS` to its end.
+    pub fn lockstep(&self, args: &[&str]) -> Finished {
+        let output = self.command(args).output().unwrap();
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));
+        Finished { args: args.join(" "), code: output.status.code(), stdout, stderr }
+    }
+
+    /// Writes the episode to `episode.toml` and runs it, with results in `out/`. Unless it names itself, its name
+    /// is `episode`.
+    pub fn run(&self, episode: &str, flags: &[&str]) -> Finished {
+        self.write("episode.toml", episode).lockstep(&[&["run", "episode.toml", "--out", "out"], flags].concat())
+    }
+
+    /// Runs an episode file of the repository, such as `examples/etcd/etcd.toml`, with results in `out/`.
+    pub fn run_example(&self, path: &str, flags: &[&str]) -> Finished {
+        self.lockstep(&[&["run", repository(path).to_str().unwrap(), "--out", "out"], flags].concat())
+    }
+
+    #[track_caller]
+    pub fn report(&self, episode: &str) -> Value {
+        serde_json::from_str(&self.read(&format!("out/{episode}/report.json"))).unwrap()
+    }
+
+    /// What a member printed on its standard output.
+    #[track_caller]
+    pub fn stdout(&self, episode: &str, member: &str) -> String {
+        self.read(&format!("out/{episode}/{member}.stdout"))
+    }
+}
+
+/// A command that has ended.
+#[derive(Debug)]
+pub struct Finished {
+    args: String,
+    /// `None` if a signal ended it.
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Finished {
+    #[track_caller]
+    pub fn exits(self, code: i32) -> Self {
+        assert_eq!(self.code, Some(code), "lockstep {}\n{}\n{}", self.args, self.stdout, self.stderr);
+        self
+    }
+
+    /// Asserts success, and gives the standard output without its last newline.
+    #[track_caller]
+    pub fn ok(self) -> String {
+        self.exits(0).stdout.trim_end_matches('\n').to_owned()
+    }
+
+    /// Asserts success, and parses the one value printed.
+    #[track_caller]
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.ok()).unwrap()
+    }
+
+    /// Asserts success, and parses a value from each line.
+    #[track_caller]
+    pub fn json_lines(self) -> Vec<Value> {
+        self.ok().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+/// A background process that is asked to stop, and waited for, when this is dropped.
+pub struct Running(pub Child);
+
+impl Running {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            self.signal(Signal::TERM);
+            self.signal(Signal::CONT);
+            self.0.wait().unwrap();
+        }
+    }
+}
+
+/// `lockstep up` in a scratch folder whose commands all use it.
+pub struct Farm {
+    // Declared first, so that it stops before its folder goes.
+    pub up: Running,
+    scratch: Scratch,
+}
+
+impl Farm {
+    pub fn up(hosts: usize) -> Self {
+        let mut scratch = Scratch::new();
+        let mut command = scratch.command(&["up", "--hosts", &hosts.to_string(), "--data", "farm"]);
+        let mut up = Running(command.stdout(Stdio::null()).spawn().unwrap());
+        let env = eventually("the farm is up", || {
+            assert_eq!(up.0.try_wait().unwrap(), None, "lockstep up ended");
+            fs::read_to_string(scratch.path("farm/env")).ok()
+        });
+        for (name, value) in env.lines().filter_map(|line| line.trim_start_matches("export ").split_once('=')) {
+            scratch.set_env(name, value);
+        }
+        Self { up, scratch }
+    }
+
+    /// Starts a cluster from the episode, and gives its id.
+    #[track_caller]
+    pub fn start(&self, episode: &str, flags: &[&str]) -> String {
+        self.write("episode.toml", episode).lockstep(&[&["start", "episode.toml"], flags].concat()).ok()
+    }
+
+    #[track_caller]
+    pub fn status(&self, id: &str) -> Value {
+        self.lockstep(&["status", id, "--json"]).json()
+    }
+}
+
+impl std::ops::Deref for Farm {
+    type Target = Scratch;
+    fn deref(&self) -> &Scratch {
+        &self.scratch
+    }
+}
