@@ -1,0 +1,185 @@
+//! Sockets that keep message boundaries: UDP, and ICMP for `ping`.
+
+use crate::{
+    Error, MTU, Protocol, Ready, SocketId, Stack,
+    address::{Route, is_broadcast},
+    icmp,
+    socket::Role,
+    wire::{self, IpPacket},
+};
+use alloc::{collections::VecDeque, vec::Vec};
+use core::net::{IpAddr, SocketAddr};
+use smoltcp::wire::{IPV4_HEADER_LEN, IPV6_HEADER_LEN, UDP_HEADER_LEN};
+
+/// What a queued datagram costs of the receive buffer beyond its data. About as many fit as on Linux.
+const OVERHEAD_BYTES: usize = 768;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram {
+    pub from: SocketAddr,
+    pub to: IpAddr,
+    pub data: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub peer: Option<SocketAddr>,
+    pub error: Option<Error>,
+    queue: VecDeque<Datagram>,
+    queued_bytes: usize,
+    groups: Vec<IpAddr>,
+    read_shut: bool,
+    write_shut: bool,
+}
+
+impl Mailbox {
+    pub fn next_len(&self) -> usize {
+        self.queue.front().map_or(0, |datagram| datagram.data.len())
+    }
+
+    pub fn ready(&self) -> Ready {
+        let mut ready = Ready::WRITE;
+        ready.set(Ready::READ, self.read_shut || !self.queue.is_empty());
+        ready.set(Ready::READ_HANG_UP, self.read_shut);
+        ready.set(Ready::HANG_UP, self.read_shut && self.write_shut);
+        ready.set(Ready::ERROR, self.error.is_some());
+        ready
+    }
+
+    /// As on Linux, it takes effect even where it reports that there is no peer.
+    pub fn shutdown(&mut self, read: bool, write: bool) -> Result<(), Error> {
+        self.read_shut |= read;
+        self.write_shut |= write;
+        self.peer.map(drop).ok_or(Error::NotConnected)
+    }
+}
+
+impl Stack {
+    pub(crate) fn mailbox(&mut self, id: SocketId) -> Result<&mut Mailbox, Error> {
+        match &mut self.sockets[id].role {
+            Role::Datagrams(mailbox) => Ok(mailbox),
+            _ => Err(Error::NotSupported),
+        }
+    }
+
+    /// Checks a destination, and gives the socket a port if it needs one.
+    fn address_datagram(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(IpAddr, SocketAddr), Error> {
+        if self.sockets[id].protocol != Protocol::RawIcmp {
+            self.ensure_bound(id, now_ns)?;
+        }
+        let (source, to) = self.endpoints(id, to)?;
+        if is_broadcast(to.ip()) && !self.sockets[id].options.broadcast {
+            return Err(Error::AccessDenied);
+        }
+        Ok((source, to))
+    }
+
+    pub(crate) fn connect_datagrams(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
+        let socket = &mut self.sockets[id];
+        socket.local.set_ip(socket.bound_ip);
+        let (source, to) = self.address_datagram(id, now_ns, to)?;
+        self.sockets[id].local.set_ip(source);
+        self.mailbox(id)?.peer = Some(to);
+        Ok(())
+    }
+
+    /// Sends one datagram, to the connected peer unless `to` is given. It never blocks.
+    pub fn send_datagram(
+        &mut self,
+        id: SocketId,
+        now_ns: u64,
+        to: Option<SocketAddr>,
+        data: &[u8],
+    ) -> Result<(), Error> {
+        let protocol = self.sockets[id].protocol;
+        if protocol == Protocol::Udp && to.is_some_and(|to| to.port() == 0) {
+            return Err(Error::Invalid);
+        }
+        let to = to.or(self.mailbox(id)?.peer).ok_or(Error::DestinationRequired)?;
+        let (source, to) = self.address_datagram(id, now_ns, to)?;
+        let route = self.link.host.route(to.ip())?;
+        let uncounted = if to.is_ipv6() && route == Route::Local { IPV6_HEADER_LEN } else { 0 };
+        let ip_header = if to.is_ipv4() { IPV4_HEADER_LEN } else { IPV6_HEADER_LEN };
+        if ip_header + UDP_HEADER_LEN + data.len() > MTU + uncounted {
+            return Err(Error::MessageTooLong);
+        }
+        let mailbox = self.mailbox(id)?;
+        if let Some(error) = mailbox.error.take().or(mailbox.write_shut.then_some(Error::BrokenPipe)) {
+            return Err(error);
+        }
+        let socket = &self.sockets[id];
+        let port = socket.local.port();
+        let packet = match protocol {
+            Protocol::Udp => wire::udp((source, port).into(), to, data),
+            _ => icmp::from_program(source, to.ip(), (protocol == Protocol::Ping).then_some(port), data)?,
+        };
+        if route == Route::Everyone && (socket.options.multicast_loop || !to.ip().is_multicast()) {
+            self.link.send(Route::Local, packet.clone());
+        }
+        self.link.send(route, packet);
+        self.loop_back(now_ns);
+        Ok(())
+    }
+
+    /// The next datagram, which stays queued if `peek` is set. `None` means that reading was shut down.
+    pub fn receive_datagram(&mut self, id: SocketId, peek: bool) -> Result<Option<Datagram>, Error> {
+        let mailbox = self.mailbox(id)?;
+        if let Some(error) = mailbox.error.take() {
+            return Err(error);
+        }
+        if mailbox.queue.is_empty() {
+            return if mailbox.read_shut { Ok(None) } else { Err(Error::WouldBlock) };
+        }
+        if peek {
+            return Ok(mailbox.queue.front().cloned());
+        }
+        mailbox.queued_bytes -= mailbox.next_len() + OVERHEAD_BYTES;
+        Ok(mailbox.queue.pop_front())
+    }
+
+    /// Joins or leaves a multicast group.
+    pub fn set_membership(&mut self, id: SocketId, group: IpAddr, member: bool) -> Result<(), Error> {
+        let groups = &mut self.mailbox(id)?.groups;
+        match (groups.contains(&group), member) {
+            _ if !group.is_multicast() => return Err(Error::Invalid),
+            (true, true) => return Err(Error::AddressInUse),
+            (false, false) => return Err(Error::AddressNotAvailable),
+            (false, true) => groups.push(group),
+            (true, false) => groups.retain(|&other| other != group),
+        }
+        Ok(())
+    }
+
+    /// Queues a datagram, or drops it if the socket's buffer is full.
+    pub(crate) fn post(&mut self, id: SocketId, from: SocketAddr, to: IpAddr, data: &[u8]) {
+        let capacity = self.sockets[id].options.receive_buffer_bytes;
+        if let Some(mailbox) = self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity) {
+            mailbox.queued_bytes += data.len() + OVERHEAD_BYTES;
+            mailbox.queue.push_back(Datagram { from, to, data: data.to_vec() });
+            self.events.push_back((id, Ready::READ));
+        }
+    }
+
+    /// The UDP sockets on a port that would take a datagram from this sender.
+    pub(crate) fn udp_receivers(&self, from: SocketAddr, port: u16) -> impl Iterator<Item = SocketId> {
+        self.users(Protocol::Udp, port).filter(move |&id| self.sockets[id].peer().is_none_or(|peer| peer == from))
+    }
+
+    pub(crate) fn receive_udp(&mut self, packet: &IpPacket, route: Route, back: Route) {
+        let Some((from, to, data)) = packet.udp() else { return };
+        let receivers = self.udp_receivers(from, to.port());
+        if route == Route::Local {
+            match self.best_match(receivers, from, to.ip()) {
+                Some(id) => self.post(id, from, to.ip(), data),
+                None => self.link.send(back, icmp::port_unreachable(packet)),
+            }
+            return;
+        }
+        let receivers: Vec<_> = receivers.filter(|&id| self.sockets[id].covers(to.ip())).collect();
+        for id in receivers {
+            if !to.ip().is_multicast() || self.mailbox(id).is_ok_and(|mailbox| mailbox.groups.contains(&to.ip())) {
+                self.post(id, from, to.ip(), data);
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Binding sockets to local addresses.
+
+use crate::{
+    Error, Protocol, SocketId, Stack,
+    address::Route,
+    socket::{Claim, Role, Socket},
+};
+use core::{
+    net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
+};
+
+const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
+
+impl Stack {
+    pub fn bind(&mut self, id: SocketId, now_ns: u64, address: SocketAddr) -> Result<(), Error> {
+        self.reap(now_ns);
+        let ip = address.ip().to_canonical();
+        let socket = &mut self.sockets[id];
+        let ours = ip.is_unspecified() || matches!(self.link.host.route(ip), Ok(Route::Local | Route::Everyone));
+        if !ours && !socket.options.free_bind {
+            return Err(Error::AddressNotAvailable);
+        }
+        if socket.claim != Claim::None || (ip.is_ipv4() && socket.options.v6_only) {
+            return Err(Error::Invalid);
+        }
+        let before = socket.local;
+        socket.local.set_ip(ip);
+        let port = match address.port() {
+            0 => self.pick_port(|stack, port| !stack.conflicts(id, port, |_| false)),
+            port => Some(port).filter(|&port| !self.conflicts(id, port, |other| self.may_share(id, other))),
+        };
+        let Some(port) = port else {
+            self.sockets[id].local = before;
+            return Err(Error::AddressInUse);
+        };
+        self.sockets[id].bound_ip = ip;
+        self.claim_port(id, port, Claim::Bound);
+        Ok(())
+    }
+
+    /// Gives a port to a socket that has none.
+    pub(crate) fn ensure_bound(&mut self, id: SocketId, now_ns: u64) -> Result<(), Error> {
+        match self.sockets[id] {
+            Socket { claim: Claim::None, bound_ip, .. } => self.bind(id, now_ns, (bound_ip, 0).into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Finds an ephemeral port, starting from a random one.
+    pub(crate) fn pick_port(&mut self, usable: impl Fn(&Self, u16) -> bool) -> Option<u16> {
+        let first = self.random.u16(EPHEMERAL);
+        (first..=*EPHEMERAL.end()).chain(*EPHEMERAL.start()..first).find(|&port| usable(self, port))
+    }
+
+    pub(crate) fn claim_port(&mut self, id: SocketId, port: u16, claim: Claim) {
+        let socket = &mut self.sockets[id];
+        socket.local.set_port(port);
+        socket.claim = claim;
+        self.ports.insert((socket.protocol, port, id));
+    }
+
+    pub(crate) fn release_port(&mut self, id: SocketId) {
+        let socket = &mut self.sockets[id];
+        socket.claim = Claim::None;
+        self.ports.remove(&(socket.protocol, socket.local.port(), id));
+    }
+
+    pub(crate) fn users(&self, protocol: Protocol, port: u16) -> impl Iterator<Item = SocketId> {
+        self.ports.range((protocol, port, 0)..=(protocol, port, SocketId::MAX)).map(|&(_, _, id)| id)
+    }
+
+    /// Whether a socket that is not `excused` holds the port on an address that overlaps this one's.
+    pub(crate) fn conflicts(&self, id: SocketId, port: u16, excused: impl Fn(&Socket) -> bool) -> bool {
+        let socket = &self.sockets[id];
+        self.users(socket.protocol, port)
+            .filter(|&other| other != id)
+            .map(|other| &self.sockets[other])
+            .any(|other| (socket.covers(other.local.ip()) || other.covers(socket.local.ip())) && !excused(other))
+    }
+
+    pub(crate) fn may_share(&self, id: SocketId, other: &Socket) -> bool {
+        let options = &self.sockets[id].options;
+        (options.reuse_port && other.options.reuse_port)
+            || (options.reuse_address && other.options.reuse_address && !matches!(other.role, Role::Listener(_)))
+    }
+
+    /// The socket that gets a packet. Equally good ones, which share a port, are chosen among by sender.
+    pub(crate) fn best_match(
+        &self,
+        candidates: impl Iterator<Item = SocketId>,
+        from: SocketAddr,
+        to: IpAddr,
+    ) -> Option<SocketId> {
+        candidates.filter(|&id| self.sockets[id].covers(to)).max_by_key(|&id| {
+            let socket = &self.sockets[id];
+            let lot = fastrand::Rng::with_seed((id as u64) << 16 | u64::from(from.port())).u64(..);
+            (socket.peer().is_some(), socket.specificity(), lot)
+        })
+    }
+}

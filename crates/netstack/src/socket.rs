@@ -1,0 +1,217 @@
+//! What every kind of socket has.
+
+use crate::{
+    SECOND,
+    datagram::Mailbox,
+    tcp::{Connection, Listener, State},
+};
+use alloc::boxed::Box;
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+/// Names a socket from [`Stack::open`](crate::Stack::open) until [`Stack::close`](crate::Stack::close).
+pub type SocketId = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    V4,
+    V6,
+}
+
+impl Family {
+    pub fn unspecified(self) -> IpAddr {
+        match self {
+            Self::V4 => Ipv4Addr::UNSPECIFIED.into(),
+            Self::V6 => Ipv6Addr::UNSPECIFIED.into(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Protocol {
+    Tcp,
+    Udp,
+    /// ICMP echoes, with the port as their identifier.
+    Ping,
+    /// All ICMP messages.
+    RawIcmp,
+}
+
+/// Why a call failed. Each value is Linux's error number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Error {
+    WouldBlock = 11,
+    AccessDenied = 13,
+    Invalid = 22,
+    BrokenPipe = 32,
+    DestinationRequired = 89,
+    MessageTooLong = 90,
+    NotSupported = 95,
+    AddressInUse = 98,
+    AddressNotAvailable = 99,
+    NetworkUnreachable = 101,
+    Aborted = 103,
+    Reset = 104,
+    AlreadyConnected = 106,
+    NotConnected = 107,
+    TimedOut = 110,
+    Refused = 111,
+    HostUnreachable = 113,
+    AlreadyInProgress = 114,
+    InProgress = 115,
+}
+
+bitflags::bitflags! {
+    /// What a socket is ready for, with the values of `poll`.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Ready: u32 {
+        const READ = 0x1 | 0x40;
+        const WRITE = 0x4 | 0x100;
+        const ERROR = 0x8;
+        const HANG_UP = 0x10;
+        const READ_HANG_UP = 0x2000;
+    }
+}
+
+/// The socket options that change what the stack does. An accepted socket inherits its listener's.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub reuse_address: bool,
+    pub reuse_port: bool,
+    pub v6_only: bool,
+    pub free_bind: bool,
+    pub broadcast: bool,
+    pub multicast_loop: bool,
+    /// Unconnected datagram sockets hear of ICMP errors too.
+    pub receive_errors: bool,
+    pub send_buffer_bytes: usize,
+    pub receive_buffer_bytes: usize,
+    pub receive_low_water_bytes: usize,
+    pub no_delay: bool,
+    /// Zero leaves the segment size to the link.
+    pub max_segment_bytes: usize,
+    /// `Some(0)` makes a close reset the connection. Waiting out other values is left to the caller.
+    pub linger_ns: Option<u64>,
+    pub keep_alive: bool,
+    pub keep_idle_ns: u64,
+    pub keep_interval_ns: u64,
+    pub keep_count: u32,
+    pub syn_retries: u32,
+    /// Zero is the default, of about 15 minutes.
+    pub user_timeout_ns: u64,
+}
+
+impl Options {
+    fn new(protocol: Protocol) -> Self {
+        // Linux grows a busy connection's buffers to about these sizes. Ours take memory only as they fill.
+        let (send_buffer_bytes, receive_buffer_bytes) =
+            if protocol == Protocol::Tcp { (2_626_560, 1 << 20) } else { (212_992, 212_992) };
+        Self {
+            reuse_address: false,
+            reuse_port: false,
+            v6_only: false,
+            free_bind: false,
+            broadcast: false,
+            multicast_loop: true,
+            receive_errors: false,
+            send_buffer_bytes,
+            receive_buffer_bytes,
+            receive_low_water_bytes: 1,
+            no_delay: false,
+            max_segment_bytes: 0,
+            linger_ns: None,
+            keep_alive: false,
+            keep_idle_ns: 7200 * SECOND,
+            keep_interval_ns: 75 * SECOND,
+            keep_count: 9,
+            syn_retries: 6,
+            user_timeout_ns: 0,
+        }
+    }
+}
+
+/// A socket as `/proc/net` lists it.
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    pub id: SocketId,
+    pub family: Family,
+    pub protocol: Protocol,
+    pub local: SocketAddr,
+    pub peer: Option<SocketAddr>,
+    pub state: State,
+    /// Bytes written and not yet acknowledged.
+    pub send_queue: usize,
+    /// Bytes that can be read, or connections that can be accepted.
+    pub receive_queue: usize,
+}
+
+pub(crate) enum Role {
+    /// A TCP socket that neither listens nor connects.
+    Fresh,
+    Listener(Listener),
+    Connection(Box<Connection>),
+    Datagrams(Mailbox),
+}
+
+/// How a socket came by its port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Claim {
+    None,
+    /// By connecting. Connections to different peers can share such a port.
+    Shared,
+    Bound,
+}
+
+pub(crate) struct Socket {
+    pub family: Family,
+    pub protocol: Protocol,
+    pub options: Options,
+    /// The address given to `bind`. IPv4-mapped addresses are kept as IPv4, here and everywhere.
+    pub bound_ip: IpAddr,
+    pub local: SocketAddr,
+    pub claim: Claim,
+    pub role: Role,
+}
+
+impl Socket {
+    pub fn new(family: Family, protocol: Protocol) -> Self {
+        let role = if protocol == Protocol::Tcp { Role::Fresh } else { Role::Datagrams(Mailbox::default()) };
+        let bound_ip = family.unspecified();
+        let (options, local) = (Options::new(protocol), (bound_ip, 0).into());
+        Self { family, protocol, options, bound_ip, local, claim: Claim::None, role }
+    }
+
+    /// Whether packets to this address are for the socket.
+    pub fn covers(&self, ip: IpAddr) -> bool {
+        match self.local.ip() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => ip.is_ipv4(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => ip.is_ipv6() || !self.options.v6_only,
+            local => local == ip,
+        }
+    }
+
+    /// Of the sockets that cover an address, the one with the highest value gets its packets.
+    pub fn specificity(&self) -> (bool, bool) {
+        (!self.local.ip().is_unspecified(), self.family == Family::V4)
+    }
+
+    pub fn peer(&self) -> Option<SocketAddr> {
+        match &self.role {
+            Role::Connection(connection) => Some(connection.remote),
+            Role::Datagrams(mailbox) => mailbox.peer,
+            Role::Fresh | Role::Listener(_) => None,
+        }
+    }
+
+    pub fn summary(&self, id: SocketId) -> Summary {
+        let (state, send_queue, receive_queue) = match &self.role {
+            Role::Fresh => (State::Closed, 0, 0),
+            Role::Listener(listener) => (State::Listen, 0, listener.accepted.len()),
+            Role::Connection(connection) => (connection.state, connection.outgoing.len(), connection.incoming.len()),
+            Role::Datagrams(mailbox) => {
+                (if mailbox.peer.is_some() { State::Established } else { State::Closed }, 0, mailbox.next_len())
+            }
+        };
+        let Self { family, protocol, local, .. } = *self;
+        Summary { id, family, protocol, local, peer: self.peer(), state, send_queue, receive_queue }
+    }
+}

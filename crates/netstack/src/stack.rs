@@ -1,0 +1,229 @@
+//! The stack as a whole, and the calls that every kind of socket has.
+
+use crate::{
+    Error, Family, Options, Protocol, Ready, SocketId, State, Summary,
+    address::{Host, Route},
+    link::Link,
+    socket::{Claim, Role, Socket},
+    tcp::{self, Tables},
+    wire::IpPacket,
+};
+use alloc::{
+    collections::{BTreeSet, VecDeque},
+    vec::Vec,
+};
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use slab::Slab;
+use smoltcp::wire::IpProtocol;
+
+/// One member's network stack. Times are nanoseconds on any one clock that never goes back.
+///
+/// Calls never block: they give [`Error::WouldBlock`], and an [event](Self::next_event) follows.
+pub struct Stack {
+    pub(crate) sockets: Slab<Socket>,
+    pub(crate) ports: BTreeSet<(Protocol, u16, SocketId)>,
+    pub(crate) tcp: Tables,
+    pub(crate) link: Link,
+    pub(crate) events: VecDeque<(SocketId, Ready)>,
+    pub(crate) random: fastrand::Rng,
+}
+
+impl Stack {
+    /// The stack of the member with this index. Ports and sequence numbers are drawn from `seed`.
+    pub fn new(index: u16, members: u16, seed: u64) -> Self {
+        let (sockets, ports, tcp, events) = Default::default();
+        let link = Link::new(Host { index, members });
+        Self { sockets, ports, tcp, link, events, random: fastrand::Rng::with_seed(seed) }
+    }
+
+    /// Takes in a packet from another member.
+    pub fn receive_packet(&mut self, now_ns: u64, packet: &[u8]) {
+        self.dispatch(now_ns, packet);
+        self.loop_back(now_ns);
+    }
+
+    /// The next packet to send, and the index of the member that it is for.
+    pub fn next_packet(&mut self) -> Option<(u16, Vec<u8>)> {
+        self.link.outgoing.pop_front()
+    }
+
+    /// The next socket whose waiters should wake, and what for.
+    pub fn next_event(&mut self) -> Option<(SocketId, Ready)> {
+        self.events.pop_front()
+    }
+
+    /// Whether [`flush`](Self::flush) has anything to do.
+    pub fn needs_flush(&self) -> bool {
+        self.link.needs_flush()
+    }
+
+    /// Sends the acknowledgements that no reply has carried. Call it when the member's turn ends or it goes idle.
+    pub fn flush(&mut self, now_ns: u64) {
+        self.link.flush(now_ns, |link, id| tcp::acknowledge(&mut self.sockets, link, id, now_ns));
+    }
+
+    /// When [`run_timers`](Self::run_timers) must next be called.
+    pub fn deadline_ns(&self) -> Option<u64> {
+        self.tcp.deadline_ns().into_iter().chain(self.link.deadline_ns()).min()
+    }
+
+    pub fn run_timers(&mut self, now_ns: u64) {
+        self.run_tcp_timers(now_ns);
+        self.loop_back(now_ns);
+        self.flush(now_ns);
+        self.link.expire(now_ns, |link, id| tcp::acknowledge(&mut self.sockets, link, id, now_ns));
+    }
+
+    /// Delivers what the member sent to itself, before the call that sent it returns, as Linux does.
+    pub(crate) fn loop_back(&mut self, now_ns: u64) {
+        while let Some(packet) = self.link.looped.pop_front() {
+            self.dispatch(now_ns, &packet);
+        }
+    }
+
+    fn dispatch(&mut self, now_ns: u64, packet: &[u8]) {
+        let Some(packet) = IpPacket::parse(packet) else { return };
+        let host = self.link.host;
+        let Ok(back @ (Route::Local | Route::Member(_))) = host.route(packet.from) else { return };
+        match (packet.protocol, host.route(packet.to)) {
+            (IpProtocol::Tcp, Ok(Route::Local)) => self.receive_tcp(now_ns, &packet, back),
+            (IpProtocol::Udp, Ok(route @ (Route::Local | Route::Everyone))) => self.receive_udp(&packet, route, back),
+            (IpProtocol::Icmp | IpProtocol::Icmpv6, Ok(Route::Local)) => self.receive_icmp(&packet, back),
+            _ => {}
+        }
+    }
+
+    pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
+        let id = self.sockets.insert(Socket::new(family, protocol));
+        if protocol == Protocol::RawIcmp {
+            self.claim_port(id, 0, Claim::None);
+        }
+        id
+    }
+
+    /// Gives up a socket. A connection goes on closing by itself.
+    pub fn close(&mut self, id: SocketId, now_ns: u64) {
+        match self.sockets[id].role {
+            Role::Connection(_) => self.drive(id, now_ns, |connection, context| connection.close(context)),
+            _ => {
+                self.stop_listening(id, now_ns);
+                self.remove(id);
+            }
+        }
+        self.loop_back(now_ns);
+    }
+
+    pub(crate) fn remove(&mut self, id: SocketId) {
+        self.release_port(id);
+        self.sockets.remove(id);
+        self.events.retain(|&(other, _)| other != id);
+    }
+
+    /// A TCP socket first gives [`Error::InProgress`], and its outcome when called again.
+    pub fn connect(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
+        let result = match self.sockets[id].role {
+            Role::Datagrams(_) => self.connect_datagrams(id, now_ns, to),
+            _ => self.connect_tcp(id, now_ns, to),
+        };
+        self.loop_back(now_ns);
+        result
+    }
+
+    /// Dissolves the socket's tie to its peer, as connecting to `AF_UNSPEC` does.
+    pub fn disconnect(&mut self, id: SocketId, now_ns: u64) {
+        match &mut self.sockets[id].role {
+            Role::Datagrams(mailbox) => mailbox.peer = None,
+            Role::Connection(_) => self.forget_connection(id, now_ns),
+            Role::Fresh | Role::Listener(_) => self.stop_listening(id, now_ns),
+        }
+        let socket = &mut self.sockets[id];
+        socket.local.set_ip(socket.bound_ip);
+        self.loop_back(now_ns);
+    }
+
+    pub fn shutdown(&mut self, id: SocketId, now_ns: u64, read: bool, write: bool) -> Result<(), Error> {
+        let result = match &mut self.sockets[id].role {
+            Role::Fresh => Err(Error::NotConnected),
+            Role::Listener(_) if read => {
+                self.stop_listening(id, now_ns);
+                Ok(())
+            }
+            Role::Listener(_) => Ok(()),
+            Role::Connection(_) => {
+                self.drive(id, now_ns, |connection, context| connection.shutdown(context, read, write))
+            }
+            Role::Datagrams(mailbox) => mailbox.shutdown(read, write),
+        };
+        self.events.push_back((id, self.ready(id)));
+        self.loop_back(now_ns);
+        result
+    }
+
+    /// The source and destination of what this socket sends to `to`.
+    pub(crate) fn endpoints(&self, id: SocketId, to: SocketAddr) -> Result<(IpAddr, SocketAddr), Error> {
+        let socket = &self.sockets[id];
+        let own = socket.local.ip();
+        let unicast = !own.is_unspecified() && self.link.host.route(own) != Ok(Route::Everyone);
+        let ip = match to.ip().to_canonical() {
+            ip if !ip.is_unspecified() => ip,
+            _ if unicast => own,
+            IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+        };
+        let source = if unicast { own } else { self.link.host.source_for(ip) };
+        if source.is_ipv4() != ip.is_ipv4() || (ip.is_ipv4() && socket.options.v6_only) {
+            return Err(Error::NetworkUnreachable);
+        }
+        if source.is_loopback() && matches!(self.link.host.route(ip), Ok(Route::Member(_))) {
+            return Err(Error::Invalid);
+        }
+        Ok((source, (ip, to.port()).into()))
+    }
+
+    pub fn ready(&self, id: SocketId) -> Ready {
+        let socket = &self.sockets[id];
+        match &socket.role {
+            Role::Fresh => Ready::WRITE | Ready::HANG_UP,
+            Role::Listener(listener) if listener.accepted.is_empty() => Ready::empty(),
+            Role::Listener(_) => Ready::READ,
+            Role::Connection(connection) => connection.ready(&socket.options),
+            Role::Datagrams(mailbox) => mailbox.ready(),
+        }
+    }
+
+    /// Takes the error that arrived since the last call that reported one.
+    pub fn take_error(&mut self, id: SocketId) -> Option<Error> {
+        match &mut self.sockets[id].role {
+            Role::Connection(connection) => connection.error.take(),
+            Role::Datagrams(mailbox) => mailbox.error.take(),
+            Role::Fresh | Role::Listener(_) => None,
+        }
+    }
+
+    pub fn options(&self, id: SocketId) -> &Options {
+        &self.sockets[id].options
+    }
+
+    pub fn set_options(&mut self, id: SocketId, now_ns: u64, options: Options) {
+        let before = core::mem::replace(&mut self.sockets[id].options, options);
+        if let Role::Connection(_) = self.sockets[id].role {
+            self.drive(id, now_ns, |connection, context| connection.options_changed(context, &before));
+            self.loop_back(now_ns);
+        }
+    }
+
+    pub fn peer(&self, id: SocketId) -> Result<SocketAddr, Error> {
+        let Summary { peer, state, .. } = self.summary(id);
+        peer.filter(|_| !matches!(state, State::Closed | State::SynSent | State::TimeWait)).ok_or(Error::NotConnected)
+    }
+
+    pub fn summary(&self, id: SocketId) -> Summary {
+        self.sockets[id].summary(id)
+    }
+
+    /// Every socket that holds a port.
+    pub fn summaries(&mut self, now_ns: u64) -> impl Iterator<Item = Summary> {
+        self.reap(now_ns);
+        self.ports.iter().map(|&(_, _, id)| self.summary(id))
+    }
+}

@@ -1,0 +1,118 @@
+//! The calls that only a TCP connection has.
+
+use super::connection::{Connection, State, TcpInfo};
+use crate::{
+    Error, Protocol, SocketId, Stack,
+    address::Route,
+    socket::{Claim, Role, Socket},
+};
+use core::net::SocketAddr;
+
+impl Stack {
+    pub(crate) fn connect_tcp(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
+        let connection = match &mut self.sockets[id].role {
+            Role::Fresh => return self.begin_connect(id, now_ns, to).and(Err(Error::InProgress)),
+            Role::Connection(connection) if connection.connecting => connection,
+            _ => return Err(Error::AlreadyConnected),
+        };
+        match connection.state {
+            State::SynSent | State::SynReceived => Err(Error::AlreadyInProgress),
+            State::Closed => {
+                let error = connection.error.unwrap_or(Error::Aborted);
+                self.disconnect(id, now_ns);
+                Err(error)
+            }
+            _ => {
+                connection.connecting = false;
+                Ok(())
+            }
+        }
+    }
+
+    fn begin_connect(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
+        self.reap(now_ns);
+        let (source, remote) = self.endpoints(id, to)?;
+        let route = Some(self.link.host.route(remote.ip())?).filter(|&route| route != Route::Everyone);
+        let route = route.ok_or(Error::NetworkUnreachable)?;
+        if remote.port() == 0 {
+            return Err(Error::Refused);
+        }
+        // Like Linux, we let a loopback connection take the place of one in TIME_WAIT.
+        let is_free = |stack: &Self, port: u16| {
+            let old = stack.tcp.find((source, port).into(), remote);
+            old.is_none_or(|old| route == Route::Local && stack.summary(old).state == State::TimeWait)
+        };
+        if self.sockets[id].claim == Claim::None {
+            let port = self.pick_port(|stack, port| {
+                let mut users = stack.users(Protocol::Tcp, port);
+                port != remote.port()
+                    && users.all(|user| stack.sockets[user].claim == Claim::Shared)
+                    && is_free(stack, port)
+            });
+            self.claim_port(id, port.ok_or(Error::AddressNotAvailable)?, Claim::Shared);
+        } else if !is_free(self, self.sockets[id].local.port()) {
+            return Err(Error::AddressNotAvailable);
+        }
+        self.sockets[id].local.set_ip(source);
+        if let Some(old) = self.tcp.find(self.sockets[id].local, remote) {
+            self.drive(old, now_ns, |connection, context| connection.finish(context, None));
+        }
+        self.add_connection(id, remote, route);
+        self.drive(id, now_ns, |connection, context| {
+            connection.connecting = true;
+            connection.start(context);
+        });
+        Ok(())
+    }
+
+    /// Resets the connection, and leaves the socket fit to connect again.
+    pub(crate) fn forget_connection(&mut self, id: SocketId, now_ns: u64) {
+        self.drive(id, now_ns, |connection, context| connection.abort(context, None));
+        self.sockets[id].role = Role::Fresh;
+    }
+
+    /// How many bytes [`send`](Self::send) would take now. It fails as that would.
+    pub fn send_room(&mut self, id: SocketId) -> Result<usize, Error> {
+        match &mut self.sockets[id] {
+            Socket { role: Role::Connection(connection), options, .. } => connection.room(options),
+            _ => Err(Error::BrokenPipe),
+        }
+    }
+
+    /// Takes as much of `data` as fits in the send buffer.
+    pub fn send(&mut self, id: SocketId, now_ns: u64, data: &[u8]) -> Result<usize, Error> {
+        self.connection(id).ok_or(Error::BrokenPipe)?;
+        let result = self.drive(id, now_ns, |connection, context| connection.write(context, data));
+        self.loop_back(now_ns);
+        result
+    }
+
+    /// The data that has come and was not yet [consumed](Self::consume). It is empty only at the end of the stream.
+    pub fn peek(&mut self, id: SocketId) -> Result<&[u8], Error> {
+        match &mut self.sockets[id].role {
+            Role::Connection(connection) => connection.readable(),
+            _ => Err(Error::NotConnected),
+        }
+    }
+
+    /// Drops the first `len` bytes of what [`peek`](Self::peek) just gave.
+    pub fn consume(&mut self, id: SocketId, now_ns: u64, len: usize) {
+        self.drive(id, now_ns, |connection, context| connection.consume(context, len));
+        self.loop_back(now_ns);
+    }
+
+    pub fn tcp_info(&self, id: SocketId) -> TcpInfo {
+        self.connection(id).map(Connection::info).unwrap_or_default()
+    }
+
+    /// Whether this connection has data or a FIN that its peer has not confirmed.
+    pub fn has_undelivered(&self, id: SocketId) -> bool {
+        self.connection(id).is_some_and(Connection::has_undelivered)
+    }
+
+    /// Whether other members have confirmed all that was sent to them, or their connections have failed.
+    pub fn all_delivered(&self) -> bool {
+        let mut connections = self.sockets.iter().filter_map(|(id, _)| self.connection(id));
+        !connections.any(|connection| connection.route != Route::Local && connection.has_undelivered())
+    }
+}

@@ -1,0 +1,279 @@
+//! One connection's state, and what a program can do to it.
+
+use super::timers::{RoundTrip, Timer};
+use crate::{Error, MTU, Options, Ready, SocketId, address::Route, link::Link};
+use alloc::{collections::BTreeMap, vec::Vec};
+use bytes::{Buf, BytesMut};
+use core::net::SocketAddr;
+use smoltcp::wire::TcpSeqNumber;
+
+/// Leaves room for the largest IP and TCP headers that we send.
+pub const MAX_SEGMENT_BYTES: usize = MTU - 40 - 40;
+/// Windows are advertised in units of `1 << WINDOW_SHIFT` bytes.
+pub const WINDOW_SHIFT: u8 = 8;
+
+/// The states of TCP, numbered as Linux does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Established = 1,
+    SynSent,
+    SynReceived,
+    FinWait1,
+    FinWait2,
+    TimeWait,
+    Closed,
+    CloseWait,
+    LastAck,
+    Listen,
+    Closing,
+}
+
+/// Figures for `TCP_INFO`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TcpInfo {
+    pub retransmits: u32,
+    pub probes: u32,
+    pub timeout_ns: u64,
+    pub round_trip_ns: u64,
+    pub round_trip_variance_ns: u64,
+    pub segment_bytes: usize,
+    pub unsent_bytes: usize,
+}
+
+/// A place in one direction's stream. The SYN is at 0, data starts at 1, and it never wraps.
+pub type Position = i64;
+
+/// Converts between one direction's positions and its sequence numbers.
+#[derive(Clone, Copy, Default)]
+pub struct Origin(pub TcpSeqNumber);
+
+impl Origin {
+    pub fn number(self, position: Position) -> TcpSeqNumber {
+        TcpSeqNumber(self.0.0.wrapping_add(position as i32))
+    }
+
+    pub fn position(self, number: TcpSeqNumber, near: Position) -> Position {
+        near + Position::from(number.0.wrapping_sub(self.number(near).0))
+    }
+}
+
+/// What a connection needs from outside for one step.
+pub struct Context<'a> {
+    pub id: SocketId,
+    pub now_ns: u64,
+    pub options: &'a Options,
+    pub link: &'a mut Link,
+    /// What the step made the socket newly ready for.
+    pub wake: Ready,
+}
+
+#[derive(Default)]
+pub struct Sender {
+    pub origin: Origin,
+    /// The position of the first byte of `Connection::outgoing`.
+    pub data_start: Position,
+    pub unacknowledged: Position,
+    /// What goes next. A timeout moves it back from `highest`.
+    pub next: Position,
+    pub highest: Position,
+    pub window_end: Position,
+    pub largest_window: Position,
+    pub segment_bytes: usize,
+    /// The end of the last short segment. Nagle's rule allows one of them in flight.
+    pub short_end: Position,
+    /// Holes below this have been sent again since the last timeout.
+    pub repaired: Position,
+    /// The program has no more to send.
+    pub shut: bool,
+}
+
+#[derive(Default)]
+pub struct Receiver {
+    pub origin: Origin,
+    pub next: Position,
+    /// The furthest that we have let the peer send.
+    pub window_end: Position,
+    /// Data that arrived past a hole.
+    pub early: BTreeMap<Position, Vec<u8>>,
+    pub early_bytes: usize,
+    /// Where the peer's FIN is, once a segment has shown it.
+    pub fin: Option<Position>,
+    /// The peer's last timestamp and when it came, until a segment echoes it.
+    pub echo: Option<(u32, u64)>,
+    pub owes_ack: bool,
+    /// The program or the peer ended this direction.
+    pub shut: bool,
+}
+
+pub struct Connection {
+    pub state: State,
+    pub local: SocketAddr,
+    pub remote: SocketAddr,
+    pub route: Route,
+    pub outgoing: BytesMut,
+    pub incoming: BytesMut,
+    pub error: Option<Error>,
+    /// No program holds the socket any more.
+    pub orphan: bool,
+    /// `connect` has not yet told its caller the outcome.
+    pub connecting: bool,
+    /// The listener whose handshake this is, until that completes.
+    pub parent: Option<SocketId>,
+    pub(super) send: Sender,
+    pub(super) receive: Receiver,
+    pub(super) round_trip: RoundTrip,
+    pub(super) timer: Timer,
+}
+
+impl Connection {
+    /// A connection that has yet to send its SYN.
+    pub fn new(local: SocketAddr, remote: SocketAddr, route: Route, origin: Origin) -> Self {
+        let (outgoing, incoming, receive, round_trip, timer) = Default::default();
+        Self {
+            state: State::SynSent,
+            local,
+            remote,
+            route,
+            outgoing,
+            incoming,
+            error: None,
+            orphan: false,
+            connecting: false,
+            parent: None,
+            send: Sender { origin, data_start: 1, segment_bytes: MAX_SEGMENT_BYTES, ..Sender::default() },
+            receive,
+            round_trip,
+            timer,
+        }
+    }
+
+    pub fn in_handshake(&self) -> bool {
+        matches!(self.state, State::SynSent | State::SynReceived)
+    }
+
+    /// The position after the last byte written, where a FIN goes.
+    pub(super) fn data_end(&self) -> Position {
+        self.send.data_start + self.outgoing.len() as Position
+    }
+
+    /// Whether the peer has yet to confirm data or a FIN.
+    pub fn has_undelivered(&self) -> bool {
+        !self.outgoing.is_empty() || matches!(self.state, State::FinWait1 | State::Closing | State::LastAck)
+    }
+
+    pub(super) fn has_room(&self, options: &Options) -> bool {
+        self.outgoing.len() <= options.send_buffer_bytes / 3 * 2
+    }
+
+    pub fn ready(&self, options: &Options) -> Ready {
+        let mut ready = Ready::empty();
+        let enough = self.incoming.len() >= options.receive_low_water_bytes.min(options.receive_buffer_bytes / 2);
+        ready.set(Ready::READ, self.receive.shut || enough);
+        ready.set(Ready::WRITE, !self.in_handshake() && (self.send.shut || self.has_room(options)));
+        ready.set(Ready::READ_HANG_UP, self.receive.shut);
+        ready.set(Ready::HANG_UP, self.receive.shut && self.send.shut);
+        ready.set(Ready::ERROR, self.error.is_some());
+        ready
+    }
+
+    /// How many bytes a write would take now.
+    pub fn room(&mut self, options: &Options) -> Result<usize, Error> {
+        match options.send_buffer_bytes.saturating_sub(self.outgoing.len()) {
+            _ if self.send.shut => Err(self.error.take().unwrap_or(Error::BrokenPipe)),
+            room if room == 0 || self.in_handshake() => Err(Error::WouldBlock),
+            room => Ok(room),
+        }
+    }
+
+    pub fn write(&mut self, context: &mut Context, data: &[u8]) -> Result<usize, Error> {
+        let len = self.room(context.options)?.min(data.len());
+        self.outgoing.extend_from_slice(&data[..len]);
+        self.transmit(context);
+        Ok(len)
+    }
+
+    /// The data received so far. It is empty only at the end of the stream.
+    pub fn readable(&mut self) -> Result<&[u8], Error> {
+        if !self.incoming.is_empty() || self.receive.fin.is_some_and(|fin| fin < self.receive.next) {
+            return Ok(&self.incoming);
+        }
+        match self.error.take() {
+            Some(error) => Err(error),
+            None if self.receive.shut => Ok(&[]),
+            None => Err(Error::WouldBlock),
+        }
+    }
+
+    pub fn consume(&mut self, context: &mut Context, len: usize) {
+        self.incoming.advance(len);
+        self.reopen_window(context);
+    }
+
+    pub fn shutdown(&mut self, context: &mut Context, read: bool, write: bool) -> Result<(), Error> {
+        match self.state {
+            State::Closed | State::TimeWait => return Err(Error::NotConnected),
+            State::SynSent | State::SynReceived => self.abort(context, Some(Error::Reset)),
+            State::Established if write => self.state = State::FinWait1,
+            State::CloseWait if write => self.state = State::LastAck,
+            _ => {}
+        }
+        self.receive.shut |= read;
+        self.send.shut |= write;
+        self.transmit(context);
+        Ok(())
+    }
+
+    pub fn close(&mut self, context: &mut Context) {
+        self.orphan = true;
+        let graceful = self.incoming.is_empty() && context.options.linger_ns != Some(0);
+        match self.state {
+            State::Closed => {}
+            State::TimeWait => self.incoming = BytesMut::new(),
+            _ if !graceful => self.abort(context, None),
+            State::FinWait2 => self.wait_out(context),
+            _ => _ = self.shutdown(context, true, true),
+        }
+    }
+
+    pub fn options_changed(&mut self, context: &mut Context, before: &Options) {
+        if context.options.keep_alive && !before.keep_alive {
+            self.timer.keep_alive_from_ns = context.now_ns;
+        }
+        if context.options.send_buffer_bytes > before.send_buffer_bytes {
+            context.wake |= self.ready(context.options) & Ready::WRITE;
+        }
+        self.transmit(context);
+        self.reopen_window(context);
+    }
+
+    /// Ends the connection at once, and tells a peer that knows of it.
+    pub fn abort(&mut self, context: &mut Context, error: Option<Error>) {
+        if !matches!(self.state, State::SynSent | State::TimeWait | State::Closed) {
+            self.send_reset(context);
+        }
+        self.finish(context, error);
+    }
+
+    /// Ends the connection in silence. What was received can still be read.
+    pub fn finish(&mut self, context: &mut Context, error: Option<Error>) {
+        self.state = State::Closed;
+        self.error = error.or(self.error);
+        (self.send.shut, self.receive.shut, self.receive.owes_ack) = (true, true, false);
+        self.outgoing = BytesMut::new();
+        self.receive.early.clear();
+        self.timer.stop();
+        context.wake |= self.ready(context.options);
+    }
+
+    pub fn info(&self) -> TcpInfo {
+        TcpInfo {
+            retransmits: self.timer.retransmits,
+            probes: self.timer.probes,
+            timeout_ns: self.timeout_ns(),
+            round_trip_ns: self.round_trip.mean_ns.unwrap_or(0),
+            round_trip_variance_ns: self.round_trip.deviation_ns,
+            segment_bytes: self.send.segment_bytes,
+            unsent_bytes: (self.data_end() - self.send.highest.max(1)).max(0) as usize,
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Finds the connection for a segment or a deadline, and files it again after each step.
+
+use super::{
+    connection::{Connection, Context, Origin, State},
+    input::Stray,
+    output::bare_segment,
+};
+use crate::{
+    Ready, SocketId, Stack,
+    address::Route,
+    link::Link,
+    socket::{Claim, Role, Socket},
+    wire::{self, IpPacket},
+};
+use alloc::{
+    boxed::Box,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
+use core::net::{IpAddr, SocketAddr};
+use slab::Slab;
+use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
+
+/// The ports come first, since they nearly always settle a comparison.
+type Key = (u16, u16, IpAddr, IpAddr);
+
+fn key(local: SocketAddr, remote: SocketAddr) -> Key {
+    (local.port(), remote.port(), remote.ip(), local.ip())
+}
+
+#[derive(Default)]
+pub struct Tables {
+    connections: BTreeMap<Key, SocketId>,
+    pub(super) listeners: BTreeSet<(u16, SocketId)>,
+    deadlines: BTreeSet<(u64, SocketId)>,
+    /// Connections that end in silence at these times, earliest first. An entry may be stale.
+    lapsing: VecDeque<(u64, SocketId)>,
+}
+
+impl Tables {
+    pub fn deadline_ns(&self) -> Option<u64> {
+        self.deadlines.first().map(|&(at_ns, _)| at_ns)
+    }
+
+    pub(super) fn find(&self, local: SocketAddr, remote: SocketAddr) -> Option<SocketId> {
+        self.connections.get(&key(local, remote)).copied()
+    }
+}
+
+/// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
+pub fn acknowledge(sockets: &mut Slab<Socket>, link: &mut Link, id: SocketId, now_ns: u64) {
+    if let Some(Socket { options, role: Role::Connection(connection), .. }) = sockets.get_mut(id) {
+        connection.acknowledge(&mut Context { id, now_ns, options, link, wake: Ready::empty() });
+    }
+}
+
+impl Stack {
+    pub(super) fn connection(&self, id: SocketId) -> Option<&Connection> {
+        match &self.sockets.get(id)?.role {
+            Role::Connection(connection) => Some(connection),
+            _ => None,
+        }
+    }
+
+    /// Makes a socket that has its local address into a connection.
+    pub(super) fn add_connection(&mut self, id: SocketId, remote: SocketAddr, route: Route) {
+        let socket = &mut self.sockets[id];
+        let origin = Origin(TcpSeqNumber(self.random.i32(..)));
+        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, route, origin)));
+        self.tcp.connections.insert(key(socket.local, remote), id);
+    }
+
+    /// Runs one step of a connection, and brings the tables up to date with it.
+    pub(crate) fn drive<T>(
+        &mut self,
+        id: SocketId,
+        now_ns: u64,
+        step: impl FnOnce(&mut Connection, &mut Context) -> T,
+    ) -> T {
+        let Socket { options, role: Role::Connection(connection), claim, .. } = &mut self.sockets[id] else {
+            unreachable!("socket {id} is not a connection")
+        };
+        let (was_closed, lapses_ns) = (connection.state == State::Closed, connection.timer.lapses_ns);
+        let mut context = Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() };
+        let result = step(connection, &mut context);
+        if connection.route == Route::Local {
+            connection.acknowledge(&mut context);
+        }
+        if !context.wake.is_empty() && !connection.orphan {
+            self.events.push_back((id, context.wake));
+        }
+        let deadline_ns = connection.deadline_ns(options);
+        let filed_ns = core::mem::replace(&mut connection.timer.filed_ns, deadline_ns);
+        if filed_ns != deadline_ns {
+            filed_ns.map(|at_ns| self.tcp.deadlines.remove(&(at_ns, id)));
+            self.tcp.deadlines.extend(deadline_ns.map(|at_ns| (at_ns, id)));
+        }
+        if connection.timer.lapses_ns != lapses_ns {
+            self.tcp.lapsing.extend(connection.timer.lapses_ns.map(|at_ns| (at_ns, id)));
+        }
+        let closed = connection.state == State::Closed;
+        if closed && !was_closed {
+            self.tcp.connections.remove(&key(connection.local, connection.remote));
+        }
+        let (orphan, shared, ended_handshake) =
+            (connection.orphan, *claim == Claim::Shared, !connection.in_handshake());
+        let parent = connection.parent.take_if(|_| ended_handshake);
+        if let Some(parent) = parent {
+            self.end_handshake(parent, id, !closed);
+        }
+        if closed && (orphan || parent.is_some()) {
+            self.remove(id);
+        } else if closed && shared {
+            self.release_port(id);
+        }
+        result
+    }
+
+    pub(crate) fn run_tcp_timers(&mut self, now_ns: u64) {
+        while let Some(&(_, id)) = self.tcp.deadlines.first().filter(|&&(at_ns, _)| at_ns <= now_ns) {
+            self.drive(id, now_ns, Connection::on_deadline);
+        }
+    }
+
+    /// Ends the connections that have lapsed. It comes before whatever could notice one.
+    pub(crate) fn reap(&mut self, now_ns: u64) {
+        while let Some((at_ns, id)) = self.tcp.lapsing.pop_front_if(|&mut (at_ns, _)| at_ns <= now_ns) {
+            if self.connection(id).is_some_and(|connection| connection.timer.lapses_ns == Some(at_ns)) {
+                self.drive(id, now_ns, |connection, context| connection.finish(context, None));
+            }
+        }
+    }
+
+    pub(crate) fn receive_tcp(&mut self, now_ns: u64, packet: &IpPacket, back: Route) {
+        let Some(segment) = packet.tcp() else { return };
+        self.reap(now_ns);
+        let (local, remote) = ((packet.to, segment.dst_port).into(), (packet.from, segment.src_port).into());
+        let opens = segment.control == TcpControl::Syn && segment.ack_number.is_none();
+        let mut found = self.tcp.find(local, remote);
+        if let Some(id) = found.take_if(|&mut id| opens && self.summary(id).state == State::TimeWait) {
+            self.drive(id, now_ns, |connection, context| connection.finish(context, None));
+        }
+        let outcome = match found {
+            Some(id) => {
+                let may_establish =
+                    self.connection(id).and_then(|child| child.parent).is_none_or(|id| !self.is_full(id));
+                self.drive(id, now_ns, |connection, context| connection.input(context, &segment, may_establish))
+            }
+            None if opens => self.receive_syn(now_ns, (local, remote), back, &segment),
+            None => Err(Stray),
+        };
+        if outcome.is_err() && segment.control != TcpControl::Rst {
+            self.link.send(back, wire::tcp(packet.to, packet.from, &reset_for(&segment)));
+        }
+    }
+}
+
+fn reset_for(stray: &TcpRepr) -> TcpRepr<'static> {
+    TcpRepr {
+        ack_number: stray.ack_number.is_none().then(|| stray.seq_number + stray.segment_len()),
+        ..bare_segment((stray.dst_port, stray.src_port), TcpControl::Rst, stray.ack_number.unwrap_or_default())
+    }
+}

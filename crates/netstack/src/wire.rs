@@ -1,0 +1,75 @@
+//! Packets as bytes. Checksums are left at zero, since nothing between members damages a packet.
+
+use alloc::{vec, vec::Vec};
+use core::net::{IpAddr, SocketAddr};
+use smoltcp::{
+    phy::ChecksumCapabilities,
+    wire::{IpProtocol, IpRepr, IpVersion, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, UDP_HEADER_LEN, UdpPacket},
+};
+
+const HOP_LIMIT: u8 = 64;
+
+/// What an IP header says, and what follows it.
+#[derive(Clone, Copy)]
+pub struct IpPacket<'a> {
+    pub from: IpAddr,
+    pub to: IpAddr,
+    pub protocol: IpProtocol,
+    pub payload: &'a [u8],
+    pub whole: &'a [u8],
+}
+
+impl<'a> IpPacket<'a> {
+    pub fn parse(whole: &'a [u8]) -> Option<Self> {
+        let (from, to, protocol, payload) = match IpVersion::of_packet(whole.get(..1)?).ok()? {
+            IpVersion::Ipv4 => {
+                let ip = Ipv4Packet::new_checked(whole).ok()?;
+                (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.payload())
+            }
+            IpVersion::Ipv6 => {
+                let ip = Ipv6Packet::new_checked(whole).ok()?;
+                (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.payload())
+            }
+        };
+        Some(Self { from, to, protocol, payload, whole })
+    }
+
+    pub fn tcp(&self) -> Option<TcpRepr<'a>> {
+        let packet = TcpPacket::new_checked(self.payload).ok()?;
+        TcpRepr::parse(&packet, &self.from.into(), &self.to.into(), &ChecksumCapabilities::ignored()).ok()
+    }
+
+    /// A UDP datagram's sender, receiver and data.
+    pub fn udp(&self) -> Option<(SocketAddr, SocketAddr, &'a [u8])> {
+        let udp = UdpPacket::new_checked(self.payload).ok()?;
+        Some(((self.from, udp.src_port()).into(), (self.to, udp.dst_port()).into(), udp.payload()))
+    }
+}
+
+/// Builds a packet between two addresses of one family. `fill` writes its payload.
+pub fn ip(from: IpAddr, to: IpAddr, protocol: IpProtocol, len: usize, fill: impl FnOnce(&mut [u8])) -> Vec<u8> {
+    let header = IpRepr::new(from.into(), to.into(), protocol, len, HOP_LIMIT);
+    let mut packet = vec![0; header.buffer_len()];
+    header.emit(&mut packet[..], &ChecksumCapabilities::ignored());
+    fill(&mut packet[header.header_len()..]);
+    packet
+}
+
+pub fn tcp(from: IpAddr, to: IpAddr, segment: &TcpRepr) -> Vec<u8> {
+    ip(from, to, IpProtocol::Tcp, segment.buffer_len(), |payload| {
+        let mut packet = TcpPacket::new_unchecked(payload);
+        segment.emit(&mut packet, &from.into(), &to.into(), &ChecksumCapabilities::ignored());
+    })
+}
+
+/// The caller has checked that `data` fits.
+pub fn udp(from: SocketAddr, to: SocketAddr, data: &[u8]) -> Vec<u8> {
+    let len = UDP_HEADER_LEN + data.len();
+    ip(from.ip(), to.ip(), IpProtocol::Udp, len, |payload| {
+        let mut udp = UdpPacket::new_unchecked(payload);
+        udp.set_src_port(from.port());
+        udp.set_dst_port(to.port());
+        udp.set_len(len as u16);
+        udp.payload_mut().copy_from_slice(data);
+    })
+}
