@@ -60,6 +60,7 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_futex, vec![lacks(1, !(FUTEX_WAIT | FUTEX_WAKE | FUTEX_PRIVATE_FLAG))]),
         (SYS_clock_gettime, vec![is(0, CLOCK_MONOTONIC)]),
         (SYS_timer_create, vec![is(0, CLOCK_MONOTONIC)]),
+        (SYS_timer_create, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
         (SYS_prctl, vec![is(0, PR_SET_SYSCALL_USER_DISPATCH)]),
         (SYS_prctl, vec![is(0, PR_SET_TSC)]),
         (SYS_clone, vec![is(0, CLONE_PARENT | SIGCHLD)]),

@@ -1,0 +1,36 @@
+//! The kernel's one source of random bytes. The agent seeds it at each boot and in each copy.
+
+use crate::prelude::*;
+use rand_chacha::{
+    ChaCha12Rng,
+    rand_core::{RngCore, SeedableRng},
+};
+
+static GENERATOR: Global<RefCell<Option<ChaCha12Rng>>> = Global::new(RefCell::new(None));
+
+pub(crate) fn seed(seed: [u8; 32]) {
+    GENERATOR.replace(Some(ChaCha12Rng::from_seed(seed)));
+}
+
+pub fn fill(bytes: &mut [u8]) {
+    GENERATOR.borrow_mut().as_mut().expect("booting seeds the generator").fill_bytes(bytes);
+}
+
+/// A random integer or array.
+pub fn random<T: FromBytes + IntoBytes>() -> T {
+    let mut value = T::new_zeroed();
+    fill(value.as_mut_bytes());
+    value
+}
+
+/// Fills what is left of a program's buffer.
+pub fn write_to(to: &mut Writer) -> Result {
+    let mut block = [0; 256];
+    let wanted = to.remaining();
+    while to.remaining() > 0 {
+        let block = &mut block[..to.remaining().min(256)];
+        fill(block);
+        to.write(block)?;
+    }
+    Ok(wanted)
+}

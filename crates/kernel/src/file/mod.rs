@@ -1,0 +1,135 @@
+//! What a descriptor refers to.
+
+mod table;
+
+pub use table::{Descriptor, FdTable};
+
+use crate::{
+    mm::Backing,
+    prelude::*,
+    sched::{Events, NEVER, WaitQueue},
+};
+use core::any::Any;
+use linux_raw_sys::general::{O_ACCMODE, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
+
+/// What the `stat` family reports. Times are `CLOCK_REALTIME` in nanoseconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stat {
+    pub device: u64,
+    pub inode: u64,
+    /// The type and the permissions.
+    pub mode: u32,
+    pub links: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// The device that a device node stands for.
+    pub special: u64,
+    pub size: u64,
+    /// In units of 512 bytes.
+    pub blocks: u64,
+    pub accessed_ns: i128,
+    pub modified_ns: i128,
+    pub changed_ns: i128,
+}
+
+impl Stat {
+    /// For an object that is on no disk, with a number from [`new_inode_number`].
+    pub fn anonymous(inode: u64, mode: u32) -> Self {
+        Self { device: 8, inode, mode, links: 1, ..Self::default() }
+    }
+}
+
+/// A number that no other inode of this member has had.
+pub fn new_inode_number() -> u64 {
+    static LAST: Global<Cell<u64>> = Global::new(Cell::new(1));
+    LAST.set(LAST.get() + 1);
+    LAST.get()
+}
+
+/// The behaviour of one open file description. It is dropped at the last close.
+///
+/// The caller has checked the access mode. A method blocks by itself, unless `open` is non-blocking.
+pub trait File: Any {
+    /// Reads at `offset`, or at the file's own position. A stream gives `ESPIPE` for an offset.
+    fn read(&self, _open: &OpenFile, _offset: Option<u64>, _to: &mut Writer) -> Result {
+        Err(Errno::EINVAL)
+    }
+
+    fn write(&self, _open: &OpenFile, _offset: Option<u64>, _from: &mut Reader) -> Result {
+        Err(Errno::EINVAL)
+    }
+
+    fn seek(&self, _offset: i64, _whence: u32) -> Result<u64> {
+        Err(Errno::ESPIPE)
+    }
+
+    /// What would not block now.
+    fn poll(&self) -> Events {
+        Events::IN | Events::OUT
+    }
+
+    /// Where changes of [`poll`](Self::poll) are announced. A file without one cannot join an epoll.
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        None
+    }
+
+    fn stat(&self) -> Result<Stat>;
+
+    /// What `/proc/self/fd` links to, such as a path or `pipe:[7]`.
+    fn name(&self) -> Vec<u8>;
+
+    fn ioctl(&self, _open: &OpenFile, _request: u32, _argument: Addr) -> Result {
+        Err(Errno::ENOTTY)
+    }
+
+    /// The pages behind a mapping. `shared_write` says that stores through it may reach the file.
+    fn backing(&self, _shared: bool, _shared_write: bool) -> Result<Backing> {
+        Err(Errno::ENODEV)
+    }
+
+    /// A descriptor for this file left `table`. POSIX locks end here.
+    fn descriptor_closed(&self, _table: &FdTable) {}
+}
+
+/// An open file description: what `dup` and `fork` share.
+pub struct OpenFile {
+    pub file: Rc<dyn File>,
+    /// The access mode and status flags, as `F_GETFL` gives them.
+    pub flags: Cell<u32>,
+}
+
+impl OpenFile {
+    pub fn new(file: Rc<dyn File>, flags: u32) -> Rc<Self> {
+        Rc::new(Self { file, flags: Cell::new(flags) })
+    }
+
+    pub fn has_flag(&self, flag: u32) -> bool {
+        self.flags.get() & flag != 0
+    }
+
+    pub fn is_readable(&self) -> bool {
+        matches!(self.flags.get() & (O_ACCMODE | O_PATH), O_RDONLY | O_RDWR)
+    }
+
+    pub fn is_writable(&self) -> bool {
+        matches!(self.flags.get() & (O_ACCMODE | O_PATH), O_WRONLY | O_RDWR)
+    }
+
+    /// The deadline to give [`WaitQueue::retry`]: at once if non-blocking, or else never.
+    pub fn deadline_ns(&self) -> u64 {
+        if self.has_flag(O_NONBLOCK) { 0 } else { NEVER }
+    }
+
+    /// The file as its own type, if it is one.
+    pub fn downcast<T: File>(&self) -> Option<Rc<T>> {
+        (self.file.clone() as Rc<dyn Any>).downcast().ok()
+    }
+
+    pub fn read(&self, offset: Option<u64>, to: &mut Writer) -> Result {
+        if self.is_readable() { self.file.read(self, offset, to) } else { Err(Errno::EBADF) }
+    }
+
+    pub fn write(&self, offset: Option<u64>, from: &mut Reader) -> Result {
+        if self.is_writable() { self.file.write(self, offset, from) } else { Err(Errno::EBADF) }
+    }
+}

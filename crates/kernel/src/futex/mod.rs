@@ -1,0 +1,5 @@
+//! Futexes.
+
+use crate::prelude::*;
+
+pub const CALLS: &[&[Call]] = &[];

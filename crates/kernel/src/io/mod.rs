@@ -1,0 +1,5 @@
+//! Calls on any descriptor.
+
+use crate::prelude::*;
+
+pub const CALLS: &[&[Call]] = &[];

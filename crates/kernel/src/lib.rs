@@ -1,0 +1,55 @@
+//! The guest kernel: Linux's system calls for one CPU, on green threads.
+//!
+//! Only one piece of kernel code runs at a time, and it is never interrupted, so state lives in
+//! `Rc`s, `RefCell`s and `Global` statics. A call that must wait simply blocks its task. **Hold no
+//! `RefCell` borrow while blocking**, since other tasks run meanwhile.
+//!
+//! The core is [`sched`], [`user`], [`mm`], [`file`](mod@file) and [`syscall`], and [`machine`]
+//! ties it to the agent. Each other module is a family of calls with its objects, listed in its `CALLS`.
+#![no_std]
+
+extern crate alloc;
+
+pub mod entropy;
+pub mod errno;
+pub mod file;
+pub mod fs;
+pub mod futex;
+pub mod io;
+pub mod machine;
+pub mod mm;
+pub mod net;
+pub mod process;
+pub mod sched;
+pub mod signal;
+pub mod syscall;
+pub mod system;
+pub mod time;
+pub mod trap;
+pub mod user;
+
+pub use machine::{panicked, run};
+
+/// What nearly every module needs.
+pub mod prelude {
+    pub use crate::{
+        calls,
+        errno::{Errno, Result},
+        process::Thread,
+        syscall::Call,
+        user::{Addr, Ptr, Reader, Writer},
+    };
+    pub use alloc::{
+        borrow::ToOwned,
+        boxed::Box,
+        collections::{BTreeMap, VecDeque},
+        format,
+        rc::{Rc, Weak},
+        string::{String, ToString},
+        vec,
+        vec::Vec,
+    };
+    pub use core::cell::{Cell, RefCell};
+    pub use lockstep_platform::{Global, layout::PAGE};
+    pub use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+}

@@ -1,0 +1,54 @@
+//! The standard output and error of the member's command.
+
+use super::outbox;
+use crate::{
+    file::{File, OpenFile, Stat, new_inode_number},
+    prelude::*,
+    sched::{self, Events, WaitQueue, clock},
+};
+use linux_raw_sys::general::{O_WRONLY, S_IFIFO};
+use lockstep_device::{FromGuest, Stream, layout::MAX_CHUNK_BYTES};
+
+/// Looks like a pipe whose reader is never slow.
+struct Console {
+    stream: Stream,
+    inode: u64,
+    never_changes: WaitQueue,
+}
+
+pub(super) fn open(stream: Stream) -> Rc<OpenFile> {
+    OpenFile::new(Rc::new(Console { stream, inode: new_inode_number(), never_changes: WaitQueue::default() }), O_WRONLY)
+}
+
+impl File for Console {
+    fn write(&self, _: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        if offset.is_some() {
+            return Err(Errno::ESPIPE);
+        }
+        let wanted = from.remaining();
+        while from.remaining() > 0 && super::power::is_on() {
+            let bytes = from.read_vec(MAX_CHUNK_BYTES)?;
+            outbox::send(&FromGuest::Output { stream: self.stream, at_ns: clock::now(), bytes: &bytes });
+            if from.remaining() > 0 {
+                sched::preempt_point();
+            }
+        }
+        Ok(wanted)
+    }
+
+    fn poll(&self) -> Events {
+        Events::OUT
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.never_changes)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        Ok(Stat::anonymous(self.inode, S_IFIFO | 0o666))
+    }
+
+    fn name(&self) -> Vec<u8> {
+        format!("pipe:[{}]", self.inode).into_bytes()
+    }
+}

@@ -1,0 +1,12 @@
+//! The member as a machine: its turns, its power, and all that it says to the agent or hears from it.
+
+mod console;
+mod outbox;
+mod power;
+mod requests;
+mod turn;
+
+pub use outbox::{notice, panicked, send_packet, trace, unsupported};
+pub use power::{boot, branch};
+pub use requests::{flush_disk, request_fault};
+pub use turn::run;

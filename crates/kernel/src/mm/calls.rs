@@ -1,0 +1,210 @@
+//! `mmap` and its family.
+
+use super::{AddressSpace, Backing, Mapping, Placement, Region, page_ceil, page_floor, space::map_on_host};
+use crate::{fs, machine, prelude::*, user::Sink};
+use core::ops::Range;
+use linux_raw_sys::general::*;
+use lockstep_platform::map;
+
+pub const CALLS: &[Call] = calls![
+    __NR_mmap => mmap,
+    __NR_munmap => munmap,
+    __NR_mprotect => mprotect,
+    __NR_mremap => mremap,
+    __NR_brk => brk,
+    __NR_madvise => madvise,
+    __NR_msync => msync,
+    __NR_mincore => mincore,
+    __NR_mlock => mlock,
+    __NR_mlock2 => mlock,
+    __NR_munlock => mlock,
+    __NR_mlockall => nothing_is_swapped,
+    __NR_munlockall => nothing_is_swapped,
+    __NR_get_mempolicy => no_numa,
+    __NR_set_mempolicy => no_numa,
+    __NR_mbind => no_numa,
+    __NR_pkey_alloc => no_protection_keys,
+];
+
+const ACCESS: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
+
+fn pages(address: usize, len: usize) -> Result<Range<usize>> {
+    if !address.is_multiple_of(PAGE) {
+        return Err(Errno::EINVAL);
+    }
+    Ok(address..address.checked_add(page_ceil(len)).ok_or(Errno::ENOMEM)?)
+}
+
+fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32, fd: i32, offset: u64) -> Result {
+    let open = if flags & MAP_ANONYMOUS == 0 { Some(thread.files().get(fd)?) } else { None };
+    let shared = match flags & MAP_TYPE {
+        MAP_SHARED | MAP_SHARED_VALIDATE => true,
+        MAP_PRIVATE => false,
+        _ => return Err(Errno::EINVAL),
+    };
+    if len == 0 || !offset.is_multiple_of(PAGE as u64) {
+        return Err(Errno::EINVAL);
+    }
+    if flags & MAP_HUGETLB != 0 {
+        return Err(Errno::ENOMEM);
+    }
+    let placement = match flags {
+        _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Exactly(pages(address, len)?.start),
+        _ if flags & MAP_FIXED != 0 => Placement::Replace(pages(address, len)?.start),
+        _ if flags & MAP_32BIT != 0 => Placement::Below(1 << 31),
+        _ => Placement::Near(page_floor(address)),
+    };
+    let mapping = Mapping::anonymous(placement, len, protection & ACCESS);
+    AddressSpace::current().map(match open {
+        None => Mapping { shared, ..mapping },
+        Some(open) if open.is_readable() => mapping.of_file(&open, offset, shared)?,
+        Some(_) => return Err(Errno::EACCES),
+    })
+}
+
+fn munmap(_: &Thread, address: usize, len: usize) -> Result<()> {
+    let range = pages(address, len).ok().filter(|range| !range.is_empty()).ok_or(Errno::EINVAL)?;
+    AddressSpace::current().unmap(range)
+}
+
+fn mprotect(_: &Thread, address: usize, len: usize, protection: u32) -> Result<()> {
+    if protection & !(ACCESS | PROT_SEM | PROT_GROWSDOWN) != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let (space, mut range) = (AddressSpace::current(), pages(address, len)?);
+    if protection & PROT_GROWSDOWN != 0 {
+        range.start = space.region_at(address).ok_or(Errno::ENOMEM)?.start;
+    }
+    space.protect(range, protection & ACCESS)
+}
+
+fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, target: usize) -> Result {
+    let (space, mut old, new_len) = (AddressSpace::current(), pages(address, len)?, page_ceil(new_len));
+    if flags & MREMAP_DONTUNMAP != 0 {
+        return Err(machine::unsupported("mremap with MREMAP_DONTUNMAP", Errno::EINVAL));
+    }
+    let (may_move, fixed) = (flags & MREMAP_MAYMOVE != 0, flags & MREMAP_FIXED != 0);
+    if flags & !(MREMAP_MAYMOVE | MREMAP_FIXED) != 0 || (fixed && !may_move) || new_len == 0 || old.is_empty() {
+        return Err(Errno::EINVAL);
+    }
+    if fixed && pages(target, new_len).is_ok_and(|new| new.start < old.end && old.start < new.end) {
+        return Err(Errno::EINVAL);
+    }
+    let whole = space.region_at(address).ok_or(Errno::EFAULT)?;
+    if new_len <= old.len() {
+        space.unmap(address + new_len..old.end)?;
+        old.end = address + new_len;
+        if !fixed {
+            return Ok(address);
+        }
+    }
+    if whole.end < old.end {
+        return Err(Errno::EFAULT);
+    }
+    let region = whole.clipped(&old);
+    let grown = |start: usize| Region { start, end: start + new_len, ..region.clone() };
+    let tail_of = |start: usize| grown(start).clipped(&(start + old.len()..usize::MAX));
+    if !fixed && space.place(Placement::Exactly(old.end), new_len - old.len()).is_ok() {
+        space.install(tail_of(address))?;
+        return Ok(address);
+    }
+    if !may_move {
+        return Err(Errno::ENOMEM);
+    }
+    let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
+    let start = space.place(placement, new_len)?.start;
+    move_pages(&old, start)?;
+    if new_len > old.len() {
+        map_on_host(&tail_of(start))?;
+    }
+    space.record(grown(start));
+    space.unmap(old)?;
+    Ok(start)
+}
+
+/// One region can be several mappings on the host, and older hosts move only one at a time.
+fn move_pages(from: &Range<usize>, to: usize) -> Result<()> {
+    match map::relocate(from.start, from.len(), to, from.len()).map_err(Errno::from) {
+        Err(Errno::EFAULT) if from.len() > PAGE => {
+            let half = page_floor(from.len() / 2);
+            move_pages(&(from.start..from.start + half), to)?;
+            move_pages(&(from.start + half..from.end), to + half)
+        }
+        outcome => outcome,
+    }
+}
+
+fn brk(_: &Thread, wanted: usize) -> Result {
+    let space = AddressSpace::current();
+    let heap = space.heap.borrow().clone();
+    let (mapped_end, wanted_end) = (page_ceil(heap.end), page_ceil(wanted));
+    let moved = wanted >= heap.start
+        && if wanted_end > mapped_end {
+            let growth =
+                Mapping::anonymous(Placement::Exactly(mapped_end), wanted_end - mapped_end, PROT_READ | PROT_WRITE);
+            space.map(growth).is_ok()
+        } else {
+            space.unmap(wanted_end..mapped_end).is_ok()
+        };
+    if moved {
+        space.heap.borrow_mut().end = wanted;
+    }
+    Ok(space.heap.borrow().end)
+}
+
+fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
+    let space = AddressSpace::current();
+    for part in space.covering(&pages(address, len)?)? {
+        let anonymous = matches!(part.backing, Backing::Zero);
+        match advice {
+            MADV_DONTNEED if !part.shared && matches!(part.backing, Backing::Extent(_)) => map_on_host(&part)?,
+            MADV_DONTNEED => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
+            // Lazily freed pages would count against the member's cap.
+            MADV_FREE if anonymous => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
+            MADV_REMOVE if part.may_write => {
+                part.shared_extent().ok_or(Errno::EINVAL)?.discard(part.offset..part.offset + part.bytes() as u64);
+            }
+            MADV_DONTFORK | MADV_DOFORK => space.record(Region { omit_on_fork: advice == MADV_DONTFORK, ..part }),
+            MADV_WIPEONFORK if anonymous => space.record(Region { wipe_on_fork: true, ..part }),
+            MADV_KEEPONFORK => space.record(Region { wipe_on_fork: false, ..part }),
+            MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE
+            | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT
+            | MADV_POPULATE_READ | MADV_POPULATE_WRITE => {}
+            _ => return Err(Errno::EINVAL),
+        }
+    }
+    Ok(())
+}
+
+fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
+    if flags & !(MS_SYNC | MS_ASYNC | MS_INVALIDATE) != 0 || (flags & MS_SYNC != 0 && flags & MS_ASYNC != 0) {
+        return Err(Errno::EINVAL);
+    }
+    let parts = AddressSpace::current().covering(&pages(address, len)?)?;
+    let to_flush = parts.iter().filter(|part| flags & MS_SYNC != 0 && part.shared && part.may_write);
+    to_flush.filter_map(|part| part.file.as_deref()).try_for_each(fs::sync_mapped)
+}
+
+fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {
+    let range = pages(address, len)?;
+    AddressSpace::current().covering(&range)?;
+    Ok(map::residency(address, Sink::User { address: vector.address, len: range.len() / PAGE })?)
+}
+
+fn mlock(_: &Thread, address: usize, len: usize) -> Result<()> {
+    AddressSpace::current().covering(&(page_floor(address)..page_ceil(address.saturating_add(len)))).map(drop)
+}
+
+fn nothing_is_swapped(_: &Thread) -> Result<()> {
+    Ok(())
+}
+
+/// What a Linux built without NUMA answers.
+fn no_numa(_: &Thread) -> Result<()> {
+    Err(Errno::ENOSYS)
+}
+
+/// What Linux answers on a CPU without them.
+fn no_protection_keys(_: &Thread) -> Result<()> {
+    Err(Errno::ENOSPC)
+}

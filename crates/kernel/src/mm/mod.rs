@@ -1,0 +1,24 @@
+//! Programs' memory.
+
+mod calls;
+mod extent;
+mod region;
+mod space;
+
+pub use extent::Extent;
+pub use region::{Backing, Region};
+pub(crate) use space::remap_after_fork;
+pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
+
+use crate::prelude::*;
+
+pub const CALLS: &[&[Call]] = &[calls::CALLS];
+
+pub fn page_floor(address: usize) -> usize {
+    address & !(PAGE - 1)
+}
+
+/// Saturates at the last page, which no mapping can reach.
+pub fn page_ceil(address: usize) -> usize {
+    page_floor(address.saturating_add(PAGE - 1))
+}

@@ -1,0 +1,263 @@
+//! An address space: a host process, and the record of what it maps.
+
+use super::{Backing, Extent, Region, page_ceil, region::Regions};
+use crate::{file::OpenFile, prelude::*, sched};
+use core::ops::Range;
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
+use lockstep_platform::{
+    Space,
+    layout::GUEST_END,
+    map::{self, Pages},
+};
+
+/// The end of a program's first stack.
+pub const STACK_TOP: usize = GUEST_END - PAGE;
+/// Mappings are placed downward from here, which leaves a gigabyte for the stack.
+const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1);
+const LOWEST_ADDRESS: usize = 0x1_0000;
+/// A little under the host's default limit, which also counts the kernel's own mappings.
+const MAX_REGIONS: usize = 65_000;
+
+static SPACES: Global<RefCell<Vec<Weak<AddressSpace>>>> = Global::new(RefCell::new(Vec::new()));
+
+/// Where a new mapping goes.
+#[derive(Clone, Copy)]
+pub enum Placement {
+    /// At this address if it is free, and otherwise anywhere. Zero means anywhere.
+    Near(usize),
+    /// Anywhere below this address.
+    Below(usize),
+    /// At this address, in place of whatever is there.
+    Replace(usize),
+    /// At this address, or `EEXIST`.
+    Exactly(usize),
+}
+
+/// A request for a mapping. The address and the offset are multiples of the page size.
+pub struct Mapping {
+    pub placement: Placement,
+    pub len: usize,
+    pub protection: u32,
+    pub shared: bool,
+    pub may_write: bool,
+    pub backing: Backing,
+    pub offset: u64,
+    pub file: Option<Rc<OpenFile>>,
+}
+
+impl Mapping {
+    /// Private zeroes.
+    pub fn anonymous(placement: Placement, len: usize, protection: u32) -> Self {
+        Self {
+            placement,
+            len,
+            protection,
+            shared: false,
+            may_write: true,
+            backing: Backing::Zero,
+            offset: 0,
+            file: None,
+        }
+    }
+
+    /// A view of an open file.
+    pub fn of_file(self, open: &Rc<OpenFile>, offset: u64, shared: bool) -> Result<Self> {
+        let backing = open.file.backing(shared, shared && open.is_writable())?;
+        Ok(Self { shared, may_write: !shared || open.is_writable(), backing, offset, file: Some(open.clone()), ..self })
+    }
+}
+
+/// Methods that change memory are for the running task's own space.
+pub struct AddressSpace {
+    host: Space,
+    pub(super) regions: RefCell<Regions>,
+    /// From the start of the `brk` heap to the current break.
+    pub heap: RefCell<Range<usize>>,
+}
+
+impl AddressSpace {
+    /// An empty space. The running task stays in its own until `Task::set_space`.
+    pub fn new() -> Result<Rc<Self>> {
+        let host = Space::blank();
+        return_to_own_space();
+        Ok(Self::register(host?, Regions::default(), 0..0))
+    }
+
+    /// The running task's space.
+    pub fn current() -> Rc<Self> {
+        sched::current().space().expect("a thread has an address space")
+    }
+
+    /// The copy that a child process gets.
+    pub fn fork(&self) -> Result<Rc<Self>> {
+        let child = Self::register(self.host.fork()?, self.regions.borrow().clone(), self.heap.borrow().clone());
+        // These two are done here, since on the host they would also apply to a fork of the whole member.
+        let special = |region: &&Region| region.omit_on_fork || region.wipe_on_fork;
+        for region in self.regions.borrow().iter().filter(special) {
+            child.visit(|| match region.omit_on_fork {
+                true => child.unmap(region.start..region.end),
+                false => Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?),
+            })?;
+        }
+        Ok(child)
+    }
+
+    fn register(host: Space, regions: Regions, heap: Range<usize>) -> Rc<Self> {
+        let space = Rc::new(Self { host, regions: RefCell::new(regions), heap: RefCell::new(heap) });
+        let mut spaces = SPACES.borrow_mut();
+        spaces.retain(|space| space.strong_count() > 0);
+        spaces.push(Rc::downgrade(&space));
+        space
+    }
+
+    #[inline]
+    pub(crate) fn enter(&self) {
+        self.host.enter();
+    }
+
+    /// Runs `work`, which must not block, with this space's memory in view.
+    pub fn visit<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.enter();
+        let result = work();
+        return_to_own_space();
+        result
+    }
+
+    /// Everything that is mapped, in order.
+    pub fn regions(&self) -> Vec<Region> {
+        self.regions.borrow().iter().cloned().collect()
+    }
+
+    pub fn region_at(&self, address: usize) -> Option<Region> {
+        self.regions.borrow().at(address).cloned()
+    }
+
+    /// For an address in shared memory, a number that is the same in every space that maps it.
+    pub fn shared_key(&self, address: usize) -> Option<u64> {
+        let regions = self.regions.borrow();
+        let region = regions.at(address)?;
+        region.shared_extent()?.locate(region.offset + (address - region.start) as u64, 0).ok()
+    }
+
+    pub(super) fn place(&self, placement: Placement, len: usize) -> Result<Range<usize>> {
+        let regions = self.regions.borrow();
+        let at = |start: usize| start..start.saturating_add(len);
+        let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
+        let start = match placement {
+            _ if regions.count() >= MAX_REGIONS => None,
+            Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
+            Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
+            Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
+            Placement::Replace(start) | Placement::Exactly(start) if start < LOWEST_ADDRESS => {
+                return Err(Errno::EPERM);
+            }
+            Placement::Exactly(start) if !regions.is_free(&at(start)) => return Err(Errno::EEXIST),
+            Placement::Replace(start) | Placement::Exactly(start) => fits(start).then_some(start),
+        };
+        start.map(at).ok_or(Errno::ENOMEM)
+    }
+
+    /// Maps pages and returns their address.
+    pub fn map(&self, mapping: Mapping) -> Result {
+        let Mapping { placement, len, protection, shared, may_write, mut backing, mut offset, file } = mapping;
+        if protection & PROT_WRITE != 0 && !may_write {
+            return Err(Errno::EACCES);
+        }
+        let Range { start, end } = self.place(placement, page_ceil(len))?;
+        if shared && matches!(backing, Backing::Zero) {
+            (backing, offset) = (Backing::Extent(Extent::new()?), 0);
+        }
+        let (wipe_on_fork, omit_on_fork) = (false, false);
+        self.install(Region {
+            start,
+            end,
+            protection,
+            shared,
+            may_write,
+            backing,
+            offset,
+            file,
+            wipe_on_fork,
+            omit_on_fork,
+        })?;
+        Ok(start)
+    }
+
+    pub(super) fn install(&self, region: Region) -> Result<()> {
+        map_on_host(&region)?;
+        self.record(region);
+        Ok(())
+    }
+
+    pub(super) fn record(&self, region: Region) {
+        let _replaced = self.regions.borrow_mut().remove(&(region.start..region.end));
+        self.regions.borrow_mut().insert(region);
+    }
+
+    pub fn unmap(&self, range: Range<usize>) -> Result<()> {
+        if !range.is_empty() {
+            map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
+            let _removed = self.regions.borrow_mut().remove(&range);
+        }
+        Ok(())
+    }
+
+    /// The regions of a range, or `ENOMEM` if part of it is not mapped.
+    pub(super) fn covering(&self, range: &Range<usize>) -> Result<Vec<Region>> {
+        let parts = if range.is_empty() { Vec::new() } else { self.regions.borrow().within(range) };
+        if parts.iter().map(Region::bytes).sum::<usize>() == range.len() { Ok(parts) } else { Err(Errno::ENOMEM) }
+    }
+
+    pub fn protect(&self, range: Range<usize>, protection: u32) -> Result<()> {
+        let parts = self.covering(&range)?;
+        if protection & PROT_WRITE != 0 && parts.iter().any(|part| !part.may_write) {
+            return Err(Errno::EACCES);
+        }
+        map::protect(range.start, range.len(), protection)?;
+        parts.into_iter().for_each(|part| self.record(Region { protection, ..part }));
+        Ok(())
+    }
+}
+
+fn return_to_own_space() {
+    if let Some(task) = sched::try_current() {
+        task.enter_space();
+    }
+}
+
+/// Gives a region fresh pages from its backing.
+pub(super) fn map_on_host(region: &Region) -> Result<()> {
+    let (start, len) = (region.start, region.bytes());
+    let pages = match &region.backing {
+        Backing::Zero => Pages::Zero,
+        Backing::Base(file) => Pages::Base(file, region.offset),
+        Backing::Extent(extent) if region.shared => {
+            extent.note_mapping(region.may_write);
+            Pages::Store(extent.locate(region.offset, len).map_err(|_| Errno::ENOMEM)?)
+        }
+        Backing::Extent(extent) => return copy_privately(extent, region),
+    };
+    Ok(map::map(start, len, region.protection, pages)?)
+}
+
+/// A private host mapping of the memory file would go on showing the source's pages in a fork of the member.
+fn copy_privately(extent: &Extent, region: &Region) -> Result<()> {
+    map::map(region.start, region.bytes(), PROT_READ | PROT_WRITE, Pages::Zero)?;
+    let (mut offset, end) = (region.offset, region.offset.saturating_add(region.bytes() as u64));
+    while let Some(data) = extent.next_data(offset).filter(|data| data.start < end) {
+        let len = (data.end.min(end) - data.start) as usize;
+        let to = Addr::new(region.start + (data.start - region.offset) as usize);
+        offset = data.start + extent.read(data.start, len, &mut Writer::user(to, len))? as u64;
+    }
+    Ok(map::protect(region.start, region.bytes(), region.protection)?)
+}
+
+/// In a new copy of the member, points shared mappings at its own memory file in place of its source's.
+pub(crate) fn remap_after_fork() {
+    for space in SPACES.borrow().iter().filter_map(Weak::upgrade) {
+        for region in space.regions.borrow().iter().filter(|region| region.shared_extent().is_some()) {
+            space.enter();
+            map_on_host(region).expect("a copy can map what its source mapped");
+        }
+    }
+}

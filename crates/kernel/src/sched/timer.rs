@@ -1,0 +1,88 @@
+//! Every timer in the guest. The earliest one bounds a warp.
+
+use super::{NEVER, clock};
+use crate::prelude::*;
+
+type Callback = Rc<dyn Fn()>;
+
+/// Armed timers by deadline, and then by the order in which they were made.
+static ARMED: Global<RefCell<BTreeMap<(u64, u64), Callback>>> = Global::new(RefCell::new(BTreeMap::new()));
+static EARLIEST: Global<Cell<u64>> = Global::new(Cell::new(NEVER));
+
+/// A one-shot timer in cluster time. Dropping it cancels it.
+pub struct Timer {
+    id: u64,
+    deadline_ns: Cell<u64>,
+    callback: Callback,
+}
+
+impl Timer {
+    /// The callback runs outside any task, so it must not block or touch a program's memory.
+    pub fn new(callback: impl Fn() + 'static) -> Self {
+        static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
+        LAST_ID.set(LAST_ID.get() + 1);
+        Self { id: LAST_ID.get(), deadline_ns: Cell::new(NEVER), callback: Rc::new(callback) }
+    }
+
+    /// Fires once the clock reads `deadline_ns`, in place of any earlier setting. [`NEVER`] cancels.
+    pub fn set(&self, deadline_ns: u64) {
+        let old_ns = self.deadline_ns.replace(deadline_ns);
+        if old_ns == NEVER && deadline_ns == NEVER {
+            return;
+        }
+        let mut armed = ARMED.borrow_mut();
+        if old_ns != NEVER {
+            armed.remove(&(old_ns, self.id));
+        }
+        if deadline_ns != NEVER {
+            armed.insert((deadline_ns, self.id), self.callback.clone());
+        }
+        note_earliest(&armed);
+    }
+
+    pub fn cancel(&self) {
+        self.set(NEVER);
+    }
+
+    /// The deadline, while the timer is armed.
+    pub fn deadline_ns(&self) -> Option<u64> {
+        Some(self.deadline_ns.get()).filter(|&deadline_ns| ARMED.borrow().contains_key(&(deadline_ns, self.id)))
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        self.cancel();
+    }
+}
+
+fn note_earliest(armed: &BTreeMap<(u64, u64), Callback>) {
+    EARLIEST.set(armed.first_key_value().map_or(NEVER, |((deadline_ns, _), _)| *deadline_ns));
+    clock::update_attention();
+}
+
+/// The earliest deadline, or [`NEVER`].
+#[inline]
+pub(crate) fn earliest() -> u64 {
+    EARLIEST.get()
+}
+
+/// The latest deadline that is at most `slack_ns` after the earliest.
+pub(crate) fn latest_within(slack_ns: u64) -> u64 {
+    if slack_ns == 0 {
+        return earliest();
+    }
+    let bound = (earliest().saturating_add(slack_ns), u64::MAX);
+    ARMED.borrow().range(..=bound).next_back().map_or(NEVER, |((deadline_ns, _), _)| *deadline_ns)
+}
+
+/// Runs the callbacks of all timers that are due at the latest reading.
+pub(crate) fn fire_due() {
+    while earliest() <= clock::recent() {
+        let due = ARMED.borrow_mut().pop_first();
+        note_earliest(&ARMED.borrow());
+        if let Some((_, callback)) = due {
+            callback();
+        }
+    }
+}

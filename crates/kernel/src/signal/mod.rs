@@ -1,0 +1,5 @@
+//! Signals.
+
+use crate::prelude::*;
+
+pub const CALLS: &[&[Call]] = &[];

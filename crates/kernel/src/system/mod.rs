@@ -1,0 +1,5 @@
+//! Facts about the machine.
+
+use crate::prelude::*;
+
+pub const CALLS: &[&[Call]] = &[];

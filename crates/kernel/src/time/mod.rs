@@ -1,0 +1,5 @@
+//! Clocks and sleeps.
+
+use crate::prelude::*;
+
+pub const CALLS: &[&[Call]] = &[];

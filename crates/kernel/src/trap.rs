@@ -1,0 +1,69 @@
+//! Running a program's code until it needs the kernel.
+
+use crate::{prelude::*, sched::clock};
+use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
+
+/// A thread that makes calls, but none that reads the clock, has it read this often.
+const CALLS_PER_READING: u32 = 32;
+/// The time-stamp counter's rate. It counts `CLOCK_MONOTONIC`.
+pub const CYCLES_PER_NS: u64 = 1;
+
+static CALLS_SINCE_READING: Global<Cell<u32>> = Global::new(Cell::new(0));
+/// A host timer had to end a slice since the guest was last idle, so exact alarms are worth their cost.
+static COMPUTING: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+/// What a thread must see to.
+pub enum Event {
+    /// A system call: its number is in `rax`, and `rip` is just past its two-byte instruction.
+    Call,
+    Fault(Fault),
+    /// Nothing but the scheduler, and any signal that is waiting.
+    Interrupted,
+}
+
+/// Runs the current task's program. Call `sched::preempt_point` and deliver signals first.
+#[inline]
+pub fn run(context: &mut UserContext) -> Event {
+    if COMPUTING.get() {
+        timer::set_alarm(clock::reschedule_at_host_ns());
+    }
+    match context.run() {
+        Trap::DirectCall | Trap::DispatchedCall => {
+            CALLS_SINCE_READING.set((CALLS_SINCE_READING.get() + 1) % CALLS_PER_READING);
+            if CALLS_SINCE_READING.get() == 0 {
+                clock::now();
+            }
+            Event::Call
+        }
+        Trap::Tick => {
+            clock::now();
+            COMPUTING.update(|computing| computing || clock::must_reschedule());
+            Event::Interrupted
+        }
+        Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) => Event::Interrupted,
+        Trap::Fault(fault) => Event::Fault(fault),
+    }
+}
+
+pub(crate) fn went_idle() {
+    if COMPUTING.replace(false) {
+        timer::cancel_alarm();
+    }
+}
+
+/// The host traps `rdtsc` and `rdtscp`, which would show real time.
+fn emulate_rdtsc(fault: &Fault, registers: &mut Registers) -> bool {
+    if (fault.signal, fault.code) != (SIGSEGV, SI_KERNEL as i32) {
+        return false;
+    }
+    let code = Addr::new(registers.rip as usize);
+    match code.cast::<[u8; 2]>().read() {
+        Ok([0x0f, 0x31]) => registers.rip += 2,
+        Ok([0x0f, 0x01]) if code.at(2).read() == Ok(0xf9) => (registers.rip, registers.rcx) = (registers.rip + 3, 0),
+        _ => return false,
+    }
+    let cycles = (clock::now() - clock::boot_ns()) * CYCLES_PER_NS;
+    (registers.rax, registers.rdx) = (cycles & 0xffff_ffff, cycles >> 32);
+    true
+}

@@ -1,0 +1,297 @@
+//! The running thread's memory. Every access copies, and a bad address gives `EFAULT`.
+
+use crate::prelude::*;
+use core::{marker::PhantomData, ops::Range};
+use lockstep_platform::user::copy;
+use smallvec::{SmallVec, smallvec};
+
+pub use lockstep_platform::user::{Sink, Source};
+
+const PATH_MAX: usize = 4096;
+const MAX_VECTORS: usize = 1024;
+/// The most that one call moves, as on Linux.
+const MAX_TRANSFER: usize = 0x7fff_f000;
+
+/// The address of a `T` in a program.
+#[repr(transparent)]
+#[derive(FromBytes, IntoBytes, Immutable)]
+pub struct Ptr<T> {
+    pub address: usize,
+    target: PhantomData<T>,
+}
+
+/// The address of bytes in a program.
+pub type Addr = Ptr<u8>;
+
+impl<T> Clone for Ptr<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Ptr<T> {}
+
+impl<T> Ptr<T> {
+    pub const NULL: Self = Self::new(0);
+
+    pub const fn new(address: usize) -> Self {
+        Self { address, target: PhantomData }
+    }
+
+    pub fn is_null(self) -> bool {
+        self.address == 0
+    }
+
+    pub fn cast<U>(self) -> Ptr<U> {
+        Ptr::new(self.address)
+    }
+
+    /// The address of the `index`th `T` from here.
+    pub fn at(self, index: usize) -> Self {
+        Self::new(self.address.saturating_add(index.saturating_mul(size_of::<T>())))
+    }
+}
+
+impl<T: FromBytes + IntoBytes> Ptr<T> {
+    #[inline]
+    pub fn read(self) -> Result<T> {
+        let mut value = T::new_zeroed();
+        self.read_slice(core::slice::from_mut(&mut value))?;
+        Ok(value)
+    }
+
+    /// Reads an argument that may be null.
+    #[inline]
+    pub fn read_optional(self) -> Result<Option<T>> {
+        if self.is_null() { Ok(None) } else { self.read().map(Some) }
+    }
+
+    #[inline]
+    pub fn read_slice(self, into: &mut [T]) -> Result<()> {
+        let into = into.as_mut_bytes();
+        copy(Source::User { address: self.address, len: into.len() }, Sink::Kernel(into))?;
+        Ok(())
+    }
+
+    /// The caller bounds `count`.
+    pub fn read_vec(self, count: usize) -> Result<Vec<T>> {
+        let mut values = T::new_vec_zeroed(count).map_err(|_| Errno::ENOMEM)?;
+        self.read_slice(&mut values)?;
+        Ok(values)
+    }
+}
+
+impl<T: IntoBytes + Immutable> Ptr<T> {
+    #[inline]
+    pub fn write(self, value: &T) -> Result<()> {
+        self.write_slice(core::slice::from_ref(value))
+    }
+
+    /// Writes a result that the program may have declined with a null.
+    #[inline]
+    pub fn write_optional(self, value: &T) -> Result<()> {
+        if self.is_null() { Ok(()) } else { self.write(value) }
+    }
+
+    #[inline]
+    pub fn write_slice(self, values: &[T]) -> Result<()> {
+        let bytes = values.as_bytes();
+        copy(Source::Kernel(bytes), Sink::User { address: self.address, len: bytes.len() })?;
+        Ok(())
+    }
+}
+
+impl Addr {
+    /// Reads a C string without its NUL. Gives `ENAMETOOLONG` if none is among the first `limit` bytes.
+    pub fn read_string(self, limit: usize) -> Result<Vec<u8>> {
+        let mut string = Vec::new();
+        let mut block = [0; 256];
+        while string.len() < limit {
+            let next = self.at(string.len());
+            let block = &mut block[..(PAGE - next.address % PAGE).min(256).min(limit - string.len())];
+            next.read_slice(block)?;
+            let end = block.iter().position(|&byte| byte == 0);
+            string.extend_from_slice(&block[..end.unwrap_or(block.len())]);
+            if end.is_some() {
+                return Ok(string);
+            }
+        }
+        Err(Errno::ENAMETOOLONG)
+    }
+
+    pub fn read_path(self) -> Result<Vec<u8>> {
+        self.read_string(PATH_MAX)
+    }
+}
+
+/// Linux's `iovec`.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct IoVec {
+    pub base: Addr,
+    pub len: usize,
+}
+
+/// A position in a list of buffers. A kernel slice is one buffer, addressed from zero.
+#[derive(Clone)]
+struct Cursor {
+    /// What is left, last buffer first.
+    rest: SmallVec<[Range<usize>; 2]>,
+    remaining: usize,
+    done: usize,
+}
+
+impl Cursor {
+    fn single(start: usize, len: usize) -> Self {
+        let span = start..start.saturating_add(len.min(MAX_TRANSFER));
+        Self { remaining: span.len(), rest: smallvec![span], done: 0 }
+    }
+
+    fn vectored(vectors: Ptr<IoVec>, count: usize) -> Result<Self> {
+        if count > MAX_VECTORS {
+            return Err(Errno::EINVAL);
+        }
+        let mut cursor = Self { rest: SmallVec::new(), remaining: 0, done: 0 };
+        for index in 0..count {
+            let IoVec { base, len } = vectors.at(index).read()?;
+            isize::try_from(len).map_err(|_| Errno::EINVAL)?;
+            let span = base.address..base.address.saturating_add(len.min(MAX_TRANSFER - cursor.remaining));
+            cursor.remaining += span.len();
+            cursor.rest.push(span);
+        }
+        cursor.rest.reverse();
+        Ok(cursor)
+    }
+
+    /// Offers up to `most` bytes to `step`, a piece at a time with the count so far,
+    /// until it takes less than a whole piece. An error counts only if nothing moved.
+    #[inline]
+    fn advance(&mut self, most: usize, mut step: impl FnMut(Range<usize>, usize) -> Result) -> Result {
+        let mut moved = 0;
+        while let Some(span) = self.rest.last_mut().filter(|_| moved < most) {
+            if span.start == span.end {
+                self.rest.pop();
+                continue;
+            }
+            let offered = span.len().min(most - moved);
+            let taken = match step(span.start..span.start + offered, moved) {
+                Err(error) if moved == 0 => return Err(error),
+                taken => taken.unwrap_or(0),
+            };
+            span.start += taken;
+            moved += taken;
+            if taken < offered {
+                break;
+            }
+        }
+        self.remaining -= moved;
+        self.done += moved;
+        Ok(moved)
+    }
+}
+
+/// The bytes that a write or a send supplies.
+#[derive(Clone)]
+pub struct Reader<'a> {
+    cursor: Cursor,
+    kernel: Option<&'a [u8]>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn user(from: Addr, len: usize) -> Self {
+        Self { cursor: Cursor::single(from.address, len), kernel: None }
+    }
+
+    pub fn vectored(vectors: Ptr<IoVec>, count: usize) -> Result<Self> {
+        Ok(Self { cursor: Cursor::vectored(vectors, count)?, kernel: None })
+    }
+
+    pub fn kernel(bytes: &'a [u8]) -> Self {
+        Self { cursor: Cursor::single(0, bytes.len()), kernel: Some(bytes) }
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.cursor.remaining
+    }
+
+    /// How many bytes have been taken.
+    pub fn done(&self) -> usize {
+        self.cursor.done
+    }
+
+    /// Hands up to `most` bytes to `take`, a piece at a time with the count so far, until it takes less than a piece.
+    pub fn drain_with(&mut self, most: usize, mut take: impl FnMut(Source, usize) -> Result) -> Result {
+        self.cursor.advance(most, |span, moved| match self.kernel {
+            Some(bytes) => take(Source::Kernel(&bytes[span]), moved),
+            None => take(Source::User { address: span.start, len: span.len() }, moved),
+        })
+    }
+
+    /// Takes as many bytes as are left and fit.
+    pub fn read(&mut self, into: &mut [u8]) -> Result {
+        self.drain_with(into.len(), |source, moved| Ok(copy(source, Sink::Kernel(&mut into[moved..]))?))
+    }
+
+    pub fn read_vec(&mut self, most: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; most.min(self.remaining())];
+        let len = self.read(&mut bytes)?;
+        bytes.truncate(len);
+        Ok(bytes)
+    }
+
+    pub fn skip(&mut self, most: usize) -> usize {
+        self.cursor.advance(most, |span, _| Ok(span.len())).unwrap_or(0)
+    }
+}
+
+/// The room that a read or a receive fills.
+pub struct Writer<'a> {
+    cursor: Cursor,
+    kernel: Option<&'a mut [u8]>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn user(to: Addr, len: usize) -> Self {
+        Self { cursor: Cursor::single(to.address, len), kernel: None }
+    }
+
+    pub fn vectored(vectors: Ptr<IoVec>, count: usize) -> Result<Self> {
+        Ok(Self { cursor: Cursor::vectored(vectors, count)?, kernel: None })
+    }
+
+    pub fn kernel(room: &'a mut [u8]) -> Self {
+        Self { cursor: Cursor::single(0, room.len()), kernel: Some(room) }
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.cursor.remaining
+    }
+
+    /// How many bytes have been written.
+    pub fn done(&self) -> usize {
+        self.cursor.done
+    }
+
+    /// Hands up to `most` bytes of room to `fill`, a piece at a time with the count so far, until it fills less than a piece.
+    pub fn fill_with(&mut self, most: usize, mut fill: impl FnMut(Sink, usize) -> Result) -> Result {
+        self.cursor.advance(most, |span, moved| match &mut self.kernel {
+            Some(room) => fill(Sink::Kernel(&mut room[span]), moved),
+            None => fill(Sink::User { address: span.start, len: span.len() }, moved),
+        })
+    }
+
+    /// Writes as many bytes as fit.
+    pub fn write(&mut self, bytes: &[u8]) -> Result {
+        self.fill_with(bytes.len(), |sink, moved| Ok(copy(Source::Kernel(&bytes[moved..]), sink)?))
+    }
+
+    pub fn write_zeroes(&mut self, most: usize) -> Result {
+        static ZEROES: [u8; PAGE] = [0; PAGE];
+        let total = most.min(self.remaining());
+        let mut left = total;
+        while left > 0 {
+            left -= self.write(&ZEROES[..left.min(PAGE)])?;
+        }
+        Ok(total)
+    }
+}

@@ -1,0 +1,326 @@
+//! Entering and leaving a program's code.
+//!
+//! The kernel is built for plain x86-64 and has no thread-local storage, so a trap saves only the
+//! integer and XMM registers. The rest stays in the CPU until another thread needs it.
+
+use crate::{Global, layout};
+use alloc::boxed::Box;
+use core::{
+    arch::{asm, naked_asm},
+    cell::Cell,
+    mem::offset_of,
+    ptr,
+};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+/// The size of a standard XSAVE area with x87, SSE, AVX, AVX-512 and APX state.
+pub const EXTENDED_STATE_BYTES: usize = 2688;
+pub(crate) const EXTENDED_MASK: u32 = 0x8_00e7;
+const XMM_AT: usize = 160;
+const MXCSR_AT: usize = 24;
+const HEADER_AT: usize = 512;
+/// Carry, parity, adjust, zero, sign, trap, direction, overflow and ID.
+const USER_FLAGS: u64 = 0x20_0dd5;
+const FIXED_FLAGS: u64 = 0x202;
+const TRAP_FLAG: u64 = 0x100;
+
+/// The integer registers, in the order of Linux's `sigcontext`.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Registers {
+    pub r8: u64,
+    pub r9: u64,
+    pub r10: u64,
+    pub r11: u64,
+    pub r12: u64,
+    pub r13: u64,
+    pub r14: u64,
+    pub r15: u64,
+    pub rdi: u64,
+    pub rsi: u64,
+    pub rbp: u64,
+    pub rbx: u64,
+    pub rdx: u64,
+    pub rax: u64,
+    pub rcx: u64,
+    pub rsp: u64,
+    pub rip: u64,
+    pub rflags: u64,
+}
+
+/// A CPU exception, as the host reported it.
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub signal: u32,
+    /// `si_code`.
+    pub code: i32,
+    /// `si_addr`.
+    pub address: u64,
+    pub trap_number: u64,
+    pub error_code: u64,
+}
+
+/// Why a program stopped running. After a call, `rip` is just past the `syscall` instruction.
+#[derive(Clone, Copy, Debug)]
+pub enum Trap {
+    /// A system call through the vDSO or a patched site.
+    DirectCall,
+    /// A system call that the host bounced back with a signal.
+    DispatchedCall,
+    /// A host timer rang.
+    Tick,
+    Fault(Fault),
+}
+
+#[derive(Clone)]
+#[repr(C, align(64))]
+pub(crate) struct State {
+    pub registers: Registers,
+    xmm: [u128; 16],
+    kernel_stack_pointer: usize,
+    pub trap: Trap,
+    /// These two are stale while this state is the loaded one.
+    fs_base: u64,
+    extended: Extended,
+}
+
+#[derive(Clone)]
+#[repr(C, align(64))]
+struct Extended([u8; EXTENDED_STATE_BYTES]);
+
+/// The state whose FS base and extended registers are in this process's CPU.
+pub(crate) static LOADED: Global<Cell<*mut State>> = Global::new(Cell::new(ptr::null_mut()));
+
+/// One thread's CPU state.
+pub struct UserContext(*mut State);
+
+impl UserContext {
+    /// The state in which a program starts.
+    pub fn new(entry: u64, stack_pointer: u64) -> Self {
+        Self(Box::into_raw(Box::new(State {
+            registers: Registers { rip: entry, rsp: stack_pointer, ..Registers::default() },
+            xmm: [0; 16],
+            kernel_stack_pointer: 0,
+            trap: Trap::Tick,
+            fs_base: 0,
+            extended: Extended::initial(),
+        })))
+    }
+
+    fn state(&mut self) -> &mut State {
+        // SAFETY: `self` owns the allocation. `LOADED` may point at it too, but is
+        // followed only by `unload` and during `run`, when this borrow is over.
+        unsafe { &mut *self.0 }
+    }
+
+    /// The state, with nothing left in the CPU.
+    fn whole_state(&mut self) -> &mut State {
+        if LOADED.get() == self.0 {
+            unload();
+        }
+        self.state()
+    }
+
+    pub fn registers(&mut self) -> &mut Registers {
+        &mut self.state().registers
+    }
+
+    /// An exact copy, for a new thread.
+    pub fn duplicate(&mut self) -> Self {
+        Self(Box::into_raw(Box::new(self.whole_state().clone())))
+    }
+
+    pub fn fs_base(&mut self) -> u64 {
+        self.whole_state().fs_base
+    }
+
+    /// Returns false for an address outside the lower half.
+    pub fn set_fs_base(&mut self, address: u64) -> bool {
+        let valid = address < layout::GUEST_END as u64;
+        if valid {
+            self.whole_state().fs_base = address;
+        }
+        valid
+    }
+
+    /// The floating-point and vector registers as a standard XSAVE area, for a signal frame.
+    pub fn extended_state(&mut self) -> [u8; EXTENDED_STATE_BYTES] {
+        let state = self.whole_state();
+        let mut area = state.extended.0;
+        area[XMM_AT..][..256].copy_from_slice(state.xmm.as_bytes());
+        area[HEADER_AT] |= 0b10;
+        area
+    }
+
+    /// Loads what [`extended_state`](Self::extended_state) gave. Bits that would fault are cleared.
+    pub fn set_extended_state(&mut self, area: &[u8; EXTENDED_STATE_BYTES]) {
+        let state = self.whole_state();
+        state.xmm.as_mut_bytes().copy_from_slice(&area[XMM_AT..][..256]);
+        let own = &mut state.extended.0;
+        *own = *area;
+        own[MXCSR_AT + 2..][..2].fill(0);
+        for (byte, allowed) in own[HEADER_AT..].iter_mut().zip(extended_features().to_le_bytes()) {
+            *byte &= allowed;
+        }
+        own[HEADER_AT + 8..][..56].fill(0);
+    }
+
+    /// Gives the floating-point and vector registers their first values, as a signal handler expects.
+    pub fn reset_extended_state(&mut self) {
+        let state = self.whole_state();
+        (state.xmm, state.extended) = ([0; 16], Extended::initial());
+    }
+
+    /// Runs the program in the current space until it traps.
+    #[inline]
+    pub fn run(&mut self) -> Trap {
+        if LOADED.get() != self.0 {
+            self.load();
+        }
+        let state = self.state();
+        let registers = &mut state.registers;
+        // A jump to a non-canonical address would fault in the kernel, so let it fault in the program.
+        if registers.rip >> 47 != 0 {
+            registers.rip = layout::GUEST_END as u64;
+        }
+        // After a system call, two registers are free to carry the return, and a jump will do.
+        let by_jump =
+            registers.rcx == registers.rip && registers.r11 == registers.rflags && registers.rflags & TRAP_FLAG == 0;
+        registers.rflags = registers.rflags & USER_FLAGS | FIXED_FLAGS;
+        state.trap = Trap::DirectCall;
+        // SAFETY: this state is the loaded one, so each way back into the kernel finds its stack pointer.
+        unsafe { enter_program(self.0, by_jump) };
+        self.state().trap
+    }
+
+    fn load(&mut self) {
+        unload();
+        let state = self.state();
+        // SAFETY: the area is aligned and came from XSAVE, `Extended::initial` or `set_extended_state`,
+        // and the base is canonical. The kernel uses neither FS nor x87, and XMM is declared clobbered.
+        unsafe {
+            asm!("wrfsbase {}", "xrstor64 [{}]", in(reg) state.fs_base, in(reg) &raw const state.extended,
+                in("eax") EXTENDED_MASK, in("edx") 0, clobber_abi("C"), options(nostack));
+        }
+        LOADED.set(self.0);
+    }
+}
+
+impl Drop for UserContext {
+    fn drop(&mut self) {
+        if LOADED.get() == self.0 {
+            LOADED.set(ptr::null_mut());
+        }
+        // SAFETY: it came from `Box::into_raw`, and the only other pointer to it is now gone.
+        drop(unsafe { Box::from_raw(self.0) });
+    }
+}
+
+impl Extended {
+    /// With a zero header XRSTOR resets each part, but it still loads MXCSR.
+    fn initial() -> Self {
+        let mut area = [0; EXTENDED_STATE_BYTES];
+        area[..2].copy_from_slice(&0x037f_u16.to_le_bytes());
+        area[MXCSR_AT..][..2].copy_from_slice(&0x1f80_u16.to_le_bytes());
+        Self(area)
+    }
+}
+
+/// The parts of an XSAVE area that are in use on this CPU.
+pub fn extended_features() -> u64 {
+    let enabled: u32;
+    // SAFETY: it only reads XCR0, which exists wherever XSAVE does.
+    unsafe { asm!("xgetbv", in("ecx") 0, out("eax") enabled, out("edx") _, options(nomem, nostack)) };
+    u64::from(enabled & EXTENDED_MASK)
+}
+
+/// Moves the loaded thread's remaining registers from the CPU to its state.
+pub(crate) fn unload() {
+    let state = LOADED.replace(ptr::null_mut());
+    if !state.is_null() {
+        // SAFETY: a context clears `LOADED` before it frees its state, and the area is aligned and large enough.
+        unsafe {
+            asm!("xsave64 [{}]", in(reg) &raw mut (*state).extended, in("eax") EXTENDED_MASK, in("edx") 0, options(nostack));
+            asm!("rdfsbase {}", out(reg)(*state).fs_base, options(nomem, nostack));
+        }
+    }
+}
+
+/// Where a patched call site jumps, with the address to return to in `rcx`.
+pub fn direct_entry_address() -> u64 {
+    direct_entry as *const () as u64
+}
+
+/// Repeats `$line` for each register that a system call leaves alone, with `\r` its name and `at` its offset.
+macro_rules! each_kept_register {
+    ($line:literal) => {
+        concat!(
+            ".set at, 0\n.irp r, r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax\n",
+            ".ifnc \\r, r11\n",
+            $line,
+            "\n.endif\n.set at, at + 8\n.endr"
+        )
+    };
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn enter_program(state: *mut State, by_jump: bool) {
+    naked_asm!(
+        "push rbp; push rbx; push r12; push r13; push r14; push r15",
+        "mov r11, rdi; mov [r11 + {kernel_sp}], rsp",
+        ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        "movaps xmm\\n, [r11 + {xmm} + 16 * \\n]",
+        ".endr",
+        "test sil, sil",
+        each_kept_register!("mov \\r, [r11 + at]"),
+        "jz 2f",
+        "mov rcx, [r11 + {rip}]; push qword ptr [r11 + {rflags}]; popfq",
+        "mov rsp, [r11 + {rsp}]; mov r11, [r11 + {rflags}]; jmp rcx",
+        "2: mov ecx, ss; push rcx; push qword ptr [r11 + {rsp}]; push qword ptr [r11 + {rflags}]",
+        "mov ecx, cs; push rcx; push qword ptr [r11 + {rip}]",
+        "mov rcx, [r11 + {rcx}]; mov r11, [r11 + {r11}]; iretq",
+        kernel_sp = const offset_of!(State, kernel_stack_pointer),
+        xmm = const offset_of!(State, xmm),
+        rip = const offset_of!(Registers, rip),
+        rsp = const offset_of!(Registers, rsp),
+        rflags = const offset_of!(Registers, rflags),
+        rcx = const offset_of!(Registers, rcx),
+        r11 = const offset_of!(Registers, r11),
+    )
+}
+
+/// Does what `syscall` does, without the host. It never touches the program's stack.
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn direct_entry() {
+    naked_asm!(
+        "mov r11, [rip + {loaded}]",
+        each_kept_register!("mov [r11 + at], \\r"),
+        "mov [r11 + {rcx}], rcx; mov [r11 + {rip}], rcx; mov [r11 + {rsp}], rsp",
+        "mov rsp, [r11 + {kernel_sp}]",
+        "pushfq; pop rax; mov [r11 + {rflags}], rax; mov [r11 + {r11}], rax; cld",
+        "jmp {leave}",
+        loaded = sym LOADED,
+        leave = sym leave_program,
+        kernel_sp = const offset_of!(State, kernel_stack_pointer),
+        rip = const offset_of!(Registers, rip),
+        rsp = const offset_of!(Registers, rsp),
+        rflags = const offset_of!(Registers, rflags),
+        rcx = const offset_of!(Registers, rcx),
+        r11 = const offset_of!(Registers, r11),
+    )
+}
+
+/// Saves the XMM registers in the state at `r11`, and returns from its `enter_program`.
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn leave_program() {
+    naked_asm!(
+        ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        "movaps [r11 + {xmm} + 16 * \\n], xmm\\n",
+        ".endr",
+        "mov rsp, [r11 + {kernel_sp}]",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
+        "ret",
+        kernel_sp = const offset_of!(State, kernel_stack_pointer),
+        xmm = const offset_of!(State, xmm),
+    )
+}

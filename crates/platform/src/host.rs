@@ -1,0 +1,66 @@
+//! Raw calls to the host, and the state that each host process keeps for itself.
+
+use crate::layout;
+use core::{arch::asm, cell::Cell};
+use linux_raw_sys::general::{__NR_clock_gettime, __NR_exit_group, CLOCK_MONOTONIC};
+use rustix::fd::BorrowedFd;
+
+/// An errno from the host.
+pub type HostError = rustix::io::Errno;
+pub(crate) type Result<T> = core::result::Result<T, HostError>;
+
+/// Makes a host system call with up to six arguments.
+///
+/// # Safety
+/// The call must not write to, unmap or close anything that the kernel still refers to.
+#[inline(always)]
+pub(crate) unsafe fn call<const N: usize>(number: u32, given: [usize; N]) -> Result<usize> {
+    let arg = |index: usize| given.get(index).copied().unwrap_or(0);
+    let result: isize;
+    // SAFETY: this is the x86-64 system call convention; the caller vouches for the effects.
+    unsafe {
+        asm!("syscall", inlateout("rax") number as isize => result,
+            in("rdi") arg(0), in("rsi") arg(1), in("rdx") arg(2), in("r10") arg(3), in("r8") arg(4), in("r9") arg(5),
+            lateout("rcx") _, lateout("r11") _, options(nostack));
+    }
+    if (-4095..0).contains(&result) { Err(HostError::from_raw_os_error(-result as i32)) } else { Ok(result as usize) }
+}
+
+/// The host's `CLOCK_MONOTONIC`. The host's vDSO is no use here, since `rdtsc` traps.
+#[inline]
+pub fn host_now_ns() -> u64 {
+    let mut time = [0_u64; 2];
+    // SAFETY: it writes one timespec, which is what `time` is.
+    let _ = unsafe { call(__NR_clock_gettime, [CLOCK_MONOTONIC as usize, &raw mut time as usize]) };
+    time[0] * 1_000_000_000 + time[1]
+}
+
+/// Ends this host process. The agent takes any code but zero as the member's failure.
+pub(crate) fn exit(code: usize) -> ! {
+    loop {
+        // SAFETY: nothing runs afterwards.
+        let _ = unsafe { call(__NR_exit_group, [code]) };
+    }
+}
+
+/// One of the descriptors that `lockstep_device::layout` names.
+pub(crate) fn fixed_fd(number: i32) -> BorrowedFd<'static> {
+    // SAFETY: those descriptors are open from the start. A fork replaces them, and nothing closes them.
+    unsafe { BorrowedFd::borrow_raw(number) }
+}
+
+/// What differs between a member's host processes. All zeroes is the first process's state.
+pub(crate) struct Private {
+    /// This process's place in the baton table.
+    pub slot: Cell<usize>,
+    pub alarm_timer: Cell<i32>,
+    pub open_files: crate::base::OpenFiles,
+}
+
+/// The running process's own state. Do not keep it across a move of the baton.
+pub(crate) fn private() -> &'static Private {
+    const { assert!(size_of::<Private>() <= layout::PAGE) };
+    // SAFETY: start-up maps this page before anything else, zeroes are a valid
+    // `Private`, and it holds only `Cell`s of integers.
+    unsafe { &*(layout::PRIVATE as *const Private) }
+}

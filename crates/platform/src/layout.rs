@@ -1,0 +1,38 @@
+//! The fixed addresses in every host process of a guest.
+
+/// The size of a page.
+pub const PAGE: usize = 4096;
+/// Programs may map anything below this address.
+pub const GUEST_END: usize = 0x5fff_ffff_f000;
+
+/// Where the image is linked. `crates/image/link.ld` repeats it.
+pub(crate) const IMAGE: usize = 0x6000_0000_0000;
+/// The only kernel memory that is private to a host process: `Private` and two stacks.
+pub(crate) const PRIVATE: usize = IMAGE + (16 << 20);
+pub(crate) const STACK_BYTES: usize = 64 << 10;
+pub(crate) const SIGNAL_STACK: usize = PRIVATE + PAGE;
+/// The top of the stack on which a process waits while another has the baton.
+pub(crate) const HOME_STACK_TOP: usize = SIGNAL_STACK + 2 * STACK_BYTES;
+pub(crate) const WARP_PAGE: usize = PRIVATE + (256 << 10);
+pub(crate) const DEVICE: usize = PRIVATE + (512 << 10);
+pub(crate) const HEAP: usize = IMAGE + (32 << 20);
+pub(crate) const HEAP_BYTES: usize = 16 << 30;
+
+/// The heap's place in the memory file, after the statics.
+pub(crate) const HEAP_OFFSET: u64 = lockstep_device::layout::ARENA_OFFSET + (16 << 20);
+
+unsafe extern "C" {
+    safe static __text_end: [u8; 0];
+    safe static __statics_start: [u8; 0];
+    safe static __statics_end: [u8; 0];
+}
+
+/// The kernel's code.
+pub(crate) fn text() -> core::ops::Range<usize> {
+    IMAGE..(&raw const __text_end) as usize
+}
+
+/// The kernel's writable statics, in whole pages.
+pub(crate) fn statics() -> core::ops::Range<usize> {
+    (&raw const __statics_start) as usize..(&raw const __statics_end) as usize
+}

@@ -1,0 +1,39 @@
+//! All the `unsafe` code under the guest kernel, behind safe types.
+//!
+//! Its soundness rests on three conditions, which hold inside the linked image and nowhere else:
+//!
+//! 1. **One runner.** A member has several single-threaded host processes, and only the one with
+//!    the baton runs kernel code. Host signal handlers touch no kernel state while the kernel runs.
+//! 2. **One arena.** Statics, the heap and fiber stacks are shared mappings at the same address in
+//!    all of them, so a pointer means the same wherever the baton is.
+//! 3. **Two halves.** Programs live below [`layout::GUEST_END`] and the kernel above it. No
+//!    reference points below that line, so mapping or copying there cannot break one.
+//!
+//! A program that writes above the line can wreck its own kernel. The sandbox contains that.
+#![no_std]
+
+extern crate alloc;
+
+pub mod base;
+mod copy;
+mod cpu;
+pub mod fiber;
+mod global;
+mod host;
+pub mod layout;
+pub mod map;
+#[cfg(feature = "runtime")]
+mod runtime;
+mod signals;
+mod space;
+pub mod store;
+pub mod timer;
+pub mod turn;
+pub mod user;
+mod vdso;
+
+pub use cpu::{EXTENDED_STATE_BYTES, Fault, Registers, Trap, UserContext, direct_entry_address, extended_features};
+pub use global::Global;
+pub use host::{HostError, host_now_ns};
+pub use space::Space;
+pub use vdso::vdso_address;

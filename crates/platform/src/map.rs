@@ -1,0 +1,65 @@
+//! Changing the current space's mappings. The kernel picks every address, in the guest's half.
+
+use crate::{
+    base::BaseFile,
+    host::{self, Result},
+    store,
+    user::{Sink, check_range},
+};
+use linux_raw_sys::general::{
+    __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS, MAP_FIXED,
+    MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE,
+};
+use lockstep_device::layout::MEMORY_FD;
+
+/// What a mapping shows.
+pub enum Pages<'a> {
+    /// Private zeroes.
+    Zero,
+    /// A private view of a base file, from an offset.
+    Base(&'a BaseFile, u64),
+    /// A shared view of the store, from an offset.
+    Store(u64),
+}
+
+/// Makes a call whose first two arguments are a range of the guest's half, and that affects only that range.
+fn on_range(number: u32, address: usize, len: usize, rest: [usize; 4]) -> Result<()> {
+    check_range(address, len)?;
+    // SAFETY: no reference points into the guest's half.
+    unsafe { host::call(number, [address, len, rest[0], rest[1], rest[2], rest[3]]) }.map(drop)
+}
+
+/// Maps pages, in place of whatever was there.
+pub fn map(address: usize, len: usize, protection: u32, pages: Pages) -> Result<()> {
+    let (flags, fd, offset) = match pages {
+        Pages::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+        Pages::Base(file, offset) => (MAP_PRIVATE, file.host_fd()?, offset),
+        Pages::Store(offset) => (MAP_SHARED, MEMORY_FD, store::file_offset(offset, len)?),
+    };
+    let flags = flags | MAP_FIXED | MAP_NORESERVE;
+    on_range(__NR_mmap, address, len, [protection as usize, flags as usize, fd as usize, offset as usize])
+}
+
+pub fn unmap(address: usize, len: usize) -> Result<()> {
+    on_range(__NR_munmap, address, len, [0; 4])
+}
+
+pub fn protect(address: usize, len: usize, protection: u32) -> Result<()> {
+    on_range(__NR_mprotect, address, len, [protection as usize, 0, 0, 0])
+}
+
+pub fn advise(address: usize, len: usize, advice: u32) -> Result<()> {
+    on_range(__NR_madvise, address, len, [advice as usize, 0, 0, 0])
+}
+
+/// Moves private pages, with their contents, over whatever is at `to`.
+pub fn relocate(from: usize, len: usize, to: usize, new_len: usize) -> Result<()> {
+    check_range(to, new_len)?;
+    on_range(__NR_mremap, from, len, [new_len, (MREMAP_MAYMOVE | MREMAP_FIXED) as usize, to, 0])
+}
+
+/// Writes one byte for each page from `address`, as `mincore` does.
+pub fn residency(address: usize, to: Sink) -> Result<()> {
+    let (vector, pages) = to.into_raw()?;
+    on_range(__NR_mincore, address, pages.saturating_mul(crate::layout::PAGE), [vector, 0, 0, 0])
+}

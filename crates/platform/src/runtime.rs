@@ -1,0 +1,144 @@
+//! What a C library would supply: the entry point, the allocator and the memory routines.
+
+use crate::{
+    copy,
+    host::{self, Result},
+    layout, signals, timer,
+};
+use core::arch::{global_asm, naked_asm};
+use linux_raw_sys::{
+    general::{
+        __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ, PROT_WRITE,
+    },
+    prctl::{PR_SET_TSC, PR_TSC_SIGSEGV},
+};
+use lockstep_device::layout::{ARENA_OFFSET, MEMORY_FD};
+use talc::{ErrOnOom, Span, Talc, Talck, locking::AssumeUnlockable};
+
+/// The scheduler's stack is the first part of the heap's mapping.
+const MAIN_STACK_BYTES: usize = 256 << 10;
+const HOST_USER_END: usize = 0x7fff_ffff_f000;
+
+#[global_allocator]
+static HEAP: Talck<AssumeUnlockable, ErrOnOom> = Talc::new(ErrOnOom).lock();
+
+/// Names the kernel's main function and its panic handler.
+#[macro_export]
+macro_rules! entry {
+    ($main:path, $panicked:path) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn lockstep_kernel_main() -> ! {
+            $main()
+        }
+
+        #[panic_handler]
+        fn panic(info: &core::panic::PanicInfo) -> ! {
+            $panicked(info)
+        }
+    };
+}
+
+unsafe extern "C" {
+    safe fn lockstep_kernel_main() -> !;
+}
+
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn _start() -> ! {
+    naked_asm!(
+        "call {prepare}",
+        "movabs rsp, {stack}",
+        "call {main}",
+        prepare = sym prepare,
+        stack = const layout::HEAP + MAIN_STACK_BYTES,
+        main = sym main,
+    )
+}
+
+/// Runs on the stack that the host gave. The exit code is the errno of the step that failed.
+extern "C" fn prepare() {
+    fn steps() -> Result<()> {
+        let statics = layout::statics();
+        let (access, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED);
+        let private_bytes = layout::HOME_STACK_TOP - layout::PRIVATE;
+        // SAFETY: nothing is mapped at these addresses yet but the statics, which are first saved to
+        // the file that replaces them. The heap is claimed once, and leaves out the main stack.
+        unsafe {
+            host::call(__NR_mmap, [layout::PRIVATE, private_bytes, access as usize, flags as usize, usize::MAX])?;
+            host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), ARENA_OFFSET as usize])?;
+            copy::map_shared_regions()?;
+            let heap = Span::from_base_size(layout::HEAP as *mut u8, layout::HEAP_BYTES).truncate(MAIN_STACK_BYTES, 0);
+            HEAP.lock().claim(heap).map_err(|()| crate::HostError::NOMEM)?;
+            host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize])?;
+        }
+        signals::install()?;
+        signals::arm_dispatch()?;
+        timer::create()
+    }
+    steps().unwrap_or_else(|error| host::exit(error.raw_os_error() as usize));
+}
+
+extern "C" fn main() -> ! {
+    // The host's stack and vDSO go, with the host's time in them. A host that has
+    // sealed its vDSO refuses, and there the trap on `rdtsc` keeps it useless.
+    let above = layout::HEAP + layout::HEAP_BYTES;
+    for (start, end) in [(0, layout::GUEST_END), (above, HOST_USER_END)] {
+        // SAFETY: the kernel has left that stack, and has nothing else in these ranges.
+        let _ = unsafe { host::call(__NR_munmap, [start, end - start]) };
+    }
+    lockstep_kernel_main()
+}
+
+// The C library's versions would clobber the vector registers that a trap leaves in the CPU.
+// The last two symbols are named by the prebuilt `alloc`, and never reached, since panics abort.
+global_asm!(
+    r#"
+    .text
+    .globl memcpy, memmove, memset, memcmp, bcmp, strlen, _Unwind_Resume, rust_eh_personality
+memcpy:
+memmove:
+    mov rax, rdi
+    cmp rdx, 16; jb 4f
+    movups xmm0, [rsi]; movups xmm1, [rsi + rdx - 16]
+    cmp rdx, 32; jbe 3f
+    mov rcx, rdi; sub rcx, rsi; cmp rcx, rdx; jb 2f
+    neg rcx; cmp rcx, 64; jb 8f
+    cmp rdx, 256; jb 8f
+    mov rcx, rdx; rep movsb; ret
+8:  lea r8, [rdx - 16]; mov ecx, 16
+9:  movups xmm2, [rsi + rcx]; movups [rdi + rcx], xmm2; add rcx, 16; cmp rcx, r8; jb 9b
+    jmp 3f
+2:  lea rcx, [rdx - 32]
+7:  movups xmm2, [rsi + rcx]; movups [rdi + rcx], xmm2; sub rcx, 16; jg 7b
+3:  movups [rdi], xmm0; movups [rdi + rdx - 16], xmm1; ret
+4:  cmp edx, 8; jb 5f
+    mov rcx, [rsi]; mov rsi, [rsi + rdx - 8]; mov [rdi], rcx; mov [rdi + rdx - 8], rsi; ret
+5:  cmp edx, 4; jb 6f
+    mov ecx, [rsi]; mov esi, [rsi + rdx - 4]; mov [rdi], ecx; mov [rdi + rdx - 4], esi; ret
+6:  test edx, edx; jz 2f
+    mov r8d, edx; shr r8d, 1
+    mov cl, [rsi]; mov r9b, [rsi + r8]; mov sil, [rsi + rdx - 1]
+    mov [rdi], cl; mov [rdi + r8], r9b; mov [rdi + rdx - 1], sil
+2:  ret
+
+memset:
+    mov r8, rdi; mov eax, esi; mov rcx, rdx; rep stosb; mov rax, r8; ret
+
+memcmp:
+bcmp:
+    xor ecx, ecx; xor eax, eax
+2:  cmp rcx, rdx; je 3f
+    movzx eax, byte ptr [rdi + rcx]; movzx r8d, byte ptr [rsi + rcx]; inc rcx
+    sub eax, r8d; jz 2b
+3:  ret
+
+strlen:
+    mov rax, -1
+2:  inc rax; cmp byte ptr [rdi + rax], 0; jne 2b
+    ret
+
+_Unwind_Resume:
+rust_eh_personality:
+    ud2
+    "#
+);

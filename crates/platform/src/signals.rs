@@ -1,0 +1,105 @@
+//! Host signals: how system calls, faults and timers reach the kernel.
+//!
+//! No signal is ever blocked, so a handler can leave by a jump, which is cheaper than `sigreturn`.
+
+use crate::{
+    cpu::{self, Fault, Registers, Trap},
+    host::{self, Result},
+    layout, timer, user,
+};
+use core::arch::{asm, naked_asm};
+use linux_raw_sys::{
+    general::{
+        __NR_prctl, __NR_rt_sigaction, __NR_rt_sigprocmask, __NR_rt_sigreturn, __NR_sigaltstack, ILL_ILLOPN,
+        SA_NODEFER, SA_ONSTACK, SA_RESTART, SA_RESTORER, SA_SIGINFO, SIG_SETMASK, SIGBUS, SIGFPE, SIGILL, SIGSEGV,
+        SIGSYS, SIGTRAP, SYS_USER_DISPATCH,
+    },
+    prctl::{PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON},
+};
+
+const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+
+/// The start of Linux's `siginfo_t`, for faults and SIGSYS.
+#[repr(C)]
+struct Info {
+    signal: u32,
+    errno: i32,
+    code: i32,
+    address: u64,
+    call: i32,
+    arch: u32,
+}
+
+/// The start of Linux's `ucontext_t`.
+#[repr(C)]
+struct Frame {
+    header: [u64; 5],
+    registers: Registers,
+    segments: u64,
+    error_code: u64,
+    trap_number: u64,
+    old_mask: u64,
+    fault_address: u64,
+    extended_state: *const u8,
+}
+
+/// Sets up what forks inherit: the handlers and their stack.
+#[cfg_attr(not(feature = "runtime"), expect(dead_code))]
+pub(crate) fn install() -> Result<()> {
+    let stack = [layout::SIGNAL_STACK, 0, layout::STACK_BYTES];
+    let flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTART | SA_RESTORER;
+    let action = [on_signal as *const () as usize, flags as usize, restorer as *const () as usize, 0];
+    let none_blocked = 0_u64;
+    // SAFETY: the calls only read these arrays, and the stack is private memory kept for this use.
+    unsafe {
+        host::call(__NR_sigaltstack, [&raw const stack as usize])?;
+        for signal in [SIGSYS, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, timer::SIGNAL] {
+            host::call(__NR_rt_sigaction, [signal as usize, &raw const action as usize, 0, 8])?;
+        }
+        host::call(__NR_rt_sigprocmask, [SIG_SETMASK as usize, &raw const none_blocked as usize, 0, 8]).map(drop)
+    }
+}
+
+/// Makes every system call from outside the kernel's code raise SIGSYS.
+pub(crate) fn arm_dispatch() -> Result<()> {
+    let text = layout::text();
+    let request = [PR_SET_SYSCALL_USER_DISPATCH as usize, PR_SYS_DISPATCH_ON as usize, text.start, text.len()];
+    // SAFETY: it touches no memory, and the kernel's own calls still go through.
+    unsafe { host::call(__NR_prctl, request) }.map(drop)
+}
+
+extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
+    let at = frame.registers.rip as usize;
+    if layout::text().contains(&at) {
+        if signal != timer::SIGNAL {
+            let recovery = user::recovery_for(at);
+            let recovery = recovery.unwrap_or_else(|| panic!("signal {signal} at {at:#x}, on {:#x}", info.address));
+            frame.registers.rip = recovery as u64;
+        }
+        return;
+    }
+    let fault = |signal, code| {
+        let (trap_number, error_code) = (frame.trap_number, frame.error_code);
+        Trap::Fault(Fault { signal, code, address: info.address, trap_number, error_code })
+    };
+    let trap = match signal {
+        timer::SIGNAL => Trap::Tick,
+        SIGSYS if info.code == SYS_USER_DISPATCH as i32 && info.arch == AUDIT_ARCH_X86_64 => Trap::DispatchedCall,
+        SIGSYS => fault(SIGILL, ILL_ILLOPN as i32),
+        _ => fault(signal, info.code),
+    };
+    let state = cpu::LOADED.get();
+    // SAFETY: a program was running, so `state` is its context, inside `enter_program`. The host
+    // wrote the XSAVE area. Nothing on the signal stack needs dropping, so it can be abandoned.
+    unsafe {
+        (*state).registers = frame.registers;
+        (*state).trap = trap;
+        asm!("xrstor64 [rdi]", "jmp {}", sym cpu::leave_program, in("rdi") frame.extended_state,
+            in("eax") cpu::EXTENDED_MASK, in("edx") 0, in("r11") state, options(noreturn));
+    }
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn restorer() {
+    naked_asm!("mov eax, {}", "syscall", "ud2", const __NR_rt_sigreturn)
+}

@@ -1,0 +1,173 @@
+//! Host processes, one for each guest address space, and the baton that they pass round.
+
+use crate::{
+    Global, HostError, copy, cpu,
+    host::{self, Result, private},
+    layout, timer,
+};
+use core::{
+    arch::naked_asm,
+    cell::Cell,
+    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
+};
+use lockstep_device::layout::MAX_PROCESSES;
+use rustix::thread::futex;
+
+/// The states of a slot in the baton table. Each process sleeps on its own slot.
+const FREE: u32 = 0;
+const LIVE: u32 = 1;
+const RUN: u32 = 2;
+const EXIT: u32 = 3;
+const COPY: u32 = 4;
+const COPY_FAILED: u32 = 5;
+
+/// The first process. It never maps a program, so its forks are blank, and it outlives power-offs.
+const MONITOR: usize = 0;
+
+static SLOTS: [AtomicU32; MAX_PROCESSES] = {
+    let mut slots = [const { AtomicU32::new(FREE) }; MAX_PROCESSES];
+    slots[MONITOR] = AtomicU32::new(LIVE);
+    slots
+};
+/// Where the kernel goes on, in whichever process next has the baton.
+static RESUME_AT: AtomicUsize = AtomicUsize::new(0);
+static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
+static FORK_RESULT: Global<Cell<Result<()>>> = Global::new(Cell::new(Ok(())));
+
+/// A host process. Guest memory is always that of the space last entered. Dropping it ends the process.
+pub struct Space {
+    slot: usize,
+}
+
+impl Space {
+    /// A space with nothing mapped. Afterwards the current space is unspecified.
+    pub fn blank() -> Result<Self> {
+        enter(MONITOR);
+        fork_current()
+    }
+
+    /// A copy-on-write copy of this space, which is left the current one.
+    pub fn fork(&self) -> Result<Self> {
+        self.enter();
+        fork_current()
+    }
+
+    /// Goes on running in this space's process.
+    #[inline]
+    pub fn enter(&self) {
+        enter(self.slot);
+    }
+
+    /// How many host processes the member has.
+    pub fn count() -> u32 {
+        COUNT.get()
+    }
+}
+
+impl Drop for Space {
+    fn drop(&mut self) {
+        if private().slot.get() == self.slot {
+            enter(MONITOR);
+        }
+        COUNT.set(COUNT.get() - 1);
+        post(self.slot, EXIT);
+    }
+}
+
+#[inline]
+fn enter(slot: usize) {
+    extern "C" fn hand_over(slot: usize) {
+        post(slot, RUN);
+        wait_for_baton();
+    }
+
+    if private().slot.get() != slot {
+        cpu::unload();
+        timer::cancel_alarm();
+        on_home_stack(hand_over, slot);
+    }
+}
+
+fn fork_current() -> Result<Space> {
+    extern "C" fn fork(slot: usize) {
+        match copy::clone_process() {
+            Ok(copy::Side::Child) => {
+                private().slot.set(slot);
+                wait_for_baton();
+            }
+            outcome => FORK_RESULT.set(outcome.map(drop)),
+        }
+    }
+
+    let slot = SLOTS.iter().position(|slot| slot.load(Ordering::Acquire) == FREE).ok_or(HostError::AGAIN)?;
+    SLOTS[slot].store(LIVE, Ordering::Release);
+    on_home_stack(fork, slot);
+    FORK_RESULT.get().inspect_err(|_| SLOTS[slot].store(FREE, Ordering::Release))?;
+    COUNT.set(COUNT.get() + 1);
+    Ok(Space { slot })
+}
+
+fn post(slot: usize, state: u32) {
+    SLOTS[slot].store(state, Ordering::Release);
+    let _ = futex::wake(&SLOTS[slot], futex::Flags::empty(), 1);
+}
+
+fn wait_for_baton() {
+    let mine = private().slot.get();
+    loop {
+        match SLOTS[mine].load(Ordering::Acquire) {
+            RUN => return SLOTS[mine].store(LIVE, Ordering::Release),
+            EXIT => {
+                SLOTS[mine].store(FREE, Ordering::Release);
+                host::exit(0);
+            }
+            COPY => match copy::join_new_member() {
+                Ok(copy::Side::Child) => {}
+                Ok(copy::Side::Parent) => post(mine, LIVE),
+                Err(_) => post(mine, COPY_FAILED),
+            },
+            state => drop(futex::wait(&SLOTS[mine], futex::Flags::empty(), state, None)),
+        }
+    }
+}
+
+/// Has every process but this one copy itself into a new member. Returns whether all did.
+pub(crate) fn copy_others() -> bool {
+    let mine = private().slot.get();
+    let mut all_copied = true;
+    for slot in (0..MAX_PROCESSES).filter(|&slot| slot != mine && SLOTS[slot].load(Ordering::Acquire) == LIVE) {
+        post(slot, COPY);
+    }
+    for slot in &SLOTS {
+        while slot.load(Ordering::Acquire) == COPY {
+            let _ = futex::wait(slot, futex::Flags::empty(), COPY, None);
+        }
+        all_copied &= slot.compare_exchange(COPY_FAILED, LIVE, Ordering::AcqRel, Ordering::Acquire).is_err();
+    }
+    all_copied
+}
+
+/// In a new copy, frees the slots of processes that were on their way out, and so were not copied.
+pub(crate) fn forget_exiting() {
+    for slot in &SLOTS {
+        let _ = slot.compare_exchange(EXIT, FREE, Ordering::AcqRel, Ordering::Acquire);
+    }
+}
+
+/// Calls `wait(argument)` on this process's private stack, so that the process can sleep or fork
+/// without standing on the arena. It returns in the process where a `wait` next returns.
+/// A `wait` must return only with the baton, and must not call this again.
+#[unsafe(naked)]
+pub(crate) extern "C" fn on_home_stack(wait: extern "C" fn(usize), argument: usize) {
+    naked_asm!(
+        "push rbp; push rbx; push r12; push r13; push r14; push r15",
+        "mov [rip + {resume_at}], rsp",
+        "movabs rsp, {home}",
+        "mov rax, rdi; mov rdi, rsi; call rax",
+        "mov rsp, [rip + {resume_at}]",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
+        "ret",
+        resume_at = sym RESUME_AT,
+        home = const layout::HOME_STACK_TOP,
+    )
+}
