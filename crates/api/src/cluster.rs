@@ -146,7 +146,7 @@ pub struct HoldRequest {
 /// While it lasts, no warp happens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Hold {
-    pub id: u32,
+    pub id: u64,
     /// The cluster time at which it was granted.
     pub clock_ns: u64,
 }

@@ -5,14 +5,16 @@ mod client;
 mod cluster;
 mod error;
 mod host;
+pub mod link;
 mod log;
+pub mod pipe;
 mod report;
 pub mod socket;
 pub mod tls;
 pub mod upload;
 
 pub use batch::{Batch, BatchState, Submission, Verdict};
-pub use client::{ByteStream, Client};
+pub use client::{ByteStream, Client, json_lines};
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Reading,
     ResumeRequest, StartRequest, WarpRecord,
@@ -20,7 +22,7 @@ pub use cluster::{
 pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Declined, Outcome, Record};
-pub use log::{LogLine, LogQuery};
+pub use log::{LogLine, LogQuery, write_log};
 pub use report::{Notice, Pauses, Report};
 
 /// A fresh secret or identifier: 128 random bits in hexadecimal.

@@ -1,7 +1,11 @@
 //! What members print.
 
-use lockstep_record::output::Stream;
+use lockstep_record::output::{self, Line, Lines, Stream};
 use serde::{Deserialize, Serialize};
+use std::{
+    io::{self, Write},
+    path::Path,
+};
 use utoipa::{IntoParams, ToSchema};
 
 /// One line that a member printed. Bytes that are not UTF-8 are replaced.
@@ -23,4 +27,28 @@ pub struct LogQuery {
     /// Go on until the cluster ends. Lines from different hosts then come in the order in which they arrive.
     #[serde(default)]
     pub follow: bool,
+}
+
+impl LogLine {
+    pub fn new(member: &str, line: &Line) -> Self {
+        let text = String::from_utf8_lossy(&line.text).into_owned();
+        Self { at_ns: line.at_ns, member: member.to_owned(), stream: line.stream, text }
+    }
+}
+
+impl LogQuery {
+    /// The members whose output is asked for and is in this folder.
+    pub fn members_in(&self, folder: &Path, members: impl IntoIterator<Item = String>) -> Vec<String> {
+        let wanted = members.into_iter().filter(|name| self.member.as_ref().is_none_or(|member| member == name));
+        wanted.filter(|name| folder.join(output::index_file_name(name)).exists()).collect()
+    }
+}
+
+/// Writes what these members have printed so far, merged in cluster time, as a [`LogLine`] a line.
+pub fn write_log(folder: &Path, members: &[String], into: &mut impl Write) -> io::Result<()> {
+    let lines = members.iter().map(|member| Lines::open(folder, member)).collect::<io::Result<_>>()?;
+    output::merge(lines).try_for_each(|next| {
+        let (member, line) = next?;
+        crate::pipe::write_json_line(into, &LogLine::new(&members[member], &line))
+    })
 }

@@ -26,6 +26,12 @@ pub const MIN_TOKEN_BYTES: usize = 24;
 const ED25519_PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 const WELL_FORMED: &str = "derived keys and certificates are well formed";
 
+/// The cryptography for all of the farm's TLS.
+#[allow(deprecated, reason = "it lacks only post-quantum key exchange, and the alternative is a large C library")]
+pub fn provider() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
 fn derive_key(purpose: &str, token: &str) -> KeyPair {
     let seed = blake3::derive_key(purpose, token.as_bytes());
     let der = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], &seed].concat());
@@ -59,7 +65,7 @@ fn identity(token: &str) -> Identity {
     let mut roots = RootCertStore::empty();
     roots.add(authority.der().clone()).expect(WELL_FORMED);
     Identity {
-        provider: Arc::new(rustls::crypto::ring::default_provider()),
+        provider: Arc::new(provider()),
         roots: Arc::new(roots),
         chain: vec![params.signed_by(&key, &authority).expect(WELL_FORMED).der().clone()],
         key: PrivatePkcs8KeyDer::from(key.serialize_der()).into(),

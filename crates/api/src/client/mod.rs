@@ -201,7 +201,7 @@ async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
 }
 
 /// Reads a JSON value from each line.
-fn json_lines<T: DeserializeOwned + Send + 'static>(bytes: ByteStream) -> BoxStream<'static, Result<T>> {
+pub fn json_lines<T: DeserializeOwned + Send + 'static>(bytes: ByteStream) -> BoxStream<'static, Result<T>> {
     let lines = FramedRead::new(StreamReader::new(bytes), LinesCodec::new());
     lines.map(|line| Ok(serde_json::from_str(&line.map_err(crate::socket::broken)?)?)).boxed()
 }

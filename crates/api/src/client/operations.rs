@@ -152,25 +152,26 @@ impl Client {
     }
 
     /// Starts a hold's lease again. It fails with [`ErrorKind::Conflict`] if the hold was lost.
-    pub async fn renew(&self, id: ClusterId, hold: u32) -> Result<()> {
-        self.ask(|| self.request(Method::PUT, &["clusters", &id.to_string(), "holds", &hold.to_string()])).await
+    pub async fn renew(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Result<Reading> {
+        let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
+        self.ask(|| self.request(Method::PUT, &path).json(&HoldRequest { lease_ms })).await
     }
 
     /// Ends a hold. Success shows that it lasted until the reading given.
-    pub async fn release(&self, id: ClusterId, hold: u32) -> Result<Reading> {
+    pub async fn release(&self, id: ClusterId, hold: u64) -> Result<Reading> {
         let path = ["clusters", &id.to_string(), "holds", &hold.to_string()];
         json(self.send(|| self.request(Method::DELETE, &path)).await?).await
     }
 
     /// Renews a hold for as long as it is awaited, and returns only to say that the hold was lost.
-    pub async fn keep_hold(&self, id: ClusterId, hold: u32, lease_ms: u32) -> Error {
+    pub async fn keep_hold(&self, id: ClusterId, hold: u64, lease_ms: u32) -> Error {
         let lease = Duration::from_millis(lease_ms.into());
         let mut renewed = Instant::now();
         loop {
             tokio::time::sleep(lease / 4).await;
             let asked = Instant::now();
-            match tokio::time::timeout_at((renewed + lease).into(), self.renew(id, hold)).await {
-                Ok(Ok(())) => renewed = asked,
+            match tokio::time::timeout_at((renewed + lease).into(), self.renew(id, hold, lease_ms)).await {
+                Ok(Ok(_)) => renewed = asked,
                 Ok(Err(error)) => return error,
                 Err(_) => return ErrorKind::Conflict.because("the hold was lost: it could not be renewed in time"),
             }

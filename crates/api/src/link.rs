@@ -1,0 +1,227 @@
+//! The link between an agent and the leading controller: one WebSocket, which the agent opens.
+//!
+//! It is never on the path of a warp. An agent says all that it holds each time it connects, so a message that is
+//! lost with a link needs no repeat.
+
+use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Record, Result};
+use bytes::Bytes;
+use lockstep_episode::{Action, Branch, Episode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{net::SocketAddr, time::Duration};
+
+/// Agents and controllers must agree on this. It is part of the link's URL.
+pub const VERSION: u32 = 1;
+/// An agent reports its load at least this often, and the controller answers each report.
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+/// After this much silence an agent tries another controller, and a controller gives the agent no more work.
+pub const SILENCE: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToController {
+    /// The first message.
+    Hello {
+        agent: Agent,
+        load: Load,
+        parts: Vec<(ClusterId, PartState)>,
+    },
+    Load(Load),
+    Changed {
+        cluster: ClusterId,
+        state: PartState,
+    },
+    Answer {
+        call: u64,
+        answer: Result<Answer>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// Answers `Hello` and each `Load`.
+    Heard,
+    /// Answers `Hello`, and ends the link.
+    Refused(String),
+    Call {
+        call: u64,
+        cluster: ClusterId,
+        request: Request,
+    },
+    /// Ends a part as failed. It still hands in its output.
+    Abort(ClusterId),
+    /// Ends a part if need be, and forgets it.
+    Remove(ClusterId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Agent {
+    pub name: String,
+    /// Random, and new each time the agent starts.
+    pub incarnation: u64,
+    /// Where other agents reach it.
+    pub address: SocketAddr,
+    pub pid: u32,
+    /// Agents with the same value share their cores and memory.
+    pub machine: u64,
+    pub cores: usize,
+    pub memory_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub available_memory_bytes: u64,
+    pub available_disk_bytes: u64,
+    pub parts: Vec<(ClusterId, PartLoad)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PartLoad {
+    /// The share of a core that it has used lately, once it has run long enough to tell.
+    pub busy_cores: Option<f64>,
+    pub memory_bytes: u64,
+    pub clock_ns: u64,
+    pub warps: u64,
+    pub skipped_ns: u64,
+}
+
+/// The state of one host's part of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartState {
+    Preparing,
+    Running,
+    Paused,
+    /// Its guests are gone, and its output is on its way to the object store.
+    Uploading,
+    Ended(Box<Record>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Fetches a new part's files and looks for its programs. [`ErrorKind::BadInput`] means that this host cannot
+    /// run it, now or later.
+    Prepare(Box<Order>),
+    /// Starts a part, once every part is prepared.
+    Launch,
+    Pause,
+    Resume {
+        until_ns: Option<u64>,
+    },
+    /// Answers once the part is not running.
+    Settle,
+    Fault(Action),
+    Hold {
+        lease_ms: u64,
+    },
+    /// Keeps every part still at one reading, under a lease.
+    Stop {
+        lease_ms: u64,
+    },
+    Renew {
+        lease: u64,
+        lease_ms: u64,
+    },
+    Release {
+        lease: u64,
+    },
+    /// Copies a stopped part. A copy that is not committed within the lease ends.
+    Fork {
+        clock_ns: u64,
+        copies: Vec<(ClusterId, Option<Branch>)>,
+        lease_ms: u64,
+    },
+    Commit {
+        resume: bool,
+    },
+    Status,
+    Record,
+    /// Has the agent open a WebSocket under this number, and serve [`crate::socket::Frame`]s on it.
+    Open {
+        stream: u64,
+        target: Target,
+    },
+}
+
+/// All that an agent needs to run a part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub episode: Episode,
+    /// Every part's agent.
+    pub agents: Vec<Agent>,
+    pub part: u16,
+    /// The date at cluster time zero. The controller reads it, so hosts' dates do not matter.
+    pub epoch_ns: u64,
+    pub until_ns: Option<u64>,
+    pub keep_warps: bool,
+}
+
+/// The part that runs a member. Members are dealt out in turn, so that a service's replicas land on different hosts.
+pub fn part_of(member: usize, parts: usize) -> usize {
+    member % parts
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Target {
+    Exec {
+        member: u16,
+        command: Vec<String>,
+    },
+    Port {
+        member: u16,
+        port: u16,
+    },
+    /// A [`crate::LogLine`] a line.
+    Logs(LogQuery),
+    /// A [`crate::WarpRecord`] a line.
+    Warps,
+    /// The part's folder, as a tar archive.
+    Output,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    At { clock_ns: u64 },
+    Lease { lease: u64, clock_ns: u64 },
+    Status(PartStatus),
+    Record(Box<Record>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartStatus {
+    pub paused: bool,
+    pub clock_ns: u64,
+    pub warps: u64,
+    pub members: Vec<PartMember>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PartMember {
+    pub index: u16,
+    pub state: MemberState,
+    pub offset_ns: u64,
+    pub exit_code: Option<i32>,
+}
+
+/// What a part hands in when it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Upload {
+    Output,
+    Warps,
+}
+
+impl Upload {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Output => "output",
+            Self::Warps => "warps",
+        }
+    }
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("link messages are plain data").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| ErrorKind::BadInput.because(format!("a bad link message: {error}")))
+}
