@@ -1,0 +1,48 @@
+//! The folder in which a host keeps unpacked images.
+
+use crate::archive;
+use oci_spec::image::Config;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use std::{
+    fs::{self, DirBuilder, File},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+/// Written last, when an entry is whole.
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    /// Nothing is flushed, so an entry is trusted only until the host next boots.
+    boot_id: String,
+    settings: Config,
+}
+
+/// The root folder and settings of an archive, which is unpacked if this is the first time.
+pub fn unpacked(archive: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
+    let file = File::open(archive)?;
+    // Hashing the contents would take longer than most episodes.
+    let stat = file.metadata()?;
+    let identity = (stat.dev(), stat.ino(), stat.len(), stat.mtime(), stat.mtime_nsec());
+    let entry = cache.join(format!("v1-{:.32x}", Sha256::digest(format!("{identity:?}"))));
+    DirBuilder::new().recursive(true).mode(0o700).create(&entry)?;
+    let lock = File::open(&entry)?;
+    lock.lock()?;
+
+    let (root, receipt_path) = (entry.join("root"), entry.join("receipt.json"));
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let receipt = fs::read(&receipt_path).ok().and_then(|bytes| serde_json::from_slice::<Receipt>(&bytes).ok());
+    if let Some(receipt) = receipt.filter(|receipt| receipt.boot_id == boot_id) {
+        return Ok((root, receipt.settings));
+    }
+    for leftover in fs::read_dir(&entry)? {
+        crate::tree::remove(&leftover?.path())?;
+    }
+    let work = tempfile::tempdir_in(&entry)?;
+    let settings = archive::unpack(file, &work.path().join("archive"), &work.path().join("root"))?;
+    fs::rename(work.path().join("root"), &root)?;
+    let receipt = Receipt { boot_id, settings };
+    fs::write(receipt_path, serde_json::to_vec(&receipt)?)?;
+    Ok((root, receipt.settings))
+}

@@ -1,0 +1,73 @@
+//! Turns a member's `image` into a root folder, a command and an environment.
+
+mod archive;
+mod cache;
+mod tree;
+
+use lockstep_episode::{DEFAULT_PATH, Member, Source};
+use std::{io, path::Path};
+use tree::Tree;
+
+/// The most that an archive, or all its layers together, may unpack to.
+pub const MAX_IMAGE_BYTES: u64 = 32 << 30;
+/// The most files, folders and links in all its layers together.
+pub const MAX_IMAGE_ENTRIES: u64 = 2_000_000;
+
+/// Gets a member with a local image ready to boot, and leaves any other as it is.
+///
+/// An archive is unpacked under `cache`, once, however many threads and processes ask. Its settings are laid
+/// under the member's own. An error of kind [`InvalidData`](io::ErrorKind::InvalidData) is the image's fault.
+pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
+    let Some(Source::Local(mut root)) = member.image.clone() else { return Ok(()) };
+    if !root.is_dir() {
+        let (unpacked, settings) = cache::unpacked(&root, cache).map_err(|error| {
+            io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
+        })?;
+        root = unpacked;
+        if member.command.is_empty() {
+            member.command = [settings.entrypoint(), settings.cmd()].into_iter().flatten().flatten().cloned().collect();
+        }
+        for (name, value) in settings.env().iter().flatten().filter_map(|entry| entry.split_once('=')) {
+            member.env.entry(name.to_owned()).or_insert_with(|| value.to_owned());
+        }
+        let working_dir = settings.working_dir().clone().filter(|folder| !folder.is_empty());
+        member.working_dir = member.working_dir.take().or(working_dir);
+    }
+    check_program(member, &Tree::new(&root))?;
+    member.image = Some(Source::Local(root));
+    Ok(())
+}
+
+/// An error is the image's unless it says that the host ran out of something, or failed.
+fn blame(error: &io::Error) -> io::ErrorKind {
+    use io::ErrorKind::*;
+    match error.kind() {
+        kind @ (StorageFull | QuotaExceeded | OutOfMemory | ReadOnlyFilesystem | PermissionDenied) => kind,
+        _ => InvalidData,
+    }
+}
+
+fn check_program(member: &Member, image: &Tree) -> io::Result<()> {
+    let Some(program) = member.command.first() else {
+        return Err(invalid(format!("{} needs a `command`, since its image has no entry point", member.name)));
+    };
+    let search_path = member.env.get("PATH").map_or(DEFAULT_PATH, String::as_str);
+    let working_dir = Path::new(member.working_dir.as_deref().unwrap_or("/"));
+    let found = |folder: &str| {
+        let path = working_dir.join(folder).join(program);
+        member.files.iter().any(|file| path.starts_with(&file.path)) || image.find(&path).is_ok()
+    };
+    if if program.contains('/') { found("") } else { search_path.split(':').any(found) } {
+        return Ok(());
+    }
+    Err(invalid(format!("the image of {} has no program `{program}`", member.name)))
+}
+
+fn invalid(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+/// Puts the name of what was being read in front of an error.
+fn about(what: impl std::fmt::Display) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{what}: {error}"))
+}

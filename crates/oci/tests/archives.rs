@@ -1,0 +1,214 @@
+//! Archives as Docker and OCI tools write them, and as they should not be.
+
+use lockstep_episode::{Member, Source};
+use serde_json::json;
+use sha2::{Digest, Sha256};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+};
+use tar::EntryType::{self, Directory, Link, Regular, Symlink};
+use tempfile::TempDir;
+
+/// Each entry is a kind, a path, and contents or a link's target. The tar crate's own checks on paths are bypassed.
+fn tar_of(entries: &[(EntryType, &str, impl AsRef<[u8]>)]) -> Vec<u8> {
+    let mut archive = tar::Builder::new(Vec::new());
+    for (kind, path, text) in entries {
+        let (mut header, mut contents) = (tar::Header::new_gnu(), text.as_ref());
+        header.as_old_mut().name[..path.len()].copy_from_slice(path.as_bytes());
+        if *kind != Regular {
+            header.set_link_name_literal(std::mem::take(&mut contents)).unwrap();
+        }
+        header.set_entry_type(*kind);
+        header.set_mode(0o4511);
+        header.set_mtime(1000);
+        header.set_size(contents.len() as u64);
+        header.set_cksum();
+        archive.append(&header, contents).unwrap();
+    }
+    archive.into_inner().unwrap()
+}
+
+fn hex(bytes: &[u8]) -> String {
+    format!("{:x}", Sha256::digest(bytes))
+}
+
+fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn config(layers: &[Vec<u8>]) -> Vec<u8> {
+    let digests: Vec<_> = layers.iter().map(|layer| format!("sha256:{}", hex(layer))).collect();
+    let settings = json!({"Entrypoint": ["serve"], "Cmd": ["--fast"], "WorkingDir": "/srv", "Labels": null,
+        "Env": ["PATH=/bin", "A=image", "B=x=y"], "ExposedPorts": {"80/tcp": {}}, "Volumes": null});
+    let rootfs = json!({"type": "layers", "diff_ids": digests});
+    json!({"architecture": "amd64", "os": "linux", "config": settings, "rootfs": rootfs}).to_string().into()
+}
+
+fn tar_of_files(files: &[(String, Vec<u8>)]) -> Vec<u8> {
+    tar_of(&files.iter().map(|(path, bytes)| (Regular, path.as_str(), bytes)).collect::<Vec<_>>())
+}
+
+fn docker_save(layers: &[Vec<u8>]) -> Vec<u8> {
+    let mut files: Vec<_> = (0..).zip(layers).map(|(n, layer)| (format!("{n}/layer.tar"), layer.clone())).collect();
+    let config_name = format!("{}.json", hex(&config(layers)));
+    let manifest = json!([{"Config": config_name, "Layers": files.iter().map(|file| &file.0).collect::<Vec<_>>()}]);
+    files.extend([(config_name, config(layers)), ("manifest.json".to_owned(), manifest.to_string().into())]);
+    tar_of_files(&files)
+}
+
+/// With an index of two platforms inside the top one, and layers in gzip and zstd by turns.
+fn oci(layers: &[Vec<u8>]) -> Vec<u8> {
+    let mut files = Vec::new();
+    let mut blob = |kind: &str, bytes: Vec<u8>| {
+        let (kind, digest) = (format!("application/vnd.oci.image.{kind}"), hex(&bytes));
+        let descriptor = json!({"mediaType": kind, "digest": format!("sha256:{digest}"), "size": bytes.len()});
+        files.push((format!("blobs/sha256/{digest}"), bytes));
+        descriptor
+    };
+    let packed: Vec<_> = (0..)
+        .zip(layers)
+        .map(|(n, layer)| match n % 2 {
+            0 => blob("layer.v1.tar+gzip", gzip(layer)),
+            _ => blob("layer.v1.tar+zstd", zstd::encode_all(&layer[..], 1).unwrap()),
+        })
+        .collect();
+    let manifest = json!({"schemaVersion": 2, "config": blob("config.v1+json", config(layers)), "layers": packed});
+    let platforms = [("arm64", "{}".to_owned()), ("amd64", manifest.to_string())].map(|(architecture, manifest)| {
+        let mut descriptor = blob("manifest.v1+json", manifest.into());
+        descriptor["platform"] = json!({"architecture": architecture, "os": "linux"});
+        descriptor
+    });
+    let inner = blob("index.v1+json", json!({"schemaVersion": 2, "manifests": platforms}).to_string().into());
+    files.push(("index.json".to_owned(), json!({"schemaVersion": 2, "manifests": [inner]}).to_string().into()));
+    tar_of_files(&files)
+}
+
+struct Host(TempDir);
+
+impl Host {
+    fn with(archive: &[u8]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("image.tar"), archive).unwrap();
+        Self(folder)
+    }
+
+    fn prepare(&self, command: &[&str]) -> io::Result<(Member, PathBuf)> {
+        let mut member = Member::new("web", command.iter().copied());
+        member.image = Some(Source::Local(self.0.path().join("image.tar")));
+        member.env.insert("A".into(), "member".into());
+        lockstep_oci::prepare(&mut member, &self.0.path().join("cache"))?;
+        let Some(Source::Local(root)) = member.image.clone() else { panic!("the image is gone") };
+        Ok((member, root))
+    }
+
+    fn refusal(&self, command: &[&str]) -> String {
+        let error = self.prepare(command).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData, "{error}");
+        error.to_string()
+    }
+}
+
+fn layers() -> [Vec<u8>; 2] {
+    let lower = tar_of(&[
+        (Directory, "./", ""),
+        (Regular, "usr/bin/old", "old program"),
+        (Symlink, "bin", "/usr/bin"),
+        (Regular, "etc/gone", ""),
+        (Regular, "etc/changed", "before"),
+        (Regular, "var/deep/lower", ""),
+        (Regular, "var/lower", ""),
+        (Regular, "was-a-folder/file", ""),
+    ]);
+    let upper = tar_of(&[
+        (Regular, "bin/serve", "new program"),
+        (Link, "bin/again", "usr/bin/old"),
+        (Regular, "etc/.wh.gone", ""),
+        (Regular, "/etc/changed", "after"),
+        (Regular, "var/deep/upper", ""),
+        (Regular, "var/.wh..wh..opq", ""),
+        (Regular, "was-a-folder", "a file"),
+    ]);
+    [lower, upper]
+}
+
+#[test]
+fn layers_whiteouts_and_settings_apply_in_every_format() {
+    for archive in [docker_save(&layers()), gzip(&docker_save(&layers())), oci(&layers())] {
+        let host = Host::with(&archive);
+        let (member, root) = host.prepare(&[]).unwrap();
+        assert_eq!(member.command, ["serve", "--fast"]);
+        assert_eq!(member.working_dir.as_deref(), Some("/srv"));
+        assert_eq!([&member.env["A"], &member.env["B"]], ["member", "x=y"]);
+        let read = |path| fs::read_to_string(root.join(path)).ok();
+        for (path, text) in [
+            ("usr/bin/serve", "new program"),
+            ("usr/bin/again", "old program"),
+            ("etc/changed", "after"),
+            ("var/deep/upper", ""),
+            ("was-a-folder", "a file"),
+        ] {
+            assert_eq!(read(path).as_deref(), Some(text), "{path}");
+        }
+        for path in ["etc/gone", "etc/.wh.gone", "var/lower", "var/deep/lower", "var/.wh..wh..opq"] {
+            assert_eq!(read(path), None, "{path}");
+        }
+        let program = root.join("usr/bin/serve").metadata().unwrap();
+        assert_eq!((program.mode() & 0o7777, program.mtime()), (0o511, 1000));
+        assert_eq!(host.prepare(&["old"]).unwrap().0.command, ["old"]);
+        assert_eq!(host.refusal(&["absent"]), "the image of web has no program `absent`");
+    }
+}
+
+#[test]
+fn an_archive_is_unpacked_once() {
+    let host = Host::with(&oci(&layers()));
+    let program = || host.prepare(&[]).unwrap().1.join("usr/bin/serve").metadata().unwrap();
+    let seen = std::thread::scope(|scope| [(); 8].map(|()| scope.spawn(program)).map(|thread| thread.join().unwrap()));
+    assert!(seen.iter().all(|file| (file.ino(), file.ctime_nsec()) == (seen[0].ino(), seen[0].ctime_nsec())));
+}
+
+#[test]
+fn paths_that_lead_outside_are_refused() {
+    let outside = tempfile::tempdir().unwrap();
+    let victim = outside.path().join("victim");
+    fs::write(&victim, "safe").unwrap();
+    let folder = outside.path().to_str().unwrap();
+    let upwards = format!("../../../../../../..{folder}");
+    let attacks: [&[(EntryType, &str, &str)]; 6] = [
+        &[(Regular, &format!("{upwards}/victim"), "x")],
+        &[(Symlink, "out", folder), (Regular, "out/victim", "x")],
+        &[(Symlink, "out", &upwards), (Regular, "out/victim", "x")],
+        &[(Symlink, "out", folder), (Regular, "out/.wh.victim", "")],
+        &[(Link, "stolen", &format!("{upwards}/victim"))],
+        &[(Regular, ".wh...", "")],
+    ];
+    for attack in attacks {
+        for archive in [tar_of(attack), docker_save(&[tar_of(attack)])] {
+            let refusal = Host::with(&archive).refusal(&[]);
+            assert!(refusal.contains("leads outside the image"), "{refusal}");
+        }
+    }
+    let replaced = tar_of(&[(Symlink, "link", victim.to_str().unwrap()), (Regular, "link", "x")]);
+    Host::with(&docker_save(&[replaced])).prepare(&["/link"]).unwrap();
+    assert_eq!(fs::read_to_string(victim).unwrap(), "safe");
+}
+
+#[test]
+fn damaged_archives_are_refused() {
+    let whole = docker_save(&layers());
+    for text in ["new program", "--fast"] {
+        let mut flipped = whole.clone();
+        flipped[whole.windows(text.len()).position(|window| window == text.as_bytes()).unwrap()] ^= 1;
+        assert!(Host::with(&flipped).refusal(&[]).contains("do not match its digest"));
+    }
+    for len in (0..whole.len() - 1536).step_by(397) {
+        assert!(Host::with(&whole[..len]).refusal(&[]).starts_with("the image of web cannot be used"));
+    }
+    assert!(Host::with(&layers()[0]).refusal(&[]).contains("docker save"));
+    assert!(Host::with(&[b'?'; 2000]).refusal(&[]).contains("not a tar archive"));
+}
