@@ -1,0 +1,29 @@
+//! One cluster's clock, as one of its hosts keeps it.
+//!
+//! A [`Barrier`] does no I/O and reads no clock. Its owner repeats these steps:
+//!
+//! 1. Hand it what peers sent, with [`receive`](Barrier::receive).
+//! 2. Describe the local members, with [`step`](Barrier::step).
+//! 3. Handle every [`next_event`](Barrier::next_event), which includes logging warps.
+//! 4. Send every [`next_message`](Barrier::next_message), in order.
+//! 5. If it [`may_run`](Barrier::may_run), give a member a turn between [`grant`](Barrier::grant)
+//!    and [`end_turn`](Barrier::end_turn). With no turn and no event, sleep until
+//!    [`wake_at_real_ns`](Barrier::wake_at_real_ns).
+//!
+//! Times are cluster time unless their name says "real", which is the host's `CLOCK_MONOTONIC`.
+//! `docs/warps.md` explains the protocol.
+
+mod barrier;
+mod message;
+mod meter;
+mod protocol;
+mod skew;
+mod stats;
+mod terms;
+mod turn;
+
+pub use barrier::Barrier;
+pub use message::Message;
+pub use stats::{Decline, Declines, Pauses, Stats};
+pub use terms::*;
+pub use turn::Lie;
