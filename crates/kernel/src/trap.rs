@@ -1,7 +1,7 @@
 //! Running a program's code until it needs the kernel.
 
-use crate::{prelude::*, sched::clock};
-use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+use crate::{mm::patch, prelude::*, sched::clock};
+use linux_raw_sys::general::{SI_KERNEL, SIGSEGV, SIGTRAP};
 use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
 
 /// A thread that makes calls, but none that reads the clock, has it read this often.
@@ -28,8 +28,16 @@ pub fn run(context: &mut UserContext) -> Event {
     if COMPUTING.get() {
         timer::set_alarm(clock::reschedule_at_host_ns());
     }
+    let registers = context.registers();
+    if let Some(moved_to) = patch::displaced_instruction(registers.rip) {
+        (registers.rip, registers.rcx) =
+            (moved_to, if registers.rcx == registers.rip { moved_to } else { registers.rcx });
+    }
     match context.run() {
-        Trap::DirectCall | Trap::DispatchedCall => {
+        trap @ (Trap::DirectCall | Trap::DispatchedCall) => {
+            if let Trap::DispatchedCall = trap {
+                patch::note_dispatched_call(context.registers());
+            }
             CALLS_SINCE_READING.set((CALLS_SINCE_READING.get() + 1) % CALLS_PER_READING);
             if CALLS_SINCE_READING.get() == 0 {
                 clock::now();
@@ -42,8 +50,17 @@ pub fn run(context: &mut UserContext) -> Event {
             Event::Interrupted
         }
         Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) => Event::Interrupted,
+        Trap::Fault(fault) if fault.signal == SIGTRAP && is_at_patch(context.registers()) => {
+            context.registers().rip -= 1;
+            Event::Interrupted
+        }
         Trap::Fault(fault) => Event::Fault(fault),
     }
+}
+
+/// Whether the program jumped to the `int3` in a patched site.
+fn is_at_patch(registers: &Registers) -> bool {
+    patch::displaced_instruction(registers.rip.wrapping_sub(1)).is_some()
 }
 
 pub(crate) fn went_idle() {

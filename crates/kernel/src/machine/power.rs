@@ -1,6 +1,6 @@
 //! Booting the member's command, and switching the member off.
 
-use super::{console, outbox, requests};
+use super::{channel, console, outbox, requests};
 use crate::{
     entropy, fs, net,
     prelude::*,
@@ -80,6 +80,7 @@ pub(super) fn switch_off(lose_unsynced: bool) {
 
 /// Killed threads unwind without running any of their program, so the limit does not bind them.
 fn end_all_processes() {
+    channel::power_off();
     process::kill_all();
     requests::abandon_all();
     while sched::run_next(TaskKind::Service) || sched::run_next(TaskKind::Thread) {}

@@ -1,6 +1,6 @@
 //! The kernel's main loop: take a turn, run until idle or at the limit, and give the turn back.
 
-use super::{outbox, power, requests};
+use super::{channel, outbox, power, requests};
 use crate::{
     entropy, mm, net,
     prelude::*,
@@ -61,11 +61,11 @@ fn receive(message: ToGuest) {
             branch.into_iter().for_each(power::set_branch);
         }
         ToGuest::OutOfMemory => process::kill_largest(),
-        ToGuest::Open { .. }
-        | ToGuest::Input { .. }
-        | ToGuest::InputEnd { .. }
-        | ToGuest::Credit { .. }
-        | ToGuest::Close { .. } => {}
+        ToGuest::Open { channel, to } => channel::open(channel, to),
+        ToGuest::Input { channel, bytes } => channel::add_input(channel, bytes),
+        ToGuest::InputEnd { channel } => channel::end_input(channel),
+        ToGuest::Credit { channel, bytes } => channel::add_credit(channel, bytes),
+        ToGuest::Close { channel } => channel::close(channel),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod calls;
 mod extent;
+pub(crate) mod patch;
 mod region;
 mod space;
 

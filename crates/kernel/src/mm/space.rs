@@ -73,6 +73,8 @@ pub struct AddressSpace {
     pub(super) regions: RefCell<Regions>,
     /// From the start of the `brk` heap to the current break.
     pub heap: RefCell<Range<usize>>,
+    /// What is left of each page of stubs for patched call sites.
+    pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
 }
 
 impl AddressSpace {
@@ -91,6 +93,7 @@ impl AddressSpace {
     /// The copy that a child process gets.
     pub fn fork(&self) -> Result<Rc<Self>> {
         let child = Self::register(self.host.fork()?, self.regions.borrow().clone(), self.heap.borrow().clone());
+        child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
         let special = |region: &&Region| region.omit_on_fork || region.wipe_on_fork;
         for region in self.regions.borrow().iter().filter(special) {
@@ -103,7 +106,12 @@ impl AddressSpace {
     }
 
     fn register(host: Space, regions: Regions, heap: Range<usize>) -> Rc<Self> {
-        let space = Rc::new(Self { host, regions: RefCell::new(regions), heap: RefCell::new(heap) });
+        let space = Rc::new(Self {
+            host,
+            regions: RefCell::new(regions),
+            heap: RefCell::new(heap),
+            stub_rooms: RefCell::default(),
+        });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
         spaces.push(Rc::downgrade(&space));

@@ -1,0 +1,214 @@
+//! Byte streams for outside callers: commands, forwarded connections and result files.
+
+use super::{outbox, power};
+use crate::{
+    file::{File, OpenFile, Stat, new_inode_number},
+    fs, net,
+    prelude::*,
+    process::{self, Launch},
+    sched::{self, Events, Task, TaskKind, WaitQueue},
+};
+use linux_raw_sys::general::{O_RDONLY, O_WRONLY, S_IFIFO};
+use lockstep_device::{
+    Channel as Target, FromGuest, Stream,
+    layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES},
+};
+
+static CHANNELS: Global<RefCell<BTreeMap<u64, Rc<Channel>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+#[derive(Default)]
+struct Channel {
+    id: u64,
+    input: RefCell<VecDeque<u8>>,
+    input_ended: Cell<bool>,
+    credit: Cell<usize>,
+    closed: Cell<bool>,
+    changes: WaitQueue,
+    /// What to stop if the caller goes away.
+    session: Cell<Option<u32>>,
+    tasks: RefCell<Vec<Rc<Task>>>,
+}
+
+pub(super) fn open(id: u64, target: Target) {
+    let channel = Rc::new(Channel { id, credit: Cell::new(CHANNEL_WINDOW_BYTES as usize), ..Channel::default() });
+    CHANNELS.borrow_mut().insert(id, channel.clone());
+    match target {
+        Target::ReadFiles { path } => channel.serve(move |channel| channel.send_files(&path)),
+        _ if !power::is_on() => channel.finish(Err("the member is powered off")),
+        Target::Exec { command } => channel.run(command),
+        Target::Connect { port } => channel.serve(move |channel| channel.forward(port)),
+    }
+}
+
+fn change(id: u64, events: Events, apply: impl FnOnce(&Channel)) {
+    let channel = CHANNELS.borrow().get(&id).cloned();
+    if let Some(channel) = channel {
+        apply(&channel);
+        channel.changes.notify(events);
+    }
+}
+
+pub(super) fn add_input(id: u64, bytes: &[u8]) {
+    change(id, Events::IN, |channel| channel.input.borrow_mut().extend(bytes));
+}
+
+pub(super) fn end_input(id: u64) {
+    change(id, Events::IN | Events::HUP, |channel| channel.input_ended.set(true));
+}
+
+pub(super) fn add_credit(id: u64, bytes: u32) {
+    change(id, Events::OUT, |channel| channel.credit.update(|credit| credit + bytes as usize));
+}
+
+/// The caller has gone.
+pub(super) fn close(id: u64) {
+    change(id, Events::HUP, |channel| {
+        channel.session.take().into_iter().for_each(process::kill_session);
+        channel.finish(Err("the caller closed it"));
+    });
+}
+
+pub(super) fn power_off() {
+    CHANNELS.take().values().for_each(|channel| channel.finish(Err("the member lost power")));
+}
+
+impl Channel {
+    fn finish(&self, result: core::result::Result<i32, &str>) {
+        if !self.closed.replace(true) {
+            outbox::send(&FromGuest::Closed { channel: self.id, result });
+            CHANNELS.borrow_mut().remove(&self.id);
+            self.tasks.take().iter().for_each(|task| task.set_interrupted(true));
+            self.changes.notify(Events::HUP);
+        }
+    }
+
+    fn end(self: &Rc<Self>, stream: Option<Stream>) -> Rc<OpenFile> {
+        let end = End { channel: self.clone(), stream, inode: new_inode_number() };
+        OpenFile::new(Rc::new(end), if stream.is_some() { O_WRONLY } else { O_RDONLY })
+    }
+
+    fn run(self: Rc<Self>, command: Vec<String>) {
+        let (stdin, stdout, stderr) =
+            (Some(self.end(None)), self.end(Some(Stream::Stdout)), self.end(Some(Stream::Stderr)));
+        let channel = self.clone();
+        let on_exit = Box::new(move |code| channel.finish(Ok(code)));
+        self.session.set(Some(process::launch(Launch { command, stdin, stdout, stderr, on_exit })));
+    }
+
+    fn spawn(&self, work: impl FnOnce() + 'static) {
+        self.tasks.borrow_mut().push(sched::spawn(TaskKind::Service, work));
+    }
+
+    /// Does `work` in a task of its own, and ends the channel with its outcome.
+    fn serve(self: Rc<Self>, work: impl FnOnce(&Rc<Self>) -> Result<()> + 'static) {
+        self.clone().spawn(move || match work(&self) {
+            Ok(()) => self.finish(Ok(0)),
+            Err(Errno::ECONNREFUSED) => self.finish(Err("nothing listens on that port")),
+            Err(Errno::ENOENT) => self.finish(Err("no such file or folder")),
+            Err(error) => self.finish(Err(&format!("{error:?}"))),
+        });
+    }
+
+    fn forward(self: &Rc<Self>, port: u16) -> Result<()> {
+        let connection = net::connect_local(port)?;
+        let (input, upstream) = (self.end(None), connection.clone());
+        self.spawn(move || {
+            // If the server stops reading, the other direction reports what became of it.
+            if pump(&input, &upstream).is_ok() {
+                net::shut_down_writing(&upstream);
+            }
+        });
+        pump(&connection, &self.end(Some(Stream::Stdout)))
+    }
+
+    fn send_files(self: &Rc<Self>, path: &str) -> Result<()> {
+        for (path, file) in fs::collect(path.as_bytes())? {
+            outbox::send(&FromGuest::ChannelFile { channel: self.id, path: &String::from_utf8_lossy(&path) });
+            pump(&file, &self.end(Some(Stream::Stdout)))?;
+        }
+        Ok(())
+    }
+}
+
+/// Copies until end of file.
+fn pump(from: &OpenFile, to: &OpenFile) -> Result<()> {
+    let mut buffer = vec![0; MAX_CHUNK_BYTES];
+    loop {
+        let len = from.read(None, &mut Writer::kernel(&mut buffer))?;
+        if len == 0 {
+            return Ok(());
+        }
+        let mut rest = Reader::kernel(&buffer[..len]);
+        while rest.remaining() > 0 {
+            to.write(None, &mut rest)?;
+        }
+    }
+}
+
+/// A channel as a pipe: its input, or one of its output streams.
+struct End {
+    channel: Rc<Channel>,
+    stream: Option<Stream>,
+    inode: u64,
+}
+
+impl File for End {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        offset.map_or(Ok(()), |_| Err(Errno::ESPIPE))?;
+        let channel = &self.channel;
+        channel.changes.retry(Events::IN, open.deadline_ns(), || {
+            if self.poll().is_empty() && to.remaining() > 0 {
+                return Err(Errno::EAGAIN);
+            }
+            let mut input = channel.input.borrow_mut();
+            let len = to.write(input.as_slices().0)?;
+            input.drain(..len);
+            if len > 0 && !channel.closed.get() {
+                outbox::send(&FromGuest::Credit { channel: channel.id, bytes: len as u32 });
+            }
+            Ok(len)
+        })
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        let stream = self.stream.filter(|_| offset.is_none()).ok_or(Errno::ESPIPE)?;
+        let (channel, wanted) = (&self.channel, from.remaining());
+        let outcome = channel.changes.retry(Events::OUT, open.deadline_ns(), || {
+            while from.remaining() > 0 {
+                if channel.closed.get() {
+                    return Err(Errno::EPIPE);
+                }
+                let room = Some(channel.credit.get()).filter(|&credit| credit > 0).ok_or(Errno::EAGAIN)?;
+                let bytes = from.read_vec(room.min(MAX_CHUNK_BYTES))?;
+                channel.credit.set(room - bytes.len());
+                outbox::send(&FromGuest::ChannelOutput { channel: channel.id, stream, bytes: &bytes });
+            }
+            Ok(wanted)
+        });
+        if from.remaining() < wanted { Ok(wanted - from.remaining()) } else { outcome }
+    }
+
+    fn poll(&self) -> Events {
+        let channel = &self.channel;
+        let when = |holds: bool, events| if holds { events } else { Events::empty() };
+        match self.stream {
+            None => {
+                when(!channel.input.borrow().is_empty(), Events::IN)
+                    | when(channel.input_ended.get() || channel.closed.get(), Events::HUP)
+            }
+            Some(_) => when(channel.credit.get() > 0, Events::OUT) | when(channel.closed.get(), Events::ERR),
+        }
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.channel.changes)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        Ok(Stat::anonymous(self.inode, S_IFIFO | 0o666))
+    }
+
+    fn name(&self) -> Vec<u8> {
+        format!("pipe:[{}]", self.inode).into_bytes()
+    }
+}

@@ -1,0 +1,121 @@
+//! Rewrites busy `syscall` sites to jump straight into the kernel, which saves a host signal on each call.
+//!
+//! Two shapes cover glibc, Go and Rust. In both, every address that could be a jump target or a
+//! saved `rip` keeps its meaning, and the kernel still sees `rip` just past the `syscall`.
+//!
+//! | before | after |
+//! |---|---|
+//! | `mov eax, N; syscall` | `jmp stub; syscall` |
+//! | `syscall; cmp rax, N` | `jmp +1; int3; jmp stub` |
+//!
+//! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
+
+use super::{AddressSpace, Backing, Mapping, Placement, page_ceil, page_floor};
+use crate::prelude::*;
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
+use lockstep_platform::{Registers, direct_entry_address, map};
+
+/// A patch costs about as much as this many signals.
+const TRAPS_BEFORE_PATCH: u32 = 6;
+const STUB_BYTES: usize = 32;
+/// Well inside the reach of a 32-bit jump.
+const REACH: usize = 1 << 30;
+const WRITABLE_CODE: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
+
+const MOV_EAX: u8 = 0xb8;
+const JMP: u8 = 0xe9;
+const HOP_OVER_INT3: [u8; 3] = [0xeb, 0x01, 0xcc];
+/// Where `enter_kernel` puts the entry's address, and how long it is.
+const ENTRY_AT: usize = 9;
+const ENTER_BYTES: usize = 20;
+
+/// Sites that trapped lately, and how often. A collision only delays a patch.
+static TRAPS: Global<[Cell<(usize, u32)>; 61]> = Global::new([const { Cell::new((0, 0)) }; 61]);
+
+/// Counts a call that came by signal, and patches its site if it is busy.
+pub(crate) fn note_dispatched_call(registers: &Registers) {
+    let site = (registers.rip as usize).wrapping_sub(2);
+    let entry = &TRAPS[site % TRAPS.len()];
+    let count = if entry.get().0 == site { entry.get().1 + 1 } else { 1 };
+    entry.set((site, count % TRAPS_BEFORE_PATCH));
+    if count == TRAPS_BEFORE_PATCH {
+        // A site that cannot be patched goes on working by signal.
+        let _ = patch(&AddressSpace::current(), site, registers.rax);
+    }
+}
+
+fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
+    let (before, after) = (site.saturating_sub(8), site + 2);
+    let region = space.region_at(before).filter(|region| region.end >= after + 6).ok_or(Errno::EFAULT)?;
+    // Generated code may be moved or rewritten by its owner.
+    if region.shared || region.protection != PROT_READ | PROT_EXEC || matches!(region.backing, Backing::Zero) {
+        return Ok(());
+    }
+    let code: [u8; 16] = Ptr::new(before).read()?;
+    let (start, replacement) = if loads_number(&code[..8], number) {
+        let stub = allocate_stub(space, site)?;
+        Addr::new(stub).write_slice(&[&code[3..8], &enter_kernel(stub + 5, after)[..]].concat())?;
+        (site - 5, jump(site - 5, stub))
+    } else if code[10..12] == [0x48, 0x3d] {
+        let stub = allocate_stub(space, site)?;
+        let back = jump(stub + ENTER_BYTES + 6, after + 6);
+        Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
+        (site, [&HOP_OVER_INT3, &jump(site + 3, stub)[..]].concat())
+    } else {
+        return Ok(());
+    };
+    let pages = page_floor(start)..page_ceil(start + replacement.len());
+    map::protect(pages.start, pages.len(), WRITABLE_CODE)?;
+    Addr::new(start).write_slice(&replacement)?;
+    Ok(map::protect(pages.start, pages.len(), region.protection)?)
+}
+
+/// Whether eight bytes end in `mov eax, number`, and not in a longer instruction with the same tail.
+fn loads_number(code: &[u8], number: u64) -> bool {
+    let takes_immediate = |opcode: u8| matches!(opcode, 0x69 | 0x81 | 0xc7 | 0xf7);
+    let has_short_offset = |mod_rm: u8| mod_rm >> 6 == 1;
+    let is_tail = matches!(code[2], 0x41 | 0x48 | 0x49)
+        || (takes_immediate(code[1]) && has_short_offset(code[2]))
+        || (takes_immediate(code[0]) && has_short_offset(code[1]));
+    code[3] == MOV_EAX && code[4..] == number.to_le_bytes()[..4] && !is_tail
+}
+
+/// The operand of an instruction that ends at `end` and refers to `target`.
+fn relative(end: usize, target: usize) -> [u8; 4] {
+    (target.wrapping_sub(end) as u32).to_le_bytes()
+}
+
+fn jump(at: usize, target: usize) -> Vec<u8> {
+    [&[JMP], &relative(at + 5, target)[..]].concat()
+}
+
+/// `lea rcx, [return_to]; movabs r11, entry; jmp r11`. A system call may clobber both registers.
+fn enter_kernel(at: usize, return_to: usize) -> Vec<u8> {
+    let entry = direct_entry_address().to_le_bytes();
+    [&[0x48, 0x8d, 0x0d], &relative(at + 7, return_to)[..], &[0x49, 0xbb], &entry, &[0x41, 0xff, 0xe3]].concat()
+}
+
+fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
+    let mut rooms = space.stub_rooms.borrow_mut();
+    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= STUB_BYTES && room.start.abs_diff(site) < REACH) {
+        room.start += STUB_BYTES;
+        return Ok(room.start - STUB_BYTES);
+    }
+    let page = space.place(Placement::Below(page_floor(site)), PAGE)?.start;
+    if page.abs_diff(site) >= REACH {
+        return Err(Errno::ENOMEM);
+    }
+    space.map(Mapping::anonymous(Placement::Exactly(page), PAGE, WRITABLE_CODE))?;
+    rooms.push(page + STUB_BYTES..page + PAGE);
+    Ok(page)
+}
+
+/// If `address` is the `int3` of a patched site, where the instruction that stood there is now.
+#[inline]
+pub(crate) fn displaced_instruction(address: u64) -> Option<u64> {
+    let site = Ptr::<[u8; 8]>::new((address as usize).wrapping_sub(2));
+    let [0xeb, 0x01, 0xcc, JMP, offset @ ..] = site.read().ok()? else { return None };
+    let stub = (site.address + 8).wrapping_add_signed(i32::from_le_bytes(offset) as isize);
+    let is_ours = Ptr::new(stub.wrapping_add(ENTRY_AT)).read() == Ok(direct_entry_address());
+    is_ours.then_some((stub + ENTER_BYTES) as u64)
+}
