@@ -1,0 +1,65 @@
+// A guest rewrites busy call sites. Nothing that a program can see may change when it does.
+#include "check.h"
+#include <ucontext.h>
+
+enum { ENOUGH_TO_PATCH = 100 };
+
+// `compared` ends in `syscall; cmp`, and `skip_call` jumps to that `cmp`.
+// `loaded` ends in `mov eax; syscall`, and `own_number` jumps to that `syscall`.
+long compared(long, long, long, long number), skip_call(long result), loaded(void), own_number(long number);
+long stored_not_loaded(void);
+extern char after_call[];
+__asm__(".intel_syntax noprefix\n"
+        "compared: mov rax, rcx; syscall\n"
+        "after_call: cmp rax, -4096; jbe 1f; mov eax, 1000; 1: ret\n"
+        "skip_call: mov rax, rdi; jmp after_call\n"
+        "loaded: mov eax, 39; 2: syscall; ret\n"
+        "own_number: mov rax, rdi; jmp 2b\n"
+        "stored_not_loaded: mov rdx, rsp; mov eax, 39; mov dword ptr [rdx - 0x48], 39; syscall\n"
+        "    mov eax, [rdx - 0x48]; mov dword ptr [rdx - 0x48], 0; ret\n"
+        ".att_syntax\n");
+
+static void every_way_in_still_works(void) {
+    for (int round = 0; round < ENOUGH_TO_PATCH; round++) {
+        EQ(compared(0, 0, 0, SYS_getpid), getpid());
+        EQ(compared(-1, 0, 0, SYS_close), 1000);
+        EQ(skip_call(5), 5);
+        EQ(skip_call(-1), 1000);
+        EQ(loaded(), getpid());
+        EQ(own_number(SYS_getppid), getppid());
+        EQ(stored_not_loaded(), 39);
+    }
+}
+
+static void registers_survive(void) {
+    for (long round = 0; round < ENOUGH_TO_PATCH; round++) {
+        long number = SYS_sched_yield, vector = round, carry = 0;
+        register long r9 __asm__("r9") = ~round;
+        __asm__ volatile("movq %1, %%xmm5; stc; mov $24, %%eax; syscall; adc $0, %2; movq %%xmm5, %1"
+                         : "+a"(number), "+b"(vector), "+d"(carry), "+r"(r9) : : "rcx", "r11", "xmm5", "cc");
+        CHECK(number == 0 && vector == round && carry == 1 && r9 == ~round);
+    }
+}
+
+static int ends[2];
+static char *interrupted_at;
+
+static void feed_the_pipe(int signal, siginfo_t *info, void *context) {
+    interrupted_at = (char *)((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP];
+    EQ(write(ends[1], "x", 1), 1);
+}
+
+static void a_call_restarts_at_its_own_address(void) {
+    OK(pipe(ends));
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = feed_the_pipe, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL));
+    char byte;
+    alarm(1);
+    EQ(compared(ends[0], (long)&byte, 1, SYS_read), 1);
+    EQ(interrupted_at, after_call - 2);
+}
+
+int main(void) {
+    RUN(every_way_in_still_works);
+    RUN(registers_survive);
+    RUN(a_call_restarts_at_its_own_address);
+}

@@ -1,0 +1,103 @@
+"""Runs a deployment, breaks the cluster under it, and checks that Kubernetes recovers on schedule.
+
+driver.py eviction    a node loses power
+driver.py failover    the leading controller manager loses power
+"""
+
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from kube import PODS, call, wait_for_api
+
+T = TypeVar("T")
+DEPLOYMENTS = "/apis/apps/v1/namespaces/default/deployments"
+LEADER_LEASE = "/apis/coordination.k8s.io/v1/namespaces/kube-system/leases/kube-controller-manager"
+REPLICAS = 6
+FAULT_AT_SECONDS = 120
+EPISODE_SECONDS = 540
+
+
+def say(text: str) -> None:
+    print(f"{time.monotonic():5.0f} s  {text}", flush=True)
+
+
+def expect(what: str, between: tuple[int, int], probe: Callable[[], T | None]) -> T:
+    """Waits until `probe` gives something, which must happen within these seconds from now."""
+    began = time.monotonic()
+    while not (found := probe()):
+        if time.monotonic() - began > between[1]:
+            sys.exit(f"FAIL: {what}: not within {between[1]} s")
+        time.sleep(2)
+    took = time.monotonic() - began
+    if took < between[0]:
+        sys.exit(f"FAIL: {what}: after only {took:.0f} s")
+    say(f"{what}, after {took:.0f} s")
+    return found
+
+
+def running_nodes() -> list[str]:
+    """The node of each running pod that is not being deleted."""
+    pods = call("GET", f"{PODS}?resourceVersion=0&fieldSelector=status.phase=Running")["items"]
+    return [pod["spec"]["nodeName"] for pod in pods if "deletionTimestamp" not in pod["metadata"]]
+
+
+def deploy() -> None:
+    labels = {"app": "web"}
+    pod = {"metadata": {"labels": labels}, "spec": {"containers": [{"name": "web", "image": "web"}]}}
+    spec = {"replicas": REPLICAS, "selector": {"matchLabels": labels}, "template": pod}
+    call("POST", DEPLOYMENTS, {"metadata": {"name": "web"}, "spec": spec})
+    expect(f"{REPLICAS} pods run", (0, 90), lambda: len(running_nodes()) == REPLICAS)
+
+
+def power_off(member: str) -> None:
+    Path("/run/lockstep/fault").write_text(f'kill = "{member}"\n')
+    say(f"{member} loses power")
+
+
+def eviction() -> None:
+    # A branch named after a node loses that node.
+    victim = Path("/run/lockstep/branch").read_text().strip() or running_nodes()[0]
+    if victim not in running_nodes():
+        sys.exit(f"FAIL: {victim} has no pod to evict")
+    power_off(victim)
+
+    def eviction_taint() -> Any:
+        taints = call("GET", f"/api/v1/nodes/{victim}")["spec"].get("taints", [])
+        return [taint for taint in taints if taint["effect"] == "NoExecute"]
+
+    # 50 s from its last renewal, which was up to 10 s before the fault. The controller looks every 5 s.
+    expect(f"{victim} is marked unreachable", (40, 65), eviction_taint)
+    expect("its pods are evicted", (296, 304), lambda: victim not in running_nodes())
+    expect(f"{REPLICAS} pods run on the other nodes", (0, 20), lambda: len(running_nodes()) == REPLICAS)
+
+
+def failover() -> None:
+    def leader() -> str:
+        return str(call("GET", LEADER_LEASE)["spec"]["holderIdentity"]).split("_")[0]
+
+    old = leader()
+    power_off(old)
+    call("PATCH", f"{DEPLOYMENTS}/web", {"spec": {"replicas": 2 * REPLICAS}})
+    # The lease lasts 15 s from its last renewal, which was up to 2 s before the fault.
+    expect("the other controller manager leads", (13, 28), lambda: leader() != old)
+    expect(f"{2 * REPLICAS} pods run", (0, 40), lambda: len(running_nodes()) == 2 * REPLICAS)
+
+
+def main() -> None:
+    scenario = {"eviction": eviction, "failover": failover}[sys.argv[1]]
+    wait_for_api()
+    say("the API server is ready")
+    deploy()
+    time.sleep(max(0, FAULT_AT_SECONDS - time.monotonic()))
+    scenario()
+    settled = sorted(running_nodes())
+    time.sleep(max(0, EPISODE_SECONDS - time.monotonic()))
+    if sorted(running_nodes()) != settled:
+        sys.exit("FAIL: pods moved after the recovery")
+    say("PASS")
+
+
+main()

@@ -1,0 +1,45 @@
+"""Just enough of a Kubernetes client for the nodes and the driver."""
+
+import datetime
+import http.client
+import json
+import ssl
+import time
+from typing import Any
+
+FAILURES = (OSError, http.client.HTTPException)
+PODS = "/api/v1/namespaces/default/pods"
+
+_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+_context.check_hostname = False
+_context.verify_mode = ssl.CERT_NONE
+_connection = http.client.HTTPSConnection("api", 6443, timeout=10, context=_context)
+
+
+def call(method: str, path: str, body: Any = None) -> Any:
+    """Makes one request over a kept-alive connection. A PATCH is a merge patch."""
+    kind = "application/merge-patch+json" if method == "PATCH" else "application/json"
+    headers = {"Authorization": "Bearer example", "Content-Type": kind}
+    try:
+        _connection.request(method, path, None if body is None else json.dumps(body).encode(), headers)
+        reply = _connection.getresponse()
+        text = reply.read()
+    except FAILURES:
+        _connection.close()
+        raise
+    if reply.status >= 300:
+        raise http.client.HTTPException(f"{method} {path}: {reply.status} {text.decode()}")
+    return json.loads(text) if text.startswith(b"{") else text.decode()
+
+
+def wait_for_api() -> None:
+    while True:
+        try:
+            call("GET", "/readyz")
+            return
+        except FAILURES:
+            time.sleep(1)
+
+
+def timestamp() -> str:
+    return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
