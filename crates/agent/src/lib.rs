@@ -4,6 +4,8 @@
 
 mod command;
 mod part;
+pub mod peer;
+pub mod warp_log;
 
 pub use command::{ChannelEvent, Command, Error, MemberState, MemberStatus, Reply, State, Status};
 pub use lockstep_device::Channel as ChannelTarget;

@@ -185,7 +185,7 @@ impl Barrier {
         turn::check(grant, end, read_slot, &mut self.loaned)?;
         for &record in &self.loaned {
             assert!(self.protocol.apply(turn::warp_of(record)), "the barrier moved during a turn");
-            self.meter.stats.pauses.record(record.pause_ns, 1);
+            self.meter.stats.pauses.record(record.pause_ns);
         }
         if grant.loan_until_ns > 0 {
             self.meter.stats.idle_ns += end.idle_ns.min(end.now_ns - grant.start_ns);

@@ -24,6 +24,7 @@ mod turn;
 
 pub use barrier::Barrier;
 pub use message::Message;
-pub use stats::{Decline, Declines, Pauses, Stats};
+use stats::Decline;
+pub use stats::Stats;
 pub use terms::*;
 pub use turn::Lie;

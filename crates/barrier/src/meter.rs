@@ -35,7 +35,7 @@ impl Meter {
             && self.declined & 1 << reason as u8 == 0
         {
             self.declined |= 1 << reason as u8;
-            self.stats.declined.count(reason);
+            reason.count_in(&mut self.stats.declined);
         }
     }
 
@@ -55,9 +55,9 @@ impl Meter {
     pub fn close_pause(&mut self, real_ns: i64) {
         if let Some(OpenPause { since_real_ns, crosses_hosts }) = self.open_pause.take() {
             let pause_ns = u64::try_from(real_ns.saturating_sub(since_real_ns)).unwrap_or(0);
-            self.stats.pauses.record(pause_ns, 1);
+            self.stats.pauses.record(pause_ns);
             if crosses_hosts {
-                self.stats.cross_host_pauses.record(pause_ns, 1);
+                self.stats.cross_host_pauses.record(pause_ns);
             }
         }
     }

@@ -58,6 +58,10 @@ pub struct Declined {
     pub message: u64,
     pub disk: u64,
     pub hold: u64,
+    /// The next timer was too near for a warp to gain anything.
+    pub short: u64,
+    /// A warp log was full, or too far behind.
+    pub log: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +148,8 @@ impl Record {
         self.declined.message += other.declined.message;
         self.declined.disk += other.declined.disk;
         self.declined.hold += other.declined.hold;
+        self.declined.short += other.declined.short;
+        self.declined.log += other.declined.log;
         self.pauses.merge(&other.pauses);
         self.cross_host_pauses.merge(&other.cross_host_pauses);
         if other.gaps.count() > self.gaps.count() {

@@ -1,0 +1,219 @@
+//! One part's streams to the other parts of its cluster.
+
+use super::{
+    Network,
+    frame::{self, Frame, MAX_FRAME_BYTES, MAX_GREETING_BYTES},
+    greeting::{End, Route},
+    stream::Stream,
+};
+use crate::PeerHost;
+use lockstep_barrier::Message;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::{
+    collections::VecDeque,
+    io,
+    os::fd::OwnedFd,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// The bound on lag keeps the backlog far below this.
+const MAX_BACKLOG_BYTES: usize = 1 << 30;
+/// How long [`Peers::close`] waits for peers to take the last messages.
+const LINGER: Duration = Duration::from_secs(30);
+
+/// The stream to a host has failed, and so has the cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("lost host {host}: {cause}")]
+pub struct Lost {
+    pub host: String,
+    pub cause: io::Error,
+}
+
+struct Link {
+    host: String,
+    /// From here to there.
+    route: Route,
+    /// None until the peer has dialled, and after it has said goodbye.
+    stream: Option<Stream>,
+    greeted: bool,
+    departed: bool,
+    output: Vec<u8>,
+    /// With an injected delay: when each frame at the end of `output` may go, and its length.
+    held: VecDeque<(Instant, usize)>,
+    held_bytes: usize,
+}
+
+impl Link {
+    fn lost(&self, cause: io::Error) -> Lost {
+        Lost { host: self.host.clone(), cause }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while let Some((_, len)) = self.held.pop_front_if(|(due, _)| *due <= Instant::now()) {
+            self.held_bytes -= len;
+        }
+        if let Some(stream) = &mut self.stream {
+            let due = self.output.len() - self.held_bytes;
+            // After a failed write, the next read tells a crash from a goodbye that is still unread.
+            let sent = stream.send(&self.output[..due]).unwrap_or(due);
+            self.output.drain(..sent);
+        }
+        if self.output.len() > MAX_BACKLOG_BYTES { Err(io::Error::other("it has stopped reading")) } else { Ok(()) }
+    }
+
+    fn read(&mut self, network: &Network, mut deliver: impl FnMut(usize, Message)) -> io::Result<()> {
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        let filled = stream.fill();
+        while let Some(frame) = stream.next_frame(if self.greeted { MAX_FRAME_BYTES } else { MAX_GREETING_BYTES })? {
+            match frame {
+                Frame::Greeting(greeting) if !self.greeted => {
+                    self.greeted = network.key().check(greeting) == Some(self.route.reversed());
+                    self.greeted.then_some(()).ok_or_else(|| frame::invalid("a wrong greeting"))?;
+                }
+                Frame::Message(message) if self.greeted => deliver(self.route.to.part.into(), message),
+                Frame::Goodbye if self.greeted => {
+                    self.depart();
+                    return Ok(());
+                }
+                _ => return Err(frame::invalid("a frame out of turn")),
+            }
+        }
+        filled
+    }
+
+    fn depart(&mut self) {
+        (self.stream, self.departed, self.held_bytes) = (None, true, 0);
+        self.output.clear();
+        self.held.clear();
+    }
+}
+
+/// Dropping it without [`close`](Self::close) fails the cluster on the other hosts.
+#[derive(Default)]
+pub struct Peers {
+    network: Option<Network>,
+    links: Vec<Link>,
+    /// Rings when a stream may have come. It is gone once they all have.
+    bell: Option<Arc<OwnedFd>>,
+}
+
+impl Peers {
+    /// For a cluster on one host. No method then makes a system call.
+    pub fn none() -> Self {
+        Self::default()
+    }
+
+    /// Starts to connect, and returns at once. Messages wait until their stream is up.
+    pub fn connect(network: &Network, cluster: &str, hosts: &[PeerHost], part: usize) -> Result<Self, Lost> {
+        let end = |part: usize| End { part: part as u16, incarnation: hosts[part].incarnation };
+        let mut peers = Self { network: Some(network.clone()), ..Self::default() };
+        for (other, host) in hosts.iter().enumerate().filter(|(other, _)| *other != part) {
+            let lost = |cause| Lost { host: host.name.clone(), cause };
+            let route = Route { cluster: cluster.to_owned(), from: end(part), to: end(other) };
+            let stream = (other < part).then(|| network.dial(host.address)).transpose().map_err(lost)?;
+            if stream.is_none() && peers.bell.is_none() {
+                peers.bell = Some(network.expect(cluster).map_err(lost)?);
+            }
+            let mut output = Vec::new();
+            frame::encode(&Frame::Greeting(network.key().greet(route.clone())), &mut output);
+            let (host, held) = (host.name.clone(), VecDeque::new());
+            peers.links.push(Link {
+                host,
+                route,
+                stream,
+                greeted: false,
+                departed: false,
+                output,
+                held,
+                held_bytes: 0,
+            });
+        }
+        peers.flush()?;
+        Ok(peers)
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush).
+    pub fn send(&mut self, part: usize, message: &Message) {
+        let link = self.links.iter_mut().find(|link| usize::from(link.route.to.part) == part && !link.departed);
+        let (Some(link), Some(network)) = (link, &self.network) else { return };
+        let start = link.output.len();
+        frame::encode(&Frame::Message(message), &mut link.output);
+        if !network.max_delay().is_zero() {
+            let len = link.output.len() - start;
+            link.held.push_back((Instant::now() + network.max_delay().mul_f64(rand::random()), len));
+            link.held_bytes += len;
+        }
+    }
+
+    /// Sends what can be sent without waiting. Call it after every `receive` too, before sleeping.
+    pub fn flush(&mut self) -> Result<(), Lost> {
+        self.links.iter_mut().try_for_each(|link| link.flush().map_err(|cause| link.lost(cause)))
+    }
+
+    /// Delivers every message that has arrived, with its sender's part, without waiting.
+    pub fn receive(&mut self, mut deliver: impl FnMut(usize, Message)) -> Result<(), Lost> {
+        let Some(network) = &self.network else { return Ok(()) };
+        let mut fds: Vec<_> = self.poll_fds().collect();
+        if fds.is_empty() || poll(&mut fds, Some(&Timespec::default())).unwrap_or(0) == 0 {
+            return Ok(());
+        }
+        let stirred: Vec<_> = fds.iter().map(|fd| !fd.revents().is_empty()).collect();
+        let mut stirred = stirred.into_iter();
+        let rang = self.bell.as_ref().is_some_and(|bell| {
+            stirred.next();
+            rustix::io::read(bell, &mut [0; 8]).is_ok()
+        });
+        for link in &mut self.links {
+            let readable = if link.stream.is_some() {
+                stirred.next() == Some(true)
+            } else if rang && !link.departed {
+                link.stream = network.claim(&link.route.reversed());
+                link.greeted = link.stream.is_some();
+                link.greeted
+            } else {
+                false
+            };
+            if readable {
+                link.read(network, &mut deliver).map_err(|cause| link.lost(cause))?;
+            }
+        }
+        self.bell.take_if(|_| self.links.iter().all(|link| link.stream.is_some() || link.departed));
+        Ok(())
+    }
+
+    /// When one of these is ready, call `receive` and `flush`.
+    pub fn poll_fds(&self) -> impl Iterator<Item = PollFd<'_>> {
+        let bell = self.bell.iter().map(|bell| PollFd::new(bell, PollFlags::IN));
+        bell.chain(self.links.iter().filter_map(|link| Some(link.stream.as_ref()?.poll_fd())))
+    }
+
+    /// With an injected delay, the time after which `flush` has more to send.
+    pub fn flush_due_in(&self) -> Option<Duration> {
+        let due = self.links.iter().filter_map(|link| Some(link.held.front()?.0)).min()?;
+        Some(due.saturating_duration_since(Instant::now()))
+    }
+
+    /// Ends the streams after an agreed stop, so that peers get every message and see no fault.
+    ///
+    /// It blocks until each peer has read that far. Closing sooner could reset a stream with data still unsent.
+    pub fn close(mut self) {
+        let Some(network) = self.network.take() else { return };
+        self.bell = None;
+        self.links.retain(|link| link.stream.is_some());
+        for link in &mut self.links {
+            link.held.clear();
+            link.held_bytes = 0;
+            frame::encode(&Frame::Goodbye, &mut link.output);
+        }
+        let give_up = Instant::now() + LINGER;
+        loop {
+            self.links.retain_mut(|link| {
+                link.flush().and_then(|()| link.read(&network, |_, _| ())).is_ok() && !link.departed
+            });
+            let left = give_up.checked_duration_since(Instant::now()).and_then(|left| Timespec::try_from(left).ok());
+            let Some(left) = left.filter(|_| !self.links.is_empty()) else { return };
+            let _ = poll(&mut self.poll_fds().collect::<Vec<_>>(), Some(&left));
+        }
+    }
+}

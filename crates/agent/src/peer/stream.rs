@@ -1,0 +1,126 @@
+//! One non-blocking stream of frames, plain or inside TLS.
+
+use super::frame::{self, Frame};
+use rustix::{
+    event::{PollFd, PollFlags},
+    io::Errno,
+    net::{self, AddressFamily, SocketFlags, SocketType},
+};
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::{SocketAddr, TcpStream},
+};
+
+/// The most that one call to [`Stream::fill`] reads, so that a fast peer cannot keep the thread to itself.
+const FILL_BYTES: usize = 1 << 20;
+const READ_BYTES: usize = 16 << 10;
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    /// What has been read is `input[taken..filled]`.
+    input: Vec<u8>,
+    taken: usize,
+    filled: usize,
+    /// The socket would not take all that there was to send.
+    blocked: bool,
+}
+
+/// Turns "try again" into `None`.
+fn ready<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Stream {
+    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        socket.set_nodelay(true)?;
+        Ok(Self { socket, tls: tls.map(Box::new), input: Vec::new(), taken: 0, filled: 0, blocked: false })
+    }
+
+    /// Starts to connect. A failure shows in a later read or write.
+    pub fn dial(address: SocketAddr, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+        let socket = net::socket_with(family, SocketType::STREAM, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC, None)?;
+        match net::connect(&socket, &address) {
+            Ok(()) | Err(Errno::INPROGRESS) => Self::new(socket.into(), tls),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn poll_fd(&self) -> PollFd<'_> {
+        PollFd::new(&self.socket, if self.blocked { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN })
+    }
+
+    /// Sends what the socket takes of `bytes`, after anything that TLS has waiting. Returns how many it took.
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // A failed stream has nothing to wait for.
+        self.blocked = false;
+        let Some(tls) = &mut self.tls else {
+            let sent = if bytes.is_empty() { 0 } else { ready(self.socket.write(bytes))?.unwrap_or(0) };
+            self.blocked = sent < bytes.len();
+            return Ok(sent);
+        };
+        let mut sent = 0;
+        loop {
+            sent += tls.writer().write(&bytes[sent..])?;
+            if !tls.wants_write() {
+                return Ok(sent);
+            }
+            if ready(tls.write_tls(&mut self.socket))?.is_none() {
+                self.blocked = true;
+                return Ok(sent);
+            }
+        }
+    }
+
+    /// Reads what has arrived. Frames that came before an error or the end can still be taken.
+    pub fn fill(&mut self) -> io::Result<()> {
+        if self.taken > 0 {
+            self.input.copy_within(self.taken..self.filled, 0);
+            self.filled -= std::mem::take(&mut self.taken);
+        }
+        let most = self.filled + FILL_BYTES;
+        while self.filled < most && self.read_once()? {}
+        Ok(())
+    }
+
+    /// Returns whether more may be waiting.
+    fn read_once(&mut self) -> io::Result<bool> {
+        let ended = || io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection");
+        let (len, more) = if let Some(tls) = &mut self.tls {
+            let Some(read) = ready(tls.read_tls(&mut self.socket))? else { return Ok(false) };
+            if read == 0 {
+                return Err(ended());
+            }
+            let len = tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+            tls.reader().read_exact(room(&mut self.input, self.filled, len))?;
+            (len, true)
+        } else {
+            match ready(self.socket.read(room(&mut self.input, self.filled, READ_BYTES)))? {
+                None => return Ok(false),
+                Some(0) => return Err(ended()),
+                Some(len) => (len, len == READ_BYTES),
+            }
+        };
+        self.filled += len;
+        Ok(more)
+    }
+
+    pub fn next_frame(&mut self, max_bytes: usize) -> io::Result<Option<Frame>> {
+        let Some((frame, len)) = frame::decode(&self.input[self.taken..self.filled], max_bytes)? else {
+            return Ok(None);
+        };
+        self.taken += len;
+        Ok(Some(frame))
+    }
+}
+
+/// The `len` bytes at `start`, for which the buffer grows if need be.
+fn room(buffer: &mut Vec<u8>, start: usize, len: usize) -> &mut [u8] {
+    buffer.resize(buffer.len().max(start + len), 0);
+    &mut buffer[start..start + len]
+}
