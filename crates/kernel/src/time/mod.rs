@@ -1,5 +1,14 @@
-//! Clocks and sleeps.
+//! Clocks, sleeps and timer descriptors, all on cluster time.
+
+mod clocks;
+mod sleep;
+mod timerfd;
+mod units;
+
+pub use clocks::Clock;
+pub use sleep::deadline_after;
+pub use units::{Itimerspec, Timespec, Timeval};
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] = &[];
+pub const CALLS: &[&[Call]] = &[clocks::CALLS, sleep::CALLS, timerfd::CALLS];

@@ -1,0 +1,82 @@
+//! Counters that are read and written like files.
+
+use super::{anonymous_stat, install_anonymous, no_offset};
+use crate::{
+    file::{File, OpenFile, Stat},
+    prelude::*,
+    sched::{Events, WaitQueue},
+};
+use linux_raw_sys::general::EFD_SEMAPHORE;
+
+pub const CALLS: &[Call] = calls![__NR_eventfd => create_plain, __NR_eventfd2 => create];
+
+const MAX_COUNT: u64 = u64::MAX - 1;
+
+struct EventFd {
+    count: Cell<u64>,
+    /// A read takes one, and not all.
+    is_semaphore: bool,
+    queue: WaitQueue,
+}
+
+impl File for EventFd {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        no_offset(offset)?;
+        if to.remaining() < size_of::<u64>() {
+            return Err(Errno::EINVAL);
+        }
+        self.queue.retry(Events::IN, open.deadline_ns(), || {
+            let count @ 1.. = self.count.get() else { return Err(Errno::EAGAIN) };
+            let taken = if self.is_semaphore { 1 } else { count };
+            self.count.set(count - taken);
+            self.queue.notify(Events::OUT);
+            to.write(taken.as_bytes())
+        })
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        no_offset(offset)?;
+        let mut added = 0;
+        if from.read(u64::as_mut_bytes(&mut added))? < size_of::<u64>() || added > MAX_COUNT {
+            return Err(Errno::EINVAL);
+        }
+        self.queue.retry(Events::OUT, open.deadline_ns(), || {
+            if added > MAX_COUNT - self.count.get() {
+                return Err(Errno::EAGAIN);
+            }
+            self.count.update(|count| count + added);
+            self.queue.notify(Events::IN);
+            Ok(size_of::<u64>())
+        })
+    }
+
+    fn poll(&self) -> Events {
+        match self.count.get() {
+            0 => Events::OUT,
+            MAX_COUNT => Events::IN,
+            _ => Events::IN | Events::OUT,
+        }
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.queue)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        anonymous_stat()
+    }
+
+    fn name(&self) -> Vec<u8> {
+        b"anon_inode:[eventfd]".into()
+    }
+}
+
+fn create_plain(thread: &Thread, count: u32) -> Result<i32> {
+    create(thread, count, 0)
+}
+
+fn create(thread: &Thread, count: u32, flags: u32) -> Result<i32> {
+    let is_semaphore = flags & EFD_SEMAPHORE != 0;
+    let file = EventFd { count: Cell::new(count.into()), is_semaphore, queue: WaitQueue::default() };
+    install_anonymous(thread, Rc::new(file), flags & !EFD_SEMAPHORE)
+}

@@ -1,0 +1,280 @@
+//! Pipes and FIFOs.
+
+use super::no_offset;
+use crate::{
+    file::{File, OpenFile, Stat, new_inode_number},
+    io::awaited as signal,
+    machine,
+    prelude::*,
+    sched::{Events, NEVER, WaitQueue},
+};
+use linux_raw_sys::{
+    general::{O_ACCMODE, O_CLOEXEC, O_DIRECT, O_NONBLOCK, O_RDONLY, O_RDWR, O_WRONLY, S_IFIFO, SIGPIPE},
+    ioctl::FIONREAD,
+};
+
+pub const CALLS: &[Call] = calls![__NR_pipe => create_plain, __NR_pipe2 => create];
+
+/// A write of up to this many bytes is never split.
+const PIPE_BUF: usize = 4096;
+const DEFAULT_CAPACITY: usize = 64 << 10;
+/// Linux's default `pipe-max-size`.
+const MAX_CAPACITY: usize = 1 << 20;
+
+pub struct Pipe {
+    bytes: RefCell<VecDeque<u8>>,
+    capacity: Cell<usize>,
+    readers: Side,
+    writers: Side,
+    inode: u64,
+    queue: WaitQueue,
+}
+
+/// Counts the ends of one kind.
+#[derive(Default)]
+struct Side {
+    open: Cell<usize>,
+    /// Those that have closed again too, so that a waiting `open` cannot miss a short visit.
+    ever: Cell<u64>,
+}
+
+impl Default for Pipe {
+    fn default() -> Self {
+        let (bytes, readers, writers, queue) = Default::default();
+        Self { bytes, capacity: Cell::new(DEFAULT_CAPACITY), readers, writers, inode: new_inode_number(), queue }
+    }
+}
+
+impl Pipe {
+    pub(super) fn capacity(&self) -> usize {
+        self.capacity.get()
+    }
+
+    pub(super) fn resize(&self, bytes: usize) -> Result {
+        match bytes.max(PAGE).next_power_of_two() {
+            _ if bytes > 1 << 31 => Err(Errno::EINVAL),
+            capacity if capacity > MAX_CAPACITY => Err(Errno::EPERM),
+            capacity if capacity < self.len() => Err(Errno::EBUSY),
+            capacity => {
+                self.capacity.set(capacity);
+                self.queue.notify(Events::OUT);
+                Ok(capacity)
+            }
+        }
+    }
+
+    fn len(&self) -> usize {
+        self.bytes.borrow().len()
+    }
+
+    fn room(&self) -> usize {
+        self.capacity().saturating_sub(self.len())
+    }
+
+    /// Waits for data. Gives how much there is, which is zero at the end.
+    pub(super) fn await_data(&self, deadline_ns: u64) -> Result {
+        self.queue.retry(Events::IN, deadline_ns, || match self.len() {
+            0 if self.writers.open.get() > 0 => Err(Errno::EAGAIN),
+            len => Ok(len),
+        })
+    }
+
+    /// Waits for room for `least` bytes, and gives how much there is.
+    pub(super) fn await_room(&self, least: usize, deadline_ns: u64) -> Result {
+        self.queue.retry(Events::OUT, deadline_ns, || match self.room() {
+            _ if self.readers.open.get() == 0 => {
+                signal::raise(SIGPIPE);
+                Err(Errno::EPIPE)
+            }
+            room if room < least => Err(Errno::EAGAIN),
+            room => Ok(room),
+        })
+    }
+
+    /// A copy of the first bytes.
+    pub(super) fn peek(&self, most: usize) -> Vec<u8> {
+        self.bytes.borrow().iter().take(most).copied().collect()
+    }
+
+    pub(super) fn consume(&self, most: usize) {
+        let (was_full, len) = (self.room() < PIPE_BUF, most.min(self.len()));
+        self.bytes.borrow_mut().drain(..len);
+        if was_full {
+            self.queue.notify(Events::OUT);
+        }
+    }
+
+    /// Adds bytes whether or not they fit.
+    pub(super) fn push(&self, bytes: &[u8]) {
+        self.bytes.borrow_mut().extend(bytes);
+        self.queue.notify(Events::IN);
+    }
+
+    pub(super) fn read(&self, to: &mut Writer, deadline_ns: u64) -> Result {
+        if to.remaining() == 0 || self.await_data(deadline_ns)? == 0 {
+            return Ok(0);
+        }
+        let bytes = self.bytes.borrow();
+        let (front, back) = bytes.as_slices();
+        let mut len = to.write(front)?;
+        if len == front.len() {
+            len += to.write(back).unwrap_or(0);
+        }
+        drop(bytes);
+        self.consume(len);
+        Ok(len)
+    }
+
+    pub(super) fn write(&self, from: &mut Reader, deadline_ns: u64) -> Result {
+        let total = from.remaining();
+        let least = if total <= PIPE_BUF { total } else { 1 };
+        while from.remaining() > 0 {
+            match self.await_room(least, deadline_ns).and_then(|room| from.read_vec(room)) {
+                Ok(bytes) => self.push(&bytes),
+                Err(error) if from.remaining() == total => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Ok(total - from.remaining())
+    }
+}
+
+struct End {
+    pipe: Rc<Pipe>,
+    reads: bool,
+    writes: bool,
+    /// A FIFO's reader that opened without waiting sees no hang-up until this count has moved.
+    writers_ever_at_open: Option<u64>,
+}
+
+impl End {
+    fn new(pipe: &Rc<Pipe>, access: u32) -> Self {
+        let writers_ever_at_open = (pipe.writers.open.get() == 0).then(|| pipe.writers.ever.get());
+        let end =
+            Self { pipe: pipe.clone(), reads: access != O_WRONLY, writes: access != O_RDONLY, writers_ever_at_open };
+        for side in end.sides() {
+            side.open.update(|count| count + 1);
+            side.ever.update(|count| count + 1);
+        }
+        end
+    }
+
+    fn sides(&self) -> impl Iterator<Item = &Side> {
+        [self.reads.then_some(&self.pipe.readers), self.writes.then_some(&self.pipe.writers)].into_iter().flatten()
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.sides().for_each(|side| side.open.update(|count| count - 1));
+        match (self.pipe.readers.open.get(), self.pipe.writers.open.get()) {
+            (0, 0) => {
+                self.pipe.bytes.take();
+                self.pipe.capacity.set(DEFAULT_CAPACITY);
+            }
+            (0, _) | (_, 0) => self.pipe.queue.notify(Events::HUP | Events::ERR),
+            _ => {}
+        }
+    }
+}
+
+impl File for End {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        no_offset(offset)?;
+        self.pipe.read(to, open.deadline_ns())
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        no_offset(offset)?;
+        self.pipe.write(from, open.deadline_ns())
+    }
+
+    fn poll(&self) -> Events {
+        let Pipe { readers, writers, .. } = &*self.pipe;
+        let hung_up = writers.open.get() == 0 && self.writers_ever_at_open != Some(writers.ever.get());
+        let mut events = Events::empty();
+        events.set(Events::IN, self.reads && self.pipe.len() > 0);
+        events.set(Events::HUP, self.reads && hung_up);
+        events.set(Events::OUT, self.writes && self.pipe.room() >= PIPE_BUF);
+        events.set(Events::ERR, self.writes && readers.open.get() == 0);
+        events
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.pipe.queue)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        Ok(Stat::anonymous(self.pipe.inode, S_IFIFO | 0o600))
+    }
+
+    fn name(&self) -> Vec<u8> {
+        format!("pipe:[{}]", self.pipe.inode).into_bytes()
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        if request == FIONREAD {
+            argument.cast().write(&(self.pipe.len() as u32)).map(|()| 0)
+        } else {
+            Err(Errno::ENOTTY)
+        }
+    }
+}
+
+/// The pipe that a file is an end of.
+pub(super) fn of(open: &OpenFile) -> Option<Rc<Pipe>> {
+    open.downcast::<End>().map(|end| end.pipe.clone())
+}
+
+/// Another end of the pipe that `open` is an end of, as opening its link in `/proc` gives.
+pub fn reopen(open: &OpenFile, flags: u32) -> Option<Rc<dyn File>> {
+    Some(Rc::new(End::new(&of(open)?, flags & O_ACCMODE)))
+}
+
+/// The pipe behind a name on the disk.
+#[derive(Default)]
+pub struct Fifo(Rc<Pipe>);
+
+impl Fifo {
+    /// Opens an end, and waits for the other unless `flags` say otherwise.
+    pub fn open(&self, flags: u32) -> Result<Rc<dyn File>> {
+        let (pipe, access, may_wait) = (&self.0, flags & O_ACCMODE, flags & O_NONBLOCK == 0);
+        let others = match access {
+            O_RDONLY => &pipe.writers,
+            O_WRONLY if !may_wait && pipe.readers.open.get() == 0 => return Err(Errno::ENXIO),
+            O_WRONLY | O_RDWR => &pipe.readers,
+            _ => return Err(Errno::EINVAL),
+        };
+        let end = End::new(pipe, access);
+        // No end ever reports PRI, so it is free to announce arrivals.
+        pipe.queue.notify(Events::PRI);
+        if may_wait && others.open.get() == 0 {
+            let seen = others.ever.get();
+            pipe.queue
+                .retry(Events::PRI, NEVER, || if others.ever.get() == seen { Err(Errno::EAGAIN) } else { Ok(()) })?;
+        }
+        Ok(Rc::new(end))
+    }
+}
+
+/// The read end and the write end of a new pipe, with these status flags.
+pub fn pair(flags: u32) -> [Rc<OpenFile>; 2] {
+    let pipe = Rc::default();
+    [O_RDONLY, O_WRONLY].map(|access| OpenFile::new(Rc::new(End::new(&pipe, access)), access | flags))
+}
+
+fn create_plain(thread: &Thread, to: Ptr<[i32; 2]>) -> Result<()> {
+    create(thread, to, 0)
+}
+
+fn create(thread: &Thread, to: Ptr<[i32; 2]>, flags: u32) -> Result<()> {
+    match flags & !(O_CLOEXEC | O_NONBLOCK) {
+        0 => {}
+        O_DIRECT => return Err(machine::unsupported("pipes in packet mode", Errno::EINVAL)),
+        _ => return Err(Errno::EINVAL),
+    }
+    let files = thread.files();
+    let fds = pair(flags & O_NONBLOCK).map(|end| files.install(end, flags & O_CLOEXEC != 0));
+    let outcome = fds[0].and_then(|read| to.write(&[read, fds[1]?]));
+    outcome.inspect_err(|_| fds.into_iter().flatten().for_each(|fd| _ = files.close(fd)))
+}

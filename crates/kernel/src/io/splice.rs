@@ -1,0 +1,198 @@
+//! Copies from one file to another, through a buffer in the kernel.
+
+use super::{pipe, read_write::position};
+use crate::{
+    file::OpenFile,
+    prelude::*,
+    sched::{self, NEVER},
+    user::IoVec,
+};
+use linux_raw_sys::general::{O_APPEND, O_NONBLOCK, S_IFDIR, S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET, SPLICE_F_NONBLOCK};
+
+pub const CALLS: &[Call] = calls![
+    __NR_sendfile => sendfile,
+    __NR_copy_file_range => copy_file_range,
+    __NR_splice => splice,
+    __NR_tee => tee,
+    __NR_vmsplice => vmsplice,
+];
+
+const BUFFER_BYTES: usize = 64 << 10;
+/// The most that one call moves, as on Linux.
+const MAX_BYTES: usize = 0x7fff_f000;
+const SPLICE_FLAGS: u32 = 0xf;
+
+/// One side of a copy.
+struct Side {
+    open: Rc<OpenFile>,
+    /// The program's own position, if it gave one in place of the file's.
+    offset: Option<u64>,
+    offset_at: Ptr<i64>,
+}
+
+impl Side {
+    fn new(thread: &Thread, fd: i32, offset_at: Ptr<i64>, allows: fn(&OpenFile) -> bool) -> Result<Self> {
+        let open = Some(thread.files().get(fd)?).filter(|open| allows(open)).ok_or(Errno::EBADF)?;
+        Ok(Self { open, offset: offset_at.read_optional()?.map(position).transpose()?, offset_at })
+    }
+
+    fn position(&self) -> Result<u64> {
+        self.offset.map_or_else(|| self.open.file.seek(0, SEEK_CUR), Ok)
+    }
+
+    fn advance(&self, len: usize) -> Result<()> {
+        self.offset.map_or(Ok(()), |offset| self.offset_at.write(&((offset + len as u64) as i64)))
+    }
+
+    fn pipe(&self) -> Result<Option<Rc<pipe::Pipe>>> {
+        pipe::of(&self.open).map(|pipe| super::no_offset(self.offset).map(|()| pipe)).transpose()
+    }
+}
+
+/// Copies from a file that has positions, so that what `to` does not take is not lost.
+fn copy(from: &Side, to: &Side, len: usize) -> Result {
+    let (start, len) = (from.position().map_err(|_| Errno::EINVAL)?, len.min(MAX_BYTES));
+    let mut buffer = vec![0; len.min(BUFFER_BYTES)];
+    let mut done = 0;
+    while done < len {
+        let room = &mut buffer[..(len - done).min(BUFFER_BYTES)];
+        let step = from.open.read(Some(start + done as u64), &mut Writer::kernel(room)).and_then(|read| match read {
+            0 => Ok(0),
+            _ => to.open.write(to.offset.map(|offset| offset + done as u64), &mut Reader::kernel(&room[..read])),
+        });
+        let moved = if done == 0 { step? } else { step.unwrap_or(0) };
+        done += moved;
+        sched::clock::now();
+        sched::preempt_point();
+        if moved < room.len() || sched::current().is_interrupted() {
+            break;
+        }
+    }
+    if from.offset.is_none() {
+        from.open.file.seek((start + done as u64) as i64, SEEK_SET)?;
+    }
+    from.advance(done).and(to.advance(done)).map(|()| done)
+}
+
+fn sendfile(thread: &Thread, to: i32, from: i32, offset: Ptr<i64>, len: usize) -> Result {
+    let from = Side::new(thread, from, offset, OpenFile::is_readable)?;
+    let to = Side::new(thread, to, Ptr::NULL, OpenFile::is_writable)?;
+    if to.open.has_flag(O_APPEND) || from.open.file.stat()?.mode & S_IFMT == S_IFDIR {
+        return Err(Errno::EINVAL);
+    }
+    match to.pipe()? {
+        Some(pipe) if from.pipe()?.is_none() => fill(&from, &pipe, len, to.open.deadline_ns()),
+        _ => copy(&from, &to, len),
+    }
+}
+
+fn copy_file_range(
+    thread: &Thread,
+    from: i32,
+    from_offset: Ptr<i64>,
+    to: i32,
+    to_offset: Ptr<i64>,
+    len: usize,
+    flags: u32,
+) -> Result {
+    let from = Side::new(thread, from, from_offset, OpenFile::is_readable)?;
+    let to = Side::new(thread, to, to_offset, |open| open.is_writable() && !open.has_flag(O_APPEND))?;
+    let (source, target) = (from.open.file.stat()?, to.open.file.stat()?);
+    match (source.mode & S_IFMT, target.mode & S_IFMT, flags) {
+        (S_IFREG, S_IFREG, 0) => {}
+        (S_IFDIR, _, 0) => return Err(Errno::EISDIR),
+        _ => return Err(Errno::EINVAL),
+    }
+    // Callers then fall back to reading, which they must for a file in `/proc`, whose size is zero.
+    if source.device != target.device {
+        return Err(Errno::EXDEV);
+    }
+    let len = source.size.saturating_sub(from.position()?).min(len as u64);
+    if source.inode == target.inode && from.position()?.abs_diff(to.position()?) < len {
+        return Err(Errno::EINVAL);
+    }
+    copy(&from, &to, len as usize)
+}
+
+fn deadline_ns(flags: u32, ends: &[&OpenFile]) -> Result<u64> {
+    if flags & !SPLICE_FLAGS != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let at_once = flags & SPLICE_F_NONBLOCK != 0 || ends.iter().any(|open| open.has_flag(O_NONBLOCK));
+    Ok(if at_once { 0 } else { NEVER })
+}
+
+/// Reads once from a file into a pipe.
+fn fill(from: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result {
+    let mut buffer = vec![0; len.min(pipe.await_room(1, deadline_ns)?)];
+    let read = from.open.read(from.offset, &mut Writer::kernel(&mut buffer))?;
+    pipe.push(&buffer[..read]);
+    from.advance(read).map(|()| read)
+}
+
+/// Writes once from a pipe to a file. The bytes leave the pipe only once they are taken.
+fn drain(pipe: &pipe::Pipe, to: &Side, len: usize, deadline_ns: u64) -> Result {
+    if to.open.has_flag(O_APPEND) {
+        return Err(Errno::EINVAL);
+    }
+    if pipe.await_data(deadline_ns)? == 0 {
+        return Ok(0);
+    }
+    let written = to.open.write(to.offset, &mut Reader::kernel(&pipe.peek(len)))?;
+    pipe.consume(written);
+    to.advance(written).map(|()| written)
+}
+
+/// Copies from one pipe to another, and leaves the first as it was.
+fn duplicate(from: &Rc<pipe::Pipe>, to: &Rc<pipe::Pipe>, len: usize, deadline_ns: u64) -> Result {
+    if Rc::ptr_eq(from, to) {
+        return Err(Errno::EINVAL);
+    }
+    while from.await_data(deadline_ns)? > 0 {
+        let bytes = from.peek(len.min(to.await_room(1, deadline_ns)?));
+        // Another reader may have emptied it during the wait for room.
+        if !bytes.is_empty() {
+            to.push(&bytes);
+            return Ok(bytes.len());
+        }
+    }
+    Ok(0)
+}
+
+fn splice(thread: &Thread, from: i32, from_at: Ptr<i64>, to: i32, to_at: Ptr<i64>, len: usize, flags: u32) -> Result {
+    if len == 0 {
+        return Ok(0);
+    }
+    let from = Side::new(thread, from, from_at, OpenFile::is_readable)?;
+    let to = Side::new(thread, to, to_at, OpenFile::is_writable)?;
+    match (from.pipe()?, to.pipe()?) {
+        (Some(source), Some(target)) => {
+            let deadline_ns = deadline_ns(flags, &[&from.open, &to.open])?;
+            duplicate(&source, &target, len, deadline_ns).inspect(|&moved| source.consume(moved))
+        }
+        (Some(source), None) => drain(&source, &to, len, deadline_ns(flags, &[&from.open])?),
+        (None, Some(target)) => fill(&from, &target, len, deadline_ns(flags, &[&to.open])?),
+        (None, None) => Err(Errno::EINVAL),
+    }
+}
+
+fn tee(thread: &Thread, from: i32, to: i32, len: usize, flags: u32) -> Result {
+    if len == 0 {
+        return Ok(0);
+    }
+    let from = Side::new(thread, from, Ptr::NULL, OpenFile::is_readable)?;
+    let to = Side::new(thread, to, Ptr::NULL, OpenFile::is_writable)?;
+    let (source, target) = from.pipe()?.zip(to.pipe()?).ok_or(Errno::EINVAL)?;
+    duplicate(&source, &target, len, deadline_ns(flags, &[&from.open, &to.open])?)
+}
+
+fn vmsplice(thread: &Thread, fd: i32, vectors: Ptr<IoVec>, count: usize, flags: u32) -> Result {
+    let (open, deadline_ns) = (thread.files().get(fd)?, deadline_ns(flags, &[])?);
+    let pipe = pipe::of(&open).ok_or(Errno::EBADF)?;
+    if !open.is_writable() {
+        return pipe.read(&mut Writer::vectored(vectors, count)?, deadline_ns);
+    }
+    let bytes = Reader::vectored(vectors, count)?.read_vec(pipe.await_room(1, deadline_ns)?)?;
+    pipe.push(&bytes);
+    Ok(bytes.len())
+}

@@ -1,0 +1,130 @@
+//! Reading the clocks. None can be set, since all members share one date.
+
+use super::{Timespec, Timeval};
+use crate::{
+    io::awaited as process,
+    machine,
+    prelude::*,
+    sched::{NEVER, clock},
+};
+use linux_raw_sys::general::{
+    CLOCK_BOOTTIME, CLOCK_BOOTTIME_ALARM, CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME,
+    CLOCK_REALTIME_ALARM, CLOCK_REALTIME_COARSE, CLOCK_TAI,
+};
+
+pub const CALLS: &[Call] = calls![
+    __NR_clock_gettime => clock_gettime,
+    __NR_clock_getres => clock_getres,
+    __NR_gettimeofday => gettimeofday,
+    __NR_time => time,
+    __NR_clock_settime => clock_settime,
+    __NR_settimeofday => settimeofday,
+    __NR_adjtimex => adjtimex,
+    __NR_clock_adjtime => clock_adjtime,
+];
+
+/// Cluster time from one of two origins. A guest is never suspended or slewed, so every Linux clock is one of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clock {
+    /// From the Unix epoch.
+    Real,
+    /// From the member's boot.
+    Monotonic,
+}
+
+impl Clock {
+    /// CPU-time clocks and unknown ids give `None`.
+    #[inline]
+    pub fn from_id(id: i32) -> Option<Self> {
+        match id as u32 {
+            CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_REALTIME_ALARM | CLOCK_TAI => Some(Self::Real),
+            CLOCK_MONOTONIC | CLOCK_MONOTONIC_COARSE | CLOCK_MONOTONIC_RAW | CLOCK_BOOTTIME | CLOCK_BOOTTIME_ALARM => {
+                Some(Self::Monotonic)
+            }
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn now_ns(self) -> u64 {
+        match self {
+            Self::Real => clock::now() + clock::epoch_ns(),
+            Self::Monotonic => clock::now() - clock::boot_ns(),
+        }
+    }
+
+    /// The cluster time at which this clock reads `reading_ns`.
+    pub fn deadline_ns(self, reading_ns: u64) -> u64 {
+        match self {
+            Self::Real if reading_ns == NEVER => NEVER,
+            Self::Real => reading_ns.saturating_sub(clock::epoch_ns()),
+            Self::Monotonic => reading_ns.saturating_add(clock::boot_ns()),
+        }
+    }
+}
+
+#[inline]
+fn read(id: i32) -> Result<u64> {
+    Clock::from_id(id).map_or_else(|| process::cpu_clock_ns(id), |clock| Ok(clock.now_ns()))
+}
+
+fn clock_gettime(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
+    to.write(&Timespec::from_ns(read(id)?))
+}
+
+fn clock_getres(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
+    read(id)?;
+    to.write_optional(&Timespec::from_ns(1))
+}
+
+fn gettimeofday(_: &Thread, to: Ptr<Timeval>, zone: Ptr<[i32; 2]>) -> Result<()> {
+    to.write_optional(&Timeval::from_ns(Clock::Real.now_ns()))?;
+    zone.write_optional(&[0; 2])
+}
+
+fn time(_: &Thread, to: Ptr<i64>) -> Result<i64> {
+    let seconds = Timespec::from_ns(Clock::Real.now_ns()).seconds;
+    to.write_optional(&seconds).map(|()| seconds)
+}
+
+fn refuse_to_set<T>() -> Result<T> {
+    Err(machine::unsupported("setting the clock", Errno::EPERM))
+}
+
+fn clock_settime(_: &Thread, id: i32, from: Ptr<Timespec>) -> Result<()> {
+    from.read()?.to_ns()?;
+    if id as u32 == CLOCK_REALTIME { refuse_to_set() } else { Err(Errno::EINVAL) }
+}
+
+fn settimeofday(_: &Thread) -> Result<()> {
+    refuse_to_set()
+}
+
+/// Linux's `struct __kernel_timex`.
+#[derive(Default, IntoBytes, Immutable)]
+#[repr(C)]
+struct Timex {
+    modes: u64,
+    /// The offset, the frequency, two bounds on the error, and the status.
+    corrections: [i64; 5],
+    time_constant: i64,
+    precision_us: i64,
+    tolerance: i64,
+    time: Timeval,
+    tick_us: i64,
+    pulse_statistics: [i64; 14],
+}
+
+/// Reports a clock that is synchronized and has no error, as indeed it has none against its peers.
+fn adjtimex(_: &Thread, timex: Ptr<Timex>) -> Result<()> {
+    const ADJ_OFFSET_SS_READ: u32 = 0xa001;
+    let modes @ (0 | ADJ_OFFSET_SS_READ) = timex.cast().read()? else { return refuse_to_set() };
+    let time = Timeval::from_ns(Clock::Real.now_ns());
+    let fixed = Timex { time_constant: 2, precision_us: 1, tolerance: 500 << 16, tick_us: 10_000, ..Timex::default() };
+    timex.write(&Timex { modes: modes.into(), time, ..fixed })
+}
+
+fn clock_adjtime(thread: &Thread, id: i32, timex: Ptr<Timex>) -> Result<()> {
+    read(id)?;
+    if id as u32 == CLOCK_REALTIME { adjtimex(thread, timex) } else { Err(Errno::EOPNOTSUPP) }
+}
