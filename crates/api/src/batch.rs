@@ -25,6 +25,8 @@ pub struct Submission {
 pub struct Batch {
     pub id: String,
     pub state: BatchState,
+    /// How often each submitted episode runs.
+    pub repeat: u32,
     pub episodes: u64,
     pub queued: u64,
     pub running: u64,

@@ -1,23 +1,82 @@
 //! The `lockstep` command.
 
-use clap::Parser;
-use lockstep_episode::Programs;
-use std::{path::PathBuf, process::ExitCode};
+mod cluster;
+mod connection;
+mod exit;
+mod inspect;
+mod interrupt;
+mod nodes;
+mod print;
+mod queue;
+mod run;
+mod setup;
+
+use clap::{Parser, Subcommand};
+use exit::{Exit, Result};
+use print::Printer;
+use std::process::ExitCode;
+
+const EXIT_CODES: &str = "Exit codes: 0 passed, 1 an episode failed or timed out, 2 bad input, \
+                          3 the service could not finish, 130 interrupted.\n\
+                          New here? Try `lockstep init`, then `lockstep run episode.toml`.";
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(name = "lockstep", version, about, after_help = EXIT_CODES)]
+struct Cli {
+    /// Print JSON, a value a line
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
 enum Command {
-    /// Check an episode file without running it
-    Check { file: PathBuf },
+    #[command(flatten)]
+    Client(Box<ClientCommand>),
+    #[command(flatten)]
+    Node(nodes::Node),
+}
+
+/// The commands that act as a farm's client, or need no farm.
+#[derive(Subcommand)]
+enum ClientCommand {
+    #[command(flatten)]
+    Run(run::Command),
+    #[command(flatten)]
+    Inspect(inspect::Command),
+    #[command(flatten)]
+    Cluster(cluster::Command),
+    #[command(flatten)]
+    Queue(queue::Command),
+    #[command(flatten)]
+    Setup(setup::Command),
+}
+
+impl ClientCommand {
+    fn run(self, printer: Printer) -> Result<Exit> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(async {
+            match self {
+                Self::Run(command) => command.run(printer).await,
+                Self::Inspect(command) => command.run(printer).await,
+                Self::Cluster(command) => command.run(printer).await,
+                Self::Queue(command) => command.run(printer).await,
+                Self::Setup(command) => command.run(printer).await,
+            }
+        });
+        // A read of standard input cannot be cancelled, and must not keep the process alive.
+        runtime.shutdown_background();
+        result
+    }
 }
 
 fn main() -> ExitCode {
-    let Command::Check { file } = Command::parse();
-    match lockstep_episode::load(&file, Programs::OnThisMachine) {
-        Ok(_) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error}");
-            ExitCode::from(2)
-        }
-    }
+    let Cli { json, command } = Cli::parse();
+    let printer = Printer { json };
+    let result = match command {
+        Command::Client(command) => command.run(printer),
+        Command::Node(node) => node.run(printer),
+    };
+    result.unwrap_or_else(|failure| failure.report(printer)).into()
 }

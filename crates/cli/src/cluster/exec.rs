@@ -1,0 +1,78 @@
+//! `lockstep exec`, and the relay between local streams and a channel into a member.
+
+use super::Target;
+use crate::{
+    exit::{Exit, Result},
+    print::Printer,
+};
+use futures_util::{SinkExt, StreamExt, TryStreamExt};
+use lockstep_api::socket::{Frame, FrameSink, FrameStream};
+use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio_util::io::ReaderStream;
+
+#[derive(clap::Args)]
+pub struct Exec {
+    #[command(flatten)]
+    target: Target,
+    /// The member's name
+    #[arg(help_heading = None)]
+    member: String,
+    /// The program and its arguments. Its input, output and exit code are passed on
+    #[arg(required = true, trailing_var_arg = true, help_heading = None)]
+    command: Vec<String>,
+}
+
+impl Exec {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        let channel = self.target.client()?.exec(self.target.id, &self.member, &self.command).await?;
+        if !printer.json {
+            return relay(channel, io::stdin(), io::stdout(), io::stderr()).await;
+        }
+        let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
+        let exit = relay(channel, io::stdin(), &mut stdout, &mut stderr).await?;
+        let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        printer.value(&serde_json::json!({ "exit_code": exit.0, "stdout": stdout, "stderr": stderr }), String::new)?;
+        Ok(exit)
+    }
+}
+
+/// Copies both ways until the channel closes, and gives its exit code.
+pub async fn relay(
+    (mut sink, mut frames): (FrameSink, FrameStream),
+    input: impl AsyncRead + Unpin,
+    mut output: impl AsyncWrite + Unpin,
+    mut errors: impl AsyncWrite + Unpin,
+) -> Result<Exit> {
+    let send = async {
+        let mut input = ReaderStream::with_capacity(input, 32 << 10);
+        while let Some(bytes) = input.next().await.transpose()? {
+            // The member may stop reading at any time. What it said is still to come on the other half.
+            if sink.send(Frame::Input(bytes)).await.is_err() {
+                break;
+            }
+        }
+        sink.send(Frame::InputEnd).await.ok();
+        std::future::pending().await
+    };
+    let receive = async {
+        while let Some(frame) = frames.try_next().await? {
+            match frame {
+                Frame::Output(bytes) => write_now(&mut output, &bytes).await?,
+                Frame::Errors(bytes) => write_now(&mut errors, &bytes).await?,
+                Frame::Exit(code) => return Ok(Exit(code as u8)),
+                Frame::Failed(error) => return Err(error.into()),
+                Frame::Input(_) | Frame::InputEnd => {}
+            }
+        }
+        Err(Exit::SERVICE.because("the connection to the farm was cut"))
+    };
+    tokio::select! {
+        result = send => result,
+        result = receive => result,
+    }
+}
+
+async fn write_now(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    to.write_all(bytes).await?;
+    to.flush().await
+}

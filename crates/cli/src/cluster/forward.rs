@@ -1,0 +1,75 @@
+//! `lockstep forward`: a local port that leads to a member's.
+
+use super::{Target, exec::relay};
+use crate::{
+    exit::{Exit, Result},
+    interrupt::Interrupt,
+    print::Printer,
+};
+use itertools::Itertools;
+use lockstep_api::{Client, ClusterId};
+use std::net::SocketAddr;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+};
+
+#[derive(clap::Args)]
+pub struct Forward {
+    #[command(flatten)]
+    target: Target,
+    /// Such as etcd0:2379. No warp happens while a connection is open
+    #[arg(value_name = "MEMBER:PORT", value_parser = parse_port, help_heading = None)]
+    to: (String, u16),
+    /// The local address. Whoever can reach it reaches the member, with no token
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0", help_heading = None)]
+    listen: SocketAddr,
+}
+
+fn parse_port(text: &str) -> Result<(String, u16), &'static str> {
+    let parsed = text.rsplit_once(':').and_then(|(member, port)| Some((member.to_owned(), port.parse().ok()?)));
+    parsed.ok_or("write a member and a port, such as etcd0:2379")
+}
+
+impl Forward {
+    /// Serves until it is interrupted, or the cluster ends.
+    pub async fn run(self, printer: Printer) -> Result<()> {
+        let (client, id, (member, port)) = (self.target.client()?, self.target.id, self.to);
+        let members = client.status(id).await?.members;
+        if !members.contains_key(&member) {
+            let message = format!("the cluster has no member `{member}`, only {}", members.keys().join(", "));
+            return Err(Exit::BAD_INPUT.because(message));
+        }
+        let refused = |error| Exit::BAD_INPUT.because(format!("cannot listen on {}: {error}", self.listen));
+        let listener = TcpListener::bind(self.listen).await.map_err(refused)?;
+        let address = listener.local_addr()?;
+        let mut interrupt = Interrupt::catch()?;
+        printer.value(&serde_json::json!({ "address": address }), || address)?;
+
+        let mut connections = JoinSet::new();
+        let mut ended = std::pin::pin!(client.wait(id));
+        loop {
+            tokio::select! {
+                accepted = listener.accept() => {
+                    connections.spawn(serve(accepted?.0, client.clone(), id, member.clone(), port));
+                }
+                Some(Ok(served)) = connections.join_next() => {
+                    served.unwrap_or_else(|failure| eprintln!("a connection ended: {}", failure.message));
+                }
+                cluster = &mut ended => {
+                    eprintln!("the cluster has ended: {}", super::show::headline(&cluster?));
+                    // A member's last reply may still be on its way to a client.
+                    return interrupt.or(async { Ok(connections.join_all().await) }).await.map(drop);
+                }
+                () = interrupt.arrived() => return Ok(()),
+            }
+        }
+    }
+}
+
+async fn serve(mut local: TcpStream, client: Client, id: ClusterId, member: String, port: u16) -> Result<()> {
+    local.set_nodelay(true)?;
+    let channel = client.connect(id, &member, port).await?;
+    let (input, output) = local.split();
+    relay(channel, input, output, tokio::io::sink()).await.map(drop)
+}

@@ -1,0 +1,165 @@
+//! Commands that work with one cluster on a farm.
+
+mod action;
+mod exec;
+mod forward;
+mod hold;
+mod show;
+
+use crate::{
+    connection::Connection,
+    exit::{Exit, Result},
+    print::{self, Printer},
+    run::Overrides,
+};
+use clap::value_parser;
+use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ForkRequest, StartRequest};
+use lockstep_episode::{Programs, units};
+use std::path::PathBuf;
+
+/// A cluster and the farm that has it.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The cluster's id
+    id: ClusterId,
+    #[command(flatten)]
+    farm: Connection,
+}
+
+impl Target {
+    fn client(&self) -> Result<Client> {
+        self.farm.client()
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a cluster on a farm, and print its id
+    Start {
+        file: PathBuf,
+        /// Return with the cluster paused at this cluster time
+        #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+        until: Option<u64>,
+        #[command(flatten)]
+        overrides: Overrides,
+        #[command(flatten)]
+        farm: Connection,
+    },
+    /// Stop a cluster and its clock
+    Pause(Target),
+    /// Let a paused cluster go on
+    Resume {
+        /// Return with the cluster paused again at this cluster time
+        #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+        until: Option<u64>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Copy a whole cluster, and print each copy's id
+    Fork {
+        /// How many copies
+        #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+        count: u32,
+        /// Leave the copies paused
+        #[arg(long)]
+        paused: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Run a command in a member, while no warp may happen
+    Exec(exec::Exec),
+    /// Run a command on this machine, while no warp may happen in a cluster
+    Hold(hold::Hold),
+    /// Open a local port that leads to a member's, and print its address
+    Forward(forward::Forward),
+    /// Put a fault in force now
+    #[command(after_help = action::EXAMPLES)]
+    Fault {
+        #[command(flatten)]
+        target: Target,
+        /// The action, in words or as in an episode file
+        #[arg(required = true, help_heading = None)]
+        action: Vec<String>,
+    },
+    /// Show a cluster, or list them all
+    Status {
+        /// The cluster's id
+        id: Option<ClusterId>,
+        #[command(flatten)]
+        farm: Connection,
+    },
+    /// Print a cluster's warp log, a JSON object a line
+    Warps(Target),
+    /// Wait for a cluster's verdict, and exit as `run` would
+    Wait(Target),
+    /// End clusters, and delete what they left on the farm
+    Rm {
+        /// The clusters' ids
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<ClusterId>,
+        #[command(flatten)]
+        farm: Connection,
+    },
+}
+
+impl Command {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        match self {
+            Self::Start { file, until, overrides, farm } => {
+                let mut episodes = [overrides.load(&file, Programs::OnTheFarm)?];
+                let client = farm.client()?;
+                client.upload(&mut episodes).await?;
+                let [episode] = episodes;
+                let cluster = client.start(&StartRequest { episode, until_ns: until }).await?;
+                printer.value(&cluster, || cluster.id)?;
+                check_reached(&cluster, until)?;
+            }
+            Self::Pause(target) => show::state(printer, &target.client()?.pause(target.id).await?)?,
+            Self::Resume { until, target } => {
+                let cluster = target.client()?.resume(target.id, until).await?;
+                show::state(printer, &cluster)?;
+                check_reached(&cluster, until)?;
+            }
+            Self::Fork { count, paused, target } => {
+                let copies = target.client()?.fork(target.id, ForkRequest { count, paused }).await?;
+                copies.iter().try_for_each(|copy| printer.value(copy, || copy.id))?;
+            }
+            Self::Exec(exec) => return exec.run(printer).await,
+            Self::Hold(hold) => return hold.run(printer).await,
+            Self::Forward(forward) => forward.run(printer).await?,
+            Self::Fault { target, action } => {
+                let reading = target.client()?.fault(target.id, &action::to_line(&action)).await?;
+                printer.value(&reading, || format!("in force at {}", print::nanoseconds(reading.clock_ns)))?;
+            }
+            Self::Status { id: Some(id), farm } => show::cluster(printer, &farm.client()?.status(id).await?)?,
+            Self::Status { id: None, farm } => show::list(printer, &farm.client()?.clusters().await?)?,
+            Self::Warps(target) => show::warps(&target.client()?, target.id).await?,
+            Self::Wait(target) => {
+                let cluster = target.client()?.wait(target.id).await?;
+                let report = cluster.report.as_ref().ok_or_else(|| Exit::SERVICE.because("the farm gave no report"))?;
+                printer.value(report, || show::headline(&cluster))?;
+                return Ok(report.outcome.into());
+            }
+            Self::Rm { ids, farm } => {
+                let client = farm.client()?;
+                for id in ids {
+                    client.remove(id).await?;
+                    printer.value(&serde_json::json!({ "id": id }), || id)?;
+                }
+            }
+        }
+        Ok(Exit::PASSED)
+    }
+}
+
+/// Says so if a cluster ended when it was to be paused. That is an error unless it passed.
+fn check_reached(cluster: &Cluster, until_ns: Option<u64>) -> Result<()> {
+    let expected = until_ns.is_none() && cluster.state != ClusterState::Failed;
+    let Some(report) = cluster.report.as_ref().filter(|_| !expected) else { return Ok(()) };
+    let message = format!("the cluster did not pause: {}", show::headline(cluster));
+    match Exit::from(report.outcome) {
+        Exit::PASSED => eprintln!("note: {message}"),
+        exit => return Err(exit.because(message)),
+    }
+    Ok(())
+}

@@ -1,0 +1,36 @@
+//! The flags that name a farm.
+
+use crate::exit::{Exit, Result};
+use lockstep_api::Client;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Farm")]
+pub struct Connection {
+    /// The farm's URL, or several controllers' with commas between them
+    #[arg(long, env = "LOCKSTEP_SERVER", value_name = "URL")]
+    server: Option<String>,
+    /// The farm's token
+    #[arg(long, env = "LOCKSTEP_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+impl Connection {
+    fn server(&self) -> Option<&str> {
+        self.server.as_deref().filter(|server| !server.is_empty())
+    }
+
+    pub fn is_given(&self) -> bool {
+        self.server().is_some()
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let server = self.server().ok_or_else(|| {
+            Exit::BAD_INPUT.because(
+                "this needs a farm: give --server, or start `lockstep up --data farm` and then run `. farm/env`",
+            )
+        })?;
+        let token = self.token.as_deref().filter(|token| !token.is_empty());
+        let token = token.ok_or_else(|| Exit::BAD_INPUT.because("the farm needs its token: set LOCKSTEP_TOKEN"))?;
+        Ok(Client::new(server, token)?)
+    }
+}

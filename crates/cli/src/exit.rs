@@ -1,0 +1,97 @@
+//! How a command ends.
+
+use crate::print::Printer;
+use lockstep_api::{ErrorKind, Outcome};
+use std::{fmt::Display, io, path::Path, process::ExitCode};
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// An exit code. Of several episodes' codes, the highest stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Exit(pub u8);
+
+impl Exit {
+    pub const PASSED: Self = Self(0);
+    pub const FAILED: Self = Self(1);
+    pub const BAD_INPUT: Self = Self(2);
+    pub const SERVICE: Self = Self(3);
+    pub const INTERRUPTED: Self = Self(130);
+    const BROKEN_PIPE: Self = Self(141);
+
+    pub fn because(self, message: impl Display) -> Failure {
+        Failure { exit: self, message: message.to_string() }
+    }
+}
+
+impl From<Outcome> for Exit {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Pass => Self::PASSED,
+            Outcome::Fail | Outcome::Timeout => Self::FAILED,
+            Outcome::ClusterFailed => Self::SERVICE,
+        }
+    }
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        exit.0.into()
+    }
+}
+
+/// Why a command could not do its job.
+#[derive(Debug)]
+pub struct Failure {
+    pub exit: Exit,
+    pub message: String,
+}
+
+impl Failure {
+    /// A file or folder that the user named is of no use.
+    pub fn bad_path<E: Display>(path: &Path) -> impl FnOnce(E) -> Self {
+        move |error| Exit::BAD_INPUT.because(format!("{}: {error}", path.display()))
+    }
+
+    /// Results could not be stored.
+    pub fn writing<E: Display>(path: &Path) -> impl FnOnce(E) -> Self {
+        move |error| Exit::SERVICE.because(format!("cannot write {}: {error}", path.display()))
+    }
+
+    pub fn report(self, printer: Printer) -> Exit {
+        match self.exit {
+            // The reader, such as `head`, has all that it wants.
+            Exit::BROKEN_PIPE => {}
+            Exit(code) if printer.json => eprintln!("{}", serde_json::json!({ "error": self.message, "code": code })),
+            _ => eprintln!("error: {}", self.message),
+        }
+        self.exit
+    }
+}
+
+impl From<lockstep_api::Error> for Failure {
+    fn from(error: lockstep_api::Error) -> Self {
+        match error.kind {
+            ErrorKind::BadInput | ErrorKind::Unauthorized | ErrorKind::NotFound => Exit::BAD_INPUT,
+            ErrorKind::Conflict | ErrorKind::NoRoom | ErrorKind::Unavailable | ErrorKind::Internal => Exit::SERVICE,
+        }
+        .because(error)
+    }
+}
+
+impl From<lockstep_episode::FileError> for Failure {
+    fn from(error: lockstep_episode::FileError) -> Self {
+        Exit::BAD_INPUT.because(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::BrokenPipe { Exit::BROKEN_PIPE } else { Exit::SERVICE }.because(error)
+    }
+}
+
+impl From<serde_json::Error> for Failure {
+    fn from(error: serde_json::Error) -> Self {
+        io::Error::from(error).into()
+    }
+}

@@ -1,0 +1,170 @@
+//! `lockstep logs`.
+
+use super::Results;
+use crate::{
+    connection::Connection,
+    exit::{Exit, Result},
+    print::{Printer, harmless, stamp},
+};
+use futures_util::{FutureExt, TryStreamExt};
+use itertools::Itertools;
+use lockstep_api::{LogQuery, Record};
+use lockstep_episode::units;
+use lockstep_record::output::{self, Stream};
+use std::{
+    io::{self, BufWriter, IsTerminal, Write},
+    ops::Range,
+    path::PathBuf,
+};
+
+#[derive(clap::Args)]
+pub struct Logs {
+    /// A cluster's id, or an episode's folder of results
+    #[arg(value_name = "ID|DIR")]
+    source: PathBuf,
+    /// Only this member, with nothing before its lines
+    member: Option<String>,
+    /// Go on until the cluster ends
+    #[arg(long, short)]
+    follow: bool,
+    /// Put the time and the name before one member's lines too
+    #[arg(long, short)]
+    timestamps: bool,
+    #[command(flatten)]
+    window: Window,
+    #[command(flatten)]
+    farm: Connection,
+}
+
+/// The part of cluster time whose lines are wanted.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Window {
+    /// Leave out lines before this cluster time
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+    since: Option<u64>,
+    /// Leave out lines from this cluster time on
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+    until: Option<u64>,
+}
+
+impl Window {
+    fn range_ns(self) -> Range<u64> {
+        self.since.unwrap_or(0)..self.until.unwrap_or(u64::MAX)
+    }
+}
+
+/// A borrowed [`lockstep_api::LogLine`].
+#[derive(serde::Serialize)]
+pub struct Line<'a> {
+    pub at_ns: u64,
+    pub member: &'a str,
+    pub stream: Stream,
+    pub text: &'a str,
+}
+
+pub trait LineSink {
+    fn line(&mut self, line: Line) -> Result<()>;
+
+    /// No more lines are ready just now.
+    fn pause(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl Results {
+    /// Feeds the sink the lines of the record's members, in cluster time.
+    pub async fn read_lines(
+        &self,
+        record: &Record,
+        query: &LogQuery,
+        window: Window,
+        sink: &mut impl LineSink,
+    ) -> Result<()> {
+        let range_ns = window.range_ns();
+        match self {
+            Self::Folder(folder) => {
+                let all = record.members.iter().map(|member| member.name.as_str());
+                let names =
+                    Vec::from_iter(all.clone().filter(|name| query.member.as_ref().is_none_or(|only| only == name)));
+                if let (Some(name), []) = (&query.member, names.as_slice()) {
+                    return Err(
+                        Exit::BAD_INPUT.because(format!("there is no member `{name}`, only {}", all.format(", ")))
+                    );
+                }
+                for merged in output::merge(names.iter().map(|name| folder.lines(name)).try_collect()?) {
+                    let (index, output::Line { at_ns, stream, text }) = merged?;
+                    if at_ns >= range_ns.end {
+                        break;
+                    } else if at_ns >= range_ns.start {
+                        sink.line(Line { at_ns, member: names[index], stream, text: &String::from_utf8_lossy(&text) })?;
+                    }
+                }
+            }
+            Self::Farm(client, id) => {
+                let mut lines = client.logs(*id, query).await?;
+                loop {
+                    let next = match lines.try_next().now_or_never() {
+                        Some(ready) => ready,
+                        None => {
+                            sink.pause()?;
+                            lines.try_next().await
+                        }
+                    };
+                    let Some(line) = next?.filter(|line| line.at_ns < range_ns.end) else { break };
+                    if line.at_ns >= range_ns.start {
+                        sink.line(Line {
+                            at_ns: line.at_ns,
+                            member: &line.member,
+                            stream: line.stream,
+                            text: &line.text,
+                        })?;
+                    }
+                }
+            }
+        }
+        sink.pause()
+    }
+}
+
+struct Terminal {
+    out: BufWriter<io::StdoutLock<'static>>,
+    json: bool,
+    /// The width of the column of names, if lines have a prefix.
+    name_width: Option<usize>,
+    /// A pipe or a file gets a guest's control characters as they are.
+    escape: bool,
+}
+
+impl LineSink for Terminal {
+    fn line(&mut self, line: Line) -> Result<()> {
+        if self.json {
+            serde_json::to_writer(&mut self.out, &line)?;
+        } else {
+            if let Some(width) = self.name_width {
+                write!(self.out, "{} {:width$} | ", stamp(line.at_ns), line.member)?;
+            }
+            self.out.write_all(if self.escape { harmless(line.text) } else { line.text.into() }.as_bytes())?;
+        }
+        Ok(self.out.write_all(b"\n")?)
+    }
+
+    fn pause(&mut self) -> Result<()> {
+        Ok(self.out.flush()?)
+    }
+}
+
+impl Logs {
+    pub async fn run(self, printer: Printer) -> Result<()> {
+        let results = Results::find_one(&self.source, &self.farm)?;
+        let (_, record) = results.record().await?;
+        let widest = record.members.iter().map(|member| member.name.len()).max().unwrap_or(0);
+        let mut terminal = Terminal {
+            out: BufWriter::with_capacity(64 << 10, io::stdout().lock()),
+            json: printer.json,
+            name_width: (self.member.is_none() || self.timestamps).then_some(widest),
+            escape: io::stdout().is_terminal(),
+        };
+        let query = LogQuery { member: self.member, follow: self.follow };
+        results.read_lines(&record, &query, self.window, &mut terminal).await
+    }
+}

@@ -1,0 +1,72 @@
+//! Finding out why an episode failed or was slow, from its folder of results or from the farm.
+
+mod explain;
+mod logs;
+mod perfetto;
+mod picture;
+
+use crate::{
+    connection::Connection,
+    exit::{Exit, Failure, Result},
+    print::Printer,
+    run::ResultFolder,
+};
+use lockstep_api::{Client, ClusterId, Record};
+use std::path::Path;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print what members printed, merged in cluster time
+    Logs(logs::Logs),
+    /// Say where an episode's real time went, and what slack would gain
+    Explain(explain::Explain),
+    /// Draw episodes as one HTML page, or as a trace for Perfetto
+    Timeline(picture::Timeline),
+}
+
+impl Command {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        match self {
+            Self::Logs(logs) => logs.run(printer).await,
+            Self::Explain(explain) => explain.run(printer).await,
+            Self::Timeline(timeline) => timeline.run(printer).await,
+        }?;
+        Ok(Exit::PASSED)
+    }
+}
+
+/// Where one episode's results are.
+enum Results {
+    Folder(ResultFolder),
+    Farm(Client, ClusterId),
+}
+
+impl Results {
+    /// Reads a cluster's id, an episode's folder, or a folder of such folders.
+    fn find(name: &Path, farm: &Connection) -> Result<Vec<Self>> {
+        match name.to_string_lossy().parse() {
+            _ if name.exists() => Ok(ResultFolder::find(name)?.into_iter().map(Self::Folder).collect()),
+            Ok(id) => Ok(vec![Self::Farm(farm.client()?, id)]),
+            Err(_) => Err(Failure::bad_path(name)("no such cluster or folder; an id is 16 hex digits")),
+        }
+    }
+
+    fn find_one(name: &Path, farm: &Connection) -> Result<Self> {
+        let mut found = Self::find(name, farm)?;
+        match found.as_slice() {
+            [Self::Folder(first), _, ..] => {
+                let (count, first) = (found.len(), first.path().display());
+                Err(Failure::bad_path(name)(format!("it holds {count} episodes; name one, such as {first}")))
+            }
+            _ => Ok(found.remove(0)),
+        }
+    }
+
+    /// The episode's name and record.
+    async fn record(&self) -> Result<(String, Record)> {
+        match self {
+            Self::Folder(folder) => folder.record(),
+            Self::Farm(client, id) => Ok((client.status(*id).await?.name, client.record(*id).await?)),
+        }
+    }
+}

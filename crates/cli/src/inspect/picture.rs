@@ -1,0 +1,146 @@
+//! `lockstep timeline`: gathers what is drawn, and writes the HTML page.
+
+use super::{
+    Results,
+    logs::{Line, LineSink, Window},
+    perfetto,
+};
+use crate::{
+    connection::Connection,
+    exit::{Exit, Failure, Result},
+    print::Printer,
+};
+use lockstep_api::{LogQuery, Record};
+use serde::Serialize;
+use std::{
+    collections::{HashMap, VecDeque},
+    path::PathBuf,
+};
+
+const MAX_EPISODES: usize = 64;
+/// Log lines in one picture, shared evenly among its members. With [`LINE_BYTES`], this keeps it small enough to open.
+const LINES: usize = 40_000;
+const LINE_BYTES: usize = 500;
+
+#[derive(clap::Args)]
+pub struct Timeline {
+    /// Clusters' ids, episodes' folders, or a folder of those. Several are drawn side by side
+    #[arg(required = true, value_name = "ID|DIR")]
+    sources: Vec<PathBuf>,
+    /// The file to write [default: timeline.html, or timeline.json with --perfetto]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Write a trace that ui.perfetto.dev opens
+    #[arg(long)]
+    perfetto: bool,
+    #[command(flatten)]
+    window: Window,
+    #[command(flatten)]
+    farm: Connection,
+}
+
+/// One episode, as it is drawn.
+#[derive(Serialize)]
+pub struct Picture {
+    pub name: String,
+    pub record: Record,
+    /// In cluster time.
+    pub lines: Vec<KeptLine>,
+}
+
+/// A cluster time, a member's place in the record, and its text.
+#[derive(Serialize)]
+pub struct KeptLine(pub u64, pub usize, pub String);
+
+/// Keeps each member's first and last lines.
+struct Sample {
+    members: HashMap<String, Ends>,
+    lines_per_end: usize,
+}
+
+#[derive(Default)]
+struct Ends {
+    place: usize,
+    first: Vec<KeptLine>,
+    last: VecDeque<KeptLine>,
+    left_out: u64,
+}
+
+impl LineSink for Sample {
+    fn line(&mut self, line: Line) -> Result<()> {
+        let Some(ends) = self.members.get_mut(line.member) else { return Ok(()) };
+        let mut text = String::new();
+        if ends.last.len() == self.lines_per_end {
+            text = ends.last.pop_front().map(|dropped| dropped.2).unwrap_or_default();
+            ends.left_out += 1;
+        }
+        line.text[..line.text.floor_char_boundary(LINE_BYTES)].clone_into(&mut text);
+        let kept = KeptLine(line.at_ns, ends.place, text);
+        if ends.first.len() < self.lines_per_end {
+            ends.first.push(kept);
+        } else {
+            ends.last.push_back(kept);
+        }
+        Ok(())
+    }
+}
+
+impl Sample {
+    fn new(record: &Record, lines: usize) -> Self {
+        let members = record.members.iter().enumerate();
+        Self {
+            lines_per_end: (lines / 2 / members.len().max(1)).max(2),
+            members: members.map(|(place, member)| (member.name.clone(), Ends { place, ..Ends::default() })).collect(),
+        }
+    }
+
+    fn finish(self) -> Vec<KeptLine> {
+        let mut lines = Vec::new();
+        for Ends { place, first, last, left_out } in self.members.into_values() {
+            let note = format!("[{left_out} lines left out; choose a part with --since and --until]");
+            let gap = first.last().filter(|_| left_out > 0).map(|line| KeptLine(line.0, place, note));
+            lines.extend(first.into_iter().chain(gap).chain(last));
+        }
+        lines.sort_by_key(|line| (line.0, line.1));
+        lines
+    }
+}
+
+impl Timeline {
+    pub async fn run(self, printer: Printer) -> Result<()> {
+        let mut found = Vec::new();
+        for source in &self.sources {
+            found.extend(Results::find(source, &self.farm)?);
+        }
+        if found.len() > MAX_EPISODES {
+            let message = format!("{} episodes are too many for one picture; name at most {MAX_EPISODES}", found.len());
+            return Err(Exit::BAD_INPUT.because(message));
+        }
+        let mut pictures = Vec::new();
+        for results in &found {
+            let (name, record) = results.record().await?;
+            let mut sample = Sample::new(&record, LINES / found.len());
+            results.read_lines(&record, &LogQuery::default(), self.window, &mut sample).await?;
+            pictures.push(Picture { name, record, lines: sample.finish() });
+        }
+        let (default_name, contents) = match self.perfetto {
+            true => ("timeline.json", perfetto::trace(&pictures).to_string()),
+            false => ("timeline.html", page(&pictures)?),
+        };
+        let path = self.out.unwrap_or_else(|| default_name.into());
+        std::fs::write(&path, contents).map_err(Failure::bad_path(&path))?;
+        printer.value(&serde_json::json!({ "file": path.to_string_lossy() }), || path.display())
+    }
+}
+
+/// The page's script takes all text from the data, and only ever sets it as text.
+fn page(pictures: &[Picture]) -> Result<String> {
+    // With no `<` in it, nothing in the data can end its element.
+    let data = serde_json::to_string(pictures)?.replace('<', "\\u003c");
+    Ok(format!(
+        include_str!("page/page.html"),
+        style = include_str!("page/page.css"),
+        script = include_str!("page/page.js"),
+        data = data
+    ))
+}

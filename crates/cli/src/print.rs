@@ -1,0 +1,99 @@
+//! Standard output, for people or as JSON.
+
+use crate::exit::Result;
+use serde::Serialize;
+use std::{
+    borrow::Cow,
+    fmt::Display,
+    io::{self, Write},
+};
+
+#[derive(Clone, Copy)]
+pub struct Printer {
+    pub json: bool,
+}
+
+impl Printer {
+    /// Prints one line of JSON, or the text.
+    pub fn value<T: Display>(self, value: &impl Serialize, text: impl FnOnce() -> T) -> Result<()> {
+        let line = if self.json { serde_json::to_string(value)? } else { text().to_string() };
+        Ok(writeln!(io::stdout(), "{line}")?)
+    }
+
+    /// Prints a line of JSON for each item, or a table with tabs between the cells of `header` and of each `row`.
+    pub fn rows<T: Serialize>(self, items: &[T], header: &str, row: impl Fn(&T) -> String) -> Result<()> {
+        if self.json {
+            return items.iter().try_for_each(|item| self.value(item, String::new));
+        }
+        Ok(writeln!(io::stdout(), "{}", table(header, items.iter().map(row)))?)
+    }
+}
+
+/// Lines up the cells between tabs.
+pub fn table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
+    let text = std::iter::once(header.to_owned()).chain(rows).collect::<Vec<_>>().join("\n");
+    let mut aligned = tabwriter::TabWriter::new(Vec::new());
+    aligned.write_all(text.as_bytes()).expect("it writes to memory");
+    String::from_utf8_lossy(&aligned.into_inner().expect("it writes to memory")).into_owned()
+}
+
+/// The name that a variant has in JSON.
+pub fn word(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(str::to_owned)).unwrap_or_default()
+}
+
+/// A length of time, to about three figures.
+pub fn seconds(seconds: f64) -> String {
+    let whole = seconds.round() as u64;
+    match seconds {
+        0.0 => "0s".to_owned(),
+        ..1e-5 => format!("{:.1}us", seconds * 1e6),
+        ..1e-3 => format!("{:.0}us", seconds * 1e6),
+        ..1e-2 => format!("{:.1}ms", seconds * 1e3),
+        ..0.9995 => format!("{:.0}ms", seconds * 1e3),
+        ..10.0 => format!("{seconds:.2}s"),
+        ..59.95 => format!("{seconds:.1}s"),
+        _ if whole < 3600 => format!("{}m{:02}s", whole / 60, whole % 60),
+        _ if whole < 86_400 => format!("{}h{:02}m", whole / 3600, whole / 60 % 60),
+        _ => format!("{}d{:02}h", whole / 86_400, whole / 3600 % 24),
+    }
+}
+
+pub fn nanoseconds(ns: u64) -> String {
+    seconds(ns as f64 / 1e9)
+}
+
+/// A cluster time in seconds, to the microsecond, in a column of even width.
+pub fn stamp(at_ns: u64) -> impl Display {
+    std::fmt::from_fn(move |out| write!(out, "{:>5}.{:06}", at_ns / 1_000_000_000, at_ns / 1000 % 1_000_000))
+}
+
+/// A guest's text with its control characters spelled out, so that it cannot drive the reader's terminal.
+pub fn harmless(text: &str) -> Cow<'_, str> {
+    let harmful = |c: char| c.is_control() && c != '\t';
+    if !text.contains(harmful) {
+        return text.into();
+    }
+    text.chars().map(|c| if harmful(c) { c.escape_default().to_string() } else { c.to_string() }).collect()
+}
+
+/// A path as it must be typed for a shell.
+pub fn shell_word(text: &str) -> String {
+    shlex::try_quote(text).map_or_else(|_| text.to_owned(), Into::into)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_round_into_the_next_unit() {
+        let shown = [0.000_002, 0.25, 0.999_9, 59.99, 540.2, 3599.9, 90_000.0].map(seconds);
+        assert_eq!(shown, ["2.0us", "250ms", "1.00s", "1m00s", "9m00s", "1h00m", "1d01h"]);
+    }
+
+    #[test]
+    fn escapes_do_not_reach_the_terminal() {
+        assert_eq!(harmless("é\t\x1b[2J\r"), "é\t\\u{1b}[2J\\r");
+    }
+}

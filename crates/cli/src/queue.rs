@@ -1,0 +1,78 @@
+//! Commands about a farm's hosts and its queue of batches.
+
+use crate::{
+    connection::Connection,
+    exit::{Exit, Result},
+    print::{Printer, word},
+};
+use lockstep_api::{Batch, Host};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the farm's batches, or show one
+    Batches {
+        batch: Option<String>,
+        #[command(flatten)]
+        farm: Connection,
+    },
+    /// Stop a batch. Its verdicts so far can still be collected
+    Cancel {
+        batch: String,
+        /// Delete its results from the farm too
+        #[arg(long)]
+        delete: bool,
+        #[command(flatten)]
+        farm: Connection,
+    },
+    /// List the farm's agents
+    Hosts {
+        #[command(flatten)]
+        farm: Connection,
+    },
+    /// Let a host finish what it has, and give it nothing new
+    Drain {
+        host: String,
+        /// Give it work again
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        farm: Connection,
+    },
+}
+
+impl Command {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        match self {
+            Self::Batches { batch: None, farm } => print_batches(printer, &farm.client()?.batches().await?),
+            Self::Batches { batch: Some(id), farm } => print_batches(printer, &[farm.client()?.batch(&id).await?]),
+            Self::Cancel { batch, delete, farm } => {
+                let client = farm.client()?;
+                let cancelled = client.cancel(&batch).await?;
+                if delete {
+                    client.remove_batch(&batch).await?;
+                }
+                print_batches(printer, &[cancelled])
+            }
+            Self::Hosts { farm } => print_hosts(printer, &farm.client()?.hosts().await?),
+            Self::Drain { host, undo, farm } => print_hosts(printer, &[farm.client()?.drain(&host, !undo).await?]),
+        }?;
+        Ok(Exit::PASSED)
+    }
+}
+
+fn print_batches(printer: Printer, batches: &[Batch]) -> Result<()> {
+    let header = "BATCH\tSTATE\tEPISODES\tQUEUED\tRUNNING\tPASSED\tFAILED\tTIMED OUT\tCLUSTER FAILED";
+    printer.rows(batches, header, |batch| {
+        let Batch { id, episodes, queued, running, passed, failed, timed_out, cluster_failed, .. } = batch;
+        let (state, waiting) = (word(batch.state), batch.waiting_for.as_deref().unwrap_or_default());
+        format!("{id}\t{state}\t{episodes}\t{queued}\t{running}\t{passed}\t{failed}\t{timed_out}\t{cluster_failed}\t{waiting}")
+    })
+}
+
+fn print_hosts(printer: Printer, hosts: &[Host]) -> Result<()> {
+    printer.rows(hosts, "NAME\tPID\tSTATE\tCLUSTERS\tBUSY CORES\tFREE MEMORY\tADDRESS", |host| {
+        let Host { name, pid, clusters, busy_cores, cores, address, .. } = host;
+        let (state, free) = (word(host.state), indicatif::BinaryBytes(host.available_memory_bytes));
+        format!("{name}\t{pid}\t{state}\t{clusters}\t{busy_cores:.1} of {cores}\t{free}\t{address}")
+    })
+}

@@ -1,0 +1,44 @@
+//! The JUnit XML report that CI systems read.
+
+use super::summary::Finished;
+use crate::print::word;
+use lockstep_api::Outcome;
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+use std::{
+    error::Error,
+    fs::File,
+    io::{BufWriter, Write},
+    path::Path,
+    time::Duration,
+};
+
+#[derive(Default)]
+pub struct Cases(Vec<TestCase>);
+
+impl Cases {
+    pub fn add(&mut self, finished: &Finished) {
+        let report = &finished.report;
+        let mut status = match report.outcome {
+            Outcome::Pass => TestCaseStatus::success(),
+            Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
+            Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),
+        };
+        if report.outcome != Outcome::Pass {
+            status.set_type(word(report.outcome));
+            status.set_message(report.reason.clone().unwrap_or_default()).set_description(finished.details());
+        }
+        let mut case = TestCase::new(finished.title.as_str(), status);
+        case.set_classname("lockstep").set_time(Duration::try_from_secs_f64(report.wall_seconds).unwrap_or_default());
+        case.add_property(("cluster_seconds".to_owned(), report.cluster_seconds.to_string()));
+        self.0.push(case);
+    }
+
+    pub fn write(mut self, path: &Path) -> Result<(), Box<dyn Error>> {
+        self.0.sort_by(|one, other| one.name.cmp(&other.name));
+        let mut suite = TestSuite::new("lockstep");
+        suite.set_time(self.0.iter().filter_map(|case| case.time).sum()).add_test_cases(self.0);
+        let mut file = BufWriter::new(File::create(path)?);
+        Report::new("lockstep").add_test_suite(suite).serialize(&mut file)?;
+        Ok(file.flush()?)
+    }
+}

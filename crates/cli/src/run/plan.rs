@@ -1,0 +1,97 @@
+//! From files and flags to the episodes that will run.
+
+use crate::exit::{Exit, Failure, Result};
+use itertools::Itertools;
+use lockstep_episode::{Episode, Programs, Warp, limits, units};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
+
+/// Flags that change what an episode file says.
+#[derive(Default, clap::Args)]
+#[command(next_help_heading = "Changes to the episode")]
+pub struct Overrides {
+    /// Place the members on exactly this many hosts
+    #[arg(long, value_name = "N")]
+    spread: Option<u16>,
+    /// How idle time is skipped
+    #[arg(long, value_name = "MODE")]
+    warp: Option<WarpMode>,
+    /// Use slack mode, and let timers be this late
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+    slack: Option<u64>,
+    /// Run only this branch, from the start and with no fork
+    #[arg(long, value_name = "NAME")]
+    branch: Option<String>,
+    /// Capture the packets between members, as capture.pcap
+    #[arg(long)]
+    pcap: bool,
+    /// Trace this member's system calls, as MEMBER.strace. May be repeated
+    #[arg(long, value_name = "MEMBER")]
+    strace: Vec<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum WarpMode {
+    /// No timer is early or late
+    Jump,
+    /// The stock clock
+    Off,
+    /// Timers may be a little late, so that one warp serves several
+    Slack,
+}
+
+impl Overrides {
+    pub fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
+        self.apply(lockstep_episode::load(path, programs)?).map_err(Failure::bad_path(path))
+    }
+
+    fn apply(&self, mut episode: Episode) -> Result<Episode, String> {
+        if let Some(name) = &self.branch {
+            let branch = episode.branches.iter().find(|branch| branch.name == *name);
+            let branch = branch.ok_or_else(|| format!("it has no branch `{name}`; `lockstep check` lists them"))?;
+            episode = episode.only_branch(branch);
+        }
+        episode.spread = self.spread.or(episode.spread);
+        episode.pcap |= self.pcap;
+        episode.warp = match (self.warp, self.slack, episode.warp) {
+            (None | Some(WarpMode::Slack), Some(slack_ns), _) => Warp::Slack { slack_ns },
+            (_, Some(_), _) => return Err("--slack has no effect in this --warp mode".to_owned()),
+            (None, _, written) | (Some(WarpMode::Slack), _, written @ Warp::Slack { .. }) => written,
+            (Some(WarpMode::Slack), ..) => Warp::Slack { slack_ns: limits::DEFAULT_SLACK_NS },
+            (Some(WarpMode::Jump), ..) => Warp::Jump,
+            (Some(WarpMode::Off), ..) => Warp::Off,
+        };
+        for name in &self.strace {
+            let unknown = || format!("it has no member `{name}` to trace, only {}", episode.member_names().join(", "));
+            let index = episode.member_index(name).ok_or_else(unknown)?;
+            episode.members[usize::from(index)].strace = true;
+        }
+        episode.validate().map_err(|invalid| invalid.to_string())?;
+        Ok(episode)
+    }
+}
+
+/// Loads a batch's files. Each episode must be able to end, and have a folder of results to itself.
+pub fn load_all(paths: &[PathBuf], overrides: &Overrides, programs: Programs) -> Result<Vec<Episode>> {
+    let mut owners = HashMap::new();
+    let load = |path| {
+        let episode = overrides.load(path, programs)?;
+        if !episode.has_verdict() {
+            let message = "no member gives a verdict, so the episode could never pass\n help: \
+                           add `verdict = true` to the member that checks the others, or use `lockstep start`";
+            return Err(Failure::bad_path(path)(message));
+        }
+        let branches = episode.branches.iter().map(|branch| episode.branch_name(branch));
+        for name in branches.chain([episode.name.clone()]) {
+            if let Some(other) = owners.insert(name.clone(), path) {
+                let both = [other, path].map(Path::display).iter().join(" and ");
+                let help = "give one another `name`, or use --repeat";
+                return Err(Exit::BAD_INPUT.because(format!("{both} both hold an episode `{name}`\n help: {help}")));
+            }
+        }
+        Ok(episode)
+    };
+    paths.iter().map(PathBuf::as_path).map(load).collect()
+}

@@ -1,0 +1,162 @@
+//! What `run` says about each episode, and at the end.
+
+use super::ResultFolder;
+use crate::{
+    exit::{Exit, Result},
+    print::{self, Printer, harmless, seconds, shell_word, stamp, word},
+};
+use indicatif::HumanCount;
+use itertools::Itertools;
+use lockstep_api::{ClusterId, Outcome, Report, Verdict};
+use lockstep_episode::Episode;
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+/// In a larger batch, episodes that pass get no line of their own.
+const PASSES_LISTED: u64 = 100;
+/// Later failures get only a line.
+const FAILURES_DETAILED: u64 = 5;
+const LAST_LINES: usize = 15;
+const LINE_CHARS: usize = 300;
+const NOTICES_SHOWN: usize = 5;
+const SUSPECTS_SHOWN: usize = 3;
+
+/// An episode whose results have been saved. With `--json`, this is its line.
+#[derive(serde::Serialize)]
+pub struct Finished {
+    #[serde(flatten)]
+    pub report: Report,
+    cluster: ClusterId,
+    #[serde(serialize_with = "path_of")]
+    folder: ResultFolder,
+    /// Its name, with the number of its repeat.
+    #[serde(skip)]
+    pub title: String,
+    /// The members whose last lines may say why it did not pass.
+    #[serde(skip)]
+    suspects: Vec<String>,
+    /// A failing branch as a plain episode file.
+    #[serde(skip)]
+    replay: Option<PathBuf>,
+}
+
+fn path_of<S: serde::Serializer>(folder: &ResultFolder, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&folder.path().display())
+}
+
+impl Finished {
+    pub fn new(
+        title: String,
+        verdict: Verdict,
+        folder: ResultFolder,
+        episode: Option<&Episode>,
+        replay: Option<PathBuf>,
+    ) -> Self {
+        let Verdict { report, cluster, .. } = verdict;
+        let members = episode.iter().flat_map(|episode| &episode.members);
+        let unfinished = members.filter(|member| member.verdict && report.exit_codes.get(&member.name) != Some(&0));
+        let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
+        let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
+        Self { report, cluster, folder, title, suspects, replay }
+    }
+
+    fn headline(&self) -> String {
+        let Report { outcome, cluster_seconds, wall_seconds, warps, .. } = self.report;
+        let outcome = if outcome == Outcome::Pass { word(outcome) } else { word(outcome).to_uppercase() };
+        let (covered, took) = (seconds(cluster_seconds), seconds(wall_seconds));
+        let speed = cluster_seconds / wall_seconds.max(1e-6);
+        let speed = if speed < 10.0 { format!("{speed:.1}") } else { HumanCount(speed as u64).to_string() };
+        format!("{outcome}  {}  {covered} in {took} ({speed}x), {} warps", self.title, HumanCount(warps))
+    }
+
+    /// Why it did not pass, and where to look next.
+    pub fn details(&self) -> String {
+        let report = &self.report;
+        let mut lines = Vec::from_iter(report.reason.iter().flat_map(|reason| reason.lines()).map(str::to_owned));
+        lines.extend(report.retries.iter().map(|reason| format!("an earlier attempt was lost: {reason}")));
+        let crashed = report.exit_codes.iter().filter(|(name, code)| **code != 0 && !self.suspects.contains(name));
+        let crashed = crashed.map(|(name, code)| format!("{name} ({code})")).join(", ");
+        lines.extend((!crashed.is_empty()).then(|| format!("other members that ended, and their codes: {crashed}")));
+        lines.extend(
+            report
+                .notices
+                .iter()
+                .take(NOTICES_SHOWN)
+                .map(|notice| format!("{} at {}: {}", notice.member, print::nanoseconds(notice.at_ns), notice.text)),
+        );
+        let unsupported = report.unsupported_calls.values().flat_map(BTreeMap::keys).unique().join(", ");
+        lines.extend((!unsupported.is_empty()).then(|| format!("calls that guests do not support: {unsupported}")));
+        self.suspects.iter().for_each(|member| lines.extend(self.last_words(member)));
+        let folder = self.folder.path().to_string_lossy();
+        lines.push(format!("all members' output: lockstep logs {}", shell_word(&folder)));
+        let replay = self.replay.iter().map(|path| shell_word(&path.to_string_lossy()));
+        lines.extend(replay.map(|path| format!("this branch alone: lockstep run {path}")));
+        lines.iter().map(|line| harmless(line)).join("\n")
+    }
+
+    fn last_words(&self, member: &str) -> Vec<String> {
+        // A cluster that lost its host has no output to show.
+        let Ok(last) = self.folder.last_lines(member, LAST_LINES) else { return Vec::new() };
+        let heading =
+            if last.is_empty() { format!("{member} printed nothing") } else { format!("last lines of {member}:") };
+        let shown = last.iter().map(|line| {
+            let text: String = String::from_utf8_lossy(&line.text).chars().take(LINE_CHARS).collect();
+            format!("{} | {text}", stamp(line.at_ns))
+        });
+        std::iter::once(heading).chain(shown).collect()
+    }
+}
+
+pub struct Summary {
+    printer: Printer,
+    expected: u64,
+    counts: BTreeMap<Outcome, u64>,
+    cluster_seconds: f64,
+    started: Instant,
+}
+
+impl Summary {
+    pub fn new(printer: Printer, expected: u64) -> Self {
+        Self { printer, expected, counts: BTreeMap::new(), cluster_seconds: 0.0, started: Instant::now() }
+    }
+
+    pub fn add(&mut self, finished: &Finished) -> Result<()> {
+        let outcome = finished.report.outcome;
+        let count = self.counts.entry(outcome).or_default();
+        *count += 1;
+        self.cluster_seconds += finished.report.cluster_seconds;
+        if outcome == Outcome::Pass && self.expected > PASSES_LISTED && !self.printer.json {
+            return Ok(());
+        }
+        self.printer.value(finished, || {
+            let details = (outcome != Outcome::Pass && *count <= FAILURES_DETAILED).then(|| finished.details());
+            std::iter::once(&*finished.headline()).chain(details.iter().flat_map(|text| text.lines())).join("\n    ")
+        })
+    }
+
+    pub fn finish(self, out: &Path) -> Result<Exit> {
+        let done: u64 = self.counts.values().sum();
+        if !self.printer.json && done > 0 {
+            let mut counts = self.counts.iter().map(|(outcome, count)| match outcome {
+                Outcome::Pass => format!("{count} passed"),
+                Outcome::Fail => format!("{count} failed"),
+                Outcome::Timeout => format!("{count} timed out"),
+                Outcome::ClusterFailed => format!("{count} could not be finished"),
+            });
+            let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
+            let (counts, out) = (counts.join(", "), out.display());
+            writeln!(io::stdout(), "{counts}: {covered} of cluster time in {took}. Results are in {out}")?;
+        }
+        if done < self.expected {
+            let (left, all) = (self.expected - done, self.expected);
+            let message =
+                format!("{left} of {all} episodes have no verdict: the batch was cancelled or is still running");
+            return Err(Exit::SERVICE.because(message));
+        }
+        Ok(self.counts.into_keys().map(Exit::from).max().unwrap_or(Exit::PASSED))
+    }
+}

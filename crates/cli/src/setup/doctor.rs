@@ -1,0 +1,154 @@
+//! `lockstep doctor`: what guests need of this machine.
+
+use crate::{
+    exit::{Exit, Result},
+    print::Printer,
+};
+use rustix::process::{Resource, getrlimit};
+use serde::Serialize;
+use std::fs;
+
+const LEAST_KERNEL: [u32; 2] = [5, 12];
+
+#[derive(Serialize)]
+struct Finding {
+    check: &'static str,
+    ok: bool,
+    found: String,
+    /// Set when the check failed.
+    fix: Option<String>,
+}
+
+impl Finding {
+    fn new(check: &'static str, ok: bool, found: impl ToString, fix: impl ToString) -> Self {
+        Self { check, ok, found: found.to_string(), fix: (!ok).then(|| fix.to_string()) }
+    }
+}
+
+pub async fn run(printer: Printer) -> Result<Exit> {
+    let mut findings = vec![kernel(&rustix::system::uname().release().to_string_lossy())];
+    findings.extend(features(|path| fs::read_to_string(path).ok()));
+    findings.extend(limits());
+    findings.push(trial().await?);
+    printer.rows(&findings, "\tCHECK\tFOUND", |Finding { check, found, fix, .. }| match fix {
+        None => format!("ok\t{check}\t{found}"),
+        Some(fix) => format!("FIX\t{check}\t{found}\n\t\t-> {fix}"),
+    })?;
+    Ok(if findings.iter().all(|finding| finding.ok) { Exit::PASSED } else { Exit::FAILED })
+}
+
+fn kernel(release: &str) -> Finding {
+    let numbers: Vec<u32> = release.split(|c: char| !c.is_ascii_digit()).map_while(|part| part.parse().ok()).collect();
+    let [major, minor] = LEAST_KERNEL;
+    let fix = format!("use Linux {major}.{minor} or later, which has syscall user dispatch and mount_setattr");
+    Finding::new("kernel version", numbers.as_slice() >= LEAST_KERNEL.as_slice(), release, fix)
+}
+
+/// `read` gives the contents of a file under /proc.
+fn features(read: impl Fn(&str) -> Option<String>) -> Vec<Finding> {
+    let has = |check, path, word, fix| {
+        let found = read(path).is_some_and(|text| text.split_whitespace().any(|each| each == word));
+        Finding::new(check, found, if found { "present" } else { "missing" }, fix)
+    };
+    // A kernel that lacks a setting does not restrict anything with it.
+    let setting = |name: &'static str, good: fn(u64) -> bool, wanted: u64| {
+        let value = read(&format!("/proc/sys/{}", name.replace('.', "/")))?.trim().parse().ok()?;
+        Some(Finding::new(name, good(value), value, format!("sudo sysctl {name}={wanted}")))
+    };
+    let settings = [
+        setting("user.max_user_namespaces", |count| count >= 64, 16_384),
+        setting("kernel.unprivileged_userns_clone", |allowed| allowed == 1, 1),
+        setting("kernel.apparmor_restrict_unprivileged_userns", |restricted| restricted == 0, 0),
+        // Guests map far more than they touch.
+        setting("vm.overcommit_memory", |mode| mode != 2, 0),
+        setting("vm.max_map_count", |count| count >= 65_530, 65_530),
+    ];
+    let features = [
+        has(
+            "seccomp filters",
+            "/proc/sys/kernel/seccomp/actions_avail",
+            "kill_process",
+            "use a kernel with CONFIG_SECCOMP_FILTER",
+        ),
+        has(
+            "FSGSBASE instructions",
+            "/proc/cpuinfo",
+            "fsgsbase",
+            "use an x86-64 processor from 2012 on; in a VM, pass the host's model through",
+        ),
+    ];
+    features.into_iter().chain(settings.into_iter().flatten()).collect()
+}
+
+fn limits() -> [Finding; 4] {
+    let check = |name, limit: Option<u64>, least, fix| {
+        let found = limit.map_or("unlimited".to_owned(), |limit| limit.to_string());
+        Finding::new(name, limit.is_none_or(|limit| limit >= least), found, fix)
+    };
+    let current = |resource| getrlimit(resource).current;
+    [
+        check(
+            "open files",
+            getrlimit(Resource::Nofile).maximum,
+            4096,
+            "raise `nofile` in /etc/security/limits.conf to 65536",
+        ),
+        check(
+            "processes",
+            current(Resource::Nproc),
+            1024,
+            "ulimit -u 16384, or raise `nproc` in /etc/security/limits.conf",
+        ),
+        check(
+            "file size",
+            current(Resource::Fsize),
+            u64::MAX,
+            "ulimit -f unlimited: a guest's memory is a huge sparse file",
+        ),
+        check(
+            "address space",
+            current(Resource::As),
+            u64::MAX,
+            "ulimit -v unlimited: guests map far more than they touch",
+        ),
+    ]
+}
+
+/// Runs a real episode, which finds what no setting shows, such as a container that forbids namespaces.
+async fn trial() -> Result<Finding> {
+    const EPISODE: &str = "limit = '2h'\n[[member]]\nname = 'trial'\ncommand = ['sleep', '3600']\nverdict = true";
+    let folder = tempfile::tempdir()?;
+    fs::write(folder.path().join("trial.toml"), EPISODE)?;
+    let mut run = tokio::process::Command::new(std::env::current_exe()?);
+    let output = run.args(["run", "trial.toml"]).current_dir(&folder).env_remove("LOCKSTEP_SERVER").output().await?;
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    let found = said.lines().take(if output.status.success() { 1 } else { 2 }).map(str::trim).collect::<Vec<_>>();
+    let fix = "fix the rest first. In a container, allow user namespaces: for Docker, \
+               --security-opt seccomp=unconfined --security-opt apparmor=unconfined";
+    Ok(Finding::new("a trial episode", output.status.success(), found.join(": "), fix))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn versions_compare_as_numbers() {
+        assert_eq!(
+            ["5.9.16", "5.12.0-rc1", "6.1.0-31-amd64", "4.19"].map(|v| kernel(v).ok),
+            [false, true, true, false]
+        );
+    }
+
+    #[test]
+    fn a_restricted_machine_is_told_which_setting_to_change() {
+        let read = |path: &str| match path {
+            "/proc/sys/kernel/apparmor_restrict_unprivileged_userns" => Some("1\n".to_owned()),
+            "/proc/sys/kernel/unprivileged_userns_clone" => None,
+            "/proc/cpuinfo" | "/proc/sys/kernel/seccomp/actions_avail" => Some("kill_process fsgsbase\n".to_owned()),
+            _ => Some("100000\n".to_owned()),
+        };
+        let fixes: Vec<_> = features(read).into_iter().filter_map(|finding| finding.fix).collect();
+        assert_eq!(fixes, ["sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0"]);
+    }
+}

@@ -1,0 +1,106 @@
+//! Commands for getting started: checking the machine, writing an episode, and help for shells and editors.
+
+mod doctor;
+
+use crate::{
+    Cli,
+    exit::{Exit, Failure, Result},
+    print::{Printer, nanoseconds},
+    run::Overrides,
+};
+use clap::CommandFactory;
+use itertools::Itertools;
+use lockstep_episode::{Episode, Programs};
+use serde_json::json;
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+/// It needs only programs that every Debian system has.
+const FIRST_EPISODE: &str = include_str!("first.toml");
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a small working episode to start from
+    Init {
+        #[arg(default_value = "episode.toml")]
+        file: PathBuf,
+    },
+    /// Check episode files without running them. With --json, print them as the API takes them
+    Check {
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// They are for a farm, so do not look for their programs on this machine
+        #[arg(long)]
+        remote: bool,
+        #[command(flatten)]
+        overrides: Overrides,
+    },
+    /// Check that this machine can run guests, and say how to fix what it lacks
+    Doctor,
+    /// Print the JSON Schema of episode files
+    Schema,
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+    /// Print the manual page
+    Man {
+        /// Write it to this folder instead, with a page for each command
+        #[arg(long, short, value_name = "DIR")]
+        out: Option<PathBuf>,
+    },
+}
+
+impl Command {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        match self {
+            Self::Init { file } => init(&file, printer)?,
+            Self::Check { files, remote, overrides } => {
+                for file in files {
+                    let episode =
+                        overrides.load(&file, if remote { Programs::OnTheFarm } else { Programs::OnThisMachine })?;
+                    printer.value(&episode, || describe(&episode))?;
+                }
+            }
+            Self::Doctor => return doctor::run(printer).await,
+            Self::Schema => {
+                let schema = lockstep_episode::json_schema().to_value();
+                printer.value(&schema, || format!("{schema:#}"))?;
+            }
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "lockstep", &mut script);
+                io::stdout().write_all(&script)?;
+            }
+            Self::Man { out: None } => clap_mangen::Man::new(Cli::command()).render(&mut io::stdout())?,
+            Self::Man { out: Some(folder) } => fs::create_dir_all(&folder)
+                .and_then(|()| clap_mangen::generate_to(Cli::command(), &folder))
+                .map_err(Failure::bad_path(&folder))?,
+        }
+        Ok(Exit::PASSED)
+    }
+}
+
+fn init(path: &Path, printer: Printer) -> Result<()> {
+    let path = if path.is_dir() { &path.join("episode.toml") } else { path };
+    File::create_new(path)
+        .and_then(|mut file| file.write_all(FIRST_EPISODE.as_bytes()))
+        .map_err(Failure::bad_path(path))?;
+    let name = path.to_string_lossy();
+    let typed = crate::print::shell_word(&name);
+    printer.value(&json!({ "file": name }), || format!("Wrote {name}. Run it with: lockstep run {typed}"))
+}
+
+fn describe(episode: &Episode) -> String {
+    let names = episode.member_names();
+    let mut lines =
+        vec![format!("{}: {}, for at most {}", episode.name, names.join(", "), nanoseconds(episode.limit_ns))];
+    let show =
+        |fault: &lockstep_episode::Fault| format!("at {}: {}", nanoseconds(fault.at_ns), fault.action.to_line(&names));
+    lines.extend(episode.faults.iter().map(show));
+    for branch in &episode.branches {
+        lines.push(format!("branch {}: {}", branch.name, branch.faults.iter().map(show).join("; ")));
+    }
+    lines.join("\n  ")
+}
