@@ -5,7 +5,7 @@ use crate::{
     address::{Route, is_broadcast},
     icmp,
     socket::Role,
-    wire::{self, IpPacket},
+    wire::{self, IpPacket, Marks},
 };
 use alloc::{collections::VecDeque, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
@@ -18,6 +18,7 @@ const OVERHEAD_BYTES: usize = 768;
 pub struct Datagram {
     pub from: SocketAddr,
     pub to: IpAddr,
+    pub marks: Marks,
     pub data: Vec<u8>,
 }
 
@@ -89,6 +90,7 @@ impl Stack {
         id: SocketId,
         now_ns: u64,
         to: Option<SocketAddr>,
+        marks: Marks,
         data: &[u8],
     ) -> Result<(), Error> {
         let protocol = self.sockets[id].protocol;
@@ -109,10 +111,11 @@ impl Stack {
         }
         let socket = &self.sockets[id];
         let port = socket.local.port();
-        let packet = match protocol {
+        let mut packet = match protocol {
             Protocol::Udp => wire::udp((source, port).into(), to, data),
             _ => icmp::from_program(source, to.ip(), (protocol == Protocol::Ping).then_some(port), data)?,
         };
+        marks.apply(to.ip(), &mut packet);
         if route == Route::Everyone && (socket.options.multicast_loop || !to.ip().is_multicast()) {
             self.link.send(Route::Local, packet.clone());
         }
@@ -151,11 +154,11 @@ impl Stack {
     }
 
     /// Queues a datagram, or drops it if the socket's buffer is full.
-    pub(crate) fn post(&mut self, id: SocketId, from: SocketAddr, to: IpAddr, data: &[u8]) {
+    pub(crate) fn post(&mut self, id: SocketId, from: SocketAddr, packet: &IpPacket, data: &[u8]) {
         let capacity = self.sockets[id].options.receive_buffer_bytes;
         if let Some(mailbox) = self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity) {
             mailbox.queued_bytes += data.len() + OVERHEAD_BYTES;
-            mailbox.queue.push_back(Datagram { from, to, data: data.to_vec() });
+            mailbox.queue.push_back(Datagram { from, to: packet.to, marks: Marks::of(packet), data: data.to_vec() });
             self.events.push_back((id, Ready::READ));
         }
     }
@@ -170,7 +173,7 @@ impl Stack {
         let receivers = self.udp_receivers(from, to.port());
         if route == Route::Local {
             match self.best_match(receivers, from, to.ip()) {
-                Some(id) => self.post(id, from, to.ip(), data),
+                Some(id) => self.post(id, from, packet, data),
                 None => self.link.send(back, icmp::port_unreachable(packet)),
             }
             return;
@@ -178,7 +181,7 @@ impl Stack {
         let receivers: Vec<_> = receivers.filter(|&id| self.sockets[id].covers(to.ip())).collect();
         for id in receivers {
             if !to.ip().is_multicast() || self.mailbox(id).is_ok_and(|mailbox| mailbox.groups.contains(&to.ip())) {
-                self.post(id, from, to.ip(), data);
+                self.post(id, from, packet, data);
             }
         }
     }

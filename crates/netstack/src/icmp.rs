@@ -79,7 +79,7 @@ impl Stack {
             socket.covers(packet.to) && socket.local.is_ipv4() == packet.to.is_ipv4()
         });
         for id in receivers.collect::<Vec<_>>() {
-            self.post(id, (packet.from, 0).into(), packet.to, data);
+            self.post(id, (packet.from, 0).into(), packet, data);
         }
     }
 

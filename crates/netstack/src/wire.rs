@@ -7,7 +7,44 @@ use smoltcp::{
     wire::{IpProtocol, IpRepr, IpVersion, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, UDP_HEADER_LEN, UdpPacket},
 };
 
-const HOP_LIMIT: u8 = 64;
+/// The fields of an IP header that a program can set and read. No router is there to change them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Marks {
+    pub hop_limit: u8,
+    pub traffic_class: u8,
+}
+
+impl Default for Marks {
+    fn default() -> Self {
+        Self { hop_limit: 64, traffic_class: 0 }
+    }
+}
+
+impl Marks {
+    /// Reads a packet that has been parsed.
+    pub(crate) fn of(packet: &IpPacket) -> Self {
+        if packet.to.is_ipv4() {
+            let ip = Ipv4Packet::new_unchecked(packet.whole);
+            Self { hop_limit: ip.hop_limit(), traffic_class: ip.dscp() << 2 | ip.ecn() }
+        } else {
+            let ip = Ipv6Packet::new_unchecked(packet.whole);
+            Self { hop_limit: ip.hop_limit(), traffic_class: ip.traffic_class() }
+        }
+    }
+
+    pub(crate) fn apply(self, to: IpAddr, packet: &mut [u8]) {
+        if to.is_ipv4() {
+            let mut ip = Ipv4Packet::new_unchecked(packet);
+            ip.set_hop_limit(self.hop_limit);
+            ip.set_dscp(self.traffic_class >> 2);
+            ip.set_ecn(self.traffic_class & 3);
+        } else {
+            let mut ip = Ipv6Packet::new_unchecked(packet);
+            ip.set_hop_limit(self.hop_limit);
+            ip.set_traffic_class(self.traffic_class);
+        }
+    }
+}
 
 /// What an IP header says, and what follows it.
 #[derive(Clone, Copy)]
@@ -48,7 +85,7 @@ impl<'a> IpPacket<'a> {
 
 /// Builds a packet between two addresses of one family. `fill` writes its payload.
 pub fn ip(from: IpAddr, to: IpAddr, protocol: IpProtocol, len: usize, fill: impl FnOnce(&mut [u8])) -> Vec<u8> {
-    let header = IpRepr::new(from.into(), to.into(), protocol, len, HOP_LIMIT);
+    let header = IpRepr::new(from.into(), to.into(), protocol, len, Marks::default().hop_limit);
     let mut packet = vec![0; header.buffer_len()];
     header.emit(&mut packet[..], &ChecksumCapabilities::ignored());
     fill(&mut packet[header.header_len()..]);
