@@ -93,6 +93,7 @@ impl Turn {
             }
             if !sched::run_next(TaskKind::Thread) {
                 trap::went_idle();
+                net::flush();
                 if !self.reach_next_timer() {
                     return;
                 }
@@ -129,6 +130,7 @@ impl Turn {
     }
 
     fn end(&self) -> Yield {
+        net::flush();
         let all_posted = outbox::post();
         Yield {
             now_ns: clock::recent(),

@@ -1,27 +1,48 @@
-//! Sockets.
+//! Sockets. A [`SocketFile`] does what all have in common, such as blocking, and leaves the rest to a family.
+
+mod address;
+mod calls;
+mod control;
+mod inet;
+mod interfaces;
+mod message;
+mod netlink;
+mod network;
+mod options;
+mod proc_files;
+mod socket;
+mod unix;
+
+pub use network::{flush, is_drained, power_off, power_on, receive};
+pub use proc_files::PROC_FILES;
 
 use crate::{file::OpenFile, prelude::*};
+use core::net::SocketAddr;
+use linux_raw_sys::{general::O_RDWR, net};
+use lockstep_netstack::address::member_v4;
+use socket::{Kind, SocketFile};
 
-pub const CALLS: &[&[Call]] = &[];
-
-/// Starts an empty network stack.
-pub fn power_on() {}
-
-/// From here on nothing is sent and no timer is armed. The sockets are closed afterwards.
-pub fn power_off() {}
-
-/// Takes an IP packet from the agent. It is called outside any task.
-pub fn receive(_packet: &[u8]) {}
-
-/// Whether all that closed sockets sent has been delivered, or given up.
-pub fn is_drained() -> bool {
-    true
-}
+pub const CALLS: &[&[Call]] = &[calls::CALLS, message::CALLS, options::CALLS];
 
 /// Opens a blocking TCP connection to one of this member's own ports, for a task that has no thread.
-pub fn connect_local(_port: u16) -> Result<Rc<OpenFile>> {
-    Err(Errno::ECONNREFUSED)
+pub fn connect_local(port: u16) -> Result<Rc<OpenFile>> {
+    let connect = |to: SocketAddr| {
+        let domain = if to.is_ipv4() { net::AF_INET } else { net::AF_INET6 };
+        let socket = inet::open(Kind { domain, kind: net::SOCK_STREAM, protocol: 0 })?;
+        let open = OpenFile::new(socket.clone(), O_RDWR);
+        socket.connect(&open, &address::encode(to, domain))?;
+        Ok(open)
+    };
+    // The server may listen on only one of the member's addresses.
+    connect((member_v4(crate::machine::boot().index), port).into())
+        .or_else(|_: Errno| connect((core::net::Ipv4Addr::LOCALHOST, port).into()))
+        .or_else(|_| connect((core::net::Ipv6Addr::LOCALHOST, port).into()))
 }
 
 /// Ends the sending half of such a connection.
-pub fn shut_down_writing(_connection: &OpenFile) {}
+pub fn shut_down_writing(connection: &OpenFile) {
+    if let Some(socket) = connection.downcast::<SocketFile>() {
+        // It fails only if the connection has ended already.
+        let _ = socket.family.shutdown(false, true);
+    }
+}

@@ -1,0 +1,211 @@
+//! IPv4 and IPv6 sockets, as handles on the network stack.
+
+mod datagram;
+mod options;
+
+use super::{
+    address::{self, Address},
+    network::{self, Network},
+    options::{Name, Settings},
+    socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
+};
+use crate::{
+    prelude::*,
+    sched::{self, Events, clock},
+};
+use core::net::SocketAddr;
+use linux_raw_sys::net::*;
+use lockstep_netstack::{self as netstack, Protocol, SocketId, Stack, State};
+
+/// The most that is copied from a program for one step of the stack.
+const CHUNK_BYTES: usize = 256 * 1024;
+
+struct Inet {
+    common: Rc<Common>,
+    network: Rc<Network>,
+    id: SocketId,
+}
+
+pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
+    const TCP: u32 = IPPROTO_TCP as u32;
+    const UDP: u32 = IPPROTO_UDP as u32;
+    let (family, icmp) = match kind.domain {
+        AF_INET => (netstack::Family::V4, IPPROTO_ICMP as u32),
+        _ => (netstack::Family::V6, IPPROTO_ICMPV6),
+    };
+    let protocol;
+    (protocol, kind.protocol) = match (kind.kind, kind.protocol) {
+        (SOCK_STREAM, 0 | TCP) => (Protocol::Tcp, TCP),
+        (SOCK_DGRAM, 0 | UDP) => (Protocol::Udp, UDP),
+        (SOCK_DGRAM, number) if number == icmp => (Protocol::Ping, icmp),
+        (SOCK_RAW, number) if number == icmp => (Protocol::RawIcmp, icmp),
+        (SOCK_STREAM | SOCK_DGRAM | SOCK_RAW, _) => return Err(Errno::EPROTONOSUPPORT),
+        _ => return Err(Errno::ESOCKTNOSUPPORT),
+    };
+    let network = network::current()?;
+    let id = network.stack.borrow_mut().open(family, protocol);
+    Ok(Inet::adopt(Common::new(kind, Settings::default()), network, id))
+}
+
+impl Inet {
+    fn adopt(common: Rc<Common>, network: Rc<Network>, id: SocketId) -> Rc<SocketFile> {
+        network.set_holder(id, Some((common.queue.clone(), common.inode)));
+        SocketFile::new(common.clone(), Rc::new(Self { common, network, id }))
+    }
+
+    fn stack(&self) -> core::cell::RefMut<'_, Stack> {
+        self.network.stack.borrow_mut()
+    }
+
+    /// Runs a call that may send packets and arm timers.
+    fn act<T>(
+        &self,
+        call: impl FnOnce(&mut Stack, SocketId, u64) -> core::result::Result<T, netstack::Error>,
+    ) -> Result<T> {
+        let now_ns = clock::now();
+        Ok(self.network.with(|stack| call(stack, self.id, now_ns))?)
+    }
+
+    fn is_stream(&self) -> bool {
+        self.common.kind.kind == SOCK_STREAM
+    }
+
+    fn encode(&self, address: SocketAddr) -> Address {
+        address::encode(address, self.common.kind.domain)
+    }
+
+    /// An IPv6 datagram socket takes IPv4 addresses as they are, too.
+    fn decode_destination(&self, address: &[u8]) -> Result<SocketAddr> {
+        let (own, named) = (self.common.kind.domain, address::domain_of(address)?);
+        if named == AF_INET && !self.is_stream() {
+            return address::decode(address, AF_INET);
+        }
+        let decoded = address::decode(address, own)?;
+        if named == own { Ok(decoded) } else { Err(Errno::EAFNOSUPPORT) }
+    }
+
+    fn send_stream(&self, data: &mut Reader) -> Result<()> {
+        let room = self.stack().send_room(self.id)?;
+        let bytes = data.read_vec(room.min(CHUNK_BYTES))?;
+        self.act(|stack, id, now_ns| stack.send(id, now_ns, &bytes)).map(drop)
+    }
+
+    fn receive_stream(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
+        let mut stack = self.stack();
+        let bytes = stack.peek(self.id)?;
+        // With MSG_TRUNC, TCP throws the data away.
+        let len = if flags & MSG_TRUNC == 0 { data.write(bytes)? } else { bytes.len().min(data.remaining()) };
+        drop(stack);
+        if flags & MSG_PEEK == 0 && len > 0 {
+            self.network.with(|stack| stack.consume(self.id, clock::recent(), len));
+        }
+        Ok(Incoming { len, ..Incoming::default() })
+    }
+
+    /// Waits for the peer to confirm all that was sent, for as long as `SO_LINGER` says.
+    fn linger(&self) {
+        let stack = self.stack();
+        let Some(linger_ns @ 1..) = stack.options(self.id).linger_ns else { return };
+        let summary = stack.summary(self.id);
+        drop(stack);
+        if !self.is_stream()
+            || summary.receive_queue > 0
+            || summary.state == State::Listen
+            || sched::try_current().is_none()
+        {
+            return;
+        }
+        // The socket is closed whatever the outcome.
+        let _ = self.shutdown(true, true).and_then(|()| {
+            self.common.queue.retry(Events::OUT, clock::now().saturating_add(linger_ns), || {
+                if self.stack().has_undelivered(self.id) { Err(Errno::EAGAIN) } else { Ok(()) }
+            })
+        });
+    }
+}
+
+impl Drop for Inet {
+    fn drop(&mut self) {
+        self.linger();
+        self.network.set_holder(self.id, None);
+        self.network.with(|stack| stack.close(self.id, clock::now()));
+    }
+}
+
+impl Family for Inet {
+    fn bind(&self, address: &[u8]) -> Result<()> {
+        let own = self.common.kind.domain;
+        let decoded = address::decode(address, own)?;
+        match address::domain_of(address)? {
+            AF_UNSPEC if own == AF_INET && decoded.ip().is_unspecified() => {}
+            named if named != own => return Err(Errno::EAFNOSUPPORT),
+            _ => {}
+        }
+        self.act(|stack, id, now_ns| stack.bind(id, now_ns, decoded))
+    }
+
+    fn connect(&self, address: &[u8]) -> Result<()> {
+        if address::domain_of(address)? == AF_UNSPEC {
+            self.network.with(|stack| stack.disconnect(self.id, clock::now()));
+            return Ok(());
+        }
+        let to = self.decode_destination(address)?;
+        self.act(|stack, id, now_ns| stack.connect(id, now_ns, to))
+    }
+
+    fn local_address(&self) -> Address {
+        self.encode(self.stack().summary(self.id).local)
+    }
+
+    fn peer_address(&self) -> Result<Address> {
+        Ok(self.encode(self.stack().peer(self.id)?))
+    }
+
+    fn send(&self, message: &mut Outgoing, data: &mut Reader) -> Result<()> {
+        if self.is_stream() { self.send_stream(data) } else { self.send_datagram(message, data) }
+    }
+
+    fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
+        if self.is_stream() { self.receive_stream(flags, data) } else { self.receive_datagram(flags, data) }
+    }
+
+    fn poll(&self) -> Events {
+        Events::from_bits_retain(self.stack().ready(self.id).bits())
+    }
+
+    fn listen(&self, backlog: usize) -> Result<()> {
+        self.act(|stack, id, now_ns| stack.listen(id, now_ns, backlog))
+    }
+
+    fn accept(&self) -> Result<(Rc<SocketFile>, Address)> {
+        let id = self.stack().accept(self.id)?;
+        let peer = self.stack().summary(id).peer.map(|peer| self.encode(peer)).unwrap_or_default();
+        let common = Common::new(self.common.kind, self.common.settings.borrow().clone());
+        Ok((Self::adopt(common, self.network.clone(), id), peer))
+    }
+
+    fn shutdown(&self, read: bool, write: bool) -> Result<()> {
+        self.act(|stack, id, now_ns| stack.shutdown(id, now_ns, read, write))
+    }
+
+    fn is_listening(&self) -> bool {
+        self.stack().summary(self.id).state == State::Listen
+    }
+
+    fn take_error(&self) -> Option<Errno> {
+        self.stack().take_error(self.id).map(Errno::from)
+    }
+
+    fn queued(&self) -> (usize, usize) {
+        let summary = self.stack().summary(self.id);
+        (summary.receive_queue, summary.send_queue)
+    }
+
+    fn option(&self, name: Name) -> Option<Vec<u8>> {
+        self.stack_option(name)
+    }
+
+    fn set_option(&self, name: Name, value: &[u8]) -> Option<Result<()>> {
+        self.set_stack_option(name, value).map(|known| known.then_some(())).transpose()
+    }
+}

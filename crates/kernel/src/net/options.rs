@@ -1,0 +1,165 @@
+//! Socket options, apart from those that a family keeps itself.
+
+use super::{address::field, calls::find, control::Credentials, socket::SocketFile};
+use crate::{machine, prelude::*, time::Timeval};
+use core::ops::RangeInclusive;
+use linux_raw_sys::net::*;
+
+pub const CALLS: &[Call] = calls![__NR_getsockopt => getsockopt, __NR_setsockopt => setsockopt];
+
+/// An option's level and number.
+pub type Name = (u32, u32);
+
+/// The default size of a buffer, which is also the most that a program may ask for.
+pub const BUFFER_BYTES: i32 = 212_992;
+const MAX_VALUE_BYTES: usize = 256;
+
+enum Values {
+    Flag,
+    /// Where it starts at -1, that value restores the default.
+    Range(RangeInclusive<i32>),
+    /// A buffer's size, which Linux doubles and keeps above this.
+    Size(i32),
+}
+
+/// An integer option that is only stored, with its default. Whatever it governs looks it up.
+/// Most of these tune hardware, routers or congestion, which a cluster does not have.
+fn plain(name: Name) -> Option<(i32, Values)> {
+    Some(match name {
+        (SOL_SOCKET, SO_SNDBUF) => (BUFFER_BYTES, Values::Size(4608)),
+        (SOL_SOCKET, SO_RCVBUF) => (BUFFER_BYTES, Values::Size(2304)),
+        (SOL_SOCKET, SO_RCVLOWAT) => (1, Values::Range(0..=i32::MAX)),
+        (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
+        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST | SO_PASSCRED | SO_TIMESTAMP_OLD)
+        | (SOL_SOCKET, SO_DEBUG | SO_DONTROUTE | SO_OOBINLINE | SO_NO_CHECK)
+        | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS | IP_BIND_ADDRESS_NO_PORT | IP_RETOPTS)
+        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS | IPV6_DONTFRAG)
+        | (SOL_TCP, TCP_CORK)
+        | (SOL_NETLINK, _) => (0, Values::Flag),
+        (SOL_IP, IP_MULTICAST_ALL) | (SOL_IPV6, IPV6_MULTICAST_ALL) | (SOL_TCP, TCP_QUICKACK) => (1, Values::Flag),
+        (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_UNICAST_HOPS) => (64, Values::Range(-1..=255)),
+        (SOL_IP, IP_MULTICAST_TTL) | (SOL_IPV6, IPV6_MULTICAST_HOPS) => (1, Values::Range(-1..=255)),
+        (SOL_IP, IP_TOS) | (SOL_IPV6, IPV6_TCLASS | IPV6_MULTICAST_IF) => (0, Values::Range(-1..=255)),
+        (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => (1, Values::Range(0..=5)),
+        (SOL_IP, IP_MULTICAST_IF) => (0, Values::Range(i32::MIN..=i32::MAX)),
+        (SOL_TCP, TCP_DEFER_ACCEPT | TCP_FASTOPEN | TCP_NOTSENT_LOWAT | TCP_WINDOW_CLAMP) => {
+            (0, Values::Range(0..=i32::MAX))
+        }
+        _ => return None,
+    })
+}
+
+/// An accepted socket starts with a copy of its listener's.
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// Zero is no time-out.
+    pub receive_timeout_ns: u64,
+    pub send_timeout_ns: u64,
+    linger: [i32; 2],
+    plain: BTreeMap<Name, i32>,
+}
+
+impl Settings {
+    /// The value of a [`plain`] option.
+    pub fn get(&self, name: Name) -> i32 {
+        self.plain.get(&name).copied().or_else(|| Some(plain(name)?.0)).unwrap_or(0)
+    }
+
+    pub fn is_set(&self, name: Name) -> bool {
+        self.get(name) != 0
+    }
+}
+
+/// The value to store for a [`plain`] option.
+pub fn check_plain(name: Name, value: &[u8]) -> Result<i32> {
+    let (default, values) = plain(name).ok_or_else(|| unknown(name))?;
+    match (values, integer(name, value)?) {
+        (Values::Flag, value) => Ok((value != 0).into()),
+        (Values::Size(least), value) => Ok((value.cast_unsigned().min(BUFFER_BYTES as u32) as i32 * 2).max(least)),
+        (Values::Range(range), -1) if *range.start() == -1 => Ok(default),
+        (Values::Range(range), value) => Some(value).filter(|value| range.contains(value)).ok_or(Errno::EINVAL),
+    }
+}
+
+/// IP's options may be given as one byte.
+pub fn integer(name: Name, value: &[u8]) -> Result<i32> {
+    match (name.0, value) {
+        (SOL_IP, &[byte]) => Ok(byte.into()),
+        _ => field(value, 0),
+    }
+}
+
+fn unknown((level, number): Name) -> Errno {
+    machine::unsupported(&format!("socket option {number} of level {level}"), Errno::ENOPROTOOPT)
+}
+
+fn has_level(socket: &SocketFile, level: u32) -> Result<()> {
+    let kind = socket.common.kind;
+    match (level, kind.domain) {
+        (SOL_SOCKET, _) | (SOL_NETLINK, AF_NETLINK) | (SOL_IP, AF_INET | AF_INET6) | (SOL_IPV6, AF_INET6) => Ok(()),
+        (SOL_TCP, AF_INET | AF_INET6) if kind.kind == SOCK_STREAM => Ok(()),
+        (_, AF_UNIX) => Err(Errno::EOPNOTSUPP),
+        _ => Err(Errno::ENOPROTOOPT),
+    }
+}
+
+fn getsockopt(thread: &Thread, fd: i32, level: u32, number: u32, to: Addr, len: Ptr<i32>) -> Result<()> {
+    let (_, socket) = find(thread, fd)?;
+    let room = usize::try_from(len.read()?).map_err(|_| Errno::EINVAL)?;
+    has_level(&socket, level)?;
+    let mut value = socket.family.option((level, number)).map_or_else(|| get(&socket, (level, number)), Ok)?;
+    value.truncate(room);
+    to.write_slice(&value)?;
+    len.write(&(value.len() as i32))
+}
+
+fn get(socket: &SocketFile, name: Name) -> Result<Vec<u8>> {
+    const NOBODY: Credentials = Credentials { pid: 0, uid: u32::MAX, gid: u32::MAX };
+    let (kind, settings) = (socket.common.kind, socket.common.settings.borrow());
+    let timeval = |ns: u64| Ok(Timeval::from_ns(ns).as_bytes().to_vec());
+    let value = match name {
+        (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => return timeval(settings.receive_timeout_ns),
+        (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => return timeval(settings.send_timeout_ns),
+        (SOL_SOCKET, SO_LINGER) => return Ok(settings.linger.as_bytes().to_vec()),
+        (SOL_SOCKET, SO_PEERCRED) => return Ok(socket.family.peer_credentials().unwrap_or(NOBODY).as_bytes().to_vec()),
+        (SOL_SOCKET, SO_BINDTODEVICE) | (SOL_IP, IP_OPTIONS) => return Ok(Vec::new()),
+        (SOL_SOCKET, SO_PEERSEC) => return Err(Errno::ENOPROTOOPT),
+        (SOL_SOCKET, SO_DOMAIN) => kind.domain,
+        (SOL_SOCKET, SO_TYPE) => kind.kind,
+        (SOL_SOCKET, SO_PROTOCOL) => kind.protocol,
+        (SOL_SOCKET, SO_SNDLOWAT) => 1,
+        (SOL_SOCKET, SO_ACCEPTCONN) => socket.family.is_listening().into(),
+        (SOL_SOCKET, SO_ERROR) => socket.family.take_error().map_or(0, |error| error.0),
+        _ => plain(name).map(|_| settings.get(name).cast_unsigned()).ok_or_else(|| unknown(name))?,
+    };
+    Ok(value.as_bytes().to_vec())
+}
+
+fn setsockopt(thread: &Thread, fd: i32, level: u32, number: u32, from: Addr, len: i32) -> Result<()> {
+    let (_, socket) = find(thread, fd)?;
+    let value = from.read_vec(usize::try_from(len).map_err(|_| Errno::EINVAL)?.min(MAX_VALUE_BYTES))?;
+    has_level(&socket, level)?;
+    let name = match (level, number) {
+        (SOL_SOCKET, SO_SNDBUFFORCE) => (level, SO_SNDBUF),
+        (SOL_SOCKET, SO_RCVBUFFORCE) => (level, SO_RCVBUF),
+        name => name,
+    };
+    if let Some(result) = socket.family.set_option(name, &value) {
+        return result;
+    }
+    let mut settings = socket.common.settings.borrow_mut();
+    match name {
+        (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => settings.receive_timeout_ns = timeout_ns(&value)?,
+        (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout_ns = timeout_ns(&value)?,
+        (SOL_SOCKET, SO_LINGER) => settings.linger = field(&value, 0)?,
+        (SOL_SOCKET, SO_TYPE | SO_DOMAIN | SO_PROTOCOL | SO_ERROR | SO_SNDLOWAT) => return Err(Errno::ENOPROTOOPT),
+        _ => _ = settings.plain.insert(name, check_plain(name, &value)?),
+    }
+    Ok(())
+}
+
+/// A negative time-out is the shortest one.
+fn timeout_ns(timeval: &[u8]) -> Result<u64> {
+    let timeval: Timeval = field(timeval, 0)?;
+    if timeval.seconds < 0 { Ok(1) } else { timeval.to_ns().or(Err(Errno::EDOM)) }
+}

@@ -1,0 +1,263 @@
+//! What all sockets share: blocking, time-outs and `SIGPIPE`.
+
+use super::{
+    address::Address,
+    control::{Control, Credentials},
+    interfaces,
+    options::{Name, Settings},
+};
+use crate::{
+    file::{File, OpenFile, Stat, new_inode_number},
+    prelude::*,
+    sched::{self, Events, NEVER, WaitQueue, clock},
+    signal,
+};
+use core::any::Any;
+use linux_raw_sys::{
+    general::{O_NONBLOCK, S_IFSOCK, SIGPIPE},
+    ioctl::{FIONREAD, TIOCOUTQ},
+    net::{AF_UNIX, MSG_DONTWAIT, MSG_ERRQUEUE, MSG_NOSIGNAL, MSG_OOB, MSG_PEEK, MSG_TRUNC, MSG_WAITALL, SOCK_STREAM},
+};
+
+/// The three arguments of `socket`, without flags.
+#[derive(Clone, Copy)]
+pub struct Kind {
+    pub domain: u32,
+    pub kind: u32,
+    pub protocol: u32,
+}
+
+/// A message to send, apart from its data.
+#[derive(Default)]
+pub struct Outgoing {
+    pub to: Address,
+    pub control: Control,
+    pub flags: u32,
+}
+
+/// A received message, apart from its data.
+#[derive(Default)]
+pub struct Incoming {
+    /// The whole length of a datagram, of which less may have fitted.
+    pub len: usize,
+    pub from: Address,
+    pub control: Control,
+}
+
+/// The part of a socket that its family sees.
+pub struct Common {
+    pub kind: Kind,
+    pub inode: u64,
+    pub queue: WaitQueue,
+    pub settings: RefCell<Settings>,
+}
+
+impl Common {
+    pub fn new(kind: Kind, settings: Settings) -> Rc<Self> {
+        Rc::new(Self { kind, inode: new_inode_number(), queue: WaitQueue::default(), settings: settings.into() })
+    }
+}
+
+/// A family's behaviour. No method blocks: it gives `EAGAIN`, and notifies the socket's queue later.
+pub trait Family: Any {
+    fn bind(&self, address: &[u8]) -> Result<()>;
+    /// `EINPROGRESS` and `EALREADY` say that a later call gives the outcome.
+    fn connect(&self, address: &[u8]) -> Result<()>;
+    fn local_address(&self) -> Address;
+    fn peer_address(&self) -> Result<Address>;
+    /// Sends one datagram, or some of a stream. It takes the control messages that it has sent.
+    fn send(&self, message: &mut Outgoing, data: &mut Reader) -> Result<()>;
+    fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming>;
+    fn poll(&self) -> Events;
+
+    fn listen(&self, _backlog: usize) -> Result<()> {
+        Err(Errno::EOPNOTSUPP)
+    }
+
+    /// The next connection, and its peer's address.
+    fn accept(&self) -> Result<(Rc<SocketFile>, Address)> {
+        Err(Errno::EOPNOTSUPP)
+    }
+
+    fn shutdown(&self, _read: bool, _write: bool) -> Result<()> {
+        Err(Errno::EOPNOTSUPP)
+    }
+
+    fn is_listening(&self) -> bool {
+        false
+    }
+
+    fn take_error(&self) -> Option<Errno> {
+        None
+    }
+
+    fn peer_credentials(&self) -> Option<Credentials> {
+        None
+    }
+
+    /// The bytes that a read would get, and those sent that the peer has yet to take.
+    fn queued(&self) -> (usize, usize);
+
+    /// The value of an option that the family keeps itself.
+    fn option(&self, _name: Name) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Sets such an option.
+    fn set_option(&self, _name: Name, _value: &[u8]) -> Option<Result<()>> {
+        None
+    }
+}
+
+pub struct SocketFile {
+    pub common: Rc<Common>,
+    pub family: Rc<dyn Family>,
+}
+
+impl SocketFile {
+    pub fn new(common: Rc<Common>, family: Rc<dyn Family>) -> Rc<Self> {
+        Rc::new(Self { common, family })
+    }
+
+    fn deadline_ns(&self, open: &OpenFile, flags: u32, interest: Events) -> u64 {
+        let settings = self.common.settings.borrow();
+        match if interest == Events::IN { settings.receive_timeout_ns } else { settings.send_timeout_ns } {
+            _ if open.has_flag(O_NONBLOCK) || flags & MSG_DONTWAIT != 0 => 0,
+            0 => NEVER,
+            timeout_ns => clock::now().saturating_add(timeout_ns),
+        }
+    }
+
+    /// A call with a time-out is never restarted after a signal.
+    fn retry<T>(&self, interest: Events, deadline_ns: u64, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        match self.common.queue.retry(interest, deadline_ns, attempt) {
+            Err(Errno::ERESTARTSYS) if deadline_ns != NEVER => Err(Errno::EINTR),
+            result => result,
+        }
+    }
+
+    pub fn connect(&self, open: &OpenFile, address: &[u8]) -> Result<()> {
+        let mut unfinished = None;
+        let mut attempt = || match self.family.connect(address) {
+            Err(error @ (Errno::EINPROGRESS | Errno::EALREADY)) => {
+                unfinished.get_or_insert(error);
+                Err(Errno::EAGAIN)
+            }
+            result => result,
+        };
+        let deadline_ns = self.deadline_ns(open, 0, Events::OUT);
+        // A handshake over loopback is done by the time that the first attempt returns.
+        let result = match attempt() {
+            Err(Errno::EAGAIN) if deadline_ns != 0 => self.retry(Events::OUT, deadline_ns, attempt),
+            result => result,
+        };
+        result.map_err(|error| unfinished.filter(|_| error == Errno::EAGAIN).unwrap_or(error))
+    }
+
+    pub fn accept(&self, open: &OpenFile) -> Result<(Rc<Self>, Address)> {
+        self.retry(Events::IN, self.deadline_ns(open, 0, Events::IN), || self.family.accept())
+    }
+
+    pub fn send(&self, open: &OpenFile, mut message: Outgoing, data: &mut Reader) -> Result {
+        let kind = self.common.kind.kind;
+        if message.flags & MSG_OOB != 0 {
+            return Err(if kind == SOCK_STREAM { urgent_data() } else { Errno::EOPNOTSUPP });
+        }
+        let (deadline_ns, before) = (self.deadline_ns(open, message.flags, Events::OUT), data.done());
+        let result = self.retry(Events::OUT, deadline_ns, || {
+            loop {
+                // An error is left for the next call, which has no count to report.
+                if data.done() > before && self.family.poll().contains(Events::ERR) {
+                    return Ok(());
+                }
+                self.family.send(&mut message, data)?;
+                if kind != SOCK_STREAM || data.remaining() == 0 {
+                    return Ok(());
+                }
+            }
+        });
+        match result {
+            Err(error) if kind != SOCK_STREAM || data.done() == before => {
+                let quiet = message.flags & MSG_NOSIGNAL != 0 || kind != SOCK_STREAM;
+                if error == Errno::EPIPE && !quiet && sched::current().owner::<Thread>().is_some() {
+                    signal::raise(SIGPIPE);
+                }
+                Err(error)
+            }
+            _ => Ok(data.done() - before),
+        }
+    }
+
+    pub fn receive(&self, open: &OpenFile, flags: u32, data: &mut Writer) -> Result<Incoming> {
+        let stream = self.common.kind.kind == SOCK_STREAM;
+        if flags & MSG_ERRQUEUE != 0 {
+            return Err(Errno::EAGAIN);
+        }
+        if flags & MSG_OOB != 0 && (stream || self.common.kind.domain == AF_UNIX) {
+            return Err(if stream { Errno::EINVAL } else { Errno::EOPNOTSUPP });
+        }
+        let (deadline_ns, before) = (self.deadline_ns(open, flags, Events::IN), data.done());
+        let next = |data: &mut Writer| self.retry(Events::IN, deadline_ns, || self.family.receive(flags, data));
+        let mut message = next(data)?;
+        if !stream {
+            return Ok(message);
+        }
+        let wait_for_all = flags & (MSG_WAITALL | MSG_PEEK | MSG_TRUNC) == MSG_WAITALL && message.len > 0;
+        while wait_for_all && data.remaining() > 0 && message.control.rights.is_empty() {
+            // An error or the end of the stream is left for the next call.
+            let more = self.retry(Events::IN, deadline_ns, || match self.family.queued() {
+                (0, _) if self.family.poll().intersects(Events::ERR | Events::RDHUP) => Err(Errno::EPIPE),
+                _ => self.family.receive(flags, data),
+            });
+            let Ok(more) = more else { break };
+            message = Incoming { len: data.done() - before, ..more };
+        }
+        Ok(message)
+    }
+}
+
+fn urgent_data() -> Errno {
+    crate::machine::unsupported("send with MSG_OOB", Errno::EOPNOTSUPP)
+}
+
+impl File for SocketFile {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        let before = to.done();
+        match offset {
+            Some(_) => Err(Errno::ESPIPE),
+            None if to.remaining() == 0 => Ok(0),
+            None => self.receive(open, 0, to).map(|_| to.done() - before),
+        }
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        if offset.is_some() { Err(Errno::ESPIPE) } else { self.send(open, Outgoing::default(), from) }
+    }
+
+    fn poll(&self) -> Events {
+        self.family.poll()
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.common.queue)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        Ok(Stat::anonymous(self.common.inode, S_IFSOCK | 0o777))
+    }
+
+    fn name(&self) -> Vec<u8> {
+        format!("socket:[{}]", self.common.inode).into()
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        let count = match request {
+            FIONREAD | TIOCOUTQ if self.family.is_listening() => return Err(Errno::EINVAL),
+            FIONREAD => self.family.queued().0,
+            TIOCOUTQ => self.family.queued().1,
+            linux_raw_sys::ioctl::SIOCATMARK => 0,
+            _ => return interfaces::ioctl(request, argument).map(|()| 0),
+        };
+        argument.cast().write(&(count as i32)).map(|()| 0)
+    }
+}

@@ -1,0 +1,78 @@
+//! The names of Unix sockets: paths on the disk, and abstract ones.
+
+use super::Unix;
+use crate::{entropy, fs, net::address, prelude::*};
+use linux_raw_sys::net::AF_UNIX;
+
+/// The size of `sockaddr_un`.
+const MAX_ADDRESS_BYTES: usize = 110;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    Inode(u64),
+    /// Each kind of socket has its own abstract names.
+    Abstract(u32, Vec<u8>),
+}
+
+static BOUND: Global<RefCell<BTreeMap<Key, Weak<Unix>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+/// The name in an address: a path with its NUL, or a NUL and an abstract name. It may be empty.
+pub fn parse(address: &[u8]) -> Result<Vec<u8>> {
+    if address::domain_of(address)? != AF_UNIX || address.len() > MAX_ADDRESS_BYTES {
+        return Err(Errno::EINVAL);
+    }
+    Ok(match &address[2..] {
+        name @ ([] | [0, ..]) => name.to_vec(),
+        path => path.iter().copied().take_while(|&byte| byte != 0).chain([0]).collect(),
+    })
+}
+
+/// Takes a name for a socket. An empty one is replaced by a fresh abstract name.
+pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
+    let key = match &name[..] {
+        [] => loop {
+            *name = format!("\0{:05x}", entropy::random::<u32>() >> 12).into();
+            if let Ok(key) = claim(socket, name) {
+                return Ok(key);
+            }
+        },
+        [0, ..] => Key::Abstract(socket.kind(), name.clone()),
+        [path @ .., _] => {
+            let inode =
+                fs::bind_socket(path).map_err(|error| if error == Errno::EEXIST { Errno::EADDRINUSE } else { error });
+            Key::Inode(inode?.number)
+        }
+    };
+    if BOUND.borrow().contains_key(&key) {
+        return Err(Errno::EADDRINUSE);
+    }
+    BOUND.borrow_mut().insert(key.clone(), socket.this.clone());
+    Ok(key)
+}
+
+pub fn release(key: &Key, socket: &Weak<Unix>) {
+    let mut bound = BOUND.borrow_mut();
+    if bound.get(key).is_some_and(|holder| holder.ptr_eq(socket)) {
+        bound.remove(key);
+    }
+}
+
+/// The socket of this kind that an address names.
+pub fn find(address: &[u8], kind: u32) -> Result<Rc<Unix>> {
+    let key = match &parse(address)?[..] {
+        [] => return Err(Errno::EINVAL),
+        name @ [0, ..] => Key::Abstract(kind, name.to_vec()),
+        [path @ .., _] => Key::Inode(fs::find_socket(path)?.number),
+    };
+    let socket = BOUND.borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
+    if socket.kind() == kind { Ok(socket) } else { Err(Errno::EPROTOTYPE) }
+}
+
+pub fn all() -> Vec<Rc<Unix>> {
+    BOUND.borrow().values().filter_map(Weak::upgrade).collect()
+}
+
+/// Sockets that were sent to each other in a ring are never closed, and must not keep their names.
+pub fn power_off() {
+    BOUND.take();
+}

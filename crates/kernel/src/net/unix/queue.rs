@@ -1,0 +1,102 @@
+//! The messages that wait at a Unix socket.
+
+use crate::{
+    net::{
+        address::Address,
+        control::{Control, Credentials},
+        socket::Incoming,
+    },
+    prelude::*,
+};
+
+/// What a message costs of its sender's buffer beyond its data. About as many fit as on Linux.
+const OVERHEAD_BYTES: usize = 768;
+
+pub struct Message {
+    pub data: Vec<u8>,
+    pub from: Address,
+    pub control: Control,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    messages: VecDeque<Message>,
+    /// How much of a stream's first message has been read.
+    offset: usize,
+    data_bytes: usize,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// The bytes held against the senders' buffers.
+    pub fn charge(&self) -> usize {
+        self.data_bytes + self.messages.len() * OVERHEAD_BYTES
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.data_bytes - self.offset
+    }
+
+    pub fn first_len(&self) -> usize {
+        self.messages.front().map_or(0, |message| message.data.len())
+    }
+
+    pub fn push(&mut self, message: Message) {
+        self.data_bytes += message.data.len();
+        self.messages.push_back(message);
+    }
+
+    fn pop(&mut self) {
+        self.data_bytes -= self.first_len();
+        self.offset = 0;
+        self.messages.pop_front();
+    }
+
+    /// The queue is not empty. The result holds the rights, so that no file closes in here.
+    pub fn read_datagram(&mut self, peek: bool, to: &mut Writer) -> Result<Incoming> {
+        let Message { data, from, control } = &self.messages[0];
+        to.write(data)?;
+        let incoming = Incoming { len: data.len(), from: from.clone(), control: control.clone() };
+        if !peek {
+            self.pop();
+        }
+        Ok(incoming)
+    }
+
+    /// Reads across messages, but not past one with rights, nor into another sender's if `by_sender` is set.
+    pub fn read_stream(&mut self, peek: bool, by_sender: bool, to: &mut Writer) -> Result<Incoming> {
+        let mut incoming = Incoming { from: self.messages[0].from.clone(), ..Incoming::default() };
+        let sender: Option<Credentials> = self.messages[0].control.credentials;
+        let (mut index, mut offset) = (0, self.offset);
+        while let Some(message) = self.messages.get_mut(index) {
+            if by_sender && message.control.credentials != sender {
+                break;
+            }
+            let len = match to.write(&message.data[offset..]) {
+                Err(_) if incoming.len > 0 => break,
+                len => len?,
+            };
+            incoming.len += len;
+            offset += len;
+            incoming.control = message.control.clone();
+            if !peek {
+                message.control.rights.clear();
+            }
+            if offset < message.data.len() {
+                break;
+            }
+            (index, offset) = (index + 1, 0);
+            if to.remaining() == 0 || !incoming.control.rights.is_empty() {
+                break;
+            }
+        }
+        if !peek {
+            (0..index).for_each(|_| self.pop());
+            self.offset = offset;
+        }
+        Ok(incoming)
+    }
+}
