@@ -20,6 +20,8 @@ mod protocol;
 mod skew;
 mod stats;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod turn;
 
 pub use barrier::Barrier;

@@ -1,1 +1,130 @@
-//! Tests.
+use super::{frame::MAX_FRAME_BYTES, *};
+use crate::PeerHost;
+use lockstep_barrier::{Barrier, Config, Local, Message, Mode, Packet, Position};
+use proptest::{prelude::*, test_runner::RngSeed};
+use std::{
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    thread,
+    time::{Duration, Instant},
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn settings() -> Settings {
+    Settings { incarnation: 7, token: "a token that is long enough".into(), ..Settings::default() }
+}
+
+fn agent(settings: Settings) -> (Network, PeerHost) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let host = PeerHost { name: "a".into(), incarnation: 7, address: listener.local_addr().unwrap() };
+    (Network::new(listener, settings).unwrap(), host)
+}
+
+/// Part 1 dials before part 0 has started.
+fn pair(first: Settings, second: Settings) -> [Peers; 2] {
+    let (networks, hosts): (Vec<_>, Vec<_>) = [first, second].into_iter().map(agent).unzip();
+    let [dialler, listener] = [1, 0].map(|part| Peers::connect(&networks[part], "c", &hosts, part).unwrap());
+    [listener, dialler]
+}
+
+/// Messages that differ, from tiny to larger than a socket's buffer.
+fn messages() -> Vec<Message> {
+    let config = Config { host: 0, hosts: 2, mode: Mode::Off, flush_before_resume: false, start: Position::default() };
+    let mut barrier = Barrier::new(config, 0);
+    barrier.step(0, Local { busy: true, ..Local::default() });
+    let message = |power: u16| {
+        barrier.send_packet(1, Packet { from: power, to: 0, sent_ns: 0, bytes: vec![7; 1 << power] });
+        barrier.next_message().unwrap().1
+    };
+    (0..24).chain(0..24).map(message).collect()
+}
+
+/// Drives one end as a cluster's thread does, sleeping only on what it is told to.
+fn receive(peers: &mut Peers, count: usize) -> Result<Vec<Message>, Lost> {
+    let (mut received, started) = (Vec::new(), Instant::now());
+    loop {
+        peers.receive(|_, message| received.push(message))?;
+        peers.flush()?;
+        if received.len() >= count {
+            return Ok(received);
+        }
+        let timeout = peers.flush_due_in().unwrap_or(PATIENCE).try_into().unwrap();
+        rustix::event::poll(&mut peers.poll_fds().collect::<Vec<_>>(), Some(&timeout)).unwrap();
+        assert!(started.elapsed() < PATIENCE, "nothing came");
+    }
+}
+
+#[test]
+fn messages_cross_in_order_and_a_close_loses_none() {
+    let delayed = Settings { max_delay: Duration::from_millis(5), ..settings() };
+    for settings in [settings(), Settings { always_tls: true, ..settings() }, delayed] {
+        let messages = messages();
+        thread::scope(|scope| {
+            for (part, mut peers) in pair(settings.clone(), settings).into_iter().enumerate() {
+                let messages = &messages;
+                scope.spawn(move || {
+                    // Part 0 answers and closes at once, with most of its answer still unsent.
+                    let first = if part == 0 { receive(&mut peers, messages.len()).unwrap() } else { messages.clone() };
+                    first.iter().for_each(|message| peers.send(1 - part, message));
+                    assert!(part == 0 || receive(&mut peers, messages.len()).unwrap() == *messages);
+                    peers.close();
+                });
+            }
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_vanishes_is_lost() {
+    let [mut first, mut second] = pair(settings(), settings());
+    second.send(0, &messages()[0]);
+    receive(&mut second, 0).unwrap();
+    receive(&mut first, 1).unwrap();
+    drop(second);
+    assert!(receive(&mut first, 1).unwrap_err().to_string().starts_with("lost host a"));
+}
+
+#[test]
+fn a_wrong_token_or_a_restarted_agent_is_refused() {
+    for always_tls in [false, true] {
+        let right = Settings { always_tls, ..settings() };
+        let other_farm = Settings { token: "another token that is long enough".into(), ..right.clone() };
+        for listener in [other_farm, Settings { incarnation: 8, ..right.clone() }] {
+            let [mut first, mut second] = pair(listener, right.clone());
+            second.send(0, &messages()[0]);
+            receive(&mut second, 1).unwrap_err();
+            first.receive(|_, _| panic!("a stranger's message was delivered")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_stranger_is_cut_off_and_a_silent_one_holds_nobody_up() {
+    let (networks, hosts): (Vec<_>, Vec<_>) = [settings(), settings()].into_iter().map(agent).unzip();
+    let _silent = TcpStream::connect(hosts[0].address).unwrap();
+    let mut noisy = TcpStream::connect(hosts[0].address).unwrap();
+    noisy.set_read_timeout(Some(PATIENCE)).unwrap();
+    noisy.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(noisy.read(&mut [0]).unwrap(), 0);
+    let [mut first, mut second] = [0, 1].map(|part| Peers::connect(&networks[part], "c", &hosts, part).unwrap());
+    second.send(0, &messages()[0]);
+    receive(&mut second, 0).unwrap();
+    receive(&mut first, 1).unwrap();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 5000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_bytes_decode_within_their_length_or_are_refused(
+        len in prop_oneof![0..64u32, any::<u32>()],
+        payload in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..80),
+    ) {
+        match frame::decode(&[&len.to_le_bytes()[..], &payload].concat(), MAX_FRAME_BYTES) {
+            Ok(Some((_, taken))) => prop_assert_eq!(taken, 4 + len as usize),
+            Ok(None) => prop_assert!((payload.len() + 1..=MAX_FRAME_BYTES).contains(&(len as usize))),
+            Err(error) => prop_assert_eq!(error.kind(), std::io::ErrorKind::InvalidData),
+        }
+    }
+}

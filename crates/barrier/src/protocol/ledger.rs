@@ -17,22 +17,13 @@ pub(crate) struct Ledger {
     pub links: Vec<Link>,
     /// The newest report of each host, this one included.
     pub reports: Vec<Report>,
-    /// Lets the model check show what goes wrong without the counts.
-    #[cfg(test)]
-    pub ignore_counts: bool,
 }
 
 impl Ledger {
     pub fn new(me: usize, hosts: usize, start: Position) -> Self {
         let links = vec![Link { heard_ns: start.now_ns, ..Link::default() }; hosts];
         let first = Report { now_ns: start.now_ns, seq: start.seq, links: links.clone(), ..Report::default() };
-        Self {
-            me,
-            links,
-            reports: (0..hosts).map(|host| Report { host, ..first.clone() }).collect(),
-            #[cfg(test)]
-            ignore_counts: false,
-        }
+        Self { me, links, reports: (0..hosts).map(|host| Report { host, ..first.clone() }).collect() }
     }
 
     pub fn others(&self) -> impl Iterator<Item = &Report> {
@@ -46,8 +37,6 @@ impl Ledger {
     /// The links into `host` on which the two ends' counts differ.
     fn unsettled(&self, host: usize) -> impl Iterator<Item = (Link, Link)> {
         let ends = (0..self.links.len()).map(move |peer| (self.link(peer, host), self.link(host, peer)));
-        #[cfg(test)]
-        let ends = ends.filter(|_| !self.ignore_counts);
         ends.filter(|(sender, receiver)| sender.sent != receiver.received)
     }
 
