@@ -17,3 +17,37 @@ pub fn lock_command(_open: &OpenFile, _command: u32, _argument: usize) -> Result
 }
 
 pub fn unshare_files(_thread: &Thread) {}
+
+pub struct Process {
+    pub pid: u32,
+}
+
+pub struct Caller {
+    pub process: Process,
+}
+
+impl Process {
+    pub fn session(&self) -> u32 {
+        self.pid
+    }
+
+    pub fn group(&self) -> u32 {
+        self.pid
+    }
+}
+
+impl Caller {
+    pub fn files(&self) -> Rc<crate::file::FdTable> {
+        crate::sched::current().owner::<Thread>().expect("a thread is calling").files()
+    }
+}
+
+pub fn current() -> Caller {
+    Caller { process: Process { pid: 1 } }
+}
+
+pub fn all() -> Vec<Process> {
+    Vec::new()
+}
+
+pub fn send_to_group(_group: u32, _signal: u32) {}

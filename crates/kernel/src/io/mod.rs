@@ -6,6 +6,7 @@ mod epoll;
 mod eventfd;
 pub mod pipe;
 mod poll;
+pub mod pty;
 mod read_write;
 mod splice;
 

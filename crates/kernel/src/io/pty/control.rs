@@ -1,0 +1,102 @@
+//! A terminal's `ioctl`s.
+
+use super::{End, discipline::Settings};
+use crate::{file::OpenFile, io::awaited as process, prelude::*};
+use linux_raw_sys::{
+    general::{O_CLOEXEC, O_NOCTTY, SIGWINCH, TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
+    ioctl::*,
+};
+
+/// The size of `termios`, which lacks the speeds of `termios2`.
+const TERMIOS_BYTES: usize = 36;
+
+impl End {
+    pub(super) fn control(&self, request: u32, argument: Addr) -> Result {
+        let terminal = &self.terminal;
+        if terminal.is_hung_up.get() {
+            return Err(Errno::EIO);
+        }
+        let (word, value) = (argument.cast::<u32>(), argument.address as u32);
+        match request {
+            TCGETS | TCGETS2 | TCSETS | TCSETSW | TCSETSF | TCSETS2 | TCSETSW2 | TCSETSF2 => {
+                self.settings(request, argument)
+            }
+            TIOCGWINSZ => argument.cast().write(&terminal.size.get()),
+            TIOCSWINSZ => argument.cast().read().map(|size| {
+                if terminal.size.replace(size) != size {
+                    terminal.signal_foreground(SIGWINCH);
+                }
+            }),
+            FIONREAD => {
+                let discipline = terminal.discipline.borrow();
+                word.write(&(if self.is_master { discipline.output.len() } else { discipline.input_len() } as u32))
+            }
+            // Output reaches the other end at once, so there is never any to wait for.
+            TIOCOUTQ => word.write(&0),
+            TCSBRK | TCSBRKP => Ok(()),
+            TCFLSH | TCXONC => self.flush_or_flow(request, value),
+            TIOCGPTN if self.is_master => word.write(&terminal.number),
+            TIOCGPTLCK if self.is_master => word.write(&(!terminal.is_unlocked.get()).into()),
+            TIOCSPTLCK if self.is_master => word.read().map(|lock| terminal.is_unlocked.set(lock == 0)),
+            TIOCGPTPEER if self.is_master => {
+                let open = OpenFile::new(terminal.clone().open_slave(value)?, value & !(O_CLOEXEC | O_NOCTTY));
+                return Ok(process::current().files().install(open, value & O_CLOEXEC != 0)? as usize);
+            }
+            _ => self.job_control(request, word),
+        }
+        .map(|()| 0)
+    }
+
+    fn settings(&self, request: u32, argument: Addr) -> Result<()> {
+        let mut settings = self.terminal.discipline.borrow().settings();
+        let is_old = matches!(request, TCGETS | TCSETS | TCSETSW | TCSETSF);
+        let bytes = &mut settings.as_mut_bytes()[..if is_old { TERMIOS_BYTES } else { size_of::<Settings>() }];
+        if let TCGETS | TCGETS2 = request {
+            return argument.write_slice(bytes);
+        }
+        argument.read_slice(bytes)?;
+        if let TCSETSF | TCSETSF2 = request {
+            self.terminal.discipline.borrow_mut().discard_input();
+        }
+        self.terminal.discipline.borrow_mut().configure(settings);
+        self.terminal.changed();
+        Ok(())
+    }
+
+    fn flush_or_flow(&self, request: u32, action: u32) -> Result<()> {
+        let mut discipline = self.terminal.discipline.borrow_mut();
+        match (request, action) {
+            (TCFLSH, TCIFLUSH | TCIOFLUSH) if self.is_master => discipline.output.clear(),
+            (TCFLSH, TCIFLUSH | TCIOFLUSH) => discipline.discard_input(),
+            (TCXONC, TCOOFF | TCOON) if !self.is_master => discipline.is_stopped = action == TCOOFF,
+            (TCFLSH, TCOFLUSH) | (TCXONC, ..=TCION) => {}
+            _ => return Err(Errno::EINVAL),
+        }
+        drop(discipline);
+        self.terminal.changed();
+        Ok(())
+    }
+
+    fn job_control(&self, request: u32, word: Ptr<u32>) -> Result<()> {
+        let (terminal, process) = (&self.terminal, &process::current().process);
+        let is_ours = terminal.session.get() == process.session();
+        match request {
+            TIOCSCTTY if is_ours && process.pid == process.session() => Ok(()),
+            TIOCSCTTY => terminal.attach(),
+            TIOCGPGRP if is_ours || self.is_master => word.write(&terminal.foreground.get()),
+            TIOCGSID if is_ours || self.is_master && terminal.session.get() != 0 => word.write(&terminal.session.get()),
+            TIOCSPGRP if is_ours => {
+                let group = word.read()?;
+                let member = process::all().into_iter().find(|other| other.group() == group).ok_or(Errno::ESRCH)?;
+                (member.session() == process.session()).then(|| terminal.foreground.set(group)).ok_or(Errno::EPERM)
+            }
+            TIOCNOTTY if is_ours => {
+                if process.pid == process.session() {
+                    terminal.detach();
+                }
+                Ok(())
+            }
+            _ => Err(Errno::ENOTTY),
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Pseudo-terminals.
+
+mod control;
+mod discipline;
+
+use super::no_offset;
+use crate::{
+    file::{File, OpenFile, Stat},
+    io::awaited as process,
+    io::awaited as signal,
+    prelude::*,
+    sched::{Events, NEVER, WaitQueue},
+    time,
+};
+use discipline::Discipline;
+use linux_raw_sys::general::{O_ACCMODE, O_NOCTTY, O_WRONLY, S_IFCHR, SIGCONT, SIGHUP};
+
+/// Linux's default `kernel.pty.max`.
+const MAX_TERMINALS: u32 = 4096;
+const MASTER_DEVICE: u64 = 5 << 8 | 2;
+const SLAVE_MAJOR: u64 = 136;
+
+/// The terminals whose master is open, by number.
+static TERMINALS: Global<RefCell<BTreeMap<u32, Rc<Terminal>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+#[derive(Default)]
+struct Terminal {
+    number: u32,
+    discipline: RefCell<Discipline>,
+    /// Linux's `winsize`.
+    size: Cell<[u16; 4]>,
+    is_unlocked: Cell<bool>,
+    is_hung_up: Cell<bool>,
+    /// How many slaves are open, once one has been.
+    slaves: Cell<Option<usize>>,
+    /// The session whose controlling terminal this is, or zero.
+    session: Cell<u32>,
+    foreground: Cell<u32>,
+    /// For both ends.
+    queue: WaitQueue,
+}
+
+struct End {
+    terminal: Rc<Terminal>,
+    is_master: bool,
+}
+
+impl Terminal {
+    fn signal_foreground(&self, signal: u32) {
+        if self.foreground.get() != 0 {
+            signal::send_to_group(self.foreground.get(), signal);
+        }
+    }
+
+    fn changed(&self) {
+        self.queue.notify(Events::IN | Events::OUT);
+    }
+
+    /// Becomes the controlling terminal of the caller's session, if it leads one that has none.
+    fn attach(&self) -> Result<()> {
+        let process = &process::current().process;
+        if process.pid != process.session() || self.session.get() != 0 || of_session(process.session()).is_some() {
+            return Err(Errno::EPERM);
+        }
+        self.session.set(process.session());
+        self.foreground.set(process.group());
+        Ok(())
+    }
+
+    fn detach(&self) {
+        self.signal_foreground(SIGHUP);
+        self.signal_foreground(SIGCONT);
+        self.session.set(0);
+        self.foreground.set(0);
+    }
+
+    fn open_slave(self: Rc<Self>, flags: u32) -> Result<Rc<dyn File>> {
+        if !self.is_unlocked.get() {
+            return Err(Errno::EIO);
+        }
+        if flags & O_NOCTTY == 0 && flags & O_ACCMODE != O_WRONLY {
+            let _ = self.attach();
+        }
+        self.slaves.set(Some(self.slaves.get().unwrap_or(0) + 1));
+        Ok(Rc::new(End { terminal: self, is_master: false }))
+    }
+
+    fn read_output(&self, to: &mut Writer) -> Result {
+        let output = &mut self.discipline.borrow_mut().output;
+        if output.is_empty() {
+            return Err(if self.slaves.get() == Some(0) { Errno::EIO } else { Errno::EAGAIN });
+        }
+        to.write(output.make_contiguous()).inspect(|&len| drop(output.drain(..len)))
+    }
+
+    /// Follows `VMIN` and `VTIME` outside canonical mode.
+    fn read_input(&self, to: &mut Writer, mut deadline_ns: u64) -> Result {
+        let (minimum, timer_ns) = self.discipline.borrow().minimum_and_timer().unwrap_or((1, 0));
+        if minimum == 0 && (deadline_ns == NEVER || timer_ns == 0) {
+            deadline_ns = time::deadline_after(timer_ns);
+        }
+        let mut done = 0;
+        loop {
+            let attempt = || if self.is_hung_up.get() { Ok(0) } else { self.discipline.borrow_mut().read(to) };
+            match self.queue.retry(Events::IN, deadline_ns, attempt) {
+                Ok(0) => return Ok(done),
+                Ok(len) => done += len,
+                Err(Errno::EAGAIN) if deadline_ns != 0 => return Ok(done),
+                Err(error) => return if done > 0 { Ok(done) } else { Err(error) },
+            }
+            if done >= minimum || to.remaining() == 0 {
+                return Ok(done);
+            }
+            if timer_ns > 0 && deadline_ns != 0 {
+                deadline_ns = time::deadline_after(timer_ns);
+            }
+        }
+    }
+}
+
+impl End {
+    fn is_writable(&self) -> bool {
+        let discipline = self.terminal.discipline.borrow();
+        if self.is_master { discipline.accepts_input() } else { discipline.accepts_output() }
+    }
+
+    /// Writes as much as there is room for.
+    fn put(&self, from: &mut Reader) -> Result<()> {
+        let terminal = &self.terminal;
+        if terminal.is_hung_up.get() {
+            return Err(Errno::EIO);
+        }
+        if !self.is_writable() {
+            return Err(Errno::EAGAIN);
+        }
+        for byte in from.read_vec(256)? {
+            if self.is_master {
+                let signal = terminal.discipline.borrow_mut().press(byte);
+                signal.into_iter().for_each(|signal| terminal.signal_foreground(signal));
+            } else {
+                terminal.discipline.borrow_mut().print(byte);
+            }
+        }
+        terminal.changed();
+        Ok(())
+    }
+}
+
+impl File for End {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        no_offset(offset)?;
+        let terminal = &self.terminal;
+        let outcome = match self.is_master {
+            _ if to.remaining() == 0 => Ok(0),
+            true => terminal.queue.retry(Events::IN, open.deadline_ns(), || terminal.read_output(to)),
+            false => terminal.read_input(to, open.deadline_ns()),
+        };
+        outcome.inspect(|_| terminal.queue.notify(Events::OUT))
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        no_offset(offset)?;
+        let total = from.remaining();
+        while from.remaining() > 0 {
+            match self.terminal.queue.retry(Events::OUT, open.deadline_ns(), || self.put(from)) {
+                Ok(()) => {}
+                Err(error) if from.remaining() == total => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Ok(total - from.remaining())
+    }
+
+    fn poll(&self) -> Events {
+        let (terminal, discipline) = (&self.terminal, self.terminal.discipline.borrow());
+        if terminal.is_hung_up.get() {
+            return Events::IN | Events::OUT | Events::ERR | Events::HUP;
+        }
+        let mut events = Events::empty();
+        events.set(Events::IN, if self.is_master { !discipline.output.is_empty() } else { discipline.has_input() });
+        events.set(Events::OUT, self.is_writable());
+        events.set(Events::HUP, terminal.slaves.get() == Some(0));
+        events
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.terminal.queue)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        let master = Stat { special: MASTER_DEVICE, ..Stat::anonymous(1, S_IFCHR | 0o666) };
+        Ok(if self.is_master { master } else { slave_stat(self.terminal.number) })
+    }
+
+    fn name(&self) -> Vec<u8> {
+        if self.is_master { b"/dev/ptmx".into() } else { format!("/dev/pts/{}", self.terminal.number).into_bytes() }
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        self.control(request, argument)
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        let terminal = &self.terminal;
+        if self.is_master {
+            TERMINALS.borrow_mut().remove(&terminal.number);
+            terminal.is_hung_up.set(true);
+            // The leader's group has its number. The foreground hears of it too, since no later hook will find it.
+            let leader = terminal.session.get();
+            if leader != terminal.foreground.get() {
+                [SIGHUP, SIGCONT].into_iter().for_each(|signal| _ = signal::send_to_group(leader, signal));
+            }
+            terminal.detach();
+        } else {
+            terminal.slaves.update(|count| count.map(|count| count - 1));
+        }
+        terminal.changed();
+    }
+}
+
+fn of_session(session: u32) -> Option<Rc<Terminal>> {
+    TERMINALS.borrow().values().find(|terminal| terminal.session.get() == session).cloned()
+}
+
+/// Opens `/dev/ptmx`, which makes a terminal.
+pub fn open_master(_flags: u32) -> Result<Rc<dyn File>> {
+    let mut terminals = TERMINALS.borrow_mut();
+    let number = (0..MAX_TERMINALS).find(|number| !terminals.contains_key(number)).ok_or(Errno::ENOSPC)?;
+    let terminal = Rc::new(Terminal { number, ..Terminal::default() });
+    terminals.insert(number, terminal.clone());
+    Ok(Rc::new(End { terminal, is_master: true }))
+}
+
+/// Opens `/dev/pts/<number>`.
+pub fn open_slave(number: u32, flags: u32) -> Result<Rc<dyn File>> {
+    let terminal = TERMINALS.borrow().get(&number).cloned();
+    terminal.ok_or(Errno::EIO)?.open_slave(flags)
+}
+
+/// Opens `/dev/tty`.
+pub fn open_controlling() -> Result<Rc<dyn File>> {
+    of_session(process::current().process.session()).ok_or(Errno::ENXIO)?.open_slave(O_NOCTTY)
+}
+
+/// The names in `/dev/pts`.
+pub fn numbers() -> Vec<u32> {
+    TERMINALS.borrow().keys().copied().collect()
+}
+
+/// What `stat` gives for `/dev/pts/<number>`. `ttyname` checks that a descriptor gives the same.
+pub fn slave_stat(number: u32) -> Stat {
+    let number = u64::from(number);
+    let special = SLAVE_MAJOR << 8 | number & 0xff | (number & !0xff) << 12;
+    Stat { device: 24, special, ..Stat::anonymous(number + 3, S_IFCHR | 0o620) }
+}
+
+/// A session's leader has exited, so its terminal's foreground is hung up on.
+pub fn session_ended(session: u32) {
+    of_session(session).inspect(|terminal| terminal.detach());
+}
