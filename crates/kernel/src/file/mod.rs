@@ -5,11 +5,12 @@ mod table;
 pub use table::{Descriptor, FdTable};
 
 use crate::{
+    fs::Anchor,
     mm::Backing,
     prelude::*,
     sched::{Events, NEVER, WaitQueue},
 };
-use core::any::Any;
+use core::{any::Any, cell::OnceCell};
 use linux_raw_sys::general::{O_ACCMODE, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
 
 /// What the `stat` family reports. Times are `CLOCK_REALTIME` in nanoseconds.
@@ -86,9 +87,6 @@ pub trait File: Any {
     fn backing(&self, _shared: bool, _shared_write: bool) -> Result<Backing> {
         Err(Errno::ENODEV)
     }
-
-    /// A descriptor for this file left `table`. POSIX locks end here.
-    fn descriptor_closed(&self, _table: &FdTable) {}
 }
 
 /// An open file description: what `dup` and `fork` share.
@@ -96,11 +94,13 @@ pub struct OpenFile {
     pub file: Rc<dyn File>,
     /// The access mode and status flags, as `F_GETFL` gives them.
     pub flags: Cell<u32>,
+    /// The inode that it was opened from or that holds its locks, if there is one.
+    pub anchor: OnceCell<Anchor>,
 }
 
 impl OpenFile {
     pub fn new(file: Rc<dyn File>, flags: u32) -> Rc<Self> {
-        Rc::new(Self { file, flags: Cell::new(flags) })
+        Rc::new(Self { file, flags: Cell::new(flags), anchor: OnceCell::new() })
     }
 
     pub fn has_flag(&self, flag: u32) -> bool {

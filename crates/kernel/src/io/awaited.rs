@@ -1,6 +1,6 @@
 //! Stands in for the calls of other families until they exist.
 
-use crate::{file::OpenFile, prelude::*};
+use crate::prelude::*;
 
 pub fn with_mask(mask: Addr, _size: usize, wait: impl FnOnce() -> Result) -> Result {
     if mask.is_null() { wait() } else { Err(Errno::ENOSYS) }
@@ -12,9 +12,7 @@ pub fn cpu_clock_ns(_id: i32) -> Result<u64> {
     Err(Errno::EINVAL)
 }
 
-pub fn lock_command(_open: &OpenFile, _command: u32, _argument: usize) -> Result {
-    Err(Errno::ENOSYS)
-}
+pub use crate::fs::lock_command;
 
 pub fn unshare_files(_thread: &Thread) {}
 

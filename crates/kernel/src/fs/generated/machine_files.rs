@@ -1,0 +1,183 @@
+//! The parts of `/proc` and `/sys` that describe the machine: one CPU, and the member's memory cap.
+
+use super::{
+    Node::{self, Fixed, Folder, Link, Made},
+    Table, text,
+};
+use crate::fs::awaited::system;
+use crate::{
+    entropy,
+    fs::{
+        inotify,
+        tree::{Body, Generator, Name, Quota, Volume},
+    },
+    net,
+    prelude::*,
+    sched::clock,
+    time::Clock,
+};
+
+/// The unit of times in `/proc`.
+pub const TICK_NS: u64 = 10_000_000;
+
+/// Each volume's source, path and type.
+const MOUNTS: &[(Volume, &str, &str, &str)] = &[
+    (Volume::Disk, "/dev/root", "/", "ext4"),
+    (Volume::Proc, "proc", "/proc", "proc"),
+    (Volume::Sys, "sysfs", "/sys", "sysfs"),
+    (Volume::Dev, "tmpfs", "/dev", "tmpfs"),
+    (Volume::Terminals, "devpts", "/dev/pts", "devpts"),
+    (Volume::Shm, "shm", "/dev/shm", "tmpfs"),
+    (Volume::Run, "tmpfs", "/run", "tmpfs"),
+];
+
+pub const PROC: Table = Table(&[
+    ("cmdline", Fixed("\n")),
+    ("cpuinfo", Fixed(CPU_INFO)),
+    ("filesystems", Fixed("nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tdevpts\n\text4\n")),
+    ("loadavg", Fixed("0.00 0.00 0.00 1/1 1\n")),
+    ("meminfo", Made(memory_info)),
+    ("mounts", Link("self/mounts")),
+    ("net", Link("self/net")),
+    ("stat", Made(statistics)),
+    ("swaps", Fixed("Filename\tType\tSize\tUsed\tPriority\n")),
+    (
+        "sys",
+        Folder(&[
+            ("fs", Folder(SYS_FS)),
+            ("kernel", Folder(SYS_KERNEL)),
+            ("net", Folder(SYS_NET)),
+            ("vm", Folder(SYS_VM)),
+        ]),
+    ),
+    ("uptime", Made(uptime)),
+    ("version", Made(|| format!("Linux version {} (lockstep)\n", system::RELEASE))),
+]);
+
+const CPU_INFO: &str = "processor\t: 0\nvendor_id\t: Lockstep\nmodel name\t: Lockstep guest CPU\ncpu MHz\t\t: 1000.000\n\
+    physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\nfpu\t\t: yes\n\
+    flags\t\t: fpu tsc cx8 cmov mmx fxsr sse sse2 syscall lm constant_tsc\n\n";
+
+const SYS_FS: &[(&str, Node)] = &[
+    ("file-max", Fixed("9223372036854775807\n")),
+    (
+        "inotify",
+        Folder(&[
+            ("max_queued_events", Made(|| format!("{}\n", inotify::MAX_QUEUED_EVENTS))),
+            ("max_user_watches", Made(|| format!("{}\n", inotify::MAX_WATCHES))),
+        ]),
+    ),
+    ("nr_open", Fixed("1048576\n")),
+    ("pipe-max-size", Fixed("1048576\n")),
+];
+
+const SYS_KERNEL: &[(&str, Node)] = &[
+    ("cap_last_cap", Made(|| format!("{}\n", linux_raw_sys::general::CAP_LAST_CAP))),
+    ("hostname", Made(|| format!("{}\n", String::from_utf8_lossy(&system::host_name())))),
+    ("ngroups_max", Fixed("65536\n")),
+    ("osrelease", Made(|| format!("{}\n", system::RELEASE))),
+    ("ostype", Fixed("Linux\n")),
+    ("pid_max", Fixed("4194304\n")),
+    (
+        "random",
+        Folder(&[
+            ("boot_id", Made(|| uuid(BOOT_ID.get()))),
+            ("entropy_avail", Fixed("256\n")),
+            ("uuid", Made(|| uuid(entropy::random()))),
+        ]),
+    ),
+];
+
+const SYS_NET: &[(&str, Node)] = &[
+    ("core", Folder(&[("somaxconn", Fixed("4096\n"))])),
+    ("ipv4", Folder(&[("ip_local_port_range", Fixed("32768\t60999\n"))])),
+];
+
+const SYS_VM: &[(&str, Node)] =
+    &[("max_map_count", Fixed("65530\n")), ("mmap_min_addr", Fixed("65536\n")), ("overcommit_memory", Fixed("1\n"))];
+
+pub const SYS: Table = Table(&[
+    ("devices", Folder(&[("system", Folder(&[("cpu", Folder(CPUS))]))])),
+    ("fs", Folder(&[("cgroup", Folder(&[]))])),
+    ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(HUGE_PAGES))]))])),
+]);
+
+const CPUS: &[(&str, Node)] = &[
+    ("cpu0", Folder(&[("topology", Folder(TOPOLOGY))])),
+    ("online", Fixed("0\n")),
+    ("possible", Fixed("0\n")),
+    ("present", Fixed("0\n")),
+];
+
+const TOPOLOGY: &[(&str, Node)] = &[
+    ("core_cpus_list", Fixed("0\n")),
+    ("core_id", Fixed("0\n")),
+    ("physical_package_id", Fixed("0\n")),
+    ("thread_siblings_list", Fixed("0\n")),
+];
+
+const HUGE_PAGES: &[(&str, Node)] =
+    &[("enabled", Fixed("always madvise [never]\n")), ("hpage_pmd_size", Fixed("2097152\n"))];
+
+pub static BOOT_ID: Global<Cell<u128>> = Global::new(Cell::new(0));
+
+/// `/proc/net`.
+pub struct Network;
+
+impl Generator for Network {
+    fn names(&self) -> Vec<Name> {
+        net::PROC_FILES.iter().map(|(name, _)| name.as_bytes().into()).collect()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        let (_, make) = net::PROC_FILES.iter().find(|(other, _)| other.as_bytes() == name)?;
+        Some(text(move || Ok(make().into()), None))
+    }
+}
+
+/// Spells random bits as a version 4 UUID.
+fn uuid(bits: u128) -> String {
+    let digits = format!("{:032x}", bits & !(0xf << 76 | 0x3 << 62) | 0x4 << 76 | 0x2 << 62);
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-") + "\n"
+}
+
+/// The kernel cannot see how much memory programs have touched, so only files in memory count as used.
+fn memory_info() -> String {
+    let quota = Quota::of(Volume::Shm);
+    let (total, free, shared) = (quota.cap_bytes.get(), quota.free_bytes(), quota.used_bytes.get());
+    let known = [("MemTotal", total), ("MemFree", free), ("MemAvailable", free), ("Cached", shared), ("Shmem", shared)];
+    let none =
+        ["Buffers", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty", "Slab", "SReclaimable"];
+    let lines = known.into_iter().chain(none.map(|name| (name, 0)));
+    lines.map(|(name, bytes)| format!("{:<16}{:>8} kB\n", format!("{name}:"), bytes >> 10)).collect()
+}
+
+/// The ticks since boot, and how many of them no living process accounts for.
+fn ticks() -> (u64, u64) {
+    let up_ns = Clock::Monotonic.now_ns();
+    (up_ns / TICK_NS, up_ns.saturating_sub(super::processes::cpu_ns()) / TICK_NS)
+}
+
+fn uptime() -> String {
+    let (up, idle) = ticks();
+    format!("{}.{:02} {}.{:02}\n", up / 100, up % 100, idle / 100, idle % 100)
+}
+
+fn statistics() -> String {
+    let (up, idle) = ticks();
+    let (cpu, booted) =
+        (format!("{} 0 0 {idle} 0 0 0 0 0 0", up - idle), (clock::epoch_ns() + clock::boot_ns()) / 1_000_000_000);
+    format!("cpu  {cpu}\ncpu0 {cpu}\nintr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n")
+}
+
+pub fn mounts() -> String {
+    MOUNTS.iter().map(|(_, source, path, kind)| format!("{source} {path} {kind} rw,noatime 0 0\n")).collect()
+}
+
+pub fn mount_info() -> String {
+    let line = |&(volume, source, path, kind): &(Volume, &str, &str, &str)| {
+        let (id, parent) = (volume as u32, if path.starts_with("/dev/") { Volume::Dev } else { Volume::Disk } as u32);
+        format!("{id} {parent} 0:{id} / {path} rw,noatime - {kind} {source} rw\n")
+    };
+    MOUNTS.iter().map(line).collect()
+}

@@ -1,0 +1,178 @@
+//! An open file, folder or simple device.
+
+use super::{
+    access::Credentials,
+    anchor,
+    generated::{Text, devices},
+    inotify, layout,
+    tree::{Body, Inode, Listed, Regular, Volume, durability},
+};
+use crate::{
+    file::{File, OpenFile, Stat},
+    fs::awaited::process,
+    io::awaited as signal,
+    machine,
+    mm::Backing,
+    prelude::*,
+};
+use linux_raw_sys::{general::*, ioctl::FIONREAD};
+
+pub struct Handle {
+    inode: Rc<Inode>,
+    /// In bytes, or for a folder in entries.
+    position: Cell<u64>,
+    /// A generated file's text, as it was when reading began.
+    text: RefCell<Option<Vec<u8>>>,
+    /// A folder's entries, as they were when listing began, so that removing some skips no others.
+    entries: RefCell<Option<Vec<Listed>>>,
+}
+
+/// Waits for the disk, after which an inode's contents and name outlast a power loss.
+pub fn flush(inode: &Rc<Inode>) -> Result<()> {
+    if inode.volume == Volume::Disk {
+        machine::flush_disk()?;
+        durability::commit(inode);
+    }
+    Ok(())
+}
+
+/// The largest size that the caller may give a file. Fails with `SIGXFSZ` if that is under `needed`.
+pub fn size_limit(needed: u64) -> Result<u64> {
+    let limit = process::current().process.limit(RLIMIT_FSIZE).soft;
+    if needed > limit {
+        signal::raise(SIGXFSZ);
+        return Err(Errno::EFBIG);
+    }
+    Ok(limit)
+}
+
+/// Does what goes with any change of a file's contents by a program.
+pub fn note_modified(inode: &Rc<Inode>) {
+    inode.touch();
+    if inode.attributes().mode & (S_ISUID | S_ISGID) != 0 && !Credentials::effective().can(CAP_FSETID) {
+        inode.edit(|attributes| attributes.drop_privileges());
+    }
+    inotify::event(inode, IN_MODIFY);
+}
+
+impl Handle {
+    pub fn new(inode: Rc<Inode>) -> Rc<Self> {
+        Rc::new(Self { inode, position: Cell::new(0), text: RefCell::default(), entries: RefCell::default() })
+    }
+
+    /// Offers entries, each with the position after it, until `take` declines one.
+    pub fn list(&self, mut take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
+        self.inode.directory()?;
+        if self.inode.attributes().links == 0 {
+            return Err(Errno::ENOENT);
+        }
+        if self.position.get() == 0 || self.entries.borrow().is_none() {
+            let dot = |name: &[u8], inode: &Inode| Listed { name: name.into(), number: inode.number, kind: S_IFDIR };
+            let dots = [dot(b".", &self.inode), dot(b"..", &self.inode.parent().unwrap_or(self.inode.clone()))];
+            self.entries.replace(Some(dots.into_iter().chain(self.inode.list()?).collect()));
+        }
+        let entries = self.entries.borrow();
+        for entry in entries.as_ref().and_then(|all| all.get(self.position.get() as usize..)).unwrap_or_default() {
+            if !take(entry, self.position.get() + 1)? {
+                break;
+            }
+            self.position.update(|position| position + 1);
+        }
+        inotify::event(&self.inode, IN_ACCESS);
+        Ok(())
+    }
+
+    fn read_text(&self, text: &Text, offset: u64, to: &mut Writer) -> Result {
+        if offset == 0 || self.text.borrow().is_none() {
+            self.text.replace(Some(text.read()?));
+        }
+        to.write(self.text.borrow().as_ref().and_then(|text| text.get(offset as usize..)).unwrap_or_default())
+    }
+
+    fn write_regular(&self, file: &Regular, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        if from.remaining() == 0 {
+            return Ok(0);
+        }
+        let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
+        let room = size_limit(start.saturating_add(1))? - start;
+        let written = file.write(&self.inode, start, room.try_into().unwrap_or(usize::MAX), from)?;
+        if offset.is_none() {
+            self.position.set(start + written as u64);
+        }
+        note_modified(&self.inode);
+        if open.has_flag(O_DSYNC) {
+            flush(&self.inode)?;
+        }
+        Ok(written)
+    }
+}
+
+impl File for Handle {
+    fn read(&self, _: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        let start = offset.unwrap_or(self.position.get());
+        let read = match &self.inode.body {
+            Body::Regular(file) => file.read(start, to)?,
+            Body::Text(text) => self.read_text(text, start, to)?,
+            &Body::Device(device) => return devices::read(device, to),
+            _ => return Err(Errno::EISDIR),
+        };
+        if offset.is_none() {
+            self.position.set(start + read as u64);
+        }
+        if read > 0 {
+            inotify::event(&self.inode, IN_ACCESS);
+        }
+        Ok(read)
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        match &self.inode.body {
+            Body::Regular(file) => self.write_regular(file, open, offset, from),
+            Body::Text(text) => text.write(from),
+            &Body::Device(device) => devices::write(device, from),
+            _ => Err(Errno::EBADF),
+        }
+    }
+
+    fn seek(&self, offset: i64, whence: u32) -> Result<u64> {
+        let from =
+            |origin: u64| (origin as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::EINVAL);
+        let position = match (whence, &self.inode.body) {
+            (..=SEEK_MAX, Body::Device(_)) => 0,
+            (SEEK_SET, _) => from(0)?,
+            (SEEK_CUR, _) => from(self.position.get())?,
+            (SEEK_END, _) => from(self.inode.regular().map_or(0, Regular::size))?,
+            (SEEK_DATA | SEEK_HOLE, Body::Regular(file)) if offset as u64 >= file.size() => return Err(Errno::ENXIO),
+            (SEEK_DATA, Body::Regular(file)) => file.next_data(offset as u64).ok_or(Errno::ENXIO)?.start,
+            (SEEK_HOLE, Body::Regular(file)) => {
+                let offset = offset as u64;
+                file.next_data(offset).filter(|data| data.start == offset).map_or(offset, |data| data.end)
+            }
+            _ => return Err(Errno::EINVAL),
+        };
+        self.position.set(position);
+        Ok(position)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        self.inode.stat()
+    }
+
+    fn name(&self) -> Vec<u8> {
+        anchor::describe(&layout::root(), &self.inode)
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        let file = self.inode.regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
+        argument.cast().write(&(file.size().wrapping_sub(self.position.get()) as i32))?;
+        Ok(0)
+    }
+
+    fn backing(&self, _shared: bool, shared_write: bool) -> Result<Backing> {
+        match &self.inode.body {
+            Body::Regular(file) => file.backing(&self.inode, shared_write),
+            Body::Device(devices::ZERO) => Ok(Backing::Zero),
+            _ => Err(Errno::ENODEV),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Advisory locks: `flock`, POSIX record locks and open file description locks.
+
+use super::{anchor::Anchor, calls::contents::seal_command, tree::Inode};
+use crate::{
+    file::{FdTable, OpenFile},
+    fs::awaited::process,
+    prelude::*,
+    sched::{Events, NEVER, WaitQueue},
+};
+use core::ops::Range;
+use linux_raw_sys::general::*;
+use rangemap::RangeMap;
+
+pub const CALLS: &[Call] = calls![__NR_flock => lock_whole_file];
+
+/// One past the last byte that a lock can cover.
+const END: u64 = 1 << 63;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owner {
+    /// POSIX locks belong to a descriptor table, named by its address.
+    Table(usize),
+    Description(u64),
+}
+
+impl Owner {
+    pub fn of_table(table: &FdTable) -> Self {
+        Self::Table(core::ptr::from_ref(table).addr())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Lock {
+    exclusive: bool,
+    pid: i32,
+}
+
+/// What each owner holds.
+#[derive(Default)]
+struct Table(RefCell<BTreeMap<Owner, RangeMap<u64, Lock>>>);
+
+/// One inode's locks. Those of `flock` never meet the others.
+#[derive(Default)]
+pub struct Locks {
+    records: Table,
+    whole_file: Table,
+    changed: WaitQueue,
+}
+
+/// For each blocked POSIX request: who made it, and whom it waits for.
+static WAITS: Global<RefCell<Vec<(Owner, Owner)>>> = Global::new(RefCell::new(Vec::new()));
+
+/// Linux's `flock` structure.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Request {
+    kind: u16,
+    whence: u16,
+    padding: u32,
+    start: i64,
+    len: i64,
+    pid: i32,
+    more_padding: u32,
+}
+
+impl Table {
+    fn conflict(&self, owner: Owner, range: &Range<u64>, wanted: Lock) -> Option<(Owner, Range<u64>, Lock)> {
+        self.0.borrow().iter().filter(|(other, _)| **other != owner).find_map(|(other, held)| {
+            let (range, lock) = held.overlapping(range).find(|(_, held)| held.exclusive || wanted.exclusive)?;
+            Some((*other, range.clone(), *lock))
+        })
+    }
+}
+
+impl Locks {
+    fn set(&self, table: &Table, owner: Owner, range: Range<u64>, lock: Option<Lock>) {
+        let mut owners = table.0.borrow_mut();
+        let held = owners.entry(owner).or_default();
+        match lock {
+            Some(lock) => held.insert(range, lock),
+            None => held.remove(range),
+        }
+        if held.is_empty() {
+            owners.remove(&owner);
+        }
+        self.changed.notify(Events::IN);
+    }
+
+    fn acquire(&self, table: &Table, owner: Owner, range: Range<u64>, lock: Lock, wait: bool) -> Result<()> {
+        let mut waiting = None;
+        let outcome = self.changed.retry(Events::IN, if wait { NEVER } else { 0 }, || {
+            forget_wait(waiting.take());
+            let Some((holder, ..)) = table.conflict(owner, &range, lock) else { return Ok(()) };
+            if wait && matches!(owner, Owner::Table(_)) {
+                if waits_for(holder, owner) {
+                    return Err(Errno::EDEADLK);
+                }
+                WAITS.borrow_mut().push(*waiting.insert((owner, holder)));
+            }
+            Err(Errno::EAGAIN)
+        });
+        forget_wait(waiting);
+        outcome.map(|()| self.set(table, owner, range, Some(lock)))
+    }
+}
+
+fn forget_wait(wait: Option<(Owner, Owner)>) {
+    let mut waits = WAITS.borrow_mut();
+    if let Some(index) = waits.iter().position(|other| Some(*other) == wait) {
+        waits.swap_remove(index);
+    }
+}
+
+/// Whether a chain of blocked requests leads from one owner to another.
+fn waits_for(from: Owner, to: Owner) -> bool {
+    let waits = WAITS.borrow();
+    let next = |owner: &Owner| waits.iter().find(|(waiter, _)| waiter == owner).map(|&(_, holder)| holder);
+    core::iter::successors(Some(from), next).take(waits.len() + 1).any(|owner| owner == to)
+}
+
+/// Ends all of an owner's locks on an inode.
+pub fn release(inode: &Inode, owner: Owner) {
+    if let Some(extras) = inode.extras_if_any() {
+        for table in [&extras.locks.records, &extras.locks.whole_file] {
+            extras.locks.set(table, owner, 0..END, None);
+        }
+    }
+}
+
+fn lock_whole_file(thread: &Thread, fd: i32, operation: u32) -> Result<()> {
+    let exclusive = match operation & !LOCK_NB {
+        LOCK_SH => Some(false),
+        LOCK_EX => Some(true),
+        LOCK_UN => None,
+        _ => return Err(Errno::EINVAL),
+    };
+    let open = thread.files().get(fd)?;
+    let anchor = Anchor::for_locks(&open);
+    let (locks, owner) = (&anchor.inode.extras().locks, Owner::Description(anchor.id));
+    // As on Linux, changing a lock first gives up the old one.
+    locks.set(&locks.whole_file, owner, 0..END, None);
+    let Some(exclusive) = exclusive else { return Ok(()) };
+    locks.acquire(&locks.whole_file, owner, 0..END, Lock { exclusive, pid: -1 }, operation & LOCK_NB == 0)
+}
+
+impl Request {
+    fn range(&self, open: &OpenFile) -> Result<Range<u64>> {
+        let origin = match self.whence.into() {
+            SEEK_SET => 0,
+            SEEK_CUR => open.file.seek(0, SEEK_CUR).unwrap_or(0),
+            SEEK_END => open.file.stat()?.size,
+            _ => return Err(Errno::EINVAL),
+        };
+        let start = i128::from(origin) + i128::from(self.start);
+        let other = if self.len == 0 { END.into() } else { start + i128::from(self.len) };
+        match (start.min(other), start.max(other)) {
+            (..0, _) => Err(Errno::EINVAL),
+            (low, high) if low == high || high > END.into() => Err(Errno::EOVERFLOW),
+            (low, high) => Ok(low as u64..high as u64),
+        }
+    }
+}
+
+/// The `fcntl` commands for record locks and seals.
+pub fn lock_command(open: &Rc<OpenFile>, command: u32, argument: usize) -> Result {
+    if matches!(command, F_GET_SEALS | F_ADD_SEALS) {
+        return seal_command(open, command, argument as u32);
+    }
+    let (anchor, pointer) = (Anchor::for_locks(open), Ptr::<Request>::new(argument));
+    let (locks, request) = (&anchor.inode.extras().locks, pointer.read()?);
+    let range = request.range(open)?;
+    let (owner, pid) = match command {
+        F_GETLK | F_SETLK | F_SETLKW => {
+            let thread = process::current();
+            (Owner::of_table(&thread.files()), thread.process.pid as i32)
+        }
+        _ if request.pid != 0 => return Err(Errno::EINVAL),
+        _ => (Owner::Description(anchor.id), -1),
+    };
+    let lock = match request.kind.into() {
+        F_RDLCK => Some(Lock { exclusive: false, pid }),
+        F_WRLCK => Some(Lock { exclusive: true, pid }),
+        F_UNLCK => None,
+        _ => return Err(Errno::EINVAL),
+    };
+    match (command, lock) {
+        (F_GETLK | F_OFD_GETLK, lock) => {
+            pointer.write(&match locks.records.conflict(owner, &range, lock.ok_or(Errno::EINVAL)?) {
+                None => Request { kind: F_UNLCK as u16, ..request },
+                Some((_, held, Lock { exclusive, pid })) => Request {
+                    kind: if exclusive { F_WRLCK } else { F_RDLCK } as u16,
+                    whence: SEEK_SET as u16,
+                    start: held.start as i64,
+                    len: if held.end == END { 0 } else { (held.end - held.start) as i64 },
+                    pid,
+                    ..request
+                },
+            })?;
+        }
+        (_, None) => locks.set(&locks.records, owner, range, None),
+        (_, Some(lock)) if !(if lock.exclusive { open.is_writable() } else { open.is_readable() }) => {
+            return Err(Errno::EBADF);
+        }
+        (_, Some(lock)) => {
+            locks.acquire(&locks.records, owner, range, lock, matches!(command, F_SETLKW | F_OFD_SETLKW))?
+        }
+    }
+    Ok(0)
+}

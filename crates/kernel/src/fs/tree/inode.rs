@@ -1,0 +1,196 @@
+//! The inode: one file, folder, link or device, whatever names it has.
+
+use super::{Directory, Regular};
+use crate::fs::{generated::Text, inotify::Watches, locks::Locks};
+use crate::{
+    file::{OpenFile, Stat, new_inode_number},
+    io::pipe::Fifo,
+    prelude::*,
+    sched::clock,
+};
+use core::cell::OnceCell;
+use linux_raw_sys::general::{S_IFMT, S_ISGID, S_ISUID, S_IXGRP};
+
+/// One component of a path.
+pub type Name = Rc<[u8]>;
+
+/// A mounted file system. Links and renames stay within one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Volume {
+    Disk = 1,
+    Run,
+    Dev,
+    Shm,
+    Terminals,
+    Proc,
+    Sys,
+    /// Files that never had a path, such as those of `memfd_create`.
+    Unnamed = 9,
+}
+
+/// The guest's `CLOCK_REALTIME`.
+pub fn now_ns() -> i128 {
+    (clock::epoch_ns() + clock::now()).into()
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Attributes {
+    /// The type and the permissions.
+    pub mode: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// How many names it has. Folders count one, as on btrfs, so that none is listed just to be counted.
+    pub links: u32,
+    pub accessed_ns: i128,
+    pub modified_ns: i128,
+    pub changed_ns: i128,
+}
+
+impl Attributes {
+    /// Those of a nameless inode that root owns.
+    pub fn new(mode: u32, time_ns: i128) -> Self {
+        Self { mode, uid: 0, gid: 0, links: 0, accessed_ns: time_ns, modified_ns: time_ns, changed_ns: time_ns }
+    }
+
+    /// Clears the bits that would run a changed program as its owner or group.
+    pub fn drop_privileges(&mut self) {
+        self.mode &= !(S_ISUID | if self.mode & S_IXGRP != 0 { S_ISGID } else { 0 });
+    }
+}
+
+pub enum Body {
+    Directory(Directory),
+    Regular(Regular),
+    Symlink(Name),
+    /// Holds the device's number.
+    Device(u64),
+    Fifo(Fifo),
+    Socket,
+    /// A file whose contents the kernel makes up when it is read.
+    Text(Text),
+    /// A link in `/proc` that leads straight to an inode, which may have no path.
+    Portal(Rc<Inode>),
+    /// Stands for a pipe, a socket or the like, when it is reached through a portal.
+    Foreign(Rc<OpenFile>),
+}
+
+/// What few inodes have.
+#[derive(Default)]
+pub struct Extras {
+    pub xattrs: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
+    pub locks: Locks,
+    pub watches: Watches,
+}
+
+pub struct Inode {
+    pub number: u64,
+    pub volume: Volume,
+    pub body: Body,
+    attributes: Cell<Attributes>,
+    /// The folder and name under which it was last linked or opened.
+    place: RefCell<Option<(Rc<Inode>, Name)>>,
+    extras: OnceCell<Box<Extras>>,
+}
+
+impl Inode {
+    pub fn new(volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
+        Self::numbered(new_inode_number(), volume, attributes, body)
+    }
+
+    pub fn numbered(number: u64, volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
+        let attributes = Cell::new(attributes);
+        Rc::new(Self { number, volume, body, attributes, place: RefCell::default(), extras: OnceCell::new() })
+    }
+
+    /// Generated inodes are made anew at each lookup, so pointers do not tell.
+    pub fn is(&self, other: &Self) -> bool {
+        self.number == other.number
+    }
+
+    pub fn attributes(&self) -> Attributes {
+        self.attributes.get()
+    }
+
+    /// Edits the attributes and leaves the times alone.
+    pub fn edit(&self, edit: impl FnOnce(&mut Attributes)) {
+        let mut attributes = self.attributes.get();
+        edit(&mut attributes);
+        self.attributes.set(attributes);
+    }
+
+    /// Edits the attributes, as a change that a program made now.
+    pub fn change(&self, edit: impl FnOnce(&mut Attributes)) {
+        self.edit(|attributes| {
+            attributes.changed_ns = now_ns();
+            edit(attributes);
+        });
+    }
+
+    /// Notes that the contents changed now.
+    pub fn touch(&self) {
+        self.change(|attributes| attributes.modified_ns = attributes.changed_ns);
+    }
+
+    pub fn stat(&self) -> Result<Stat> {
+        let Attributes { mode, uid, gid, links, accessed_ns, modified_ns, changed_ns } = self.attributes();
+        let (device, inode) = (self.volume as u64, self.number);
+        let stat =
+            Stat { device, inode, mode, links, uid, gid, accessed_ns, modified_ns, changed_ns, ..Stat::default() };
+        Ok(match &self.body {
+            Body::Directory(_) => Stat { size: PAGE as u64, ..stat },
+            Body::Regular(file) => Stat { size: file.size(), blocks: file.occupied_bytes() / 512, ..stat },
+            Body::Symlink(target) => Stat { size: target.len() as u64, ..stat },
+            &Body::Device(special) => Stat { special, ..stat },
+            Body::Foreign(open) => open.file.stat()?,
+            Body::Fifo(_) | Body::Socket | Body::Text(_) | Body::Portal(_) => stat,
+        })
+    }
+
+    /// One of the `S_IF` constants.
+    pub fn kind(&self) -> u32 {
+        self.attributes.get().mode & S_IFMT
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.body, Body::Directory(_))
+    }
+
+    pub fn directory(&self) -> Result<&Directory> {
+        match &self.body {
+            Body::Directory(directory) => Ok(directory),
+            _ => Err(Errno::ENOTDIR),
+        }
+    }
+
+    pub fn regular(&self) -> Option<&Regular> {
+        match &self.body {
+            Body::Regular(regular) => Some(regular),
+            _ => None,
+        }
+    }
+
+    pub fn place(&self) -> Option<(Rc<Self>, Name)> {
+        self.place.borrow().clone()
+    }
+
+    pub fn set_place(&self, place: Option<(Rc<Self>, Name)>) {
+        self.place.replace(place);
+    }
+
+    pub fn parent(&self) -> Option<Rc<Self>> {
+        self.place.borrow().as_ref().map(|(parent, _)| parent.clone())
+    }
+
+    /// This inode and then each folder above it.
+    pub fn ancestry(self: &Rc<Self>) -> impl Iterator<Item = Rc<Self>> + use<> {
+        core::iter::successors(Some(self.clone()), |inode| inode.parent())
+    }
+
+    pub fn extras(&self) -> &Extras {
+        self.extras.get_or_init(Box::default)
+    }
+
+    pub fn extras_if_any(&self) -> Option<&Extras> {
+        self.extras.get().map(Box::as_ref)
+    }
+}

@@ -1,0 +1,296 @@
+//! The contents of a regular file.
+
+use super::{Inode, Quota, Volume, durability};
+use crate::{
+    mm::{Backing, Extent},
+    prelude::*,
+};
+use core::ops::Range;
+use linux_raw_sys::general::{F_SEAL_FUTURE_WRITE, F_SEAL_GROW, F_SEAL_SEAL, F_SEAL_SHRINK, F_SEAL_WRITE};
+use lockstep_platform::base::BaseFile;
+use rangemap::RangeSet;
+
+const EVERYTHING: Range<u64> = 0..Extent::BYTES;
+const COPY_CHUNK_BYTES: u64 = 128 * 1024;
+
+#[derive(Clone, Default)]
+enum Bytes {
+    #[default]
+    Zero,
+    Base(Rc<BaseFile>),
+    Own(Rc<Extent>),
+}
+
+#[derive(Clone, Default)]
+struct Version {
+    bytes: Bytes,
+    size: u64,
+    /// The whole pages that count against the cap. Those that were only reserved take no memory.
+    allocated: RangeSet<u64>,
+}
+
+/// What a power loss would leave of a file.
+struct Flushed {
+    version: Version,
+    changed_since: RangeSet<u64>,
+}
+
+pub struct Regular {
+    live: RefCell<Version>,
+    flushed: RefCell<Option<Box<Flushed>>>,
+    quota: &'static Quota,
+    charged_bytes: Cell<u64>,
+    pub seals: Cell<u32>,
+    /// It was made with `O_TMPFILE`, and may yet be given a name.
+    pub linkable: Cell<bool>,
+}
+
+impl Bytes {
+    fn read(&self, offset: u64, most: usize, to: &mut Writer) -> Result {
+        match self {
+            Self::Zero => to.write_zeroes(most),
+            Self::Base(file) => to.fill_with(most, |sink, moved| Ok(file.read(offset + moved as u64, sink)?)),
+            Self::Own(extent) => extent.read(offset, most, to),
+        }
+    }
+}
+
+impl Version {
+    /// The first run of data that ends after `offset`, from `offset` on.
+    fn next_data(&self, offset: u64) -> Option<Range<u64>> {
+        let data = match &self.bytes {
+            Bytes::Zero => None,
+            Bytes::Base(_) => Some(offset..self.size),
+            Bytes::Own(extent) => extent.next_data(offset),
+        }?;
+        Some(data.start..data.end.min(self.size)).filter(|data| !data.is_empty())
+    }
+
+    /// Makes a range of `extent` the same as this version, holes and all.
+    fn copy_to(&self, extent: &Extent, range: Range<u64>) -> Result<()> {
+        extent.discard(range.clone());
+        let mut offset = range.start;
+        while let Some(data) = self.next_data(offset).filter(|data| data.start < range.end) {
+            offset = data.end.min(range.end);
+            for start in (data.start..offset).step_by(COPY_CHUNK_BYTES as usize) {
+                let mut chunk = vec![0; (offset - start).min(COPY_CHUNK_BYTES) as usize];
+                let len = self.bytes.read(start, chunk.len(), &mut Writer::kernel(&mut chunk))?;
+                extent.write(start, len, &mut Reader::kernel(&chunk))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn was_mapped_for_writing(&self) -> bool {
+        matches!(&self.bytes, Bytes::Own(extent) if extent.was_mapped_for_writing())
+    }
+
+    /// Becomes a copy of `source`, given where the two may differ.
+    fn mirror(&mut self, source: &Self, changed: &RangeSet<u64>) -> Result<()> {
+        match (&self.bytes, &source.bytes) {
+            (Bytes::Own(extent), Bytes::Own(_))
+                if !self.was_mapped_for_writing() && !source.was_mapped_for_writing() =>
+            {
+                changed.iter().try_for_each(|range| source.copy_to(extent, range.clone()))?;
+            }
+            (_, Bytes::Own(_)) => {
+                let extent = Extent::new()?;
+                source.copy_to(&extent, EVERYTHING)?;
+                self.bytes = Bytes::Own(extent);
+            }
+            (_, unwritten) => self.bytes = unwritten.clone(),
+        }
+        (self.size, self.allocated) = (source.size, source.allocated.clone());
+        Ok(())
+    }
+}
+
+fn pages_around(range: &Range<u64>) -> Range<u64> {
+    range.start / PAGE as u64 * PAGE as u64..range.end.next_multiple_of(PAGE as u64)
+}
+
+impl Regular {
+    pub fn empty(volume: Volume) -> Self {
+        Self {
+            live: RefCell::default(),
+            flushed: RefCell::default(),
+            quota: Quota::of(volume),
+            charged_bytes: Cell::new(0),
+            seals: Cell::new(F_SEAL_SEAL),
+            linkable: Cell::new(false),
+        }
+    }
+
+    pub fn over(file: BaseFile, size: u64, volume: Volume) -> Self {
+        let regular = Self::empty(volume);
+        regular.live.replace(Version { bytes: Bytes::Base(Rc::new(file)), size, ..Version::default() });
+        regular
+    }
+
+    pub fn size(&self) -> u64 {
+        self.live.borrow().size
+    }
+
+    pub fn occupied_bytes(&self) -> u64 {
+        let live = self.live.borrow();
+        // Stores through a mapping are unseen, and archivers take a file with no blocks for one hole.
+        let unseen = live.was_mapped_for_writing() || matches!(live.bytes, Bytes::Base(_));
+        self.charged_bytes.get().max(if unseen { live.size.next_multiple_of(PAGE as u64) } else { 0 })
+    }
+
+    pub fn read(&self, offset: u64, to: &mut Writer) -> Result {
+        let live = self.live.borrow();
+        match live.size.saturating_sub(offset) {
+            0 => Ok(0),
+            left => live.bytes.read(offset, left as usize, to),
+        }
+    }
+
+    pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
+        self.live.borrow().next_data(offset)
+    }
+
+    /// Writes up to `most` bytes, or nothing if the disk has no room for them all.
+    pub fn write(&self, inode: &Rc<Inode>, offset: u64, most: usize, from: &mut Reader) -> Result {
+        let range = offset..offset.saturating_add(most.min(from.remaining()) as u64);
+        self.refuse_if_sealed(F_SEAL_WRITE | F_SEAL_FUTURE_WRITE, range.end)?;
+        let extent = self.own(inode, u64::MAX, range.clone())?;
+        self.reserve(&range)?;
+        self.clear_tail(&extent, offset);
+        let written = extent.write(offset, most, from)?;
+        self.grow_to(offset + written as u64);
+        Ok(written)
+    }
+
+    pub fn resize(&self, inode: &Rc<Inode>, size: u64) -> Result<()> {
+        let cut = size.min(self.size())..Extent::BYTES;
+        self.refuse_if_sealed(if size < self.size() { F_SEAL_SHRINK } else { 0 }, size)?;
+        self.own(inode, size, cut.clone())?.discard(cut);
+        self.release(size..Extent::BYTES);
+        self.live.borrow_mut().size = size;
+        Ok(())
+    }
+
+    /// Sets room aside without using memory for it.
+    pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
+        self.refuse_if_sealed(0, range.end)?;
+        let extent = self.own(inode, u64::MAX, 0..0)?;
+        self.reserve(&range)?;
+        if !keep_size {
+            self.clear_tail(&extent, range.end);
+            self.grow_to(range.end);
+        }
+        Ok(())
+    }
+
+    pub fn punch_hole(&self, inode: &Rc<Inode>, range: Range<u64>) -> Result<()> {
+        self.refuse_if_sealed(F_SEAL_WRITE | F_SEAL_FUTURE_WRITE, 0)?;
+        self.own(inode, u64::MAX, range.clone())?.discard(range.clone());
+        self.release(range);
+        Ok(())
+    }
+
+    /// The pages for a mapping. A base file stays in the base until it may be written.
+    pub fn backing(&self, inode: &Rc<Inode>, shared_write: bool) -> Result<Backing> {
+        if shared_write {
+            self.refuse_if_sealed(F_SEAL_WRITE | F_SEAL_FUTURE_WRITE, 0)?;
+        } else if let Bytes::Base(file) = &self.live.borrow().bytes {
+            return Ok(Backing::Base(file.clone()));
+        }
+        self.own(inode, u64::MAX, 0..0).map(Backing::Extent)
+    }
+
+    /// Checks a change that `seals` forbid, and that needs the file to reach `end`.
+    fn refuse_if_sealed(&self, seals: u32, end: u64) -> Result<()> {
+        if end > Extent::BYTES {
+            return Err(Errno::EFBIG);
+        }
+        let seals = seals | if end > self.size() { F_SEAL_GROW } else { 0 };
+        if self.seals.get() & seals == 0 { Ok(()) } else { Err(Errno::EPERM) }
+    }
+
+    /// Gets ready to change a range. A base file is copied up, as far as `keep_bytes`.
+    fn own(&self, inode: &Rc<Inode>, keep_bytes: u64, changing: Range<u64>) -> Result<Rc<Extent>> {
+        if durability::enlist(inode) {
+            let mut flushed = self.flushed.borrow_mut();
+            if flushed.is_none() {
+                let mut version = Version::default();
+                version.mirror(&self.live.borrow(), &RangeSet::new())?;
+                *flushed = Some(Box::new(Flushed { version, changed_since: RangeSet::new() }));
+            }
+            if let Some(flushed) = flushed.as_mut().filter(|_| !changing.is_empty()) {
+                flushed.changed_since.insert(changing);
+            }
+        }
+        if let Bytes::Own(extent) = &self.live.borrow().bytes {
+            return Ok(extent.clone());
+        }
+        let (extent, kept) = (Extent::new()?, 0..self.size().min(keep_bytes));
+        self.reserve(&kept)?;
+        self.live.borrow().copy_to(&extent, kept)?;
+        self.live.borrow_mut().bytes = Bytes::Own(extent.clone());
+        Ok(extent)
+    }
+
+    /// Before the file grows to `end`, forgets what a mapping stored past its old end.
+    fn clear_tail(&self, extent: &Extent, end: u64) {
+        if extent.was_mapped_for_writing() {
+            extent.discard(self.size()..end);
+        }
+    }
+
+    fn grow_to(&self, end: u64) {
+        let mut live = self.live.borrow_mut();
+        live.size = live.size.max(end);
+    }
+
+    fn reserve(&self, range: &Range<u64>) -> Result<()> {
+        let pages = pages_around(range);
+        let new_bytes: u64 = self.live.borrow().allocated.gaps(&pages).map(|gap| gap.end - gap.start).sum();
+        if new_bytes > 0 {
+            self.quota.charge(new_bytes)?;
+            self.charged_bytes.update(|charged| charged + new_bytes);
+            self.live.borrow_mut().allocated.insert(pages);
+        }
+        Ok(())
+    }
+
+    /// Gives back the pages that lie wholly inside a range.
+    fn release(&self, range: Range<u64>) {
+        let pages = range.start.next_multiple_of(PAGE as u64)..range.end / PAGE as u64 * PAGE as u64;
+        if !pages.is_empty() {
+            self.live.borrow_mut().allocated.remove(pages);
+            self.recount();
+        }
+    }
+
+    fn recount(&self) {
+        let bytes = self.live.borrow().allocated.iter().map(|pages| pages.end - pages.start).sum();
+        let before = self.charged_bytes.replace(bytes);
+        self.quota.used_bytes.update(|used| used - before + bytes);
+    }
+
+    /// Makes the contents durable. Says whether they can change again only through this type.
+    pub(super) fn commit(&self) -> bool {
+        let live = self.live.borrow();
+        if let Some(flushed) = self.flushed.borrow_mut().as_mut() {
+            let changed = core::mem::take(&mut flushed.changed_since);
+            flushed.version.mirror(&live, &changed).expect("the store has room for a flushed copy");
+        }
+        !live.was_mapped_for_writing()
+    }
+
+    pub(super) fn roll_back(&self) {
+        if let Some(flushed) = self.flushed.borrow_mut().as_mut() {
+            let changed = core::mem::take(&mut flushed.changed_since);
+            self.live.borrow_mut().mirror(&flushed.version, &changed).expect("the store has room for a restored copy");
+            self.recount();
+        }
+    }
+}
+
+impl Drop for Regular {
+    fn drop(&mut self) {
+        self.quota.used_bytes.update(|used| used - self.charged_bytes.get());
+    }
+}
