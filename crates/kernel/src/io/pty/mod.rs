@@ -210,7 +210,7 @@ impl Drop for End {
             // The leader's group has its number. The foreground hears of it too, since no later hook will find it.
             let leader = terminal.session.get();
             if leader != terminal.foreground.get() {
-                [SIGHUP, SIGCONT].into_iter().for_each(|signal| _ = signal::send_to_group(leader, signal));
+                [SIGHUP, SIGCONT].into_iter().for_each(|signal| signal::send_to_group(leader, signal));
             }
             terminal.detach();
         } else {
