@@ -54,6 +54,12 @@ pub enum Error {
     Host(String),
 }
 
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Host(error.to_string())
+    }
+}
+
 /// What a cluster is doing. The short stops for a fault or a fork count as running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
@@ -81,7 +87,7 @@ pub struct MemberStatus {
     pub name: String,
     pub state: MemberState,
     pub exit_code: Option<i32>,
-    /// The sum of all warps, as the member's own kernel gives it.
+    /// The sum of all warps, as its host grants it. Each turn's end is checked against this.
     pub offset_ns: u64,
     pub memory_bytes: u64,
 }

@@ -1,10 +1,25 @@
-//! The handles that the rest of the agent holds. Their futures need no particular runtime.
+//! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
-use crate::{ChannelEvent, ChannelTarget, Command, Error, Reply, State};
+use crate::{ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Reply, State};
 use lockstep_episode::{Branch, Episode};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use serde::{Deserialize, Serialize};
-use std::{net::SocketAddr, path::PathBuf, sync::atomic::AtomicU64};
-use tokio::sync::watch;
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::OwnedFd,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+        mpsc,
+    },
+    time::Duration,
+};
+use tokio::sync::{oneshot, watch};
+
+/// Where the warp log is, in a part's folder.
+pub const WARPS_FOLDER: &str = "warps";
 
 /// An agent that runs a part of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,27 +71,107 @@ pub struct Gauges {
     pub memory_bytes: AtomicU64,
 }
 
-/// What an agent's parts share.
-#[derive(Clone, Default)]
-pub struct Host {}
+pub(crate) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 
-impl Host {
-    /// Starts a part's thread and returns at once. A part that cannot boot ends as failed.
-    pub fn start(&self, spec: PartSpec) -> Result<Part, Error> {
-        Err(Error::Host(format!("cannot run {} yet", spec.cluster)))
+/// The queue of these needs no bound of its own: each waits for its answer, or is within a channel's window.
+pub(crate) enum Request {
+    Command(Command, Answer<Reply>),
+    Fork(ForkRequest),
+    Open { member: u16, to: ChannelTarget, answer: Answer<(ChannelInput, ChannelOutput)> },
+    Channel { channel: u64, act: ChannelAct },
+}
+
+pub(crate) enum ChannelAct {
+    Input(Vec<u8>),
+    InputEnd,
+    /// The caller has taken this many bytes of output.
+    Taken(u32),
+    Close,
+}
+
+pub(crate) struct ForkRequest {
+    pub clock_ns: u64,
+    pub copies: Vec<CopySpec>,
+    pub lease_ms: u64,
+    pub answer: Answer<Vec<Part>>,
+}
+
+/// What a part's thread shares with its callers.
+pub(crate) struct Mailbox {
+    requests: mpsc::Sender<Request>,
+    /// An eventfd that ends the thread's sleep.
+    bell: OwnedFd,
+    pub removed: AtomicBool,
+    pub gauges: Gauges,
+}
+
+impl Mailbox {
+    /// A request to a part that has ended is dropped, with its answer.
+    pub fn post(&self, request: Request) {
+        let _ = self.requests.send(request);
+        self.ring();
+    }
+
+    /// Sleeps until a caller or one of `others` has something to say.
+    pub fn sleep<'a>(&'a self, others: impl IntoIterator<Item = PollFd<'a>>, timeout: Option<Duration>) {
+        let mut fds = vec![PollFd::new(&self.bell, PollFlags::IN)];
+        fds.extend(others);
+        let _ = poll(&mut fds, timeout.and_then(|timeout| Timespec::try_from(timeout).ok()).as_ref());
+        if !fds[0].revents().is_empty() {
+            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+        }
+    }
+
+    fn ring(&self) {
+        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+    }
+
+    fn remove(&self) {
+        self.removed.store(true, Ordering::Relaxed);
+        self.ring();
+    }
+}
+
+/// The thread's end of a [`Part`].
+pub(crate) struct Desk {
+    pub mailbox: Arc<Mailbox>,
+    pub requests: mpsc::Receiver<Request>,
+    pub state: watch::Sender<State>,
+}
+
+struct Owner(Arc<Mailbox>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.0.remove();
     }
 }
 
 /// A running part. It is removed, with its guests, when the last clone is dropped.
 #[derive(Clone)]
 pub struct Part {
+    owner: Arc<Owner>,
     state: watch::Receiver<State>,
-    gauges: std::sync::Arc<Gauges>,
 }
 
 impl Part {
-    pub async fn command(&self, _command: Command) -> Result<Reply, Error> {
-        Err(Error::Ended)
+    pub(crate) fn new(state: State) -> io::Result<(Self, Desk)> {
+        let (sender, requests) = mpsc::channel();
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges: Gauges::default() });
+        let (state, watcher) = watch::channel(state);
+        Ok((Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher }, Desk { mailbox, requests, state }))
+    }
+
+    async fn ask<T>(&self, request: impl FnOnce(Answer<T>) -> Request) -> Result<T, Error> {
+        let (answer, answered) = oneshot::channel();
+        self.owner.0.post(request(answer));
+        answered.await.unwrap_or(Err(Error::Ended))
+    }
+
+    /// Once the part has ended, only [`Command::Status`] and [`Command::Record`] still work.
+    pub async fn command(&self, command: Command) -> Result<Reply, Error> {
+        self.ask(|answer| Request::Command(command, answer)).await
     }
 
     /// The sender closes when the part's thread is gone.
@@ -85,40 +180,23 @@ impl Part {
     }
 
     pub fn gauges(&self) -> &Gauges {
-        &self.gauges
+        &self.owner.0.gauges
     }
 
     /// Makes all these copies of this part, or none. Call it on every part, with the reading that
     /// [`Command::BeginFork`] gave. A copy ends as failed unless it gets [`Command::Commit`] within `lease_ms`.
-    pub async fn fork(&self, _clock_ns: u64, _copies: Vec<CopySpec>, _lease_ms: u64) -> Result<Vec<Part>, Error> {
-        Err(Error::Ended)
+    pub async fn fork(&self, clock_ns: u64, copies: Vec<CopySpec>, lease_ms: u64) -> Result<Vec<Part>, Error> {
+        self.ask(|answer| Request::Fork(ForkRequest { clock_ns, copies, lease_ms, answer })).await
     }
 
     /// Opens a stream into one of this part's members. No warp happens while it is open.
-    pub async fn open(&self, _member: u16, _to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
-        Err(Error::Ended)
+    pub async fn open(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
+        self.ask(|answer| Request::Open { member, to, answer }).await
     }
 
-    /// Ends the part, and waits until its guests are gone. Its peers see the cluster fail.
-    pub async fn remove(&self) {}
-}
-
-/// Dropping it ends the input.
-pub struct ChannelInput {}
-
-impl ChannelInput {
-    /// Waits while the guest is a window behind.
-    pub async fn send(&mut self, _bytes: &[u8]) -> Result<(), Error> {
-        Err(Error::Ended)
-    }
-}
-
-/// Dropping it closes the channel.
-pub struct ChannelOutput {}
-
-impl ChannelOutput {
-    /// The next event. [`ChannelEvent::Closed`] is the last.
-    pub async fn recv(&mut self) -> ChannelEvent {
-        ChannelEvent::Closed(Err(Error::Ended.to_string()))
+    /// Ends the part, and waits until it has let go of its guests and its files. Its peers see the cluster fail.
+    pub async fn remove(&self) {
+        self.owner.0.remove();
+        let _ = self.state().wait_for(|_| false).await;
     }
 }

@@ -71,7 +71,7 @@ pub struct MemberRecord {
     pub name: String,
     /// Of its last boot, if the command ended. A power-off counts as 137.
     pub exit_code: Option<i32>,
-    /// The sum of all warps, as its own kernel last gave it.
+    /// The sum of all warps, as its own kernel gave it in its last turn.
     pub offset_ns: u64,
     /// The time for which it ran.
     pub busy_ns: u64,
@@ -124,6 +124,17 @@ pub enum EventKind {
     Fork,
 }
 
+impl Declined {
+    pub fn merge(&mut self, other: Self) {
+        self.busy += other.busy;
+        self.message += other.message;
+        self.disk += other.disk;
+        self.hold += other.hold;
+        self.short += other.short;
+        self.log += other.log;
+    }
+}
+
 impl Record {
     /// Joins the records of a cluster's parts, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
@@ -144,12 +155,7 @@ impl Record {
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);
         // Each part knows only its own members, so the least is the closest bound.
         self.idle_ns = self.idle_ns.min(other.idle_ns).max(self.skipped_ns);
-        self.declined.busy += other.declined.busy;
-        self.declined.message += other.declined.message;
-        self.declined.disk += other.declined.disk;
-        self.declined.hold += other.declined.hold;
-        self.declined.short += other.declined.short;
-        self.declined.log += other.declined.log;
+        self.declined.merge(other.declined);
         self.pauses.merge(&other.pauses);
         self.cross_host_pauses.merge(&other.cross_host_pauses);
         if other.gaps.count() > self.gaps.count() {

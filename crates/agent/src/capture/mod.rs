@@ -1,0 +1,10 @@
+//! The files that a part writes for its users. [`lockstep_record`] lists them.
+
+mod console;
+mod pcap;
+mod results;
+mod spool;
+
+pub use console::Console;
+pub use pcap::Pcap;
+pub use results::Results;

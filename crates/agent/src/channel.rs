@@ -1,0 +1,139 @@
+//! A byte stream between an outside caller and a member. Credit bounds it both ways.
+
+use crate::{
+    ChannelEvent, Error,
+    part::{ChannelAct, Mailbox, Request},
+};
+use lockstep_device::layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES};
+use lockstep_record::output::Stream;
+use std::sync::Arc;
+use tokio::sync::{Semaphore, mpsc};
+
+/// Naming a file takes no credit, so names have a bound of their own.
+const MAX_FILES: u32 = 20_000;
+
+/// The part's end of a channel.
+pub(crate) struct Channel {
+    /// The member's place among the part's own.
+    pub slot: usize,
+    events: mpsc::UnboundedSender<ChannelEvent>,
+    input_room: Arc<Semaphore>,
+    /// Input that the guest has not yet given credit for, and output that the caller has not yet taken.
+    pub input_bytes: u32,
+    pub output_bytes: u32,
+    files: u32,
+}
+
+/// The guest went past its credit, or gave more than it could have.
+pub(crate) struct Overdrawn;
+
+impl Channel {
+    pub fn new(id: u64, slot: usize, mailbox: &Arc<Mailbox>) -> (Self, ChannelInput, ChannelOutput) {
+        let (events, received) = mpsc::unbounded_channel();
+        let input_room = Arc::new(Semaphore::new(CHANNEL_WINDOW_BYTES as usize));
+        let line = Line { id, mailbox: mailbox.clone() };
+        let input = ChannelInput { line: line.clone(), room: input_room.clone() };
+        let channel = Self { slot, events, input_room, input_bytes: 0, output_bytes: 0, files: 0 };
+        (channel, input, ChannelOutput { line, events: received })
+    }
+
+    pub fn output(&mut self, stream: Stream, bytes: &[u8]) -> Result<(), Overdrawn> {
+        self.output_bytes += bytes.len() as u32;
+        if self.output_bytes > CHANNEL_WINDOW_BYTES {
+            return Err(Overdrawn);
+        }
+        if !bytes.is_empty() {
+            self.tell(ChannelEvent::Output { stream, bytes: bytes.to_vec() });
+        }
+        Ok(())
+    }
+
+    pub fn credit(&mut self, bytes: u32) -> Result<(), Overdrawn> {
+        self.input_bytes = self.input_bytes.checked_sub(bytes).ok_or(Overdrawn)?;
+        self.input_room.add_permits(bytes as usize);
+        Ok(())
+    }
+
+    pub fn file(&mut self, path: &str) {
+        self.files = self.files.saturating_add(1);
+        if self.files <= MAX_FILES {
+            self.tell(ChannelEvent::File { path: path.to_owned() });
+        } else if self.files == MAX_FILES + 1 {
+            self.close(Err(format!("there are over {MAX_FILES} files")));
+        }
+    }
+
+    pub fn close(&self, result: Result<i32, String>) {
+        self.tell(ChannelEvent::Closed(result));
+    }
+
+    /// A caller that is gone has already asked to close the channel.
+    fn tell(&self, event: ChannelEvent) {
+        let _ = self.events.send(event);
+    }
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        self.input_room.close();
+    }
+}
+
+#[derive(Clone)]
+struct Line {
+    id: u64,
+    mailbox: Arc<Mailbox>,
+}
+
+impl Line {
+    fn post(&self, act: ChannelAct) {
+        self.mailbox.post(Request::Channel { channel: self.id, act });
+    }
+}
+
+/// Dropping it ends the input.
+pub struct ChannelInput {
+    line: Line,
+    room: Arc<Semaphore>,
+}
+
+impl ChannelInput {
+    /// Waits while the guest is a window behind.
+    pub async fn send(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        for chunk in bytes.chunks(MAX_CHUNK_BYTES) {
+            let room = self.room.acquire_many(chunk.len() as u32).await;
+            room.map_err(|_| Error::Refused("the channel is closed".to_owned()))?.forget();
+            self.line.post(ChannelAct::Input(chunk.to_vec()));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ChannelInput {
+    fn drop(&mut self) {
+        self.line.post(ChannelAct::InputEnd);
+    }
+}
+
+/// Dropping it closes the channel.
+pub struct ChannelOutput {
+    line: Line,
+    pub(crate) events: mpsc::UnboundedReceiver<ChannelEvent>,
+}
+
+impl ChannelOutput {
+    /// The next event. [`ChannelEvent::Closed`] is the last.
+    pub async fn recv(&mut self) -> ChannelEvent {
+        let event = self.events.recv().await.unwrap_or_else(|| ChannelEvent::Closed(Err(Error::Ended.to_string())));
+        if let ChannelEvent::Output { bytes, .. } = &event {
+            self.line.post(ChannelAct::Taken(bytes.len() as u32));
+        }
+        event
+    }
+}
+
+impl Drop for ChannelOutput {
+    fn drop(&mut self) {
+        self.line.post(ChannelAct::Close);
+    }
+}

@@ -1,0 +1,249 @@
+//! Outside callers: their commands, leases and channels.
+
+use super::{Cluster, Flow, real_ns, stops::Waiter, turn::stream_of};
+use crate::{
+    ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState, Reply,
+    channel::{Channel, Overdrawn},
+    course::Order,
+    part::{Answer, ChannelAct, Desk, ForkRequest, Request},
+};
+use lockstep_device::{FromGuest, NEVER, ToGuest};
+use lockstep_episode::limits::MAX_COMMAND_BYTES;
+use std::{collections::BTreeMap, mem};
+
+/// Leases and channels together, in one part.
+const MAX_CALLERS: usize = 4096;
+/// So that a flood of requests cannot keep guests from their turns.
+const REQUESTS_PER_ROUND: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Callers {
+    leases: BTreeMap<u64, Lease>,
+    pub channels: BTreeMap<u64, Channel>,
+    /// Those that wait for the barrier to grant a hold.
+    entering: Vec<Entering>,
+    /// Those that wait for this part to reach the fork's stop.
+    pub forks: Vec<ForkRequest>,
+    pub last_id: u64,
+}
+
+struct Lease {
+    /// It keeps the cluster still for a fork. Otherwise it is a hold.
+    pins: bool,
+    expiry_real_ns: u64,
+}
+
+enum Entering {
+    Hold { lease_ms: u64, answer: Answer<Reply> },
+    Channel { slot: usize, to: ChannelTarget, answer: Answer<(ChannelInput, ChannelOutput)> },
+}
+
+pub(super) fn expiry_after(lease_ms: u64) -> u64 {
+    real_ns().saturating_add(lease_ms.saturating_mul(1_000_000))
+}
+
+fn refused<T>(why: impl Into<String>) -> Result<T, Error> {
+    Err(Error::Refused(why.into()))
+}
+
+impl Callers {
+    pub fn want_hold(&self) -> bool {
+        !self.entering.is_empty() || !self.channels.is_empty() || self.leases.values().any(|lease| !lease.pins)
+    }
+
+    pub fn expiry_real_ns(&self) -> u64 {
+        self.leases.values().map(|lease| lease.expiry_real_ns).fold(NEVER, u64::min)
+    }
+
+    pub fn lease_pin(&mut self, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
+        self.lease(true, lease_ms, clock_ns, answer);
+    }
+
+    fn lease(&mut self, pins: bool, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
+        self.last_id += 1;
+        let heard = answer.send(Ok(Reply::Lease { lease: self.last_id, clock_ns })).is_ok();
+        self.leases
+            .insert(self.last_id, Lease { pins, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.leases.len() + self.channels.len() + self.entering.len() >= MAX_CALLERS
+    }
+
+    /// Takes a guest's message about a channel. One for a channel that has just been closed is dropped.
+    pub fn hear(&mut self, slot: usize, message: FromGuest) -> Result<(), Overdrawn> {
+        let (FromGuest::ChannelOutput { channel: id, .. }
+        | FromGuest::ChannelFile { channel: id, .. }
+        | FromGuest::Credit { channel: id, .. }
+        | FromGuest::Closed { channel: id, .. }) = message
+        else {
+            return Ok(());
+        };
+        let Some(channel) = self.channels.get_mut(&id).filter(|channel| channel.slot == slot) else { return Ok(()) };
+        match message {
+            FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
+            FromGuest::ChannelFile { path, .. } => channel.file(path),
+            FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,
+            FromGuest::Closed { result, .. } => {
+                channel.close(result.map_err(str::to_owned));
+                self.channels.remove(&id);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn close_channels_of(&mut self, slot: usize, why: &str) {
+        for (_, channel) in self.channels.extract_if(.., |_, channel| channel.slot == slot) {
+            channel.close(Err(why.to_owned()));
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns whether there were any, since more may then be waiting.
+    pub(super) fn take_requests(&mut self, desk: &Desk) -> Flow<bool> {
+        let mut any = false;
+        for request in desk.requests.try_iter().take(REQUESTS_PER_ROUND) {
+            any = true;
+            match request {
+                Request::Command(command, answer) => self.obey(command, answer)?,
+                Request::Fork(fork) => self.callers.forks.push(fork),
+                Request::Open { member, to, answer } => match self.admit(member, &to) {
+                    Ok(slot) => self.callers.entering.push(Entering::Channel { slot, to, answer }),
+                    Err(error) => drop(answer.send(Err(error))),
+                },
+                Request::Channel { channel, act } => self.act_on_channel(channel, act),
+            }
+        }
+        Ok(any)
+    }
+
+    fn obey(&mut self, command: Command, answer: Answer<Reply>) -> Flow {
+        let clock_ns = self.barrier.now_ns();
+        let order = match command {
+            Command::Pause => Order::Pause,
+            Command::Resume { until_ns } => Order::Resume { until_ns },
+            Command::Commit => Order::Commit,
+            Command::Fault(action) if self.check_fault(&action).is_ok() => Order::Fault(action),
+            Command::BeginFork { lease_ms } => {
+                self.ask(Order::Pin, Some(Waiter::Forker { lease_ms, answer }));
+                return Ok(());
+            }
+            Command::Hold { lease_ms } if !self.callers.is_crowded() => {
+                self.callers.entering.push(Entering::Hold { lease_ms, answer });
+                return Ok(());
+            }
+            command => {
+                let _ = answer.send(self.answer_at_once(command, clock_ns)?);
+                return Ok(());
+            }
+        };
+        self.ask(order, Some(Waiter::Caller(answer)));
+        Ok(())
+    }
+
+    fn answer_at_once(&mut self, command: Command, clock_ns: u64) -> Flow<Result<Reply, Error>> {
+        Ok(match command {
+            Command::Renew { lease, lease_ms } => {
+                self.callers.leases.get_mut(&lease).ok_or(Error::LeaseLost).map(|held| {
+                    held.expiry_real_ns = expiry_after(lease_ms);
+                    Reply::Lease { lease, clock_ns }
+                })
+            }
+            Command::Release { lease } => self.release(lease).ok_or(Error::LeaseLost).map(|()| Reply::At { clock_ns }),
+            Command::Status => Ok(Reply::Status(self.write_out().map(|()| self.status())?)),
+            Command::Record => Ok(Reply::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
+            Command::Fault(action) => self.check_fault(&action).map(|()| Reply::At { clock_ns }),
+            _ => refused(format!("the cluster already has {MAX_CALLERS} holds and connections")),
+        })
+    }
+
+    pub(super) fn check_fault(&self, action: &lockstep_episode::Action) -> Result<(), Error> {
+        action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))
+    }
+
+    fn release(&mut self, lease: u64) -> Option<()> {
+        if self.callers.leases.remove(&lease)?.pins {
+            self.ask(Order::Unpin, None);
+        }
+        Some(())
+    }
+
+    /// Ends a lease that has run out, and returns whether there was one. Until then it holds, so it can be renewed.
+    pub(super) fn expire_leases(&mut self, real_ns: u64) -> bool {
+        let expired = self.callers.leases.iter().find(|(_, lease)| lease.expiry_real_ns <= real_ns).map(|(id, _)| *id);
+        expired.and_then(|id| self.release(id)).is_some()
+    }
+
+    fn admit(&self, member: u16, to: &ChannelTarget) -> Result<usize, Error> {
+        let Some(slot) = self.slot_of(member) else { return refused("the member is not on this host") };
+        let name = &self.members[slot].record.name;
+        let text_bytes = match to {
+            ChannelTarget::Exec { command } => command.iter().map(|word| word.len() + 1).sum(),
+            ChannelTarget::Connect { .. } => 0,
+            ChannelTarget::ReadFiles { path } => path.len(),
+        };
+        match (self.members[slot].state(), to) {
+            _ if text_bytes > MAX_COMMAND_BYTES => refused(format!("the command is over {MAX_COMMAND_BYTES} bytes")),
+            _ if self.callers.is_crowded() => refused(format!("the cluster already has {MAX_CALLERS} connections")),
+            (MemberState::Waiting, _) => refused(format!("{name} has not started yet")),
+            (MemberState::Off, ChannelTarget::Exec { .. } | ChannelTarget::Connect { .. }) => {
+                refused(format!("{name} is powered off"))
+            }
+            // A client's connection waits, as it would for a stopped machine.
+            (_, ChannelTarget::Connect { .. }) => Ok(slot),
+            (MemberState::Frozen, _) => refused(format!("{name} is frozen: thaw it first")),
+            _ if self.course.paused => refused("the cluster is paused: resume it first"),
+            _ => Ok(slot),
+        }
+    }
+
+    /// Serves callers whose wait is over, and returns whether there were any.
+    pub(super) fn serve_callers(&mut self) -> Flow<bool> {
+        let enter = !self.callers.entering.is_empty() && self.barrier.hold_granted();
+        if enter {
+            // No warp comes while they are in, so all that they can learn depends only on these.
+            self.log.flush()?;
+            for entering in mem::take(&mut self.callers.entering) {
+                match entering {
+                    Entering::Hold { lease_ms, answer } => {
+                        self.callers.lease(false, lease_ms, self.barrier.now_ns(), answer)
+                    }
+                    Entering::Channel { slot, to, answer } => drop(answer.send(Ok(self.open_channel(slot, to).1))),
+                }
+            }
+        }
+        Ok(enter | self.serve_forks()?)
+    }
+
+    pub(super) fn open_channel(&mut self, slot: usize, to: ChannelTarget) -> (u64, (ChannelInput, ChannelOutput)) {
+        self.callers.last_id += 1;
+        let id = self.callers.last_id;
+        let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
+        self.callers.channels.insert(id, channel);
+        self.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::Open { channel: id, to });
+        (id, (input, output))
+    }
+
+    pub(super) fn act_on_channel(&mut self, id: u64, act: ChannelAct) {
+        let Some(channel) = self.callers.channels.get_mut(&id) else { return };
+        let inbox = &mut self.members[channel.slot].inbox;
+        let message = match &act {
+            ChannelAct::Input(bytes) => {
+                channel.input_bytes += bytes.len() as u32;
+                ToGuest::Input { channel: id, bytes }
+            }
+            ChannelAct::InputEnd => ToGuest::InputEnd { channel: id },
+            &ChannelAct::Taken(bytes) => {
+                channel.output_bytes -= bytes;
+                ToGuest::Credit { channel: id, bytes }
+            }
+            ChannelAct::Close => {
+                self.callers.channels.remove(&id);
+                ToGuest::Close { channel: id }
+            }
+        };
+        inbox.push(self.barrier.now_ns(), &message);
+    }
+}

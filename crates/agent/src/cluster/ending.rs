@@ -1,0 +1,118 @@
+//! The end of a part: its results, its last files and its record.
+
+use super::{Cluster, Flow, member::Power};
+use crate::{
+    ChannelEvent, ChannelTarget, Command, Reply, State,
+    capture::Results,
+    course::Ending,
+    part::{ChannelAct, Desk, Request},
+    peer::Peers,
+    testimony::add_notice,
+};
+use lockstep_barrier::Event;
+use lockstep_record::Outcome;
+use std::sync::atomic::Ordering;
+
+/// A kernel that takes this many turns in a row to read files without a word is stuck.
+const MAX_SILENT_TURNS: u32 = 1000;
+
+impl Cluster {
+    pub(super) fn end(mut self, mut ending: Ending, desk: &Desk) {
+        if ending.outcome != Outcome::ClusterFailed
+            && let Err(failure) = self.wind_down()
+        {
+            ending = failure;
+        }
+        // A verdict rests on the warps before it, so it does not leave unless they are durable.
+        if let Err(error) = self.close_log().and_then(|()| self.write_out())
+            && ending.outcome != Outcome::ClusterFailed
+        {
+            ending = error.into();
+        }
+        let _ = self.set_running(false);
+        let (status, mut record) = (self.status(), Box::new(self.snapshot()));
+        record.culprit = ending.culprit.map(|index| self.plan.names[usize::from(index)].clone());
+        (record.outcome, record.reason) = (Some(ending.outcome), ending.reason);
+
+        // Dropping the streams without a goodbye is what tells peers of a failure.
+        let peers = Some(self.into_peers()).filter(|_| ending.outcome != Outcome::ClusterFailed);
+        desk.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
+        desk.state.send_replace(State::Ended(record.clone()));
+        peers.into_iter().for_each(Peers::close);
+        while !desk.mailbox.removed.load(Ordering::Relaxed) {
+            for request in desk.requests.try_iter() {
+                match request {
+                    Request::Command(Command::Status, answer) => drop(answer.send(Ok(Reply::Status(status.clone())))),
+                    Request::Command(Command::Record, answer) => drop(answer.send(Ok(Reply::Record(record.clone())))),
+                    _ => {}
+                }
+            }
+            desk.mailbox.sleep([], None);
+        }
+    }
+
+    /// A failure can come between a warp and its logging, and the log is whole only with it.
+    fn close_log(&mut self) -> std::io::Result<()> {
+        while let Some(event) = self.barrier.next_event() {
+            if let Event::Warp(warp) = event {
+                self.log_warp(warp)?;
+            }
+        }
+        self.log.close()
+    }
+
+    /// Lets go of the guests, and of all else that an ended part does not need.
+    fn into_peers(self) -> Peers {
+        self.peers
+    }
+
+    /// Hears each member's last words, and collects its results.
+    fn wind_down(&mut self) -> Flow {
+        // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
+        let _ = self.send_messages();
+        let now_ns = self.barrier.now_ns();
+        for slot in 0..self.members.len() {
+            if matches!(self.members[slot].power, Power::Waiting { .. }) {
+                continue;
+            }
+            self.power_off(slot, false, now_ns)?;
+            let plan = self.plan.clone();
+            let spec = &plan.episode.members[usize::from(self.members[slot].record.index)];
+            let mut results = Results::new(self.folder.join("results").join(&spec.name));
+            for path in &spec.results {
+                self.log.flush()?;
+                if let Err(why) = self.collect(slot, path, &mut results)? {
+                    add_notice(&mut self.members[slot].record, now_ns, &format!("{path} was not collected: {why}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn collect(&mut self, slot: usize, path: &str, results: &mut Results) -> Flow<Result<(), String>> {
+        let (id, (_input, mut output)) = self.open_channel(slot, ChannelTarget::ReadFiles { path: path.to_owned() });
+        let mut silent_turns = 0;
+        let result = loop {
+            let stored = match output.events.try_recv() {
+                Ok(ChannelEvent::Closed(result)) => break result.map(drop),
+                Ok(ChannelEvent::File { path }) => results.begin(&path),
+                Ok(ChannelEvent::Output { bytes, .. }) => {
+                    self.act_on_channel(id, ChannelAct::Taken(bytes.len() as u32));
+                    results.write(&bytes)
+                }
+                Err(_) if silent_turns == MAX_SILENT_TURNS => break Err("its kernel did not answer".to_owned()),
+                Err(_) => {
+                    silent_turns += 1;
+                    self.still_turn(slot)?;
+                    continue;
+                }
+            };
+            silent_turns = 0;
+            if stored.is_err() {
+                break stored;
+            }
+        };
+        self.act_on_channel(id, ChannelAct::Close);
+        Ok(result)
+    }
+}

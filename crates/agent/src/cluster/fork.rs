@@ -1,0 +1,148 @@
+//! Copying a part that stands still.
+
+use super::{
+    Cluster, Flow,
+    callers::{Callers, expiry_after},
+    entropy,
+    member::Member,
+    start::{create_log, spawn},
+    upkeep::Upkeep,
+};
+use crate::{
+    CopySpec, Error, Part, State,
+    cores::Seat,
+    part::{Desk, ForkRequest},
+};
+use lockstep_device::ToGuest;
+use lockstep_record::EventKind;
+use std::{io, os::fd::AsFd};
+
+/// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
+const PRIVATE_SHARE: u64 = 8;
+
+impl Cluster {
+    /// Serves the forks whose stop this part has reached, and returns whether there were any.
+    pub(super) fn serve_forks(&mut self) -> Flow<bool> {
+        let (now_ns, pinned) = (self.barrier.now_ns(), self.course.is_pinned());
+        let ready = |fork: &ForkRequest| fork.clock_ns < now_ns || pinned || fork.answer.is_closed();
+        let Some(position) = self.callers.forks.iter().position(ready) else { return Ok(false) };
+        let ForkRequest { clock_ns, copies, lease_ms, answer } = self.callers.forks.remove(position);
+        let parts = if pinned && clock_ns == now_ns { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
+        // If the caller is gone, dropping the copies removes them.
+        let _ = answer.send(parts);
+        Ok(true)
+    }
+
+    /// The outer error ends the source. After the inner one it is as it was.
+    fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
+        if let Err(error) = self.check_fork(&specs) {
+            return Ok(Err(error));
+        }
+        for slot in 0..self.members.len() {
+            if !self.members[slot].guest.has_run() {
+                self.first_turn(slot)?;
+            }
+        }
+        let mut copies = Vec::new();
+        for spec in specs {
+            match self.copy(spec)? {
+                Ok(copy) => copies.push(copy),
+                Err(error) => return Ok(Err(Error::Host(format!("the fork failed: {error}")))),
+            }
+        }
+        let start = |(part, desk, mut copy): (Part, Desk, Self)| {
+            copy.upkeep.commit_by_real_ns = expiry_after(lease_ms);
+            spawn(desk, |_| Ok(copy))?;
+            Ok(part)
+        };
+        Ok(copies.into_iter().map(start).collect())
+    }
+
+    /// A kernel can copy itself only once it has started up. What waits for the member is kept for later.
+    fn first_turn(&mut self, slot: usize) -> Flow {
+        let member = &mut self.members[slot];
+        let kept = (std::mem::take(&mut member.inbox), member.busy_since_ns);
+        self.still_turn(slot)?;
+        let member = &mut self.members[slot].model;
+        (member.inbox, member.busy_since_ns) = kept;
+        Ok(())
+    }
+
+    fn check_fork(&self, specs: &[CopySpec]) -> Result<(), Error> {
+        for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
+            self.check_fault(&fault.action)?;
+        }
+        let mut copy_bytes = 0;
+        for Member { guest, .. } in &self.members {
+            copy_bytes += guest.memory.allocated_bytes()? + guest.processes.private_bytes()? / PRIVATE_SHARE;
+        }
+        let (needed_bytes, free_bytes) = (copy_bytes.saturating_mul(specs.len() as u64), free_memory_bytes());
+        if needed_bytes > free_bytes {
+            return Err(Error::NoRoom { needed_bytes, free_bytes });
+        }
+        Ok(())
+    }
+
+    fn copy(&self, spec: CopySpec) -> Flow<io::Result<(Part, Desk, Self)>> {
+        let (part, desk, mut copy) = match self.copy_without_members(&spec) {
+            Ok(made) => made,
+            Err(error) => return Ok(Err(error)),
+        };
+        let now_ns = self.barrier.now_ns();
+        for member in &self.members {
+            let guest = member.guest.fork(copy.log.page_file().as_fd(), copy.upkeep.core, &self.mailbox.removed);
+            let guest = guest.map_err(|why| member.lost(why))?;
+            let (guest, console) = match guest.and_then(|guest| Ok((guest, member.console.fork(&spec.folder)?))) {
+                Ok(made) => made,
+                Err(error) => return Ok(Err(error)),
+            };
+            copy.members.push(Member { guest, console, forked: true, model: member.model.clone() });
+        }
+        // Callers stay with the source, so to the copy they have hung up.
+        for (id, channel) in &self.callers.channels {
+            copy.members[channel.slot].inbox.push(now_ns, &ToGuest::Close { channel: *id });
+        }
+        self.stops.of_guests().for_each(|(order, waiter)| copy.ask(order, waiter));
+        if self.plan.part == 0 {
+            let text = spec.branch.map_or("forked".to_owned(), |branch| format!("forked for {}", branch.name));
+            copy.add_event(now_ns, EventKind::Fork, None, text);
+        }
+        Ok(Ok((part, desk, copy)))
+    }
+
+    fn copy_without_members(&self, spec: &CopySpec) -> io::Result<(Part, Desk, Self)> {
+        let position = self.barrier.position();
+        let (part, desk) = Part::new(State::Paused { clock_ns: position.now_ns })?;
+        let (log, loans) = create_log(&self.host, &spec.folder, position)?;
+        let mut callers = Callers::default();
+        callers.last_id = self.callers.last_id;
+        let copy = Self {
+            host: self.host.clone(),
+            plan: self.plan.clone(),
+            folder: spec.folder.clone(),
+            mailbox: desk.mailbox.clone(),
+            barrier: self.plan.barrier(&self.host, position),
+            peers: self.plan.connect(&self.host, &spec.cluster)?,
+            log,
+            loans,
+            course: self.course.fork(spec.branch.as_ref()),
+            network: self.network.fork(entropy()),
+            members: Vec::new(),
+            pcap: self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?,
+            record: self.cluster_record(),
+            turns: Default::default(),
+            stops: Default::default(),
+            callers,
+            upkeep: Upkeep::new(Seat::take(&self.host.0.cores)),
+        };
+        Ok((part, desk, copy))
+    }
+}
+
+/// What the machine, and the agent's control group if it has a limit, can still give.
+fn free_memory_bytes() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory_specifics(sysinfo::MemoryRefreshKind::nothing().with_ram());
+    let group_bytes = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
+    system.available_memory().min(group_bytes.unwrap_or(u64::MAX))
+}

@@ -1,0 +1,49 @@
+//! What a part says about itself.
+
+use super::Cluster;
+use crate::{MemberStatus, Status};
+use lockstep_record::{Event, EventKind, Record};
+
+const MAX_EVENTS: usize = 30_000;
+
+impl Cluster {
+    pub(super) fn add_event(&mut self, at_ns: u64, kind: EventKind, member: Option<u16>, text: String) {
+        if self.record.events.len() < MAX_EVENTS {
+            self.record.events.push(Event { at_ns, kind, member, text });
+        }
+    }
+
+    pub(super) fn status(&self) -> Status {
+        let position = self.barrier.position();
+        let members = self.members.iter().map(|member| MemberStatus {
+            index: member.record.index,
+            name: member.record.name.clone(),
+            state: member.state(),
+            exit_code: member.record.exit_code,
+            offset_ns: position.offset_ns,
+            memory_bytes: member.memory_bytes,
+        });
+        Status {
+            clock_ns: position.now_ns,
+            warps: position.seq,
+            offset_ns: position.offset_ns,
+            members: members.collect(),
+        }
+    }
+
+    /// The record so far, without the members' own.
+    pub(super) fn cluster_record(&self) -> Record {
+        let (mut record, position, stats) = (self.record.clone(), self.barrier.position(), self.barrier.stats());
+        (record.clock_ns, record.warps, record.skipped_ns) = (position.now_ns, position.seq, position.offset_ns);
+        record.wall_ns += self.upkeep.running_ns();
+        record.idle_ns += stats.idle_ns;
+        record.declined.merge(stats.declined);
+        record.pauses.merge(&stats.pauses);
+        record.cross_host_pauses.merge(&stats.cross_host_pauses);
+        record
+    }
+
+    pub(super) fn snapshot(&self) -> Record {
+        Record { members: self.members.iter().map(|member| member.record.clone()).collect(), ..self.cluster_record() }
+    }
+}

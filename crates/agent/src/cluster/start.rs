@@ -1,0 +1,128 @@
+//! Setting a part up, and the life of its thread.
+
+use super::{
+    Cluster, Flow, Home, Plan, entropy,
+    member::{Member, Model},
+    real_ns,
+    upkeep::Upkeep,
+};
+use crate::{
+    Host, PartSpec, State, WARPS_FOLDER,
+    capture::{Console, Pcap},
+    cores::{self, Seat},
+    course::{Course, Ending},
+    files,
+    guest::Guest,
+    network::Network,
+    part::{Desk, Mailbox},
+    peer::Peers,
+    warp_log::WarpLog,
+};
+use lockstep_barrier::{Barrier, Config, Mode, Position};
+use lockstep_device::{Mapped, WarpPage};
+use lockstep_episode::Warp;
+use lockstep_record::Record;
+use std::{io, num::NonZero, os::fd::AsFd, path::Path, sync::Arc};
+
+/// Starts the thread of a part, which `make` builds there.
+pub(crate) fn spawn(desk: Desk, make: impl FnOnce(Arc<Mailbox>) -> Flow<Cluster> + Send + 'static) -> io::Result<()> {
+    let life = move || match make(desk.mailbox.clone()) {
+        Ok(mut cluster) => {
+            let Err(ending) = cluster.run(&desk);
+            cluster.end(ending, &desk);
+        }
+        Err(Ending { outcome, reason, .. }) => {
+            desk.state.send_replace(State::Ended(Box::new(Record {
+                outcome: Some(outcome),
+                reason,
+                ..Record::default()
+            })));
+        }
+    };
+    std::thread::Builder::new().name("cluster".to_owned()).spawn(life).map(drop)
+}
+
+impl Plan {
+    pub(super) fn barrier(&self, host: &Host, start: Position) -> Barrier {
+        let mode = match self.episode.warp {
+            Warp::Off => Mode::Off,
+            Warp::Jump => Mode::Jump,
+            Warp::Slack { slack_ns } => Mode::Slack { late_ns: slack_ns },
+        };
+        let (hosts, flush_before_resume) = (self.hosts.len().max(1), host.0.flush_before_resume);
+        Barrier::new(Config { host: self.part.into(), hosts, mode, flush_before_resume, start }, real_ns())
+    }
+
+    pub(super) fn connect(&self, host: &Host, cluster: &str) -> io::Result<Peers> {
+        if self.hosts.len() <= 1 {
+            return Ok(Peers::none());
+        }
+        let network = host.0.network.as_ref().ok_or_else(|| io::Error::other("this agent has no link to others"))?;
+        Peers::connect(network, cluster, &self.hosts, self.part.into()).map_err(io::Error::other)
+    }
+}
+
+/// Makes a part's folder, and in it the warp log, with the page where guests write their own warps.
+pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Result<(WarpLog, Mapped<WarpPage>)> {
+    let log = WarpLog::create(&folder.join(WARPS_FOLDER), start, host.0.flush_before_resume)?;
+    let loans = Mapped::new(log.page_file())?;
+    Ok((log, loans))
+}
+
+impl Cluster {
+    pub(crate) fn boot(host: Host, spec: PartSpec, mailbox: Arc<Mailbox>) -> Flow<Self> {
+        let PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, folder } = spec;
+        let home = |(index, on): (usize, &u16)| match *on == part {
+            true => Home::Here { slot: placement[..index].iter().filter(|on| **on == part).count() },
+            false => Home::On { part: usize::from(*on) },
+        };
+        let homes = placement.iter().enumerate().map(home).collect();
+        let plan = Arc::new(Plan { names: episode.member_names(), episode, hosts, part, homes, epoch_ns });
+        let episode = &plan.episode;
+        let peers = plan.connect(&host, &cluster)?;
+        let (log, loans) = create_log(&host, &folder, Position::default())?;
+        let family = host.0.sandbox.family()?;
+        let seat = Seat::take(&host.0.cores);
+
+        // Members that start late are launched now too, so that a host that cannot run them says so at once.
+        let launch = |(index, member): (u16, &lockstep_episode::Member)| {
+            let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
+            let base = member.image.as_ref().map(files::local).transpose()?;
+            let files = tree.as_ref().map(|tree| tree.root());
+            let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), seat.core)?;
+            let (console, model) = (Console::new(&folder, member), Model::new(index, member, tree));
+            Ok(Member { guest, console, forked: false, model })
+        };
+        let here = (0..).zip(&episode.members).filter(|(index, _)| placement[usize::from(*index)] == part);
+        Ok(Self {
+            members: here.map(launch).collect::<io::Result<_>>()?,
+            barrier: plan.barrier(&host, Position::default()),
+            course: Course::new(episode, until_ns),
+            network: Network::new(episode.members.len(), episode.latency_ns, entropy()),
+            pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
+            record: Record { epoch_ns, ..Record::default() },
+            turns: Default::default(),
+            stops: Default::default(),
+            callers: Default::default(),
+            upkeep: Upkeep::new(seat),
+            host,
+            plan,
+            folder,
+            mailbox,
+            peers,
+            log,
+            loans,
+        })
+    }
+
+    fn run(&mut self, desk: &Desk) -> Flow<std::convert::Infallible> {
+        rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.upkeep.core])).map_err(io::Error::from)?;
+        // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
+        rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
+        self.set_running(!self.course.paused)?;
+        self.ask_next_tick();
+        loop {
+            self.advance(desk)?;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The chores that go by real time: watching guests' lives and memory, writing files out, and choosing a core.
+
+use super::{Cluster, Flow, real_ns};
+use crate::{
+    cores::{self, Seat},
+    course::Ending,
+};
+use lockstep_device::{NEVER, ToGuest, Yield};
+use lockstep_episode::units::format_size;
+use std::{io, sync::atomic::Ordering};
+
+const PERIOD_NS: u64 = 100_000_000;
+/// A member's memory is measured whenever it has run this long, which bounds how far it can get past its cap.
+const MEASURE_AFTER_NS: u64 = 10_000_000;
+/// What a guest's kernel may take for itself, beside the member's memory and disk.
+const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
+/// Output waits in memory until there is this much, or a caller asks.
+const WRITE_AFTER_BYTES: usize = 1 << 20;
+/// A hand-off takes a few microseconds, so one that took this long waited for the core.
+const SLOW_HANDOFF_NS: u64 = 200_000;
+
+pub(super) struct Upkeep {
+    pub due_real_ns: u64,
+    /// A fork's copy that is not committed by then is given up.
+    pub commit_by_real_ns: u64,
+    pub unwritten_bytes: usize,
+    pub core: usize,
+    /// Given up while the cluster is paused.
+    seat: Option<Seat>,
+    running_since_real_ns: Option<u64>,
+    /// Real time in guests' turns, and in waits for the core, since the last period.
+    busy_ns: u64,
+    waited_ns: u64,
+}
+
+impl Upkeep {
+    pub fn new(seat: Seat) -> Self {
+        Self {
+            due_real_ns: real_ns() + PERIOD_NS,
+            commit_by_real_ns: NEVER,
+            unwritten_bytes: 0,
+            core: seat.core,
+            seat: Some(seat),
+            running_since_real_ns: None,
+            busy_ns: 0,
+            waited_ns: 0,
+        }
+    }
+
+    /// The real time since the cluster last began to run, if it is running.
+    pub fn running_ns(&self) -> u64 {
+        self.running_since_real_ns.map_or(0, |since_ns| real_ns() - since_ns)
+    }
+}
+
+impl Cluster {
+    pub(super) fn keep_up(&mut self, real_ns: u64) -> Flow {
+        self.upkeep.due_real_ns = real_ns + PERIOD_NS;
+        if real_ns >= self.upkeep.commit_by_real_ns {
+            return Err(Ending::failure("the fork that made it was not completed"));
+        }
+        if let Some(ending) = self.members.iter().find_map(|member| Some(member.lost(member.guest.processes.death()?)))
+        {
+            return Err(ending);
+        }
+        self.update_gauges();
+        let contended = std::mem::take(&mut self.upkeep.waited_ns) > PERIOD_NS / 10;
+        self.upkeep.seat.take_if(|_| self.course.paused);
+        if self.upkeep.seat.as_mut().is_some_and(|seat| seat.rebalance(&self.host.0.cores, contended)) {
+            self.move_to_seat()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn update_gauges(&mut self) {
+        let (gauges, position) = (&self.mailbox.gauges, self.barrier.position());
+        gauges.clock_ns.store(position.now_ns, Ordering::Relaxed);
+        gauges.warps.store(position.seq, Ordering::Relaxed);
+        gauges.skipped_ns.store(position.offset_ns, Ordering::Relaxed);
+        gauges.busy_ns.fetch_add(std::mem::take(&mut self.upkeep.busy_ns), Ordering::Relaxed);
+        gauges.memory_bytes.store(self.members.iter().map(|member| member.memory_bytes).sum(), Ordering::Relaxed);
+    }
+
+    pub(super) fn set_running(&mut self, running: bool) -> io::Result<()> {
+        self.record.wall_ns += self.upkeep.running_ns();
+        self.upkeep.running_since_real_ns = running.then(real_ns);
+        self.update_gauges();
+        if running && self.upkeep.seat.is_none() {
+            self.upkeep.seat = Some(Seat::take(&self.host.0.cores));
+            self.move_to_seat()?;
+        }
+        Ok(())
+    }
+
+    fn move_to_seat(&mut self) -> io::Result<()> {
+        let Some(seat) = self.upkeep.seat.as_ref().filter(|seat| seat.core != self.upkeep.core) else { return Ok(()) };
+        self.upkeep.core = seat.core;
+        self.members.iter().try_for_each(|member| member.guest.processes.pin(seat.core))?;
+        Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[seat.core]))?)
+    }
+
+    /// `began_real_ns` is from just before the turn.
+    pub(super) fn after_turn(&mut self, slot: usize, began_real_ns: u64, end: &Yield) -> Flow {
+        // By the agent's own clock, so that a guest cannot put off being measured.
+        let took_ns = real_ns() - began_real_ns;
+        let handoffs_ns = took_ns.saturating_sub(end.host_yielded_ns.saturating_sub(end.host_woke_ns));
+        let waited_ns = if handoffs_ns > SLOW_HANDOFF_NS { handoffs_ns } else { 0 };
+        self.upkeep.waited_ns += waited_ns;
+        self.upkeep.busy_ns += took_ns - waited_ns;
+        self.members[slot].unmeasured_ns += took_ns;
+        if self.members[slot].unmeasured_ns >= MEASURE_AFTER_NS {
+            self.enforce_memory_cap(slot)?;
+        }
+        Ok(())
+    }
+
+    fn enforce_memory_cap(&mut self, slot: usize) -> Flow {
+        let member = &mut self.members[slot];
+        let spec = &self.plan.episode.members[usize::from(member.record.index)];
+        let (private_bytes, file_bytes) =
+            (member.guest.processes.private_bytes()?, member.guest.memory.allocated_bytes()?);
+        (member.memory_bytes, member.unmeasured_ns) = (private_bytes + file_bytes, 0);
+        // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
+        let whole_cap_bytes = spec.memory_bytes + spec.disk_bytes + KERNEL_ALLOWANCE_BYTES;
+        if member.memory_bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES {
+            return Err(member.lost(format_args!("it took {}, far past its caps", format_size(member.memory_bytes))));
+        }
+        if private_bytes > spec.memory_bytes || member.memory_bytes > whole_cap_bytes {
+            member.inbox.push(self.barrier.now_ns(), &ToGuest::OutOfMemory);
+        }
+        Ok(())
+    }
+
+    /// Makes the part's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.
+    pub(super) fn write_out(&mut self) -> io::Result<()> {
+        self.log.flush()?;
+        self.upkeep.unwritten_bytes = 0;
+        let consoles = self.members.iter_mut().flat_map(|member| &mut member.console.spools);
+        consoles.chain(self.pcap.as_mut().map(|pcap| &mut pcap.spool)).try_for_each(|spool| spool.flush())
+    }
+
+    pub(super) fn write_out_if_much(&mut self) -> io::Result<()> {
+        if self.upkeep.unwritten_bytes >= WRITE_AFTER_BYTES { self.write_out() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,116 @@
+//! Chooses a core for each running part, together with the other agents on the machine.
+//!
+//! A part claims a seat on its core by binding an abstract socket name, which the host frees however the agent ends.
+//! Every core's first seat is taken before any second one. Claims guide placement only, so nothing else rests on them.
+
+use rustix::{
+    fd::OwnedFd,
+    net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
+    thread::{self, CpuSet},
+};
+use std::io;
+
+/// Past this many parts on every core, it no longer matters where one more goes.
+const SEATS_PER_CORE: usize = 16;
+
+/// The cores that the agent may use.
+pub fn allowed() -> io::Result<Vec<usize>> {
+    let set = thread::sched_getaffinity(Some(rustix::process::getpid()))?;
+    Ok((0..CpuSet::MAX_CPU).filter(|core| set.is_set(*core)).collect())
+}
+
+pub fn set_of(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core));
+    set
+}
+
+pub struct Seat {
+    pub core: usize,
+    /// How many parts had the core first.
+    row: usize,
+    _claim: Option<OwnedFd>,
+    /// Each core's idle ticks at the last look, if this core was contended then.
+    idle_ticks: Vec<(usize, u64)>,
+}
+
+impl Seat {
+    /// Takes the best free seat. Among equals it prefers the thread's present core, which the host chose as quiet.
+    pub fn take(cores: &[usize]) -> Self {
+        let here = thread::sched_getcpu();
+        let (below, from_here) = cores.split_at(cores.partition_point(|core| *core < here));
+        let cores = [from_here, below].concat();
+        let standing = || Self { core: cores[0], row: SEATS_PER_CORE, _claim: None, idle_ticks: Vec::new() };
+        Self::first_free(&cores, SEATS_PER_CORE).unwrap_or_else(standing)
+    }
+
+    fn first_free(cores: &[usize], rows: usize) -> Option<Self> {
+        // A stream socket that never listens: nobody can connect or send to it.
+        let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
+        let mut seats = (0..rows).flat_map(|row| cores.iter().map(move |core| (row, *core)));
+        let (row, core) = seats.find(|(row, core)| {
+            let name = SocketAddrUnix::new_abstract_name(format!("lockstep/core/{core}/{row}").as_bytes());
+            name.and_then(|name| net::bind(&socket, &name)).is_ok()
+        })?;
+        Some(Self { core, row, _claim: Some(socket), idle_ticks: Vec::new() })
+    }
+
+    /// Moves to a better seat if the part has been kept waiting for its core, and says whether the core changed.
+    pub fn rebalance(&mut self, cores: &[usize], contended: bool) -> bool {
+        let before = std::mem::take(&mut self.idle_ticks);
+        if !contended {
+            return false;
+        }
+        let better = Self::first_free(cores, self.row).or_else(|| {
+            self.idle_ticks = idle_ticks(&std::fs::read_to_string("/proc/stat").ok()?);
+            Self::first_free(&quiet_cores(&before, &self.idle_ticks, cores, self.core), self.row + 1)
+        });
+        better.is_some_and(|seat| std::mem::replace(self, seat).core != self.core)
+    }
+}
+
+fn idle_ticks(stat: &str) -> Vec<(usize, u64)> {
+    let parse = |line: &str| {
+        let mut fields = line.strip_prefix("cpu")?.split(' ');
+        Some((fields.next()?.parse().ok()?, fields.nth(3)?.parse().ok()?))
+    };
+    stat.lines().filter_map(parse).collect()
+}
+
+/// The allowed cores that were idle for clearly longer than `own` between two looks, the idlest first.
+fn quiet_cores(before: &[(usize, u64)], after: &[(usize, u64)], allowed: &[usize], own: usize) -> Vec<usize> {
+    const CLEARLY_TICKS: u64 = 5;
+    let gains = before.iter().zip(after).map(|((core, before), (_, after))| (after.saturating_sub(*before), *core));
+    let own_gain = gains.clone().find(|(_, core)| *core == own).map_or(0, |(gain, _)| gain);
+    let mut quiet: Vec<_> =
+        gains.filter(|(gain, core)| *gain >= own_gain + CLEARLY_TICKS && allowed.contains(core)).collect();
+    quiet.sort_unstable_by(|first, second| second.cmp(first));
+    quiet.into_iter().map(|(_, core)| core).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_spread_evenly_and_a_crowded_one_takes_a_freed_core() {
+        // Core numbers that no real part, and no other run of this test, competes for.
+        let cores = [0, 1].map(|nth| (1 << 32) + 2 * std::process::id() as usize + nth);
+        let [first, second, mut third] = [(); 3].map(|()| Seat::take(&cores));
+        assert_eq!([first.core, second.core, third.core], [cores[0], cores[1], cores[0]]);
+        assert!(!third.rebalance(&cores, true));
+        drop(second);
+        assert!(!third.rebalance(&cores, false));
+        assert!(third.rebalance(&cores, true));
+        assert_eq!(third.core, cores[1]);
+    }
+
+    #[test]
+    fn only_clearly_quieter_allowed_cores_are_worth_a_move() {
+        let stat = |idle: [u64; 5]| {
+            let lines = idle.iter().enumerate().map(|(core, idle)| format!("cpu{core} 1 2 3 {idle} 5\n"));
+            idle_ticks(&format!("cpu  1 2 3 4 5\n{}intr 9\n", lines.collect::<String>()))
+        };
+        assert_eq!(quiet_cores(&stat([100; 5]), &stat([101, 103, 107, 110, 110]), &[0, 1, 2, 3], 0), [3, 2]);
+    }
+}

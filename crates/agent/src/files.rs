@@ -1,0 +1,139 @@
+//! Lays out members' `files` at their guest paths, for the sandbox to show read-only.
+
+use lockstep_episode::{GuestFile, Source};
+use std::{
+    collections::HashMap,
+    fs::{self, File, FileTimes, Permissions},
+    io,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError, Weak},
+};
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+type Key = Vec<(String, Source)>;
+
+/// Members with the same files share one tree, across clusters too, for as long as any of them lives.
+pub struct FileTrees {
+    folder: PathBuf,
+    trees: Mutex<HashMap<Key, Weak<FileTree>>>,
+}
+
+/// A private folder whose one entry is the tree.
+pub struct FileTree(TempDir);
+
+impl FileTrees {
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, trees: Mutex::default() }
+    }
+
+    pub fn get(&self, files: &[GuestFile]) -> io::Result<Arc<FileTree>> {
+        let lock = || self.trees.lock().unwrap_or_else(PoisonError::into_inner);
+        let key: Key = files.iter().map(|file| (file.path.clone(), file.source.clone())).collect();
+        if let Some(tree) = lock().get(&key).and_then(Weak::upgrade) {
+            return Ok(tree);
+        }
+        let private = Permissions::from_mode(0o700);
+        let tree = FileTree(tempfile::Builder::new().prefix("files-").permissions(private).tempdir_in(&self.folder)?);
+        tree.fill(files)?;
+        let (tree, mut trees) = (Arc::new(tree), lock());
+        trees.retain(|_, tree| tree.strong_count() > 0);
+        trees.insert(key, Arc::downgrade(&tree));
+        Ok(tree)
+    }
+}
+
+pub fn local(source: &Source) -> io::Result<&Path> {
+    match source {
+        Source::Local(path) => Ok(path),
+        Source::Stored(digest) => Err(io::Error::other(format!("the upload {digest} has not been fetched"))),
+    }
+}
+
+impl FileTree {
+    pub fn root(&self) -> PathBuf {
+        self.0.path().join("root")
+    }
+
+    fn fill(&self, files: &[GuestFile]) -> io::Result<()> {
+        let mut files: Vec<_> = files.iter().collect();
+        // What is laid inside another entry's folder comes after it, and wins.
+        files.sort_by_key(|file| file.path.len());
+        let mut folders = Vec::new();
+        for file in files {
+            let source = local(&file.source)?;
+            let failed = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", source.display()));
+            let source = source.canonicalize().map_err(failed)?;
+            let target = self.root().join(file.path.trim_start_matches('/'));
+            let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| *path != self.0.path()).collect();
+            parents.into_iter().rev().try_for_each(make_folder)?;
+            copy_tree(&source, &target, &mut folders).map_err(failed)?;
+        }
+        // Last and innermost first, since a folder's own mode may forbid filling it.
+        folders.into_iter().rev().try_for_each(|(path, mode)| fs::set_permissions(path, mode))
+    }
+}
+
+/// Removes a file or a link that an earlier entry left here, so that nothing is ever written through a link.
+fn clear(path: &Path) -> io::Result<()> {
+    if path.symlink_metadata().is_ok_and(|found| !found.is_dir()) { fs::remove_file(path) } else { Ok(()) }
+}
+
+fn make_folder(path: &Path) -> io::Result<()> {
+    clear(path)?;
+    fs::create_dir_all(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o755))
+}
+
+fn copy_tree(source: &Path, target: &Path, folders: &mut Vec<(PathBuf, Permissions)>) -> io::Result<()> {
+    for entry in WalkDir::new(source) {
+        let entry = entry?;
+        let below = entry.path().components().skip(source.components().count());
+        let (path, metadata) = (target.components().chain(below).collect::<PathBuf>(), entry.metadata()?);
+        clear(&path)?;
+        if metadata.is_dir() {
+            make_folder(&path)?;
+            folders.push((path, metadata.permissions()));
+        } else if metadata.is_symlink() {
+            std::os::unix::fs::symlink(fs::read_link(entry.path())?, path)?;
+        } else if metadata.is_file() {
+            fs::copy(entry.path(), &path)?;
+            File::open(path)?.set_times(FileTimes::new().set_modified(metadata.modified()?))?;
+        }
+    }
+    Ok(())
+}
+
+impl Drop for FileTree {
+    fn drop(&mut self) {
+        // A read-only folder cannot be emptied.
+        for folder in WalkDir::new(self.0.path()).into_iter().flatten().filter(|entry| entry.file_type().is_dir()) {
+            let _ = fs::set_permissions(folder.path(), Permissions::from_mode(0o700));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn modes_are_kept_nothing_is_written_through_a_link_and_the_tree_goes_with_its_last_user() {
+        let [sources, outside, scratch] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let (folder, script) = (sources.path().join("folder"), sources.path().join("script"));
+        fs::create_dir(&folder).unwrap();
+        std::os::unix::fs::symlink(outside.path(), folder.join("link")).unwrap();
+        fs::write(&script, "text").unwrap();
+        fs::set_permissions(&script, Permissions::from_mode(0o750)).unwrap();
+        let files = [("/app/link/run", script), ("/app", folder)]
+            .map(|(path, source)| GuestFile { path: path.to_owned(), source: Source::Local(source) });
+
+        let trees = FileTrees::new(scratch.path().to_owned());
+        let tree = trees.get(&files).unwrap();
+        assert!(Arc::ptr_eq(&tree, &trees.get(&files).unwrap()));
+        assert_eq!(tree.root().join("app/link/run").metadata().unwrap().permissions().mode() & 0o777, 0o750);
+        drop(tree);
+        assert_eq!([outside, scratch].map(|folder| fs::read_dir(&folder).unwrap().count()), [0, 0]);
+    }
+}

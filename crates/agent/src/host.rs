@@ -1,0 +1,61 @@
+//! What all the parts on one agent share.
+
+use crate::{Error, Part, PartSpec, State, cluster, cores, files::FileTrees, peer::Network};
+use lockstep_sandbox::Sandbox;
+use std::{io, path::PathBuf, sync::Arc};
+
+pub struct HostConfig {
+    /// Where members' `files` are laid out while they run. Clear it when the agent starts.
+    pub scratch: PathBuf,
+    /// Flush each warp's record before any guest runs. Without it, the flush comes before anything leaves the farm.
+    pub flush_before_resume: bool,
+    /// The streams to other agents. Without it, a cluster must be wholly on this host.
+    pub network: Option<Network>,
+}
+
+#[derive(Clone)]
+pub struct Host(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub sandbox: Sandbox,
+    pub file_trees: FileTrees,
+    pub cores: Vec<usize>,
+    pub network: Option<Network>,
+    pub flush_before_resume: bool,
+}
+
+impl Host {
+    pub fn new(config: HostConfig) -> io::Result<Self> {
+        Self::with_kernel(config, lockstep_image::KERNEL)
+    }
+
+    /// Runs another program in place of the guest kernel, to test how the agent takes a broken one.
+    pub fn with_kernel(config: HostConfig, kernel: &[u8]) -> io::Result<Self> {
+        std::fs::create_dir_all(&config.scratch)?;
+        Ok(Self(Arc::new(Shared {
+            sandbox: Sandbox::start(kernel)?,
+            file_trees: FileTrees::new(config.scratch),
+            cores: cores::allowed()?,
+            network: config.network,
+            flush_before_resume: config.flush_before_resume,
+        })))
+    }
+
+    /// Starts a part's thread and returns at once. A part that cannot boot ends as failed.
+    pub fn start(&self, spec: PartSpec) -> Result<Part, Error> {
+        check(&spec).map_err(Error::Refused)?;
+        let (part, desk) = Part::new(State::Running)?;
+        let host = self.clone();
+        cluster::spawn(desk, move |mailbox| cluster::Cluster::boot(host, spec, mailbox))?;
+        Ok(part)
+    }
+}
+
+fn check(spec: &PartSpec) -> Result<(), String> {
+    spec.episode.validate().map_err(|invalid| invalid.to_string())?;
+    let on_a_host = |part: &u16| usize::from(*part) < spec.hosts.len().max(1);
+    if spec.placement.len() != spec.episode.members.len() || !spec.placement.iter().chain([&spec.part]).all(on_a_host) {
+        return Err("the placement does not fit the members and the hosts".to_owned());
+    }
+    Ok(())
+}

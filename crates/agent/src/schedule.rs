@@ -1,0 +1,122 @@
+//! Which member takes the next turn, and on what terms. It does no I/O and reads no clock.
+//!
+//! Members share one core, so they share one clock's worth of computing. The rules keep that from showing: short bursts
+//! run whole and on time, and only sustained computing is sliced.
+
+use lockstep_device::NEVER;
+
+/// How far one member's turn may take the clock past another's unserved timer or packet.
+pub const LAG_NS: u64 = 50_000;
+/// How long a freshly woken member may run on with the clock held, so that its burst is not cut in two.
+pub const GRACE_NS: u64 = 250_000;
+/// A computing member goes ahead of timers and packets once it has waited this long, so that they cannot starve it.
+const PATIENCE_NS: u64 = 2_000_000;
+
+/// What one member wants of the core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// Its earliest timer, or the arrival of its oldest unread message.
+    pub due_ns: u64,
+    /// When its last turn ended, if it was still computing then.
+    pub busy_since_ns: Option<u64>,
+}
+
+impl Demand {
+    pub const NONE: Self = Self { due_ns: NEVER, busy_since_ns: None };
+
+    fn wants_core(self, now_ns: u64) -> bool {
+        self.busy_since_ns.is_some() || self.due_ns <= now_ns
+    }
+
+    /// The lowest goes first.
+    fn rank_ns(self) -> u64 {
+        self.due_ns.min(self.busy_since_ns.map_or(NEVER, |since_ns| since_ns + PATIENCE_NS))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// The member's place among the demands.
+    pub slot: usize,
+    /// Always after the present, so that the member's programs get to run.
+    pub limit_ns: u64,
+    pub grace_ns: u64,
+    /// The earliest timer of anyone else if they are all idle, and zero if not.
+    pub lend_until_ns: u64,
+}
+
+/// Chooses a turn. `own_deadline_ns` is the agent's earliest timer, and `grace_ns` is what a fresh member gets.
+pub fn choose(
+    demands: impl Iterator<Item = Demand> + Clone,
+    now_ns: u64,
+    own_deadline_ns: u64,
+    grace_ns: u64,
+) -> Option<Turn> {
+    let wanting = demands.clone().enumerate().filter(|(_, demand)| demand.wants_core(now_ns));
+    let (slot, chosen) = wanting.min_by_key(|(_, demand)| demand.rank_ns())?;
+    let (mut others_due_ns, mut others_busy) = (own_deadline_ns, false);
+    for (_, other) in demands.enumerate().filter(|(other, _)| *other != slot) {
+        others_due_ns = others_due_ns.min(other.due_ns);
+        others_busy |= other.wants_core(now_ns);
+    }
+    let grace_ns = if chosen.busy_since_ns.is_some() { 0 } else { grace_ns };
+    // Without grace, the member needs some room on the clock to do anything at all.
+    let least_ns = now_ns + if grace_ns == 0 { LAG_NS } else { 1 };
+    let limit_ns = others_due_ns.saturating_add(LAG_NS).max(least_ns);
+    Some(Turn { slot, limit_ns, grace_ns, lend_until_ns: if others_busy { 0 } else { others_due_ns } })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    const NOW_NS: u64 = 10_000_000;
+
+    fn asleep(due_ns: u64) -> Demand {
+        Demand { due_ns, busy_since_ns: None }
+    }
+
+    fn computing(since_ns: u64) -> Demand {
+        Demand { due_ns: NEVER, busy_since_ns: Some(since_ns) }
+    }
+
+    fn turn(demands: &[Demand]) -> Option<Turn> {
+        choose(demands.iter().copied(), NOW_NS, NEVER, GRACE_NS)
+    }
+
+    #[test]
+    fn a_due_timer_goes_before_computing_and_gets_grace() {
+        let expected = Turn { slot: 1, limit_ns: NEVER, grace_ns: GRACE_NS, lend_until_ns: 0 };
+        assert_eq!(turn(&[computing(NOW_NS - 1_000_000), asleep(NOW_NS)]), Some(expected));
+    }
+
+    #[test]
+    fn computing_goes_round_robin_and_cannot_be_starved() {
+        assert_eq!(turn(&[computing(NOW_NS), computing(NOW_NS - 5)]).unwrap().slot, 1);
+        let starved = turn(&[asleep(NOW_NS), computing(NOW_NS - PATIENCE_NS - 1)]).unwrap();
+        assert_eq!(starved, Turn { slot: 1, limit_ns: NOW_NS + LAG_NS, grace_ns: 0, lend_until_ns: 0 });
+    }
+
+    fn demand() -> impl Strategy<Value = Demand> {
+        (NOW_NS - LAG_NS..NOW_NS + 4 * LAG_NS, proptest::option::weighted(0.2, 0..NOW_NS))
+            .prop_map(|(due_ns, busy_since_ns)| Demand { due_ns, busy_since_ns })
+    }
+
+    proptest! {
+        #[test]
+        fn no_turn_runs_far_past_anothers_timer_or_warps_while_another_has_work(
+            demands in proptest::collection::vec(demand(), 1..6),
+        ) {
+            let Some(turn) = turn(&demands) else {
+                assert!(demands.iter().all(|demand| !demand.wants_core(NOW_NS)));
+                return Ok(());
+            };
+            assert!(demands[turn.slot].wants_core(NOW_NS) && turn.limit_ns > NOW_NS);
+            for (_, other) in demands.iter().enumerate().filter(|(slot, _)| *slot != turn.slot) {
+                assert!(turn.limit_ns <= other.due_ns.max(NOW_NS) + LAG_NS);
+                assert!(turn.lend_until_ns <= if other.wants_core(NOW_NS) { 0 } else { other.due_ns });
+            }
+        }
+    }
+}

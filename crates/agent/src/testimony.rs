@@ -1,0 +1,96 @@
+//! Checks what a guest says, and keeps what goes in the record within bounds. It does no I/O.
+
+use lockstep_device::{
+    FromGuest, decode,
+    layout::{MAX_CHUNK_BYTES, MAX_PACKET_BYTES},
+};
+use lockstep_record::{MemberRecord, Notice};
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+const MAX_TEXT_BYTES: usize = 4096;
+const MAX_NOTICES: usize = 100;
+/// Past this many names of calls or threads, the rest are counted together.
+const MAX_NAMES: usize = 200;
+const OTHER_NAMES: &str = "(others)";
+
+/// Takes the next message off an outbox, unless no honest kernel would have sent it.
+///
+/// Stamps are moved into `turn_ns`. One can honestly be older, if its message waited for room in the outbox.
+pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) -> Option<FromGuest<'a>> {
+    let mut message = decode(outbox).ok()?;
+    let (length, most) = match message {
+        FromGuest::Packet { bytes, .. } => (bytes.len(), MAX_PACKET_BYTES),
+        FromGuest::Output { bytes, .. } | FromGuest::ChannelOutput { bytes, .. } => (bytes.len(), MAX_CHUNK_BYTES),
+        FromGuest::Fault { line: text, .. }
+        | FromGuest::Unsupported { call: text }
+        | FromGuest::Notice { text, .. }
+        | FromGuest::Trace { line: text, .. }
+        | FromGuest::Wakeups { owner: text, .. }
+        | FromGuest::ChannelFile { path: text, .. }
+        | FromGuest::Closed { result: Err(text), .. }
+        | FromGuest::Panic { text } => (text.len(), MAX_TEXT_BYTES),
+        _ => (0, 0),
+    };
+    if let FromGuest::Packet { sent_ns: at_ns, .. }
+    | FromGuest::Output { at_ns, .. }
+    | FromGuest::Notice { at_ns, .. }
+    | FromGuest::Trace { at_ns, .. } = &mut message
+    {
+        *at_ns = (*at_ns).min(*turn_ns.end()).max(*turn_ns.start());
+    }
+    (length <= most).then_some(message)
+}
+
+pub fn add_notice(record: &mut MemberRecord, at_ns: u64, text: &str) {
+    if record.notices.len() < MAX_NOTICES {
+        record.notices.push(Notice { at_ns, text: text.to_owned() });
+    }
+}
+
+/// The entry for a name that a guest chose.
+pub fn entry<'a, T: Default>(counts: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
+    let name = if counts.len() < MAX_NAMES || counts.contains_key(name) { name } else { OTHER_NAMES };
+    counts.entry(name.to_owned()).or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_device::{Stream, encode};
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn a_scribbled_outbox_gives_only_bounded_messages_from_this_turn(
+            stamp_ns: u64,
+            length in 0..2 * MAX_PACKET_BYTES,
+            scribbles in proptest::collection::vec((0..40usize, any::<u8>()), 0..4),
+        ) {
+            let (payload, mut outbox) = (vec![b'x'; length], Vec::new());
+            encode(&FromGuest::Output { stream: Stream::Stdout, at_ns: stamp_ns, bytes: b"hello" }, &mut outbox);
+            encode(&FromGuest::Notice { at_ns: stamp_ns, text: "crashed" }, &mut outbox);
+            encode(&FromGuest::Packet { to: 1, sent_ns: stamp_ns, bytes: &payload }, &mut outbox);
+            let size = outbox.len();
+            scribbles.iter().for_each(|(at, byte)| outbox[at % size] = *byte);
+            let (mut rest, mut accepted) = (&outbox[..], 0);
+            while let Some(message) = next_message(&mut rest, &(10..=20)) {
+                accepted += 1;
+                if let FromGuest::Packet { sent_ns: at_ns, bytes, .. } | FromGuest::Output { at_ns, bytes, .. } = message {
+                    assert!((10..=20).contains(&at_ns) && bytes.len() <= MAX_PACKET_BYTES);
+                }
+            }
+            assert!(!scribbles.is_empty() || accepted == 2 + usize::from(length <= MAX_PACKET_BYTES));
+        }
+    }
+
+    #[test]
+    fn endless_names_and_notices_take_bounded_room_and_lose_no_count() {
+        let mut record = MemberRecord::default();
+        for nth in 0..1000 {
+            *entry(&mut record.unsupported, &nth.to_string()) += 1;
+            add_notice(&mut record, nth, "again");
+        }
+        assert_eq!((record.unsupported.len(), record.notices.len()), (MAX_NAMES + 1, MAX_NOTICES));
+        assert_eq!(record.unsupported.values().sum::<u64>(), 1000);
+    }
+}
