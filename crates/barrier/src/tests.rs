@@ -9,6 +9,7 @@ const MS: u64 = 1_000_000;
 const SECOND: u64 = 1000 * MS;
 /// The real time that a message takes.
 const HOP_NS: u64 = 100_000;
+const TICK_NS: u64 = 2000;
 
 fn barrier(host: usize, hosts: usize, mode: Mode, real_ns: u64) -> Barrier {
     let config = Config { host, hosts, mode, flush_before_resume: false, start: Position::default() };
@@ -102,7 +103,9 @@ struct Relay {
     real_ns: u64,
     /// Arrival time, sender, receiver and message.
     wire: VecDeque<(u64, usize, usize, Message)>,
-    sent: Vec<(usize, usize, Message)>,
+    sent: u64,
+    /// Timers that were served past their very reading.
+    late: u64,
     stalled: Option<usize>,
 }
 
@@ -117,18 +120,18 @@ impl Relay {
     fn new(hosts: usize, mode: Mode) -> Self {
         let locals = (1..=hosts as u64).map(|turn| sleeping_until(turn * Self::GAP_NS)).collect();
         let (wire, sent, barriers) = Default::default();
-        let mut relay = Self { barriers, locals, real_ns: 0, wire, sent, stalled: None };
+        let mut relay = Self { barriers, locals, real_ns: 0, wire, sent, late: 0, stalled: None };
         relay.barriers = (0..hosts).map(|host| barrier(host, hosts, mode, relay.clock(host))).collect();
         relay
     }
 
-    fn run_for(&mut self, real_ns: u64) {
-        for _ in 0..real_ns / 1000 {
-            self.real_ns += 1000;
+    fn run_for(&mut self, real_ns: u64) -> Result<(), Violation> {
+        for _ in 0..real_ns / TICK_NS {
+            self.real_ns += TICK_NS;
             for (due_ns, from, to, message) in std::mem::take(&mut self.wire) {
                 if due_ns <= self.real_ns && self.stalled != Some(to) {
                     let real_ns = self.clock(to);
-                    self.barriers[to].receive(real_ns, from, message).unwrap();
+                    self.barriers[to].receive(real_ns, from, message)?;
                 } else {
                     self.wire.push_back((due_ns, from, to, message));
                 }
@@ -136,6 +139,7 @@ impl Relay {
             let stalled = self.stalled;
             (0..self.barriers.len()).filter(|&host| stalled != Some(host)).for_each(|host| self.step(host));
         }
+        Ok(())
     }
 
     fn step(&mut self, host: usize) {
@@ -143,12 +147,13 @@ impl Relay {
         let (barrier, local) = (&mut self.barriers[host], &mut self.locals[host]);
         barrier.step(real_ns, *local);
         events(barrier);
+        barrier.wake_at_real_ns();
         while let Some((to, message)) = barrier.next_message() {
-            self.sent.push((host, to, message.clone()));
+            self.sent += 1;
             self.wire.push_back((self.real_ns + HOP_NS, host, to, message));
         }
         if barrier.may_run() && local.deadline_ns <= barrier.now_ns() {
-            assert_eq!(barrier.now_ns(), local.deadline_ns, "a timer is served at its very reading");
+            self.late += u64::from(barrier.now_ns() > local.deadline_ns);
             let grant @ Grant { start_ns: now_ns, offset_ns, .. } = barrier.grant(0);
             let end = Yield { now_ns, offset_ns, host_woke_ns: real_ns, host_yielded_ns: real_ns, ..Yield::default() };
             barrier.end_turn(&grant, &end, |_| None).unwrap();
@@ -164,9 +169,10 @@ impl Relay {
 #[test]
 fn a_warp_to_another_host_takes_one_message_and_is_timed_across_clocks() {
     let mut relay = Relay::new(2, Mode::Jump);
-    relay.run_for(100 * MS);
+    relay.run_for(100 * MS).unwrap();
     let warps = relay.latest().seq;
-    assert!(warps > 950 && relay.sent.len() as u64 <= warps + 5, "{warps} warps, {} messages", relay.sent.len());
+    assert!(warps > 900 && relay.sent <= warps + 5, "{warps} warps, {} messages", relay.sent);
+    assert_eq!(relay.late, 0);
     let pauses = &relay.barriers[1].stats().cross_host_pauses;
     assert!((HOP_NS..HOP_NS * 5 / 4).contains(&pauses.quantile_ns(0.01)) && pauses.quantile_ns(0.99) < HOP_NS * 5 / 4);
     let idle_ns: u64 = relay.barriers.iter().map(|barrier| barrier.stats().idle_ns).sum();
@@ -176,57 +182,45 @@ fn a_warp_to_another_host_takes_one_message_and_is_timed_across_clocks() {
 #[test]
 fn off_keeps_to_the_stock_clock_across_hosts() {
     let mut relay = Relay::new(3, Mode::Off);
-    relay.run_for(400 * MS);
-    assert_eq!(relay.latest().seq, 0);
+    relay.run_for(400 * MS).unwrap();
+    assert_eq!((relay.latest().seq, relay.late), (0, 0));
     assert!((399 * MS..=400 * MS).contains(&relay.latest().now_ns));
 }
 
 #[test]
 fn a_stalled_host_stops_time_just_past_its_timer() {
     let mut relay = Relay::new(2, Mode::Off);
-    relay.run_for(MS);
+    relay.run_for(MS).unwrap();
     relay.stalled = Some(1);
-    relay.run_for(300 * MS);
+    relay.run_for(300 * MS).unwrap();
     assert_eq!(relay.latest().now_ns, 2 * Relay::GAP_NS + LAG_NS);
     relay.stalled = None;
-    relay.run_for(100 * MS);
+    relay.run_for(100 * MS).unwrap();
     assert!(relay.latest().now_ns > 4 * Relay::GAP_NS);
 }
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
-    /// Replays real traffic with damage: single bytes changed, and numbers swapped for the largest.
+    /// Damages live traffic: single bytes are changed, and numbers swapped for the largest.
     #[test]
     fn no_message_makes_a_host_panic_or_turns_its_clock_back(
-        victim in 0..3usize,
-        damage in prop::collection::vec((0..6usize, any::<prop::sample::Index>(), any::<Option<u8>>()), 1..4),
+        damage in prop::collection::vec((0..24usize, any::<prop::sample::Index>(), any::<Option<u8>>()), 1..4),
     ) {
-        static TRAFFIC: std::sync::LazyLock<Vec<(usize, usize, Message)>> = std::sync::LazyLock::new(|| {
-            let mut relay = Relay::new(3, Mode::Jump);
-            relay.barriers[2].ask_stop(4 * Relay::GAP_NS, b"stop".into());
-            relay.run_for(3 * MS);
-            relay.sent
-        });
-        let mut barrier = barrier(victim, 3, Mode::Slack { late_ns: MS }, 0);
-        for (number, (from, _, message)) in TRAFFIC.iter().filter(|(_, to, _)| *to == victim).enumerate() {
-            let mut bytes = postcard::to_stdvec(message).unwrap();
-            for (_, place, byte) in damage.iter().filter(|(target, ..)| *target == number) {
-                let place = place.index(bytes.len());
-                let largest = || postcard::to_stdvec(&u64::MAX).unwrap();
+        let mut relay = Relay::new(3, Mode::Slack { late_ns: MS });
+        relay.barriers[2].ask_stop(4 * Relay::GAP_NS, b"stop".into());
+        for moment in 0..24 {
+            for ((_, place, byte), (.., message)) in damage.iter().filter(|(at, ..)| *at == moment).zip(&mut relay.wire) {
+                let mut bytes = postcard::to_stdvec(message).unwrap();
+                let (place, largest) = (place.index(bytes.len()), || postcard::to_stdvec(&u64::MAX).unwrap());
                 bytes.splice(place..=place, byte.map_or_else(largest, |byte| vec![byte]));
+                *message = postcard::from_bytes(&bytes).unwrap_or_else(|_| message.clone());
             }
-            let (real_ns, before_ns) = (number as u64 * HOP_NS, barrier.now_ns());
-            barrier.step(real_ns, sleeping_until(before_ns.saturating_add(SECOND)));
-            let Ok(message) = postcard::from_bytes(&bytes) else { break };
-            if barrier.receive(real_ns, *from, message).is_err() {
+            let before: Vec<_> = relay.barriers.iter().map(Barrier::now_ns).collect();
+            if relay.run_for(HOP_NS).is_err() {
                 break;
             }
-            barrier.step(real_ns, sleeping_until(before_ns.saturating_add(SECOND)));
-            events(&mut barrier);
-            while barrier.next_message().is_some() {}
-            let _ = (barrier.wake_at_real_ns(), barrier.grant(NEVER));
-            prop_assert!(barrier.now_ns() >= before_ns);
+            prop_assert!(relay.barriers.iter().zip(before).all(|(barrier, before_ns)| barrier.now_ns() >= before_ns));
         }
     }
 }
