@@ -4,6 +4,7 @@
 //! one job to [`Cluster`], and this one has the loop that calls them.
 
 mod callers;
+mod crash;
 mod ending;
 mod fork;
 mod member;
@@ -110,12 +111,16 @@ impl Cluster {
         if self.mailbox.removed.load(Ordering::Relaxed) {
             return Err(Ending::failure("the cluster was removed"));
         }
+        self.receive_messages()?;
+        self.crash_point("receive");
         let real_ns = real_ns();
-        self.receive_messages(real_ns)?;
         let local = self.local();
         self.barrier.step(real_ns, local);
+        self.crash_point("decide");
         let moved = self.take_events(desk)?;
+        self.crash_point("log");
         self.send_messages()?;
+        self.crash_point("send");
         // These come here because the log now holds every warp that the barrier has made, so a flush covers them all.
         self.write_out_if_much()?;
         let disturbed = self.serve_callers()? | self.take_requests(desk)? | self.expire_leases(real_ns);
@@ -188,10 +193,11 @@ impl Cluster {
         self.log.append(warp)
     }
 
-    fn receive_messages(&mut self, real_ns: u64) -> Flow {
+    fn receive_messages(&mut self) -> Flow {
         let mut obeyed = Ok(());
         let received = self.peers.receive(|from, message| {
-            obeyed = obeyed.and_then(|()| self.barrier.receive(real_ns, from, message));
+            // Hosts compare their clocks by this reading, so it must be taken after the message has arrived.
+            obeyed = obeyed.and_then(|()| self.barrier.receive(real_ns(), from, message));
         });
         obeyed.map_err(Ending::failure)?;
         received.map_err(Ending::failure)

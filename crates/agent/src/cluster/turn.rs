@@ -43,6 +43,7 @@ impl Cluster {
 
         let woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
         let end = self.exchange(turn.slot, &grant)?;
+        self.crash_point("resume");
         let member = &mut self.members[turn.slot];
         self.barrier.end_turn(&grant, &end, |slot| self.loans.read(slot)).map_err(|lie| member.lost(lie))?;
 
