@@ -1,0 +1,234 @@
+//! Exactly which packets go when, and that no timer stays armed without need.
+
+mod support;
+
+use lockstep_netstack::{Error, Family, Marks, Protocol, Ready, Stack, State};
+use support::*;
+
+#[test]
+fn a_healthy_exchange_fires_no_timer_and_leaves_none() {
+    let mut pair = Pair::new(1);
+    let listener = pair.listen(1, |_| {});
+    let client = pair.dial(|_| {});
+    for side in [CLIENT, SERVER] {
+        pair.collect(side, true);
+        pair.deliver();
+    }
+    pair.send(CLIENT, client, b"ping");
+    pair.collect(CLIENT, true);
+    pair.deliver();
+    let server = pair.stacks[SERVER].accept(listener).unwrap();
+    assert_eq!(pair.read(SERVER, server, 9).unwrap(), b"ping");
+    pair.send(SERVER, server, b"pong!");
+    pair.run_for(0);
+    pair.expect(&["0 > S", "0 < S.", "0 > . 4", "0 < . 5", "0 > ."]);
+    pair.expect_silence();
+    assert_eq!(pair.timers_fired, 0);
+}
+
+#[test]
+fn a_silent_peer_gets_linuxs_syns() {
+    let mut pair = Pair::new(1);
+    pair.cut();
+    let client = pair.dial(|_| {});
+    pair.run_for(131 * SECOND - 1);
+    assert_eq!(pair.take_trace(), [0, 1, 2, 3, 4, 5, 7, 11, 19, 35, 67].map(|second| format!("{} > S", second * 1000)));
+    assert_eq!(pair.stacks[CLIENT].take_error(client), None);
+    pair.run_for(1);
+    assert_eq!(pair.stacks[CLIENT].take_error(client), Some(Error::TimedOut));
+    pair.expect_silence();
+}
+
+#[test]
+fn a_closed_port_refuses() {
+    let mut pair = Pair::new(1);
+    let client = pair.dial(|_| {});
+    pair.run_for(0);
+    pair.expect(&["0 > S", "0 < R."]);
+    assert_eq!(pair.stacks[CLIENT].connect(client, pair.now_ns, server_address()), Err(Error::Refused));
+    pair.expect_silence();
+}
+
+#[test]
+fn lost_data_is_probed_for_and_then_backed_off() {
+    let mut pair = Pair::new(1);
+    let [client, server] = pair.connect(|_| {});
+    pair.cut();
+    pair.send(CLIENT, client, b"x");
+    pair.run_for(2 * SECOND);
+    pair.heal();
+    pair.run_for(10 * SECOND);
+    pair.expect(&["0 > . 1", "204 > . 1", "408 > . 1", "816 > . 1", "1632 > . 1", "3264 > . 1", "3264 < ."]);
+    assert_eq!(pair.read(SERVER, server, 9).unwrap(), b"x");
+    pair.expect_silence();
+}
+
+#[test]
+fn a_hole_is_filled_without_a_timeout() {
+    let mut pair = Pair::new(1);
+    let [client, server] = pair.connect(|options| options.no_delay = true);
+    pair.cut();
+    pair.send(CLIENT, client, b"ab");
+    pair.collect(CLIENT, true);
+    pair.heal();
+    pair.send(CLIENT, client, b"c");
+    pair.run_for(0);
+    pair.expect(&["0 > . 2", "0 > . 1", "0 < .", "0 > . 2", "0 < ."]);
+    assert_eq!(pair.read(SERVER, server, 9).unwrap(), b"abc");
+    pair.expect_silence();
+}
+
+#[test]
+fn nagle_holds_short_segments_for_one_round_trip() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|_| {});
+    pair.link = Box::new(|| vec![10 * MS]);
+    (0..3).for_each(|_| pair.send(CLIENT, client, b"x"));
+    pair.run_for(SECOND);
+    pair.expect(&["0 > . 1", "10 < .", "20 > . 2", "30 < ."]);
+}
+
+#[test]
+fn acknowledgements_ride_with_regular_heartbeats() {
+    let mut pair = Pair::new(1);
+    let [out, back] = [(); 2].map(|()| pair.connect(|options| options.no_delay = true));
+    let beat = |pair: &mut Pair| {
+        pair.send(CLIENT, out[CLIENT], b"beat");
+        pair.collect(CLIENT, true);
+        pair.deliver();
+        pair.send(SERVER, back[SERVER], b"ok");
+        pair.run_for(100 * MS);
+        pair.take_trace()
+    };
+    assert_eq!(beat(&mut pair), ["0 > . 4", "0 < . 2", "0 < .", "0 > ."]);
+    (0..3).for_each(|_| drop(beat(&mut pair)));
+    // Each member now wakes once a beat.
+    assert_eq!(beat(&mut pair), ["400 > . 4", "400 > .", "400 < . 2", "400 < ."]);
+    assert_eq!(pair.timers_fired, 0);
+    pair.run_for(SECOND);
+    pair.expect(&["550 > ."]);
+    pair.expect_silence();
+}
+
+#[test]
+fn a_slow_conversation_is_acknowledged_at_once() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|options| options.no_delay = true);
+    for second in 0..10 {
+        pair.send(CLIENT, client, b"x");
+        pair.run_for(SECOND);
+        pair.expect(&[&format!("{} > . 1", second * 1000), &format!("{} < .", second * 1000)]);
+    }
+    assert_eq!(pair.timers_fired, 0);
+}
+
+#[test]
+fn a_simultaneous_close_ends_in_time_wait_with_no_timer() {
+    let mut pair = Pair::new(1);
+    let ends = pair.connect(|_| {});
+    for side in [CLIENT, SERVER] {
+        pair.stacks[side].close(ends[side], pair.now_ns);
+    }
+    pair.run_for(0);
+    pair.expect(&["0 > F.", "0 < F.", "0 > .", "0 < ."]);
+    pair.expect_silence();
+    let again = pair.stacks[SERVER].open(Family::V4, Protocol::Tcp);
+    let lapse_ns = pair.now_ns + 60 * SECOND;
+    assert_eq!(pair.stacks[SERVER].bind(again, lapse_ns - 1, server_address()), Err(Error::AddressInUse));
+    assert_eq!(pair.stacks[SERVER].bind(again, lapse_ns, server_address()), Ok(()));
+    assert_eq!(pair.stacks[CLIENT].summaries(lapse_ns).count(), 0);
+}
+
+#[test]
+fn a_restarted_peer_resets_an_old_connection() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|_| {});
+    pair.stacks[SERVER] = Stack::new(1, 2, 99);
+    pair.send(CLIENT, client, b"x");
+    pair.run_for(0);
+    pair.expect(&["0 > . 1", "0 < R"]);
+    assert_eq!(pair.read(CLIENT, client, 9), Err(Error::Reset));
+    assert_eq!(pair.stacks[CLIENT].send(client, pair.now_ns, b"x"), Err(Error::BrokenPipe));
+}
+
+#[test]
+fn a_restarted_client_can_reuse_its_port() {
+    let mut pair = Pair::new(1);
+    let [_, server] = pair.connect(|_| {});
+    let listener = pair.listen(1, |options| options.reuse_address = true);
+    let local = pair.stacks[SERVER].peer(server).unwrap();
+    pair.stacks[CLIENT] = Stack::new(0, 2, 99);
+    let client = pair.stacks[CLIENT].open(Family::V4, Protocol::Tcp);
+    pair.stacks[CLIENT].bind(client, pair.now_ns, local).unwrap();
+    assert_eq!(pair.stacks[CLIENT].connect(client, pair.now_ns, server_address()), Err(Error::InProgress));
+    pair.run_for(SECOND);
+    pair.expect(&["0 > S", "0 < .", "0 > R", "1000 > S", "1000 < S.", "1000 > ."]);
+    assert_eq!(pair.read(SERVER, server, 9), Err(Error::Reset));
+    assert!(pair.stacks[SERVER].accept(listener).is_ok());
+}
+
+#[test]
+fn keep_alive_probes_and_then_resets() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|_| {});
+    pair.set(CLIENT, client, |options| {
+        (options.keep_alive, options.keep_count) = (true, 2);
+        (options.keep_idle_ns, options.keep_interval_ns) = (10 * SECOND, SECOND);
+    });
+    pair.run_for(15 * SECOND);
+    pair.cut();
+    pair.run_for(100 * SECOND);
+    pair.expect(&["10000 > .", "10000 < .", "20000 > .", "21000 > .", "22000 > R."]);
+    assert_eq!(pair.read(CLIENT, client, 9), Err(Error::TimedOut));
+}
+
+#[test]
+fn an_orphan_gives_up_so_that_its_member_can_power_off() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|_| {});
+    pair.cut();
+    pair.send(CLIENT, client, b"x");
+    pair.stacks[CLIENT].close(client, pair.now_ns);
+    pair.run_for(100 * SECOND);
+    assert!(!pair.stacks[CLIENT].all_delivered());
+    pair.run_for(5 * SECOND);
+    assert!(pair.stacks[CLIENT].all_delivered());
+    pair.expect_silence();
+}
+
+#[test]
+fn a_full_backlog_ignores_syns_until_there_is_room() {
+    let mut pair = Pair::new(1);
+    let listener = pair.listen(0, |_| {});
+    pair.dial(|_| {});
+    pair.run_for(0);
+    pair.take_trace();
+    let waiting = pair.dial(|_| {});
+    pair.run_for(1500 * MS);
+    pair.stacks[SERVER].accept(listener).unwrap();
+    pair.run_for(SECOND);
+    pair.expect(&["0 > S", "1000 > S", "2000 > S", "2000 < S.", "2000 > ."]);
+    assert_eq!(pair.stacks[CLIENT].summary(waiting).state, State::Established);
+}
+
+#[test]
+fn an_acknowledgement_wakes_no_writer_that_had_room() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|_| {});
+    while pair.stacks[CLIENT].next_event().is_some() {}
+    pair.send(CLIENT, client, b"x");
+    pair.run_for(0);
+    assert_eq!(pair.stacks[CLIENT].next_event(), None);
+}
+
+#[test]
+fn a_datagram_to_a_closed_port_is_refused() {
+    let mut pair = Pair::new(1);
+    let id = pair.stacks[CLIENT].open(Family::V4, Protocol::Udp);
+    pair.stacks[CLIENT].connect(id, pair.now_ns, server_address()).unwrap();
+    pair.stacks[CLIENT].send_datagram(id, pair.now_ns, None, Marks::default(), b"x").unwrap();
+    pair.run_for(0);
+    pair.expect(&["0 > UDP", "0 < ICMP"]);
+    assert_eq!(pair.stacks[CLIENT].next_event(), Some((id, Ready::ERROR)));
+    assert_eq!(pair.stacks[CLIENT].receive_datagram(id, false), Err(Error::Refused));
+}
