@@ -1,110 +1,22 @@
-//! What a guest can do once it has taken over its kernel. `probe.c` makes whatever host call a test asks for.
+//! What a guest can do once it has taken over its kernel.
+
+mod probe;
 
 use libc::*;
-use lockstep_device::{Device, Mapped, Phase, layout::*};
-use lockstep_sandbox::{Family, Launch, MAX_FAMILY_PROCESSES, Member, MemoryFile, Sandbox};
+use lockstep_device::layout::*;
+use lockstep_sandbox::{MAX_FAMILY_PROCESSES, Sandbox};
+use probe::*;
 use rustix::process::{Pid, Signal};
 use std::{
     fs::{self, Permissions},
     io::{BufRead, BufReader},
-    os::{
-        fd::AsFd,
-        unix::{
-            fs::{PermissionsExt, symlink},
-            process::CommandExt,
-        },
+    os::unix::{
+        fs::{PermissionsExt, symlink},
+        process::CommandExt,
     },
     path::Path,
     process::{Command, Stdio},
-    sync::LazyLock,
-    time::{Duration, Instant},
 };
-
-const PATIENCE: Duration = Duration::from_secs(60);
-/// Where the probe maps the memory file, and the offsets in its `struct page`.
-const PAGE: i64 = 0x1000_0000;
-const ARGUMENTS: u64 = 8;
-const RESULT: u64 = 64;
-const TEXT: u64 = 72;
-/// The probe's orders, which share the device's phase word.
-const CALL: Phase = Phase::Guest;
-const BOMB: Phase = Phase::ForkFailed;
-
-static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let folder = tempfile::tempdir().unwrap();
-    fs::write(folder.path().join("probe.c"), include_str!("probe.c")).unwrap();
-    let flags = ["-O1", "-static", "-nostdlib", "-fno-stack-protector", "probe.c", "-o", "probe"];
-    assert!(Command::new("cc").args(flags).current_dir(&folder).status().unwrap().success());
-    fs::read(folder.path().join("probe")).unwrap()
-});
-
-fn family() -> Family {
-    Sandbox::start(&PROBE).unwrap().family().unwrap()
-}
-
-struct Probe {
-    member: Member,
-    memory: MemoryFile,
-}
-
-impl Probe {
-    fn start(family: &Family, base: Option<&Path>, files: Option<&Path>) -> Self {
-        let (memory, warp_page) = (MemoryFile::new().unwrap(), tempfile::tempfile().unwrap());
-        let launch = Launch { memory: &memory, warp_page: warp_page.as_fd(), base, files, cpu: None };
-        let member = family.launch(launch).unwrap();
-        member.await_processes(1, PATIENCE).unwrap();
-        Self { member, memory }
-    }
-
-    fn order(&self, order: Phase, words: &[i64]) -> Result<i64, String> {
-        let bytes: Vec<u8> = words.iter().chain(&[0; 7]).take(7).flat_map(|word| word.to_ne_bytes()).collect();
-        rustix::io::pwrite(&self.memory, &bytes, ARGUMENTS).unwrap();
-        let device = Mapped::<Device>::new(&self.memory).unwrap();
-        device.pass(order);
-        eventually(|| device.phase() == Ok(Phase::Agent) || self.member.death().is_some());
-        let mut result = [0; 8];
-        rustix::io::pread(&self.memory, &mut result, RESULT).unwrap();
-        self.member.death().map_or(Ok(i64::from_ne_bytes(result)), Err)
-    }
-
-    fn call(&self, number: c_long, arguments: &[i32]) -> Result<i64, String> {
-        let words: Vec<_> = [number].into_iter().chain(arguments.iter().map(|&word| word.into())).collect();
-        self.order(CALL, &words)
-    }
-
-    fn text(&self, text: &str) -> i32 {
-        rustix::io::pwrite(&self.memory, format!("{text}\0").as_bytes(), TEXT).unwrap();
-        (PAGE + TEXT as i64) as i32
-    }
-
-    fn can_read(&self, folder: i32, path: &str) -> bool {
-        self.call(SYS_openat, &[folder, self.text(path), O_RDONLY]).unwrap() >= 0
-    }
-
-    fn fork(&self) -> Self {
-        let (memory, warp_page) = (self.memory.copy().unwrap(), tempfile::tempfile().unwrap());
-        let member = self.member.fork(&memory, warp_page.as_fd(), None).unwrap();
-        self.order(Phase::Fork, &[]).unwrap();
-        member.await_processes(1, PATIENCE).unwrap();
-        Self { member, memory }
-    }
-
-    fn is_alive(&self) -> bool {
-        self.call(SYS_sched_yield, &[]) == Ok(0)
-    }
-
-    fn pid(&self) -> Pid {
-        self.member.processes().unwrap()[0]
-    }
-}
-
-fn eventually(mut done: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !done() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
-        std::thread::sleep(Duration::from_micros(200));
-    }
-}
 
 fn proc_file(pid: Pid, name: &str) -> std::path::PathBuf {
     format!("/proc/{}/{name}", pid.as_raw_pid()).into()
