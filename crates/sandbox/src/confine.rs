@@ -41,7 +41,7 @@ pub fn init(as_root: bool, empty: BorrowedFd) -> io::Result<()> {
         thread::set_thread_res_gid(group, group, group)?;
         thread::set_thread_res_uid(user, user, user)?;
     }
-    raw::unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS | UnshareFlags::NEWNET).doing("making namespaces")?;
+    raw::unshare(UnshareFlags::NEWUSER).doing("making a user namespace")?;
     process::fchdir(empty)?;
     process::chroot(".")?;
     let none = CapabilitySet::empty();
