@@ -1,0 +1,24 @@
+"""Drives Lockstep clusters from Python.
+
+Arguments and attributes in cluster time are seconds, unless their name ends in ``_ns``.
+"""
+
+from .cluster import Address, Cluster
+from .errors import ClusterEnded, LockstepError, LogTimeout
+from .farm import Farm
+from .models import Host, LogLine, MemberStatus, Report, Status, Warp
+
+__all__ = [
+    "Address",
+    "Cluster",
+    "ClusterEnded",
+    "Farm",
+    "Host",
+    "LockstepError",
+    "LogLine",
+    "LogTimeout",
+    "MemberStatus",
+    "Report",
+    "Status",
+    "Warp",
+]

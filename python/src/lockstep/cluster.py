@@ -1,0 +1,238 @@
+"""One cluster: its time, its faults, its output, and ways into it."""
+
+import contextlib
+import json
+import re
+import subprocess
+import threading
+import urllib.parse
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple, Self
+
+from .connection import Connection, background, program
+from .errors import ClusterEnded, LockstepError, LogTimeout
+from .models import LogLine, Report, Status, Warp
+
+# A test process that dies stops warps for at most this long.
+HOLD_LEASE_S = 20
+
+
+def nanoseconds(seconds: float) -> int:
+    return round(seconds * 1e9)
+
+
+class Address(NamedTuple):
+    """A local address that leads to a member's port."""
+
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+class Cluster:
+    """A cluster on a farm. As a context manager, it is removed at the end.
+
+    An idle cluster that runs free passes hours in a blink. So it starts paused, and every method but ``resume`` and
+    ``wait`` leaves a paused cluster paused: time passes only when the caller asks.
+    """
+
+    def __init__(self, connection: Connection, id: str, since_ns: int = 0) -> None:
+        self.id = id
+        self._connection = connection
+        self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
+        self._since_ns = since_ns
+
+    def __repr__(self) -> str:
+        return f"Cluster({self.id})"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.remove()
+
+    def _call(self, method: str, path: str = "", body: object = None) -> Any:
+        return self._connection.call(method, self._path + path, body)
+
+    def status(self) -> Status:
+        return Status.model_validate(self._call("GET"))
+
+    def remove(self) -> None:
+        """Ends the cluster and deletes its output, unless that has been done."""
+        try:
+            self._call("DELETE")
+        except LockstepError as error:
+            if error.kind != "not_found":
+                raise
+
+    def fork(self) -> "Cluster":
+        """A paused copy of the whole cluster, at the same time."""
+        (copy,) = self._call("POST", "/forks", {"count": 1, "paused": True})
+        return Cluster(self._connection, copy["id"], since_ns=copy["clock_ns"])
+
+    # Time
+
+    @property
+    def now(self) -> float:
+        return self.status().clock_ns / 1e9
+
+    def pause(self) -> Status:
+        return Status.model_validate(self._call("POST", "/pause"))
+
+    def resume(self) -> Status:
+        """Lets the cluster run free."""
+        return self._resume(until_ns=None)
+
+    def advance(self, seconds: float) -> Status:
+        """Runs for this much cluster time, and pauses."""
+        return _still_going(self._resume(self.status().clock_ns + nanoseconds(seconds)))
+
+    def advance_to(self, time: float) -> Status:
+        """Runs to this cluster time, and pauses."""
+        return _still_going(self._resume(nanoseconds(time)))
+
+    def wait(self) -> Report:
+        """Runs to the episode's verdict."""
+        if self.status().state == "paused":
+            self.resume()
+        return Report.model_validate(self._call("GET", "/wait")["report"])
+
+    def _resume(self, until_ns: int | None) -> Status:
+        return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
+
+    # Faults. Each returns once it is in force, with the cluster time of that.
+
+    def fault(self, action: str) -> float:
+        """Any action as an episode file has it, such as ``kill = "etcd0"``."""
+        self._since_ns = int(self._call("POST", "/faults", {"action": action})["clock_ns"])
+        return self._since_ns / 1e9
+
+    def kill(self, member: str, *, lose_unsynced: bool = False) -> float:
+        return self.fault(_keys(kill=member, lose_unsynced=lose_unsynced))
+
+    def restart(self, member: str, *, lose_unsynced: bool = False) -> float:
+        return self.fault(_keys(restart=member, lose_unsynced=lose_unsynced))
+
+    def freeze(self, member: str) -> float:
+        return self.fault(_keys(freeze=member))
+
+    def thaw(self, member: str) -> float:
+        return self.fault(_keys(thaw=member))
+
+    def partition(self, *sides: list[str]) -> float:
+        return self.fault(_keys(partition=sides))
+
+    def heal(self) -> float:
+        return self.fault(_keys(heal=True))
+
+    def link(self, source: str, to: str, *, latency: float = 0, loss: float = 0) -> float:
+        """Replaces the conditions of one direction."""
+        settings = {"from": source, "to": to, "latency": f"{nanoseconds(latency)}ns", "loss": loss}
+        return self.fault(f"link = {{ {_keys(**settings)} }}")
+
+    def slow_disk(self, member: str, *, flush: float) -> float:
+        return self.fault(f"disk = {{ {_keys(member=member, flush=f'{nanoseconds(flush)}ns')} }}")
+
+    # Output
+
+    def logs(self, member: str | None = None, *, since: float = 0) -> Iterator[LogLine]:
+        """What members have printed so far, merged in cluster time. A fork's output includes its source's."""
+        return self._logs(member, nanoseconds(since))
+
+    def _logs(self, member: str | None, since_ns: int) -> Iterator[LogLine]:
+        only = {} if member is None else {"member": member}
+        return map(LogLine.model_validate_json, self._connection.lines(f"{self._path}/logs", since_ns=since_ns, **only))
+
+    def warps(self) -> Iterator[Warp]:
+        return map(Warp.model_validate_json, self._connection.lines(f"{self._path}/warps"))
+
+    def wait_for_log(
+        self,
+        pattern: str | re.Pattern[str],
+        member: str | None = None,
+        *,
+        within: float = 60,
+        since: float | None = None,
+        step: float = 1,
+    ) -> LogLine:
+        """Advances until a line matches the regular expression, and pauses at most ``step`` after it.
+
+        Lines from before this object's fork or last fault do not count, unless ``since`` says otherwise.
+        """
+        since_ns = self._since_ns if since is None else nanoseconds(since)
+        status = self.status()
+        deadline_ns = status.clock_ns + nanoseconds(within)
+        if status.state == "running":
+            status = self.pause()
+        while True:
+            for line in self._logs(member, since_ns):
+                if re.search(pattern, line.text):
+                    return line
+            if _still_going(status).clock_ns >= deadline_ns:
+                raise LogTimeout(
+                    f"{member or 'no member'} printed {'no ' if member else ''}{pattern!r} within {within} s"
+                )
+            since_ns = max(since_ns, status.clock_ns)
+            status = self._resume(min(deadline_ns, status.clock_ns + max(1, nanoseconds(step))))
+
+    # Ways in
+
+    @contextlib.contextmanager
+    def hold(self) -> Iterator[None]:
+        """Runs the cluster on the stock clock for the length of the block, so that real clients can talk to it.
+
+        It raises at the end if the hold was lost, since a warp may then have cut across a request.
+        """
+        paused = _still_going(self.status()).state == "paused"
+        path = f"/holds/{self._call('POST', '/holds', {'lease_ms': HOLD_LEASE_S * 1000})['id']}"
+        done = threading.Event()
+
+        def renew() -> None:
+            while not done.wait(HOLD_LEASE_S / 4):
+                with contextlib.suppress(LockstepError):  # The release finds out whether the hold lasted.
+                    self._call("PUT", path)
+
+        threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
+        try:
+            if paused:
+                self.resume()
+            yield
+        finally:
+            done.set()
+            _still_going(self.pause() if paused else self.status())
+            self._call("DELETE", path)
+
+    @contextlib.contextmanager
+    def forward(self, member: str, port: int) -> Iterator[Address]:
+        """A local address that leads to a member's TCP port, under a hold for the length of the block."""
+        command = [program(), "forward", "--json", "--", self.id, f"{member}:{port}"]
+        with background(command, self._connection.env) as ready, self.hold():
+            host, local_port = ready["address"].rsplit(":", 1)
+            yield Address(host, int(local_port))
+
+    def exec(
+        self, member: str, command: Sequence[str], *, input: str = "", check: bool = True
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs a command in a member, under a hold. With ``check``, an exit code other than 0 raises."""
+        with self.hold():
+            output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
+        ran = json.loads(output)
+        done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])
+        if check and done.returncode:
+            error = subprocess.CalledProcessError(done.returncode, done.args, done.stdout, done.stderr)
+            error.add_note(done.stderr)
+            raise error
+        return done
+
+
+def _still_going(status: Status) -> Status:
+    if status.report:
+        raise ClusterEnded(status.report)
+    return status
+
+
+def _keys(**values: object) -> str:
+    """TOML keys. These values are written the same way in JSON."""
+    return ", ".join(f"{key} = {json.dumps(value)}" for key, value in values.items())

@@ -1,0 +1,108 @@
+"""The two ways to the farm: its HTTP API, and the ``lockstep`` program for files and byte streams."""
+
+import contextlib
+import json
+import os
+import shutil
+import ssl
+import subprocess
+from collections.abc import Iterator
+from typing import Any
+
+import httpx
+
+from .errors import LockstepError
+
+# A farm's certificate comes from its token, and has this name whatever its address.
+SERVER_NAME = "lockstep.invalid"
+
+
+def program() -> str:
+    found = shutil.which(os.environ.get("LOCKSTEP_BINARY", "lockstep"))
+    if found is None:
+        raise LockstepError("the lockstep program is not on the PATH; install it, or set LOCKSTEP_BINARY")
+    return found
+
+
+@contextlib.contextmanager
+def background(command: list[str], env: dict[str, str] | None = None) -> Iterator[Any]:
+    """Runs a command that serves, and gives the JSON line with which it says that it is ready."""
+    with subprocess.Popen(command, env=env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout
+            if not (line := process.stdout.readline()):
+                raise LockstepError(f"{' '.join(command)} exited with {process.wait()}; see its standard error")
+            yield json.loads(line)
+        finally:
+            process.terminate()
+
+
+class Connection:
+    def __init__(self, server: str, token: str) -> None:
+        self.env = os.environ | {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
+        self._servers = [url.strip().rstrip("/") for url in server.split(",")]
+        trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if "https:" in server:
+            trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
+        elif any(httpx.URL(url).host not in ("localhost", "127.0.0.1", "::1") for url in self._servers):
+            raise LockstepError(f"{server} is not on this machine, so it needs https://", "bad_input")
+        # Replies to `resume` and `wait` take as long as the cluster does.
+        timeout = httpx.Timeout(None, connect=5)
+        headers = {"Authorization": f"Bearer {token}"}
+        self._http = httpx.Client(headers=headers, verify=trust, timeout=timeout, trust_env=False)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def run(self, *args: str, input: bytes = b"") -> bytes:
+        """Runs the ``lockstep`` program against this farm, and gives its output."""
+        done = subprocess.run([program(), *args], env=self.env, input=input, capture_output=True)
+        if not done.stdout:
+            message = done.stderr.decode(errors="replace").strip()
+            with contextlib.suppress(ValueError):
+                message = json.loads(message)["error"]
+            raise LockstepError(message, "bad_input" if done.returncode == 2 else "unavailable")
+        return done.stdout
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        with self._send(method, path, json=body) as response:
+            return json.loads(response.read() or b"null")
+
+    def lines(self, path: str, **query: object) -> Iterator[bytes]:
+        """A reply's lines as they arrive. Only a newline ends one, whatever the text in it."""
+        with self._send("GET", path, params=query) as response:
+            rest = b""
+            for chunk in response.iter_bytes():
+                *whole, rest = (rest + chunk).split(b"\n")
+                yield from whole
+
+    @contextlib.contextmanager
+    def _send(self, method: str, path: str, **options: Any) -> Iterator[httpx.Response]:
+        try:
+            with contextlib.closing(self._reach(method, path, options)) as response:
+                if response.is_error:
+                    raise _refusal(response)
+                yield response
+        except httpx.HTTPError as error:
+            raise LockstepError(f"cannot reach the farm: {error}") from error
+
+    def _reach(self, method: str, path: str, options: dict[str, Any]) -> httpx.Response:
+        """Goes on to the next controller only if the request never left."""
+
+        def send() -> httpx.Response:
+            url, extensions = f"{self._servers[0]}/v1/{path}", {"sni_hostname": SERVER_NAME}
+            return self._http.send(self._http.build_request(method, url, extensions=extensions, **options), stream=True)
+
+        for _ in self._servers[1:]:
+            with contextlib.suppress(httpx.ConnectError, httpx.ConnectTimeout):
+                return send()
+            self._servers = self._servers[1:] + self._servers[:1]
+        return send()
+
+
+def _refusal(response: httpx.Response) -> LockstepError:
+    try:
+        body = json.loads(response.read())
+        return LockstepError(body["message"], body["kind"])
+    except (ValueError, KeyError):
+        return LockstepError(f"the server answered {response.status_code}: {response.text}", "internal")

@@ -1,0 +1,94 @@
+"""What the farm answers. Fields that a later farm adds are ignored."""
+
+from typing import Literal
+
+from pydantic import BaseModel
+
+
+class Pauses(BaseModel, frozen=True):
+    """The real time that warps took, in microseconds."""
+
+    p50: float
+    p99: float
+    max: float
+
+
+class Notice(BaseModel, frozen=True):
+    """A crash, a full disk or the like."""
+
+    at_ns: int
+    member: str
+    text: str
+
+
+class Report(BaseModel, frozen=True):
+    """How an episode went, as in ``report.json``."""
+
+    name: str
+    outcome: Literal["pass", "fail", "timeout", "cluster-failed"]
+    reason: str | None = None
+    culprit: str | None = None
+    attempts: int
+    cluster_seconds: float
+    wall_seconds: float
+    warps: int
+    idle_seconds: float
+    skipped_seconds: float
+    exit_codes: dict[str, int]
+    retries: list[str]
+    declined: dict[str, int]
+    pause_us: Pauses
+    cross_host_pause_us: Pauses
+    hosts: dict[str, str]
+    unsupported_calls: dict[str, dict[str, int]]
+    notices: list[Notice]
+
+
+class MemberStatus(BaseModel, frozen=True):
+    index: int
+    host: str
+    address: str
+    state: Literal["waiting", "running", "frozen", "off"]
+    offset_ns: int
+    exit_code: int | None = None
+
+
+class Status(BaseModel, frozen=True):
+    """A cluster at one moment. ``report`` is set once it has ended or failed."""
+
+    id: str
+    name: str
+    state: Literal["starting", "running", "paused", "ended", "failed"]
+    clock_ns: int
+    limit_ns: int
+    warps: int
+    members: dict[str, MemberStatus]
+    source: str | None = None
+    report: Report | None = None
+
+
+class LogLine(BaseModel, frozen=True):
+    at_ns: int
+    member: str
+    stream: Literal["stdout", "stderr"]
+    text: str
+
+    @property
+    def at(self) -> float:
+        return self.at_ns / 1e9
+
+    def __str__(self) -> str:
+        return f"{self.at:12.6f} {self.member} | {self.text}"
+
+
+class Warp(BaseModel, frozen=True):
+    seq: int
+    from_ns: int
+    to_ns: int
+
+
+class Host(BaseModel, frozen=True):
+    name: str
+    pid: int
+    state: Literal["up", "draining", "silent", "lost"]
+    clusters: int

@@ -1,0 +1,88 @@
+"""The pytest plugin: a cluster boots once, and each test gets a fork of its own."""
+
+import collections
+import contextlib
+import dataclasses
+import os
+from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
+
+import pytest
+
+from .cluster import Cluster
+from .errors import LockstepError
+from .farm import Farm
+
+LINES_SHOWN = 40
+_CLUSTER = pytest.StashKey[Cluster]()
+
+
+@dataclasses.dataclass(frozen=True)
+class _Prefix:
+    """The arguments of the ``episode`` mark. Tests with equal ones share a boot."""
+
+    file: Path
+    until: float = 0
+    setup: Callable[[Cluster], object] | None = None
+    spread: int | None = None
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    help = "how many agents the temporary farm has, when LOCKSTEP_SERVER names none (default: 1)"
+    parser.getgroup("lockstep").addoption("--lockstep-hosts", type=int, default=1, metavar="N", help=help)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line(
+        "markers",
+        "episode(file, until=0, setup=None, spread=None): the `cluster` fixture is a fork of this episode, "
+        "made after it has run to `until` seconds and been passed to `setup`",
+    )
+
+
+@pytest.fixture(scope="session")
+def lockstep_farm(pytestconfig: pytest.Config) -> Iterator[Farm]:
+    """The farm that LOCKSTEP_SERVER names, or else a temporary one."""
+    hosts = pytestconfig.getoption("--lockstep-hosts")
+    with Farm() if os.environ.get("LOCKSTEP_SERVER") else Farm.local(hosts) as farm:
+        yield farm
+
+
+@pytest.fixture(scope="session")
+def _lockstep_boot(lockstep_farm: Farm) -> Iterator[Callable[[_Prefix], Cluster]]:
+    booted: dict[_Prefix, Cluster] = {}
+
+    def boot(prefix: _Prefix) -> Cluster:
+        if prefix not in booted:
+            source = clusters.enter_context(lockstep_farm.start(prefix.file, until=prefix.until, spread=prefix.spread))
+            if prefix.setup:
+                prefix.setup(source)
+                source.pause()
+            booted[prefix] = source
+        return booted[prefix]
+
+    with contextlib.ExitStack() as clusters:
+        yield boot
+
+
+@pytest.fixture
+def cluster(request: pytest.FixtureRequest, _lockstep_boot: Callable[[_Prefix], Cluster]) -> Iterator[Cluster]:
+    """A paused fork, for this test alone, of the cluster that its ``episode`` mark names."""
+    mark = request.node.get_closest_marker("episode")
+    if mark is None:
+        pytest.fail('the cluster fixture needs a mark, such as @pytest.mark.episode("etcd.toml")', pytrace=False)
+    prefix = _Prefix(*mark.args, **mark.kwargs)
+    with _lockstep_boot(dataclasses.replace(prefix, file=(request.path.parent / prefix.file).resolve())).fork() as fork:
+        request.node.stash[_CLUSTER] = fork
+        yield fork
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Shows the cluster's last lines under a failed test."""
+    report = yield
+    if report.failed and report.when == "call" and _CLUSTER in item.stash:
+        with contextlib.suppress(LockstepError):
+            last = collections.deque(item.stash[_CLUSTER].logs(), maxlen=LINES_SHOWN)
+            report.sections.append(("Last lines of the cluster", "\n".join(map(str, last))))
+    return report
