@@ -1,8 +1,8 @@
 //! Who may do what to an inode.
 
-use super::awaited::process;
 use super::tree::{Attributes, Inode, now_ns};
 use crate::prelude::*;
+use crate::process;
 use linux_raw_sys::general::*;
 
 pub const READ: u32 = R_OK;

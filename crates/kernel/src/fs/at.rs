@@ -1,6 +1,5 @@
 //! The folder descriptor, path and `AT_` flags by which calls name a file.
 
-use super::awaited::process;
 use super::{
     anchor::inode_of,
     context::Context,
@@ -8,6 +7,7 @@ use super::{
     walk::{Last, Walk},
 };
 use crate::prelude::*;
+use crate::process;
 use linux_raw_sys::general::{AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
 /// The inode of a descriptor, even an `O_PATH` one, or the working folder for `AT_FDCWD`.

@@ -1,8 +1,8 @@
 //! Where a thread stands in the tree.
 
-use super::awaited::process;
 use super::{layout, tree::Inode};
 use crate::prelude::*;
+use crate::process;
 
 /// A root, a working folder and a umask. Threads share one under `CLONE_FS`.
 #[derive(Clone)]

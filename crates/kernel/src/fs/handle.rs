@@ -9,11 +9,10 @@ use super::{
 };
 use crate::{
     file::{File, OpenFile, Stat},
-    fs::awaited::process,
-    io::awaited as signal,
     machine,
     mm::Backing,
     prelude::*,
+    process, signal,
 };
 use linux_raw_sys::{general::*, ioctl::FIONREAD};
 

@@ -3,8 +3,8 @@
 use super::{anchor::Anchor, calls::contents::seal_command, tree::Inode};
 use crate::{
     file::{FdTable, OpenFile},
-    fs::awaited::process,
     prelude::*,
+    process,
     sched::{Events, NEVER, WaitQueue},
 };
 use core::ops::Range;

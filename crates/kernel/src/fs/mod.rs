@@ -7,7 +7,6 @@
 mod access;
 mod anchor;
 mod at;
-mod awaited;
 mod calls;
 mod context;
 mod generated;

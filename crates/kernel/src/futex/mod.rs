@@ -1,5 +1,88 @@
-//! Futexes.
+//! Futexes. Nothing runs between a check of the word and the sleep, so plain reads and writes are atomic enough.
 
-use crate::prelude::*;
+mod owned;
+mod table;
 
-pub const CALLS: &[&[Call]] = &[];
+pub(crate) use owned::leave_space;
+pub(crate) use table::FutexState;
+
+use crate::{
+    machine,
+    prelude::*,
+    sched::{NEVER, clock},
+    time::Timespec,
+};
+use linux_raw_sys::general::*;
+use table::{ANY, Key};
+
+pub const CALLS: &[&[Call]] = &[calls![__NR_futex => futex], owned::CALLS];
+
+/// The fourth argument is a timeout for some operations, and a second count for others.
+fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, other: Ptr<u32>, last: u32) -> Result {
+    let command = op & !(FUTEX_PRIVATE_FLAG | FUTEX_CLOCK_REALTIME);
+    let key_of = |word| Key::new(thread, word, op & FUTEX_PRIVATE_FLAG != 0);
+    let is_realtime = op & FUTEX_CLOCK_REALTIME != 0;
+    let deadline_ns = || -> Result<u64> {
+        let Some(timeout) = Ptr::<Timespec>::new(fourth).read_optional()? else { return Ok(NEVER) };
+        Ok(match command {
+            FUTEX_WAIT => timeout.to_ns()?.saturating_add(clock::now()),
+            _ if is_realtime || command == FUTEX_LOCK_PI => timeout.to_ns()?.saturating_sub(clock::epoch_ns()),
+            _ => timeout.to_ns()?.saturating_add(clock::boot_ns()),
+        })
+    };
+    // Linux wakes one waiter even when asked for none.
+    let at_least_one = |count: u32| (count as i32).max(1) as usize;
+    match command {
+        _ if is_realtime && !matches!(command, FUTEX_WAIT_BITSET | FUTEX_LOCK_PI2) => Err(Errno::ENOSYS),
+        FUTEX_WAIT_BITSET | FUTEX_WAKE_BITSET if last == 0 => Err(Errno::EINVAL),
+        FUTEX_WAIT | FUTEX_WAIT_BITSET => {
+            let (deadline_ns, key) = (deadline_ns()?, key_of(word)?);
+            expect(word, value)?;
+            match table::wait(thread, key, if command == FUTEX_WAIT { ANY } else { last }, deadline_ns) {
+                Err(Errno::ERESTARTSYS) if fourth != 0 => Err(Errno::ERESTARTNOHAND),
+                outcome => outcome.and(Ok(0)),
+            }
+        }
+        FUTEX_WAKE => Ok(table::wake(key_of(word)?, ANY, at_least_one(value))),
+        FUTEX_WAKE_BITSET => Ok(table::wake(key_of(word)?, last, at_least_one(value))),
+        FUTEX_REQUEUE | FUTEX_CMP_REQUEUE if (value as i32).min(fourth as i32) < 0 => Err(Errno::EINVAL),
+        FUTEX_REQUEUE | FUTEX_CMP_REQUEUE => {
+            let (from, to) = (key_of(word)?, key_of(other)?);
+            if command == FUTEX_CMP_REQUEUE {
+                expect(word, last)?;
+            }
+            Ok(table::wake(from, ANY, value as usize) + table::requeue(from, to, fourth as u32 as usize))
+        }
+        FUTEX_WAKE_OP => {
+            let (first, second) = (key_of(word)?, key_of(other)?);
+            let second_count = if operate(other, last)? { at_least_one(fourth as u32) } else { 0 };
+            Ok(table::wake(first, ANY, at_least_one(value)) + table::wake(second, ANY, second_count))
+        }
+        FUTEX_LOCK_PI | FUTEX_LOCK_PI2 => owned::lock(thread, word, key_of(word)?, Some(deadline_ns()?)),
+        FUTEX_TRYLOCK_PI => owned::lock(thread, word, key_of(word)?, None),
+        FUTEX_UNLOCK_PI => owned::unlock(thread, word, key_of(word)?),
+        _ => Err(machine::unsupported(&format!("futex operation {command}"), Errno::ENOSYS)),
+    }
+}
+
+fn expect(word: Ptr<u32>, value: u32) -> Result<()> {
+    if word.read()? == value { Ok(()) } else { Err(Errno::EAGAIN) }
+}
+
+/// Applies `FUTEX_WAKE_OP`'s packed operation to a word, and returns how its packed comparison came out.
+fn operate(word: Ptr<u32>, packed: u32) -> Result<bool> {
+    let (operand, bound) = ((packed as i32) << 8 >> 20, (packed as i32) << 20 >> 20);
+    let operand = if (packed >> 28) & FUTEX_OP_OPARG_SHIFT != 0 { 1 << (operand & 31) } else { operand };
+    let old = word.read()? as i32;
+    let new = match (packed >> 28) & 7 {
+        FUTEX_OP_SET => operand,
+        FUTEX_OP_ADD => old.wrapping_add(operand),
+        FUTEX_OP_OR => old | operand,
+        FUTEX_OP_ANDN => old & !operand,
+        FUTEX_OP_XOR => old ^ operand,
+        _ => return Err(Errno::ENOSYS),
+    };
+    word.write(&(new as u32))?;
+    let comparisons = [old == bound, old != bound, old < bound, old <= bound, old > bound, old >= bound];
+    comparisons.get((packed >> 24) as usize & 15).copied().ok_or(Errno::ENOSYS)
+}

@@ -1,7 +1,7 @@
 //! Closing, copying and configuring descriptors.
 
 use super::pipe;
-use crate::{file::OpenFile, io::awaited as fs, machine, prelude::*};
+use crate::{file::OpenFile, fs, machine, prelude::*};
 use linux_raw_sys::{general::*, ioctl};
 
 pub const CALLS: &[Call] = calls![
@@ -28,7 +28,7 @@ fn close_range(thread: &Thread, first: u32, last: u32, flags: u32) -> Result<()>
         return Err(Errno::EINVAL);
     }
     if flags & CLOSE_RANGE_UNSHARE != 0 {
-        fs::unshare_files(thread);
+        thread.unshare_files();
     }
     let files = thread.files();
     for fd in files.numbers().into_iter().filter(|fd| (first..=last).contains(&fd.unsigned_abs())) {

@@ -3,9 +3,9 @@
 use super::{anonymous_stat, install_anonymous};
 use crate::{
     file::{File, OpenFile, Stat},
-    io::awaited as signal,
     prelude::*,
     sched::{Events, NEVER, Subscription, WaitQueue, Watcher},
+    signal,
     time::{self, Timespec},
 };
 use linux_raw_sys::general::{

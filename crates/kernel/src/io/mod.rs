@@ -1,6 +1,5 @@
 //! Calls on any descriptor, and the files that belong to no disk or network.
 
-pub(crate) mod awaited;
 mod descriptors;
 mod epoll;
 mod eventfd;

@@ -3,10 +3,10 @@
 use super::no_offset;
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number},
-    io::awaited as signal,
     machine,
     prelude::*,
     sched::{Events, NEVER, WaitQueue},
+    signal,
 };
 use linux_raw_sys::{
     general::{O_ACCMODE, O_CLOEXEC, O_DIRECT, O_NONBLOCK, O_RDONLY, O_RDWR, O_WRONLY, S_IFIFO, SIGPIPE},

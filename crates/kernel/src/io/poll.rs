@@ -2,9 +2,9 @@
 
 use crate::{
     file::FdTable,
-    io::awaited as signal,
     prelude::*,
     sched::{self, Events, NEVER, Woken, clock},
+    signal,
     time::{self, Timespec, Timeval},
 };
 use linux_raw_sys::general::{POLLERR, POLLHUP, POLLIN, POLLNVAL, POLLOUT, POLLPRI};

@@ -179,7 +179,7 @@ impl SocketFile {
             Err(error) if kind != SOCK_STREAM || data.done() == before => {
                 let quiet = message.flags & MSG_NOSIGNAL != 0 || kind != SOCK_STREAM;
                 if error == Errno::EPIPE && !quiet && sched::current().owner::<Thread>().is_some() {
-                    crate::io::awaited::raise(SIGPIPE);
+                    crate::signal::raise(SIGPIPE);
                 }
                 Err(error)
             }

@@ -1,49 +1,47 @@
 //! Processes and threads.
+//!
+//! Process 1 is the kernel itself: it adopts orphans and reaps them at once. So a member's
+//! command is an ordinary process, without the special signal rules of an init.
 
-use crate::{
-    file::{FdTable, OpenFile},
-    prelude::*,
-};
+mod clone;
+mod credentials;
+mod exec;
+mod exit;
+mod groups;
+mod ids;
+mod launch;
+mod limits;
+mod loader;
+mod model;
+mod notices;
+mod pidfd;
+mod run;
+mod trace;
+mod usage;
+mod wait;
 
-pub const CALLS: &[&[Call]] = &[];
+pub use credentials::{Credentials, Ids};
+pub(crate) use exit::{kill, notify_parent};
+pub use groups::{in_group, is_orphaned};
+pub use launch::{Launch, kill_all, kill_session, launch, power_off};
+pub use limits::Limit;
+pub use loader::Program;
+pub use model::{INIT_PID, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
+pub use notices::kill_largest;
+pub(crate) use notices::report_crash;
+pub(crate) use pidfd::process_of_pidfd;
+pub use usage::{CpuClock, TICK_NS, cpu_clock_ns};
 
-pub struct Thread {
-    files: RefCell<Rc<FdTable>>,
-}
+use crate::prelude::*;
 
-impl Thread {
-    pub fn files(&self) -> Rc<FdTable> {
-        self.files.borrow().clone()
-    }
-}
-
-/// A command that the machine starts, in a session of its own, with the boot's environment and working folder.
-pub struct Launch {
-    /// The program is looked up in `PATH`.
-    pub command: Vec<String>,
-    /// `/dev/null` if there is none.
-    pub stdin: Option<Rc<OpenFile>>,
-    pub stdout: Rc<OpenFile>,
-    pub stderr: Rc<OpenFile>,
-    /// Gets the exit code once the process's files are closed: 128 plus the signal if
-    /// it was killed, or 127 after a line on `stderr` if it could not start.
-    pub on_exit: Box<dyn FnOnce(i32)>,
-}
-
-/// Starts a command and returns its process id. It may be called outside any task.
-pub fn launch(launch: Launch) -> u32 {
-    (launch.on_exit)(127);
-    0
-}
-
-/// Kills the session that a launch began.
-pub fn kill_session(_leader: u32) {}
-
-/// Kills every process. Each thread must end once it has been run, without returning to its program.
-pub fn kill_all() {}
-
-/// Forgets what is left after [`kill_all`], such as zombies and the next process id.
-pub fn power_off() {}
-
-/// Kills the process that uses the most memory, with a notice.
-pub fn kill_largest() {}
+pub const CALLS: &[&[Call]] = &[
+    clone::CALLS,
+    exec::CALLS,
+    exit::CALLS,
+    groups::CALLS,
+    ids::CALLS,
+    limits::CALLS,
+    pidfd::CALLS,
+    usage::CALLS,
+    wait::CALLS,
+];

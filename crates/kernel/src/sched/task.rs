@@ -5,7 +5,7 @@ use crate::{mm::AddressSpace, prelude::*};
 use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
 
-const SLICE_NS: u64 = 1_000_000;
+pub const SLICE_NS: u64 = 1_000_000;
 /// Names past this many share one account.
 const MAX_ACCOUNTS: usize = 256;
 
@@ -22,6 +22,8 @@ enum State {
     Runnable,
     Running,
     Blocked,
+    /// Runnable, but for [`Task::set_held`].
+    Held,
     Finished,
 }
 
@@ -48,6 +50,7 @@ pub struct Task {
     fiber: RefCell<Fiber>,
     state: Cell<State>,
     interrupted: Cell<bool>,
+    held: Cell<bool>,
     timeout: Timer,
     space: RefCell<Option<Rc<AddressSpace>>>,
     owner: RefCell<Option<Weak<dyn Any>>>,
@@ -80,6 +83,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             fiber: RefCell::new(Fiber::new(body)),
             state: Cell::new(State::Blocked),
             interrupted: Cell::new(false),
+            held: Cell::new(false),
             timeout: Timer::new(move || task.upgrade().iter().for_each(Task::time_out)),
             space: RefCell::new(None),
             owner: RefCell::new(None),
@@ -132,6 +136,18 @@ impl Task {
     #[inline]
     pub fn is_interrupted(&self) -> bool {
         self.interrupted.get()
+    }
+
+    /// While this is set the task does not run, and does not keep the guest busy. It is how a process stops.
+    pub fn set_held(self: &Rc<Self>, held: bool) {
+        self.held.set(held);
+        if !held && self.state.get() == State::Held {
+            self.enqueue();
+        }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held.get()
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -236,6 +252,10 @@ pub(crate) fn has_runnable(kind: TaskKind) -> bool {
 /// Returns false if none is runnable.
 pub(crate) fn run_next(kind: TaskKind) -> bool {
     let Some(task) = SCHEDULER.runnable[kind as usize].borrow_mut().pop_front() else { return false };
+    if task.is_held() {
+        task.state.set(State::Held);
+        return true;
+    }
     let started_ns = clock::recent();
     SCHEDULER.running_since_ns.set(started_ns);
     SCHEDULER.current.replace(Some(task.clone()));

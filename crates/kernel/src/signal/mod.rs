@@ -1,5 +1,28 @@
 //! Signals.
+//!
+//! A thread's task is marked as interrupted exactly while the thread has a signal to take or must
+//! end, and [`retarget`] restores that rule after each change. A stop interrupts nothing: it keeps
+//! the process's tasks off the CPU, so their waits go on with their original deadlines.
+
+mod calls;
+mod deliver;
+mod frame;
+mod info;
+mod send;
+mod set;
+mod signalfd;
+mod state;
+mod timers;
+
+pub use calls::with_mask;
+pub(crate) use deliver::{deliver, raise_fault};
+pub(crate) use frame::FRAME_BYTES;
+pub use info::Info;
+pub(crate) use send::retarget;
+pub use send::{raise, send, send_from_kernel, send_to_group};
+pub use set::{LAST_SIGNAL, SignalName, SignalSet};
+pub use state::{ProcessSignals, ThreadSignals};
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] = &[];
+pub const CALLS: &[&[Call]] = &[calls::CALLS, frame::CALLS, signalfd::CALLS, timers::CALLS];

@@ -1,5 +1,14 @@
-//! Facts about the machine.
+//! What a program can learn and set about its machine and its own place on it.
+
+mod identity;
+mod options;
+mod scheduling;
+
+pub(crate) use identity::power_off;
+pub use identity::{RELEASE, VERSION, domain_name, host_name};
+pub use options::Options;
+pub use scheduling::Scheduling;
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] = &[];
+pub const CALLS: &[&[Call]] = &[identity::CALLS, options::CALLS, scheduling::CALLS];

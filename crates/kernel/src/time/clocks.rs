@@ -2,9 +2,9 @@
 
 use super::{Timespec, Timeval};
 use crate::{
-    io::awaited as process,
     machine,
     prelude::*,
+    process,
     sched::{NEVER, clock},
 };
 use linux_raw_sys::general::{

@@ -2,8 +2,8 @@
 
 use super::{Clock, Timespec};
 use crate::{
-    io::awaited as process,
     prelude::*,
+    process,
     sched::{self, Woken, clock},
 };
 use linux_raw_sys::general::{

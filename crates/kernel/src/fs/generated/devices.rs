@@ -4,8 +4,8 @@ use super::{link, name_of, number_in};
 use crate::{
     entropy,
     file::File,
-    fs::awaited::pty,
     fs::tree::{Body, Generator, Name},
+    io::pty,
     prelude::*,
 };
 use linux_raw_sys::general::S_IFCHR;

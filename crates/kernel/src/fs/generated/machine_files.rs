@@ -4,7 +4,7 @@ use super::{
     Node::{self, Fixed, Folder, Link, Made},
     Table, text,
 };
-use crate::fs::awaited::system;
+use crate::system;
 use crate::{
     entropy,
     fs::{

@@ -1,7 +1,7 @@
 //! A terminal's `ioctl`s.
 
 use super::{End, discipline::Settings};
-use crate::{file::OpenFile, io::awaited as process, prelude::*};
+use crate::{file::OpenFile, prelude::*, process};
 use linux_raw_sys::{
     general::{O_CLOEXEC, O_NOCTTY, SIGWINCH, TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
     ioctl::*,

@@ -6,11 +6,10 @@ mod discipline;
 use super::no_offset;
 use crate::{
     file::{File, OpenFile, Stat},
-    io::awaited as process,
-    io::awaited as signal,
     prelude::*,
+    process,
     sched::{Events, NEVER, WaitQueue},
-    time,
+    signal, time,
 };
 use discipline::Discipline;
 use linux_raw_sys::general::{O_ACCMODE, O_NOCTTY, O_WRONLY, S_IFCHR, SIGCONT, SIGHUP};

@@ -1,0 +1,85 @@
+//! Futexes whose word names its owner: priority-inheriting and robust ones, and the word that a join waits on.
+
+use super::table::{self, ANY, Key};
+use crate::{prelude::*, process};
+use linux_raw_sys::general::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS, ROBUST_LIST_LIMIT};
+
+pub const CALLS: &[Call] = calls![
+    __NR_set_tid_address => set_tid_address,
+    __NR_set_robust_list => set_robust_list,
+    __NR_get_robust_list => get_robust_list,
+];
+
+/// The first entry, the distance from an entry to its word, and the entry that is being added or removed.
+type RobustHead = [usize; 3];
+
+/// With no deadline it only tries. Threads have no priorities to inherit, so this is a plain lock.
+pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline_ns: Option<u64>) -> Result {
+    loop {
+        let value = word.read()?;
+        match value & FUTEX_TID_MASK {
+            0 => return word.write(&(thread.tid() | value & FUTEX_OWNER_DIED)).and(Ok(0)),
+            owner if owner == thread.tid() => return Err(Errno::EDEADLK),
+            owner => process::find_thread(owner).ok_or(Errno::ESRCH)?,
+        };
+        word.write(&(value | FUTEX_WAITERS))?;
+        table::wait(thread, key, ANY, deadline_ns.ok_or(Errno::EAGAIN)?)?;
+    }
+}
+
+/// Every waiter tries again, and those that lose set the waiters bit again.
+pub(super) fn unlock(thread: &Thread, word: Ptr<u32>, key: Key) -> Result {
+    if word.read()? & FUTEX_TID_MASK != thread.tid() {
+        return Err(Errno::EPERM);
+    }
+    word.write(&0)?;
+    table::wake(key, ANY, usize::MAX);
+    Ok(0)
+}
+
+fn set_tid_address(thread: &Thread, word: Ptr<u32>) -> Result<u32> {
+    thread.futex.clear_on_exit.set(word);
+    Ok(thread.tid())
+}
+
+fn set_robust_list(thread: &Thread, head: usize, head_bytes: usize) -> Result<()> {
+    (head_bytes == size_of::<RobustHead>()).then(|| thread.futex.robust_list.set(head)).ok_or(Errno::EINVAL)
+}
+
+fn get_robust_list(thread: &Thread, tid: i32, head: Ptr<usize>, head_bytes: Ptr<usize>) -> Result<()> {
+    head.write(&thread.or_other(tid)?.futex.robust_list.get()).and(head_bytes.write(&size_of::<RobustHead>()))
+}
+
+/// Releases what the running thread holds in its memory, before it execs or ends.
+pub fn leave_space(thread: &Thread) {
+    let _ = release_robust_list(thread, thread.futex.robust_list.take());
+    let joined = thread.futex.clear_on_exit.replace(Ptr::NULL);
+    if !joined.is_null() {
+        let _ = store_and_wake(thread, joined, 0);
+    }
+}
+
+fn release_robust_list(thread: &Thread, head: usize) -> Result<()> {
+    let Some([first, offset, changing]) = Ptr::<RobustHead>::new(head).read_optional()? else { return Ok(()) };
+    // The low bit of a link marks a priority-inheriting futex.
+    let links = core::iter::successors(Some(first), |link| Ptr::<usize>::new(link & !1).read().ok());
+    let listed: Vec<_> = links.take_while(|link| link & !1 != head).take(ROBUST_LIST_LIMIT as usize).collect();
+    for link in listed.into_iter().chain([changing]).filter(|&link| link != 0) {
+        let word = Ptr::<u32>::new((link & !1).wrapping_add(offset));
+        match word.read()? {
+            value if value & FUTEX_TID_MASK == thread.tid() => {
+                store_and_wake(thread, word, value & FUTEX_WAITERS | FUTEX_OWNER_DIED)?;
+            }
+            // It ended between unlocking and waking.
+            0 => store_and_wake(thread, word, 0)?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn store_and_wake(thread: &Thread, word: Ptr<u32>, value: u32) -> Result<()> {
+    word.write(&value)?;
+    table::wake(Key::new(thread, word, false)?, ANY, usize::MAX);
+    Ok(())
+}

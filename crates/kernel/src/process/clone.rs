@@ -1,0 +1,187 @@
+//! Making threads and processes.
+
+use super::{
+    Process,
+    model::{self, Inheritance, MAX_THREADS},
+    pidfd,
+};
+use crate::{
+    fs, machine,
+    mm::AddressSpace,
+    prelude::*,
+    sched::{self, NEVER},
+    signal::LAST_SIGNAL,
+};
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![
+    __NR_clone => clone,
+    __NR_clone3 => clone3,
+    __NR_fork => |thread: &Thread| start(thread, Request::new(SIGCHLD)),
+    __NR_vfork => |thread: &Thread| start(thread, Request::new(CLONE_VM | CLONE_VFORK | SIGCHLD)),
+    __NR_unshare => unshare,
+];
+
+const NAMESPACES: u32 = CLONE_NEWNS
+    | CLONE_NEWCGROUP
+    | CLONE_NEWUTS
+    | CLONE_NEWIPC
+    | CLONE_NEWUSER
+    | CLONE_NEWPID
+    | CLONE_NEWNET
+    | CLONE_NEWTIME;
+
+/// Linux's `clone_args`.
+#[derive(FromBytes, IntoBytes)]
+#[repr(C)]
+struct Request {
+    flags: u64,
+    pidfd: Ptr<i32>,
+    child_tid: Ptr<u32>,
+    parent_tid: Ptr<u32>,
+    exit_signal: u64,
+    stack: u64,
+    stack_bytes: u64,
+    tls: u64,
+    chosen_ids: u64,
+    chosen_id_count: u64,
+    cgroup: u64,
+}
+
+impl Request {
+    /// From `clone`'s flags, whose low byte is the exit signal.
+    fn new(flags: u32) -> Self {
+        Self { flags: (flags & !CSIGNAL).into(), exit_signal: (flags & CSIGNAL).into(), ..Self::new_zeroed() }
+    }
+
+    /// Whether any of these flags is set.
+    fn has(&self, flags: impl Into<u64>) -> bool {
+        self.flags & flags.into() != 0
+    }
+
+    fn check(&self) -> Result<()> {
+        if self.has(NAMESPACES) || self.has(CLONE_INTO_CGROUP) || self.chosen_id_count > 0 {
+            return Err(machine::unsupported("clone with a new namespace, a cgroup or a chosen id", Errno::EINVAL));
+        }
+        let contradictory = (self.has(CLONE_THREAD) && (!self.has(CLONE_SIGHAND) || self.has(CLONE_PIDFD)))
+            || (self.has(CLONE_SIGHAND) && (!self.has(CLONE_VM) || self.has(CLONE_CLEAR_SIGHAND)))
+            || self.has(!(u64::from(u32::MAX) | CLONE_CLEAR_SIGHAND))
+            || self.exit_signal > LAST_SIGNAL.into();
+        if contradictory { Err(Errno::EINVAL) } else { Ok(()) }
+    }
+}
+
+fn clone(thread: &Thread, flags: u32, stack: u64, parent_tid: Ptr<u32>, child_tid: Ptr<u32>, tls: u64) -> Result<u32> {
+    if flags & CLONE_PIDFD != 0 && flags & CLONE_PARENT_SETTID != 0 {
+        return Err(Errno::EINVAL);
+    }
+    start(thread, Request { stack, parent_tid, child_tid, tls, pidfd: parent_tid.cast(), ..Request::new(flags) })
+}
+
+fn clone3(thread: &Thread, from: Addr, len: usize) -> Result<u32> {
+    if len < CLONE_ARGS_SIZE_VER0 as usize {
+        return Err(Errno::EINVAL);
+    }
+    let mut request = Request::new_zeroed();
+    let known = len.min(size_of::<Request>());
+    if len > PAGE || from.at(known).read_vec(len - known)?.iter().any(|&byte| byte != 0) {
+        return Err(Errno::E2BIG);
+    }
+    from.read_slice(&mut request.as_mut_bytes()[..known])?;
+    if (request.stack == 0) != (request.stack_bytes == 0) {
+        return Err(Errno::EINVAL);
+    }
+    start(thread, request)
+}
+
+fn start(thread: &Thread, request: Request) -> Result<u32> {
+    request.check()?;
+    if model::thread_count() >= MAX_THREADS {
+        return Err(Errno::EAGAIN);
+    }
+    let inheritance = inherit(thread, &request)?;
+    let tid = model::new_id();
+    let process = if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, tid, &request)? };
+    let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
+    let child = Thread::spawn(tid, process, inheritance, move |_| _ = told.write_optional(&tid));
+    child.scheduling.set(thread.scheduling.get().for_child());
+    child.signals.inherit(&thread.signals, !request.has(CLONE_VM) || request.has(CLONE_VFORK));
+    if request.has(CLONE_CHILD_CLEARTID) {
+        child.futex.clear_on_exit.set(request.child_tid);
+    }
+    if request.has(CLONE_PARENT_SETTID) {
+        let _ = request.parent_tid.write(&tid);
+    }
+    if request.has(CLONE_VFORK) {
+        child.vfork_parent.replace(Some(thread.task.clone()));
+        while child.vfork_parent.borrow().is_some() && !thread.is_ending() {
+            sched::block_uninterruptibly(NEVER);
+        }
+    }
+    Ok(tid)
+}
+
+fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
+    let mut context = thread.context.borrow_mut().duplicate();
+    context.registers().rax = 0;
+    if request.stack != 0 {
+        context.registers().rsp = request.stack.wrapping_add(request.stack_bytes);
+    }
+    if request.has(CLONE_SETTLS) && !context.set_fs_base(request.tls) {
+        return Err(Errno::EPERM);
+    }
+    let space = AddressSpace::current();
+    Ok(Inheritance {
+        context,
+        space: Some(if request.has(CLONE_VM) { space } else { space.fork()? }),
+        files: if request.has(CLONE_FILES) { thread.files() } else { thread.files().duplicate() },
+        fs: if request.has(CLONE_FS) { thread.fs() } else { Rc::new(fs::Context::clone(&thread.fs())) },
+        credentials: thread.credentials(),
+        name: thread.name(),
+    })
+}
+
+fn new_process(thread: &Thread, pid: u32, request: &Request) -> Result<Rc<Process>> {
+    let source = &thread.process;
+    let (parent, exit_signal) = match request.has(CLONE_PARENT) {
+        true => (source.parent(), source.exit_signal.get()),
+        false => (Some(source.clone()), request.exit_signal as u32),
+    };
+    let process = Rc::new(Process {
+        signals: source.signals.for_child(request.has(CLONE_SIGHAND)),
+        options: source.options.for_child(),
+        group: source.group.clone(),
+        session: source.session.clone(),
+        exit_signal: exit_signal.into(),
+        program: source.program.clone(),
+        limits: source.limits.clone(),
+        ..Process::new(pid)
+    });
+    if request.has(CLONE_CLEAR_SIGHAND) {
+        process.signals.reset_handlers();
+    }
+    if request.has(CLONE_PIDFD) {
+        let fd = pidfd::install(thread, process.clone(), 0)?;
+        request.pidfd.write(&fd).inspect_err(|_| _ = thread.files().close(fd))?;
+    }
+    if let Some(parent) = parent {
+        parent.adopt(&process);
+    }
+    Ok(process)
+}
+
+fn unshare(thread: &Thread, flags: u32) -> Result<()> {
+    if flags & NAMESPACES != 0 {
+        return Err(machine::unsupported("unshare of a namespace", Errno::EINVAL));
+    }
+    if flags & !(CLONE_FILES | CLONE_FS | CLONE_SYSVSEM) != 0 {
+        return Err(Errno::EINVAL);
+    }
+    if flags & CLONE_FILES != 0 {
+        thread.unshare_files();
+    }
+    if flags & CLONE_FS != 0 {
+        thread.fs.replace(Rc::new(fs::Context::clone(&thread.fs())));
+    }
+    Ok(())
+}

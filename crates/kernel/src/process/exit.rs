@@ -1,0 +1,132 @@
+//! How threads and processes end.
+
+use super::{Process, State, Status, groups, model};
+use crate::{
+    file::FdTable,
+    futex, io,
+    prelude::*,
+    sched::Events,
+    signal::{self, Info},
+};
+use linux_raw_sys::general::SIGCHLD;
+
+pub const CALLS: &[Call] = calls![__NR_exit => exit, __NR_exit_group => exit_group];
+
+fn exit(thread: &Thread, code: u32) -> Result<()> {
+    if thread.process.threads.borrow().iter().filter(|other| !other.is_ending()).count() == 1 {
+        return exit_group(thread, code);
+    }
+    thread.condemn();
+    Ok(())
+}
+
+fn exit_group(thread: &Thread, code: u32) -> Result<()> {
+    kill(&thread.process, Status::Exited(code as u8));
+    Ok(())
+}
+
+/// Makes every thread unwind. The first status given is the one that counts.
+pub fn kill(process: &Process, status: Status) {
+    if process.is_alive() {
+        process.state.set(State::Dying(status));
+        process.threads.borrow().iter().for_each(|thread| thread.condemn());
+    }
+}
+
+impl Thread {
+    pub(super) fn condemn(&self) {
+        self.ending.set(true);
+        self.task.set_held(false);
+        self.task.set_interrupted(true);
+    }
+
+    /// Tells those who share its memory that it is done there, before an exec or its end.
+    pub(super) fn leave_space(&self) {
+        futex::leave_space(self);
+        if let Some(parent) = self.vfork_parent.take() {
+            parent.wake();
+        }
+    }
+}
+
+/// Files close before anyone hears of the end, so that the guest never looks idle in between.
+pub(super) fn end_thread(thread: &Thread) {
+    let process = &thread.process;
+    thread.leave_space();
+    thread.files.replace(FdTable::new(0));
+    thread.task.set_space(None);
+    process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
+    process.threads.borrow_mut().retain(|other| other.tid() != thread.tid());
+    if thread.tid() != process.pid {
+        model::release_id(thread.tid());
+    }
+    signal::retarget(process);
+    if let State::Dying(status) = process.state()
+        && process.threads.borrow().is_empty()
+    {
+        end_process(process, status);
+    }
+    process.endings.notify(Events::IN);
+}
+
+fn end_process(process: &Rc<Process>, status: Status) {
+    process.state.set(State::Zombie);
+    process.program.take();
+    process.signals.stop_timers();
+    let children = process.children.take();
+    let ancestors = core::iter::successors(process.parent(), |ancestor| ancestor.parent());
+    let reaper = ancestors.filter(|ancestor| ancestor.is_alive()).find(|ancestor| ancestor.options.is_subreaper.get());
+    for child in &children {
+        child.exit_signal.set(SIGCHLD);
+        child.parent.take();
+        reaper.iter().for_each(|reaper| reaper.adopt(child));
+        signal::send_from_kernel(child, child.options.parent_death_signal.get());
+        if let (State::Zombie, Some(status)) = (child.state(), child.unreported.get()) {
+            notify_parent(child, status);
+        }
+    }
+    if process.session() == process.pid {
+        io::pty::session_ended(process.pid);
+    }
+    groups::hang_up_orphans(process, &children);
+    notify_parent(process, status);
+    if let Some(on_exit) = process.on_exit.take() {
+        let (_, value) = status.code_and_value();
+        on_exit(value as i32 + if matches!(status, Status::Killed(_)) { 128 } else { 0 });
+    }
+}
+
+/// Records a change for `wait`, and signals the parent. A zombie that nobody will wait for is reaped.
+pub fn notify_parent(process: &Process, status: Status) {
+    process.unreported.set(Some(status));
+    let ended = process.state() == State::Zombie;
+    let Some(parent) = process.parent() else {
+        return if ended {
+            process.reap()
+        };
+    };
+    let signal = if ended { process.exit_signal.get() } else { SIGCHLD };
+    if signal != 0 && parent.signals.hears_of_child(signal, ended) {
+        let _ = signal::send(&parent, None, Info::of_child(signal, process, status));
+    }
+    if ended && signal == SIGCHLD && parent.signals.leaves_no_zombies() {
+        process.reap();
+    }
+    parent.child_changes.notify(Events::IN);
+}
+
+impl Process {
+    pub(super) fn adopt(self: &Rc<Self>, child: &Rc<Self>) {
+        child.parent.replace(Rc::downgrade(self));
+        self.children.borrow_mut().push(child.clone());
+    }
+
+    pub(super) fn reap(&self) {
+        self.state.set(State::Reaped);
+        if let Some(parent) = self.parent.take().upgrade() {
+            parent.children.borrow_mut().retain(|child| child.pid != self.pid);
+        }
+        model::release_id(self.pid);
+        self.endings.notify(Events::IN | Events::HUP);
+    }
+}

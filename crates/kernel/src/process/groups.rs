@@ -1,0 +1,72 @@
+//! Process ids, groups and sessions.
+
+use super::{Process, State, all};
+use crate::{prelude::*, signal};
+use linux_raw_sys::general::{SIGCONT, SIGHUP};
+
+pub const CALLS: &[Call] = calls![
+    __NR_getpid => |thread: &Thread| Ok(thread.process.pid),
+    __NR_gettid => |thread: &Thread| Ok(thread.tid()),
+    __NR_getppid => |thread: &Thread| Ok(thread.process.parent_pid()),
+    __NR_getpgrp => |thread: &Thread| Ok(thread.process.group()),
+    __NR_getpgid => |thread: &Thread, pid| Ok(thread.or_other(pid)?.process.group()),
+    __NR_getsid => |thread: &Thread, pid| Ok(thread.or_other(pid)?.process.session()),
+    __NR_setpgid => setpgid,
+    __NR_setsid => setsid,
+];
+
+pub fn in_group(group: u32) -> Vec<Rc<Process>> {
+    all().into_iter().filter(|process| process.group() == group).collect()
+}
+
+fn setpgid(thread: &Thread, pid: i32, group: i32) -> Result<()> {
+    let group = u32::try_from(group).map_err(|_| Errno::EINVAL)?;
+    let (caller, target) = (&thread.process, thread.or_other(pid)?.process.clone());
+    let group = if group == 0 { target.pid } else { group };
+    let is_child = target.parent_pid() == caller.pid;
+    let in_session = |process: &Rc<Process>| process.session() == caller.session();
+    if !is_child && target.pid != caller.pid {
+        return Err(Errno::ESRCH);
+    }
+    if is_child && in_session(&target) && target.has_execed.get() {
+        return Err(Errno::EACCES);
+    }
+    let may_join = group == target.pid || in_group(group).iter().any(in_session);
+    if !in_session(&target) || target.session() == target.pid || !may_join {
+        return Err(Errno::EPERM);
+    }
+    target.group.set(group);
+    Ok(())
+}
+
+fn setsid(thread: &Thread) -> Result<u32> {
+    let process = &thread.process;
+    if !in_group(process.pid).is_empty() {
+        return Err(Errno::EPERM);
+    }
+    process.group.set(process.pid);
+    process.session.set(process.pid);
+    Ok(process.pid)
+}
+
+/// Whether `parent` is a shell, so to speak, that could continue `child`'s group.
+fn controls(parent: &Process, child: &Process) -> bool {
+    parent.session() == child.session() && parent.group() != child.group()
+}
+
+/// Whether no process is left to continue the group if it stops.
+pub fn is_orphaned(group: u32) -> bool {
+    let is_controlled = |member: &Rc<Process>| member.parent().is_some_and(|parent| controls(&parent, member));
+    !in_group(group).iter().any(|member| member.is_alive() && is_controlled(member))
+}
+
+/// Hangs up and continues each group with stopped members that this process's end has orphaned.
+pub(super) fn hang_up_orphans(ended: &Process, children: &[Rc<Process>]) {
+    let own = ended.parent().filter(|parent| controls(parent, ended)).map(|_| ended.group());
+    for group in children.iter().filter(|child| controls(ended, child)).map(|child| child.group()).chain(own) {
+        if is_orphaned(group) && in_group(group).iter().any(|member| member.state() == State::Stopped) {
+            signal::send_to_group(group, SIGHUP);
+            signal::send_to_group(group, SIGCONT);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Commands that the machine starts and ends.
+
+use super::{
+    Credentials, Process, Status, all, exec, kill,
+    loader::Invocation,
+    model::{self, ExitHook, Inheritance},
+};
+use crate::{
+    file::{FdTable, OpenFile},
+    fs, machine,
+    prelude::*,
+    system,
+};
+use linux_raw_sys::general::{AT_FDCWD, RLIMIT_NOFILE, SIGKILL};
+use lockstep_platform::UserContext;
+
+/// A command that the machine starts, in a session of its own, with the boot's environment and working folder.
+pub struct Launch {
+    /// The program is looked up in `PATH`.
+    pub command: Vec<String>,
+    /// `/dev/null` if there is none.
+    pub stdin: Option<Rc<OpenFile>>,
+    pub stdout: Rc<OpenFile>,
+    pub stderr: Rc<OpenFile>,
+    /// Gets the exit code once the process's files are closed: 128 plus the signal if
+    /// it was killed, or 127 after a line on `stderr` if it could not start.
+    pub on_exit: ExitHook,
+}
+
+/// Starts a command and returns its process id. It may be called outside any task.
+pub fn launch(launch: Launch) -> u32 {
+    let Launch { command, stdin, stdout, stderr, on_exit } = launch;
+    let pid = model::new_id();
+    let process = Rc::new(Process { on_exit: Cell::new(Some(on_exit)), ..Process::new(pid) });
+    let inheritance = Inheritance {
+        context: UserContext::new(0, 0),
+        space: None,
+        files: FdTable::new(process.limit(RLIMIT_NOFILE).soft as usize),
+        fs: Rc::new(fs::Context::initial()),
+        credentials: Rc::new(Credentials::root()),
+        name: b"boot".to_vec(),
+    };
+    Thread::spawn(pid, process, inheritance, move |thread| {
+        if thread.is_ending() {
+            return;
+        }
+        if let Err(why) = start(thread, &command, stdin, [stdout, stderr.clone()]) {
+            let text = format!("cannot start `{}`: {why}", command.first().map_or("", String::as_str));
+            let _ = stderr.write(None, &mut Reader::kernel(format!("{text}\n").as_bytes()));
+            machine::notice(&text);
+            kill(&thread.process, Status::Exited(127));
+        }
+    });
+    pid
+}
+
+fn start(
+    thread: &Thread,
+    command: &[String],
+    stdin: Option<Rc<OpenFile>>,
+    outputs: [Rc<OpenFile>; 2],
+) -> core::result::Result<(), String> {
+    let boot = machine::boot();
+    let other = |error: Errno| format!("it failed with {error:?}");
+    for open in [stdin.unwrap_or_else(fs::open_null)].into_iter().chain(outputs) {
+        thread.files().install(open, false).map_err(other)?;
+    }
+    let (path, file) = search(command.first().map_or("", String::as_str), &boot.env).map_err(|error| match error {
+        Errno::ENOENT => "there is no such program in the member's PATH, base system or `files`".to_owned(),
+        Errno::EACCES => "it is not an executable file; try `chmod +x`".to_owned(),
+        _ => other(error),
+    })?;
+    let bytes = |strings: &[String]| strings.iter().map(|string| string.as_bytes().to_vec()).collect();
+    let invocation = Invocation { path: path.into_bytes(), args: bytes(command), env: bytes(&boot.env) };
+    exec::exec(thread, file, invocation).map_err(|error| match error {
+        Errno::ENOENT => "its `#!` interpreter or its dynamic linker is missing (CRLF line ends cause this too)".into(),
+        Errno::ENOEXEC => "it is neither an x86-64 Linux program nor a script that starts with `#!`".into(),
+        _ => other(error),
+    })
+}
+
+/// Finds a program as `execvp` does.
+fn search(name: &str, env: &[String]) -> Result<(String, Rc<OpenFile>)> {
+    let folders = env.iter().find_map(|entry| entry.strip_prefix("PATH=")).filter(|_| !name.contains('/'));
+    let mut failure = Errno::ENOENT;
+    for folder in folders.unwrap_or("").split(':') {
+        let path = if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") };
+        match fs::open_executable(AT_FDCWD, path.as_bytes(), 0) {
+            Ok(file) => return Ok((path, file)),
+            Err(Errno::ENOENT | Errno::ENOTDIR) => {}
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Kills the session that a launch began.
+pub fn kill_session(leader: u32) {
+    all()
+        .iter()
+        .filter(|process| process.session() == leader)
+        .for_each(|process| kill(process, Status::Killed(SIGKILL)));
+}
+
+/// Kills every process. Each thread ends once it has been run, without returning to its program.
+pub fn kill_all() {
+    all().iter().for_each(|process| kill(process, Status::Killed(SIGKILL)));
+}
+
+/// Forgets what is left after [`kill_all`].
+pub fn power_off() {
+    model::clear_tables();
+    system::power_off();
+}

@@ -1,0 +1,73 @@
+//! Resource limits.
+
+use super::{Process, loader, model::MAX_THREADS};
+use crate::prelude::*;
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![
+    __NR_getrlimit => |thread: &Thread, resource, old| prlimit(thread, 0, resource, Ptr::NULL, old),
+    __NR_setrlimit => |thread: &Thread, resource, new| prlimit(thread, 0, resource, new, Ptr::NULL),
+    __NR_prlimit64 => prlimit,
+];
+
+const MAX_DESCRIPTORS: u64 = 1 << 20;
+
+/// Linux's `rlimit`. `u64::MAX` is no limit.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Limit {
+    pub soft: u64,
+    pub hard: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Limits([Cell<Limit>; RLIM_NLIMITS as usize]);
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self(core::array::from_fn(|resource| {
+            let (soft, hard) = match resource as u32 {
+                RLIMIT_STACK => (8 << 20, u64::MAX),
+                RLIMIT_CORE => (0, u64::MAX),
+                RLIMIT_NOFILE => (1024, MAX_DESCRIPTORS),
+                RLIMIT_NPROC | RLIMIT_SIGPENDING => (MAX_THREADS as u64, MAX_THREADS as u64),
+                RLIMIT_MEMLOCK => (8 << 20, 8 << 20),
+                RLIMIT_MSGQUEUE => (819_200, 819_200),
+                RLIMIT_NICE | RLIMIT_RTPRIO => (0, 0),
+                _ => (u64::MAX, u64::MAX),
+            };
+            Cell::new(Limit { soft, hard })
+        }))
+    }
+}
+
+impl Process {
+    pub fn limit(&self, resource: u32) -> Limit {
+        self.limits.0[resource as usize].get()
+    }
+}
+
+fn prlimit(thread: &Thread, pid: i32, resource: u32, new: Ptr<Limit>, old: Ptr<Limit>) -> Result<()> {
+    let (new, target) = (new.read_optional()?, thread.or_other(pid)?);
+    let (caller, process) = (thread.credentials(), &target.process);
+    caller.require_control_of(&target.credentials(), CAP_SYS_RESOURCE)?;
+    let slot = process.limits.0.get(resource as usize).ok_or(Errno::EINVAL)?;
+    let before = slot.get();
+    if let Some(new) = new {
+        if new.soft > new.hard {
+            return Err(Errno::EINVAL);
+        }
+        if (resource == RLIMIT_NOFILE && new.hard > MAX_DESCRIPTORS)
+            || (new.hard > before.hard && !caller.can(CAP_SYS_RESOURCE))
+        {
+            return Err(Errno::EPERM);
+        }
+        slot.set(new);
+        match resource {
+            RLIMIT_NOFILE => process.threads().iter().for_each(|each| each.files().limit.set(new.soft as usize)),
+            RLIMIT_STACK => process.space().iter().for_each(|space| loader::grow_stack(space, before.soft, new.soft)),
+            _ => {}
+        }
+    }
+    old.write_optional(&before)
+}

@@ -1,0 +1,183 @@
+//! Mapping a program and its dynamic linker, and building its first stack.
+
+use super::{Credentials, usage::TICK_NS};
+use crate::{
+    entropy,
+    file::OpenFile,
+    fs,
+    mm::{AddressSpace, Mapping, Placement, STACK_TOP, page_ceil},
+    prelude::*,
+    signal::FRAME_BYTES,
+};
+use core::ops::Range;
+use linux_raw_sys::{auxvec::*, general::*};
+use lockstep_elf::Elf;
+use lockstep_platform::{UserContext, vdso_address};
+
+/// Where Linux puts a movable program when it does not randomize.
+const MOVABLE_BASE: u64 = 0x5555_5555_4000;
+/// What every x86-64 CPU has, as `cpuid` leaf 1 gives it in `edx`.
+const BASELINE_FEATURES: u64 = 0x078b_fbff;
+const HAS_FS_BASE_INSTRUCTIONS: u64 = 2;
+
+/// What a process runs.
+pub struct Program {
+    pub file: Rc<OpenFile>,
+    /// Where its arguments and its environment are in its memory.
+    pub args: Range<usize>,
+    pub env: Range<usize>,
+    pub auxv: Vec<[u64; 2]>,
+    pub stack_pointer: usize,
+}
+
+pub(super) struct Invocation {
+    pub path: Vec<u8>,
+    pub args: Vec<Vec<u8>>,
+    pub env: Vec<Vec<u8>>,
+}
+
+pub(super) struct Executable {
+    pub file: Rc<OpenFile>,
+    elf: Elf,
+}
+
+/// Gives fewer bytes at the end of the file.
+pub(super) fn read_at(file: &OpenFile, offset: u64, len: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    let len = file.read(Some(offset), &mut Writer::kernel(&mut bytes))?;
+    bytes.truncate(len);
+    Ok(bytes)
+}
+
+impl Executable {
+    pub fn parse(file: Rc<OpenFile>) -> Result<Self> {
+        let read = |offset, len| read_at(&file, offset, len).ok().filter(|bytes| bytes.len() == len);
+        Ok(Self { elf: lockstep_elf::parse(read).ok_or(Errno::ENOEXEC)?, file })
+    }
+
+    pub fn linker(&self) -> Result<Option<Self>> {
+        let Some(path) = &self.elf.interpreter else { return Ok(None) };
+        Self::parse(fs::open_executable(AT_FDCWD, path, 0)?).map(Some).map_err(|_| Errno::ELIBBAD)
+    }
+
+    /// Maps the segments from `start`, and returns what that adds to each linked address.
+    fn map(&self, space: &AddressSpace, start: u64) -> Result<u64> {
+        let bias = if self.elf.movable { start.wrapping_sub(self.elf.span.start) } else { 0 };
+        for segment in &self.elf.segments {
+            let [start, file_end, end] =
+                [segment.pages.start, segment.file_end, segment.pages.end].map(|at| at.wrapping_add(bias) as usize);
+            let access =
+                [(segment.readable, PROT_READ), (segment.writable, PROT_WRITE), (segment.executable, PROT_EXEC)];
+            let protection = access.iter().filter(|(given, _)| *given).map(|(_, bit)| bit).sum();
+            let pages =
+                |range: Range<usize>| Mapping::anonymous(Placement::Replace(range.start), range.len(), protection);
+            let zeroes_start = page_ceil(file_end);
+            if start < file_end {
+                space.map(pages(start..file_end).of_file(&self.file, segment.offset, false)?)?;
+            }
+            if segment.has_zeroes && segment.writable {
+                Writer::user(Addr::new(file_end), zeroes_start - file_end)
+                    .write_zeroes(PAGE)
+                    .or(Err(Errno::ENOEXEC))?;
+            }
+            if zeroes_start < end {
+                space.map(pages(zeroes_start..end))?;
+            }
+        }
+        Ok(bias)
+    }
+}
+
+/// The whole stack is mapped at once, since only the pages that are touched cost memory.
+fn stack_bytes(limit: u64) -> usize {
+    page_ceil(limit.clamp(256 << 10, 1000 << 20) as usize)
+}
+
+/// Follows a change of `RLIMIT_STACK`, unless the room below the stack is taken.
+pub(super) fn grow_stack(space: &AddressSpace, old_limit: u64, new_limit: u64) {
+    let start = STACK_TOP - stack_bytes(new_limit);
+    let len = stack_bytes(new_limit).saturating_sub(stack_bytes(old_limit));
+    if len > 0 {
+        let _ = space.visit(|| space.map(Mapping::anonymous(Placement::Exactly(start), len, PROT_READ | PROT_WRITE)));
+    }
+}
+
+/// Fills an empty space, which must be in view.
+pub(super) fn load(
+    space: &AddressSpace,
+    executable: &Executable,
+    linker: Option<&Executable>,
+    invocation: &Invocation,
+    credentials: &Credentials,
+    stack_limit: u64,
+) -> Result<(Program, UserContext)> {
+    let (elf, stack_bytes) = (&executable.elf, stack_bytes(stack_limit));
+    let bias = executable.map(space, MOVABLE_BASE.next_multiple_of(elf.alignment))?;
+    let heap_start = elf.span.end.wrapping_add(bias) as usize;
+    space.heap.replace(heap_start..heap_start);
+    let protection = PROT_READ | PROT_WRITE | if elf.executable_stack { PROT_EXEC } else { 0 };
+    space.map(Mapping::anonymous(Placement::Exactly(STACK_TOP - stack_bytes), stack_bytes, protection))?;
+    let (mut entry, mut linker_bias) = (elf.entry.wrapping_add(bias), 0);
+    if let Some(linker) = linker {
+        let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;
+        let start = space.map(Mapping::anonymous(Placement::Near(0), span_bytes, PROT_NONE))?;
+        linker_bias = linker.map(space, start as u64)?;
+        entry = linker.elf.entry.wrapping_add(linker_bias);
+    }
+
+    let mut stack = Stack { pointer: STACK_TOP - 8 };
+    let path = stack.push_strings(core::slice::from_ref(&invocation.path))?[0];
+    let (env_end, env) = (stack.pointer, stack.push_strings(&invocation.env)?);
+    let (args_end, args) = (stack.pointer, stack.push_strings(&invocation.args)?);
+    let args_start = stack.pointer;
+    let Credentials { uid, gid, .. } = credentials;
+    let auxv = [
+        (AT_SYSINFO_EHDR, vdso_address()),
+        (AT_MINSIGSTKSZ, FRAME_BYTES),
+        (AT_HWCAP, BASELINE_FEATURES),
+        (AT_PAGESZ, PAGE as u64),
+        (AT_CLKTCK, 1_000_000_000 / TICK_NS),
+        (AT_PHDR, elf.headers_address.wrapping_add(bias)),
+        (AT_PHENT, lockstep_elf::HEADER_BYTES),
+        (AT_PHNUM, elf.header_count),
+        (AT_BASE, linker_bias),
+        (AT_FLAGS, 0),
+        (AT_ENTRY, elf.entry.wrapping_add(bias)),
+        (AT_UID, uid.real.into()),
+        (AT_EUID, uid.effective.into()),
+        (AT_GID, gid.real.into()),
+        (AT_EGID, gid.effective.into()),
+        (AT_SECURE, (uid.real != uid.effective || gid.real != gid.effective).into()),
+        (AT_RANDOM, stack.push(&entropy::random::<[u8; 16]>())?),
+        (AT_HWCAP2, HAS_FS_BASE_INSTRUCTIONS),
+        (AT_EXECFN, path),
+        (AT_PLATFORM, stack.push(b"x86_64\0")?),
+        (AT_NULL, 0),
+    ]
+    .map(|(key, value)| [key.into(), value]);
+    let table = [&[args.len() as u64][..], &args, &[0], &env, &[0], auxv.as_flattened()].concat();
+    stack.pointer -= (stack.pointer - size_of_val(&*table)) % 16;
+    let context = UserContext::new(entry, stack.push(table.as_bytes())?);
+    let (file, args, env) = (executable.file.clone(), args_start..args_end, args_end..env_end);
+    Ok((Program { file, args, env, auxv: auxv.to_vec(), stack_pointer: stack.pointer }, context))
+}
+
+struct Stack {
+    pointer: usize,
+}
+
+impl Stack {
+    fn push(&mut self, bytes: &[u8]) -> Result<u64> {
+        self.pointer -= bytes.len();
+        Addr::new(self.pointer).write_slice(bytes).or(Err(Errno::E2BIG))?;
+        Ok(self.pointer as u64)
+    }
+
+    /// Lays C strings end to end, and returns the address of each.
+    fn push_strings(&mut self, strings: &[Vec<u8>]) -> Result<Vec<u64>> {
+        let block: Vec<u8> = strings.iter().flat_map(|string| string.iter().copied().chain([0])).collect();
+        let advance =
+            |next: &mut u64, string: &Vec<u8>| Some(core::mem::replace(next, *next + string.len() as u64 + 1));
+        Ok(strings.iter().scan(self.push(&block)?, advance).collect())
+    }
+}

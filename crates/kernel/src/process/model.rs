@@ -1,0 +1,329 @@
+//! Threads, processes, and the tables that name them.
+
+use super::{Credentials, Program, limits::Limits, run};
+use crate::{
+    file::FdTable,
+    fs,
+    futex::FutexState,
+    mm::AddressSpace,
+    prelude::*,
+    sched::{self, Task, TaskKind, WaitQueue, clock},
+    signal::{ProcessSignals, ThreadSignals},
+    system::{Options, Scheduling},
+};
+use linux_raw_sys::general::*;
+use lockstep_platform::UserContext;
+
+/// The parent of every process that has no other.
+pub const INIT_PID: u32 = 1;
+const PID_LIMIT: u32 = 1 << 22;
+/// Past this many threads and zombies, `clone` gives `EAGAIN`.
+pub(super) const MAX_THREADS: usize = 16_384;
+const MAX_NAME_BYTES: usize = 15;
+
+/// Live threads, and the first thread of each process until the process is reaped.
+static THREADS: Global<RefCell<BTreeMap<u32, Rc<Thread>>>> = Global::new(RefCell::new(BTreeMap::new()));
+static LAST_ID: Global<Cell<u32>> = Global::new(Cell::new(INIT_PID));
+
+/// A change that a parent can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Exited(u8),
+    Killed(u32),
+    Stopped(u32),
+    Continued,
+}
+
+impl Status {
+    /// As `wait4` gives it.
+    pub fn word(self) -> u32 {
+        match self {
+            Self::Exited(code) => u32::from(code) << 8,
+            Self::Killed(signal) => signal,
+            Self::Stopped(signal) => signal << 8 | 0x7f,
+            Self::Continued => 0xffff,
+        }
+    }
+
+    /// `si_code` and `si_status`.
+    pub fn code_and_value(self) -> (u32, u32) {
+        match self {
+            Self::Exited(code) => (CLD_EXITED, code.into()),
+            Self::Killed(signal) => (CLD_KILLED, signal),
+            Self::Stopped(signal) => (CLD_STOPPED, signal),
+            Self::Continued => (CLD_CONTINUED, SIGCONT),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum State {
+    #[default]
+    Running,
+    Stopped,
+    /// Its threads are unwinding.
+    Dying(Status),
+    Zombie,
+    Reaped,
+}
+
+#[derive(Default)]
+pub struct Process {
+    pub pid: u32,
+    /// In cluster time.
+    pub started_ns: u64,
+    pub signals: ProcessSignals,
+    pub options: Options,
+    pub(crate) state: Cell<State>,
+    /// The latest change, until the parent has waited for it.
+    pub(crate) unreported: Cell<Option<Status>>,
+    /// Those that have not ended, oldest first.
+    pub(crate) threads: RefCell<Vec<Rc<Thread>>>,
+    pub(super) parent: RefCell<Weak<Process>>,
+    pub(super) children: RefCell<Vec<Rc<Process>>>,
+    pub(super) group: Cell<u32>,
+    pub(super) session: Cell<u32>,
+    /// What its parent is sent when it ends, or zero.
+    pub(super) exit_signal: Cell<u32>,
+    pub(super) has_execed: Cell<bool>,
+    pub(super) program: RefCell<Option<Rc<Program>>>,
+    pub(super) limits: Limits,
+    pub(super) ended_threads_cpu_ns: Cell<u64>,
+    pub(super) children_cpu_ns: Cell<u64>,
+    /// Announces that one of its threads ended, and `HUP` when it is reaped.
+    pub(super) endings: WaitQueue,
+    /// Announces each child's [`Status`].
+    pub(super) child_changes: WaitQueue,
+    pub(super) on_exit: Cell<Option<ExitHook>>,
+}
+
+pub(super) type ExitHook = Box<dyn FnOnce(i32)>;
+
+impl Process {
+    /// A process with no thread yet, which leads its own session.
+    pub(super) fn new(pid: u32) -> Self {
+        Self { pid, started_ns: clock::recent(), group: pid.into(), session: pid.into(), ..Self::default() }
+    }
+
+    pub fn state(&self) -> State {
+        self.state.get()
+    }
+
+    /// Whether it may still run its program.
+    pub fn is_alive(&self) -> bool {
+        matches!(self.state(), State::Running | State::Stopped)
+    }
+
+    pub fn parent(&self) -> Option<Rc<Process>> {
+        self.parent.borrow().upgrade()
+    }
+
+    pub fn parent_pid(&self) -> u32 {
+        self.parent().map_or(INIT_PID, |parent| parent.pid)
+    }
+
+    pub fn children(&self) -> Vec<Rc<Process>> {
+        self.children.borrow().clone()
+    }
+
+    pub fn group(&self) -> u32 {
+        self.group.get()
+    }
+
+    pub fn session(&self) -> u32 {
+        self.session.get()
+    }
+
+    /// Its live threads.
+    pub fn threads(&self) -> Vec<Rc<Thread>> {
+        self.threads.borrow().clone()
+    }
+
+    /// The thread whose id is the process's. It may have ended, but is there until the process is reaped.
+    pub fn leader(&self) -> Option<Rc<Thread>> {
+        find_thread(self.pid).filter(|_| self.state() != State::Reaped)
+    }
+
+    pub fn real_uid(&self) -> u32 {
+        self.leader().map_or(0, |leader| leader.credentials().uid.real)
+    }
+
+    /// What it runs. A zombie runs nothing.
+    pub fn program(&self) -> Option<Rc<Program>> {
+        self.program.borrow().clone()
+    }
+
+    pub fn space(&self) -> Option<Rc<AddressSpace>> {
+        self.threads.borrow().first()?.space()
+    }
+}
+
+/// What a new thread starts with.
+pub(super) struct Inheritance {
+    pub context: UserContext,
+    pub space: Option<Rc<AddressSpace>>,
+    pub files: Rc<FdTable>,
+    pub fs: Rc<fs::Context>,
+    pub credentials: Rc<Credentials>,
+    pub name: Vec<u8>,
+}
+
+pub struct Thread {
+    pub process: Rc<Process>,
+    pub task: Rc<Task>,
+    pub signals: ThreadSignals,
+    pub scheduling: Cell<Scheduling>,
+    pub(crate) futex: FutexState,
+    /// Borrowed while the program runs.
+    pub(crate) context: RefCell<UserContext>,
+    /// It will not return to its program.
+    pub(super) ending: Cell<bool>,
+    pub(super) tid: Cell<u32>,
+    /// The task that is held until this thread execs or ends.
+    pub(super) vfork_parent: RefCell<Option<Rc<Task>>>,
+    pub(super) files: RefCell<Rc<FdTable>>,
+    pub(super) fs: RefCell<Rc<fs::Context>>,
+    pub(super) credentials: RefCell<Rc<Credentials>>,
+    name: RefCell<Vec<u8>>,
+    this: Weak<Thread>,
+}
+
+impl Thread {
+    /// Makes a runnable thread, which calls `first` before it runs its program.
+    pub(super) fn spawn(
+        tid: u32,
+        process: Rc<Process>,
+        from: Inheritance,
+        first: impl FnOnce(&Thread) + 'static,
+    ) -> Rc<Self> {
+        let thread = Rc::new_cyclic(|this: &Weak<Self>| {
+            let subject = this.clone();
+            let task = sched::spawn(TaskKind::Thread, move || {
+                let thread = subject.upgrade().expect("the table holds a thread until it ends");
+                first(&thread);
+                run::run(&thread);
+            });
+            task.set_owner(this.clone());
+            task.set_space(from.space);
+            Self {
+                process,
+                task,
+                signals: ThreadSignals::default(),
+                scheduling: Cell::default(),
+                futex: FutexState::default(),
+                context: from.context.into(),
+                ending: Cell::new(false),
+                tid: tid.into(),
+                vfork_parent: RefCell::default(),
+                files: from.files.into(),
+                fs: from.fs.into(),
+                credentials: from.credentials.into(),
+                name: RefCell::default(),
+                this: this.clone(),
+            }
+        });
+        thread.set_name(&from.name);
+        thread.process.threads.borrow_mut().push(thread.clone());
+        THREADS.borrow_mut().insert(tid, thread.clone());
+        thread
+    }
+
+    pub fn tid(&self) -> u32 {
+        self.tid.get()
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.ending.get()
+    }
+
+    pub fn to_rc(&self) -> Rc<Self> {
+        self.this.upgrade().expect("every thread is in an `Rc`")
+    }
+
+    pub fn files(&self) -> Rc<FdTable> {
+        self.files.borrow().clone()
+    }
+
+    /// Stops sharing the descriptor table with other threads.
+    pub fn unshare_files(&self) {
+        if Rc::strong_count(&self.files.borrow()) > 1 {
+            self.files.replace(self.files().duplicate());
+        }
+    }
+
+    pub fn fs(&self) -> Rc<fs::Context> {
+        self.fs.borrow().clone()
+    }
+
+    pub fn space(&self) -> Option<Rc<AddressSpace>> {
+        self.task.space()
+    }
+
+    pub fn credentials(&self) -> Rc<Credentials> {
+        self.credentials.borrow().clone()
+    }
+
+    /// Its `comm`.
+    pub fn name(&self) -> Vec<u8> {
+        self.name.borrow().clone()
+    }
+
+    pub fn set_name(&self, name: &[u8]) {
+        let name = &name[..name.len().min(MAX_NAME_BYTES)];
+        self.task.set_name(&String::from_utf8_lossy(name));
+        self.name.replace(name.to_vec());
+    }
+
+    /// The thread that a call names, where zero is the caller.
+    pub fn or_other(&self, tid: i32) -> Result<Rc<Self>> {
+        if tid == 0 { Ok(self.to_rc()) } else { find_thread(tid as u32).ok_or(Errno::ESRCH) }
+    }
+
+    /// Takes the leader's place, as a thread that execs does.
+    pub(super) fn become_leader(&self) {
+        release_id(self.tid.replace(self.process.pid));
+        let _old_leader = THREADS.borrow_mut().insert(self.tid(), self.to_rc());
+    }
+}
+
+/// The running thread. Timer callbacks and the machine's own tasks have none.
+pub fn try_current() -> Option<Rc<Thread>> {
+    sched::try_current()?.owner()
+}
+
+pub fn current() -> Rc<Thread> {
+    try_current().expect("a thread is running")
+}
+
+pub fn find_thread(tid: u32) -> Option<Rc<Thread>> {
+    THREADS.borrow().get(&tid).cloned()
+}
+
+pub fn find(pid: u32) -> Option<Rc<Process>> {
+    find_thread(pid).map(|thread| thread.process.clone()).filter(|process| process.pid == pid)
+}
+
+/// Every process, zombies too, in order of id.
+pub fn all() -> Vec<Rc<Process>> {
+    let threads = THREADS.borrow();
+    threads.values().filter(|thread| thread.tid() == thread.process.pid).map(|leader| leader.process.clone()).collect()
+}
+
+pub fn thread_count() -> usize {
+    THREADS.borrow().len()
+}
+
+pub(super) fn new_id() -> u32 {
+    let unused = (LAST_ID.get() + 1..PID_LIMIT).chain(INIT_PID + 1..).find(|&id| find_thread(id).is_none());
+    LAST_ID.set(unused.expect("there are fewer threads than ids"));
+    LAST_ID.get()
+}
+
+pub(super) fn release_id(tid: u32) {
+    let _released = THREADS.borrow_mut().remove(&tid);
+}
+
+pub(super) fn clear_tables() {
+    drop(THREADS.take());
+    LAST_ID.set(INIT_PID);
+}

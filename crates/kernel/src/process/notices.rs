@@ -1,0 +1,97 @@
+//! Deaths that the report explains.
+
+use super::{Process, Status, all, kill};
+use crate::{
+    machine,
+    mm::{AddressSpace, Backing, STACK_TOP},
+    prelude::*,
+    signal::{Info, SignalName},
+    user::Sink,
+};
+use linux_raw_sys::general::*;
+use lockstep_platform::map;
+
+/// The bits of a page fault's error code.
+const ON_WRITE: u64 = 2;
+const ON_FETCH: u64 = 16;
+
+fn describe(process: &Process) -> String {
+    let name = process.leader().map(|leader| leader.name()).unwrap_or_default();
+    format!("{} (process {})", String::from_utf8_lossy(&name), process.pid)
+}
+
+/// Reports the running thread's death by a signal that would dump core on Linux.
+pub fn report_crash(thread: &Thread, info: &Info) {
+    let registers = *thread.context.borrow_mut().registers();
+    let (address, error_code) = (info.address(), thread.signals.last_fault().map_or(0, |fault| fault.error_code));
+    let access = if error_code & ON_FETCH != 0 {
+        "jumped to"
+    } else if error_code & ON_WRITE != 0 {
+        "wrote to"
+    } else {
+        "read"
+    };
+    let cause = match (info.signal, info.code as u32) {
+        (SIGABRT, _) if info.sender() == thread.process.pid => "it aborted; its stderr may say why".into(),
+        _ if info.code <= 0 => format!("process {} sent it", info.sender()),
+        (SIGSEGV, SI_KERNEL) => "it used an impossible address, or had no stack left for a signal".into(),
+        (SIGSEGV, _) if address.abs_diff(registers.rsp) < 1 << 16 && address < STACK_TOP as u64 => {
+            "its stack overflowed".into()
+        }
+        (SIGSEGV, SEGV_MAPERR) => format!("it {access} {address:#x}, where nothing is mapped"),
+        (SIGSEGV, _) => format!("it {access} {address:#x}, which that memory does not allow"),
+        (SIGBUS, _) => format!("it {access} {address:#x}, past the end of a mapped file"),
+        (SIGILL, _) => "it ran an instruction that is invalid, or that this CPU lacks".into(),
+        (SIGFPE, FPE_INTDIV) => "it divided by zero".into(),
+        (SIGXFSZ, _) => "it wrote past its limit on file size".into(),
+        _ => "it has no handler for that".into(),
+    };
+    let (who, signal) = (describe(&thread.process), SignalName(info.signal));
+    machine::notice(&format!("{who} crashed with {signal} at {}: {cause}", locate(registers.rip as usize)));
+}
+
+/// A code address as a file and an offset, if it is in one.
+fn locate(address: usize) -> String {
+    let in_file = AddressSpace::current().region_at(address).and_then(|region| {
+        let offset = region.offset + (address - region.start) as u64;
+        Some(format!("{}+{offset:#x}", String::from_utf8_lossy(&region.file?.file.name())))
+    });
+    in_file.unwrap_or_else(|| format!("{address:#x}"))
+}
+
+impl Process {
+    /// Its private memory that is in use. This takes a host call for each 16 MiB that it may write.
+    pub fn resident_bytes(&self) -> usize {
+        let Some(space) = self.space() else { return 0 };
+        let mut regions = space.regions();
+        regions.retain(|region| region.protection & PROT_WRITE != 0 && !region.shared);
+        regions.retain(|region| !matches!(region.backing, Backing::Base(_)));
+        let mut pages = vec![0; 4096];
+        let mut count = 0;
+        space.visit(|| {
+            for region in &regions {
+                for start in (region.start..region.end).step_by(pages.len() * PAGE) {
+                    let len = pages.len().min((region.end - start) / PAGE);
+                    if map::residency(start, Sink::Kernel(&mut pages[..len])).is_ok() {
+                        count += pages[..len].iter().filter(|&&page| page & 1 != 0).count();
+                    }
+                }
+            }
+        });
+        count * PAGE
+    }
+}
+
+/// Kills the process that uses the most memory, with a notice.
+pub fn kill_largest() {
+    let living = all().into_iter().filter(|process| process.is_alive());
+    if let Some((bytes, victim)) = living.map(|process| (process.resident_bytes(), process)).max_by_key(|pair| pair.0) {
+        machine::notice(&format!(
+            "out of memory: {} was killed while using {} MiB; raise the member's `memory`, which is {} MiB",
+            describe(&victim),
+            bytes >> 20,
+            machine::boot().memory_bytes >> 20,
+        ));
+        kill(&victim, Status::Killed(SIGKILL));
+    }
+}

@@ -1,0 +1,103 @@
+//! Waiting for children.
+
+use super::{Process, State, Status, pidfd::process_of_pidfd, usage::Usage};
+use crate::{
+    prelude::*,
+    sched::{Events, NEVER},
+    signal::Info,
+};
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![__NR_wait4 => wait4, __NR_waitid => waitid];
+
+const COMMON_OPTIONS: u32 = WNOHANG | WSTOPPED | WCONTINUED | __WNOTHREAD | __WALL | __WCLONE;
+
+#[derive(Clone, Copy)]
+enum Whom {
+    Any,
+    Process(u32),
+    Group(u32),
+}
+
+struct Change {
+    pid: u32,
+    status: Status,
+    info: Info,
+    usage: Usage,
+}
+
+fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<Usage>) -> Result<u32> {
+    let whom = match pid {
+        _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL),
+        -1 => Whom::Any,
+        0 => Whom::Group(thread.process.group()),
+        ..0 => Whom::Group(pid.unsigned_abs()),
+        _ => Whom::Process(pid as u32),
+    };
+    let Some(change) = wait(&thread.process, whom, options | WEXITED)? else { return Ok(0) };
+    status.write_optional(&change.status.word())?;
+    usage.write_optional(&change.usage)?;
+    Ok(change.pid)
+}
+
+fn waitid(thread: &Thread, kind: u32, id: i32, info: Ptr<Info>, options: u32, usage: Ptr<Usage>) -> Result<()> {
+    if options & !(COMMON_OPTIONS | WEXITED | WNOWAIT) != 0 || options & (WEXITED | WSTOPPED | WCONTINUED) == 0 {
+        return Err(Errno::EINVAL);
+    }
+    let mut no_hang = options & WNOHANG;
+    let whom = match (kind, id) {
+        (P_ALL, _) => Whom::Any,
+        (P_PID, 1..) => Whom::Process(id as u32),
+        (P_PGID, 0) => Whom::Group(thread.process.group()),
+        (P_PGID, 1..) => Whom::Group(id as u32),
+        (P_PIDFD, 0..) => {
+            let open = thread.files().get(id)?;
+            no_hang |= if open.has_flag(O_NONBLOCK) { WNOHANG } else { 0 };
+            let child = Some(process_of_pidfd(&open)?).filter(|child| child.state() != State::Reaped);
+            Whom::Process(child.ok_or(Errno::ECHILD)?.pid)
+        }
+        _ => return Err(Errno::EINVAL),
+    };
+    match wait(&thread.process, whom, options | no_hang)? {
+        Some(change) => usage.write_optional(&change.usage).and(info.write_optional(&change.info)),
+        None if options & WNOHANG == 0 => Err(Errno::EAGAIN),
+        None => info.write_optional(&Info::new_zeroed()),
+    }
+}
+
+fn wait(parent: &Process, whom: Whom, options: u32) -> Result<Option<Change>> {
+    let deadline_ns = if options & WNOHANG != 0 { 0 } else { NEVER };
+    match parent.child_changes.retry(Events::IN, deadline_ns, || take_change(parent, whom, options)) {
+        Err(Errno::EAGAIN) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
+    let mut children = parent.children();
+    children.retain(|child| match whom {
+        Whom::Any => true,
+        Whom::Process(pid) => child.pid == pid,
+        Whom::Group(group) => child.group() == group,
+    });
+    children.retain(|child| options & __WALL != 0 || (child.exit_signal.get() != SIGCHLD) == (options & __WCLONE != 0));
+    children.retain(|child| options & WEXITED != 0 || child.state() != State::Zombie);
+    let wanted = |status: &Status| match status {
+        Status::Exited(_) | Status::Killed(_) => options & WEXITED != 0,
+        Status::Stopped(_) => options & WSTOPPED != 0,
+        Status::Continued => options & WCONTINUED != 0,
+    };
+    let changed = children.iter().find_map(|child| Some((child, child.unreported.get().filter(wanted)?)));
+    let (child, status) = changed.ok_or(if children.is_empty() { Errno::ECHILD } else { Errno::EAGAIN })?;
+    let cpu_ns = child.cpu_ns() + child.children_cpu_ns();
+    let change =
+        Change { pid: child.pid, status, info: Info::of_child(SIGCHLD, child, status), usage: Usage::new(cpu_ns) };
+    if options & WNOWAIT == 0 {
+        child.unreported.set(None);
+        if child.state() == State::Zombie {
+            parent.children_cpu_ns.update(|total| total + cpu_ns);
+            child.reap();
+        }
+    }
+    Ok(change)
+}

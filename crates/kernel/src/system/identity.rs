@@ -1,0 +1,86 @@
+//! The machine's names, size and randomness.
+
+use crate::{entropy, machine, prelude::*, process, sched::clock};
+use linux_raw_sys::general::{CAP_SYS_ADMIN, GRND_INSECURE, GRND_NONBLOCK, GRND_RANDOM};
+
+pub const CALLS: &[Call] = calls![
+    __NR_uname => uname,
+    __NR_sethostname => |thread: &Thread, name, len| rename(thread, &HOST_NAME, name, len),
+    __NR_setdomainname => |thread: &Thread, name, len| rename(thread, &DOMAIN_NAME, name, len),
+    __NR_sysinfo => sysinfo,
+    __NR_getrandom => getrandom,
+];
+
+/// The Linux whose calls a guest offers.
+pub const RELEASE: &str = "6.1.0-lockstep";
+pub const VERSION: &str = "#1 SMP";
+const MAX_NAME_BYTES: usize = 64;
+
+/// Holds what a program has set since boot.
+type Name = RefCell<Option<Vec<u8>>>;
+static HOST_NAME: Global<Name> = Global::new(RefCell::new(None));
+static DOMAIN_NAME: Global<Name> = Global::new(RefCell::new(None));
+
+pub fn host_name() -> Vec<u8> {
+    let boot = machine::boot();
+    HOST_NAME.borrow().clone().unwrap_or_else(|| boot.members[usize::from(boot.index)].clone().into_bytes())
+}
+
+pub fn domain_name() -> Vec<u8> {
+    DOMAIN_NAME.borrow().clone().unwrap_or_else(|| b"(none)".to_vec())
+}
+
+pub fn power_off() {
+    HOST_NAME.take();
+    DOMAIN_NAME.take();
+}
+
+fn rename(thread: &Thread, which: &Name, name: Addr, len: usize) -> Result<()> {
+    thread.credentials().require(CAP_SYS_ADMIN)?;
+    if len > MAX_NAME_BYTES {
+        return Err(Errno::EINVAL);
+    }
+    which.replace(Some(name.read_vec(len)?));
+    Ok(())
+}
+
+fn uname(_: &Thread, to: Ptr<[[u8; MAX_NAME_BYTES + 1]; 6]>) -> Result<()> {
+    let names: [&[u8]; 6] = [b"Linux", &host_name(), RELEASE.as_bytes(), VERSION.as_bytes(), b"x86_64", &domain_name()];
+    let pad =
+        |name: &[u8]| core::array::from_fn(|at| name.get(at).filter(|_| at < MAX_NAME_BYTES).map_or(0, |byte| *byte));
+    to.write(&names.map(pad))
+}
+
+/// Linux's `sysinfo`, with each field widened over the padding after it.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Summary {
+    uptime_seconds: u64,
+    loads: [u64; 3],
+    total_memory: u64,
+    free_memory: u64,
+    other_memory: [u64; 4],
+    threads: u64,
+    high_memory: [u64; 2],
+    unit_bytes: u64,
+}
+
+fn sysinfo(_: &Thread, to: Ptr<Summary>) -> Result<()> {
+    to.write(&Summary {
+        uptime_seconds: (clock::now() - clock::boot_ns()).div_ceil(1_000_000_000),
+        total_memory: machine::boot().memory_bytes,
+        free_memory: machine::boot().memory_bytes,
+        threads: process::thread_count() as u64,
+        unit_bytes: 1,
+        ..Summary::new_zeroed()
+    })
+}
+
+fn getrandom(_: &Thread, to: Addr, len: usize, flags: u32) -> Result {
+    // Linux's limit until 5.18. It bounds how long one call keeps the CPU.
+    const MAX_BYTES: usize = (1 << 25) - 1;
+    match flags & !GRND_NONBLOCK {
+        0 | GRND_RANDOM | GRND_INSECURE => entropy::write_to(&mut Writer::user(to, len.min(MAX_BYTES))),
+        _ => Err(Errno::EINVAL),
+    }
+}

@@ -1,0 +1,157 @@
+//! Scheduling on one CPU. Policies and priorities are kept and read back, but every thread takes equal turns.
+
+use crate::{
+    prelude::*,
+    process,
+    sched::{self, SLICE_NS},
+    time::Timespec,
+};
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![
+    __NR_sched_yield => sched_yield,
+    __NR_sched_getaffinity => sched_getaffinity,
+    __NR_sched_setaffinity => sched_setaffinity,
+    __NR_getcpu => |_: &Thread, cpu: Ptr<u32>, node: Ptr<u32>| cpu.write_optional(&0).and(node.write_optional(&0)),
+    __NR_sched_getscheduler => |thread: &Thread, tid| Ok(named(thread, tid)?.scheduling.get().policy),
+    __NR_sched_setscheduler => sched_setscheduler,
+    __NR_sched_getparam => sched_getparam,
+    __NR_sched_setparam => sched_setparam,
+    __NR_sched_get_priority_min => |_: &Thread, policy| Ok(*priorities(policy)?.start()),
+    __NR_sched_get_priority_max => |_: &Thread, policy| Ok(*priorities(policy)?.end()),
+    __NR_sched_rr_get_interval => sched_rr_get_interval,
+    __NR_getpriority => getpriority,
+    __NR_setpriority => setpriority,
+    __NR_ioprio_get => ioprio_get,
+    __NR_ioprio_set => ioprio_set,
+    __NR_membarrier => membarrier,
+];
+
+#[derive(Clone, Copy, Default)]
+pub struct Scheduling {
+    /// It may include `SCHED_RESET_ON_FORK`.
+    pub policy: u32,
+    pub priority: u32,
+    pub nice: i32,
+    io_priority: u32,
+}
+
+impl Scheduling {
+    pub(crate) fn for_child(self) -> Self {
+        if self.policy & SCHED_RESET_ON_FORK == 0 { self } else { Self { nice: self.nice.max(0), ..Self::default() } }
+    }
+}
+
+fn named(thread: &Thread, tid: i32) -> Result<Rc<Thread>> {
+    if tid < 0 { Err(Errno::EINVAL) } else { thread.or_other(tid) }
+}
+
+fn sched_yield(_: &Thread) -> Result<()> {
+    sched::yield_now();
+    Ok(())
+}
+
+fn sched_getaffinity(thread: &Thread, tid: i32, len: u32, to: Ptr<u64>) -> Result {
+    if len == 0 || !len.is_multiple_of(8) {
+        return Err(Errno::EINVAL);
+    }
+    thread.or_other(tid)?;
+    to.write(&1).and(Ok(size_of::<u64>()))
+}
+
+fn sched_setaffinity(thread: &Thread, tid: i32, len: u32, from: Addr) -> Result<()> {
+    thread.or_other(tid)?;
+    if len > 0 && from.read()? & 1 != 0 { Ok(()) } else { Err(Errno::EINVAL) }
+}
+
+fn priorities(policy: u32) -> Result<core::ops::RangeInclusive<u32>> {
+    match policy {
+        SCHED_FIFO | SCHED_RR => Ok(1..=99),
+        SCHED_NORMAL | SCHED_BATCH | SCHED_IDLE => Ok(0..=0),
+        _ => Err(Errno::EINVAL),
+    }
+}
+
+fn sched_setscheduler(thread: &Thread, tid: i32, policy: u32, priority: Ptr<u32>) -> Result<()> {
+    let (priority, target) = (priority.read_optional()?.ok_or(Errno::EINVAL)?, named(thread, tid)?);
+    if !priorities(policy & !SCHED_RESET_ON_FORK)?.contains(&priority) {
+        return Err(Errno::EINVAL);
+    }
+    thread.credentials().require_control_of(&target.credentials(), CAP_SYS_NICE)?;
+    if u64::from(priority) > target.process.limit(RLIMIT_RTPRIO).soft {
+        thread.credentials().require(CAP_SYS_NICE)?;
+    }
+    target.scheduling.update(|old| Scheduling { policy, priority, ..old });
+    Ok(())
+}
+
+fn sched_getparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
+    priority.write(&named(thread, tid)?.scheduling.get().priority)
+}
+
+fn sched_setparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
+    sched_setscheduler(thread, tid, named(thread, tid)?.scheduling.get().policy, priority)
+}
+
+fn sched_rr_get_interval(thread: &Thread, tid: i32, to: Ptr<Timespec>) -> Result<()> {
+    named(thread, tid).and_then(|_| to.write(&Timespec::from_ns(SLICE_NS)))
+}
+
+/// The threads that a priority call names. There is at least one.
+fn select(thread: &Thread, kind: u32, id: u32) -> Result<Vec<Rc<Thread>>> {
+    let or_own = |own| if id == 0 { own } else { id };
+    let mut processes = process::all();
+    match kind {
+        PRIO_PROCESS => return Ok(vec![thread.or_other(id as i32)?]),
+        PRIO_PGRP => processes.retain(|other| other.group() == or_own(thread.process.group())),
+        PRIO_USER => processes.retain(|other| other.real_uid() == or_own(thread.credentials().uid.real)),
+        _ => return Err(Errno::EINVAL),
+    }
+    let threads: Vec<_> = processes.iter().flat_map(|process| process.threads()).collect();
+    if threads.is_empty() { Err(Errno::ESRCH) } else { Ok(threads) }
+}
+
+/// The raw call and `RLIMIT_NICE` both count down from 20, so as never to be negative.
+fn rank(nice: i32) -> u64 {
+    (20 - nice) as u64
+}
+
+fn getpriority(thread: &Thread, kind: u32, id: u32) -> Result<u64> {
+    Ok(select(thread, kind, id)?.iter().map(|target| rank(target.scheduling.get().nice)).fold(0, u64::max))
+}
+
+fn setpriority(thread: &Thread, kind: u32, id: u32, nice: i32) -> Result<()> {
+    let (nice, credentials) = (nice.clamp(-20, 19), thread.credentials());
+    for target in select(thread, kind, id)? {
+        credentials.require_control_of(&target.credentials(), CAP_SYS_NICE)?;
+        if nice < target.scheduling.get().nice && rank(nice) > target.process.limit(RLIMIT_NICE).soft {
+            credentials.require(CAP_SYS_NICE).or(Err(Errno::EACCES))?;
+        }
+        target.scheduling.update(|old| Scheduling { nice, ..old });
+    }
+    Ok(())
+}
+
+/// These two number their kinds from one.
+fn ioprio_get(thread: &Thread, kind: u32, id: u32) -> Result<u32> {
+    Ok(select(thread, kind.wrapping_sub(1), id)?[0].scheduling.get().io_priority)
+}
+
+fn ioprio_set(thread: &Thread, kind: u32, id: u32, io_priority: u32) -> Result<()> {
+    for target in select(thread, kind.wrapping_sub(1), id)? {
+        thread.credentials().require_control_of(&target.credentials(), CAP_SYS_NICE)?;
+        target.scheduling.update(|old| Scheduling { io_priority, ..old });
+    }
+    Ok(())
+}
+
+/// With one CPU, every other thread is already past a barrier.
+fn membarrier(_: &Thread, command: u32, flags: u32) -> Result<u32> {
+    /// The global, private and core-syncing commands, with their registrations.
+    const COMMANDS: u32 = 0x7f;
+    match (command, flags) {
+        (0, 0) => Ok(COMMANDS),
+        (_, 0) if command.is_power_of_two() && command & COMMANDS != 0 => Ok(0),
+        _ => Err(Errno::EINVAL),
+    }
+}
