@@ -1,7 +1,6 @@
 //! The vDSO that programs get: a small ELF library whose functions enter the kernel directly.
 //!
-//! It has one load segment, since glibc ignores a vDSO with two, and no symbol versions,
-//! which glibc, musl and Go all take as matching any version.
+//! It has one load segment, since glibc ignores a vDSO with two, and symbol versions, since Go crashes without them.
 
 use core::arch::global_asm;
 use linux_raw_sys::general::{__NR_clock_getres, __NR_clock_gettime, __NR_getcpu, __NR_gettimeofday, __NR_time};
@@ -25,14 +24,23 @@ lockstep_vdso:
     .long 1, 5
     .quad 0, 0, 0, 4096, 4096, 4096
     .long 2, 4
-    .quad .Ldynamic - lockstep_vdso, .Ldynamic - lockstep_vdso, .Ldynamic - lockstep_vdso, 112, 112, 8
+    .quad .Ldynamic - lockstep_vdso, .Ldynamic - lockstep_vdso, .Ldynamic - lockstep_vdso, 160, 160, 8
 .Ldynamic:
-    # DT_HASH, DT_STRTAB, DT_SYMTAB, DT_STRSZ, DT_SYMENT, DT_SONAME and DT_NULL.
+    # DT_HASH, DT_STRTAB, DT_SYMTAB, DT_STRSZ, DT_SYMENT, DT_SONAME, DT_VERSYM, DT_VERDEF, DT_VERDEFNUM and DT_NULL.
     .quad 4, .Lhash - lockstep_vdso, 5, .Lstrings - lockstep_vdso, 6, .Lsymbols - lockstep_vdso
-    .quad 10, .Lstrings_end - .Lstrings, 11, 24, 14, 1, 0, 0
+    .quad 10, .Lstrings_end - .Lstrings, 11, 24, 14, 1
+    .quad 0x6ffffff0, .Lversions - lockstep_vdso, 0x6ffffffc, .Ldefinitions - lockstep_vdso, 0x6ffffffd, 2, 0, 0
 .Lhash:
     # One bucket, whose chain runs through all five symbols.
     .long 1, 6, 1, 0, 2, 3, 4, 5, 0
+.Lversions:
+    .short 0, 2, 2, 2, 2, 2
+.Ldefinitions:
+    # The library's own name and LINUX_2.6, each with its ELF hash.
+    .short 1, 1, 1, 1
+    .long 0x0deebfa1, 20, 28, 1, 0
+    .short 1, 0, 2, 1
+    .long 0x03ae75f6, 20, 0, .Lversion - .Lstrings, 0
     .balign 8
 .Lsymbols:
     .zero 24
@@ -45,6 +53,7 @@ lockstep_vdso:
 .Lstrings:
     .byte 0
     .asciz "linux-vdso.so.1"
+.Lversion: .asciz "LINUX_2.6"
     .irp name, clock_gettime, gettimeofday, time, clock_getres, getcpu
 .Lname_\name: .asciz "__vdso_\name"
     .endr
