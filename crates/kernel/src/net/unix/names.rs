@@ -1,7 +1,7 @@
 //! The names of Unix sockets: paths on the disk, and abstract ones.
 
 use super::Unix;
-use crate::{entropy, net::address, prelude::*};
+use crate::{entropy, fs, net::address, prelude::*};
 use linux_raw_sys::net::AF_UNIX;
 
 /// The size of `sockaddr_un`.
@@ -27,14 +27,6 @@ pub fn parse(address: &[u8]) -> Result<Vec<u8>> {
     })
 }
 
-struct Inode {
-    number: u64,
-}
-
-fn inode_at(_: &[u8]) -> Result<Inode> {
-    Err(Errno::ENOENT)
-}
-
 /// Takes a name for a socket. An empty one is replaced by a fresh abstract name.
 pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
     let key = match &name[..] {
@@ -46,7 +38,8 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
         },
         [0, ..] => Key::Abstract(socket.kind(), name.clone()),
         [path @ .., _] => {
-            let inode = inode_at(path).map_err(|error| if error == Errno::EEXIST { Errno::EADDRINUSE } else { error });
+            let inode =
+                fs::bind_socket(path).map_err(|error| if error == Errno::EEXIST { Errno::EADDRINUSE } else { error });
             Key::Inode(inode?.number)
         }
     };
@@ -69,7 +62,7 @@ pub fn find(address: &[u8], kind: u32) -> Result<Rc<Unix>> {
     let key = match &parse(address)?[..] {
         [] => return Err(Errno::EINVAL),
         name @ [0, ..] => Key::Abstract(kind, name.to_vec()),
-        [path @ .., _] => Key::Inode(inode_at(path)?.number),
+        [path @ .., _] => Key::Inode(fs::find_socket(path)?.number),
     };
     let socket = BOUND.borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
     if socket.kind() == kind { Ok(socket) } else { Err(Errno::EPROTOTYPE) }
