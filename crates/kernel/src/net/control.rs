@@ -1,8 +1,11 @@
 //! Control messages: what travels beside a message's data.
 
 use super::{address::field, options::Name};
-use crate::{file::OpenFile, prelude::*};
-use linux_raw_sys::net::{AF_UNIX, MSG_CTRUNC, SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
+use crate::{file::OpenFile, prelude::*, process};
+use linux_raw_sys::{
+    general::{CAP_SETGID, CAP_SETUID, CAP_SYS_ADMIN},
+    net::{AF_UNIX, MSG_CTRUNC, SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET},
+};
 
 /// Linux's `optmem_max` and `SCM_MAX_FD`.
 const MAX_BYTES: usize = 128 * 1024;
@@ -28,16 +31,25 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// What the running thread shows to the other end of a connection.
     pub fn effective() -> Self {
-        Self { pid: 1, uid: 0, gid: 0 }
+        let thread = process::current();
+        let own = thread.credentials();
+        Self { pid: thread.process.pid, uid: own.uid.effective, gid: own.gid.effective }
     }
 
+    /// What the running thread's messages carry.
     pub fn real() -> Self {
-        Self::effective()
+        let own = process::current().credentials();
+        Self { uid: own.uid.real, gid: own.gid.real, ..Self::effective() }
     }
 
-    fn check_claim(self, _: &Thread) -> Result<Self> {
-        Ok(self)
+    fn check_claim(self, thread: &Thread) -> Result<Self> {
+        let own = thread.credentials();
+        let allowed = (self.pid == thread.process.pid || own.can(CAP_SYS_ADMIN))
+            && ([own.uid.real, own.uid.effective, own.uid.saved].contains(&self.uid) || own.can(CAP_SETUID))
+            && ([own.gid.real, own.gid.effective, own.gid.saved].contains(&self.gid) || own.can(CAP_SETGID));
+        if allowed { Ok(self) } else { Err(Errno::EPERM) }
     }
 }
 

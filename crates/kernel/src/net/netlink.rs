@@ -6,7 +6,7 @@ use super::{
     options::{BUFFER_BYTES, Settings},
     socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
 };
-use crate::{machine, prelude::*, sched::Events};
+use crate::{machine, prelude::*, process, sched::Events};
 use core::net::IpAddr;
 use linux_raw_sys::{
     net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC, MSG_PEEK, SOCK_DGRAM, SOCK_RAW},
@@ -158,7 +158,7 @@ fn answer(kind: u32, dump: bool, request: &[u8]) -> Result<Vec<Body>> {
 impl Netlink {
     /// Programs expect the process id, as their first socket gets on Linux.
     fn port(&self) -> u32 {
-        self.port.update(|port| if port == 0 { 1 } else { port });
+        self.port.update(|port| if port == 0 { process::current().process.pid } else { port });
         self.port.get()
     }
 

@@ -10,6 +10,7 @@ use crate::{
     file::{File, OpenFile, Stat, new_inode_number},
     prelude::*,
     sched::{self, Events, NEVER, WaitQueue, clock},
+    signal,
 };
 use core::any::Any;
 use linux_raw_sys::{
@@ -179,7 +180,7 @@ impl SocketFile {
             Err(error) if kind != SOCK_STREAM || data.done() == before => {
                 let quiet = message.flags & MSG_NOSIGNAL != 0 || kind != SOCK_STREAM;
                 if error == Errno::EPIPE && !quiet && sched::current().owner::<Thread>().is_some() {
-                    crate::signal::raise(SIGPIPE);
+                    signal::raise(SIGPIPE);
                 }
                 Err(error)
             }
