@@ -71,7 +71,8 @@ def go_suite(name: str, folder: Path) -> Suite:
         f'export GOROOT="$PWD"; cd src/{package}; IFS="|"; '
         'exec "$GOROOT/package.test" -test.v -test.timeout 100s -test.run "^($*)\\$"'
     )
-    return Suite(name, folder, script, output_of(*ISOLATE, program, "-test.list", "^Test").split())
+    listing = ["env", "-C", str(folder / "src" / package), f"GOROOT={folder}", str(program), "-test.list", "^Test"]
+    return Suite(name, folder, script, output_of(*ISOLATE, *listing).split())
 
 
 def run_on_linux(suite: Suite, cases: list[str], scratch: Path) -> str:
