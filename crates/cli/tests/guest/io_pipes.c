@@ -117,11 +117,33 @@ static void an_eventfd_counts(void) {
     EQ(wait_status(child), 0);
 }
 
+static void a_pipe_signals_its_owner(void) {
+    int ends[2];
+    sigset_t both = {0};
+    siginfo_t info;
+    sigaddset(&both, SIGIO), sigaddset(&both, SIGRTMIN);
+    OK(sigprocmask(SIG_BLOCK, &both, NULL));
+    OK(pipe(ends));
+    OK(fcntl(ends[0], F_SETOWN, getpid()));
+    EQ(fcntl(ends[0], F_GETOWN), getpid());
+    OK(fcntl(ends[0], F_SETFL, O_ASYNC));
+    EQ(write(ends[1], "x", 1), 1);
+    EQ(sigwaitinfo(&both, &info), SIGIO);
+    OK(fcntl(ends[0], F_SETSIG, SIGRTMIN));
+    EQ(write(ends[1], "x", 1), 1);
+    EQ(sigwaitinfo(&both, &info), SIGRTMIN);
+    CHECK(info.si_fd == ends[0] && info.si_code == POLL_IN && info.si_band & POLLIN);
+    OK(ioctl(ends[0], FIOASYNC, &(int){0}));
+    EQ(write(ends[1], "x", 1), 1);
+    FAILS(sigtimedwait(&both, &info, &(struct timespec){0}), EAGAIN);
+}
+
 int main(void) {
     RUN(a_pipe_fills_and_ends);
     RUN_APART(a_pipe_with_no_reader_signals);
     RUN(a_long_write_arrives_in_order);
     RUN_APART(short_writes_are_never_split);
     RUN(the_ends_of_a_fifo_meet);
+    RUN_APART(a_pipe_signals_its_owner);
     RUN(an_eventfd_counts);
 }

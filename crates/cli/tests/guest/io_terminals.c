@@ -63,6 +63,7 @@ static void raw_mode_passes_everything(void) {
 
 static void each_end_sees_the_other_close(void) {
     open_pair();
+    CHECK(ttyname(slave));
     put(slave, "bye\n");
     OK(close(slave));
     expect(master, "bye\r\n");
@@ -92,10 +93,26 @@ static void a_terminal_signals_its_session(void) {
     EQ(wait_status(leader), SIGHUP);
 }
 
+static void a_background_job_stops_when_it_reads(void) {
+    int status;
+    open_pair();
+    OK(setsid());
+    OK(ioctl(slave, TIOCSCTTY, 0));
+    pid_t job = CHILD(signal(SIGTTIN, SIG_DFL); OK(setpgid(0, 0)); expect(slave, "go\n"));
+    EQ(waitpid(job, &status, WUNTRACED), job);
+    CHECK(WIFSTOPPED(status) && WSTOPSIG(status) == SIGTTIN);
+    OK(tcsetpgrp(slave, job));
+    OK(kill(job, SIGCONT));
+    put(master, "go\n");
+    EQ(wait_status(job), 0);
+    signal(SIGHUP, SIG_IGN);
+}
+
 int main(void) {
     RUN(a_pair_has_a_name_and_a_size);
     RUN(lines_are_edited_and_echoed);
     RUN(raw_mode_passes_everything);
     RUN(each_end_sees_the_other_close);
     RUN(a_terminal_signals_its_session);
+    RUN_APART(a_background_job_stops_when_it_reads);
 }

@@ -96,11 +96,13 @@ pub struct OpenFile {
     pub flags: Cell<u32>,
     /// The inode that it was opened from or that holds its locks, if there is one.
     pub anchor: OnceCell<Anchor>,
+    /// Whom it signals under `O_ASYNC`.
+    pub notifier: OnceCell<Rc<crate::io::Notifier>>,
 }
 
 impl OpenFile {
     pub fn new(file: Rc<dyn File>, flags: u32) -> Rc<Self> {
-        Rc::new(Self { file, flags: Cell::new(flags), anchor: OnceCell::new() })
+        Rc::new(Self { file, flags: Cell::new(flags), anchor: OnceCell::new(), notifier: OnceCell::new() })
     }
 
     pub fn has_flag(&self, flag: u32) -> bool {

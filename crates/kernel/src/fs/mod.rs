@@ -51,6 +51,11 @@ pub fn open_null() -> Rc<OpenFile> {
     Anchor::attach(OpenFile::new(handle::Handle::new(inode.clone()), O_RDWR), inode)
 }
 
+/// Opens a name under the member's own `/dev`, whatever the caller's root is.
+pub fn open_device(name: &str, flags: u32) -> Result<Rc<OpenFile>> {
+    open::open_inode(layout::walk().resolve(&layout::root(), format!("/dev/{name}").as_bytes(), true)?, flags)
+}
+
 /// Makes the node that a Unix socket is bound to.
 pub fn bind_socket(path: &[u8]) -> Result<Rc<Inode>> {
     let (walk, last) = at::last(AT_FDCWD, path)?;

@@ -1,6 +1,6 @@
 //! Closing, copying and configuring descriptors.
 
-use super::pipe;
+use super::{pipe, sigio};
 use crate::{file::OpenFile, fs, machine, prelude::*};
 use linux_raw_sys::{general::*, ioctl};
 
@@ -55,8 +55,12 @@ fn dup3(thread: &Thread, old: i32, new: i32, flags: u32) -> Result<i32> {
 }
 
 /// Replaces the flags in `mask`.
-fn set_flags(open: &OpenFile, mask: u32, flags: u32) -> Result {
-    open.flags.update(|old| old & !mask | flags & mask);
+fn set_flags(fd: i32, open: &OpenFile, mask: u32, flags: u32) -> Result {
+    let changed = (open.flags.get() ^ flags) & mask;
+    open.flags.update(|old| old ^ changed);
+    if changed & FASYNC != 0 {
+        sigio::flag_changed(open, fd);
+    }
     Ok(0)
 }
 
@@ -71,11 +75,14 @@ fn fcntl(thread: &Thread, fd: i32, command: u32, argument: usize) -> Result {
         F_SETFD => files.set_close_on_exec(fd, number & FD_CLOEXEC != 0).map(|()| 0),
         F_GETFL => Ok(open.flags.get() as usize),
         _ if open.has_flag(O_PATH) => Err(Errno::EBADF),
-        F_SETFL => set_flags(&open, STATUS_FLAGS, number),
+        F_SETFL => set_flags(fd, &open, STATUS_FLAGS, number),
         F_GETPIPE_SZ => Ok(pipe::of(&open).ok_or(Errno::EBADF)?.capacity()),
         F_SETPIPE_SZ => pipe::of(&open).ok_or(Errno::EBADF)?.resize(number as usize),
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS | F_GET_SEALS => {
             fs::lock_command(&open, command, argument)
+        }
+        F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => {
+            sigio::command(&open, command, argument)
         }
         F_GETLEASE => Ok(F_UNLCK as usize),
         _ => Err(machine::unsupported(&format!("fcntl {command}"), Errno::EINVAL)),
@@ -84,7 +91,7 @@ fn fcntl(thread: &Thread, fd: i32, command: u32, argument: usize) -> Result {
 
 fn control(thread: &Thread, fd: i32, request: u32, argument: Addr) -> Result {
     let open = thread.files().get(fd)?;
-    let switch = |flag| set_flags(&open, flag, if argument.cast::<i32>().read()? == 0 { 0 } else { flag });
+    let switch = |flag| set_flags(fd, &open, flag, if argument.cast::<i32>().read()? == 0 { 0 } else { flag });
     match request {
         ioctl::FIOCLEX | ioctl::FIONCLEX => thread.files().set_close_on_exec(fd, request == ioctl::FIOCLEX).map(|()| 0),
         ioctl::FIONBIO => switch(O_NONBLOCK),

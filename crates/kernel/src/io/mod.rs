@@ -7,7 +7,10 @@ pub mod pipe;
 mod poll;
 pub mod pty;
 mod read_write;
+mod sigio;
 mod splice;
+
+pub use sigio::Notifier;
 
 use crate::{
     file::{File, OpenFile, Stat},

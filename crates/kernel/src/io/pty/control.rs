@@ -1,14 +1,17 @@
 //! A terminal's `ioctl`s.
 
 use super::{End, discipline::Settings};
-use crate::{file::OpenFile, prelude::*, process};
+use crate::{fs, prelude::*, process};
 use linux_raw_sys::{
-    general::{O_CLOEXEC, O_NOCTTY, SIGWINCH, TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
+    general::{O_CLOEXEC, SIGTTOU, SIGWINCH, TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
     ioctl::*,
 };
 
 /// The size of `termios`, which lacks the speeds of `termios2`.
 const TERMIOS_BYTES: usize = 36;
+
+/// Requests that stop a job in the background.
+const CHANGES: [u32; 10] = [TCSETS, TCSETSW, TCSETSF, TCSETS2, TCSETSW2, TCSETSF2, TCSBRK, TCFLSH, TCXONC, TIOCSPGRP];
 
 impl End {
     pub(super) fn control(&self, request: u32, argument: Addr) -> Result {
@@ -17,6 +20,9 @@ impl End {
             return Err(Errno::EIO);
         }
         let (word, value) = (argument.cast::<u32>(), argument.address as u32);
+        if !self.is_master && CHANGES.contains(&request) {
+            terminal.require_foreground(SIGTTOU)?;
+        }
         match request {
             TCGETS | TCGETS2 | TCSETS | TCSETSW | TCSETSF | TCSETS2 | TCSETSW2 | TCSETSF2 => {
                 self.settings(request, argument)
@@ -39,7 +45,7 @@ impl End {
             TIOCGPTLCK if self.is_master => word.write(&(!terminal.is_unlocked.get()).into()),
             TIOCSPTLCK if self.is_master => word.read().map(|lock| terminal.is_unlocked.set(lock == 0)),
             TIOCGPTPEER if self.is_master => {
-                let open = OpenFile::new(terminal.clone().open_slave(value)?, value & !(O_CLOEXEC | O_NOCTTY));
+                let open = fs::open_device(&format!("pts/{}", terminal.number), value)?;
                 return Ok(process::current().files().install(open, value & O_CLOEXEC != 0)? as usize);
             }
             _ => self.job_control(request, word),
@@ -87,7 +93,7 @@ impl End {
             TIOCGSID if is_ours || self.is_master && terminal.session.get() != 0 => word.write(&terminal.session.get()),
             TIOCSPGRP if is_ours => {
                 let group = word.read()?;
-                let member = process::all().into_iter().find(|other| other.group() == group).ok_or(Errno::ESRCH)?;
+                let member = process::in_group(group).pop().ok_or(Errno::ESRCH)?;
                 (member.session() == process.session()).then(|| terminal.foreground.set(group)).ok_or(Errno::EPERM)
             }
             TIOCNOTTY if is_ours => {

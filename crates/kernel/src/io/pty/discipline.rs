@@ -64,7 +64,7 @@ impl Discipline {
         }
     }
 
-    fn has(&self, local_flag: u32) -> bool {
+    pub fn has(&self, local_flag: u32) -> bool {
         self.settings.local & local_flag != 0
     }
 

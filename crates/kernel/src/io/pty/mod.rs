@@ -12,12 +12,10 @@ use crate::{
     signal, time,
 };
 use discipline::Discipline;
-use linux_raw_sys::general::{O_ACCMODE, O_NOCTTY, O_WRONLY, S_IFCHR, SIGCONT, SIGHUP};
+use linux_raw_sys::general::{O_ACCMODE, O_NOCTTY, O_WRONLY, S_IFCHR, SIGCONT, SIGHUP, SIGTTIN, SIGTTOU, TOSTOP};
 
 /// Linux's default `kernel.pty.max`.
 const MAX_TERMINALS: u32 = 4096;
-const MASTER_DEVICE: u64 = 5 << 8 | 2;
-const SLAVE_MAJOR: u64 = 136;
 
 /// The terminals whose master is open, by number.
 static TERMINALS: Global<RefCell<BTreeMap<u32, Rc<Terminal>>>> = Global::new(RefCell::new(BTreeMap::new()));
@@ -66,6 +64,23 @@ impl Terminal {
         Ok(())
     }
 
+    /// Stops a job that uses its controlling terminal from the background. The call is then tried again.
+    fn require_foreground(&self, signal: u32) -> Result<()> {
+        let thread = process::current();
+        let (process, group) = (&thread.process, thread.process.group());
+        if self.session.get() != process.session() || self.foreground.get() == group {
+            return Ok(());
+        }
+        match (thread.signals.blocked() | process.signals.ignored()).has(signal) {
+            true if signal == SIGTTOU => Ok(()),
+            false if !process::is_orphaned(group) => {
+                signal::send_to_group(group, signal);
+                Err(Errno::ERESTARTSYS)
+            }
+            _ => Err(Errno::EIO),
+        }
+    }
+
     fn detach(&self) {
         self.signal_foreground(SIGHUP);
         self.signal_foreground(SIGCONT);
@@ -100,7 +115,10 @@ impl Terminal {
         }
         let mut done = 0;
         loop {
-            let attempt = || if self.is_hung_up.get() { Ok(0) } else { self.discipline.borrow_mut().read(to) };
+            let attempt = || {
+                self.require_foreground(SIGTTIN)?;
+                if self.is_hung_up.get() { Ok(0) } else { self.discipline.borrow_mut().read(to) }
+            };
             match self.queue.retry(Events::IN, deadline_ns, attempt) {
                 Ok(0) => return Ok(done),
                 Ok(len) => done += len,
@@ -128,6 +146,9 @@ impl End {
         let terminal = &self.terminal;
         if terminal.is_hung_up.get() {
             return Err(Errno::EIO);
+        }
+        if !self.is_master && terminal.discipline.borrow().has(TOSTOP) {
+            terminal.require_foreground(SIGTTOU)?;
         }
         if !self.is_writable() {
             return Err(Errno::EAGAIN);
@@ -187,8 +208,8 @@ impl File for End {
     }
 
     fn stat(&self) -> Result<Stat> {
-        let master = Stat { special: MASTER_DEVICE, ..Stat::anonymous(1, S_IFCHR | 0o666) };
-        Ok(if self.is_master { master } else { slave_stat(self.terminal.number) })
+        // Programs see the inode in `/dev` that it was opened from.
+        Ok(Stat::anonymous(1, S_IFCHR | 0o666))
     }
 
     fn name(&self) -> Vec<u8> {
@@ -246,13 +267,6 @@ pub fn open_controlling() -> Result<Rc<dyn File>> {
 /// The names in `/dev/pts`.
 pub fn numbers() -> Vec<u32> {
     TERMINALS.borrow().keys().copied().collect()
-}
-
-/// What `stat` gives for `/dev/pts/<number>`. `ttyname` checks that a descriptor gives the same.
-pub fn slave_stat(number: u32) -> Stat {
-    let number = u64::from(number);
-    let special = SLAVE_MAJOR << 8 | number & 0xff | (number & !0xff) << 12;
-    Stat { device: 24, special, ..Stat::anonymous(number + 3, S_IFCHR | 0o620) }
 }
 
 /// A session's leader has exited, so its terminal's foreground is hung up on.
