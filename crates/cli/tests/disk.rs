@@ -1,0 +1,179 @@
+//! What a member's disk holds, and what survives a power-off or a fork.
+
+mod support;
+
+use std::os::unix::fs::PermissionsExt;
+use support::Scratch;
+
+/// A verdict member that runs `script.sh`. The keys that follow it are its own.
+const MEMBER: &str = r#"
+[[member]]
+name = "m"
+command = ["sh", "-eu", "/script.sh"]
+verdict = true
+files."/script.sh" = "script.sh"
+"#;
+
+/// Runs `before`, restarts the member, and gives what `after` prints.
+fn across_restart(lose_unsynced: bool, before: &str, after: &str) -> String {
+    let scratch = Scratch::new();
+    let script = format!("if [ -e /booted ]; then\n{after}\nexit\nfi\ntouch /booted\nsync\n{before}\nexec sleep 2h");
+    scratch.write("script.sh", script);
+    let fault = format!("[[fault]]\nat = '10m'\nrestart = 'm'\nlose_unsynced = {lose_unsynced}");
+    scratch.run(&format!("{MEMBER}{fault}"), &[]).exits(0);
+    scratch.stdout("episode", "m")
+}
+
+#[test]
+fn the_disk_survives_a_power_off_and_memory_volumes_do_not() {
+    let before = "for folder in /tmp /var/lib /dev/shm /run; do echo kept > $folder/file; done; rm /usr/bin/yes";
+    let after = "for file in /tmp/file /var/lib/file /dev/shm/file /run/file /usr/bin/yes; do
+        cat $file 2> /dev/null || echo gone
+    done";
+    assert_eq!(across_restart(false, before, after), "kept\nkept\ngone\ngone\ngone\n");
+}
+
+#[test]
+fn a_power_loss_takes_the_data_that_was_not_flushed() {
+    let before = "
+        echo flushed > log; sync log; echo forgotten >> log
+        echo old > overwritten; sync overwritten; echo new > overwritten
+        echo direct | dd of=direct oflag=dsync status=none
+        echo lost > never-flushed
+        echo lost > only-named; sync .
+        echo lost > after-the-folder
+        echo lost >> /etc/passwd
+        python3 -c \"
+import mmap, os
+fd = os.open('mapped', os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 5)
+view = mmap.mmap(fd, 5)
+view[:] = b'sync\\n'
+view.flush()
+view[:] = b'late\\n'\"";
+    let after = "cat log overwritten direct mapped never-flushed only-named; ! grep lost /etc/passwd
+        [ -e after-the-folder ] || echo gone";
+    assert_eq!(across_restart(true, before, after), "flushed\nold\ndirect\nsync\ngone\n");
+}
+
+#[test]
+fn a_power_loss_undoes_the_renames_and_removals_that_were_not_flushed() {
+    let before = "
+        mkdir careful careless hasty from to
+        for folder in careful careless hasty; do echo old > $folder/state; done
+        echo moved > from/file; echo back > from/removed; sync
+        echo new > careful/draft; sync careful/draft; mv careful/draft careful/state; sync careful
+        echo new > careless/draft; sync careless/draft; mv careless/draft careless/state
+        echo new > hasty/draft; mv hasty/draft hasty/state; sync hasty
+        mv from/file to/file; rm from/removed; sync to
+        mkdir -p deep/er; echo deep > deep/er/file; echo lost > deep/er/sibling; sync deep/er/file";
+    let after = "for file in careful/* careless/* hasty/* from/* to/* deep/er/*; do echo $file:$(cat $file); done";
+    let expected = "careful/state:new careless/draft:new careless/state:old hasty/state: from/removed:back \
+                    to/file:moved deep/er/file:deep";
+    assert_eq!(across_restart(true, before, after).lines().collect::<Vec<_>>().join(" "), expected);
+}
+
+/// Puts keys until the power fails, and after each boot checks all those that were acknowledged.
+const ETCD_DRIVER: &str = r#"
+import base64, json, time, urllib.request
+
+def call(method, **fields):
+    body = json.dumps({name: base64.b64encode(value.encode()).decode() for name, value in fields.items()})
+    while True:
+        try:
+            return json.load(urllib.request.urlopen(f"http://etcd:2379/v3/kv/{method}", body.encode(), timeout=5))
+        except OSError:
+            time.sleep(0.5)
+
+for count in range(1, 201):
+    call("put", key=f"key{count}", value="x" * 3000)
+    if count % 50 == 0:
+        with open("/run/lockstep/fault", "w") as fault:
+            fault.write('restart = "etcd", lose_unsynced = true\n')
+        assert int(call("range", key="key", range_end="kez")["count"]) == count
+        print(count)
+"#;
+
+#[test]
+fn etcd_keeps_every_acknowledged_write_through_power_losses() {
+    let episode = r#"
+        guest_faults = true
+
+        [[member]]
+        name = "etcd"
+        command = ["etcd", "--listen-client-urls", "http://{ip}:2379", "--advertise-client-urls", "http://{ip}:2379"]
+
+        [[member]]
+        name = "driver"
+        command = ["python3", "/driver.py"]
+        files = { "/driver.py" = "driver.py" }
+        verdict = true
+    "#;
+    let scratch = Scratch::new();
+    scratch.write("driver.py", ETCD_DRIVER).run(episode, &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "driver"), "50\n100\n150\n200\n");
+}
+
+#[test]
+fn a_full_disk_refuses_writes_and_says_so() {
+    let scratch = Scratch::new();
+    let script = "head -c 3M /dev/zero > first
+        if head -c 3M /dev/zero > second; then exit 1; fi
+        if fallocate -l 2M third; then exit 2; fi
+        truncate -s 100G sparse
+        rm first second
+        head -c 3M /dev/zero > again";
+    scratch.write("script.sh", script).run(&format!("{MEMBER}disk = '4MiB'"), &[]).exits(0);
+    assert_eq!(scratch.read("out/episode/m.stderr").matches("No space left on device").count(), 2);
+    assert!(scratch.read("out/episode/report.json").contains("the disk is full"));
+}
+
+#[test]
+fn files_join_the_base_without_hiding_it() {
+    let scratch = Scratch::new();
+    scratch.write("tool", "#!/bin/sh\necho tool\n").write("text", "mine\n");
+    std::fs::set_permissions(scratch.path("tool"), PermissionsExt::from_mode(0o750)).unwrap();
+    let script = "tool; stat -c %a /bin/tool; cat /etc/hosts /var/run/seed; echo more >> /etc/hosts; cat /etc/hosts";
+    let files = "files.'/bin/tool' = 'tool'\nfiles.'/etc/hosts' = 'text'\nfiles.'/var/run/seed' = 'text'";
+    scratch.write("script.sh", script).run(&format!("{MEMBER}{files}"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "tool\n750\nmine\nmine\nmine\nmore\n");
+    assert_eq!(scratch.read("text"), "mine\n");
+}
+
+#[test]
+fn file_times_follow_the_cluster_and_bytecode_caches_stay_valid() {
+    let scratch = Scratch::new();
+    let script = "touch first; sleep 30m; touch second
+        echo $((($(stat -c %Y second) - $(stat -c %Y first)) / 60))
+        python3 -c 'import json, socket'
+        find /script.sh /usr/lib/python3* -type f '(' -newer first -o -anewer first -o -cnewer first ')'";
+    scratch.write("script.sh", script).run(MEMBER, &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "30\n");
+}
+
+#[test]
+fn each_branch_has_its_own_disk() {
+    let script = r#"exec python3 -c "
+import fcntl, mmap, os, time
+log = open('log', 'a+', buffering=1)
+fcntl.flock(log, fcntl.LOCK_EX)
+log.write('before ')
+log.flush()
+view = mmap.mmap(log.fileno(), 6)
+while not (branch := open('/run/lockstep/branch').read().strip()):
+    time.sleep(1)
+log.write(branch + '\n')
+view[:1] = branch[:1].encode()
+os.mkdir('/tmp/' + branch)
+time.sleep(60)
+try:
+    fcntl.flock(open('log'), fcntl.LOCK_EX | fcntl.LOCK_NB)
+except BlockingIOError:
+    print(*os.listdir('/tmp'), open('log').read(), end='')
+""#;
+    let scratch = Scratch::new();
+    let episode = format!("fork_at = '10m'\n{MEMBER}[[branch]]\nname = 'left'\n[[branch]]\nname = 'right'");
+    scratch.write("script.sh", script).run(&episode, &[]).exits(0);
+    assert_eq!(scratch.stdout("episode.left", "m"), "left lefore left\n");
+    assert_eq!(scratch.stdout("episode.right", "m"), "right refore right\n");
+}
