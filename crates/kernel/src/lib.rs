@@ -16,6 +16,7 @@ pub mod file;
 pub mod fs;
 pub mod futex;
 pub mod io;
+pub mod ipc;
 pub mod machine;
 pub mod mm;
 pub mod net;

@@ -1,6 +1,6 @@
 //! The system call table, and how registers become a handler's typed arguments.
 
-use crate::{fs, futex, io, machine, mm, net, prelude::*, process, signal, system, time};
+use crate::{fs, futex, io, ipc, machine, mm, net, prelude::*, process, signal, system, time};
 
 const TABLE_LEN: usize = 512;
 
@@ -100,6 +100,7 @@ const FAMILIES: &[&[&[Call]]] = &[
     fs::CALLS,
     futex::CALLS,
     io::CALLS,
+    ipc::CALLS,
     mm::CALLS,
     net::CALLS,
     process::CALLS,

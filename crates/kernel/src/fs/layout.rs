@@ -7,9 +7,10 @@ use super::{
     walk::{Walk, path_from},
 };
 use crate::{entropy, machine, prelude::*};
-use core::{cell::OnceCell, net::Ipv4Addr};
+use core::cell::OnceCell;
 use linux_raw_sys::general::{S_IFDIR, S_IFLNK, S_IFREG};
 use lockstep_device::Boot;
+use lockstep_netstack::address::member_v4;
 use lockstep_platform::base::Layer;
 
 /// Made if the base lacks them.
@@ -170,8 +171,7 @@ fn format_disk(boot: &Boot) {
 }
 
 fn hosts(boot: &Boot) -> String {
-    let first = Ipv4Addr::new(10, 0, 0, 1).to_bits();
-    let members = (first..).zip(&boot.members).map(|(address, name)| format!("{}\t{name}\n", Ipv4Addr::from(address)));
+    let members = (0..).zip(&boot.members).map(|(index, name)| format!("{}\t{name}\n", member_v4(index)));
     "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n".to_owned() + &members.collect::<String>()
 }
 

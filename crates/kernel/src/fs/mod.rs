@@ -19,6 +19,7 @@ mod open;
 mod tree;
 mod walk;
 
+pub use access::Credentials;
 pub use anchor::{Anchor, descriptor_closed, path_of};
 pub use calls::{contents::sync_mapped, open::open_memory_file};
 pub use context::Context;

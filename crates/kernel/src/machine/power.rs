@@ -2,7 +2,7 @@
 
 use super::{channel, console, outbox, requests};
 use crate::{
-    entropy, fs, net,
+    entropy, fs, ipc, net,
     prelude::*,
     process::{self, Launch},
     sched::{self, TaskKind, clock},
@@ -85,6 +85,7 @@ fn end_all_processes() {
     requests::abandon_all();
     while sched::run_next(TaskKind::Service) || sched::run_next(TaskKind::Thread) {}
     process::power_off();
+    ipc::power_off();
 }
 
 /// Moves a member whose command has exited toward power-off. Called between tasks.

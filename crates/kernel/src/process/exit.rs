@@ -88,6 +88,7 @@ fn end_process(process: &Rc<Process>, status: Status) {
     if process.session() == process.pid {
         io::pty::session_ended(process.pid);
     }
+    crate::ipc::process_exited(process.pid);
     groups::hang_up_orphans(process, &children);
     notify_parent(process, status);
     if let Some(on_exit) = process.on_exit.take() {

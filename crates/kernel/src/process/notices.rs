@@ -60,6 +60,16 @@ fn locate(address: usize) -> String {
 }
 
 impl Process {
+    /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands for 20 ms of CPU time.
+    pub fn recent_memory_bytes(&self) -> (usize, usize) {
+        let Some(space) = self.space() else { return (0, 0) };
+        if self.cpu_ns() >= self.memory_sample.get().1 {
+            let mapped = space.regions().iter().map(|region| region.end - region.start).sum();
+            self.memory_sample.set(((mapped, self.resident_bytes()), self.cpu_ns() + 20_000_000));
+        }
+        self.memory_sample.get().0
+    }
+
     /// Its private memory that is in use. This takes a host call for each 16 MiB that it may write.
     pub fn resident_bytes(&self) -> usize {
         let Some(space) = self.space() else { return 0 };

@@ -13,12 +13,10 @@ use crate::{
     },
     net,
     prelude::*,
+    process::{self, TICK_NS},
     sched::clock,
     time::Clock,
 };
-
-/// The unit of times in `/proc`.
-pub const TICK_NS: u64 = 10_000_000;
 
 /// Each volume's source, path and type.
 const MOUNTS: &[(Volume, &str, &str, &str)] = &[
@@ -141,10 +139,11 @@ fn uuid(bits: u128) -> String {
     [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-") + "\n"
 }
 
-/// The kernel cannot see how much memory programs have touched, so only files in memory count as used.
 fn memory_info() -> String {
     let quota = Quota::of(Volume::Shm);
-    let (total, free, shared) = (quota.cap_bytes.get(), quota.free_bytes(), quota.used_bytes.get());
+    let resident: usize = process::all().iter().map(|process| process.recent_memory_bytes().1).sum();
+    let (total, shared) = (quota.cap_bytes.get(), quota.used_bytes.get());
+    let free = quota.free_bytes().saturating_sub(resident as u64);
     let known = [("MemTotal", total), ("MemFree", free), ("MemAvailable", free), ("Cached", shared), ("Shmem", shared)];
     let none =
         ["Buffers", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty", "Slab", "SReclaimable"];
@@ -155,7 +154,8 @@ fn memory_info() -> String {
 /// The ticks since boot, and how many of them no living process accounts for.
 fn ticks() -> (u64, u64) {
     let up_ns = Clock::Monotonic.now_ns();
-    (up_ns / TICK_NS, up_ns.saturating_sub(super::processes::cpu_ns()) / TICK_NS)
+    let busy_ns = process::all().iter().map(|process| process.cpu_ns() + process.children_cpu_ns()).sum();
+    (up_ns / TICK_NS, up_ns.saturating_sub(busy_ns) / TICK_NS)
 }
 
 fn uptime() -> String {

@@ -3,6 +3,7 @@
 pub mod devices;
 pub mod lockstep;
 pub mod machine_files;
+mod process_files;
 pub mod processes;
 
 use super::tree::{Body, Directory, Generator, Name};

@@ -1,0 +1,215 @@
+//! Semaphore sets.
+
+use super::registry::*;
+use crate::{
+    machine,
+    prelude::*,
+    sched::{Events, NEVER, WaitQueue},
+    time::{self, Timespec},
+};
+
+pub const CALLS: &[Call] = calls![
+    __NR_semget => semget,
+    __NR_semop => |thread: &Thread, id, operations, count| semtimedop(thread, id, operations, count, Ptr::NULL),
+    __NR_semtimedop => semtimedop,
+    __NR_semctl => semctl,
+];
+
+const IPC_NOWAIT: u16 = 0o4000;
+const SEM_UNDO: u16 = 0x1000;
+const GETPID: u32 = 11;
+const GETVAL: u32 = 12;
+const GETALL: u32 = 13;
+const GETNCNT: u32 = 14;
+const GETZCNT: u32 = 15;
+const SETVAL: u32 = 16;
+const SETALL: u32 = 17;
+const MAX_VALUE: i32 = 32_767;
+const MAX_SET_LEN: usize = 32_000;
+const MAX_OPERATIONS: usize = 500;
+
+/// Linux's `sembuf`.
+#[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes)]
+#[repr(C)]
+struct Operation {
+    index: u16,
+    change: i16,
+    flags: u16,
+}
+
+#[derive(Clone, Default)]
+struct Semaphore {
+    value: i32,
+    last_pid: u32,
+    /// What to add when each of these processes exits.
+    undo: BTreeMap<u32, i32>,
+}
+
+#[derive(Default)]
+pub struct Set {
+    semaphores: RefCell<Vec<Semaphore>>,
+    /// The operation that holds up each blocked call.
+    blocked: RefCell<Vec<Operation>>,
+    changed: WaitQueue,
+    removed: Cell<bool>,
+    operated_at: Cell<u64>,
+}
+
+pub static SETS: Global<Registry<Set>> = Global::new(Registry::new());
+
+impl Set {
+    fn len(&self) -> usize {
+        self.semaphores.borrow().len()
+    }
+
+    /// Does all the operations, or none and returns the first that would have to wait.
+    fn try_apply(&self, operations: &[Operation], pid: u32) -> Result<Option<Operation>> {
+        let mut semaphores = self.semaphores.borrow_mut();
+        let mut values = BTreeMap::new();
+        for &operation in operations {
+            let value = values.entry(operation.index).or_insert(semaphores[usize::from(operation.index)].value);
+            *value += i32::from(operation.change);
+            match *value {
+                ..0 => return Ok(Some(operation)),
+                1.. if operation.change == 0 => return Ok(Some(operation)),
+                0..=MAX_VALUE => {}
+                _ => return Err(Errno::ERANGE),
+            }
+        }
+        for operation in operations {
+            let semaphore = &mut semaphores[usize::from(operation.index)];
+            (semaphore.value, semaphore.last_pid) = (values[&operation.index], pid);
+            if operation.flags & SEM_UNDO != 0 {
+                let undo = semaphore.undo.entry(pid).or_default();
+                *undo = undo.saturating_sub(operation.change.into());
+            }
+        }
+        self.operated_at.set(date());
+        self.changed.notify(Events::IN);
+        Ok(None)
+    }
+
+    fn stop_waiting(&self, operation: Option<Operation>) {
+        let mut blocked = self.blocked.borrow_mut();
+        if let Some(index) = blocked.iter().position(|other| Some(*other) == operation) {
+            blocked.swap_remove(index);
+        }
+    }
+}
+
+/// Applies the adjustments that a process asked for with `SEM_UNDO`.
+pub fn process_exited(pid: u32) {
+    for set in SETS.all() {
+        for semaphore in set.body.semaphores.borrow_mut().iter_mut() {
+            if let Some(undo) = semaphore.undo.remove(&pid) {
+                (semaphore.value, semaphore.last_pid) = (semaphore.value.saturating_add(undo).clamp(0, MAX_VALUE), pid);
+                set.body.changed.notify(Events::IN);
+            }
+        }
+    }
+}
+
+fn semget(_: &Thread, key: i32, len: i32, flags: u32) -> Result<i32> {
+    let len = usize::try_from(len).ok().filter(|&len| len <= MAX_SET_LEN).ok_or(Errno::EINVAL)?;
+    let make = || match len {
+        0 => Err(Errno::EINVAL),
+        _ => Ok(Set { semaphores: RefCell::new(vec![Semaphore::default(); len]), ..Set::default() }),
+    };
+    SETS.open(key, flags, |set| len <= set.len(), make)
+}
+
+fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, timeout: Ptr<Timespec>) -> Result<()> {
+    let operations = match count as usize {
+        0 => return Err(Errno::EINVAL),
+        count @ ..=MAX_OPERATIONS => operations.read_vec(count)?,
+        _ => return Err(Errno::E2BIG),
+    };
+    let deadline_ns =
+        timeout.read_optional()?.map_or(Ok(NEVER), |timeout| timeout.to_ns().map(time::deadline_after))?;
+    let object = SETS.get(id)?;
+    let set = &object.body;
+    if operations.iter().any(|operation| usize::from(operation.index) >= set.len()) {
+        return Err(Errno::EFBIG);
+    }
+    object.require(if operations.iter().any(|operation| operation.change != 0) { WRITE } else { READ })?;
+    let mut waiting = None;
+    let outcome = set.changed.retry(Events::IN, deadline_ns, || {
+        set.stop_waiting(waiting.take());
+        if set.removed.get() {
+            return Err(Errno::EIDRM);
+        }
+        match set.try_apply(&operations, thread.process.pid)? {
+            Some(operation) if operation.flags & IPC_NOWAIT == 0 => {
+                set.blocked.borrow_mut().push(*waiting.insert(operation));
+                Err(Errno::EAGAIN)
+            }
+            refused => Ok(refused.is_none()),
+        }
+    });
+    set.stop_waiting(waiting);
+    match outcome {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(Errno::EAGAIN),
+        // This call is never restarted.
+        Err(Errno::ERESTARTSYS) => Err(Errno::EINTR),
+        Err(error) => Err(error),
+    }
+}
+
+fn assign(object: &Object<Set>, first: usize, values: &[i32], pid: u32) -> Result<()> {
+    object.require(WRITE)?;
+    if values.iter().any(|value| !(0..=MAX_VALUE).contains(value)) {
+        return Err(Errno::ERANGE);
+    }
+    for (semaphore, &value) in object.body.semaphores.borrow_mut()[first..].iter_mut().zip(values) {
+        *semaphore = Semaphore { value, last_pid: pid, undo: BTreeMap::new() };
+    }
+    object.changed_at.set(date());
+    object.body.changed.notify(Events::IN);
+    Ok(())
+}
+
+fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) -> Result {
+    if !matches!(command, IPC_RMID | IPC_SET | IPC_STAT | GETPID..=SETALL) {
+        return Err(machine::unsupported(&format!("semctl command {command}"), Errno::EINVAL));
+    }
+    let (object, index, pid) = (SETS.get(id)?, index as usize, thread.process.pid);
+    let set = &object.body;
+    if matches!(command, IPC_STAT | GETPID..=GETZCNT) {
+        object.require(READ)?;
+    }
+    let chosen = || set.semaphores.borrow().get(index).cloned().ok_or(Errno::EINVAL);
+    match command {
+        GETPID => return Ok(chosen()?.last_pid as usize),
+        GETVAL => return Ok(chosen()?.value as usize),
+        GETNCNT | GETZCNT => {
+            let counts = |blocked: &&Operation| {
+                usize::from(blocked.index) == index && (blocked.change == 0) == (command == GETZCNT)
+            };
+            return chosen().map(|_| set.blocked.borrow().iter().filter(counts).count());
+        }
+        GETALL => {
+            let values: Vec<u16> = set.semaphores.borrow().iter().map(|semaphore| semaphore.value as u16).collect();
+            argument.cast().write_slice(&values)?;
+        }
+        SETVAL => chosen().and_then(|_| assign(&object, index, &[argument.address as i32], pid))?,
+        SETALL => {
+            let values: Vec<i32> = argument.cast::<u16>().read_vec(set.len())?.into_iter().map(i32::from).collect();
+            assign(&object, 0, &values, pid)?;
+        }
+        IPC_STAT => {
+            let permissions = argument.cast::<Permissions>();
+            permissions.write(&object.permissions.get())?;
+            let rest = [set.operated_at.get(), 0, object.changed_at.get(), 0, set.len() as u64, 0, 0];
+            permissions.at(1).cast().write(&rest)?;
+        }
+        IPC_SET => object.set_permissions(argument.cast())?,
+        _ => {
+            object.require_owner()?;
+            set.removed.set(true);
+            set.changed.notify(Events::IN);
+            SETS.retain(|other| !other.body.removed.get());
+        }
+    }
+    Ok(0)
+}

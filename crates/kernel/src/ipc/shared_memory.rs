@@ -1,0 +1,148 @@
+//! Shared memory segments. Each is a memory file, and to attach one is to map it.
+
+use super::registry::*;
+use crate::{
+    file::OpenFile,
+    fs, machine,
+    mm::{AddressSpace, Extent, Mapping, Placement, Region, page_ceil, page_floor},
+    prelude::*,
+};
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
+
+pub const CALLS: &[Call] =
+    calls![__NR_shmget => shmget, __NR_shmat => shmat, __NR_shmdt => shmdt, __NR_shmctl => shmctl];
+
+const SHM_RDONLY: u32 = 0o10000;
+const SHM_RND: u32 = 0o20000;
+const SHM_REMAP: u32 = 0o40000;
+const SHM_EXEC: u32 = 0o100000;
+const SHM_HUGETLB: u32 = 0o4000;
+/// In the mode: the segment goes when its last attachment does.
+const SHM_DEST: u32 = 0o1000;
+const SHM_LOCK: u32 = 11;
+const SHM_UNLOCK: u32 = 12;
+
+pub struct Segment {
+    file: Rc<OpenFile>,
+    size: usize,
+    creator_pid: u32,
+    last_pid: Cell<u32>,
+    attached_at: Cell<u64>,
+    detached_at: Cell<u64>,
+}
+
+pub static SEGMENTS: Global<Registry<Segment>> = Global::new(Registry::new());
+
+/// Linux's `shmid64_ds`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct Status {
+    permissions: Permissions,
+    size: usize,
+    times: [u64; 3],
+    pids: [u32; 2],
+    attachments: usize,
+    unused: [u64; 2],
+}
+
+impl Segment {
+    /// Each mapping holds the file, so forks, exits and `munmap` need no hooks to be counted.
+    fn attachments(&self) -> usize {
+        Rc::strong_count(&self.file) - 1
+    }
+
+    fn backs(&self, region: &Region) -> bool {
+        region.file.as_ref().is_some_and(|file| Rc::ptr_eq(file, &self.file))
+    }
+}
+
+/// The segments, without those that were removed and are no longer attached.
+fn segments() -> &'static Registry<Segment> {
+    SEGMENTS.retain(|segment| segment.permissions.get().mode & SHM_DEST == 0 || segment.body.attachments() > 0);
+    &SEGMENTS
+}
+
+fn shmget(thread: &Thread, key: i32, size: usize, flags: u32) -> Result<i32> {
+    let make = || {
+        if size == 0 || size as u64 > Extent::BYTES {
+            return Err(Errno::EINVAL);
+        }
+        if flags & SHM_HUGETLB != 0 {
+            return Err(Errno::ENOMEM);
+        }
+        let file = fs::open_memory_file(format!("SYSV{key:08x}").as_bytes(), 0o600, 0)?;
+        let (creator_pid, last_pid) = (thread.process.pid, Cell::new(0));
+        Ok(Segment { file, size, creator_pid, last_pid, attached_at: Cell::new(0), detached_at: Cell::new(0) })
+    };
+    segments().open(key, flags, |segment| size <= segment.size, make)
+}
+
+fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
+    let (object, has) = (segments().get(id)?, |flag: u32| flags & flag != 0);
+    object.require(if has(SHM_RDONLY) { READ } else { READ | WRITE })?;
+    let placement = match page_floor(address) {
+        start if start != address && !has(SHM_RND) => return Err(Errno::EINVAL),
+        0 if has(SHM_REMAP) => return Err(Errno::EINVAL),
+        0 => Placement::Near(0),
+        start if has(SHM_REMAP) => Placement::Replace(start),
+        start => Placement::Exactly(start),
+    };
+    let protection =
+        PROT_READ | if has(SHM_RDONLY) { 0 } else { PROT_WRITE } | if has(SHM_EXEC) { PROT_EXEC } else { 0 };
+    let segment = &object.body;
+    let mapping = Mapping::anonymous(placement, segment.size, protection).of_file(&segment.file, 0, true)?;
+    let start = match AddressSpace::current().map(Mapping { may_write: !has(SHM_RDONLY), ..mapping }) {
+        Err(Errno::EEXIST) => Err(Errno::EINVAL),
+        outcome => outcome,
+    }?;
+    segment.last_pid.set(thread.process.pid);
+    segment.attached_at.set(date());
+    Ok(start)
+}
+
+fn shmdt(thread: &Thread, address: usize) -> Result<()> {
+    let space = AddressSpace::current();
+    let first = space.region_at(address).filter(|region| region.start == address && region.offset == 0);
+    let object = first.and_then(|first| SEGMENTS.all().into_iter().find(|object| object.body.backs(&first)));
+    let segment = &object.as_ref().ok_or(Errno::EINVAL)?.body;
+    let whole = address..address + page_ceil(segment.size);
+    for region in space.regions().into_iter().filter(|region| whole.contains(&region.start) && segment.backs(region)) {
+        space.unmap(region.start..region.end)?;
+    }
+    segment.last_pid.set(thread.process.pid);
+    segment.detached_at.set(date());
+    segments();
+    Ok(())
+}
+
+fn shmctl(_: &Thread, id: i32, command: u32, argument: Addr) -> Result<()> {
+    if !matches!(command, IPC_STAT | IPC_SET | IPC_RMID | SHM_LOCK | SHM_UNLOCK) {
+        return Err(machine::unsupported(&format!("shmctl command {command}"), Errno::EINVAL));
+    }
+    let object = segments().get(id)?;
+    let segment = &object.body;
+    match command {
+        IPC_STAT => {
+            object.require(READ)?;
+            argument.cast().write(&Status {
+                permissions: object.permissions.get(),
+                size: segment.size,
+                times: [&segment.attached_at, &segment.detached_at, &object.changed_at].map(Cell::get),
+                pids: [segment.creator_pid, segment.last_pid.get()],
+                attachments: segment.attachments(),
+                unused: [0; 2],
+            })
+        }
+        IPC_SET => object.set_permissions(argument.cast()),
+        IPC_RMID => {
+            object.require_owner()?;
+            let mut permissions = object.permissions.get();
+            (permissions.key, permissions.mode) = (IPC_PRIVATE, permissions.mode | SHM_DEST);
+            object.permissions.set(permissions);
+            segments();
+            Ok(())
+        }
+        // Nothing is ever swapped out.
+        _ => object.require_owner(),
+    }
+}
