@@ -25,6 +25,15 @@ pub use lockstep_record::{Declined, Outcome, Record};
 pub use log::{LogLine, LogQuery, write_log};
 pub use report::{Notice, Pauses, Report};
 
+/// What [`is_name`] allows, in words.
+pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";
+
+/// Whether this may name a batch or a host.
+pub fn is_name(text: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+    text.len() <= 100 && text.starts_with(|first: char| first.is_ascii_alphanumeric()) && text.bytes().all(is_allowed)
+}
+
 /// A fresh secret or identifier: 128 random bits in hexadecimal.
 pub fn random_name() -> String {
     format!("{:032x}", rand::random::<u128>())

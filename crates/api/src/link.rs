@@ -133,6 +133,8 @@ pub enum Request {
     },
     Status,
     Record,
+    /// Like [`ToAgent::Remove`], and answers once the guests are gone.
+    Remove,
     /// Has the agent open a WebSocket under this number, and serve [`crate::socket::Frame`]s on it.
     Open {
         stream: u64,

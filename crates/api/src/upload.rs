@@ -1,6 +1,7 @@
 //! The form in which files, folders and images travel: a tar archive with one top entry, named by its BLAKE3 digest.
 
 use crate::{ByteStream, ErrorKind, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use std::{
     fs::File,
     io::{self, BufWriter, Read, Seek},
@@ -15,6 +16,24 @@ const ROOT: &str = "v1";
 /// Whether this could be a digest, and so is safe as a file name.
 pub fn is_digest(text: &str) -> bool {
     text.len() == 64 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+/// Passes bytes on, and fails at their end if they do not have this digest.
+pub fn checked(digest: &str, bytes: ByteStream) -> ByteStream {
+    let start = (bytes, blake3::Hasher::new(), digest.to_owned());
+    let checked = stream::try_unfold(start, |(mut bytes, mut hasher, digest)| async move {
+        match bytes.try_next().await? {
+            Some(chunk) => {
+                hasher.update(&chunk);
+                Ok(Some((chunk, (bytes, hasher, digest))))
+            }
+            None if hasher.finalize().to_hex().as_str() == digest => Ok(None),
+            None => {
+                Err(ErrorKind::BadInput.because(format!("the file's contents do not match its digest {digest}")).into())
+            }
+        }
+    });
+    checked.fuse().boxed()
 }
 
 /// Packs a file or folder into an unnamed temporary file, and gives its digest.

@@ -1,0 +1,90 @@
+//! The controller: the queue, placement, verdicts and the HTTP API.
+//!
+//! A controller keeps nothing of its own. Of those that share a store, one leads for a term: it loads the farm's state,
+//! holds the agents' links and writes every change back. The others pass requests on to it, and take over if it stops.
+
+mod farm;
+mod http;
+mod metrics;
+mod objects;
+mod store;
+mod term;
+
+pub use http::openapi;
+pub use objects::Objects;
+pub use store::{EtcdTls, Store};
+
+use farm::Leader;
+use lockstep_api::{Client, Result};
+use metrics::Metrics;
+use std::{sync::Arc, time::Duration};
+use tokio::{net::TcpListener, sync::watch};
+
+pub struct Config {
+    pub store: Store,
+    pub objects: Objects,
+    pub token: String,
+    /// Where other controllers reach this one.
+    pub url: String,
+    /// How long results are kept once their batch or cluster has ended.
+    pub retention: Duration,
+    /// Episodes may name files by their paths. It suits only a farm that is all on its one caller's machine.
+    pub shares_files: bool,
+}
+
+#[derive(Clone)]
+enum Role {
+    /// No leader is known, or the store is out of reach.
+    Waiting,
+    Following {
+        url: String,
+    },
+    Leading(Arc<Leader>),
+}
+
+struct Controller {
+    config: Config,
+    role: watch::Sender<Role>,
+    metrics: Metrics,
+    /// For passing requests on to the leader.
+    peers: Client,
+}
+
+/// Serves the API until the future is dropped. A listener that is not on loopback speaks only TLS.
+pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
+    let peers = Client::new(&config.url, &config.token)?;
+    let role = watch::Sender::new(Role::Waiting);
+    let controller = Arc::new(Controller { config, role, metrics: Metrics::default(), peers });
+    tokio::select! {
+        result = http::serve(listener, controller.clone()) => result,
+        result = take_terms(&controller) => result,
+    }
+}
+
+/// Leads whenever nobody else does. It returns only if this build cannot use the store at all.
+async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
+    let Config { store, url, .. } = &controller.config;
+    loop {
+        let (journal, writer) = term::campaign(store, url, |leader| {
+            controller.role.send_if_modified(|role| {
+                let known = if let Role::Following { url } = role { Some(url.as_str()) } else { None };
+                let changed = known != leader;
+                *role = leader.map_or(Role::Waiting, |url| Role::Following { url: url.to_owned() });
+                changed
+            });
+        })
+        .await?;
+        tracing::info!(term = journal.term(), "leading");
+        controller.role.send_replace(Role::Waiting);
+        let lead = async {
+            let leader = Leader::load(controller.clone(), journal).await?;
+            let _deposed = leader.deposed.clone().drop_guard();
+            controller.role.send_replace(Role::Leading(leader.clone()));
+            leader.run().await
+        };
+        let Err(error) = tokio::select! { ended = writer.run(store) => ended, ended = lead => ended };
+        tracing::warn!(%error, "no longer leading");
+        controller.role.send_replace(Role::Waiting);
+        tokio::time::sleep(term::RENEWAL).await;
+    }
+}

@@ -30,6 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request that is safe to repeat waits for another controller to take over.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a request that is safe to repeat waits for one controller.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
 /// A connection to a farm. Clones share it.
@@ -101,11 +103,16 @@ impl Client {
             left -= 1;
             let failures = self.failures.load(Ordering::Relaxed);
             let error = match request().send().await {
-                Ok(response) => return self.check(response).await,
+                Ok(response) => {
+                    // A controller that is cut off from the leader or the store is no use while it stays so.
+                    if response.status() == reqwest::StatusCode::SERVICE_UNAVAILABLE {
+                        self.fail_over_from(failures);
+                    }
+                    return self.check(response).await;
+                }
                 Err(error) => error,
             };
-            // Of many requests that fail together, only one moves on to the next controller.
-            let _ = self.failures.compare_exchange(failures, failures + 1, Ordering::Relaxed, Ordering::Relaxed);
+            self.fail_over_from(failures);
             let never_left = error.is_connect();
             let error = Error::from(error);
             if error.message.contains("invalid peer certificate") {
@@ -148,7 +155,26 @@ impl Client {
 
     /// Sends a request that is safe to repeat, and reads its JSON answer.
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
+        self.patiently(|| self.promptly(async { json(self.send(&request).await?).await })).await
+    }
+
+    /// The same, for a request that may take any time.
+    async fn ask_at_length<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
         self.patiently(|| async { json(self.send(&request).await?).await }).await
+    }
+
+    /// Gives up on a controller that is stalled, whose machine still keeps the connection open.
+    async fn promptly<T>(&self, answer: impl Future<Output = Result<T>>) -> Result<T> {
+        let failures = self.failures.load(Ordering::Relaxed);
+        tokio::time::timeout(ANSWER_PATIENCE, answer).await.unwrap_or_else(|_| {
+            self.fail_over_from(failures);
+            Err(ErrorKind::Unavailable.because(format!("the farm did not answer within {ANSWER_PATIENCE:?}")))
+        })
+    }
+
+    /// Of many requests that fail together, only one moves on to the next controller.
+    fn fail_over_from(&self, failures: usize) {
+        let _ = self.failures.compare_exchange(failures, failures + 1, Ordering::Relaxed, Ordering::Relaxed);
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
@@ -161,7 +187,8 @@ impl Client {
 
     /// The body of a `GET`, as it arrives.
     pub async fn download(&self, path: &[&str], query: &(impl Serialize + ?Sized)) -> Result<ByteStream> {
-        let response = self.patiently(|| self.send(|| self.request(Method::GET, path).query(query))).await?;
+        let response =
+            self.patiently(|| self.promptly(self.send(|| self.request(Method::GET, path).query(query)))).await?;
         Ok(response.bytes_stream().map_err(|error| Error::from(error).into()).boxed())
     }
 
@@ -200,8 +227,9 @@ async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
     Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)
 }
 
-/// Reads a JSON value from each line.
+/// Reads a JSON value from each line that is not empty.
 pub fn json_lines<T: DeserializeOwned + Send + 'static>(bytes: ByteStream) -> BoxStream<'static, Result<T>> {
-    let lines = FramedRead::new(StreamReader::new(bytes), LinesCodec::new());
+    let lines = FramedRead::with_capacity(StreamReader::new(bytes), LinesCodec::new(), 64 << 10);
+    let lines = lines.try_filter(|line| std::future::ready(!line.is_empty()));
     lines.map(|line| Ok(serde_json::from_str(&line.map_err(crate::socket::broken)?)?)).boxed()
 }

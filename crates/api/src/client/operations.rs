@@ -58,7 +58,7 @@ impl Client {
     /// Queues a batch under an id of the caller's choice, such as [`random_name`]. The same submission under the same
     /// id is not run again. The batch is durable when this returns.
     pub async fn submit(&self, id: &str, submission: &Submission) -> Result<Batch> {
-        self.ask(|| self.request(Method::PUT, &["batches", id]).json(submission)).await
+        self.ask_at_length(|| self.request(Method::PUT, &["batches", id]).json(submission)).await
     }
 
     pub async fn batches(&self) -> Result<Vec<Batch>> {
@@ -89,7 +89,13 @@ impl Client {
                     Some(lines) => lines,
                     None => {
                         let query = [("from", next.to_string()), ("follow", follow.to_string())];
-                        json_lines(client.download(&["batches", &id, "verdicts"], &query).await?)
+                        let bytes = client.download(&["batches", &id, "verdicts"], &query).await?;
+                        // The controller sends an empty line each second, so silence means that it has stalled.
+                        let watched = stream::try_unfold((client.clone(), bytes), async |(client, mut bytes)| {
+                            let chunk = client.promptly(async { Ok(bytes.try_next().await?) }).await?;
+                            Ok(chunk.map(|chunk| (chunk, (client, bytes))))
+                        });
+                        json_lines(watched.boxed())
                     }
                 };
                 match lines.try_next().await {
@@ -121,7 +127,7 @@ impl Client {
 
     /// Returns when the cluster has a report.
     pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
-        self.get(&["clusters", &id.to_string(), "wait"]).await
+        self.ask_at_length(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
     }
 
     pub async fn remove(&self, id: ClusterId) -> Result<()> {

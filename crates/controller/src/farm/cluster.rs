@@ -1,0 +1,267 @@
+//! A cluster that is on hosts: its record in the store, and what its parts last said.
+
+use super::{Farm, Leader, placement::Demand, queue::Slot};
+use crate::store::Write;
+use lockstep_api::{
+    self as api, ClusterId, ClusterState, Error, ErrorKind, MemberStatus, Result,
+    link::{PartLoad, PartMember, PartState, ToAgent, part_of},
+};
+use lockstep_episode::{Episode, member_address};
+use serde::{Deserialize, Serialize};
+use std::{collections::HashMap, sync::Arc};
+use tokio_util::sync::CancellationToken;
+
+const FOLDER: &str = "cluster/";
+const ENDED_FOLDER: &str = "ended/";
+
+pub fn unknown_cluster(id: ClusterId) -> Error {
+    ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
+}
+
+pub fn key(id: ClusterId) -> String {
+    format!("{FOLDER}{id}")
+}
+
+pub fn ended_key(id: ClusterId) -> String {
+    format!("{ENDED_FOLDER}{id}")
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Origin {
+    /// Started or forked by a caller, from the episode with this digest.
+    Caller {
+        episode: String,
+    },
+    Batch {
+        batch: String,
+        slot: Slot,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClusterRecord {
+    origin: Origin,
+    hosts: Vec<String>,
+    source: Option<ClusterId>,
+}
+
+/// Why an attempt gave no verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    pub reason: String,
+    /// It was the farm's doing, so another attempt should fare better.
+    pub of_host: bool,
+}
+
+impl Loss {
+    pub fn of_host(reason: String) -> Self {
+        Self { reason, of_host: true }
+    }
+}
+
+impl From<Error> for Loss {
+    fn from(error: Error) -> Self {
+        Self { of_host: error.kind == ErrorKind::Unavailable, reason: error.message }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Standing {
+    Held(PartState),
+    Lost,
+}
+
+pub struct Part {
+    pub host: String,
+    pub standing: Standing,
+    pub load: PartLoad,
+}
+
+impl Part {
+    pub fn is_over(&self) -> bool {
+        matches!(self.standing, Standing::Lost | Standing::Held(PartState::Ended(_)))
+    }
+
+    pub fn has_guests(&self) -> bool {
+        matches!(self.standing, Standing::Held(PartState::Preparing | PartState::Running | PartState::Paused))
+    }
+}
+
+pub struct Cluster {
+    pub origin: Origin,
+    pub episode: Arc<Episode>,
+    pub source: Option<ClusterId>,
+    pub parts: Vec<Part>,
+    /// What it is charged until it has been measured.
+    pub expected: Demand,
+    pub loss: Option<Loss>,
+    /// It is a prefix, and branches are being forked from it.
+    pub forking: bool,
+    /// Its ending is being stored.
+    pub closing: bool,
+    /// Cancelled when the cluster leaves the farm's state.
+    pub gone: CancellationToken,
+}
+
+impl Cluster {
+    pub fn new(origin: Origin, episode: Arc<Episode>, hosts: Vec<String>, expected: Demand) -> Self {
+        let part = |host| Part { host, standing: Standing::Held(PartState::Preparing), load: PartLoad::default() };
+        let (parts, gone) = (hosts.into_iter().map(part).collect(), CancellationToken::new());
+        Self { origin, episode, source: None, parts, expected, loss: None, forking: false, closing: false, gone }
+    }
+
+    pub fn hosts(&self) -> Vec<String> {
+        self.parts.iter().map(|part| part.host.clone()).collect()
+    }
+
+    pub fn part_on(&self, host: &str) -> Option<&Part> {
+        self.parts.iter().find(|part| part.host == host)
+    }
+
+    /// Its part on a host, unless that has been fenced.
+    pub fn part_on_mut(&mut self, host: &str) -> Option<&mut Part> {
+        self.parts.iter_mut().find(|part| part.host == host && part.standing != Standing::Lost)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
+    }
+
+    /// What it uses, once every part has been measured.
+    pub fn measured(&self) -> Option<Demand> {
+        let cores = self.parts.iter().map(|part| part.load.busy_cores).sum::<Option<f64>>()?;
+        Some(Demand { cores, memory_bytes: self.parts.iter().map(|part| part.load.memory_bytes).sum() })
+    }
+
+    /// Its status, with what is known of its members just now.
+    pub fn describe(&self, id: ClusterId, members: &[PartMember]) -> api::Cluster {
+        let (episode, load) = (&self.episode, self.parts[0].load);
+        let (name, batch) = match &self.origin {
+            Origin::Batch { batch, slot } => (slot.name(episode), Some(batch.clone())),
+            Origin::Caller { .. } => (episode.name.clone(), None),
+        };
+        let state = match self.parts[0].standing {
+            Standing::Held(PartState::Preparing) => ClusterState::Starting,
+            _ if self.is_paused() => ClusterState::Paused,
+            _ => ClusterState::Running,
+        };
+        let members = episode.members.iter().zip(0..).map(|(member, index)| {
+            let unknown = PartMember { offset_ns: load.skipped_ns, ..PartMember::default() };
+            let PartMember { state, offset_ns, exit_code, .. } =
+                members.iter().find(|member| member.index == index).copied().unwrap_or(unknown);
+            let host = self.parts[part_of(index.into(), self.parts.len())].host.clone();
+            let address = member_address(index).to_string();
+            (member.name.clone(), MemberStatus { index, host, address, state, offset_ns, exit_code })
+        });
+        let (clock_ns, warps, limit_ns, source) = (load.clock_ns, load.warps, episode.limit_ns, self.source);
+        api::Cluster {
+            id,
+            name,
+            state,
+            clock_ns,
+            limit_ns,
+            warps,
+            members: members.collect(),
+            source,
+            batch,
+            report: None,
+        }
+    }
+}
+
+impl Farm {
+    pub(super) fn cluster(&self, id: ClusterId) -> Result<&Cluster> {
+        self.clusters.get(&id).ok_or_else(|| unknown_cluster(id))
+    }
+}
+
+impl Leader {
+    pub(super) async fn load_clusters(&self, farm: &mut Farm) -> Result<()> {
+        for (id, ended_at_s) in self.store().all(ENDED_FOLDER).await? {
+            farm.ended.insert(id.parse()?, ended_at_s);
+        }
+        let mut episodes: HashMap<String, Arc<Episode>> = HashMap::new();
+        for (id, ClusterRecord { origin, hosts, source }) in self.store().all(FOLDER).await? {
+            let id = id.parse()?;
+            let episode = match &origin {
+                Origin::Caller { episode: digest } if episodes.contains_key(digest) => Some(episodes[digest].clone()),
+                Origin::Caller { episode: digest } => {
+                    Some(episodes.entry(digest.clone()).or_insert(self.objects().value(digest).await?).clone())
+                }
+                Origin::Batch { batch, slot } => farm.queue_mut(batch).map(|queue| queue.claim(*slot, id)),
+            };
+            let Some(episode) = episode else {
+                self.journal.write([Write::Delete(key(id))]);
+                continue;
+            };
+            let expected = super::schedule::first_guess(&episode);
+            farm.clusters.insert(id, Cluster { source, ..Cluster::new(origin, episode, hosts, expected) });
+        }
+        // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
+        // out again, or it comes back and says what it holds.
+        for part in farm.clusters.values().flat_map(|cluster| &cluster.parts) {
+            farm.hosts.entry(part.host.clone()).and_modify(|host| host.record.lost_at_s = None);
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, cluster: Cluster) {
+        let record = ClusterRecord { origin: cluster.origin.clone(), hosts: cluster.hosts(), source: cluster.source };
+        self.journal.write([Write::put(key(id), &record)]);
+        farm.clusters.insert(id, cluster);
+    }
+
+    /// Takes a cluster out of the farm, along with these writes. Its agents keep an ended part until they are durable.
+    pub(super) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
+        let Some(cluster) = farm.clusters.remove(&id) else { return };
+        cluster.gone.cancel();
+        writes.push(Write::Delete(key(id)));
+        self.journal.write(writes);
+        self.replan.notify_one();
+        let (leader, durable) = (self.clone(), self.journal.durable());
+        self.spawn(async move {
+            if durable.await.is_ok() {
+                let farm = leader.farm();
+                cluster.parts.iter().for_each(|part| farm.tell(&part.host, ToAgent::Remove(id)));
+            }
+        });
+    }
+
+    /// The same, for a cluster whose output nobody will ask for.
+    pub(super) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, writes: Vec<Write>) {
+        self.retire(farm, id, writes);
+        let (objects, durable) = (self.objects().clone(), self.journal.durable());
+        self.spawn(async move {
+            if let Err(error) = async {
+                durable.await?;
+                objects.delete_results(id).await
+            }
+            .await
+            {
+                tracing::warn!(cluster = %id, %error, "cannot delete a cluster's output");
+            }
+        });
+    }
+
+    pub(super) fn part_changed(self: &Arc<Self>, farm: &mut Farm, host: &str, id: ClusterId, state: PartState) {
+        let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else {
+            return self.disown(farm, host, id);
+        };
+        if !part.is_over() {
+            part.standing = Standing::Held(state);
+            self.replan.notify_one();
+            self.review(farm, id);
+        }
+    }
+
+    /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
+    pub(super) fn disown(&self, farm: &Farm, host: &str, id: ClusterId) {
+        let Ok(link) = farm.link(host).cloned() else { return };
+        let durable = self.journal.durable();
+        self.spawn(async move {
+            if durable.await.is_ok() {
+                link.send(ToAgent::Remove(id));
+            }
+        });
+    }
+}

@@ -1,0 +1,281 @@
+//! What callers ask of one cluster.
+
+use super::{
+    Leader,
+    cluster::{Cluster, Origin, ended_key},
+    placement::{Demand, Refusal},
+    schedule::{first_guess, memory_cap, too_few_hosts},
+};
+use crate::store::Write;
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use lockstep_api::{
+    self as api, ClusterId, ClusterState, Error, ErrorKind, Hold, Reading, Record, Result, StartRequest,
+    link::{Answer, PartStatus, Request},
+};
+use lockstep_episode::{Episode, Source};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+/// How long a status waits for a stalled host before it gives what was last reported.
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_HOLD_LEASE_MS: u32 = 600_000;
+
+pub fn unexpected() -> Error {
+    ErrorKind::Internal.because("an agent gave the wrong kind of answer")
+}
+
+fn reading(answer: Answer) -> Result<Reading> {
+    match answer {
+        Answer::At { clock_ns } | Answer::Lease { clock_ns, .. } => Ok(Reading { clock_ns }),
+        _ => Err(unexpected()),
+    }
+}
+
+fn hold_lease(lease_ms: u32) -> Result<u64> {
+    let lease_ms = Some(lease_ms).filter(|lease_ms| (1..=MAX_HOLD_LEASE_MS).contains(lease_ms)).map(u64::from);
+    lease_ms.ok_or_else(|| ErrorKind::BadInput.because(format!("lease_ms must be from 1 to {MAX_HOLD_LEASE_MS}")))
+}
+
+impl Leader {
+    /// Sends a request to one part at once.
+    pub fn call(&self, id: ClusterId, part: usize, request: Request) -> impl Future<Output = Result<Answer>> + use<> {
+        let farm = self.farm();
+        let link = farm.cluster(id).and_then(|cluster| farm.link(&cluster.parts[part].host));
+        let call = link.map(|link| link.call(id, request));
+        async { call?.await }
+    }
+
+    /// The episode and number of parts of a cluster that is on hosts.
+    pub async fn live(&self, id: ClusterId) -> Result<(Arc<Episode>, usize)> {
+        if let Ok(cluster) = self.farm().cluster(id) {
+            return Ok((cluster.episode.clone(), cluster.parts.len()));
+        }
+        let reason = self.objects().status(id).await?.report.and_then(|report| report.reason);
+        let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+        Err(ErrorKind::Conflict.because(format!("cluster {id} has ended{reason}")))
+    }
+
+    /// How many parts a cluster has, if it is on hosts.
+    pub fn parts(&self, id: ClusterId) -> Option<usize> {
+        self.farm().clusters.get(&id).map(|cluster| cluster.parts.len())
+    }
+
+    pub async fn member_names(&self, id: ClusterId) -> Result<Vec<String>> {
+        if let Ok(cluster) = self.farm().cluster(id) {
+            return Ok(cluster.episode.member_names());
+        }
+        let mut members: Vec<_> = self.objects().status(id).await?.members.into_iter().collect();
+        members.sort_by_key(|(_, member)| member.index);
+        Ok(members.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// Refuses the output of a part that has been fenced.
+    pub fn check_part(&self, id: ClusterId, part: u16) -> Result<()> {
+        let counts = self.farm().cluster(id)?.parts.get(usize::from(part)).is_some_and(|part| !part.is_over());
+        counts.then_some(()).ok_or_else(|| ErrorKind::Conflict.because(format!("part {part} of {id} is over")))
+    }
+
+    /// Whether a cluster has left the farm with no report.
+    pub async fn was_discarded(&self, id: ClusterId) -> bool {
+        self.parts(id).is_none()
+            && self.journal.durable().await.is_ok()
+            && self.objects().status(id).await.is_err_and(|error| error.kind == ErrorKind::NotFound)
+    }
+
+    /// A batch's verdicts must follow from its files alone.
+    pub(super) async fn check_steerable(&self, id: ClusterId) -> Result<Arc<Episode>> {
+        let (episode, _) = self.live(id).await?;
+        match &self.farm().cluster(id)?.origin {
+            Origin::Caller { .. } => Ok(episode),
+            Origin::Batch { batch, .. } => Err(ErrorKind::Conflict.because(format!("batch {batch} runs cluster {id}"))),
+        }
+    }
+
+    /// Refuses episodes that could never start.
+    pub(super) async fn check_episodes(&self, episodes: &mut [Episode]) -> Result<()> {
+        let (hosts, mut digests) = (self.farm().hosts.len(), BTreeSet::new());
+        for episode in episodes {
+            let name = episode.name.clone();
+            let refuse = |why: String| ErrorKind::BadInput.because(format!("episode {name:?}: {why}"));
+            episode.validate().map_err(|invalid| refuse(format!("{}; {}", invalid.message, invalid.help)))?;
+            if let Some(spread) = episode.spread.filter(|spread| hosts > 0 && usize::from(*spread) > hosts) {
+                return Err(refuse(format!("it asks to be spread over {spread} hosts, and the farm has {hosts}")));
+            }
+            for source in episode.sources_mut() {
+                match source {
+                    Source::Local(_) if self.controller.config.shares_files => {}
+                    Source::Stored(digest) if api::upload::is_digest(digest) => drop(digests.insert(digest.clone())),
+                    _ => return Err(refuse("its files must be uploaded, and named by digest".to_owned())),
+                }
+            }
+        }
+        let check = |digest: String| async move {
+            let missing = ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded"));
+            self.objects().has_file(&digest).await?.then_some(()).ok_or(missing)
+        };
+        stream::iter(digests).map(check).buffer_unordered(16).try_collect().await
+    }
+
+    /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
+    pub async fn start(self: &Arc<Self>, request: StartRequest) -> Result<api::Cluster> {
+        let StartRequest { mut episode, until_ns } = request;
+        self.check_episodes(std::slice::from_mut(&mut episode)).await?;
+        let (id, origin) = (ClusterId::random(), Origin::Caller { episode: self.objects().put_value(&episode).await? });
+        {
+            let (farm, expected) = (&mut *self.farm(), first_guess(&episode));
+            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, memory_cap(&episode), |_| true);
+            let hosts = hosts.map_err(|refusal| match refusal {
+                Refusal::TooFewHosts => too_few_hosts(&episode),
+                Refusal::Full => ErrorKind::NoRoom.because(format!("no host has the memory for {}", episode.name)),
+            })?;
+            self.add_cluster(farm, id, Cluster::new(origin, Arc::new(episode), hosts, expected));
+        }
+        // A caller that gets an error, or has gone, never learns the id.
+        let unclaimed = scopeguard::guard((), |()| self.discard(&mut self.farm(), id, Vec::new()));
+        self.launch(id, until_ns, true).await.map_err(|(_, error)| error)?;
+        self.journal.durable().await?;
+        let status = if until_ns.is_some() { self.settle(id).await? } else { self.status(id).await? };
+        scopeguard::ScopeGuard::into_inner(unclaimed);
+        Ok(status)
+    }
+
+    /// Waits until a cluster is paused or has a report.
+    async fn settle(&self, id: ClusterId) -> Result<api::Cluster> {
+        loop {
+            match self.call(id, 0, Request::Settle).await {
+                Ok(_) => return self.status(id).await,
+                Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(api::link::HEARTBEAT).await,
+                Err(_) => return self.wait(id).await,
+            }
+        }
+    }
+
+    pub async fn wait(&self, id: ClusterId) -> Result<api::Cluster> {
+        let gone = self.farm().cluster(id).map(|cluster| cluster.gone.clone());
+        if let Ok(gone) = gone {
+            gone.cancelled().await;
+        }
+        self.journal.durable().await?;
+        self.objects().status(id).await
+    }
+
+    pub async fn status(&self, id: ClusterId) -> Result<api::Cluster> {
+        let parts = match tokio::time::timeout(STATUS_PATIENCE, self.read_parts(id)).await {
+            Ok(Ok(parts)) => parts,
+            Ok(Err(error)) if error.kind != ErrorKind::Unavailable => {
+                // It is ending, and its report is moments away unless a lease has to run out first.
+                if let Ok(ended) = tokio::time::timeout(STATUS_PATIENCE, self.wait(id)).await {
+                    return ended;
+                }
+                Vec::new()
+            }
+            _ => Vec::new(),
+        };
+        let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
+        let Ok(mut status) = self.farm().cluster(id).map(|cluster| cluster.describe(id, &members)) else {
+            return self.wait(id).await;
+        };
+        if let Some(&PartStatus { paused, clock_ns, warps, .. }) = parts.first() {
+            status.state = if paused { ClusterState::Paused } else { ClusterState::Running };
+            (status.clock_ns, status.warps) = (clock_ns, warps);
+        }
+        Ok(status)
+    }
+
+    /// Every part's status at one reading, or nothing while the cluster is being prepared.
+    async fn read_parts(&self, id: ClusterId) -> Result<Vec<PartStatus>> {
+        let parts = match self.farm().cluster(id)? {
+            cluster if cluster.describe(id, &[]).state == ClusterState::Starting => return Ok(Vec::new()),
+            cluster => cluster.parts.len(),
+        };
+        let mut stop = None;
+        if parts > 1 {
+            stop = Some(self.call(id, 0, Request::Stop { lease_ms: STATUS_PATIENCE.as_millis() as u64 }).await?);
+        }
+        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Request::Status))).await;
+        if let Some(Answer::Lease { lease, .. }) = stop {
+            drop(self.call(id, 0, Request::Release { lease }));
+        }
+        let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };
+        answers?.into_iter().map(status).collect()
+    }
+
+    pub async fn record(&self, id: ClusterId) -> Result<Record> {
+        let Some(parts) = self.parts(id) else {
+            return self.objects().record(id).await;
+        };
+        let record = |answer| if let Answer::Record(record) = answer { Ok(*record) } else { Err(unexpected()) };
+        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Request::Record))).await?;
+        Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
+    }
+
+    pub async fn clusters(&self) -> Result<Vec<api::Cluster>> {
+        let (mut clusters, ended): (Vec<_>, Vec<_>) = {
+            let farm = self.farm();
+            let live = farm.clusters.iter().map(|(id, cluster)| cluster.describe(*id, &[]));
+            (live.collect(), farm.ended.keys().copied().collect())
+        };
+        let ended = stream::iter(ended).map(|id| self.objects().status(id)).buffer_unordered(16);
+        // One that was removed meanwhile is left out.
+        clusters.extend(ended.filter_map(|status| std::future::ready(status.ok())).collect::<Vec<_>>().await);
+        clusters.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
+        Ok(clusters)
+    }
+
+    pub async fn remove(self: &Arc<Self>, id: ClusterId) -> Result<()> {
+        if self.farm().ended.remove(&id).is_some() {
+            self.journal.write([Write::Delete(ended_key(id))]);
+            self.journal.durable().await?;
+            return self.objects().delete_results(id).await;
+        }
+        self.check_steerable(id).await?;
+        let removals: Vec<_> = {
+            let farm = &mut *self.farm();
+            let links = farm.cluster(id)?.parts.iter().filter_map(|part| farm.link(&part.host).ok());
+            let removals = links.map(|link| link.call(id, Request::Remove)).collect();
+            self.discard(farm, id, Vec::new());
+            removals
+        };
+        // A host that does not answer is told when it is next heard from.
+        let _ = tokio::time::timeout(STATUS_PATIENCE, futures_util::future::join_all(removals)).await;
+        self.journal.durable().await
+    }
+
+    pub async fn pause(&self, id: ClusterId) -> Result<api::Cluster> {
+        self.check_steerable(id).await?;
+        self.call(id, 0, Request::Pause).await?;
+        self.status(id).await
+    }
+
+    pub async fn resume(&self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
+        self.check_steerable(id).await?;
+        self.call(id, 0, Request::Resume { until_ns }).await?;
+        if until_ns.is_some() { self.settle(id).await } else { self.status(id).await }
+    }
+
+    pub async fn fault(&self, id: ClusterId, line: &str) -> Result<Reading> {
+        let episode = self.check_steerable(id).await?;
+        let action = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
+        action.validate(episode.members.len()).map_err(|invalid| ErrorKind::BadInput.because(invalid.message))?;
+        reading(self.call(id, 0, Request::Fault(action)).await?)
+    }
+
+    pub async fn hold(&self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
+        let lease_ms = hold_lease(lease_ms)?;
+        self.live(id).await?;
+        match self.call(id, 0, Request::Hold { lease_ms }).await? {
+            Answer::Lease { lease, clock_ns } => Ok(Hold { id: lease, clock_ns }),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn renew(&self, id: ClusterId, lease: u64, lease_ms: u32) -> Result<Reading> {
+        let lease_ms = hold_lease(lease_ms)?;
+        self.live(id).await?;
+        reading(self.call(id, 0, Request::Renew { lease, lease_ms }).await?)
+    }
+
+    pub async fn release(&self, id: ClusterId, lease: u64) -> Result<Reading> {
+        self.live(id).await?;
+        reading(self.call(id, 0, Request::Release { lease }).await?)
+    }
+}

@@ -1,0 +1,110 @@
+//! How a cluster ends: with a verdict, or with its episode back in the queue.
+
+use super::{
+    Farm, Leader,
+    cluster::{Cluster, Loss, Origin, Standing, ended_key},
+};
+use crate::store::Write;
+use lockstep_api::{
+    self as api, ClusterId, ClusterState, MemberState, Outcome, Record, Report,
+    link::{PartMember, PartState, ToAgent},
+};
+use std::{sync::Arc, time::Duration};
+
+const STORE_RETRY_GAP: Duration = Duration::from_secs(1);
+
+fn records(cluster: &Cluster) -> impl Iterator<Item = &Record> {
+    cluster.parts.iter().filter_map(|part| match &part.standing {
+        Standing::Held(PartState::Ended(record)) => Some(&**record),
+        _ => None,
+    })
+}
+
+fn is_failed(record: &Record) -> bool {
+    record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed)
+}
+
+impl Leader {
+    /// Gives up on a cluster. Its remaining parts stop and hand in what they have.
+    pub(super) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
+        let Some(cluster) = farm.clusters.get_mut(&id) else { return };
+        // A part's peers notice that it is gone before its lease runs out, but the lost host is the cause.
+        if cluster.loss.as_ref().is_none_or(|known| loss.of_host && !known.of_host) {
+            cluster.loss = Some(loss);
+        }
+        farm.abort_parts(id);
+        self.review(farm, id);
+    }
+
+    /// Ends a cluster if nothing more is to come from any of its parts.
+    pub(super) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
+        let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.closing) else { return };
+        if !cluster.parts.iter().all(|part| part.is_over()) {
+            if records(cluster).any(is_failed) {
+                farm.abort_parts(id);
+            }
+            return;
+        }
+        cluster.closing = true;
+        let mut record = Record::merge(records(cluster).cloned());
+        let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
+        let loss = cluster.loss.clone().or_else(|| own_failure().map(|reason| Loss { reason, of_host: false }));
+        if let Some(loss) = &loss {
+            (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
+        }
+        let mut status = final_status(cluster, id, &record);
+        let mut retries = Vec::new();
+        if let Origin::Batch { batch, slot } = cluster.origin.clone() {
+            let Some(queue) = farm.queue_mut(&batch) else { return self.discard(farm, id, Vec::new()) };
+            retries = queue.retries(slot);
+            if let Some(write) = loss.and_then(|loss| queue.requeue(&batch, slot, loss)) {
+                tracing::warn!(cluster = %id, batch, reason = record.reason, "attempt lost");
+                self.controller.metrics.retries.inc();
+                return self.discard(farm, id, vec![write]);
+            }
+        }
+        let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
+        status.report = Some(Report::new(status.name.clone(), &record, hosts, retries));
+        self.spawn(self.clone().close(status, record));
+    }
+
+    /// Stores how a cluster ended, and only then the verdict that points to it.
+    async fn close(self: Arc<Self>, status: api::Cluster, record: Record) {
+        let (id, outcome) = (status.id, record.outcome.unwrap_or(Outcome::ClusterFailed));
+        while let Err(error) = self.objects().put_ending(&status, &record, self.journal.term()).await {
+            tracing::warn!(cluster = %id, %error, "cannot store a report");
+            tokio::time::sleep(STORE_RETRY_GAP).await;
+        }
+        tracing::debug!(cluster = %id, name = status.name, ?outcome, "cluster ended");
+        let farm = &mut *self.farm();
+        match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
+            None => return self.discard(farm, id, Vec::new()),
+            Some(Origin::Batch { batch, slot }) => self.keep_verdict(farm, &batch, slot, id, outcome),
+            Some(Origin::Caller { .. }) => {
+                let ended_at_s = super::date().as_secs();
+                farm.ended.insert(id, ended_at_s);
+                self.retire(farm, id, vec![Write::put(ended_key(id), &ended_at_s)]);
+            }
+        }
+        self.controller.metrics.count(&record);
+    }
+}
+
+impl Farm {
+    fn abort_parts(&self, id: ClusterId) {
+        let parts = self.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
+        parts.filter(|part| part.has_guests()).for_each(|part| self.tell(&part.host, ToAgent::Abort(id)));
+    }
+}
+
+fn final_status(cluster: &Cluster, id: ClusterId, record: &Record) -> api::Cluster {
+    let member = |index| {
+        let known = record.members.iter().find(|member| member.index == index);
+        let (offset_ns, exit_code) =
+            known.map_or((record.skipped_ns, None), |known| (known.offset_ns, known.exit_code));
+        PartMember { index, state: MemberState::Off, offset_ns, exit_code }
+    };
+    let members: Vec<_> = (0..cluster.episode.members.len() as u16).map(member).collect();
+    let state = if is_failed(record) { ClusterState::Failed } else { ClusterState::Ended };
+    api::Cluster { state, clock_ns: record.clock_ns, warps: record.warps, ..cluster.describe(id, &members) }
+}

@@ -1,0 +1,98 @@
+//! Forks, on all of a cluster's hosts or on none.
+//!
+//! Each step is under a lease that the agents time. If the controller dies half way, the source goes on and the copies
+//! that were not committed end.
+
+use super::{
+    Leader,
+    cluster::{Cluster, Origin},
+    control::unexpected,
+    placement::Demand,
+};
+use futures_util::future::{join_all, try_join_all};
+use lockstep_api::{
+    self as api, ClusterId, ClusterState, ErrorKind, ForkRequest, Result,
+    link::{Answer, Request},
+};
+use std::sync::Arc;
+use tokio::sync::oneshot;
+
+const MAX_COPIES: u32 = 1000;
+const LEASE_MS: u64 = 10_000;
+const LEASE_MS_PER_COPY: u64 = 500;
+
+impl Leader {
+    /// Forks a caller's cluster. The copies are removed if the caller has gone by the time that they exist.
+    pub async fn fork(self: &Arc<Self>, source: ClusterId, request: ForkRequest) -> Result<Vec<api::Cluster>> {
+        if !(1..=MAX_COPIES).contains(&request.count) {
+            return Err(ErrorKind::BadInput.because(format!("a fork makes 1 to {MAX_COPIES} copies")));
+        }
+        self.check_steerable(source).await?;
+        let (leader, (answer, answered)) = (self.clone(), oneshot::channel());
+        self.spawn(async move {
+            let copies: Vec<_> = (0..request.count).map(|_| ClusterId::random()).collect();
+            let made = leader.fork_for_caller(source, &copies, request.paused).await;
+            let discard = || copies.iter().for_each(|copy| leader.discard(&mut leader.farm(), *copy, Vec::new()));
+            if made.is_err() {
+                discard();
+            }
+            if let Err(Ok(_)) = answer.send(made) {
+                discard();
+            }
+        });
+        answered.await.map_err(|_| ErrorKind::Unavailable.because("the controller stopped leading"))?
+    }
+
+    async fn fork_for_caller(&self, id: ClusterId, copies: &[ClusterId], paused: bool) -> Result<Vec<api::Cluster>> {
+        for copy in copies {
+            let farm = &mut *self.farm();
+            let source = farm.cluster(id)?;
+            let expected = Demand { cores: if paused { 0.0 } else { 1.0 }, memory_bytes: 0 };
+            let cluster = Cluster::new(source.origin.clone(), source.episode.clone(), source.hosts(), expected);
+            self.add_cluster(farm, *copy, Cluster { source: Some(id), ..cluster });
+        }
+        let durable = self.journal.durable();
+        let clock_ns = self.copy(id, copies, !paused).await?;
+        durable.await?;
+        let (farm, state) = (self.farm(), if paused { ClusterState::Paused } else { ClusterState::Running });
+        let source = farm.cluster(id)?.describe(id, &[]);
+        Ok(copies
+            .iter()
+            .map(|copy| api::Cluster { id: *copy, state, clock_ns, source: Some(id), ..source.clone() })
+            .collect())
+    }
+
+    pub(super) async fn fork_branches(self: Arc<Self>, prefix: ClusterId, copies: Vec<ClusterId>) {
+        let forked = self.copy(prefix, &copies, true).await;
+        let farm = &mut *self.farm();
+        farm.clusters.entry(prefix).and_modify(|prefix| prefix.forking = false);
+        if let Err(error) = forked {
+            copies.iter().for_each(|copy| self.fail(farm, *copy, error.clone().into()));
+        }
+        self.replan.notify_one();
+    }
+
+    /// Makes clusters that the farm already counts, and gives the reading that they start at.
+    async fn copy(&self, source: ClusterId, ids: &[ClusterId], resume: bool) -> Result<u64> {
+        let lease_ms = LEASE_MS + LEASE_MS_PER_COPY * ids.len() as u64;
+        let (parts, copies) = {
+            let farm = self.farm();
+            let branch = |copy: &Cluster| match &copy.origin {
+                Origin::Batch { slot, .. } => slot.branch.map(|branch| copy.episode.branches[branch as usize].clone()),
+                Origin::Caller { .. } => None,
+            };
+            let copies: Result<Vec<_>> = ids.iter().map(|id| Ok((*id, branch(farm.cluster(*id)?)))).collect();
+            (farm.cluster(source)?.parts.len(), copies?)
+        };
+        let Answer::Lease { lease, clock_ns } = self.call(source, 0, Request::Stop { lease_ms }).await? else {
+            return Err(unexpected());
+        };
+        let fork = Request::Fork { clock_ns, copies, lease_ms };
+        let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
+        // The copies no longer depend on the source, and it goes on by itself if this is lost.
+        drop(self.call(source, 0, Request::Release { lease }));
+        forked.into_iter().try_for_each(|answer| answer.map(drop))?;
+        try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Request::Commit { resume }))).await?;
+        Ok(clock_ns)
+    }
+}

@@ -1,0 +1,257 @@
+//! Agents: their leases, and what they report.
+
+use super::{
+    Farm, Leader,
+    cluster::{Loss, Standing},
+    link::{Link, out_of_reach},
+    placement::Offer,
+};
+use crate::store::Write;
+use lockstep_api::{
+    self as api, ClusterId, ErrorKind, HostState, Result,
+    link::{Agent, Load, PartState, SILENCE, ToAgent, ToController},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, HashMap},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+
+/// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
+const LEASE: Duration = Duration::from_secs(10);
+/// A living agent whose link has closed is back in well under this.
+const REDIAL_GRACE: Duration = Duration::from_secs(3);
+const LEASE_TICK: Duration = Duration::from_millis(250);
+/// A host with less free disk would only fail what it was given.
+const LEAST_DISK_BYTES: u64 = 32 << 20;
+const FOLDER: &str = "host/";
+
+#[derive(Serialize, Deserialize)]
+pub struct HostRecord {
+    pub agent: Agent,
+    draining: bool,
+    /// The date at which its lease ran out.
+    pub lost_at_s: Option<u64>,
+}
+
+pub struct Host {
+    pub record: HostRecord,
+    link: Option<Arc<Link>>,
+    /// Counted in ticks, so that a controller that was itself stalled does not blame its agents.
+    silence: Duration,
+    available_memory_bytes: u64,
+    available_disk_bytes: u64,
+}
+
+pub fn key(name: &str) -> String {
+    format!("{FOLDER}{name}")
+}
+
+impl Host {
+    fn new(record: HostRecord) -> Self {
+        Self { record, link: None, silence: Duration::ZERO, available_memory_bytes: 0, available_disk_bytes: 0 }
+    }
+
+    fn save(&self) -> [Write; 1] {
+        [Write::put(key(&self.record.agent.name), &self.record)]
+    }
+
+    fn is_heard(&self) -> bool {
+        self.link.is_some() && self.silence < SILENCE
+    }
+
+    pub fn state(&self) -> HostState {
+        match self.record {
+            HostRecord { lost_at_s: Some(_), .. } => HostState::Lost,
+            _ if !self.is_heard() => HostState::Silent,
+            HostRecord { draining: true, .. } => HostState::Draining,
+            _ => HostState::Up,
+        }
+    }
+
+    pub fn offer(&self) -> Offer {
+        let Agent { machine, cores, memory_bytes, .. } = self.record.agent;
+        let open = self.state() == HostState::Up && self.available_disk_bytes >= LEAST_DISK_BYTES;
+        Offer { machine, cores, memory_bytes, available_bytes: self.available_memory_bytes, open }
+    }
+
+    fn unlink(&mut self) {
+        if let Some(link) = self.link.take() {
+            link.closed.cancel();
+        }
+    }
+}
+
+impl Farm {
+    pub(super) fn link(&self, host: &str) -> Result<&Arc<Link>> {
+        self.hosts.get(host).and_then(|host| host.link.as_ref()).ok_or_else(|| out_of_reach(host))
+    }
+
+    /// Sends a message that need not arrive, since the agent is set right when it next connects.
+    pub(super) fn tell(&self, host: &str, message: ToAgent) {
+        if let Ok(link) = self.link(host) {
+            link.send(message);
+        }
+    }
+
+    fn clusters_on(&self, host: &str) -> Vec<ClusterId> {
+        self.clusters.iter().filter(|(_, cluster)| cluster.part_on(host).is_some()).map(|(id, _)| *id).collect()
+    }
+}
+
+impl Leader {
+    /// Each host gets a whole lease in which to find the new leader.
+    pub(super) async fn load_hosts(&self) -> Result<BTreeMap<String, Host>> {
+        Ok(self.store().all(FOLDER).await?.into_iter().map(|(name, record)| (name, Host::new(record))).collect())
+    }
+
+    /// Takes in an agent that has connected, and settles every difference between what it holds and what it should.
+    pub fn admit(
+        self: &Arc<Self>,
+        link: &Arc<Link>,
+        agent: Agent,
+        load: Load,
+        parts: Vec<(ClusterId, PartState)>,
+    ) -> Result<()> {
+        let (farm, name) = (&mut *self.farm(), agent.name.clone());
+        if let Some(old) = farm.hosts.get_mut(&name).filter(|old| old.record.agent.incarnation != agent.incarnation) {
+            if old.is_heard() {
+                let Agent { pid, address, .. } = old.record.agent;
+                return Err(ErrorKind::Conflict.because(format!("process {pid} at {address} is already named {name}")));
+            }
+            self.lose_host(farm, &name, "its agent started again");
+        }
+        let mut old = farm.hosts.remove(&name);
+        old.iter_mut().for_each(Host::unlink);
+        let draining = old.as_ref().is_some_and(|old| old.record.draining);
+        let host = Host { link: Some(link.clone()), ..Host::new(HostRecord { agent, draining, lost_at_s: None }) };
+        if old.is_none_or(|old| old.record.lost_at_s.is_some()) {
+            tracing::info!(host = name, "host joined");
+            self.journal.write(host.save());
+        }
+        farm.hosts.insert(name.clone(), host);
+
+        // Whoever was launching a part that is only prepared lost the link that it needed.
+        let mut held: HashMap<_, _> = parts.into_iter().collect();
+        for id in farm.clusters_on(&name) {
+            match held.remove(&id) {
+                None | Some(PartState::Preparing) => self.lose_part(farm, id, &name, "it no longer has the cluster"),
+                Some(state) => {
+                    if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
+                        link.send(ToAgent::Abort(id));
+                    }
+                    self.part_changed(farm, &name, id, state);
+                }
+            }
+        }
+        held.into_keys().for_each(|id| self.disown(farm, &name, id));
+        self.take_load(farm, &name, load);
+        Ok(())
+    }
+
+    pub fn hear(self: &Arc<Self>, name: &str, link: &Arc<Link>, message: ToController) {
+        let farm = &mut *self.farm();
+        if !farm.link(name).is_ok_and(|current| Arc::ptr_eq(current, link)) {
+            return;
+        }
+        match message {
+            ToController::Hello { .. } => link.closed.cancel(),
+            ToController::Load(load) => self.take_load(farm, name, load),
+            ToController::Changed { cluster, state } => self.part_changed(farm, name, cluster, state),
+            ToController::Answer { call, answer } => link.answer(call, answer),
+        }
+    }
+
+    pub fn hang_up(&self, name: &str, link: &Arc<Link>) {
+        link.closed.cancel();
+        let mut farm = self.farm();
+        let is_current = |host: &&mut Host| host.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link));
+        if let Some(host) = farm.hosts.get_mut(name).filter(is_current) {
+            host.unlink();
+            host.silence = host.silence.max(LEASE - REDIAL_GRACE);
+        }
+    }
+
+    fn take_load(&self, farm: &mut Farm, name: &str, load: Load) {
+        let Some(host) = farm.hosts.get_mut(name) else { return };
+        host.silence = Duration::ZERO;
+        host.available_memory_bytes = load.available_memory_bytes;
+        host.available_disk_bytes = load.available_disk_bytes;
+        farm.tell(name, ToAgent::Heard);
+        for (id, load) in load.parts {
+            let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(name)) else {
+                self.disown(farm, name, id);
+                continue;
+            };
+            part.load = load;
+            farm.learn_demand(id);
+        }
+        self.replan.notify_one();
+    }
+
+    pub(super) async fn keep_watching_leases(self: &Arc<Self>) -> Infallible {
+        loop {
+            tokio::time::sleep(LEASE_TICK).await;
+            let farm = &mut *self.farm();
+            let mut expired = Vec::new();
+            for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.record.lost_at_s.is_none()) {
+                host.silence += LEASE_TICK;
+                expired.extend((host.silence >= LEASE).then(|| name.clone()));
+            }
+            expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
+        }
+    }
+
+    /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.
+    fn lose_host(self: &Arc<Self>, farm: &mut Farm, name: &str, why: &str) {
+        let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else { return };
+        tracing::warn!(host = name, why, "host lost");
+        self.controller.metrics.hosts_lost.inc();
+        host.unlink();
+        host.record.lost_at_s = Some(super::date().as_secs());
+        let saved = host.save();
+        farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, why));
+        self.journal.write(saved);
+    }
+
+    pub(super) fn lose_part(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, host: &str, why: &str) {
+        farm.tell(host, ToAgent::Remove(id));
+        let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
+        // A part that has ended has nothing more to give.
+        if !part.is_over() {
+            part.standing = Standing::Lost;
+            self.fail(farm, id, Loss::of_host(format!("host {host} was lost: {why}")));
+        }
+    }
+
+    pub fn hosts(&self) -> Vec<api::Host> {
+        let farm = self.farm();
+        let mut work: HashMap<&str, (usize, f64)> = HashMap::new();
+        for part in farm.clusters.values().flat_map(|cluster| &cluster.parts).filter(|part| !part.is_over()) {
+            let (clusters, busy_cores) = work.entry(&part.host).or_default();
+            *clusters += 1;
+            *busy_cores += part.load.busy_cores.unwrap_or(0.0);
+        }
+        let describe = |(name, host): (&String, &Host)| {
+            let (clusters, busy_cores) = work.get(name.as_str()).copied().unwrap_or_default();
+            let Agent { pid, address, cores, memory_bytes, .. } = host.record.agent;
+            let (name, state, address) = (name.clone(), host.state(), address.to_string());
+            let available_memory_bytes = host.available_memory_bytes;
+            api::Host { name, pid, state, clusters, address, cores, busy_cores, memory_bytes, available_memory_bytes }
+        };
+        farm.hosts.iter().map(describe).collect()
+    }
+
+    pub async fn drain(&self, name: &str, drain: bool) -> Result<api::Host> {
+        if let Some(host) = self.farm().hosts.get_mut(name) {
+            host.record.draining = drain;
+            self.journal.write(host.save());
+        }
+        self.replan.notify_one();
+        self.journal.durable().await?;
+        let host = self.hosts().into_iter().find(|host| host.name == name);
+        host.ok_or_else(|| ErrorKind::NotFound.because(format!("no host is named {name:?}")))
+    }
+}

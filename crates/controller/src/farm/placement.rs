@@ -1,0 +1,194 @@
+//! Where a cluster goes. It reads no clock and does no I/O.
+//!
+//! A warped cluster is always busy and a cluster in real time mostly is not, so room is counted in measured cores and
+//! bytes. Cores are freed as clusters end, which is all that it takes for a slow host to get less work.
+
+use std::collections::HashMap;
+
+/// How far past its cores a machine may be filled, so that measuring noise does not leave a core empty.
+const SPARE_CORES: f64 = 0.3;
+/// The share of a machine's memory that is never promised.
+const RESERVED_MEMORY: f64 = 0.1;
+
+/// What a cluster, or a part of one, is expected to use.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Demand {
+    pub cores: f64,
+    pub memory_bytes: u64,
+}
+
+impl Demand {
+    pub fn share(self, parts: usize) -> Self {
+        Self { cores: self.cores / parts as f64, memory_bytes: self.memory_bytes / parts as u64 }
+    }
+}
+
+/// An agent, and the machine that it may share with others.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    pub machine: u64,
+    pub cores: usize,
+    pub memory_bytes: u64,
+    pub available_bytes: u64,
+    /// It may be given new work.
+    pub open: bool,
+}
+
+#[derive(Debug, Default)]
+struct Machine {
+    used: Demand,
+    parts: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// Room will come as clusters end.
+    Full,
+    /// Too few hosts are open to it, however idle they become.
+    TooFewHosts,
+}
+
+/// The room on every host, for one round of placing. Hosts go by their index.
+pub struct Room {
+    offers: Vec<Offer>,
+    machine_of: Vec<usize>,
+    machines: Vec<Machine>,
+    parts: Vec<usize>,
+}
+
+impl Room {
+    pub fn new(offers: Vec<Offer>) -> Self {
+        let mut indexes = HashMap::new();
+        let mut index_of = |offer: &Offer| {
+            let next = indexes.len();
+            *indexes.entry(offer.machine).or_insert(next)
+        };
+        let machine_of = offers.iter().map(&mut index_of).collect();
+        let machines = (0..indexes.len()).map(|_| Machine::default()).collect();
+        Self { parts: vec![0; offers.len()], offers, machine_of, machines }
+    }
+
+    /// Counts a part. Its memory is only that which the host's own figure does not show yet.
+    pub fn charge(&mut self, host: usize, part: Demand) {
+        let machine = &mut self.machines[self.machine_of[host]];
+        machine.used.cores += part.cores;
+        machine.used.memory_bytes += part.memory_bytes;
+        machine.parts += 1;
+        self.parts[host] += 1;
+    }
+
+    /// The fewest hosts that could hold this much, or one if the farm has too few machines to help.
+    pub fn hosts_needed(&self, memory_bytes: u64, members: usize) -> usize {
+        let largest = self.offers.iter().filter(|offer| offer.open).map(|offer| offer.memory_bytes).max();
+        let needed = memory_bytes as f64 / (largest.unwrap_or(u64::MAX) as f64 * (1.0 - RESERVED_MEMORY));
+        (needed.ceil() as usize).min(members).min(self.machines.len()).max(1)
+    }
+
+    fn has_room(&self, host: usize, part: Demand) -> bool {
+        let (offer, machine) = (&self.offers[host], &self.machines[self.machine_of[host]]);
+        let reserved = (offer.memory_bytes as f64 * RESERVED_MEMORY) as u64;
+        let has_memory = machine.used.memory_bytes + part.memory_bytes + reserved <= offer.available_bytes;
+        let has_cores = part.cores == 0.0 || machine.used.cores + part.cores <= offer.cores as f64 + SPARE_CORES;
+        has_memory && has_cores
+    }
+
+    /// Takes room on these very hosts, for a fork, if all of them have it. `idle` says that nothing would free any.
+    pub fn take_on(&mut self, hosts: &[usize], demand: Demand, idle: bool) -> bool {
+        let part = demand.share(hosts.len());
+        let fits = idle || hosts.iter().all(|host| self.has_room(*host, part));
+        if fits {
+            hosts.iter().for_each(|host| self.charge(*host, part));
+        }
+        fits
+    }
+
+    /// Takes room on the `spread` least loaded hosts that are `allowed`. An empty machine takes a part of any size.
+    pub fn take(
+        &mut self,
+        demand: Demand,
+        spread: usize,
+        allowed: impl Fn(usize) -> bool,
+    ) -> Result<Vec<usize>, Refusal> {
+        let part = demand.share(spread);
+        let mut hosts: Vec<_> =
+            (0..self.offers.len()).filter(|host| self.offers[*host].open && allowed(*host)).collect();
+        if hosts.len() < spread {
+            return Err(Refusal::TooFewHosts);
+        }
+        hosts.retain(|host| self.machines[self.machine_of[*host]].parts == 0 || self.has_room(*host, part));
+        if hosts.len() < spread {
+            return Err(Refusal::Full);
+        }
+        let load = |host: &usize| {
+            let share = self.machines[self.machine_of[*host]].used.cores / self.offers[*host].cores as f64;
+            ((share * 1000.0) as u64, self.parts[*host], *host)
+        };
+        hosts.select_nth_unstable_by_key(spread - 1, load);
+        hosts.truncate(spread);
+        hosts.sort_unstable_by_key(load);
+        hosts.iter().for_each(|host| self.charge(*host, part));
+        Ok(hosts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::HashSet;
+
+    const GIB: u64 = 1 << 30;
+    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB };
+
+    fn offer(machine: u64, cores: usize) -> Offer {
+        Offer { machine, cores, memory_bytes: 100 * GIB, available_bytes: 100 * GIB, open: true }
+    }
+
+    fn fill(room: &mut Room, demand: Demand, spread: usize) -> Vec<Vec<usize>> {
+        std::iter::from_fn(|| room.take(demand, spread, |_| true).ok()).collect()
+    }
+
+    #[test]
+    fn agents_on_one_machine_share_its_cores_evenly() {
+        let placed = fill(&mut Room::new(vec![offer(7, 8); 4]), BUSY, 1).concat();
+        assert_eq!(placed, [0, 1, 2, 3, 0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn idle_clusters_are_limited_by_memory() {
+        let idle = Demand { cores: 0.001, ..BUSY };
+        assert_eq!(fill(&mut Room::new(vec![offer(0, 1)]), idle, 1).len(), 90);
+    }
+
+    #[test]
+    fn closed_hosts_get_nothing() {
+        let mut room = Room::new(vec![Offer { open: false, ..offer(0, 8) }, offer(1, 1)]);
+        assert_eq!(room.take(BUSY, 2, |_| true), Err(Refusal::TooFewHosts));
+        assert_eq!(room.take(BUSY, 1, |_| true), Ok(vec![1]));
+        assert_eq!(room.take(BUSY, 1, |_| true), Err(Refusal::Full));
+    }
+
+    #[test]
+    fn a_cluster_is_spread_only_if_it_does_not_fit() {
+        let room = Room::new((0..4).map(|machine| offer(machine, 8)).collect());
+        assert_eq!([80, 100, 900].map(|gib| room.hosts_needed(gib * GIB, 8)), [1, 2, 4]);
+        assert_eq!(Room::new(vec![offer(0, 8); 4]).hosts_needed(900 * GIB, 8), 1);
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn no_machine_is_overfilled_and_hosts_are_distinct(
+            cores in proptest::collection::vec(1..16usize, 4..20),
+            busy in 0.05..1.0f64,
+            spread in 1..=4usize,
+        ) {
+            let mut room = Room::new(cores.iter().zip(0..).map(|(cores, machine)| offer(machine, *cores)).collect());
+            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0 }, spread);
+            assert!(!placed.is_empty());
+            assert!(placed.iter().all(|hosts| hosts.iter().collect::<HashSet<_>>().len() == spread));
+            for (host, cores) in cores.iter().enumerate() {
+                let parts = placed.iter().flatten().filter(|other| **other == host).count();
+                assert!(parts as f64 * busy / spread as f64 <= *cores as f64 + SPARE_CORES + 1e-6);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The paths that only agents use.
+
+use super::{Leading, Reply, body_stream};
+use crate::farm::{Leader, Link};
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{
+        Path, WebSocketUpgrade,
+        ws::{Message, WebSocket},
+    },
+    response::Response,
+    routing::{get, put},
+};
+use futures_util::{SinkExt, StreamExt};
+use lockstep_api::{
+    ClusterId, ErrorKind,
+    link::{self, ToAgent, ToController, Upload},
+};
+use std::sync::Arc;
+
+pub fn routes() -> Router {
+    Router::new()
+        .route("/v1/link/{version}", get(connect))
+        .route("/v1/link/streams/{stream}", get(dial_back))
+        .route("/v1/link/results/{cluster}/{part}/{kind}", put(hand_in))
+}
+
+/// The default read buffer is 128 KiB for each of a thousand agents, and is zeroed before each read.
+pub fn lean(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
+    upgrade.read_buffer_size(16 << 10).max_frame_size(64 << 20)
+}
+
+async fn connect(Extension(leader): Leading, Path(version): Path<u32>, upgrade: WebSocketUpgrade) -> Reply<Response> {
+    if version != link::VERSION {
+        let ours = link::VERSION;
+        Err(ErrorKind::BadInput.because(format!("the agent speaks version {version}, and the controller {ours}")))?;
+    }
+    Ok(lean(upgrade).on_upgrade(|socket| serve_link(leader, socket)))
+}
+
+async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
+    let (mut sink, mut stream) = socket.split();
+    let mut next = async || loop {
+        if let Message::Binary(bytes) = stream.next().await?.ok()? {
+            return link::decode::<ToController>(&bytes)
+                .inspect_err(|error| tracing::warn!(%error, "link closed"))
+                .ok();
+        }
+    };
+    let Ok(Some(ToController::Hello { agent, load, parts })) = tokio::time::timeout(link::SILENCE, next()).await else {
+        return;
+    };
+    let name = agent.name.clone();
+    let (link, mut outbox) = Link::new(name.clone(), leader.deposed.child_token());
+    if let Err(error) = leader.admit(&link, agent, load, parts) {
+        let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
+        return;
+    }
+    let messages = futures_util::stream::poll_fn(|context| outbox.poll_recv(context));
+    let send = messages.map(|message| Ok(Message::Binary(link::encode(&message)))).forward(sink);
+    let receive = async {
+        while let Some(message) = next().await {
+            leader.hear(&name, &link, message);
+        }
+    };
+    tokio::select! {
+        _ = send => {}
+        () = receive => {}
+        () = link.closed.cancelled() => {}
+    }
+    leader.hang_up(&name, &link);
+}
+
+async fn dial_back(Extension(leader): Leading, Path(stream): Path<u64>, upgrade: WebSocketUpgrade) -> Reply<Response> {
+    let caller = leader.streams.lock().remove(&stream);
+    let caller = caller.ok_or_else(|| ErrorKind::NotFound.because("the stream's caller has gone"))?;
+    Ok(lean(upgrade).on_upgrade(async |socket| drop(caller.send(socket))))
+}
+
+async fn hand_in(
+    Extension(leader): Leading,
+    Path((id, part, kind)): Path<(ClusterId, u16, Upload)>,
+    body: Body,
+) -> Reply<()> {
+    leader.check_part(id, part)?;
+    leader.objects().put_upload(id, kind, part, body_stream(body)).await?;
+    // Its cluster may have been discarded meanwhile, and nobody else would delete this.
+    if leader.was_discarded(id).await {
+        leader.objects().delete_results(id).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! Starting and steering clusters.
+
+use super::{Failure, Leading, Reply};
+use axum::{
+    Extension, Json,
+    extract::{FromRequestParts, Path},
+    http::request::Parts,
+};
+use lockstep_api::{
+    Cluster, ClusterId, ErrorKind, FaultRequest, ForkRequest, Hold, HoldRequest, Reading, Record, ResumeRequest,
+    StartRequest,
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(start_cluster, list_clusters))
+        .routes(routes!(get_cluster, remove_cluster))
+        .routes(routes!(wait_for_cluster))
+        .routes(routes!(get_record))
+        .routes(routes!(pause_cluster))
+        .routes(routes!(resume_cluster))
+        .routes(routes!(fork_cluster))
+        .routes(routes!(apply_fault))
+        .routes(routes!(take_hold))
+        .routes(routes!(renew_hold, release_hold))
+}
+
+/// The cluster in a request's path.
+#[derive(IntoParams)]
+#[into_params(names("id"), parameter_in = Path)]
+pub struct Id(#[param(value_type = String, pattern = "^[0-9a-f]{16}$")] pub ClusterId);
+
+impl<S: Send + Sync> FromRequestParts<S> for Id {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Reply<Self> {
+        #[derive(Deserialize)]
+        struct Named {
+            id: String,
+        }
+        let path = Path::<Named>::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.id.parse()?))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct HoldPath {
+    hold: u64,
+}
+
+/// Start a cluster to work with
+///
+/// It is not run again if it loses a host.
+#[utoipa::path(post, path = "/v1/clusters", request_body = StartRequest,
+    responses((status = 200, body = Cluster), Failure))]
+async fn start_cluster(Extension(leader): Leading, Json(request): Json<StartRequest>) -> Reply<Json<Cluster>> {
+    Ok(Json(leader.start(request).await?))
+}
+
+/// List the clusters on hosts, and callers' clusters that have ended
+#[utoipa::path(get, path = "/v1/clusters", responses((status = 200, body = Vec<Cluster>), Failure))]
+async fn list_clusters(Extension(leader): Leading) -> Reply<Json<Vec<Cluster>>> {
+    Ok(Json(leader.clusters().await?))
+}
+
+/// A cluster's status, with all its members at one reading
+#[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
+async fn get_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
+    Ok(Json(leader.status(id).await?))
+}
+
+/// End a cluster and delete its output
+#[utoipa::path(delete, path = "/v1/clusters/{id}", params(Id),
+    responses((status = 200, description = "It is gone"), Failure))]
+async fn remove_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<()> {
+    Ok(leader.remove(id).await?)
+}
+
+/// Wait until a cluster has a report
+#[utoipa::path(get, path = "/v1/clusters/{id}/wait", params(Id), responses((status = 200, body = Cluster), Failure))]
+async fn wait_for_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
+    Ok(Json(leader.wait(id).await?))
+}
+
+/// All that the report sums up, and the timeline
+#[utoipa::path(get, path = "/v1/clusters/{id}/record", params(Id), responses((status = 200, body = Record), Failure))]
+async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Record>> {
+    Ok(Json(leader.record(id).await?))
+}
+
+/// Stop a whole cluster, with its clock
+#[utoipa::path(post, path = "/v1/clusters/{id}/pause", params(Id), responses((status = 200, body = Cluster), Failure))]
+async fn pause_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
+    Ok(Json(leader.pause(id).await?))
+}
+
+/// Let a cluster go on
+#[utoipa::path(post, path = "/v1/clusters/{id}/resume", params(Id), request_body = ResumeRequest,
+    responses((status = 200, body = Cluster), Failure))]
+async fn resume_cluster(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Json(request): Json<ResumeRequest>,
+) -> Reply<Json<Cluster>> {
+    Ok(Json(leader.resume(id, request.until_ns).await?))
+}
+
+/// Fork a whole cluster
+///
+/// It makes all the copies or none. Each one's `clock_ns` is the reading at the fork.
+#[utoipa::path(post, path = "/v1/clusters/{id}/forks", params(Id), request_body = ForkRequest,
+    responses((status = 200, body = Vec<Cluster>), Failure))]
+async fn fork_cluster(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Json(request): Json<ForkRequest>,
+) -> Reply<Json<Vec<Cluster>>> {
+    Ok(Json(leader.fork(id, request).await?))
+}
+
+/// Put a fault in force
+#[utoipa::path(post, path = "/v1/clusters/{id}/faults", params(Id), request_body = FaultRequest,
+    responses((status = 200, body = Reading), Failure))]
+async fn apply_fault(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Json(request): Json<FaultRequest>,
+) -> Reply<Json<Reading>> {
+    Ok(Json(leader.fault(id, &request.action).await?))
+}
+
+/// Stop warps for a while
+///
+/// It answers once no warp can begin.
+#[utoipa::path(post, path = "/v1/clusters/{id}/holds", params(Id), request_body = HoldRequest,
+    responses((status = 200, body = Hold), Failure))]
+async fn take_hold(Extension(leader): Leading, Id(id): Id, Json(request): Json<HoldRequest>) -> Reply<Json<Hold>> {
+    Ok(Json(leader.hold(id, request.lease_ms).await?))
+}
+
+/// Start a hold's lease again
+///
+/// It answers 409 if the hold was lost.
+#[utoipa::path(put, path = "/v1/clusters/{id}/holds/{hold}", params(Id, HoldPath), request_body = HoldRequest,
+    responses((status = 200, body = Reading), Failure))]
+async fn renew_hold(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Path(path): Path<HoldPath>,
+    Json(request): Json<HoldRequest>,
+) -> Reply<Json<Reading>> {
+    Ok(Json(leader.renew(id, path.hold, request.lease_ms).await?))
+}
+
+/// End a hold
+///
+/// Success shows that it lasted until the reading given.
+#[utoipa::path(delete, path = "/v1/clusters/{id}/holds/{hold}", params(Id, HoldPath),
+    responses((status = 200, body = Reading), Failure))]
+async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<HoldPath>) -> Reply<Json<Reading>> {
+    Ok(Json(leader.release(id, path.hold).await?))
+}

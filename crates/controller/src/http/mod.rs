@@ -1,0 +1,179 @@
+//! The HTTP API. The handlers only translate: the leader does the work.
+
+mod agents;
+mod batches;
+mod clusters;
+mod listener;
+mod output;
+mod proxy;
+
+use crate::{Controller, Role, farm::Leader, metrics::Gauges};
+use axum::{
+    Extension, Json, Router,
+    body::Body,
+    extract::{DefaultBodyLimit, Request, State},
+    http::{StatusCode, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::get,
+    serve::ListenerExt,
+};
+use futures_util::{StreamExt, TryStreamExt};
+use lockstep_api::{ByteStream, Error, ErrorKind, Result};
+use std::{sync::Arc, time::Duration};
+use tokio::net::TcpListener;
+use utoipa::{
+    IntoResponses, OpenApi,
+    openapi::security::{Http, HttpAuthScheme, SecurityScheme},
+};
+use utoipa_axum::router::OpenApiRouter;
+
+/// The largest JSON body, which is room for 40,000 different episodes.
+const MAX_JSON_BYTES: usize = 256 << 20;
+/// How long a request waits for a leader to be chosen.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
+const JSON_LINES: &str = "application/x-ndjson";
+
+type Leading = Extension<Arc<Leader>>;
+type Reply<T> = Result<T, Failure>;
+
+/// An [`Error`] as a response.
+pub(crate) struct Failure(Error);
+
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.kind.http_status()).expect("every kind has a real status");
+        (status, Json(self.0)).into_response()
+    }
+}
+
+impl IntoResponses for Failure {
+    fn responses() -> std::collections::BTreeMap<String, utoipa::openapi::RefOr<utoipa::openapi::Response>> {
+        use utoipa::openapi::{Content, Ref, ResponseBuilder};
+        let meanings = [
+            (400, "The request is wrong"),
+            (401, "The token is missing or wrong"),
+            (404, "No such thing exists"),
+            (409, "It does not suit the present state, or there is no room"),
+            (503, "A part of the farm is out of reach, and asking again may work"),
+        ];
+        let body = Content::new(Some(Ref::from_schema_name("Error")));
+        let response = |meaning| ResponseBuilder::new().description(meaning).content("application/json", body.clone());
+        meanings.into_iter().map(|(status, meaning)| (status.to_string(), response(meaning).build().into())).collect()
+    }
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Lockstep", description = "Runs, warps and forks whole clusters."),
+    components(schemas(Error)),
+    security(("token" = []))
+)]
+struct Description;
+
+fn api() -> OpenApiRouter {
+    let mut description = Description::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    OpenApiRouter::with_openapi(description).merge(batches::routes()).merge(clusters::routes()).merge(output::routes())
+}
+
+/// The API's OpenAPI description, in JSON.
+pub fn openapi() -> String {
+    api().into_openapi().to_pretty_json().expect("the description is plain data")
+}
+
+pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result<()> {
+    let router = Router::from(api())
+        .merge(agents::routes())
+        .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
+        .route("/metrics", get(metrics).with_state(controller.clone()))
+        .route_layer(middleware::from_fn_with_state(blake3::hash(controller.config.token.as_bytes()), authorize))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(ready).with_state(controller.clone()))
+        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
+        .layer(middleware::map_response(explain_rejection))
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES));
+    let is_loopback = listener.local_addr()?.ip().is_loopback();
+    let listener = listener.tap_io(listener::tune);
+    match is_loopback {
+        true => Ok(axum::serve(listener, router).await?),
+        false => Ok(axum::serve(listener::Tls::new(listener, &controller.config.token), router).await?),
+    }
+}
+
+async fn authorize(State(token): State<blake3::Hash>, request: Request, next: Next) -> Reply<Response> {
+    let shown =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    // Hashes are compared in constant time.
+    match shown.map(blake3::hash) {
+        Some(shown) if shown == token => Ok(next.run(request).await),
+        Some(_) => Err(ErrorKind::Unauthorized.because("the token is not this farm's; check LOCKSTEP_TOKEN"))?,
+        None => Err(ErrorKind::Unauthorized.because("the request needs the header `Authorization: Bearer <token>`"))?,
+    }
+}
+
+fn leader_changed() -> Error {
+    ErrorKind::Unavailable.because("the leading controller changed")
+}
+
+async fn lead_or_follow(
+    State(controller): State<Arc<Controller>>,
+    mut request: Request,
+    next: Next,
+) -> Reply<Response> {
+    let mut roles = controller.role.subscribe();
+    let _ = tokio::time::timeout(ELECTION_PATIENCE, roles.wait_for(|role| !matches!(role, Role::Waiting))).await;
+    let role = roles.borrow_and_update().clone();
+    match role {
+        Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
+        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, request, roles).await?),
+        Role::Leading(leader) => {
+            request.extensions_mut().insert(leader.clone());
+            Ok(leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?)
+        }
+    }
+}
+
+/// Gives the framework's own refusals, such as a body that does not parse, the same form as ours.
+async fn explain_rejection(response: Response) -> Response {
+    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    let kind = match response.status() {
+        status if is_json || !status.is_client_error() || status == StatusCode::METHOD_NOT_ALLOWED => return response,
+        StatusCode::NOT_FOUND => ErrorKind::NotFound,
+        _ => ErrorKind::BadInput,
+    };
+    let text = axum::body::to_bytes(response.into_body(), 1 << 16).await.unwrap_or_default();
+    let text = String::from_utf8_lossy(&text);
+    Failure(kind.because(if text.is_empty() { "the API has no such path" } else { &text })).into_response()
+}
+
+async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {
+    match &*controller.role.borrow() {
+        Role::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "no leader\n".to_owned()),
+        Role::Following { url } => (StatusCode::OK, format!("following {url}\n")),
+        Role::Leading(_) => (StatusCode::OK, "leading\n".to_owned()),
+    }
+}
+
+async fn metrics(State(controller): State<Arc<Controller>>) -> impl IntoResponse {
+    let gauges =
+        if let Role::Leading(leader) = &*controller.role.borrow() { leader.gauges() } else { Gauges::default() };
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(header::CONTENT_TYPE, kind)], controller.metrics.encode(&gauges))
+}
+
+/// A failure part way ends the response without its last chunk, which a client sees as an error.
+fn streamed(kind: &'static str, bytes: ByteStream) -> Response {
+    ([(header::CONTENT_TYPE, kind)], Body::from_stream(bytes)).into_response()
+}
+
+fn body_stream(body: Body) -> ByteStream {
+    body.into_data_stream().map_err(|error| ErrorKind::Unavailable.because(error).into()).boxed()
+}

@@ -1,0 +1,119 @@
+//! Prometheus metrics. Only the leader's move, so sum them over a farm's controllers.
+
+use lockstep_api::{HostState, Record};
+use lockstep_record::Histogram;
+use parking_lot::Mutex;
+use prometheus_client::{
+    encoding::{EncodeMetric, MetricEncoder, NoLabelSet},
+    metrics::{MetricType, counter::Counter, family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use std::sync::{Arc, atomic::AtomicU64};
+
+type Labelled<M> = Family<[(&'static str, String); 1], M>;
+
+#[derive(Default)]
+pub struct Metrics {
+    episodes: Labelled<Counter>,
+    declines: Labelled<Counter>,
+    warps: Counter,
+    cluster_seconds: Counter<f64, AtomicU64>,
+    idle_seconds: Counter<f64, AtomicU64>,
+    skipped_seconds: Counter<f64, AtomicU64>,
+    pauses: Durations,
+    cross_host_pauses: Durations,
+    pub queue_waits: Durations,
+    pub retries: Counter,
+    pub hosts_lost: Counter,
+}
+
+/// The figures that are read at each scrape.
+#[derive(Default)]
+pub struct Gauges {
+    pub leading: bool,
+    pub queued: u64,
+    pub clusters: usize,
+    pub hosts: Vec<HostState>,
+}
+
+/// The name that a unit variant has in the API.
+fn label(value: impl serde::Serialize) -> String {
+    serde_json::json!(value).as_str().unwrap_or_default().to_owned()
+}
+
+impl Metrics {
+    /// Counts a cluster that has ended for good.
+    pub fn count(&self, record: &Record) {
+        self.episodes.get_or_create(&[("outcome", label(record.outcome))]).inc();
+        for (reason, count) in serde_json::json!(record.declined).as_object().into_iter().flatten() {
+            self.declines.get_or_create(&[("reason", reason.clone())]).inc_by(count.as_u64().unwrap_or(0));
+        }
+        self.warps.inc_by(record.warps);
+        self.cluster_seconds.inc_by(record.clock_ns as f64 / 1e9);
+        self.idle_seconds.inc_by(record.idle_ns as f64 / 1e9);
+        self.skipped_seconds.inc_by(record.skipped_ns as f64 / 1e9);
+        self.pauses.0.lock().merge(&record.pauses);
+        self.cross_host_pauses.0.lock().merge(&record.cross_host_pauses);
+    }
+
+    pub fn encode(&self, now: &Gauges) -> String {
+        let gauge = |value: u64| {
+            let gauge: Gauge = Gauge::default();
+            gauge.set(value as i64);
+            gauge
+        };
+        let hosts = Labelled::<Gauge>::default();
+        for state in [HostState::Up, HostState::Draining, HostState::Silent, HostState::Lost] {
+            let count = now.hosts.iter().filter(|host| **host == state).count();
+            hosts.get_or_create(&[("state", label(state))]).set(count as i64);
+        }
+        let mut all = Registry::with_prefix("lockstep");
+        all.register("leader", "Whether this controller leads", gauge(now.leading.into()));
+        all.register("queued_episodes", "Episodes that wait for room", gauge(now.queued));
+        all.register("clusters", "Clusters on hosts", gauge(now.clusters as u64));
+        all.register("hosts", "Agents by state", hosts);
+        all.register("hosts_lost", "Agents whose lease ran out, or that started again", self.hosts_lost.clone());
+        all.register("episodes", "Clusters that have ended, by outcome", self.episodes.clone());
+        all.register("retries", "Attempts that were lost and queued again", self.retries.clone());
+        all.register("queue_wait_seconds", "The time from submission to launch", self.queue_waits.clone());
+        all.register("warps", "Warps of ended clusters", self.warps.clone());
+        all.register("declines", "Declined warps of ended clusters, by reason", self.declines.clone());
+        all.register("cluster_seconds", "Cluster time of ended clusters", self.cluster_seconds.clone());
+        all.register("idle_seconds", "Cluster time in which all members were idle", self.idle_seconds.clone());
+        all.register("skipped_seconds", "Cluster time that warps skipped", self.skipped_seconds.clone());
+        all.register("pause_seconds", "The real time of each warp", self.pauses.clone());
+        all.register("cross_host_pause_seconds", "The same, if it crossed hosts", self.cross_host_pauses.clone());
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &all).expect("a string takes any text");
+        text
+    }
+}
+
+/// A histogram that takes in a cluster's million samples at once. It errs upward, by an eighth at most.
+#[derive(Clone, Debug, Default)]
+pub struct Durations(Arc<Mutex<Histogram>>);
+
+impl Durations {
+    pub fn record(&self, duration: std::time::Duration) {
+        self.0.lock().record(duration.as_nanos() as u64);
+    }
+}
+
+impl EncodeMetric for Durations {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let bounds_ns = (3..12).flat_map(|power| [1, 2, 3, 5].map(|digit| digit * 10u64.pow(power)));
+        let mut buckets: Vec<_> = bounds_ns.map(|ns| (ns as f64 / 1e9, 0)).chain([(f64::MAX, 0)]).collect();
+        let (histogram, mut sum) = (self.0.lock(), 0.0);
+        for (top_ns, count) in histogram.buckets() {
+            let seconds = top_ns as f64 / 1e9;
+            let bucket = buckets.partition_point(|(bound, _)| *bound < seconds);
+            buckets[bucket].1 += count;
+            sum += seconds * count as f64;
+        }
+        encoder.encode_histogram::<NoLabelSet>(sum, histogram.count(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}

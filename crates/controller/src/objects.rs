@@ -1,0 +1,199 @@
+//! Files and results, in a folder or in S3.
+//!
+//! | path under `v1/` | contents |
+//! |---|---|
+//! | `files/<digest>` | an upload, a submission or an episode |
+//! | `results/<cluster>/{output,warps}-<part>` | what a part handed in |
+//! | `results/<cluster>/{status,record}-<term>` | how the cluster ended, as the leader of that term saw it |
+//!
+//! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{ByteStream, Cluster, ClusterId, Error, ErrorKind, Record, Result, link::Upload};
+use object_store::{
+    ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, buffered::BufWriter,
+    local::LocalFileSystem, path::Path, prefix::PrefixStore,
+};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+#[derive(Clone)]
+pub struct Objects(Arc<dyn ObjectStore>);
+
+fn failed(error: object_store::Error) -> Error {
+    let missing = matches!(error, object_store::Error::NotFound { .. });
+    let kind = if missing { ErrorKind::NotFound } else { ErrorKind::Unavailable };
+    kind.because(format!("the object store failed: {error}"))
+}
+
+fn file(digest: &str) -> Path {
+    Path::from_iter(["v1", "files", digest])
+}
+
+fn results(cluster: ClusterId) -> Path {
+    Path::from(format!("v1/results/{cluster}"))
+}
+
+fn result(cluster: ClusterId, kind: &str, number: u64) -> Path {
+    Path::from(format!("{}/{kind}-{number}", results(cluster)))
+}
+
+impl Objects {
+    /// A folder, made if need be. Without `flush`, a power loss may take objects with it.
+    pub fn in_folder(folder: &std::path::Path, flush: bool) -> Result<Self> {
+        std::fs::create_dir_all(folder)?;
+        let store = LocalFileSystem::new_with_prefix(folder).map_err(failed)?;
+        Ok(Self(Arc::new(store.with_automatic_cleanup(true).with_fsync(flush))))
+    }
+
+    /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
+    pub fn in_s3(location: &str) -> Result<Self> {
+        let _ = lockstep_api::tls::provider().install_default();
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
+        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
+        Ok(Self(Arc::new(PrefixStore::new(store.map_err(|error| ErrorKind::BadInput.because(error))?, prefix))))
+    }
+
+    async fn read(&self, path: &Path) -> Result<ByteStream> {
+        let object = self.0.get(path).await.map_err(failed)?;
+        Ok(object.into_stream().map_err(|error| failed(error).into()).boxed())
+    }
+
+    async fn read_json<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
+        let bytes = self.0.get(path).await.map_err(failed)?.bytes().await.map_err(failed)?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
+        self.0.put(path, bytes.into()).await.map(drop).map_err(failed)
+    }
+
+    /// The object appears only if the whole body arrives.
+    async fn write(&self, path: Path, mut body: ByteStream) -> Result<()> {
+        use tokio::io::AsyncWriteExt;
+        let mut writer = BufWriter::new(self.0.clone(), path).with_max_concurrency(4);
+        let copied = async {
+            while let Some(chunk) = body.try_next().await? {
+                writer.put(chunk).await.map_err(failed)?;
+            }
+            Ok(())
+        };
+        if let Err(error) = copied.await {
+            let _ = writer.abort().await;
+            return Err(error);
+        }
+        writer.shutdown().await.map_err(|error| ErrorKind::Unavailable.because(format!("cannot store it: {error}")))
+    }
+
+    async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        self.0.list(Some(folder)).try_collect().await.map_err(failed)
+    }
+
+    async fn delete(&self, objects: Vec<ObjectMeta>) -> Result<()> {
+        let mut deleted = self.0.delete_stream(stream::iter(objects).map(|object| Ok(object.location)).boxed());
+        while let Some(result) = deleted.next().await {
+            found(result.map_err(failed))?;
+        }
+        Ok(())
+    }
+}
+
+/// Files, by content.
+impl Objects {
+    pub(crate) async fn has_file(&self, digest: &str) -> Result<bool> {
+        Ok(found(self.0.head(&file(digest)).await.map_err(failed))?.is_some())
+    }
+
+    pub(crate) async fn file(&self, digest: &str) -> Result<ByteStream> {
+        self.read(&file(digest)).await
+    }
+
+    pub(crate) async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {
+        self.write(file(digest), lockstep_api::upload::checked(digest, body)).await
+    }
+
+    /// Stores a value as a file, and gives its digest.
+    pub(crate) async fn put_value(&self, value: &impl Serialize) -> Result<String> {
+        let bytes = serde_json::to_vec(value)?;
+        let digest = blake3::hash(&bytes).to_string();
+        self.write_bytes(&file(&digest), bytes).await?;
+        Ok(digest)
+    }
+
+    pub(crate) async fn value<T: DeserializeOwned>(&self, digest: &str) -> Result<T> {
+        self.read_json(&file(digest)).await
+    }
+
+    /// Deletes the files that were stored before a date, apart from those that `in_use` then names.
+    pub(crate) async fn delete_files(&self, before_s: u64, in_use: impl FnOnce() -> HashSet<String>) -> Result<()> {
+        let mut files = self.list(&Path::from("v1/files")).await?;
+        let in_use = in_use();
+        files.retain(|file| {
+            let unused = file.location.filename().is_some_and(|digest| !in_use.contains(digest));
+            unused && file.last_modified.timestamp() < before_s as i64
+        });
+        self.delete(files).await
+    }
+}
+
+/// Results, by cluster.
+impl Objects {
+    pub(crate) async fn put_upload(&self, cluster: ClusterId, kind: Upload, part: u16, body: ByteStream) -> Result<()> {
+        self.write(result(cluster, kind.as_str(), part.into()), body).await
+    }
+
+    /// What each part handed in of this kind, one after another, or only the first.
+    pub(crate) async fn uploads(&self, cluster: ClusterId, kind: Upload, most: usize) -> Result<Option<ByteStream>> {
+        let (objects, parts) = (self.clone(), self.numbers(cluster, kind.as_str()).await?);
+        let any = !parts.is_empty();
+        let bodies = stream::iter(parts).take(most).then(move |part| {
+            let objects = objects.clone();
+            async move { objects.read(&result(cluster, kind.as_str(), part)).await.map_err(std::io::Error::from) }
+        });
+        Ok(any.then(|| bodies.try_flatten().boxed()))
+    }
+
+    pub(crate) async fn put_ending(&self, status: &Cluster, record: &Record, term: u64) -> Result<()> {
+        let paths = ["status", "record"].map(|kind| result(status.id, kind, term));
+        let (status, record) = (serde_json::to_vec(status)?, serde_json::to_vec(record)?);
+        tokio::try_join!(self.write_bytes(&paths[0], status), self.write_bytes(&paths[1], record)).map(drop)
+    }
+
+    pub(crate) async fn status_in_term(&self, cluster: ClusterId, term: u64) -> Result<Cluster> {
+        self.read_json(&result(cluster, "status", term)).await
+    }
+
+    pub(crate) async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
+        self.latest(cluster, "status").await
+    }
+
+    pub(crate) async fn record(&self, cluster: ClusterId) -> Result<Record> {
+        self.latest(cluster, "record").await
+    }
+
+    pub(crate) async fn delete_results(&self, cluster: ClusterId) -> Result<()> {
+        self.delete(self.list(&results(cluster)).await?).await
+    }
+
+    /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
+    async fn latest<T: DeserializeOwned>(&self, cluster: ClusterId, kind: &str) -> Result<T> {
+        let term = self.numbers(cluster, kind).await?.pop().ok_or_else(|| crate::farm::unknown_cluster(cluster))?;
+        self.read_json(&result(cluster, kind, term)).await
+    }
+
+    async fn numbers(&self, cluster: ClusterId, kind: &str) -> Result<Vec<u64>> {
+        let number = |object: ObjectMeta| object.location.filename()?.strip_prefix(kind)?.get(1..)?.parse().ok();
+        let mut numbers: Vec<u64> = self.list(&results(cluster)).await?.into_iter().filter_map(number).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+}
+
+/// Turns "not found" into `None`.
+fn found<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

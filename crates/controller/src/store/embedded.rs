@@ -1,0 +1,71 @@
+//! The store of a farm with one controller.
+
+use super::{HEAD, Write, under};
+use lockstep_api::{ErrorKind, Result};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::InMemoryBackend};
+use std::{ops::Range, path::Path, sync::Arc};
+
+const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("farm");
+const CACHE_BYTES: usize = 64 << 20;
+
+pub struct Embedded(Arc<Database>);
+
+impl Embedded {
+    pub fn in_memory() -> Self {
+        let database = Database::builder().create_with_backend(InMemoryBackend::new());
+        Self(Arc::new(database.expect("memory does not fail")))
+    }
+
+    pub fn in_file(path: &Path) -> Result<Self> {
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path);
+        let explain = |error| ErrorKind::BadInput.because(format!("cannot open {}: {error}", path.display()));
+        Ok(Self(Arc::new(database.map_err(explain)?)))
+    }
+
+    async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T> {
+        let database = self.0.clone();
+        let result = tokio::task::spawn_blocking(move || work(&database)).await?;
+        result.map_err(|error| ErrorKind::Internal.because(format!("the store failed: {error}")))
+    }
+
+    pub async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {
+        self.with(move |database| {
+            let table = match database.begin_read()?.open_table(TABLE) {
+                Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
+                table => table?,
+            };
+            let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
+            entries
+                .map(|entry| Ok(entry.map(|(key, value)| (key.value().to_owned(), value.value().to_vec()))?))
+                .collect()
+        })
+        .await
+    }
+
+    pub async fn swap(&self, expected: Option<Vec<u8>>, writes: Vec<Write>) -> Result<bool> {
+        self.with(move |database| {
+            let transaction = database.begin_write()?;
+            let mut table = transaction.open_table(TABLE)?;
+            if table.get(HEAD)?.map(|head| head.value().to_vec()) != expected {
+                return Ok(false);
+            }
+            for write in &writes {
+                match write {
+                    Write::Put(key, value) => drop(table.insert(key.as_str(), value.as_slice())?),
+                    Write::Delete(key) => drop(table.remove(key.as_str())?),
+                    Write::DeleteUnder(folder) => {
+                        let keys = under(folder);
+                        table.retain_in(keys.start.as_str()..keys.end.as_str(), |_, _| false)?;
+                    }
+                }
+            }
+            drop(table);
+            transaction.commit()?;
+            Ok(true)
+        })
+        .await
+    }
+}

@@ -1,0 +1,130 @@
+//! The store of a farm with several controllers, through etcd's JSON gateway (version 3.4 or later).
+
+use super::{HEAD, Write, under};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use lockstep_api::{Error, ErrorKind, Result};
+use reqwest::{Certificate, Identity, Url};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+/// Short enough to try another member within a leader's lease.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// For `https` endpoints, in PEM.
+#[derive(Default)]
+pub struct EtcdTls {
+    /// The authority to trust in place of the system's.
+    pub authority: Option<Vec<u8>>,
+    /// The client's certificate and key.
+    pub identity: Option<Vec<u8>>,
+}
+
+pub struct Etcd {
+    http: reqwest::Client,
+    endpoints: Vec<Url>,
+    /// The endpoint that answered last.
+    current: AtomicUsize,
+    prefix: String,
+}
+
+// The gateway leaves out every field that has its default value.
+#[derive(Deserialize)]
+struct RangeAnswer {
+    #[serde(default)]
+    kvs: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct Entry {
+    key: String,
+    #[serde(default)]
+    value: String,
+}
+
+#[derive(Deserialize)]
+struct TransactionAnswer {
+    #[serde(default)]
+    succeeded: bool,
+}
+
+impl Etcd {
+    pub fn new(endpoints: &[String], prefix: &str, tls: EtcdTls) -> Result<Self> {
+        let parse = |text: &String| {
+            let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+            url.ok_or_else(|| ErrorKind::BadInput.because(format!("{text:?} is not a URL such as http://etcd1:2379")))
+        };
+        let _ = lockstep_api::tls::provider().install_default();
+        let mut http = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
+        if let Some(pem) = tls.authority {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        }
+        if let Some(pem) = tls.identity {
+            http = http.identity(Identity::from_pem(&pem)?);
+        }
+        let endpoints = endpoints.iter().map(parse).collect::<Result<_>>()?;
+        let prefix = format!("{}/", prefix.trim_end_matches('/'));
+        Ok(Self { http: http.build()?, endpoints, current: AtomicUsize::new(0), prefix })
+    }
+
+    fn key(&self, key: &str) -> String {
+        BASE64_STANDARD.encode(format!("{}{key}", self.prefix))
+    }
+
+    /// Tries each member once. A repeated transaction does no harm, since it changes the head that it compares.
+    async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+        let first = self.current.load(Ordering::Relaxed);
+        let mut failure = String::new();
+        for index in (first..self.endpoints.len()).chain(0..first) {
+            let mut url = self.endpoints[index].clone();
+            url.set_path(&format!("/v3/kv/{method}"));
+            self.current.store(index, Ordering::Relaxed);
+            let attempt = async {
+                let response = self.http.post(url).json(request).send().await?;
+                match response.status().is_success() {
+                    true => Ok::<_, Error>(response.json().await?),
+                    false => Err(ErrorKind::Unavailable.because(response.text().await?)),
+                }
+            };
+            match attempt.await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => failure = error.message,
+            }
+        }
+        Err(ErrorKind::Unavailable.because(format!("etcd failed: {failure}")))
+    }
+
+    pub async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {
+        let request = json!({"key": self.key(&keys.start), "range_end": self.key(&keys.end), "limit": limit});
+        let answer: RangeAnswer = self.call("range", &request).await?;
+        let decode = |entry: Entry| {
+            let key = String::from_utf8(BASE64_STANDARD.decode(entry.key).ok()?).ok()?;
+            Some((key.strip_prefix(&self.prefix)?.to_owned(), BASE64_STANDARD.decode(entry.value).ok()?))
+        };
+        let entries: Option<_> = answer.kvs.into_iter().map(decode).collect();
+        entries.ok_or_else(|| ErrorKind::Internal.because("etcd gave a key that was not asked for"))
+    }
+
+    pub async fn swap(&self, expected: Option<&[u8]>, writes: &[Write]) -> Result<bool> {
+        let head = self.key(HEAD);
+        let compare = match expected {
+            Some(value) => json!({"key": head, "target": "VALUE", "value": BASE64_STANDARD.encode(value)}),
+            None => json!({"key": head, "target": "CREATE", "create_revision": 0}),
+        };
+        let operation = |write: &Write| match write {
+            Write::Put(key, value) => {
+                json!({"request_put": {"key": self.key(key), "value": BASE64_STANDARD.encode(value)}})
+            }
+            Write::Delete(key) => json!({"request_delete_range": {"key": self.key(key)}}),
+            Write::DeleteUnder(folder) => {
+                json!({"request_delete_range": {"key": self.key(folder), "range_end": self.key(&under(folder).end)}})
+            }
+        };
+        let request = json!({"compare": [compare], "success": writes.iter().map(operation).collect::<Vec<_>>()});
+        Ok(self.call::<TransactionAnswer>("txn", &request).await?.succeeded)
+    }
+}

@@ -1,0 +1,210 @@
+//! Who leads, and the leader's writes.
+//!
+//! The store's head names the leader and counts its commits, and every commit is a compare-and-swap on it. So a deposed
+//! leader can write nothing, a delayed or repeated request cannot land out of order, and the store always holds a prefix
+//! of what the leader decided. Clocks only decide when a takeover is tried, never whether it is safe.
+
+use crate::store::{Store, Write};
+use lockstep_api::{ErrorKind, Result};
+use serde::{Deserialize, Serialize};
+use std::{convert::Infallible, time::Duration};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep, timeout},
+};
+
+/// The version of every record in the store.
+const FORMAT: u32 = 1;
+/// A leader commits at least this often, and the others look this often.
+pub const RENEWAL: Duration = Duration::from_millis(500);
+/// A head that stays the same for this long is taken over.
+const LEASE: Duration = Duration::from_secs(4);
+/// etcd allows 128 operations in a transaction by default.
+const MAX_WRITES: usize = 100;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Head {
+    format: u32,
+    leader: String,
+    term: u64,
+    /// Tells apart two controllers that claim the same term under the same URL.
+    nonce: u64,
+    commits: u64,
+}
+
+impl Head {
+    fn to_bytes(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("the head is plain data")
+    }
+}
+
+/// Waits to become the leader, and meanwhile says who is.
+pub async fn campaign(store: &Store, url: &str, follow: impl Fn(Option<&str>)) -> Result<(Journal, Writer)> {
+    let (mut seen, mut since) = (None, Instant::now());
+    loop {
+        let stored = match store.head().await {
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                tracing::warn!(%error, "cannot read the store");
+                // The leader could not renew either, and gets its whole lease once the store is back.
+                since = Instant::now();
+                sleep(RENEWAL).await;
+                continue;
+            }
+            stored => stored?,
+        };
+        let old = stored.as_deref().map(serde_json::from_slice::<Head>).transpose()?;
+        if let Some(Head { format, .. }) = old.as_ref().filter(|old| old.format != FORMAT) {
+            return Err(
+                ErrorKind::BadInput.because(format!("the store has format {format}; this build needs {FORMAT}"))
+            );
+        }
+        if stored != seen {
+            (seen, since) = (stored, Instant::now());
+        }
+        let rival = old.as_ref().filter(|old| store.is_shared() && old.leader != url && since.elapsed() < LEASE);
+        follow(rival.map(|rival| rival.leader.as_str()));
+        if rival.is_none() {
+            let term = old.map_or(1, |old| old.term + 1);
+            let head = Head { format: FORMAT, leader: url.to_owned(), term, nonce: rand::random(), commits: 0 };
+            match swap(store, seen.as_deref(), &head, &[]).await {
+                Ok(()) => {
+                    let (sender, changes) = mpsc::unbounded_channel();
+                    return Ok((Journal { term, changes: sender }, Writer { head, changes }));
+                }
+                Err(error) if error.kind == ErrorKind::Unavailable => tracing::info!(%error, "did not take the lead"),
+                Err(error) => return Err(error),
+            }
+        }
+        sleep(RENEWAL).await;
+    }
+}
+
+/// Moves the head on, trying for one lease while the store is out of reach.
+async fn swap(store: &Store, old: Option<&[u8]>, new: &Head, writes: &[Write]) -> Result<()> {
+    let (new, started) = (new.to_bytes(), Instant::now());
+    loop {
+        // A try whose answer was lost may have landed.
+        let landed = async { Ok(store.swap(old, &new, writes).await? || store.head().await?.as_ref() == Some(&new)) };
+        let landed: Result<bool> = landed.await;
+        match landed {
+            Ok(true) => return Ok(()),
+            Ok(false) => return Err(ErrorKind::Unavailable.because("another controller leads")),
+            Err(error) if error.kind != ErrorKind::Unavailable || started.elapsed() > LEASE => return Err(error),
+            Err(_) => sleep(RENEWAL / 5).await,
+        }
+    }
+}
+
+enum Change {
+    Writes(Vec<Write>),
+    Barrier(oneshot::Sender<()>),
+}
+
+/// Takes a leader's changes, in order. The queue cannot grow for long: a store that is a lease behind ends the term.
+pub struct Journal {
+    term: u64,
+    changes: mpsc::UnboundedSender<Change>,
+}
+
+impl Journal {
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// Queues a few writes, which land together or not at all.
+    pub fn write(&self, writes: impl Into<Vec<Write>>) {
+        let _ = self.changes.send(Change::Writes(writes.into()));
+    }
+
+    /// Returns once all that was queued before this call is durable.
+    pub fn durable(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (done, landed) = oneshot::channel();
+        let _ = self.changes.send(Change::Barrier(done));
+        async { landed.await.map_err(|_| ErrorKind::Unavailable.because("the controller lost its store")) }
+    }
+}
+
+/// Commits a [`Journal`]'s changes, many to a transaction.
+pub struct Writer {
+    head: Head,
+    changes: mpsc::UnboundedReceiver<Change>,
+}
+
+impl Writer {
+    /// Returns when the term is over.
+    pub async fn run(mut self, store: &Store) -> Result<Infallible> {
+        let (mut next, mut committed) = (None, Instant::now());
+        let renewal = if store.is_shared() { RENEWAL } else { Duration::from_secs(86_400) };
+        loop {
+            if next.is_none() {
+                let Ok(change) = timeout(renewal.saturating_sub(committed.elapsed()), self.changes.recv()).await else {
+                    next = Some(Change::Writes(Vec::new()));
+                    continue;
+                };
+                next = Some(change.ok_or_else(|| ErrorKind::Unavailable.because("the leader has stopped"))?);
+            }
+            let (mut group, mut barriers) = (Vec::<Write>::new(), Vec::new());
+            while let Some(change) = next.take().or_else(|| self.changes.try_recv().ok()) {
+                match change {
+                    Change::Barrier(done) => barriers.push(done),
+                    Change::Writes(writes) if fits(&group, &writes) => group.extend(writes),
+                    change => {
+                        next = Some(change);
+                        break;
+                    }
+                }
+            }
+            if !group.is_empty() || committed.elapsed() >= renewal {
+                let old = self.head.to_bytes();
+                self.head.commits += 1;
+                swap(store, Some(&old), &self.head, &group).await?;
+                committed = Instant::now();
+            }
+            for done in barriers {
+                let _ = done.send(());
+            }
+        }
+    }
+}
+
+fn fits(group: &[Write], more: &[Write]) -> bool {
+    let overlaps = || more.iter().any(|write| group.iter().any(|other| write.overlaps(other)));
+    group.is_empty() || (group.len() + more.len() <= MAX_WRITES && !overlaps())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_deposed_leader_cannot_write_a_second_verdict() {
+        let store = Store::in_memory();
+        let (old_journal, old_writer) = campaign(&store, "old", |_| {}).await.unwrap();
+        let (new_journal, new_writer) = campaign(&store, "new", |_| {}).await.unwrap();
+        new_journal.write([Write::put("verdict/0".to_owned(), &"pass")]);
+        tokio::select! {
+            Err(error) = new_writer.run(&store) => panic!("{error}"),
+            durable = new_journal.durable() => durable.unwrap(),
+        }
+        old_journal.write([Write::put("verdict/0".to_owned(), &"fail")]);
+        let durable = old_journal.durable();
+        assert_eq!(old_writer.run(&store).await.unwrap_err().message, "another controller leads");
+        assert!(durable.await.is_err());
+        assert_eq!(store.all::<String>("verdict/").await.unwrap(), [("0".to_owned(), "pass".to_owned())]);
+    }
+
+    #[tokio::test]
+    async fn writes_land_in_order_across_groups_and_pages() {
+        let store = Store::in_memory();
+        let (journal, writer) = campaign(&store, "only", |_| {}).await.unwrap();
+        journal.write([Write::put("a/early".to_owned(), &0), Write::put("ab/kept".to_owned(), &0)]);
+        journal.write([Write::DeleteUnder("a/".to_owned())]);
+        (0..4500).for_each(|index| journal.write([Write::put(format!("a/{index:04}"), &index)]));
+        tokio::select! {
+            Err(error) = writer.run(&store) => panic!("{error}"),
+            durable = journal.durable() => durable.unwrap(),
+        }
+        assert!(store.all::<u32>("a/").await.unwrap().into_iter().map(|(_, value)| value).eq(0..4500));
+        assert_eq!(store.all::<u32>("ab/").await.unwrap().len(), 1);
+    }
+}
