@@ -28,7 +28,6 @@ pub struct Batch {
     /// How often each submitted episode runs.
     pub repeat: u32,
     pub episodes: u64,
-    pub repeat: u32,
     pub queued: u64,
     pub running: u64,
     pub passed: u64,

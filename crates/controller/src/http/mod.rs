@@ -38,7 +38,7 @@ type Leading = Extension<Arc<Leader>>;
 type Reply<T> = Result<T, Failure>;
 
 /// An [`Error`] as a response.
-pub(crate) struct Failure(Error);
+pub struct Failure(Error);
 
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
