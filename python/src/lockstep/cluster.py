@@ -216,8 +216,7 @@ class Cluster:
         self, member: str, command: Sequence[str], *, input: str = "", check: bool = True
     ) -> subprocess.CompletedProcess[str]:
         """Runs a command in a member, under a hold. With ``check``, an exit code other than 0 raises."""
-        with self.hold():
-            output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
+        output = self._connection.run("exec", "--json", self.id, member, "--", *command, input=input.encode())
         ran = json.loads(output)
         done = subprocess.CompletedProcess[str](list(command), ran["exit_code"], ran["stdout"], ran["stderr"])
         if check and done.returncode:

@@ -6,7 +6,8 @@ use crate::{
     interrupt::Interrupt,
     print::Printer,
 };
-use std::{ffi::OsString, os::unix::process::ExitStatusExt, path::Path};
+use lockstep_api::{Client, ClusterId};
+use std::{ffi::OsString, ops::Range, os::unix::process::ExitStatusExt, path::Path};
 use tokio::process::Command;
 
 /// A caller that dies stops warps for at most this long.
@@ -23,23 +24,10 @@ pub struct Hold {
 
 impl Hold {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let (client, id) = (self.target.client()?, self.target.id);
-        let mut interrupt = Interrupt::catch()?;
-        let hold = interrupt.or(async { Ok(client.hold(id, LEASE_MS).await?) }).await?;
-        let kept = async {
-            let lost = client.keep_hold(id, hold.id, LEASE_MS).await;
-            Err(Exit::SERVICE.because(format!("{lost}; the command was stopped, since warps may have happened")))
-        };
-        let ran = tokio::select! {
-            ran = interrupt.or(self.run_command()) => ran,
-            lost = kept => return lost,
-        };
-        let released =
-            interrupt.or(async { client.release(id, hold.id).await.map_err(|lost| Exit::SERVICE.because(lost)) });
-        let released = released.await;
-        let (exit, released) = (ran?, released?);
+        let work = async { Interrupt::catch()?.or(self.run_command()).await };
+        let (exit, span_ns) = during(&self.target.client()?, self.target.id, work).await?;
         if printer.json {
-            let span = serde_json::json!({ "exit_code": exit.0, "from_ns": hold.clock_ns, "to_ns": released.clock_ns });
+            let span = serde_json::json!({ "exit_code": exit.0, "from_ns": span_ns.start, "to_ns": span_ns.end });
             printer.value(&span, String::new)?;
         }
         Ok(exit)
@@ -52,4 +40,21 @@ impl Hold {
         let status = child.map_err(Failure::bad_path(program))?.wait().await?;
         Ok(Exit(status.code().unwrap_or(128 + status.signal().unwrap_or(0)) as u8))
     }
+}
+
+/// Does the work under a hold, and gives the cluster time that the hold covered. Losing the hold drops the work.
+pub async fn during<T>(
+    client: &Client,
+    id: ClusterId,
+    work: impl Future<Output = Result<T>>,
+) -> Result<(T, Range<u64>)> {
+    let hold = client.hold(id, LEASE_MS).await?;
+    let done = tokio::select! {
+        done = work => done,
+        lost = client.keep_hold(id, hold.id, LEASE_MS) => {
+            return Err(Exit::SERVICE.because(format!("{lost}; the command was stopped, since warps may have happened")));
+        }
+    };
+    let released = client.release(id, hold.id).await.map_err(|lost| Exit::SERVICE.because(lost));
+    Ok((done?, hold.clock_ns..released?.clock_ns))
 }

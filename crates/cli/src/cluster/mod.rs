@@ -67,6 +67,8 @@ pub enum Command {
         target: Target,
     },
     /// Run a command in a member, while no warp may happen
+    ///
+    /// A paused cluster runs on the stock clock for the length of the command, and is then paused again.
     Exec(exec::Exec),
     /// Run a command on this machine, while no warp may happen in a cluster
     Hold(hold::Hold),
