@@ -89,6 +89,19 @@ impl Member {
         Ok(self.listed(CENSUS_AGE)?.iter().map(of_process).sum::<u64>() * 1024)
     }
 
+    /// The same with each shared page counted once, or what its largest process holds if that is more.
+    /// It walks their page tables, so it takes milliseconds for each gigabyte.
+    pub fn distinct_bytes(&self) -> io::Result<u64> {
+        let (mut shares_kib, mut largest_kib) = (0, 0);
+        for pid in self.listed(CENSUS_AGE)? {
+            let rollup = fs::read_to_string(format!("/proc/{}/smaps_rollup", pid.as_raw_pid())).unwrap_or_default();
+            let sum = |names: [&str; 2]| names.iter().filter_map(|name| field::<u64>(&rollup, name)).sum::<u64>();
+            shares_kib += sum(["Pss_Anon:", "SwapPss:"]);
+            largest_kib = sum(["Anonymous:", "Swap:"]).max(largest_kib);
+        }
+        Ok(shares_kib.max(largest_kib) * 1024)
+    }
+
     /// Moves a parked member to one CPU.
     pub fn pin(&self, cpu: usize) -> io::Result<()> {
         self.processes()?.into_iter().try_for_each(|pid| match confine::pin(Some(pid), cpu) {

@@ -117,8 +117,12 @@ impl Cluster {
     fn enforce_memory_cap(&mut self, slot: usize) -> Flow {
         let member = &mut self.members[slot];
         let spec = &self.plan.episode.members[usize::from(member.record.index)];
-        let (private_bytes, file_bytes) =
+        let (mut private_bytes, file_bytes) =
             (member.guest.processes.private_bytes()?, member.guest.memory.allocated_bytes()?);
+        if private_bytes > spec.memory_bytes {
+            // The quick figure counts a page once for each process that shares it.
+            private_bytes = member.guest.processes.distinct_bytes()?;
+        }
         (member.memory_bytes, member.unmeasured_ns) = (private_bytes + file_bytes, 0);
         // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
         let whole_cap_bytes = spec.memory_bytes + spec.disk_bytes + KERNEL_ALLOWANCE_BYTES;

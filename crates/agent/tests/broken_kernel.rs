@@ -1,0 +1,140 @@
+//! A guest kernel that lies or writes garbage gets its own cluster reported failed, and the agent goes on.
+
+use lockstep_agent::{Host, HostConfig, PartSpec, State};
+use lockstep_device::{Device, FromGuest, NEVER, Stream, Yield, encode};
+use lockstep_episode::{Episode, GuestFile, Member, Source};
+use lockstep_record::{Outcome, Record};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{fs, mem::offset_of, process::Command};
+use tempfile::TempDir;
+
+/// The parrot cannot read its grant, so the honest answer must fit every turn: the clock is at the episode's limit.
+const LIMIT_NS: u64 = 40_000;
+const TERMS_END: usize = 4 + 192;
+
+fn honest() -> Yield {
+    Yield {
+        now_ns: LIMIT_NS,
+        idle: true,
+        deadline_ns: NEVER,
+        slack_deadline_ns: NEVER,
+        processes: 1,
+        ..Yield::default()
+    }
+}
+
+fn script(end: Yield, messages: &[FromGuest]) -> Vec<u8> {
+    let (mut terms, mut outbox) = (Vec::new(), Vec::new());
+    encode(&end, &mut terms);
+    messages.iter().for_each(|message| encode(message, &mut outbox));
+    let mut script = [&[0; 4][..], &(terms.len() as u32).to_le_bytes(), &terms].concat();
+    script.resize(TERMS_END, 0);
+    [&script[..], &(outbox.len() as u32).to_le_bytes(), &outbox].concat()
+}
+
+struct Cage {
+    host: Host,
+    folder: TempDir,
+}
+
+impl Cage {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let parrot = folder.path().join("parrot");
+        let mut gcc = Command::new("gcc");
+        gcc.args(["-static", "-nostdlib", "-O1", "-fno-stack-protector", "tests/parrot.c", "-o"]).arg(&parrot);
+        gcc.arg(format!("-DTERMS={}", offset_of!(Device, terms)))
+            .arg(format!("-DOUTBOX={}", offset_of!(Device, outbox)));
+        assert!(gcc.status().unwrap().success());
+        let config = HostConfig { scratch: folder.path().join("scratch"), flush_before_resume: false, network: None };
+        Self { host: Host::with_kernel(config, &fs::read(parrot).unwrap()).unwrap(), folder }
+    }
+
+    async fn run(&self, script: &[u8]) -> Box<Record> {
+        let folder = tempfile::tempdir_in(&self.folder).unwrap();
+        let source = folder.path().join("script");
+        fs::write(&source, script).unwrap();
+        let files = vec![GuestFile { path: "/script".to_owned(), source: Source::Local(source) }];
+        let results = vec!["/results".to_owned()];
+        let member = Member { files, results, strace: true, ..Member::new("parrot", ["true"]) };
+        let episode =
+            Episode { limit_ns: LIMIT_NS, guest_faults: true, pcap: true, ..Episode::new("cage", vec![member]) };
+        let (cluster, folder) = ("cage".to_owned(), folder.path().to_owned());
+        let spec = PartSpec {
+            cluster,
+            episode,
+            hosts: vec![],
+            part: 0,
+            placement: vec![0],
+            epoch_ns: 0,
+            until_ns: None,
+            folder,
+        };
+        let part = self.host.start(spec).unwrap();
+        let ended = part.state().wait_for(|state| matches!(state, State::Ended(_))).await.map(|state| state.clone());
+        part.remove().await;
+        let Ok(State::Ended(record)) = ended else { panic!("the part's thread died on {script:?}") };
+        record
+    }
+}
+
+#[tokio::test]
+async fn each_lie_fails_the_cluster_and_names_the_member() {
+    let cage = Cage::new();
+    let overwritten = |at: usize| {
+        let mut script = script(honest(), &[]);
+        script[at..at + 4].fill(0xff);
+        script
+    };
+    let lies = [
+        (script(Yield { now_ns: NEVER, ..honest() }, &[]), ""),
+        (script(Yield { offset_ns: 5, ..honest() }, &[]), ""),
+        (script(Yield { warps: 1, ..honest() }, &[]), ""),
+        (script(Yield { warps: u32::MAX, ..honest() }, &[]), ""),
+        (script(Yield::default(), &[FromGuest::Panic { text: "last words" }]), "last words"),
+        (overwritten(0), "garbled"),
+        (overwritten(4), "garbled"),
+        (overwritten(TERMS_END), "garbled"),
+        (Vec::new(), ""),
+    ];
+    for (script, reason) in lies {
+        let record = cage.run(&script).await;
+        assert_eq!((record.outcome, record.culprit.as_deref()), (Some(Outcome::ClusterFailed), Some("parrot")));
+        assert!(record.reason.as_ref().unwrap().contains(reason) && record.clock_ns <= LIMIT_NS, "{record:?}");
+    }
+    assert_eq!(cage.run(&script(honest(), &[])).await.outcome, Some(Outcome::Timeout));
+}
+
+#[tokio::test]
+async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
+    let stream = Stream::Stdout;
+    let messages = [
+        FromGuest::Packet { to: 0, sent_ns: NEVER, bytes: b"packet" },
+        FromGuest::Output { stream, at_ns: 0, bytes: b"output" },
+        FromGuest::Flush { id: 1 },
+        FromGuest::Fault { id: 2, line: "heal = 1" },
+        FromGuest::Exited { code: -1 },
+        FromGuest::PoweredOff,
+        FromGuest::Unsupported { call: "call" },
+        FromGuest::Trace { at_ns: NEVER, line: "line" },
+        FromGuest::Wakeups { owner: "owner", count: u64::MAX, busy_ns: u64::MAX },
+        FromGuest::ChannelFile { channel: 1, path: "../path" },
+        FromGuest::ChannelOutput { channel: 1, stream, bytes: b"bytes" },
+        FromGuest::Credit { channel: 1, bytes: u32::MAX },
+        FromGuest::Closed { channel: 1, result: Ok(0) },
+    ];
+    let (cage, mut dice, mut outcomes) = (Cage::new(), SmallRng::seed_from_u64(1), Vec::new());
+    for _ in 0..150 {
+        let chosen: Vec<_> = messages.iter().filter(|_| dice.random_bool(0.2)).cloned().collect();
+        let (idle_ns, host_woke_ns, host_yielded_ns) = dice.random();
+        let mut script = script(Yield { idle_ns, host_woke_ns, host_yielded_ns, ..honest() }, &chosen);
+        for _ in 0..dice.random_range(0..3) {
+            let at = if dice.random() { dice.random_range(4..40) } else { dice.random_range(TERMS_END..script.len()) };
+            script[at] = dice.random();
+        }
+        let record = cage.run(&script).await;
+        assert!(record.clock_ns <= LIMIT_NS);
+        outcomes.extend(record.outcome);
+    }
+    assert!(outcomes.contains(&Outcome::Timeout) && outcomes.contains(&Outcome::ClusterFailed));
+}
