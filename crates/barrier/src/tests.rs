@@ -39,9 +39,10 @@ fn one_host_jumps_to_just_short_of_its_timer() {
     let mut barrier = barrier(0, 1, Mode::Jump, 0);
     barrier.step(0, sleeping_until(SECOND));
     assert_eq!(events(&mut barrier), [Event::Warp(Warp { seq: 1, from_ns: 0, to_ns: SECOND - 1 })]);
-    barrier.step(5 * SECOND, sleeping_until(SECOND));
+    barrier.step(0, sleeping_until(SECOND));
     assert_eq!(barrier.position(), Position { now_ns: SECOND, seq: 1, offset_ns: SECOND - 1 });
     assert_eq!(barrier.stats().idle_ns, SECOND);
+    assert_eq!(barrier.stats().declined, Default::default());
 }
 
 #[test]

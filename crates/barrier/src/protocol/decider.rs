@@ -122,6 +122,8 @@ impl Protocol {
         if to_ns.saturating_sub(from_ns) < self.tuning.least_gap_ns {
             return Err(Decline::Short);
         }
+        // The last nanosecond passes before the next step.
+        self.pace_ns = to_ns + 1;
         Ok(self.apply(Warp { seq: self.at.seq.saturating_add(1), from_ns, to_ns }))
     }
 
