@@ -56,8 +56,8 @@ def output_of(*command: str | Path) -> str:
 def python_suite(name: str, folder: Path) -> Suite:
     shutil.copy(HERE / "cpython_cases.py", folder)
     script = f"exec /usr/bin/python3 cpython_cases.py {name} \"$@\""
-    cases = output_of(*ISOLATE, "/usr/bin/python3", folder / "cpython_cases.py", name).split()
-    return Suite(name, folder, script, cases)
+    listing = output_of(*ISOLATE, "/usr/bin/python3", folder / "cpython_cases.py", name)
+    return Suite(name, folder, script, re.findall(r"^case (\S+)$", listing, re.MULTILINE))
 
 
 def go_suite(name: str, folder: Path) -> Suite:
@@ -87,7 +87,7 @@ def run_on_linux(suite: Suite, cases: list[str], scratch: Path) -> str:
 def run_in_guest(lockstep: Path, suite: Suite, cases: list[str], scratch: Path) -> str:
     command = ["sh", "-c", f"cd /suite; {suite.script}", "suite", *cases]
     (scratch / "batch.toml").write_text(
-        f'limit = "10m"\n[[member]]\nname = "guest"\nverdict = true\nmemory = "4GiB"\n'
+        f'limit = "10m"\n[[member]]\nname = "guest"\nverdict = true\n'
         f'command = {json.dumps(command)}\nfiles = {{ "/suite" = {json.dumps(str(suite.folder))} }}\n'
     )
     summary = run_with_deadline("INT", [str(lockstep), "run", "batch.toml", "--out", "out"], scratch)
