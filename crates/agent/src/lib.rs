@@ -12,10 +12,12 @@ mod files;
 mod guest;
 mod host;
 mod inbox;
+mod memory;
 mod network;
 mod part;
 pub mod peer;
 mod schedule;
+pub mod service;
 mod testimony;
 pub mod warp_log;
 

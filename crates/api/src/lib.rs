@@ -22,7 +22,7 @@ pub use cluster::{
 pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Declined, Outcome, Record};
-pub use log::{LogLine, LogQuery, write_log};
+pub use log::{LogLine, LogQuery};
 pub use report::{Notice, Pauses, Report};
 
 /// What [`is_name`] allows, in words.

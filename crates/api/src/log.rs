@@ -27,6 +27,9 @@ pub struct LogQuery {
     /// Go on until the cluster ends. Lines from different hosts then come in the order in which they arrive.
     #[serde(default)]
     pub follow: bool,
+    /// Only lines from this cluster time on.
+    #[serde(default)]
+    pub since_ns: u64,
 }
 
 impl LogLine {
@@ -42,13 +45,23 @@ impl LogQuery {
         let wanted = members.into_iter().filter(|name| self.member.as_ref().is_none_or(|member| member == name));
         wanted.filter(|name| folder.join(output::index_file_name(name)).exists()).collect()
     }
-}
 
-/// Writes what these members have printed so far, merged in cluster time, as a [`LogLine`] a line.
-pub fn write_log(folder: &Path, members: &[String], into: &mut impl Write) -> io::Result<()> {
-    let lines = members.iter().map(|member| Lines::open(folder, member)).collect::<io::Result<_>>()?;
-    output::merge(lines).try_for_each(|next| {
-        let (member, line) = next?;
-        crate::pipe::write_json_line(into, &LogLine::new(&members[member], &line))
-    })
+    /// Writes what these members have printed so far, merged in cluster time, as a [`LogLine`] a line.
+    pub fn write_log(&self, folder: &Path, members: &[String], into: &mut impl Write) -> io::Result<()> {
+        let lines = members.iter().map(|member| Lines::open(folder, member)).collect::<io::Result<_>>()?;
+        self.write_lines(members, lines, into)
+    }
+
+    /// The same, from readers that are already open.
+    pub fn write_lines(
+        &self,
+        members: &[String],
+        lines: Vec<impl Iterator<Item = io::Result<Line>>>,
+        into: &mut impl Write,
+    ) -> io::Result<()> {
+        output::merge(lines).try_for_each(|next| match next? {
+            (_, line) if line.at_ns < self.since_ns => Ok(()),
+            (member, line) => crate::pipe::write_json_line(into, &LogLine::new(&members[member], &line)),
+        })
+    }
 }

@@ -6,7 +6,9 @@ use crate::{Error, ErrorKind, Result};
 use bytes::Bytes;
 use futures_util::{Sink, SinkExt, Stream, StreamExt, future};
 use std::pin::Pin;
-use tokio_tungstenite::{WebSocketStream, tungstenite::Message};
+use tokio_tungstenite::WebSocketStream;
+
+pub use tokio_tungstenite::tungstenite::Message;
 
 /// An open WebSocket to a controller.
 pub type Socket = WebSocketStream<reqwest::Upgraded>;

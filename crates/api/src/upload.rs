@@ -4,7 +4,7 @@ use crate::{ByteStream, ErrorKind, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::{
     fs::File,
-    io::{self, BufWriter, Read, Seek},
+    io::{self, BufWriter, Read, Seek, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -41,31 +41,39 @@ pub fn checked(digest: &str, bytes: ByteStream) -> ByteStream {
 /// Modes and modification times are kept: Python, for one, checks its cached byte code against them.
 pub fn pack(source: &Path) -> Result<(File, String)> {
     let packed = || -> io::Result<_> {
-        let source = source.canonicalize()?;
-        let mut archive = tar::Builder::new(BufWriter::new(tempfile::tempfile()?));
-        for entry in walkdir::WalkDir::new(&source).sort_by_file_name() {
-            let entry = entry?;
-            let inside = entry.path().strip_prefix(&source).map_err(io::Error::other)?;
-            let name: PathBuf = Path::new(ROOT).join(inside).components().collect();
-            let (metadata, mut header) = (entry.metadata()?, tar::Header::new_gnu());
-            header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
-            header.set_mode(metadata.permissions().mode() & 0o7777);
-            header.set_mtime(metadata.mtime().try_into().unwrap_or(0));
-            if metadata.is_symlink() {
-                archive.append_link(&mut header, name, entry.path().read_link()?)?;
-            } else if metadata.is_file() {
-                archive.append_data(&mut header, name, File::open(entry.path())?.take(metadata.len()))?;
-            } else if metadata.is_dir() {
-                archive.append_data(&mut header, name, io::empty())?;
-            }
-        }
-        let mut file = archive.into_inner()?.into_inner()?;
+        let mut file = BufWriter::new(tempfile::tempfile()?);
+        write_tree(&source.canonicalize()?, Path::new(ROOT), |_| true, &mut file)?;
+        let mut file = file.into_inner()?;
         file.rewind()?;
         let digest = blake3::Hasher::new().update_reader(&file)?.finalize().to_string();
         file.rewind()?;
         Ok((file, digest))
     };
     packed().map_err(|error| ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display())))
+}
+
+/// Writes a file or folder as a tar archive whose names start with `root`. A file that grows meanwhile is cut short.
+pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into: impl Write) -> io::Result<()> {
+    let name_of =
+        |path: &Path| -> PathBuf { root.join(path.strip_prefix(source).unwrap_or(path)).components().collect() };
+    let mut archive = tar::Builder::new(into);
+    for entry in
+        walkdir::WalkDir::new(source).sort_by_file_name().into_iter().filter_entry(|entry| keep(&name_of(entry.path())))
+    {
+        let entry = entry?;
+        let (name, metadata, mut header) = (name_of(entry.path()), entry.metadata()?, tar::Header::new_gnu());
+        header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
+        header.set_mode(metadata.permissions().mode() & 0o7777);
+        header.set_mtime(metadata.mtime().try_into().unwrap_or(0));
+        if metadata.is_symlink() {
+            archive.append_link(&mut header, name, entry.path().read_link()?)?;
+        } else if metadata.is_file() {
+            archive.append_data(&mut header, name, File::open(entry.path())?.take(metadata.len()))?;
+        } else if metadata.is_dir() && name != Path::new("") {
+            archive.append_data(&mut header, name, io::empty())?;
+        }
+    }
+    archive.finish()
 }
 
 /// Unpacks an upload into an empty folder. [`content`] then gives the file or folder that was packed.
@@ -96,10 +104,12 @@ pub async fn unpack_output(archives: ByteStream, folder: PathBuf) -> Result<()> 
         archives.set_preserve_mtime(false);
         archives.unpack(folder)
     });
-    unpacked.await?.map_err(|error| {
-        // Whether to try again depends on whether it was the download that failed.
-        let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-        let download = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
-        download.unwrap_or_else(|| crate::Error::with_causes(ErrorKind::Internal, &error))
-    })
+    unpacked.await?.map_err(|error| unpack_error(&error))
+}
+
+/// Finds the download's own error, if that is what stopped an unpacking, since it says whether to try again.
+pub fn unpack_error(error: &io::Error) -> crate::Error {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let download = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
+    download.unwrap_or_else(|| crate::Error::with_causes(ErrorKind::Internal, error))
 }

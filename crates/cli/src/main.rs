@@ -35,7 +35,7 @@ enum Command {
     #[command(flatten)]
     Client(Box<ClientCommand>),
     #[command(flatten)]
-    Node(nodes::Node),
+    Node(Box<nodes::Node>),
 }
 
 /// The commands that act as a farm's client, or need no farm.

@@ -17,8 +17,8 @@ pub use store::{EtcdTls, Store};
 use farm::Leader;
 use lockstep_api::{Client, Result};
 use metrics::Metrics;
-use std::{sync::Arc, time::Duration};
-use tokio::{net::TcpListener, sync::watch};
+use std::{net::TcpListener, sync::Arc, time::Duration};
+use tokio::sync::watch;
 
 pub struct Config {
     pub store: Store,
@@ -52,6 +52,8 @@ struct Controller {
 
 /// Serves the API until the future is dropped. A listener that is not on loopback speaks only TLS.
 pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
     let peers = Client::new(&config.url, &config.token)?;
     let role = watch::Sender::new(Role::Waiting);
     let controller = Arc::new(Controller { config, role, metrics: Metrics::default(), peers });

@@ -72,6 +72,8 @@ pub struct Line {
 pub struct Lines<R> {
     index: R,
     streams: [R; 2],
+    /// The start of an entry that was still being written.
+    entry: Vec<u8>,
     chunk: Chunk,
     unfinished: [Vec<u8>; 2],
 }
@@ -86,20 +88,22 @@ impl Lines<BufReader<File>> {
 
 impl<R: BufRead> Lines<R> {
     pub fn new(mut index: R, stdout: R, stderr: R) -> io::Result<Self> {
-        if read_whole(&mut index)?.is_some_and(|header| header != INDEX_HEADER) {
+        if read_whole(&mut index, &mut Vec::new())?.is_some_and(|header| header != INDEX_HEADER) {
             return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
         }
         let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
-        Ok(Self { index, streams: [stdout, stderr], chunk, unfinished: Default::default() })
+        Ok(Self { index, streams: [stdout, stderr], entry: Vec::new(), chunk, unfinished: Default::default() })
+    }
+
+    /// The lines that have been finished so far. It can be called again once the files have grown.
+    pub fn finished(&mut self) -> impl Iterator<Item = io::Result<Line>> {
+        std::iter::from_fn(|| self.read_line().transpose())
     }
 
     fn read_line(&mut self) -> io::Result<Option<Line>> {
         loop {
             if self.chunk.len == 0 {
-                let Some(bytes) = read_whole(&mut self.index)? else {
-                    let left = Stream::BOTH.into_iter().find(|stream| !self.unfinished[*stream as usize].is_empty());
-                    return Ok(left.map(|stream| self.finish(stream)));
-                };
+                let Some(bytes) = read_whole(&mut self.index, &mut self.entry)? else { return Ok(None) };
                 self.chunk = Chunk::from_bytes(bytes);
             }
             let stream = self.chunk.stream;
@@ -122,20 +126,23 @@ impl<R: BufRead> Iterator for Lines<R> {
     type Item = io::Result<Line>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_line().transpose()
+        self.read_line().transpose().or_else(|| {
+            let left = Stream::BOTH.into_iter().find(|stream| !self.unfinished[*stream as usize].is_empty());
+            left.map(|stream| Ok(self.finish(stream)))
+        })
     }
 }
 
-fn read_whole<const BYTES: usize>(from: &mut impl Read) -> io::Result<Option<[u8; BYTES]>> {
-    let mut bytes = [0; BYTES];
-    match from.read_exact(&mut bytes) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-        result => result.map(|()| Some(bytes)),
-    }
+/// What there is of an unfinished value waits in `start`.
+fn read_whole<const BYTES: usize>(from: &mut impl Read, start: &mut Vec<u8>) -> io::Result<Option<[u8; BYTES]>> {
+    from.take((BYTES - start.len()) as u64).read_to_end(start)?;
+    Ok(start.first_chunk().copied().inspect(|_| start.clear()))
 }
 
 /// Merges members' lines in cluster time. Each comes with its member's place in `members`.
-pub fn merge<R: BufRead>(mut members: Vec<Lines<R>>) -> impl Iterator<Item = io::Result<(usize, Line)>> {
+pub fn merge(
+    mut members: Vec<impl Iterator<Item = io::Result<Line>>>,
+) -> impl Iterator<Item = io::Result<(usize, Line)>> {
     let mut heads: Vec<Option<Line>> = vec![None; members.len()];
     let mut unread: Vec<usize> = (0..members.len()).collect();
     let mut order = BinaryHeap::new();

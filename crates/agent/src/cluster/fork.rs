@@ -76,7 +76,8 @@ impl Cluster {
         for Member { guest, .. } in &self.members {
             copy_bytes += guest.memory.allocated_bytes()? + guest.processes.private_bytes()? / PRIVATE_SHARE;
         }
-        let (needed_bytes, free_bytes) = (copy_bytes.saturating_mul(specs.len() as u64), free_memory_bytes());
+        let (needed_bytes, free_bytes) =
+            (copy_bytes.saturating_mul(specs.len() as u64), crate::memory::measure().free_bytes);
         if needed_bytes > free_bytes {
             return Err(Error::NoRoom { needed_bytes, free_bytes });
         }
@@ -137,12 +138,4 @@ impl Cluster {
         };
         Ok((part, desk, copy))
     }
-}
-
-/// What the machine, and the agent's control group if it has a limit, can still give.
-fn free_memory_bytes() -> u64 {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory_specifics(sysinfo::MemoryRefreshKind::nothing().with_ram());
-    let group_bytes = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
-    system.available_memory().min(group_bytes.unwrap_or(u64::MAX))
 }

@@ -14,6 +14,7 @@ use reqwest::Method;
 use std::{
     collections::{HashMap, hash_map::Entry},
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use tokio_util::io::ReaderStream;
@@ -48,8 +49,13 @@ impl Client {
 
     /// Sends a body that can be read only once, so with no second try.
     pub async fn put_stream(&self, path: &[&str], body: ByteStream) -> Result<()> {
-        let response = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send().await?;
-        json(self.check(response).await?).await
+        // The HTTP client would report a failure to read the body as one of the connection.
+        let unreadable = Arc::new(OnceLock::new());
+        let noted = unreadable.clone();
+        let body = body.inspect_err(move |error| drop(noted.set(ErrorKind::Internal.because(error))));
+        let sent = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send().await;
+        unreadable.get().cloned().map_or(Ok(()), Err)?;
+        json(self.check(sent?).await?).await
     }
 }
 
@@ -228,6 +234,11 @@ impl Client {
 impl Client {
     pub async fn hosts(&self) -> Result<Vec<Host>> {
         self.get(&["hosts"]).await
+    }
+
+    /// Returns once at least this many hosts are up.
+    pub async fn await_hosts(&self, up: usize) -> Result<Vec<Host>> {
+        self.ask_at_length(|| self.request(Method::GET, &["hosts"]).query(&[("up", up)])).await
     }
 
     pub async fn drain(&self, name: &str, drain: bool) -> Result<Host> {

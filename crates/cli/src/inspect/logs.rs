@@ -164,7 +164,7 @@ impl Logs {
             name_width: (self.member.is_none() || self.timestamps).then_some(widest),
             escape: io::stdout().is_terminal(),
         };
-        let query = LogQuery { member: self.member, follow: self.follow };
+        let query = LogQuery { member: self.member, follow: self.follow, since_ns: 0 };
         results.read_lines(&record, &query, self.window, &mut terminal).await
     }
 }

@@ -1,31 +1,70 @@
 //! The farm's own processes.
 
+mod agent;
+mod controller;
+mod local;
+mod up;
+
+pub use local::LocalFarm;
+
 use crate::{
     exit::{Exit, Result},
+    interrupt::Interrupt,
     print::Printer,
 };
-use lockstep_api::{Client, ErrorKind};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::IsTerminal;
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 #[derive(clap::Subcommand)]
-pub enum Node {}
+pub enum Node {
+    /// Run a whole farm on this machine, in the foreground
+    Up(up::Up),
+    /// Run one controller of a farm
+    Controller(controller::Controller),
+    /// Run one host of a farm
+    Agent(agent::Agent),
+}
 
 impl Node {
-    pub fn run(self, _: Printer) -> Result<Exit> {
-        match self {}
+    pub fn run(self, printer: Printer) -> Result<Exit> {
+        match self {
+            Self::Up(up) => up.run(printer),
+            Self::Controller(controller) => controller.run(printer),
+            Self::Agent(agent) => agent.run(printer),
+        }
     }
 }
 
-/// A farm on this machine, for the length of one command.
-pub struct LocalFarm(Client);
+/// Logs to standard error, as JSON lines with `--json`. `LOCKSTEP_LOG` sets the level, as in `debug`.
+fn start_logging(printer: Printer, default_level: &str) -> Result<()> {
+    let level = std::env::var("LOCKSTEP_LOG").unwrap_or_else(|_| format!("warn,lockstep={default_level}"));
+    let filter: Targets = level.parse().map_err(|error| Exit::BAD_INPUT.because(format!("LOCKSTEP_LOG: {error}")))?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
+    let lines = match printer.json {
+        true => lines.json().flatten_event(true).boxed(),
+        false => lines.with_ansi(std::io::stderr().is_terminal()).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(filter).init();
+    Ok(())
+}
 
-impl LocalFarm {
-    pub async fn start(_hosts: usize) -> lockstep_api::Result<Self> {
-        Err(ErrorKind::Unavailable.because("this build has no local farm"))
-    }
+/// A node has a few descriptors for each member, link and stream, which the usual soft limit of 1,024 is too low for.
+fn allow_many_descriptors() -> std::io::Result<()> {
+    let most = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?)
+}
 
-    pub fn client(&self) -> &Client {
-        &self.0
-    }
-
-    pub async fn stop(self) {}
+/// Runs a node until it fails or is told to stop.
+fn serve(mut runtime: tokio::runtime::Builder, node: impl Future<Output = Result<()>>) -> Result<Exit> {
+    let runtime = runtime.enable_all().build()?;
+    let result = runtime.block_on(async {
+        let mut interrupt = Interrupt::catch()?;
+        tokio::select! {
+            () = interrupt.arrived() => Ok(()),
+            result = node => result,
+        }
+    });
+    runtime.shutdown_background();
+    result.map(|()| Exit::PASSED)
 }

@@ -148,6 +148,7 @@ impl Leader {
         }
         held.into_keys().for_each(|id| self.disown(farm, &name, id));
         self.take_load(farm, &name, load);
+        self.joined.notify_waiters();
         Ok(())
     }
 
@@ -223,6 +224,23 @@ impl Leader {
         if !part.is_over() {
             part.standing = Standing::Lost;
             self.fail(farm, id, Loss::of_host(format!("host {host} was lost: {why}")));
+        }
+    }
+
+    pub async fn await_hosts(&self, up: usize) {
+        loop {
+            let joined = self.joined.notified();
+            if self
+                .farm()
+                .hosts
+                .values()
+                .filter(|host| matches!(host.state(), HostState::Up | HostState::Draining))
+                .count()
+                >= up
+            {
+                return;
+            }
+            joined.await;
         }
     }
 

@@ -52,6 +52,8 @@ pub struct Leader {
     replan: Notify,
     /// Told when there are results to delete.
     sweep: Notify,
+    /// Told when an agent connects.
+    joined: Notify,
     /// Callers that wait for an agent to open a stream, by its number.
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
     /// Ends the term's tasks, links and requests.
@@ -65,8 +67,9 @@ fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
-        let (replan, sweep, streams, deposed) = Default::default();
-        let leader = Arc::new(Self { controller, journal, farm: Mutex::default(), replan, sweep, streams, deposed });
+        let (replan, sweep, joined, streams, deposed) = Default::default();
+        let leader =
+            Arc::new(Self { controller, journal, farm: Mutex::default(), replan, sweep, joined, streams, deposed });
         let mut farm =
             Farm { hosts: leader.load_hosts().await?, batches: leader.load_batches().await?, ..Farm::default() };
         leader.load_clusters(&mut farm).await?;

@@ -146,10 +146,20 @@ async fn list_verdicts(
     Ok(streamed(JSON_LINES, lines.boxed()))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct HostQuery {
+    /// Wait until at least this many are up, or for 20 seconds.
+    #[serde(default)]
+    up: u32,
+}
+
 /// List the agents
-#[utoipa::path(get, path = "/v1/hosts", responses((status = 200, body = Vec<Host>), Failure))]
-async fn list_hosts(Extension(leader): Leading) -> Json<Vec<Host>> {
-    Json(leader.hosts())
+#[utoipa::path(get, path = "/v1/hosts", params(HostQuery), responses((status = 200, body = Vec<Host>), Failure))]
+async fn list_hosts(Extension(leader): Leading, Query(query): Query<HostQuery>) -> Reply<Json<Vec<Host>>> {
+    let waited = tokio::time::timeout(std::time::Duration::from_secs(20), leader.await_hosts(query.up as usize)).await;
+    waited.map_err(|_| ErrorKind::Unavailable.because(format!("fewer than {} hosts are up", query.up)))?;
+    Ok(Json(leader.hosts()))
 }
 
 /// Give a host no new work, or give it work again

@@ -21,7 +21,7 @@ use lockstep_api::{
     link::{Request, SILENCE, Target, Upload, part_of},
     pipe,
     socket::{Frame, broken},
-    upload, write_log,
+    upload,
 };
 use serde::Deserialize;
 use tokio::sync::oneshot;
@@ -105,7 +105,7 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
         None => {
             let folder = tempfile::tempdir()?;
             upload::unpack_output(stored_output(&leader, id).await?, folder.path().to_owned()).await?;
-            pipe::pipe(move |into| write_log(folder.path(), &query.members_in(folder.path(), members), into))
+            pipe::pipe(move |into| query.write_log(folder.path(), &query.members_in(folder.path(), members), into))
         }
     };
     Ok(streamed(JSON_LINES, lines))

@@ -112,7 +112,8 @@ pub enum Programs {
 }
 
 impl Programs {
-    pub(super) fn check(self, member: &Member) -> Result<(), Invalid> {
+    /// Looks for a member's program, if it is to be found on this machine.
+    pub fn check(self, member: &Member) -> Result<(), Invalid> {
         // An image is searched by the agent that unpacks it.
         let (Self::OnThisMachine, None, Some(program)) = (self, &member.image, member.command.first()) else {
             return Ok(());

@@ -1,0 +1,81 @@
+//! Measures the machine and its parts, for the controller's placement.
+
+use super::{Service, State};
+use crate::Gauges;
+use lockstep_api::link::{Agent, Load, PartLoad};
+use std::{
+    fs, io,
+    net::SocketAddr,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+/// A shorter sample would mostly show how far the gauges lag.
+const LEAST_SAMPLE: Duration = Duration::from_millis(150);
+/// The first sample is mostly the boot, so a part is reported often until it has had this many.
+const EARLY_SAMPLES: u32 = 3;
+
+/// Turns a part's busy time into a share of a core.
+#[derive(Default)]
+pub struct Meter {
+    /// When it was last read, and the busy time then.
+    last: Option<(Instant, u64)>,
+    busy_cores: Option<f64>,
+    samples: u32,
+}
+
+impl Meter {
+    pub fn start(gauges: &Gauges) -> Self {
+        Self { last: Some((Instant::now(), gauges.busy_ns.load(Relaxed))), ..Self::default() }
+    }
+
+    pub fn is_young(&self) -> bool {
+        self.last.is_some() && self.samples < EARLY_SAMPLES
+    }
+
+    fn read(&mut self, gauges: &Gauges) -> PartLoad {
+        let (now, busy_ns) = (Instant::now(), gauges.busy_ns.load(Relaxed));
+        if let Some((then, before_ns)) = self.last.filter(|(then, _)| now - *then >= LEAST_SAMPLE) {
+            let share = (busy_ns.saturating_sub(before_ns) as f64 / (now - then).as_nanos() as f64).min(1.0);
+            let history = self.busy_cores.filter(|_| !self.is_young());
+            self.busy_cores = Some(history.map_or(share, |history| (history + share) / 2.0));
+            (self.last, self.samples) = (Some((now, busy_ns)), self.samples.saturating_add(1));
+        }
+        PartLoad {
+            busy_cores: self.busy_cores,
+            memory_bytes: gauges.memory_bytes.load(Relaxed),
+            clock_ns: gauges.clock_ns.load(Relaxed),
+            warps: gauges.warps.load(Relaxed),
+            skipped_ns: gauges.skipped_ns.load(Relaxed),
+        }
+    }
+}
+
+/// A new incarnation of an agent on this machine.
+pub fn describe(name: String, address: SocketAddr, cores: Option<usize>) -> io::Result<Agent> {
+    // Machines that were cloned from one snapshot share a boot id, but not an address.
+    let (boot, allowed) = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, crate::cores::allowed()?);
+    let machine = blake3::hash(format!("{boot} {} {allowed:?}", address.ip()).as_bytes());
+    Ok(Agent {
+        name,
+        incarnation: rand::random(),
+        address,
+        pid: std::process::id(),
+        machine: u64::from_le_bytes(*machine.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+        cores: cores.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?,
+        memory_bytes: crate::memory::measure().total_bytes,
+    })
+}
+
+impl Service {
+    /// A disk that cannot be measured counts as full, which keeps new work away.
+    pub(super) fn measure(&self, state: &mut State) -> Load {
+        let parts = state.parts.iter_mut();
+        let disk = rustix::fs::statvfs(&self.work);
+        Load {
+            available_memory_bytes: crate::memory::measure().free_bytes,
+            available_disk_bytes: disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
+            parts: parts.filter_map(|(id, held)| Some((*id, held.meter.read(held.part.as_ref()?.gauges())))).collect(),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The agent as a node of a farm: it takes its orders over a link to the controllers, and hands in what parts write.
+//!
+//! Nothing here is on the path of a warp, and parts go on while there is no link. Nothing on disk outlives the process
+//! either, so an agent that comes back with an old disk is no different from one with an empty disk.
+
+mod cache;
+mod calls;
+mod link;
+mod load;
+mod parts;
+mod streams;
+
+use crate::{
+    Host, HostConfig,
+    peer::{self, Network},
+};
+use cache::Cache;
+use lockstep_api::{
+    Client, ClusterId, Error, ErrorKind, Result,
+    link::{Agent, ToController},
+};
+use parking_lot::Mutex;
+use parts::Held;
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    net::{SocketAddr, TcpListener, UdpSocket},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{Notify, mpsc};
+
+pub struct Config {
+    /// The controllers' URLs, with commas between them.
+    pub servers: String,
+    pub token: String,
+    pub name: String,
+    /// The agent empties `work` in this folder when it starts.
+    pub data: PathBuf,
+    /// Where other agents reach it. By default, a free port on the address that leads to the first controller.
+    pub listen: Option<SocketAddr>,
+    /// How many cores its clusters may keep busy. By default, all that it may run on.
+    pub cores: Option<usize>,
+    /// Past this, files that no part uses are dropped from the cache.
+    pub cache_bytes: u64,
+    pub flush_before_resume: bool,
+    /// Delays what it sends to other agents at random, by up to this much. It is for testing the barrier.
+    pub link_delay: Duration,
+}
+
+pub struct Service {
+    client: Client,
+    host: Host,
+    agent: Agent,
+    work: PathBuf,
+    cache: Cache,
+    state: Mutex<State>,
+    /// Told when a part starts, so that it is measured soon.
+    started: Notify,
+    link_lost: Notify,
+    /// Keeps a second agent out of the folder.
+    _lock: File,
+}
+
+/// One lock covers both, so that each change is either in a link's `Hello` or sent on that link.
+#[derive(Default)]
+struct State {
+    parts: HashMap<ClusterId, Held>,
+    /// It cannot grow for long: a link that the controller does not read is dropped.
+    outbox: Option<mpsc::UnboundedSender<ToController>>,
+}
+
+impl Service {
+    /// Sets up the sandbox and the folder. It is cheapest before the process has threads or a large heap.
+    pub fn new(config: Config) -> Result<Arc<Self>> {
+        let Config { servers, token, name, data, listen, cores, cache_bytes, flush_before_resume, link_delay } = config;
+        if !lockstep_api::is_name(&name) {
+            return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
+        }
+        let client = Client::new(&servers, &token)?;
+        let unusable = |why: String| ErrorKind::BadInput.because(format!("cannot use {}: {why}", data.display()));
+        let lock = fs::create_dir_all(&data).and_then(|()| File::create(data.join("lock")));
+        let lock = lock.map_err(|error| unusable(error.to_string()))?;
+        lock.try_lock().map_err(|_| unusable("another agent has it".to_owned()))?;
+        let work = data.canonicalize()?.join("work");
+        if work.exists() {
+            cache::remove_tree(&work)?;
+        }
+
+        let listen = listen.map_or_else(|| address_towards(&client), Ok)?;
+        let refused = |error| ErrorKind::BadInput.because(format!("cannot listen on {listen}: {error}"));
+        let listener = TcpListener::bind(listen).map_err(refused)?;
+        let mut address = listener.local_addr()?;
+        if address.ip().is_unspecified() {
+            address.set_ip(address_towards(&client)?.ip());
+        }
+        let agent = load::describe(name, address, cores)?;
+        let settings =
+            peer::Settings { incarnation: agent.incarnation, token, max_delay: link_delay, always_tls: false };
+        let network = Some(Network::new(listener, settings)?);
+        let host =
+            Host::new(HostConfig { scratch: work.join("trees"), flush_before_resume, network }).map_err(|error| {
+                ErrorKind::Internal
+                    .because(format!("cannot set up the sandbox: {error}; `lockstep doctor` may say why"))
+            })?;
+        let cache = Cache::new(work.join("cache"), cache_bytes);
+        Ok(Arc::new(Self {
+            client,
+            host,
+            agent,
+            work,
+            cache,
+            state: Mutex::default(),
+            started: Notify::new(),
+            link_lost: Notify::new(),
+            _lock: lock,
+        }))
+    }
+
+    fn folder(&self, id: ClusterId) -> PathBuf {
+        self.work.join("clusters").join(id.to_string())
+    }
+}
+
+/// Asks the routing table, and sends nothing.
+fn address_towards(client: &Client) -> Result<SocketAddr> {
+    let find = || -> std::io::Result<_> {
+        let controller = *client.server().socket_addrs(|| None)?.first().ok_or(std::io::ErrorKind::NotFound)?;
+        let socket = UdpSocket::bind(if controller.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+        socket.connect(controller)?;
+        Ok(SocketAddr::new(socket.local_addr()?.ip(), 0))
+    };
+    find().map_err(|error| ErrorKind::Unavailable.because(format!("no route to {}: {error}", client.server())))
+}
+
+impl From<crate::Error> for Error {
+    fn from(error: crate::Error) -> Self {
+        match error {
+            crate::Error::Refused(_) | crate::Error::LeaseLost | crate::Error::Ended => ErrorKind::Conflict,
+            crate::Error::NoRoom { .. } => ErrorKind::NoRoom,
+            crate::Error::Host(_) => ErrorKind::Internal,
+        }
+        .because(error)
+    }
+}

@@ -1,0 +1,260 @@
+//! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
+
+use super::{Service, State, cache::Entry, load::Meter, streams};
+use crate::{CopySpec, Part, PartSpec, PeerHost};
+use lockstep_api::{
+    ClusterId, Error, ErrorKind, Outcome, Record, Result,
+    link::{Agent, Order, PartState, ToController, Upload, part_of},
+};
+use lockstep_episode::{Branch, Episode, Programs, Source};
+use std::{io, path::Path, sync::Arc, time::Duration};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
+
+/// What a part has in common with its forks.
+#[derive(Default)]
+pub struct Family {
+    pub part: u16,
+    pub keep_warps: bool,
+    /// Those on this host.
+    pub members: Vec<String>,
+    _files: Vec<Arc<Entry>>,
+}
+
+pub struct Held {
+    pub state: PartState,
+    /// Between its preparing and its launch.
+    spec: Option<PartSpec>,
+    /// From its launch on.
+    pub part: Option<Part>,
+    pub family: Arc<Family>,
+    pub meter: Meter,
+    /// Stops the task that follows it.
+    _following: Option<DropGuard>,
+}
+
+impl Held {
+    fn new(family: Arc<Family>) -> Self {
+        Self { state: PartState::Preparing, spec: None, part: None, family, meter: Meter::default(), _following: None }
+    }
+}
+
+fn failed(reason: &str) -> Box<Record> {
+    Box::new(Record { outcome: Some(Outcome::ClusterFailed), reason: Some(reason.to_owned()), ..Record::default() })
+}
+
+pub fn ended() -> Error {
+    crate::Error::Ended.into()
+}
+
+impl State {
+    fn report(&mut self, cluster: ClusterId, state: PartState) {
+        if let Some(held) = self.parts.get_mut(&cluster) {
+            held.state = state.clone();
+        }
+        if let Some(outbox) = &self.outbox {
+            let _ = outbox.send(ToController::Changed { cluster, state });
+        }
+    }
+
+    fn preparing(&mut self, id: ClusterId) -> Result<&mut Held> {
+        self.parts.get_mut(&id).filter(|held| held.state == PartState::Preparing).ok_or_else(ended)
+    }
+}
+
+impl Service {
+    /// The part counts as held at once, so that whatever the controller says next finds it.
+    pub(super) fn prepare(self: &Arc<Self>, id: ClusterId, order: Order) -> impl Future<Output = Result<()>> + use<> {
+        self.state.lock().parts.insert(id, Held::new(Arc::default()));
+        let service = self.clone();
+        async move {
+            let Order { mut episode, agents, part, epoch_ns, until_ns, keep_warps } = order;
+            let placement: Vec<_> =
+                (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
+            let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
+            let files = service
+                .fetch_files(&mut episode, &here)
+                .await
+                .map_err(|error| error.kind.because(format!("on host {}, {error}", service.agent.name)))?;
+            let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
+            let peer = |Agent { name, incarnation, address, .. }| PeerHost { name, incarnation, address };
+            let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), service.folder(id));
+            let mut state = service.state.lock();
+            let held = state.preparing(id)?;
+            held.spec = Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, folder });
+            held.family = Arc::new(Family { part, keep_warps, members, _files: files });
+            Ok(())
+        }
+    }
+
+    /// Makes these members' sources local, and checks that their programs are here.
+    async fn fetch_files(&self, episode: &mut Episode, members: &[usize]) -> Result<Vec<Arc<Entry>>> {
+        let mut entries = Vec::new();
+        for index in members {
+            let member = &mut episode.members[*index];
+            for file in &mut member.files {
+                entries.extend(self.localize(&mut file.source).await?);
+            }
+            let Some(image) = &mut member.image else {
+                let missing = |invalid| ErrorKind::BadInput.because(invalid);
+                Programs::OnThisMachine.check(member).map_err(missing)?;
+                continue;
+            };
+            let entry = self.localize(image).await?;
+            let images = entry.as_ref().map_or_else(|| self.cache.local_images(), |entry| entry.images());
+            entries.extend(entry.clone());
+            let mut resolved = member.clone();
+            let unpacked = tokio::task::spawn_blocking(move || {
+                lockstep_oci::prepare(&mut resolved, &images)?;
+                entry.inspect(|entry| entry.count_images());
+                Ok::<_, io::Error>(resolved)
+            });
+            *member = unpacked.await?.map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData => ErrorKind::BadInput.because(error),
+                _ => ErrorKind::Internal.because(error),
+            })?;
+        }
+        Ok(entries)
+    }
+
+    async fn localize(&self, source: &mut Source) -> Result<Option<Arc<Entry>>> {
+        let Source::Stored(digest) = source else { return Ok(None) };
+        let entry = self.cache.get(&self.client, digest).await?;
+        *source = Source::Local(entry.content());
+        Ok(Some(entry))
+    }
+
+    pub(super) fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
+        let state = &mut *self.state.lock();
+        let part = self.host.start(state.preparing(id)?.spec.take().ok_or_else(ended)?)?;
+        self.adopt(state, id, part);
+        Ok(())
+    }
+
+    pub(super) async fn fork(
+        self: &Arc<Self>,
+        source: ClusterId,
+        clock_ns: u64,
+        copies: Vec<(ClusterId, Option<Branch>)>,
+        lease_ms: u64,
+    ) -> Result<()> {
+        let (part, family) = self.part(source)?;
+        let ids: Vec<_> = copies.iter().map(|(id, _)| *id).collect();
+        let spec = |(id, branch): (ClusterId, _)| CopySpec { cluster: id.to_string(), branch, folder: self.folder(id) };
+        let parts = match part.fork(clock_ns, copies.into_iter().map(spec).collect(), lease_ms).await {
+            Ok(parts) => parts,
+            Err(error) => {
+                futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;
+                return Err(error.into());
+            }
+        };
+        let state = &mut *self.state.lock();
+        for (id, part) in ids.into_iter().zip(parts) {
+            state.parts.insert(id, Held::new(family.clone()));
+            self.adopt(state, id, part);
+        }
+        Ok(())
+    }
+
+    pub(super) fn part(&self, id: ClusterId) -> Result<(Part, Arc<Family>)> {
+        let state = self.state.lock();
+        state.parts.get(&id).and_then(|held| Some((held.part.clone()?, held.family.clone()))).ok_or_else(ended)
+    }
+
+    fn adopt(self: &Arc<Self>, state: &mut State, id: ClusterId, part: Part) {
+        let Some(held) = state.parts.get_mut(&id) else { return };
+        let (removed, states) = (CancellationToken::new(), part.state());
+        let now = if *states.borrow() == crate::State::Running { PartState::Running } else { PartState::Paused };
+        let following = self.clone().follow(id, states, held.family.clone());
+        tokio::spawn(removed.clone().run_until_cancelled_owned(following));
+        (held.meter, held.part, held._following) =
+            (Meter::start(part.gauges()), Some(part), Some(removed.drop_guard()));
+        state.report(id, now);
+        self.started.notify_one();
+    }
+
+    /// Reports a part's states. It counts as ended only once its output is in the object store.
+    async fn follow(
+        self: Arc<Self>,
+        id: ClusterId,
+        mut states: tokio::sync::watch::Receiver<crate::State>,
+        family: Arc<Family>,
+    ) {
+        let mut record = loop {
+            let now = match &*states.borrow_and_update() {
+                crate::State::Running => PartState::Running,
+                crate::State::Paused { .. } => PartState::Paused,
+                crate::State::Ended(record) => break record.clone(),
+            };
+            if self.state.lock().parts.get(&id).is_some_and(|held| held.state != now) {
+                self.state.lock().report(id, now);
+            }
+            if states.changed().await.is_err() {
+                break failed(&format!("its thread on host {} ended without a word", self.agent.name));
+            }
+        };
+        self.state.lock().report(id, PartState::Uploading);
+        let has_failed = record.outcome == Some(Outcome::ClusterFailed);
+        // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
+        let keep_warps = family.keep_warps && (family.part == 0 || has_failed);
+        for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
+            if let Err(error) = self.hand_in(id, family.part, kind).await
+                && !has_failed
+            {
+                record.outcome = Some(Outcome::ClusterFailed);
+                record.reason = Some(format!("host {} could not hand in the output: {error}", self.agent.name));
+            }
+        }
+        self.state.lock().report(id, PartState::Ended(record));
+    }
+
+    /// Keeps trying while the farm is out of reach.
+    async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
+        let path = ["link", "results", &id.to_string(), &part.to_string(), kind.as_str()];
+        loop {
+            let body = match kind {
+                Upload::Output => streams::output(self.folder(id)),
+                Upload::Warps => streams::warps(&self.folder(id)),
+            };
+            let link_lost = self.link_lost.notified();
+            tokio::select! {
+                sent = self.client.put_stream(&path, body) => match sent {
+                    Err(error) if error.kind == ErrorKind::Unavailable => tracing::debug!(%error, "cannot hand in yet"),
+                    sent => return sent,
+                },
+                // A controller that has stalled would keep the upload waiting for ever.
+                () = link_lost => {}
+            }
+            tokio::time::sleep(UPLOAD_RETRY_GAP).await;
+        }
+    }
+
+    pub(super) fn abort(&self, id: ClusterId) {
+        let mut state = self.state.lock();
+        match state.parts.get(&id).and_then(|held| held.part.clone()) {
+            Some(part) => drop(tokio::spawn(async move { part.remove().await })),
+            None => state.report(id, PartState::Ended(failed("it was given up before it started"))),
+        }
+    }
+
+    /// Forgets a part at once. The future ends its guests and deletes its folder.
+    pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
+        let (held, folder) = (self.state.lock().parts.remove(&id), self.folder(id));
+        let launched = held.and_then(|held| Some((held.part?, held.family)));
+        async move {
+            if let Some((part, _files)) = launched {
+                part.remove().await;
+                remove_folder(folder).await;
+            }
+        }
+    }
+}
+
+async fn remove_folder(folder: impl AsRef<Path>) {
+    if let Err(error) = tokio::fs::remove_dir_all(&folder).await
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(folder = %folder.as_ref().display(), %error, "cannot delete a part's folder");
+    }
+}

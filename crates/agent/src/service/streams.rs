@@ -1,0 +1,128 @@
+//! Streams for outside callers: commands, ports, logs, the warp log and a part's files.
+
+use super::Service;
+use crate::{ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Part, State, WARPS_FOLDER, warp_log};
+use futures_util::{
+    SinkExt, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use lockstep_api::{
+    ByteStream, ClusterId, ErrorKind, LogQuery, Result, WarpRecord,
+    link::Target,
+    pipe::{pipe, write_json_line},
+    socket::{self, Frame, FrameStream},
+    upload,
+};
+use lockstep_record::output::{Lines, Stream};
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
+/// of the warp log too.
+const FOLLOW_GAP: Duration = Duration::from_millis(20);
+/// A caller that has seen the end closes the socket. Closing it first could reset what is still on its way.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(60);
+
+impl Service {
+    /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
+    pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
+        let ((part, family), folder) = (self.part(id)?, self.folder(id));
+        let (input, frames) = match target {
+            Target::Exec { member, command } => channel(part.open(member, ChannelTarget::Exec { command }).await?),
+            Target::Port { member, port } => channel(part.open(member, ChannelTarget::Connect { port }).await?),
+            files => {
+                // A part that has been aborted takes no commands, and its files are complete.
+                let _ = part.command(Command::Status).await;
+                let bytes = match files {
+                    Target::Logs(query) => {
+                        let members = query.members_in(&folder, family.members.iter().cloned());
+                        match query.follow {
+                            true => follow_log(part, &folder, members, query)?,
+                            false => pipe(move |into| query.write_log(&folder, &members, into)),
+                        }
+                    }
+                    Target::Warps => warps(&folder),
+                    _ => output(folder),
+                };
+                let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
+                (None, frames.chain(stream::iter([Frame::Exit(0)])).boxed())
+            }
+        };
+        let (mut sink, from_caller) =
+            socket::frames(self.client.socket(&["link", "streams", &stream.to_string()], &[]).await?);
+        tokio::spawn(async move {
+            let send = async {
+                let _ = sink.send_all(&mut frames.map(Ok)).await;
+                tokio::time::sleep(CLOSE_PATIENCE).await;
+            };
+            tokio::select! {
+                () = send => {}
+                () = take_input(from_caller, input) => {}
+            }
+        });
+        Ok(())
+    }
+}
+
+fn channel((input, output): (ChannelInput, ChannelOutput)) -> (Option<ChannelInput>, BoxStream<'static, Frame>) {
+    let frames = stream::unfold(Some(output), async |output| {
+        let mut output = output?;
+        Some(match output.recv().await {
+            ChannelEvent::Output { stream: Stream::Stdout, bytes } => (Frame::Output(bytes.into()), Some(output)),
+            ChannelEvent::Output { stream: Stream::Stderr, bytes } => (Frame::Errors(bytes.into()), Some(output)),
+            ChannelEvent::Closed(Ok(code)) => (Frame::Exit(code), None),
+            ChannelEvent::Closed(Err(why)) => (Frame::Failed(ErrorKind::Conflict.because(why)), None),
+            ChannelEvent::File { .. } => (Frame::Failed(ErrorKind::Internal.because("the guest sent a file")), None),
+        })
+    });
+    (Some(input), frames.boxed())
+}
+
+/// Returns when the caller has gone.
+async fn take_input(mut frames: FrameStream, mut input: Option<ChannelInput>) {
+    while let Ok(Some(frame)) = frames.try_next().await {
+        match (frame, &mut input) {
+            (Frame::Input(bytes), Some(input)) => drop(input.send(&bytes).await),
+            _ => input = None,
+        }
+    }
+}
+
+/// A part's folder as a tar archive, without the warp log.
+pub fn output(folder: PathBuf) -> ByteStream {
+    pipe(move |into| {
+        std::fs::create_dir_all(&folder)?;
+        upload::write_tree(&folder, Path::new(""), |name| name != Path::new(WARPS_FOLDER), into)
+    })
+}
+
+pub fn warps(folder: &Path) -> ByteStream {
+    let folder = folder.join(WARPS_FOLDER);
+    pipe(move |into| {
+        let mut warps = warp_log::read(&folder)?.warps.into_iter();
+        warps.try_for_each(|warp| {
+            write_json_line(into, &WarpRecord { seq: warp.seq, from_ns: warp.from_ns, to_ns: warp.to_ns })
+        })
+    })
+}
+
+fn follow_log(part: Part, folder: &Path, members: Vec<String>, query: LogQuery) -> io::Result<ByteStream> {
+    let mut logs = members.iter().map(|member| Lines::open(folder, member)).collect::<io::Result<Vec<_>>>()?;
+    let runtime = tokio::runtime::Handle::current();
+    Ok(pipe(move |into| {
+        while !into.get_ref().is_closed() {
+            if runtime.block_on(part.command(Command::Status)).is_err()
+                || matches!(*part.state().borrow(), State::Ended(_))
+            {
+                return query.write_lines(&members, logs, into);
+            }
+            query.write_lines(&members, logs.iter_mut().map(Lines::finished).collect(), into)?;
+            into.flush()?;
+            std::thread::sleep(FOLLOW_GAP);
+        }
+        Ok(())
+    }))
+}

@@ -1,0 +1,81 @@
+//! `lockstep agent`.
+
+use crate::{
+    exit::{Exit, Result},
+    print::Printer,
+};
+use lockstep_agent::service::{Config, Service};
+use lockstep_episode::units::parse_size;
+use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
+use tokio::{io::AsyncReadExt, net::unix::pipe::Receiver};
+
+#[derive(clap::Args)]
+pub struct Agent {
+    /// The controllers' URLs, with commas between them
+    #[arg(long, env = "LOCKSTEP_SERVER", value_name = "URL")]
+    server: String,
+    /// The farm's token
+    #[arg(long, env = "LOCKSTEP_TOKEN", hide_env_values = true)]
+    token: String,
+    /// A folder for cached files, output and warp logs. Nothing in it needs to outlive the agent
+    #[arg(long, env = "LOCKSTEP_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// Its name in the farm [default: the machine's]
+    #[arg(long, env = "LOCKSTEP_NAME")]
+    name: Option<String>,
+    /// Where other agents reach it [default: a free port on the address that leads to the first controller]
+    #[arg(long, env = "LOCKSTEP_AGENT_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// How many cores its clusters may keep busy [default: all that it may run on]
+    #[arg(long, env = "LOCKSTEP_CORES", value_name = "N")]
+    cores: Option<NonZero<usize>>,
+    /// Past this size, files that no cluster uses are dropped from the cache
+    #[arg(long, env = "LOCKSTEP_CACHE", value_name = "SIZE", default_value = "8GiB", value_parser = parse_size)]
+    cache: u64,
+    /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm
+    #[arg(long, env = "LOCKSTEP_FLUSH_BEFORE_RESUME", value_parser = clap::builder::FalseyValueParser::new())]
+    flush_before_resume: bool,
+    /// Delay what it sends to other agents at random, by up to this many microseconds
+    #[arg(long, env = "LOCKSTEP_LINK_DELAY_US", default_value_t = 0, hide = true)]
+    link_delay_us: u64,
+    /// End when standard input, a pipe from the parent, closes
+    #[arg(long, hide = true)]
+    supervised: bool,
+    /// Then remove this folder, since the parent no longer can
+    #[arg(long, hide = true, requires = "supervised")]
+    temporary: Option<PathBuf>,
+}
+
+impl Agent {
+    pub fn run(self, printer: Printer) -> Result<Exit> {
+        super::start_logging(printer, if self.supervised { "error" } else { "info" })?;
+        super::allow_many_descriptors()?;
+        let service = Service::new(Config {
+            servers: self.server,
+            token: self.token,
+            name: self.name.unwrap_or_else(super::controller::machine_name),
+            data: self.data,
+            listen: self.listen,
+            cores: self.cores.map(NonZero::get),
+            cache_bytes: self.cache,
+            flush_before_resume: self.flush_before_resume,
+            link_delay: Duration::from_micros(self.link_delay_us),
+        })?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        // A thousand agents on one machine cannot each keep idle threads.
+        runtime.thread_keep_alive(Duration::from_secs(1));
+        super::serve(runtime, async {
+            tokio::select! {
+                Err(refusal) = service.run() => Err(refusal.into()),
+                closed = parent_gone(), if self.supervised => {
+                    self.temporary.inspect(|folder| drop(std::fs::remove_dir_all(folder)));
+                    Ok(closed?)
+                }
+            }
+        })
+    }
+}
+
+async fn parent_gone() -> std::io::Result<()> {
+    Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
+}

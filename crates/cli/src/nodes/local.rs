@@ -1,0 +1,169 @@
+//! A farm on this machine: a controller in this process, and a process for each agent.
+
+use futures_util::future::select_all;
+use lockstep_api::{Client, ErrorKind, Result};
+use lockstep_controller::{Config, Objects, Store};
+use parking_lot::Mutex;
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
+use std::{
+    ffi::OsString,
+    io,
+    net::{Ipv4Addr, TcpListener},
+    os::{fd::OwnedFd, unix::process::CommandExt},
+    path::{Path, PathBuf},
+    process::{ChildStdin, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+use tempfile::TempDir;
+use tokio::{io::unix::AsyncFd, task::JoinSet};
+
+/// An agent that dies is started again after this long.
+const RESTART_GAP: Duration = Duration::from_secs(1);
+
+/// An agent and its sandbox's processes, which are a process group. Dropping it ends them and waits for them.
+struct Process {
+    group: Pid,
+    /// The agent ends when this closes, however its parent dies.
+    _lifeline: Option<ChildStdin>,
+}
+
+impl Process {
+    fn kill(&self) {
+        let _ = process::kill_process_group(self.group, Signal::KILL);
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+        // This process adopts the orphans, and a sandbox's init is reaped only after all of its guests.
+        while matches!(process::waitpgid(self.group, WaitOptions::empty()), Ok(_) | Err(rustix::io::Errno::INTR)) {}
+    }
+}
+
+/// Starts agents, and starts again any that dies. Dropping it ends them all.
+pub struct Agents(Arc<Nursery>);
+
+struct Nursery {
+    url: String,
+    token: String,
+    data: PathBuf,
+    flags: Vec<OsString>,
+    /// `None` once the farm has stopped.
+    processes: Mutex<Option<Vec<Option<Process>>>>,
+}
+
+impl Nursery {
+    /// Gives what becomes readable when the agent ends.
+    fn spawn(&self, index: usize) -> io::Result<AsyncFd<OwnedFd>> {
+        let mut processes = self.processes.lock();
+        let slot = &mut processes.as_mut().ok_or(io::ErrorKind::Interrupted)?[index];
+        let name = format!("host{index}");
+        // The running program itself, even if its file has been replaced.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(std::env::args_os().next().unwrap_or_default());
+        command.args(["agent", "--supervised", "--name", &name, "--server", &self.url, "--listen", "127.0.0.1:0"]);
+        command.arg("--data").arg(self.data.join(name)).args(&self.flags).env("LOCKSTEP_TOKEN", &self.token);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn()?;
+        let group = Pid::from_child(&child);
+        *slot = Some(Process { group, _lifeline: child.stdin.take() });
+        #[allow(deprecated, reason = "the hazard is a borrowed descriptor, and this one is owned")]
+        AsyncFd::new(process::pidfd_open(group, PidfdFlags::empty())?)
+    }
+
+    async fn keep_alive(self: Arc<Self>, index: usize, mut ended: AsyncFd<OwnedFd>) -> io::Result<()> {
+        loop {
+            drop(ended.readable().await?);
+            drop(self.processes.lock().as_mut().and_then(|processes| processes[index].take()));
+            tokio::time::sleep(RESTART_GAP).await;
+            ended = self.spawn(index)?;
+        }
+    }
+}
+
+/// The agents of a farm whose controller is not yet serving.
+pub struct Starting(Agents, Vec<AsyncFd<OwnedFd>>);
+
+impl Starting {
+    pub fn agents(hosts: usize, url: &str, token: &str, data: &Path, flags: Vec<OsString>) -> Result<Self> {
+        super::allow_many_descriptors()?;
+        process::set_child_subreaper(Some(process::getpid())).map_err(io::Error::from)?;
+        let processes = Mutex::new(Some((0..hosts).map(|_| None).collect()));
+        let nursery = Nursery { url: url.to_owned(), token: token.to_owned(), data: data.to_owned(), flags, processes };
+        let agents = Agents(Arc::new(nursery));
+        let endings = (0..hosts).map(|index| agents.0.spawn(index)).collect::<io::Result<_>>();
+        Ok(Self(
+            agents,
+            endings.map_err(|error| ErrorKind::Internal.because(format!("cannot start an agent: {error}")))?,
+        ))
+    }
+
+    /// Serves the API, and returns once every agent has joined. Of the tasks, only the controller's ever gives an error.
+    pub async fn serve(
+        self,
+        listener: TcpListener,
+        config: Config,
+        client: &Client,
+    ) -> Result<(Agents, JoinSet<Result<()>>)> {
+        let (Self(agents, endings), mut tasks) = (self, JoinSet::new());
+        tasks.spawn(lockstep_controller::serve(listener, config));
+        let any_ending = async {
+            match endings.is_empty() {
+                true => std::future::pending().await,
+                false => select_all(endings.iter().map(|ended| Box::pin(ended.readable()))).await.1,
+            }
+        };
+        tokio::select! {
+            joined = client.await_hosts(endings.len()) => drop(joined?),
+            Some(served) = tasks.join_next() => served??,
+            index = any_ending => return Err(ErrorKind::Internal.because(format!("agent host{index} could not start"))),
+        }
+        for (index, ended) in endings.into_iter().enumerate() {
+            let alive = agents.0.clone().keep_alive(index, ended);
+            tasks.spawn(async move {
+                let _ = alive.await.inspect_err(|error| tracing::error!(%error, "cannot start an agent again"));
+                std::future::pending().await
+            });
+        }
+        Ok((agents, tasks))
+    }
+}
+
+impl Drop for Agents {
+    fn drop(&mut self) {
+        // All are killed before any is waited for, so that they end side by side.
+        let processes = self.0.processes.lock().take();
+        processes.iter().flatten().flatten().for_each(Process::kill);
+    }
+}
+
+/// A farm for the length of one command. It keeps nothing, and reads the caller's files in place.
+pub struct LocalFarm {
+    client: Client,
+    _tasks: JoinSet<Result<()>>,
+    // Declared before the folder, so that nothing writes in it while it is removed.
+    _agents: Agents,
+    _folder: TempDir,
+}
+
+impl LocalFarm {
+    pub async fn start(hosts: usize) -> Result<Self> {
+        let (folder, token) = (tempfile::Builder::new().prefix("lockstep-").tempdir()?, lockstep_api::random_name());
+        let (listener, url) = super::controller::listen((Ipv4Addr::LOCALHOST, 0).into())?;
+        let starting =
+            Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;
+        let client = Client::new(&url, &token)?.sharing_files();
+        let (store, objects) = (Store::in_memory(), Objects::in_folder(&folder.path().join("objects"), false)?);
+        let config = Config { store, objects, token, url, retention: Duration::MAX, shares_files: true };
+        let (agents, tasks) = starting.serve(listener, config, &client).await?;
+        Ok(Self { client, _tasks: tasks, _agents: agents, _folder: folder })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns when no process or file of the farm is left, as dropping it does.
+    pub async fn stop(self) {}
+}

@@ -1,0 +1,85 @@
+//! `lockstep up`.
+
+use super::{
+    controller::{self, Retention},
+    local::Starting,
+};
+use crate::{
+    exit::{Exit, Failure, Result},
+    print::{Printer, shell_word},
+};
+use lockstep_api::Client;
+use lockstep_controller::{Config, Objects};
+use std::{
+    fs,
+    io::{self, Write},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// How many agents to start
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=2000))]
+    hosts: u16,
+    /// The farm's folder. Its queue and results are still there when it is started again
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where the API listens; port 0 means any. Off loopback it speaks only TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    retention: Retention,
+}
+
+impl Up {
+    pub fn run(self, printer: Printer) -> Result<Exit> {
+        super::start_logging(printer, "warn")?;
+        // The store comes first: its lock keeps a second farm out of the folder.
+        let store = controller::embedded_store(&self.data)?;
+        let (env, token_file) = (self.data.join("env"), self.data.join("token"));
+        let _ = fs::remove_file(&env);
+        if !token_file.exists() {
+            write_secret(&token_file, &lockstep_api::random_name()).map_err(Failure::writing(&token_file))?;
+        }
+        let token = fs::read_to_string(&token_file).map_err(Failure::bad_path(&token_file))?.trim().to_owned();
+        let objects = Objects::in_folder(&self.data.join("objects"), true)?;
+        let (listener, url) = controller::listen(self.listen)?;
+        let variables = format!("export LOCKSTEP_SERVER={url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
+        let ended = super::serve(controller::threads(), async {
+            let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, Vec::new())?;
+            let client = Client::new(&url, &token)?;
+            let config = Config {
+                store,
+                objects,
+                token: token.clone(),
+                url: url.clone(),
+                retention: self.retention.time,
+                shares_files: false,
+            };
+            let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
+            write_secret(&env, &variables).map_err(Failure::writing(&env))?;
+            printer.value(
+                &serde_json::json!({ "server": url, "token": token, "hosts": self.hosts, "env": env }),
+                || {
+                    let env = shell_word(&Path::new(".").join(&env).to_string_lossy());
+                    format!(
+                        "A farm of {} host(s) is up at {url}. To use it, run this in another shell:\n  . {env}",
+                        self.hosts
+                    )
+                },
+            )?;
+            Ok(tasks.join_next().await.transpose().map_err(lockstep_api::Error::from)?.unwrap_or(Ok(()))?)
+        });
+        let _ = fs::remove_file(&env);
+        ended
+    }
+}
+
+/// The file appears whole, and only its owner can read it.
+fn write_secret(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(path).map(drop)?)
+}
