@@ -52,3 +52,17 @@ system folders get no such mapping.
 
 The filter must be in place before the kernel's image runs, so it has to allow `execveat`. It allows it only on
 descriptor 256, which closes on exec, and the descriptor limit is then 256: that number can never be opened again.
+
+## The filter is on the clock's path
+
+Every clock reading in a guest is a host `clock_gettime`, and since the filter tests its argument, the host cannot skip
+the filter for it. seccompiler tries calls in the order of their numbers, so about thirty others came first. Four
+alternating runs of a loop of readings in a guest, in a development build under heavy load, best batch of each:
+
+| filter | ns for a reading |
+|---|---|
+| one program | 277 to 309 |
+| `futex` and `clock_gettime` in a program of their own, in front | 244 to 274 |
+| `clock_gettime` allowed with any clock | 226 to 248 |
+
+The second stayed. The third would let a guest name other processes, through their CPU-time clocks.

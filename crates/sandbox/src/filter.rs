@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
 
+/// Made on every clock reading and every turn. The host skips the filter only for calls with no tests.
+const HOT: [c_long; 2] = [SYS_futex, SYS_clock_gettime];
+
 /// Allowed with any arguments.
 const PLAIN: &[c_long] = &[
     SYS_munmap,
@@ -78,7 +81,8 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
     rows
 }
 
-pub fn allowlist() -> Result<BpfProgram, BackendError> {
+/// A program that allows the calls that `wanted` picks from the lists above.
+fn compile(wanted: impl Fn(c_long) -> bool) -> Result<BpfProgram, BackendError> {
     let mut rules: BTreeMap<_, _> = PLAIN.iter().map(|&call| (call, Vec::new())).collect();
     for (call, tests) in guarded() {
         let conditions = tests.into_iter().map(|(argument, comparison, value)| {
@@ -86,5 +90,15 @@ pub fn allowlist() -> Result<BpfProgram, BackendError> {
         });
         rules.entry(call).or_default().push(SeccompRule::new(conditions.collect::<Result<_, _>>()?)?);
     }
+    rules.retain(|&call, _| wanted(call));
     SeccompFilter::new(rules, SeccompAction::KillProcess, SeccompAction::Allow, TargetArch::x86_64)?.try_into()
+}
+
+/// A program tries calls in the order of their numbers, so the hot ones get a program of their own in front.
+pub fn allowlist() -> Result<BpfProgram, BackendError> {
+    let mut program = compile(|call| HOT.contains(&call))?;
+    // Its last instruction, which meets every other call, gives way to the second program.
+    program.pop();
+    program.extend(compile(|call| !HOT.contains(&call))?);
+    Ok(program)
 }
