@@ -36,6 +36,9 @@ static void hard_links(void) {
     CHECK(S_ISLNK(status("same").st_mode));
     OK(linkat(AT_FDCWD, "soft", AT_FDCWD, "followed", AT_SYMLINK_FOLLOW));
     EQ(status("followed").st_nlink, 3);
+    OK(unlink("followed"));
+    int fd = OK(open("one", O_RDONLY));
+    SAME(strrchr(target(PATH("/proc/self/fd/%d", fd)), '/'), "/one");
 }
 
 static void nameless_files(void) {

@@ -137,7 +137,7 @@ impl Walk {
     }
 }
 
-/// The path of an inode as seen from `root`, by the name under which it was last linked or opened.
+/// The path of an inode as seen from `root`, by the name under which it was last linked or looked up.
 pub fn path_from(root: &Inode, inode: &Rc<Inode>) -> Vec<u8> {
     let below_root = inode.ancestry().take_while(|inode| !inode.is(root));
     let names: Vec<Name> = below_root.filter_map(|inode| Some(inode.place()?.1)).collect();

@@ -222,6 +222,9 @@ impl AddressSpace {
             return Err(Errno::EACCES);
         }
         map::protect(range.start, range.len(), protection)?;
+        for extent in parts.iter().filter_map(Region::shared_extent) {
+            extent.note_mapping(protection & PROT_WRITE != 0);
+        }
         parts.into_iter().for_each(|part| self.record(Region { protection, ..part }));
         Ok(())
     }
@@ -240,7 +243,7 @@ pub(super) fn map_on_host(region: &Region) -> Result<()> {
         Backing::Zero => Pages::Zero,
         Backing::Base(file) => Pages::Base(file, region.offset),
         Backing::Extent(extent) if region.shared => {
-            extent.note_mapping(region.may_write);
+            extent.note_mapping(region.protection & PROT_WRITE != 0);
             Pages::Store(extent.locate(region.offset, len).map_err(|_| Errno::ENOMEM)?)
         }
         Backing::Extent(extent) => return copy_privately(extent, region),

@@ -104,10 +104,16 @@ impl Inode {
     /// Looks up one name, other than `.` and `..`, with no permission check.
     pub fn find(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
         let directory = self.directory()?;
-        let number = match directory.entries.borrow().get(name) {
-            Some(Entry::Present(inode)) => return Ok(Some(inode.clone())),
-            Some(Entry::Absent) => return Ok(None),
-            Some(Entry::Listed { number, .. }) => Some(*number),
+        let number = match directory.entries.borrow().get_key_value(name) {
+            Some((name, Entry::Present(inode))) => {
+                // It may have several names, and the one that it was last known by may be gone.
+                if !inode.is_directory() {
+                    inode.set_place(Some((self.clone(), name.clone())));
+                }
+                return Ok(Some(inode.clone()));
+            }
+            Some((_, Entry::Absent)) => return Ok(None),
+            Some((_, Entry::Listed { number, .. })) => Some(*number),
             None => None,
         };
         match &directory.source {

@@ -87,7 +87,7 @@ pub struct Inode {
     pub volume: Volume,
     pub body: Body,
     attributes: Cell<Attributes>,
-    /// The folder and name under which it was last linked or opened.
+    /// The folder and name under which it was last linked or looked up.
     place: RefCell<Option<(Rc<Inode>, Name)>>,
     extras: OnceCell<Box<Extras>>,
 }

@@ -270,14 +270,14 @@ impl Regular {
         self.quota.used_bytes.update(|used| used - before + bytes);
     }
 
-    /// Makes the contents durable. Says whether they can change again only through this type.
+    /// Makes the contents durable. Says whether they can change again only through this type, with no mapping left.
     pub(super) fn commit(&self) -> bool {
         let live = self.live.borrow();
         if let Some(flushed) = self.flushed.borrow_mut().as_mut() {
             let changed = core::mem::take(&mut flushed.changed_since);
             flushed.version.mirror(&live, &changed).expect("the store has room for a flushed copy");
         }
-        !live.was_mapped_for_writing()
+        !matches!(&live.bytes, Bytes::Own(extent) if Rc::strong_count(extent) > 1)
     }
 
     pub(super) fn roll_back(&self) {
