@@ -59,6 +59,10 @@ fn features(read: impl Fn(&str) -> Option<String>) -> Vec<Finding> {
         setting("user.max_user_namespaces", |count| count >= 64, 16_384),
         setting("kernel.unprivileged_userns_clone", |allowed| allowed == 1, 1),
         setting("kernel.apparmor_restrict_unprivileged_userns", |restricted| restricted == 0, 0),
+        setting("user.max_pid_namespaces", |count| count >= 64, 16_384),
+        setting("kernel.pid_max", |count| count >= 32_768, 4_194_304),
+        // The guest kernel is run from a file in memory.
+        setting("vm.memfd_noexec", |level| level == 0, 0),
         // Guests map far more than they touch.
         setting("vm.overcommit_memory", |mode| mode != 2, 0),
         setting("vm.max_map_count", |count| count >= 65_530, 65_530),
@@ -77,7 +81,10 @@ fn features(read: impl Fn(&str) -> Option<String>) -> Vec<Finding> {
             "use an x86-64 processor from 2012 on; in a VM, pass the host's model through",
         ),
     ];
-    features.into_iter().chain(settings.into_iter().flatten()).collect()
+    let children = read("/proc/thread-self/children").is_some();
+    let found = if children { "present" } else { "missing" };
+    let children = Finding::new("lists of child processes", children, found, "use a kernel with CONFIG_PROC_CHILDREN");
+    features.into_iter().chain([children]).chain(settings.into_iter().flatten()).collect()
 }
 
 fn limits() -> [Finding; 4] {
@@ -144,7 +151,7 @@ mod tests {
     fn a_restricted_machine_is_told_which_setting_to_change() {
         let read = |path: &str| match path {
             "/proc/sys/kernel/apparmor_restrict_unprivileged_userns" => Some("1\n".to_owned()),
-            "/proc/sys/kernel/unprivileged_userns_clone" => None,
+            "/proc/sys/kernel/unprivileged_userns_clone" | "/proc/sys/vm/memfd_noexec" => None,
             "/proc/cpuinfo" | "/proc/sys/kernel/seccomp/actions_avail" => Some("kill_process fsgsbase\n".to_owned()),
             _ => Some("100000\n".to_owned()),
         };

@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
+pub mod programs;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{

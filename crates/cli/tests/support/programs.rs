@@ -1,0 +1,28 @@
+//! Builds the programs that tests run in guests.
+
+use super::{Scratch, repository};
+use std::process::Command;
+
+impl Scratch {
+    /// Compiles a C or Go file under `crates/cli/tests` into this folder, as `program`.
+    #[track_caller]
+    pub fn compile(&self, source: &str, flags: &[&str]) -> &Self {
+        let mut command = Command::new(if source.ends_with(".go") { "go" } else { "gcc" });
+        match source.ends_with(".go") {
+            true => command.arg("build").env("CGO_ENABLED", "0"),
+            false => command.args(["-O1", "-Wall", "-Werror", "-pthread"]),
+        };
+        command.args(flags).arg("-o").arg(self.path("program")).arg(repository("crates/cli/tests").join(source));
+        assert!(command.status().unwrap().success(), "{source} does not compile");
+        self
+    }
+}
+
+/// An episode in which one member, `guest`, runs `program` with these arguments. More of its keys may follow.
+pub fn program_episode(limit: &str, arguments: &[&str]) -> String {
+    let command = [&["/program"], arguments].concat();
+    format!(
+        "limit = '{limit}'\n[[member]]\nname = 'guest'\nverdict = true\n\
+         command = {command:?}\nfiles = {{ '/program' = 'program' }}\n"
+    )
+}
