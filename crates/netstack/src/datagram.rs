@@ -26,6 +26,8 @@ pub struct Datagram {
 pub(crate) struct Mailbox {
     pub peer: Option<SocketAddr>,
     pub error: Option<Error>,
+    /// A bit for each type of ICMP message that the socket does not want.
+    pub icmp_filter: [u8; 32],
     queue: VecDeque<Datagram>,
     queued_bytes: usize,
     groups: Vec<IpAddr>,

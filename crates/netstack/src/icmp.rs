@@ -1,7 +1,7 @@
 //! Echoes and "port unreachable". Both versions of ICMP lay these out alike, with different numbers.
 
 use crate::{
-    Error, Protocol, Ready, Stack,
+    Error, Protocol, Ready, SocketId, Stack,
     address::Route,
     wire::{self, IpPacket},
 };
@@ -58,6 +58,12 @@ pub fn port_unreachable(packet: &IpPacket) -> Vec<u8> {
 }
 
 impl Stack {
+    /// Keeps from a raw socket the types of message whose bits are set.
+    pub fn set_icmp_filter(&mut self, id: SocketId, bits: &[u8]) -> Result<(), Error> {
+        self.mailbox(id)?.icmp_filter = core::array::from_fn(|index| bits.get(index).copied().unwrap_or(0));
+        Ok(())
+    }
+
     pub(crate) fn receive_icmp(&mut self, packet: &IpPacket, back: Route) {
         let Some((&(mut header), body)) = packet.payload.split_first_chunk::<HEADER_BYTES>() else { return };
         // A raw socket gets the IP header too, but only of IPv4.
@@ -79,7 +85,10 @@ impl Stack {
             socket.covers(packet.to) && socket.local.is_ipv4() == packet.to.is_ipv4()
         });
         for id in receivers.collect::<Vec<_>>() {
-            self.post(id, (packet.from, 0).into(), packet, data);
+            let kind = usize::from(packet.payload[0]);
+            if self.mailbox(id).is_ok_and(|mailbox| mailbox.icmp_filter[kind / 8] & 1 << (kind % 8) == 0) {
+                self.post(id, (packet.from, 0).into(), packet, data);
+            }
         }
     }
 

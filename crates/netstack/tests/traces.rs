@@ -21,7 +21,7 @@ fn a_healthy_exchange_fires_no_timer_and_leaves_none() {
     assert_eq!(pair.read(SERVER, server, 9).unwrap(), b"ping");
     pair.send(SERVER, server, b"pong!");
     pair.run_for(0);
-    pair.expect(&["0 > S", "0 < S.", "0 > . 4", "0 < . 5", "0 > ."]);
+    pair.expect(&["0 > S", "0 < S.", "0 > .", "0 > . 4", "0 < . 5", "0 > ."]);
     pair.expect_silence();
     assert_eq!(pair.timers_fired, 0);
 }

@@ -98,6 +98,7 @@ fn has_level(socket: &SocketFile, level: u32) -> Result<()> {
     match (level, kind.domain) {
         (SOL_SOCKET, _) | (SOL_NETLINK, AF_NETLINK) | (SOL_IP, AF_INET | AF_INET6) | (SOL_IPV6, AF_INET6) => Ok(()),
         (SOL_TCP, AF_INET | AF_INET6) if kind.kind == SOCK_STREAM => Ok(()),
+        (SOL_RAW | SOL_ICMPV6, AF_INET | AF_INET6) if kind.kind == SOCK_RAW => Ok(()),
         (_, AF_UNIX) => Err(Errno::EOPNOTSUPP),
         _ => Err(Errno::ENOPROTOOPT),
     }

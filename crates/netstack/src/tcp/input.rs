@@ -97,7 +97,8 @@ impl Connection {
                 self.note_syn(context, segment);
                 self.establish(context);
                 self.take_ack(context, segment, 1);
-                self.owe_ack(context, true);
+                // If this waited for the end of the turn, a later connection could overtake it in the backlog.
+                self.send_ack(context);
             }
             (TcpControl::Syn, None) => self.answer_syn(context, segment),
             (_, None | Some(1)) => {}

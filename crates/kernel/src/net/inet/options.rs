@@ -15,6 +15,7 @@ use lockstep_netstack::{MTU, Options, State};
 
 const MILLISECOND: u64 = 1_000_000;
 const SECOND: u64 = 1000 * MILLISECOND;
+const ICMP_FILTER: u32 = 1;
 /// The size of `tcp_info`.
 const INFO_BYTES: usize = 232;
 
@@ -92,7 +93,9 @@ impl Inet {
                 return membership(Ipv6Addr::from_octets(field(value, 0)?).into(), name.1 == IPV6_ADD_MEMBERSHIP);
             }
             (SOL_IPV6, IPV6_V6ONLY) if self.stack().summary(self.id).local.port() != 0 => return Err(Errno::EINVAL),
-            (SOL_TCP, TCP_CONGESTION) => {}
+            (SOL_RAW | SOL_ICMPV6, ICMP_FILTER) => self.stack().set_icmp_filter(self.id, value)?,
+            // There is no congestion to control, and ICMP always has its checksum.
+            (SOL_TCP, TCP_CONGESTION) | (SOL_RAW, IPV6_CHECKSUM) => {}
             (SOL_TCP, TCP_MAXSEG) => options.max_segment_bytes = within(88, 32_767).or_else(|_| within(0, 0))? as usize,
             (SOL_SOCKET, SO_LINGER) => {
                 let [on, seconds]: [u32; 2] = field(value, 0)?;
