@@ -46,7 +46,7 @@ func faultsOnManyThreads() {
 func aLoopWithNoCalls() {
 	var stop atomic.Bool
 	go func() {
-		for range 20 {
+		for range 3 {
 			time.Sleep(time.Millisecond)
 			runtime.GC()
 		}

@@ -1,6 +1,6 @@
 //! Process ids, groups and sessions.
 
-use super::{Process, State, all};
+use super::{INIT_PID, Process, State, all};
 use crate::{prelude::*, signal};
 use linux_raw_sys::general::{SIGCONT, SIGHUP};
 
@@ -9,11 +9,15 @@ pub const CALLS: &[Call] = calls![
     __NR_gettid => |thread: &Thread| Ok(thread.tid()),
     __NR_getppid => |thread: &Thread| Ok(thread.process.parent_pid()),
     __NR_getpgrp => |thread: &Thread| Ok(thread.process.group()),
-    __NR_getpgid => |thread: &Thread, pid| Ok(thread.or_other(pid)?.process.group()),
-    __NR_getsid => |thread: &Thread, pid| Ok(thread.or_other(pid)?.process.session()),
+    __NR_getpgid => |thread: &Thread, pid| id_of(thread, pid, Process::group),
+    __NR_getsid => |thread: &Thread, pid| id_of(thread, pid, Process::session),
     __NR_setpgid => setpgid,
     __NR_setsid => setsid,
 ];
+
+fn id_of(thread: &Thread, pid: i32, id: fn(&Process) -> u32) -> Result<u32> {
+    if pid as u32 == INIT_PID { Ok(INIT_PID) } else { Ok(id(&thread.or_other(pid)?.process)) }
+}
 
 pub fn in_group(group: u32) -> Vec<Rc<Process>> {
     all().into_iter().filter(|process| process.group() == group).collect()

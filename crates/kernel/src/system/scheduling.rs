@@ -13,7 +13,7 @@ pub const CALLS: &[Call] = calls![
     __NR_sched_getaffinity => sched_getaffinity,
     __NR_sched_setaffinity => sched_setaffinity,
     __NR_getcpu => |_: &Thread, cpu: Ptr<u32>, node: Ptr<u32>| cpu.write_optional(&0).and(node.write_optional(&0)),
-    __NR_sched_getscheduler => |thread: &Thread, tid| Ok(named(thread, tid)?.scheduling.get().policy),
+    __NR_sched_getscheduler => |thread: &Thread, tid| Ok(settings(thread, tid)?.policy),
     __NR_sched_setscheduler => sched_setscheduler,
     __NR_sched_getparam => sched_getparam,
     __NR_sched_setparam => sched_setparam,
@@ -46,6 +46,10 @@ fn named(thread: &Thread, tid: i32) -> Result<Rc<Thread>> {
     if tid < 0 { Err(Errno::EINVAL) } else { thread.or_other(tid) }
 }
 
+fn settings(thread: &Thread, tid: i32) -> Result<Scheduling> {
+    if tid as u32 == process::INIT_PID { Ok(Scheduling::default()) } else { Ok(named(thread, tid)?.scheduling.get()) }
+}
+
 fn sched_yield(_: &Thread) -> Result<()> {
     sched::yield_now();
     Ok(())
@@ -55,7 +59,7 @@ fn sched_getaffinity(thread: &Thread, tid: i32, len: u32, to: Ptr<u64>) -> Resul
     if len == 0 || !len.is_multiple_of(8) {
         return Err(Errno::EINVAL);
     }
-    thread.or_other(tid)?;
+    settings(thread, tid).or(Err(Errno::ESRCH))?;
     to.write(&1).and(Ok(size_of::<u64>()))
 }
 
@@ -86,15 +90,15 @@ fn sched_setscheduler(thread: &Thread, tid: i32, policy: u32, priority: Ptr<u32>
 }
 
 fn sched_getparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
-    priority.write(&named(thread, tid)?.scheduling.get().priority)
+    priority.write(&settings(thread, tid)?.priority)
 }
 
 fn sched_setparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
-    sched_setscheduler(thread, tid, named(thread, tid)?.scheduling.get().policy, priority)
+    sched_setscheduler(thread, tid, settings(thread, tid)?.policy, priority)
 }
 
 fn sched_rr_get_interval(thread: &Thread, tid: i32, to: Ptr<Timespec>) -> Result<()> {
-    named(thread, tid).and_then(|_| to.write(&Timespec::from_ns(SLICE_NS)))
+    settings(thread, tid).and_then(|_| to.write(&Timespec::from_ns(SLICE_NS)))
 }
 
 /// The threads that a priority call names. There is at least one.

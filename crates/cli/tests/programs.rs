@@ -1,0 +1,128 @@
+//! Whole programs in guests: Go's runtime, shells and the JVM, and what a user is told when one dies.
+
+mod support;
+
+use serde_json::json;
+use std::process::Command;
+use support::{Scratch, repository};
+
+fn episode(command: &[&str], more: &str) -> String {
+    format!("[[member]]\nname = \"app\"\nverdict = true\ncommand = {}\n{more}", json!(command))
+}
+
+/// Runs a failing episode, and gives its member's exit code and only notice.
+fn failure(scratch: &Scratch, episode: &str) -> (i64, String) {
+    let summary = scratch.run(episode, &[]).exits(1);
+    let report = scratch.report("episode");
+    let [notice] = &report["notices"].as_array().unwrap()[..] else { panic!("{report:#}") };
+    let text = notice["text"].as_str().unwrap();
+    assert!(summary.stdout.contains(text) || summary.stderr.contains(text), "{summary:?}");
+    (report["exit_codes"]["app"].as_i64().unwrap(), text.to_owned())
+}
+
+#[test]
+fn a_static_go_program_gets_threads_signals_preemption_and_cluster_time() {
+    let scratch = Scratch::new();
+    let mut build = Command::new("go");
+    build.env("CGO_ENABLED", "0").args(["build", "-o"]).arg(scratch.path("runtime"));
+    assert!(build.arg(repository("crates/cli/tests/programs/runtime.go")).status().unwrap().success());
+    scratch.run(&episode(&["/runtime"], r#"files = { "/runtime" = "runtime" }"#), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "app").lines().count(), 6);
+    assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 1790.0);
+}
+
+#[test]
+fn a_crash_is_explained() {
+    let scratch = Scratch::new();
+    let crashes = [
+        ("*(volatile int *)8 = 1;", 139, "SIGSEGV at /app+", "it wrote to 0x8, where nothing is mapped"),
+        ("((void (*)())16)();", 139, "SIGSEGV at 0x10", "it jumped to 0x10, where nothing is mapped"),
+        ("main();", 139, "SIGSEGV at /app+", "its stack overflowed"),
+        ("volatile int zero = 0; return 7 / zero;", 136, "SIGFPE at /app+", "it divided by zero"),
+        ("__builtin_abort();", 134, "libc.so.6+", "it aborted"),
+    ];
+    for (body, code, place, cause) in crashes {
+        scratch.write("app.c", format!("int main() {{ {body} }}"));
+        assert!(Command::new("gcc").args(["app.c", "-o", "app"]).current_dir(scratch.path("")).status().unwrap().success());
+        let (exit_code, notice) = failure(&scratch, &episode(&["/app"], r#"files = { "/app" = "app" }"#));
+        assert_eq!(exit_code, code, "{notice}");
+        assert!(notice.starts_with("app (process 2) crashed") && notice.contains(place) && notice.contains(cause), "{notice}");
+    }
+}
+
+#[test]
+fn a_program_that_cannot_start_is_explained() {
+    let scratch = Scratch::new();
+    for (contents, cause) in [("#!/bin/sh\r\necho\r\n", "CRLF"), ("echo no first line\n", "starts with `#!`")] {
+        scratch.write("app", contents);
+        std::fs::set_permissions(scratch.path("app"), std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+        let (exit_code, notice) = failure(&scratch, &episode(&["/app"], r#"files = { "/app" = "app" }"#));
+        assert!(exit_code == 127 && notice.starts_with("cannot start `/app`") && notice.contains(cause), "{notice}");
+    }
+}
+
+/// The loader's arithmetic and its mappings, which the parser's own property test does not reach.
+#[test]
+fn damaged_programs_harm_only_themselves() {
+    let scratch = Scratch::new();
+    let script = repository("crates/cli/tests/programs/damage.py");
+    let files = format!(r#"files = {{ "/damage.py" = {} }}"#, json!(script));
+    scratch.run(&episode(&["python3", "/damage.py", "1", "600"], &files), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "app"), "some ran, some were refused and some crashed\n");
+}
+
+#[test]
+fn an_unsupported_call_is_counted_by_name() {
+    let scratch = Scratch::new();
+    let program = "import ctypes; assert [ctypes.CDLL(None).syscall(425, 0, 0) for _ in range(2)] == [-1, -1]";
+    scratch.run(&episode(&["python3", "-c", program], ""), &[]).exits(0);
+    assert_eq!(scratch.report("episode")["unsupported_calls"], json!({ "app": { "io_uring_setup": 2 } }));
+}
+
+#[test]
+fn strace_shows_calls_in_cluster_time() {
+    let scratch = Scratch::new();
+    let script = "cat /missing; sleep 600; trap 'echo caught' USR1; kill -USR1 $$";
+    scratch.run(&episode(&["sh", "-c", script], ""), &["--strace", "app"]).exits(0);
+    let trace = scratch.read("out/episode/app.strace");
+    let line_with = |part: &str| trace.lines().find(|line| line.contains(part)).unwrap_or_else(|| panic!("{part}\n{trace}"));
+    assert!(line_with(r#"/bin/cat", ["cat", "/missing"]"#).contains("[3] execve("));
+    assert!(line_with(r#"openat(AT_FDCWD, "/missing""#).contains("= -1 ENOENT"));
+    assert!(line_with("clock_nanosleep(0, 0, 600s").contains("= 0 <600.0"));
+    for part in ["kill(2, SIGUSR1) = 0", "[2] --- SIGUSR1 ---", r#"write(1, "caught\n", 7) = 7"#] {
+        assert!(line_with(part).starts_with("60"), "{trace}");
+    }
+}
+
+/// Each example forks into its branches, and checks itself.
+fn check_example(name: &str, branches: [&str; 2], flags: &[&str]) {
+    let scratch = Scratch::new();
+    scratch.run_example(&format!("examples/{name}/{name}.toml"), flags).exits(0);
+    for branch in branches {
+        let report = scratch.report(&format!("{name}.{branch}"));
+        assert_eq!((&report["outcome"], &report["attempts"]), (&json!("pass"), &json!(1)), "{report:#}");
+        assert!(report["skipped_seconds"].as_f64().unwrap() > 20.0, "{report:#}");
+    }
+}
+
+const FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
+
+#[test]
+fn supervisors_back_off_on_one_host() {
+    check_example("supervisor", ["power-loss", "partition"], &[]);
+}
+
+#[test]
+fn supervisors_back_off_on_four_hosts() {
+    check_example("supervisor", ["power-loss", "partition"], FOUR_HOSTS);
+}
+
+#[test]
+fn zookeeper_recovers_on_one_host() {
+    check_example("zookeeper", ["leader-loss", "session-expiry"], &[]);
+}
+
+#[test]
+fn zookeeper_recovers_on_four_hosts() {
+    check_example("zookeeper", ["leader-loss", "session-expiry"], FOUR_HOSTS);
+}

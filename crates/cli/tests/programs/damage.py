@@ -1,0 +1,50 @@
+"""usage: damage.py SEED COUNT
+
+Runs copies of a static and a dynamic program whose headers are damaged at random. Run it only in a guest.
+"""
+
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+HEADER_WORDS = 100
+
+
+def damaged(program: bytes, draw: random.Random) -> bytes:
+    copy = bytearray(program)
+    for _ in range(draw.randint(1, 3)):
+        at = 8 * draw.randrange(2, HEADER_WORDS)
+        old = int.from_bytes(copy[at : at + 8], "little")
+        near_the_kernel = 0x6000_0000_0000 + 4096 * draw.randint(-3, 3) + old % 4096
+        new = draw.choice([0, 2**64 - 1 >> draw.randrange(64), old ^ 1 << draw.randrange(64), near_the_kernel])
+        copy[at : at + 8] = new.to_bytes(8, "little")
+    return bytes(copy if draw.random() < 0.9 else copy[: draw.randrange(len(copy))])
+
+
+def outcome_of(path: Path) -> str:
+    try:
+        code = subprocess.run([path], capture_output=True, timeout=1, check=False).returncode
+    except OSError:
+        return "refused"
+    except subprocess.TimeoutExpired:
+        return "hung"
+    return "ran" if code == 0 else "crashed"
+
+
+def main(seed: int, count: int) -> None:
+    draw = random.Random(seed)
+    programs = [Path(name).read_bytes() for name in ("/bin/true", "/bin/busybox")]
+    path = Path("/tmp/true")
+    outcomes = set()
+    for _ in range(count):
+        path.unlink(missing_ok=True)
+        path.write_bytes(damaged(draw.choice(programs), draw))
+        path.chmod(0o755)
+        outcomes.add(outcome_of(path))
+    assert outcomes >= {"ran", "refused", "crashed"}, outcomes
+    print("some ran, some were refused and some crashed")
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))
