@@ -43,10 +43,15 @@ fn a_crash_is_explained() {
     ];
     for (body, code, place, cause) in crashes {
         scratch.write("app.c", format!("int main() {{ {body} }}"));
-        assert!(Command::new("gcc").args(["app.c", "-o", "app"]).current_dir(scratch.path("")).status().unwrap().success());
+        assert!(
+            Command::new("gcc").args(["app.c", "-o", "app"]).current_dir(scratch.path("")).status().unwrap().success()
+        );
         let (exit_code, notice) = failure(&scratch, &episode(&["/app"], r#"files = { "/app" = "app" }"#));
         assert_eq!(exit_code, code, "{notice}");
-        assert!(notice.starts_with("app (process 2) crashed") && notice.contains(place) && notice.contains(cause), "{notice}");
+        assert!(
+            notice.starts_with("app (process 2) crashed") && notice.contains(place) && notice.contains(cause),
+            "{notice}"
+        );
     }
 }
 
@@ -85,7 +90,8 @@ fn strace_shows_calls_in_cluster_time() {
     let script = "cat /missing; sleep 600; trap 'echo caught' USR1; kill -USR1 $$";
     scratch.run(&episode(&["sh", "-c", script], ""), &["--strace", "app"]).exits(0);
     let trace = scratch.read("out/episode/app.strace");
-    let line_with = |part: &str| trace.lines().find(|line| line.contains(part)).unwrap_or_else(|| panic!("{part}\n{trace}"));
+    let line_with =
+        |part: &str| trace.lines().find(|line| line.contains(part)).unwrap_or_else(|| panic!("{part}\n{trace}"));
     assert!(line_with(r#"/bin/cat", ["cat", "/missing"]"#).contains("[3] execve("));
     assert!(line_with(r#"openat(AT_FDCWD, "/missing""#).contains("= -1 ENOENT"));
     assert!(line_with("clock_nanosleep(0, 0, 600s").contains("= 0 <600.0"));

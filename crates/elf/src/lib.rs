@@ -45,6 +45,7 @@ pub struct Elf {
     /// The pages that cover every segment. Never empty.
     pub span: Range<u64>,
     pub segments: Vec<Segment>,
+    /// Inside `span`, so that it is never in the guest kernel.
     pub entry: u64,
     pub headers_address: u64,
     pub header_count: u64,
@@ -88,9 +89,9 @@ pub fn parse(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Elf> {
     Some(Elf {
         movable: kind == elf::ET_DYN,
         alignment: alignments.fold(PAGE_BYTES, u64::max).min(1 << 30),
+        entry: Some(header.e_entry.get(Le)).filter(|entry| span.contains(entry))?,
         span,
         segments,
-        entry: Some(header.e_entry.get(Le)).filter(|&entry| entry < ADDRESS_LIMIT)?,
         headers_address: headers_address.unwrap_or(0),
         header_count,
         interpreter,
@@ -176,7 +177,7 @@ mod tests {
             }
             if let Some(elf) = parse_bytes(&file[..len]) {
                 prop_assert!(!elf.span.is_empty() && elf.span.end <= ADDRESS_LIMIT && elf.alignment.is_power_of_two());
-                prop_assert!(elf.entry < ADDRESS_LIMIT && elf.headers_address < ADDRESS_LIMIT);
+                prop_assert!(elf.span.contains(&elf.entry) && elf.headers_address < ADDRESS_LIMIT);
                 for Segment { pages, offset, file_end, .. } in elf.segments {
                     prop_assert!((pages.start | pages.end | offset) % PAGE_BYTES == 0 && offset < ADDRESS_LIMIT);
                     prop_assert!([elf.span.start, pages.start, file_end, pages.end, elf.span.end].is_sorted());

@@ -133,11 +133,16 @@ pub fn find(number: u64) -> Option<&'static Call> {
     *TABLE.get(number as usize)?
 }
 
+/// Linux's name for a call, whether or not the kernel has it.
+pub fn name_of(number: u64) -> String {
+    syscalls::Sysno::new(number as usize).map_or_else(|| format!("system call {number}"), |call| call.name().into())
+}
+
 /// Serves a call. One that the kernel lacks is counted in the report, and never reaches the host.
 #[inline]
 pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
     match find(number) {
         Some(call) => (call.handler)(thread, arguments),
-        None => Err(machine::unsupported(&format!("system call {number}"), Errno::ENOSYS)),
+        None => Err(machine::unsupported(&name_of(number), Errno::ENOSYS)),
     }
 }

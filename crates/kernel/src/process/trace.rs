@@ -123,8 +123,7 @@ fn quote(bytes: &[u8]) -> String {
 }
 
 pub(super) fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
-    let name = syscall::find(number).map(|call| call.symbol.trim_start_matches("__NR_").to_owned());
-    let name = name.unwrap_or_else(|| format!("syscall_{number}"));
+    let name = syscall::name_of(number);
     let kinds = signature(&name).as_bytes();
     let show_at = |at: usize, len| show(kinds[at], arguments[at], len).unwrap_or_else(|_| hex(arguments[at]));
     let next = |at: usize| arguments.get(at + 1).map_or(0, |&len| len as usize);
