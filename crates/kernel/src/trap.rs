@@ -1,7 +1,11 @@
 //! Running a program's code until it needs the kernel.
 
-use crate::{mm::patch, prelude::*, sched::clock};
-use linux_raw_sys::general::{SI_KERNEL, SIGSEGV, SIGTRAP};
+use crate::{
+    mm::{patch, rdtsc},
+    prelude::*,
+    sched::clock,
+};
+use linux_raw_sys::general::SIGTRAP;
 use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
 
 /// A thread that makes calls, but none that reads the clock, has it read this often.
@@ -40,6 +44,7 @@ pub fn run(context: &mut UserContext) -> Event {
             }
             CALLS_SINCE_READING.set((CALLS_SINCE_READING.get() + 1) % CALLS_PER_READING);
             if CALLS_SINCE_READING.get() == 0 {
+                rdtsc::note_calls(CALLS_PER_READING as usize);
                 clock::now();
             }
             Event::Call
@@ -49,7 +54,9 @@ pub fn run(context: &mut UserContext) -> Event {
             COMPUTING.update(|computing| computing || clock::must_reschedule());
             Event::Interrupted
         }
-        Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) => Event::Interrupted,
+        Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) || rdtsc::recover(&fault) => {
+            Event::Interrupted
+        }
         Trap::Fault(fault) if fault.signal == SIGTRAP && is_at_patch(context.registers()) => {
             context.registers().rip -= 1;
             Event::Interrupted
@@ -69,16 +76,13 @@ pub(crate) fn went_idle() {
     }
 }
 
-/// The host traps `rdtsc` and `rdtscp`, which would show real time.
+/// Answers `rdtsc` and `rdtscp` in cluster time.
 fn emulate_rdtsc(fault: &Fault, registers: &mut Registers) -> bool {
-    if (fault.signal, fault.code) != (SIGSEGV, SI_KERNEL as i32) {
-        return false;
-    }
-    let code = Addr::new(registers.rip as usize);
-    match code.cast::<[u8; 2]>().read() {
-        Ok([0x0f, 0x31]) => registers.rip += 2,
-        Ok([0x0f, 0x01]) if code.at(2).read() == Ok(0xf9) => (registers.rip, registers.rcx) = (registers.rip + 3, 0),
-        _ => return false,
+    let Some(len) = rdtsc::trapped_length(fault, registers.rip as usize) else { return false };
+    registers.rip += len as u64;
+    if len == 3 {
+        // `rdtscp` also gives the CPU's number.
+        registers.rcx = 0;
     }
     let cycles = (clock::now() - clock::boot_ns()) * CYCLES_PER_NS;
     (registers.rax, registers.rdx) = (cycles & 0xffff_ffff, cycles >> 32);

@@ -2,7 +2,7 @@
 
 use crate::layout;
 use core::{arch::asm, cell::Cell};
-use linux_raw_sys::general::{__NR_clock_gettime, __NR_exit_group, CLOCK_MONOTONIC};
+use linux_raw_sys::general::__NR_exit_group;
 use rustix::fd::BorrowedFd;
 
 /// An errno from the host.
@@ -26,15 +26,6 @@ pub(crate) unsafe fn call<const N: usize>(number: u32, given: [usize; N]) -> Res
     if (-4095..0).contains(&result) { Err(HostError::from_raw_os_error(-result as i32)) } else { Ok(result as usize) }
 }
 
-/// The host's `CLOCK_MONOTONIC`. The host's vDSO is no use here, since `rdtsc` traps.
-#[inline]
-pub fn host_now_ns() -> u64 {
-    let mut time = [0_u64; 2];
-    // SAFETY: it writes one timespec, which is what `time` is.
-    let _ = unsafe { call(__NR_clock_gettime, [CLOCK_MONOTONIC as usize, &raw mut time as usize]) };
-    time[0] * 1_000_000_000 + time[1]
-}
-
 /// Ends this host process. The agent takes any code but zero as the member's failure.
 pub(crate) fn exit(code: usize) -> ! {
     loop {
@@ -54,6 +45,8 @@ pub(crate) struct Private {
     /// This process's place in the baton table.
     pub slot: Cell<usize>,
     pub alarm_timer: Cell<i32>,
+    /// `rdtsc` does not trap.
+    pub has_counter: Cell<bool>,
     pub open_files: crate::base::OpenFiles,
 }
 

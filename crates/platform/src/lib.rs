@@ -20,6 +20,7 @@ mod cpu;
 pub mod fiber;
 mod global;
 mod host;
+mod host_clock;
 pub mod layout;
 pub mod map;
 #[cfg(feature = "runtime")]
@@ -34,6 +35,7 @@ mod vdso;
 
 pub use cpu::{EXTENDED_STATE_BYTES, Fault, Registers, Trap, UserContext, direct_entry_address, extended_features};
 pub use global::Global;
-pub use host::{HostError, host_now_ns};
+pub use host::HostError;
+pub use host_clock::{host_now_ns, trap_rdtsc};
 pub use space::Space;
 pub use vdso::vdso_address;

@@ -6,11 +6,8 @@ use crate::{
     layout, signals, timer,
 };
 use core::arch::{global_asm, naked_asm};
-use linux_raw_sys::{
-    general::{
-        __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ, PROT_WRITE,
-    },
-    prctl::{PR_SET_TSC, PR_TSC_SIGSEGV},
+use linux_raw_sys::general::{
+    __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ, PROT_WRITE,
 };
 use lockstep_device::layout::{ARENA_OFFSET, MEMORY_FD};
 use talc::{ErrOnOom, Span, Talc, Talck, locking::AssumeUnlockable};
@@ -69,8 +66,8 @@ extern "C" fn prepare() {
             copy::map_shared_regions()?;
             let heap = Span::from_base_size(layout::HEAP as *mut u8, layout::HEAP_BYTES).truncate(MAIN_STACK_BYTES, 0);
             HEAP.lock().claim(heap).map_err(|()| crate::HostError::NOMEM)?;
-            host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize])?;
         }
+        crate::trap_rdtsc(true)?;
         signals::install()?;
         signals::arm_dispatch()?;
         timer::create()

@@ -1,6 +1,6 @@
 //! `mmap` and its family.
 
-use super::{AddressSpace, Backing, Mapping, Placement, Region, page_ceil, page_floor, space::map_on_host};
+use super::{AddressSpace, Backing, Mapping, Placement, Region, page_ceil, page_floor, rdtsc, space::map_on_host};
 use crate::{fs, machine, prelude::*, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::*;
@@ -91,6 +91,9 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
         return Err(Errno::EINVAL);
     }
     let whole = space.region_at(address).ok_or(Errno::EFAULT)?;
+    if whole.protection & PROT_EXEC != 0 {
+        rdtsc::restore_trap(&space);
+    }
     if new_len <= old.len() {
         space.unmap(address + new_len..old.end)?;
         old.end = address + new_len;
@@ -155,6 +158,9 @@ fn brk(_: &Thread, wanted: usize) -> Result {
 fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
     let space = AddressSpace::current();
     for part in space.covering(&pages(address, len)?)? {
+        if part.protection & PROT_EXEC != 0 {
+            rdtsc::restore_trap(&space);
+        }
         let anonymous = matches!(part.backing, Backing::Zero);
         match advice {
             MADV_DONTNEED if !part.shared && matches!(part.backing, Backing::Extent(_)) => map_on_host(&part)?,

@@ -3,6 +3,7 @@
 mod calls;
 mod extent;
 pub(crate) mod patch;
+pub(crate) mod rdtsc;
 mod region;
 mod space;
 

@@ -10,7 +10,7 @@
 //!
 //! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
 
-use super::{AddressSpace, Backing, Mapping, Placement, page_ceil, page_floor};
+use super::{AddressSpace, Backing, Mapping, Placement, Region, page_floor};
 use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{Registers, direct_entry_address, map};
@@ -64,10 +64,18 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
     } else {
         return Ok(());
     };
-    let pages = page_floor(start)..page_ceil(start + replacement.len());
-    map::protect(pages.start, pages.len(), WRITABLE_CODE)?;
-    Addr::new(start).write_slice(&replacement)?;
-    Ok(map::protect(pages.start, pages.len(), region.protection)?)
+    overwrite_code(start, &replacement, region.protection)
+}
+
+/// Changes code within one page, which is left with `protection`.
+pub(super) fn overwrite_code(address: usize, bytes: &[u8], protection: u32) -> Result<()> {
+    let page = page_floor(address);
+    if address + bytes.len() > page + PAGE {
+        return Err(Errno::EFAULT);
+    }
+    map::protect(page, PAGE, WRITABLE_CODE)?;
+    Addr::new(address).write_slice(bytes)?;
+    Ok(map::protect(page, PAGE, protection)?)
 }
 
 /// Whether eight bytes end in `mov eax, number`, and not in a longer instruction with the same tail.
@@ -108,6 +116,14 @@ fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
     space.map(Mapping::anonymous(Placement::Exactly(page), PAGE, WRITABLE_CODE))?;
     rooms.push(page + STUB_BYTES..page + PAGE);
     Ok(page)
+}
+
+impl AddressSpace {
+    /// Whether a region is all pages of stubs, which only the kernel writes.
+    pub(super) fn holds_only_stubs(&self, region: &Region) -> bool {
+        let rooms = self.stub_rooms.borrow();
+        rooms.iter().filter(|room| region.start < room.end && room.end <= region.end).count() * PAGE == region.bytes()
+    }
 }
 
 /// If `address` is the `int3` of a patched site, where the instruction that stood there is now.

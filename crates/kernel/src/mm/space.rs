@@ -1,9 +1,9 @@
 //! An address space: a host process, and the record of what it maps.
 
-use super::{Backing, Extent, Region, page_ceil, region::Regions};
+use super::{Backing, Extent, Region, page_ceil, rdtsc, region::Regions};
 use crate::{file::OpenFile, prelude::*, sched};
 use core::ops::Range;
-use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{
     Space,
     layout::GUEST_END,
@@ -75,6 +75,7 @@ pub struct AddressSpace {
     pub heap: RefCell<Range<usize>>,
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
+    pub(super) rdtsc: RefCell<rdtsc::Guard>,
 }
 
 impl AddressSpace {
@@ -94,6 +95,7 @@ impl AddressSpace {
     pub fn fork(&self) -> Result<Rc<Self>> {
         let child = Self::register(self.host.fork()?, self.regions.borrow().clone(), self.heap.borrow().clone());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
+        child.rdtsc.replace(self.rdtsc.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
         let special = |region: &&Region| region.omit_on_fork || region.wipe_on_fork;
         for region in self.regions.borrow().iter().filter(special) {
@@ -111,6 +113,7 @@ impl AddressSpace {
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
+            rdtsc: RefCell::default(),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
@@ -198,8 +201,12 @@ impl AddressSpace {
     }
 
     pub(super) fn record(&self, region: Region) {
+        let is_code = region.protection & PROT_EXEC != 0;
         let _replaced = self.regions.borrow_mut().remove(&(region.start..region.end));
         self.regions.borrow_mut().insert(region);
+        if is_code {
+            rdtsc::restore_trap(self);
+        }
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {

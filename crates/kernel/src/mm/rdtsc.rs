@@ -1,0 +1,160 @@
+//! Keeping `rdtsc`, which shows real time, away from programs.
+//!
+//! At first the host traps it. That also denies it to the kernel, whose every clock reading is then a
+//! host call. So once a space has made enough calls to pay for it, the kernel searches its code, and
+//! lifts the trap if it can put each `rdtsc` out of reach:
+//!
+//! - one that has trapped, or that closely follows one that has, is surely code, and becomes `ud2`;
+//! - any other may be data, so it is left as it is, and its page loses the right to run.
+//!
+//! Running such a page, or mapping more code, puts the trap back.
+
+use super::{AddressSpace, Region, page_floor, patch::overwrite_code};
+use crate::prelude::*;
+use alloc::collections::BTreeSet;
+use core::ops::Range;
+use linux_raw_sys::general::{PROT_EXEC, PROT_READ, SI_KERNEL, SIGILL, SIGSEGV};
+use lockstep_platform::{Fault, map, trap_rdtsc};
+use memchr::memmem;
+use yaxpeax_x86::long_mode::{InstDecoder, Opcode};
+
+const RDTSC: &[u8] = &[0x0f, 0x31];
+const RDTSCP: &[u8] = &[0x0f, 0x01, 0xf9];
+const UD2: &[u8] = &[0x0f, 0x0b];
+/// Searching this much code costs about what one call saves.
+const CODE_BYTES_PER_CALL: usize = 512;
+const LEAST_CALLS: usize = 2048;
+const CHUNK_BYTES: usize = 16 << 10;
+const MAX_INSTRUCTION_BYTES: usize = 15;
+/// Decoding that starts at a wrong byte falls into step within a few instructions.
+const RUN_UP_BYTES: usize = 96;
+const NEIGHBOUR_BYTES: usize = 32;
+const MAX_SITES: usize = 256;
+
+/// One address space's protection.
+#[derive(Clone, Default)]
+pub(super) struct Guard {
+    calls: usize,
+    /// Each search doubles the calls that the next must wait for.
+    searches: u32,
+    lifted: bool,
+    /// Each `rdtsc` that is known to be one, and its length.
+    sites: BTreeMap<usize, usize>,
+    hidden_pages: BTreeSet<usize>,
+}
+
+/// If a fault at `rip` stands for `rdtsc` or `rdtscp`, the length of that instruction.
+pub(crate) fn trapped_length(fault: &Fault, rip: usize) -> Option<usize> {
+    let space = AddressSpace::current();
+    let mut guard = space.rdtsc.borrow_mut();
+    if fault.signal == SIGILL && starts_with(rip, UD2) {
+        return guard.sites.get(&rip).copied();
+    }
+    let trapped = (fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32);
+    let len = [RDTSC, RDTSCP].into_iter().find(|code| trapped && starts_with(rip, code))?.len();
+    if guard.sites.len() < MAX_SITES {
+        guard.sites.insert(rip, len);
+    }
+    Some(len)
+}
+
+/// If a fault was on a page that the search hid, makes it run again.
+pub(crate) fn recover(fault: &Fault) -> bool {
+    let space = AddressSpace::current();
+    let hidden =
+        fault.signal == SIGSEGV && space.rdtsc.borrow().hidden_pages.contains(&page_floor(fault.address as usize));
+    if hidden {
+        restore_trap(&space);
+    }
+    hidden
+}
+
+/// Called when a space gains code, or changes any that it has.
+pub(super) fn restore_trap(space: &AddressSpace) {
+    let mut guard = space.rdtsc.borrow_mut();
+    if core::mem::take(&mut guard.lifted) {
+        trap_rdtsc(true).expect("the host trapped rdtsc before");
+    }
+    for page in core::mem::take(&mut guard.hidden_pages) {
+        if let Some(region) = space.region_at(page) {
+            let _ = map::protect(page, PAGE, region.protection);
+        }
+    }
+}
+
+/// Counts calls by the running thread, and lifts the trap when that has come to pay.
+pub(crate) fn note_calls(count: usize) {
+    let space = AddressSpace::current();
+    let mut guard = space.rdtsc.borrow_mut();
+    guard.calls += count;
+    if guard.lifted || !guard.calls.is_multiple_of(LEAST_CALLS) {
+        return;
+    }
+    let is_stub = |region: &Region| space.holds_only_stubs(region);
+    let code: Vec<_> =
+        space.regions().into_iter().filter(|it| it.protection & PROT_EXEC != 0 && !is_stub(it)).collect();
+    if guard.calls >> guard.searches < code.iter().map(Region::bytes).sum::<usize>() / CODE_BYTES_PER_CALL {
+        return;
+    }
+    (guard.calls, guard.searches) = (0, guard.searches + 1);
+    // Code that can change unseen cannot be vouched for.
+    let fixed = code.iter().all(|region| region.protection == PROT_READ | PROT_EXEC && !region.shared);
+    guard.lifted = fixed && code.iter().all(|region| guard.secure(region).is_ok()) && trap_rdtsc(false).is_ok();
+}
+
+impl Guard {
+    fn secure(&mut self, region: &Region) -> Result<()> {
+        for (site, len) in find_candidates(region.start..region.end)? {
+            let near = self.sites.range(site.saturating_sub(NEIGHBOUR_BYTES).max(region.start)..=site).next();
+            if near.is_some_and(|(&known, &known_len)| {
+                known == site || leads_to_rdtsc(known + known_len, site) == Some(true)
+            }) {
+                overwrite_code(site, UD2, region.protection)?;
+                self.sites.insert(site, len);
+            } else if may_be_instruction(site, region.start) {
+                self.hidden_pages.insert(page_floor(site));
+            }
+        }
+        self.hidden_pages.range(region.start..region.end).try_for_each(|&page| Ok(map::protect(page, PAGE, PROT_READ)?))
+    }
+}
+
+fn starts_with(address: usize, code: &[u8]) -> bool {
+    let mut found = [0; 3];
+    Addr::new(address).read_slice(&mut found[..code.len()]).is_ok() && found.starts_with(code)
+}
+
+/// Every place where the bytes of either instruction stand, with their length.
+fn find_candidates(code: Range<usize>) -> Result<Vec<(usize, usize)>> {
+    let (mut found, mut buffer) = (Vec::new(), vec![0; CHUNK_BYTES + RDTSCP.len()]);
+    for start in code.clone().step_by(CHUNK_BYTES) {
+        let chunk = &mut buffer[..(code.end - start).min(CHUNK_BYTES + RDTSCP.len())];
+        Addr::new(start).read_slice(chunk)?;
+        for bytes in [RDTSC, RDTSCP] {
+            let offsets = memmem::find_iter(chunk, bytes).filter(|&offset| offset < CHUNK_BYTES);
+            found.extend(offsets.map(|offset| (start + offset, bytes.len())));
+        }
+    }
+    found.sort_unstable();
+    Ok(found)
+}
+
+/// False only if some run-up decodes, and each that does finds the bytes inside another instruction.
+fn may_be_instruction(site: usize, code_start: usize) -> bool {
+    let first = site.saturating_sub(RUN_UP_BYTES).max(code_start);
+    let verdicts = (first..=site.min(first + MAX_INSTRUCTION_BYTES)).filter_map(|start| leads_to_rdtsc(start, site));
+    verdicts.reduce(|one, other| one || other).unwrap_or(true)
+}
+
+/// Decodes from `start`, and says whether the instruction over `site` reads the counter.
+fn leads_to_rdtsc(start: usize, site: usize) -> Option<bool> {
+    let code = Addr::new(start).read_vec(site.checked_sub(start)? + MAX_INSTRUCTION_BYTES).ok()?;
+    let (decoder, mut rest) = (InstDecoder::default(), &code[..]);
+    loop {
+        let instruction = decoder.decode_slice(rest).ok()?;
+        rest = rest.get(yaxpeax_arch::LengthedInstruction::len(&instruction).to_const() as usize..)?;
+        if rest.len() < MAX_INSTRUCTION_BYTES {
+            return Some(matches!(instruction.opcode(), Opcode::RDTSC | Opcode::RDTSCP));
+        }
+    }
+}
