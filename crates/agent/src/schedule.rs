@@ -3,7 +3,7 @@
 //! Members share one core, so they share one clock's worth of computing. The rules keep that from showing: short bursts
 //! run whole and on time, and only sustained computing is sliced.
 
-use lockstep_device::NEVER;
+use lockstep_device::{CREEP_NS, NEVER};
 
 /// How far one member's turn may take the clock past another's unserved timer or packet.
 pub const LAG_NS: u64 = 50_000;
@@ -60,8 +60,8 @@ pub fn choose(
         others_busy |= other.wants_core(now_ns);
     }
     let grace_ns = if chosen.busy_since_ns.is_some() { 0 } else { grace_ns };
-    // Without grace, the member needs some room on the clock to do anything at all.
-    let least_ns = now_ns + if grace_ns == 0 { LAG_NS } else { 1 };
+    // The member needs some room on the clock to do anything at all.
+    let least_ns = now_ns + if grace_ns == 0 { LAG_NS } else { CREEP_NS };
     let limit_ns = others_due_ns.saturating_add(LAG_NS).max(least_ns);
     Some(Turn { slot, limit_ns, grace_ns, lend_until_ns: if others_busy { 0 } else { others_due_ns } })
 }

@@ -20,5 +20,5 @@ mod warp_page;
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
 pub use shared::{Device, Mailbox, Phase};
-pub use turn::{Grant, NEVER, Yield};
+pub use turn::{CREEP_NS, Grant, NEVER, Yield};
 pub use warp_page::{WarpPage, WarpRecord};

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 /// A time that is never reached.
 pub const NEVER: u64 = u64::MAX;
 
+/// During a grace the clock is held this far short of its limit, and each reading adds a
+/// nanosecond, so that readings still rise. A limit nearer than this cuts the grace short.
+pub const CREEP_NS: u64 = 2_000;
+
 /// The agent's permission to run.
 ///
 /// The guest's clock reads `start_ns` when it wakes and then runs at the stock rate, for

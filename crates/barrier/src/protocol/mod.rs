@@ -49,7 +49,7 @@ impl Default for Tuning {
             least_gap_ns: 1_000,
             batch_warps: 1024,
             window_warps: 16 * 1024,
-            plain: true,
+            plain: false,
         }
     }
 }

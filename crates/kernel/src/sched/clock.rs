@@ -5,14 +5,11 @@
 
 use super::timer;
 use crate::prelude::*;
-use lockstep_device::{Grant, NEVER};
+use lockstep_device::{CREEP_NS, Grant, NEVER};
 use lockstep_platform::host_now_ns;
 
 /// How far the clock may pass a timer while a thread runs on. It is Linux's default timer slack.
 const TIMER_LAG_NS: u64 = 50_000;
-/// During the grace the clock is held this far short of the limit and each reading adds a
-/// nanosecond, so that readings still rise and a loop that waits on the clock soon yields.
-const CREEP_NS: u64 = 256;
 
 struct Clock {
     /// The clock read `anchor_ns` when the host's read `anchor_host_ns`.

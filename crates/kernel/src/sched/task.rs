@@ -6,6 +6,11 @@ use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
 
 pub const SLICE_NS: u64 = 1_000_000;
+/// How long Linux lets a thread oversleep by default, and on an idle machine it does.
+pub const TIMER_SLACK_NS: u64 = 50_000;
+/// Only waits shorter than this get that slack. It sets the pace of a loop that polls, such as
+/// Go's 20 µs one, which would otherwise go round three times as often as on Linux.
+const SHORT_WAIT_NS: u64 = 1_000_000;
 /// Names past this many share one account.
 const MAX_ACCOUNTS: usize = 256;
 
@@ -56,6 +61,7 @@ pub struct Task {
     owner: RefCell<Option<Weak<dyn Any>>>,
     account: RefCell<Rc<Account>>,
     cpu_ns: Cell<u64>,
+    pub timer_slack_ns: Cell<u64>,
 }
 
 struct Scheduler {
@@ -89,6 +95,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             owner: RefCell::new(None),
             account: RefCell::new(account_named("kernel")),
             cpu_ns: Cell::new(0),
+            timer_slack_ns: Cell::new(try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }
     });
     task.wake();
@@ -223,7 +230,8 @@ pub fn block_uninterruptibly(deadline_ns: u64) -> Woken {
 
 fn sleep(task: &Task, deadline_ns: u64) -> Woken {
     if deadline_ns > clock::recent() {
-        task.timeout.set(deadline_ns);
+        let is_short = deadline_ns - clock::recent() < SHORT_WAIT_NS;
+        task.timeout.set(deadline_ns + if is_short { task.timer_slack_ns.get().min(TIMER_SLACK_NS) } else { 0 });
         task.state.set(State::Blocked);
         fiber::suspend();
         task.timeout.cancel();

@@ -17,7 +17,6 @@ pub const CALLS: &[Call] = calls![
 const ARCH_SET_GS: u32 = 0x1001;
 const ARCH_SET_FS: u32 = 0x1002;
 const ARCH_GET_FS: u32 = 0x1003;
-const DEFAULT_TIMER_SLACK_NS: usize = 50_000;
 
 /// A process's settings.
 #[derive(Clone, Default)]
@@ -25,9 +24,8 @@ pub struct Options {
     pub is_subreaper: Cell<bool>,
     /// What it is sent when its parent ends, or zero.
     pub parent_death_signal: Cell<u32>,
-    /// The rest are only read back: a guest has no core dumps, timer slack or randomized addresses.
+    /// The rest are only read back: a guest has no core dumps or randomized addresses.
     pub is_undumpable: Cell<bool>,
-    timer_slack_ns: Cell<Option<usize>>,
     avoids_huge_pages: Cell<bool>,
     personality: Cell<u32>,
 }
@@ -46,7 +44,7 @@ fn prctl(thread: &Thread, option: u32, argument: usize, third: usize) -> Result 
         PR_GET_KEEPCAPS => return Ok(credentials.keeps_capabilities.into()),
         PR_GET_NO_NEW_PRIVS => return Ok(credentials.no_new_privileges.into()),
         PR_GET_THP_DISABLE => return Ok(options.avoids_huge_pages.get().into()),
-        PR_GET_TIMERSLACK => return Ok(options.timer_slack_ns.get().unwrap_or(DEFAULT_TIMER_SLACK_NS)),
+        PR_GET_TIMERSLACK => return Ok(thread.task.timer_slack_ns.get() as usize),
         PR_CAPBSET_READ => return Ok((credentials.bounding & capability_bit(argument)? != 0).into()),
         PR_CAP_AMBIENT => return ambient(thread, argument as u32, third),
         PR_GET_SECCOMP | PR_GET_SECUREBITS => {}
@@ -63,7 +61,9 @@ fn prctl(thread: &Thread, option: u32, argument: usize, third: usize) -> Result 
         PR_SET_CHILD_SUBREAPER => options.is_subreaper.set(flag),
         PR_SET_DUMPABLE if argument <= 1 => options.is_undumpable.set(!flag),
         PR_SET_THP_DISABLE => options.avoids_huge_pages.set(flag),
-        PR_SET_TIMERSLACK => options.timer_slack_ns.set(flag.then_some(argument)),
+        PR_SET_TIMERSLACK => {
+            thread.task.timer_slack_ns.set(if flag { argument as u64 } else { crate::sched::TIMER_SLACK_NS })
+        }
         PR_SET_KEEPCAPS | PR_SET_NO_NEW_PRIVS | PR_CAPBSET_DROP => thread.change_credentials(|new| {
             match (option, argument) {
                 (PR_SET_KEEPCAPS, 0 | 1) => new.keeps_capabilities = flag,
