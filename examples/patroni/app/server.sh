@@ -13,6 +13,8 @@ bootstrap:
     synchronous_mode: true
     synchronous_mode_strict: true
     postgresql: { use_pg_rewind: true }
+  # pg_rewind needs these or wal_log_hints, which Patroni reads back from a file that PostgreSQL never flushes.
+  initdb: [data-checksums]
   pg_hba: ["host all all all trust", "host replication all all trust"]
 postgresql:
   listen: 0.0.0.0:5432
