@@ -2,9 +2,13 @@
 
 mod support;
 
+use lockstep_agent::{
+    WARPS_FOLDER,
+    warp_log::{self, Ending},
+};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 use support::{Farm, Scratch, eventually, repository};
 
 const SECOND_NS: u64 = 1_000_000_000;
@@ -82,7 +86,8 @@ fn no_warp_falls_inside_a_slow_flush() {
         assert!(readings.len() == 10 && warps.len() >= 20);
         for flush in readings.chunks(2) {
             assert!(flush[1] - flush[0] >= FLUSH_NS);
-            let inside = warps.iter().find(|(from_ns, to_ns)| *to_ns > flush[0] + margin_ns && *from_ns < flush[0] + FLUSH_NS);
+            let inside =
+                warps.iter().find(|(from_ns, to_ns)| *to_ns > flush[0] + margin_ns && *from_ns < flush[0] + FLUSH_NS);
             assert_eq!(inside, None, "during {flush:?}");
         }
         assert!(number(&farm.status(&id)["report"]["declined"], "disk") >= 5);
@@ -91,10 +96,10 @@ fn no_warp_falls_inside_a_slow_flush() {
 
 #[test]
 fn an_agent_stopped_for_5_s_changes_no_verdict() {
-    let stop_an_agent = |spread: &str| {
+    let stop_an_agent = |(spread, rounds): (&str, &str)| {
         let farm = Farm::up(spread.parse().unwrap());
         // The guests fail if a timer or a packet is 100 ms late.
-        let id = farm.start(&episode("race.py", 8, "2000"), &["--spread", spread, "--until", "20s"]);
+        let id = farm.start(&episode("race.py", 8, rounds), &["--spread", spread, "--until", "20s"]);
         let host = &farm.lockstep(&["hosts", "--json"]).json_lines()[0];
         let agent = Pid::from_raw(number(host, "pid").try_into().unwrap()).unwrap();
         farm.lockstep(&["resume", &id]).ok();
@@ -105,5 +110,60 @@ fn an_agent_stopped_for_5_s_changes_no_verdict() {
         farm.lockstep(&["wait", &id]).ok();
         assert_eq!(farm.status(&id)["report"]["outcome"], "pass");
     };
-    std::thread::scope(|scope| drop(["1", "4"].map(|spread| scope.spawn(move || stop_an_agent(spread)))));
+    std::thread::scope(|scope| {
+        drop([("1", "8000"), ("4", "3000")].map(|case| scope.spawn(move || stop_an_agent(case))))
+    });
+}
+
+/// Links a folder's files into another, where they outlive the farm's cleaning up.
+fn link_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        fs::hard_link(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+/// Kills the agent of the second of three members, once it knows of warp `seq` and has done `step`.
+fn crash_at(seq: u64, step: &str) {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_CRASH_AT", &format!("1,{seq},{step}"));
+    let farm = Farm::up_in(scratch, 3);
+    let id = farm.start(&episode("ring.py", 3, "3 100"), &["--spread", "3", "--until", "5500ms"]);
+    let status = farm.status(&id);
+    let kept = ["m0", "m1", "m2"].map(|member| {
+        let host = status["members"][member]["host"].as_str().unwrap();
+        let (folder, kept) = (farm.path(&format!("farm/{host}/work/clusters/{id}")), farm.path(member));
+        link_files(&folder, &kept);
+        link_files(&folder.join(WARPS_FOLDER), &kept.join(WARPS_FOLDER));
+        (member, kept)
+    });
+    farm.lockstep(&["resume", &id]);
+    farm.lockstep(&["wait", &id]).exits(3);
+    assert_eq!(farm.status(&id)["report"]["outcome"], "cluster-failed");
+
+    let read_logs = || kept.each_ref().map(|(_, kept)| warp_log::read(&kept.join(WARPS_FOLDER)).unwrap());
+    let logs = eventually("only the dead agent's log is open", || {
+        Some(read_logs()).filter(|logs| logs.iter().filter(|log| log.ending != Ending::Closed).count() == 1)
+    });
+    let dead = logs.iter().find(|log| log.ending == Ending::Open).expect("no tail is lost");
+    let longest = logs.iter().max_by_key(|log| log.end.seq).unwrap();
+    // Whatever it had passed on or acted on is in its log, and the others got no further than its next timer.
+    assert!(["receive", "decide"].contains(&step) || dead.end.seq >= seq, "{step}: {logs:?}");
+    assert!(longest.end.now_ns < dead.end.now_ns + 4 * SECOND_NS, "{step}: {logs:?}");
+    for ((member, kept), log) in kept.iter().zip(&logs) {
+        assert!(longest.warps.starts_with(&log.warps), "{step}: {logs:?}");
+        let seconds = numbers(&fs::read_to_string(kept.join(format!("{member}.stdout"))).unwrap());
+        assert!(*seconds.last().unwrap() <= log.end.now_ns.div_ceil(SECOND_NS), "{member} ran past its log at {step}");
+    }
+}
+
+#[test]
+fn an_agent_killed_at_any_step_of_a_warp_fails_the_cluster_and_the_logs_agree() {
+    std::thread::scope(|scope| {
+        // Of three warps in a row, the victim makes one and only hears of the others.
+        for seq in 20..23 {
+            let steps = ["receive", "decide", "log", "send", "resume", "wait"];
+            scope.spawn(move || steps.into_iter().for_each(|step| crash_at(seq, step)));
+        }
+    });
 }

@@ -133,6 +133,7 @@ impl Cluster {
         let wake_real_ns = self.upkeep.due_real_ns.min(self.callers.expiry_real_ns());
         let left_ns = self.barrier.wake_at_real_ns().unwrap_or(NEVER).min(wake_real_ns).saturating_sub(real_ns);
         let left = Duration::from_nanos(left_ns).min(self.peers.flush_due_in().unwrap_or(Duration::MAX));
+        self.crash_point("wait");
         if left >= LEAST_SLEEP {
             self.mailbox.sleep(self.peers.poll_fds(), Some(left));
         }

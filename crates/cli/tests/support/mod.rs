@@ -175,7 +175,11 @@ pub struct Farm {
 
 impl Farm {
     pub fn up(hosts: usize) -> Self {
-        let mut scratch = Scratch::new();
+        Self::up_in(Scratch::new(), hosts)
+    }
+
+    /// The farm's nodes get the variables that are set on `scratch`.
+    pub fn up_in(mut scratch: Scratch, hosts: usize) -> Self {
         let mut command = scratch.command(&["up", "--hosts", &hosts.to_string(), "--data", "farm"]);
         let mut up = Running(command.stdout(Stdio::null()).spawn().unwrap());
         let env = eventually("the farm is up", || {
