@@ -13,6 +13,8 @@ pub struct Report {
     pub reason: Option<String>,
     /// The member that made it fail, if one did.
     pub culprit: Option<String>,
+    /// It never started, since no host could use its image or had its program.
+    pub bad_input: bool,
     /// How often it was started, the attempt that gave this report included.
     pub attempts: u32,
     pub cluster_seconds: f64,
@@ -73,6 +75,7 @@ impl Report {
             outcome: record.outcome.unwrap_or(Outcome::ClusterFailed),
             reason: record.reason.clone(),
             culprit: record.culprit.clone(),
+            bad_input: false,
             attempts: retries.len() as u32 + 1,
             cluster_seconds: seconds(record.clock_ns),
             wall_seconds: seconds(record.wall_ns),

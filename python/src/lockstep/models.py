@@ -28,6 +28,7 @@ class Report(BaseModel, frozen=True):
     outcome: Literal["pass", "fail", "timeout", "cluster-failed"]
     reason: str | None = None
     culprit: str | None = None
+    bad_input: bool = False
     attempts: int
     cluster_seconds: float
     wall_seconds: float

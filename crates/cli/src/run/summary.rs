@@ -117,17 +117,30 @@ pub struct Summary {
     counts: BTreeMap<Outcome, u64>,
     cluster_seconds: f64,
     started: Instant,
+    /// Why the first episode that no host would start was refused.
+    refusal: Option<String>,
 }
 
 impl Summary {
     pub fn new(printer: Printer, expected: u64) -> Self {
-        Self { printer, expected, counts: BTreeMap::new(), cluster_seconds: 0.0, started: Instant::now() }
+        Self {
+            printer,
+            expected,
+            counts: BTreeMap::new(),
+            cluster_seconds: 0.0,
+            started: Instant::now(),
+            refusal: None,
+        }
     }
 
     pub fn add(&mut self, finished: &Finished) -> Result<()> {
         let outcome = finished.report.outcome;
         let count = self.counts.entry(outcome).or_default();
         *count += 1;
+        if finished.report.bad_input && self.refusal.is_none() {
+            self.refusal =
+                finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
+        }
         self.cluster_seconds += finished.report.cluster_seconds;
         if outcome == Outcome::Pass && self.expected > PASSES_LISTED && !self.printer.json {
             return Ok(());
@@ -156,6 +169,9 @@ impl Summary {
             let message =
                 format!("{left} of {all} episodes have no verdict: the batch was cancelled or is still running");
             return Err(Exit::SERVICE.because(message));
+        }
+        if let Some(refusal) = self.refusal {
+            return Err(Exit::BAD_INPUT.because(refusal));
         }
         Ok(self.counts.into_keys().map(Exit::from).max().unwrap_or(Exit::PASSED))
     }

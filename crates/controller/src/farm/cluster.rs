@@ -51,17 +51,20 @@ pub struct Loss {
     pub reason: String,
     /// It was the farm's doing, so another attempt should fare better.
     pub of_host: bool,
+    /// A host refused to start the episode as it is written.
+    pub bad_input: bool,
 }
 
 impl Loss {
     pub fn of_host(reason: String) -> Self {
-        Self { reason, of_host: true }
+        Self { reason, of_host: true, bad_input: false }
     }
 }
 
 impl From<Error> for Loss {
     fn from(error: Error) -> Self {
-        Self { of_host: error.kind == ErrorKind::Unavailable, reason: error.message }
+        let Error { kind, message: reason } = error;
+        Self { reason, of_host: kind == ErrorKind::Unavailable, bad_input: kind == ErrorKind::BadInput }
     }
 }
 

@@ -48,12 +48,15 @@ impl Leader {
         cluster.closing = true;
         let mut record = Record::merge(records(cluster).cloned());
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
-        let loss = cluster.loss.clone().or_else(|| own_failure().map(|reason| Loss { reason, of_host: false }));
+        let loss = cluster
+            .loss
+            .clone()
+            .or_else(|| own_failure().map(|reason| Loss { reason, of_host: false, bad_input: false }));
         if let Some(loss) = &loss {
             (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
         }
         let mut status = final_status(cluster, id, &record);
-        let mut retries = Vec::new();
+        let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
             let Some(queue) = farm.queue_mut(&batch) else { return self.discard(farm, id, Vec::new()) };
             retries = queue.retries(slot);
@@ -64,7 +67,7 @@ impl Leader {
             }
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
-        status.report = Some(Report::new(status.name.clone(), &record, hosts, retries));
+        status.report = Some(Report { bad_input, ..Report::new(status.name.clone(), &record, hosts, retries) });
         self.spawn(self.clone().close(status, record));
     }
 
