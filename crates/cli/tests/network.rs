@@ -44,6 +44,7 @@ cases! {
     a_restarted_server_resets_old_connections
     a_frozen_peer_is_silent_and_then_goes_on
     the_outside_fails_at_once
+    members_have_names_in_dns
     datagrams_reach_everyone
     tools_see_the_interfaces
 }

@@ -11,6 +11,8 @@ pub const PREFIX_V6: u8 = 64;
 /// The default routes lead nowhere. They exist since programs use them to find their own address.
 pub const GATEWAY_V4: Ipv4Addr = Ipv4Addr::new(10, 0, 255, 254);
 pub const GATEWAY_V6: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0xfffe);
+/// The stack itself answers DNS queries to this address, unless a program has bound it.
+pub const NAME_SERVER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 53);
 
 /// The IPv4 address of the member with this index.
 pub fn member_v4(index: u16) -> Ipv4Addr {

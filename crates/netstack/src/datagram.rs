@@ -2,8 +2,8 @@
 
 use crate::{
     Error, MTU, Protocol, Ready, SocketId, Stack,
-    address::{Route, is_broadcast},
-    icmp,
+    address::{NAME_SERVER, Route, is_broadcast},
+    icmp, names,
     socket::Role,
     wire::{self, IpPacket, Marks},
 };
@@ -13,6 +13,7 @@ use smoltcp::wire::{IPV4_HEADER_LEN, IPV6_HEADER_LEN, UDP_HEADER_LEN};
 
 /// What a queued datagram costs of the receive buffer beyond its data. About as many fit as on Linux.
 const OVERHEAD_BYTES: usize = 768;
+const DNS_PORT: u16 = 53;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
@@ -155,6 +156,14 @@ impl Stack {
         Ok(())
     }
 
+    /// The multicast groups that sockets have joined.
+    pub fn groups(&self) -> impl Iterator<Item = IpAddr> {
+        self.sockets.iter().flat_map(|(_, socket)| match &socket.role {
+            Role::Datagrams(mailbox) => mailbox.groups.clone(),
+            _ => Vec::new(),
+        })
+    }
+
     /// Queues a datagram, or drops it if the socket's buffer is full.
     pub(crate) fn post(&mut self, id: SocketId, from: SocketAddr, packet: &IpPacket, data: &[u8]) {
         let capacity = self.sockets[id].options.receive_buffer_bytes;
@@ -176,6 +185,10 @@ impl Stack {
         if route == Route::Local {
             match self.best_match(receivers, from, to.ip()) {
                 Some(id) => self.post(id, from, packet, data),
+                None if to == (NAME_SERVER, DNS_PORT).into() => {
+                    let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
+                    reply.into_iter().for_each(|reply| self.link.send(back, reply));
+                }
                 None => self.link.send(back, icmp::port_unreachable(packet)),
             }
             return;

@@ -11,6 +11,7 @@ pub mod address;
 mod datagram;
 mod icmp;
 mod link;
+mod names;
 mod ports;
 mod socket;
 mod stack;

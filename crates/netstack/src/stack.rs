@@ -10,6 +10,7 @@ use crate::{
 };
 use alloc::{
     collections::{BTreeSet, VecDeque},
+    string::String,
     vec::Vec,
 };
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -25,15 +26,16 @@ pub struct Stack {
     pub(crate) tcp: Tables,
     pub(crate) link: Link,
     pub(crate) events: VecDeque<(SocketId, Ready)>,
+    pub(crate) names: Vec<String>,
     pub(crate) random: fastrand::Rng,
 }
 
 impl Stack {
-    /// The stack of the member with this index. Ports and sequence numbers are drawn from `seed`.
-    pub fn new(index: u16, members: u16, seed: u64) -> Self {
+    /// The stack of the member at this index of `names`. Ports and sequence numbers are drawn from `seed`.
+    pub fn new(index: u16, names: Vec<String>, seed: u64) -> Self {
         let (sockets, ports, tcp, events) = Default::default();
-        let link = Link::new(Host { index, members });
-        Self { sockets, ports, tcp, link, events, random: fastrand::Rng::with_seed(seed) }
+        let link = Link::new(Host { index, members: names.len() as u16 });
+        Self { sockets, ports, tcp, link, events, names, random: fastrand::Rng::with_seed(seed) }
     }
 
     /// Takes in a packet from another member.

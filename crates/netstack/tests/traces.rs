@@ -2,7 +2,7 @@
 
 mod support;
 
-use lockstep_netstack::{Error, Family, Marks, Protocol, Ready, Stack, State};
+use lockstep_netstack::{Error, Family, Marks, Protocol, Ready, State};
 use support::*;
 
 #[test]
@@ -143,7 +143,7 @@ fn a_simultaneous_close_ends_in_time_wait_with_no_timer() {
 fn a_restarted_peer_resets_an_old_connection() {
     let mut pair = Pair::new(1);
     let [client, _] = pair.connect(|_| {});
-    pair.stacks[SERVER] = Stack::new(1, 2, 99);
+    pair.stacks[SERVER] = boot(SERVER, 99);
     pair.send(CLIENT, client, b"x");
     pair.run_for(0);
     pair.expect(&["0 > . 1", "0 < R"]);
@@ -157,7 +157,7 @@ fn a_restarted_client_can_reuse_its_port() {
     let [_, server] = pair.connect(|_| {});
     let listener = pair.listen(1, |options| options.reuse_address = true);
     let local = pair.stacks[SERVER].peer(server).unwrap();
-    pair.stacks[CLIENT] = Stack::new(0, 2, 99);
+    pair.stacks[CLIENT] = boot(CLIENT, 99);
     let client = pair.stacks[CLIENT].open(Family::V4, Protocol::Tcp);
     pair.stacks[CLIENT].bind(client, pair.now_ns, local).unwrap();
     assert_eq!(pair.stacks[CLIENT].connect(client, pair.now_ns, server_address()), Err(Error::InProgress));

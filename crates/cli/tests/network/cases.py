@@ -143,6 +143,13 @@ def the_outside_fails_at_once() -> None:
     assert probe.getsockname()[0] == socket.gethostbyname(socket.gethostname())
 
 
+def members_have_names_in_dns() -> None:
+    if IS_SERVER:
+        time.sleep(1000)
+    Path("/etc/hosts").write_text("")
+    assert [entry[4][0] for entry in socket.getaddrinfo("Server", 80, type=socket.SOCK_STREAM)] == ["10.0.0.1"]
+
+
 def datagrams_reach_everyone() -> None:
     group = "239.1.2.3"
     peer = socket.socket(type=socket.SOCK_DGRAM)

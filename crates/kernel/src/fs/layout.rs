@@ -10,7 +10,7 @@ use crate::{entropy, machine, prelude::*};
 use core::cell::OnceCell;
 use linux_raw_sys::general::{S_IFDIR, S_IFLNK, S_IFREG};
 use lockstep_device::Boot;
-use lockstep_netstack::address::member_v4;
+use lockstep_netstack::address::{NAME_SERVER, member_v4};
 use lockstep_platform::base::Layer;
 
 /// Made if the base lacks them.
@@ -33,9 +33,8 @@ const ETC_DEFAULTS: &[(&str, &str)] = &[
     ("passwd", "root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n"),
     ("group", "root:x:0:\nnogroup:x:65534:\n"),
 ];
-/// Names come from /etc/hosts alone, so an unknown one fails at once.
 const NAME_SERVICES: &str =
-    "passwd: files\ngroup: files\nshadow: files\nhosts: files\nservices: files\nprotocols: files\n";
+    "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nservices: files\nprotocols: files\n";
 
 struct Tree {
     root: Rc<Inode>,
@@ -167,7 +166,7 @@ fn format_disk(boot: &Boot) {
     write_file(&etc, "hostname", &format!("{}\n", boot.members[usize::from(boot.index)]));
     write_file(&etc, "machine-id", &format!("{:032x}\n", entropy::random::<u128>()));
     write_file(&etc, "nsswitch.conf", NAME_SERVICES);
-    write_file(&etc, "resolv.conf", "nameserver 127.0.0.1\n");
+    write_file(&etc, "resolv.conf", &format!("nameserver {NAME_SERVER}\n"));
 }
 
 fn hosts(boot: &Boot) -> String {

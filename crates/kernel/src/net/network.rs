@@ -88,7 +88,7 @@ pub fn power_on() {
             network.with(|stack| stack.run_timers(clock::recent()));
         }
     });
-    let stack = RefCell::new(Stack::new(boot.index, boot.members.len() as u16, entropy::random()));
+    let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
     let network = Network { stack, held: RefCell::default(), timer, timer_ns: Cell::new(NEVER), on: Cell::new(true) };
     NETWORK.replace(Some(Rc::new(network)));
 }

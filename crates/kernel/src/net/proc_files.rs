@@ -2,10 +2,11 @@
 
 use super::{
     address::{as_v6, octets},
-    interfaces::{self, LOOPBACK, ROUTES, Route, netmask},
+    interfaces::{self, ETHERNET, LOOPBACK, ROUTES, Route, netmask},
     network, unix,
 };
 use crate::{prelude::*, sched::clock};
+use alloc::collections::BTreeSet;
 use core::net::{IpAddr, SocketAddr};
 use lockstep_netstack::{Family, Protocol, Summary};
 
@@ -15,6 +16,8 @@ type ProcFile = (&'static str, fn() -> String);
 pub const PROC_FILES: &[ProcFile] = &[
     ("dev", devices),
     ("if_inet6", addresses_v6),
+    ("igmp", groups_v4),
+    ("igmp6", groups_v6),
     ("ipv6_route", routes_v6),
     ("route", routes_v4),
     ("tcp", || sockets(Family::V4, Protocol::Tcp)),
@@ -80,6 +83,25 @@ fn addresses_v6() -> String {
         format!("{:032x} {index:02x} {prefix:02x} {scope:02x} 80 {name:>8}\n", ip.to_bits())
     });
     lines.concat()
+}
+
+/// The multicast groups of [`ETHERNET`], after those of all hosts.
+fn groups() -> BTreeSet<IpAddr> {
+    let joined: Vec<_> =
+        network::current().map(|network| network.stack.borrow().groups().collect()).unwrap_or_default();
+    [[224, 0, 0, 1].into(), [0xff02, 0, 0, 0, 0, 0, 0, 1].into()].into_iter().chain(joined).collect()
+}
+
+fn groups_v4() -> String {
+    let line = |group| format!("\t\t\t\t{}     1 0:00000000\t\t0\n", words(group));
+    let lines: Vec<_> = groups().into_iter().filter(IpAddr::is_ipv4).map(line).collect();
+    let heading = "Idx\tDevice    : Count Querier\tGroup    Users Timer\tReporter";
+    format!("{heading}\n{ETHERNET}\teth0      : {:5}      V3\n{}", lines.len(), lines.concat())
+}
+
+fn groups_v6() -> String {
+    let line = |group| format!("{ETHERNET:<4} eth0            {:032x}     1 0000000C 0\n", as_v6(group).to_bits());
+    groups().into_iter().filter(IpAddr::is_ipv6).map(line).collect()
 }
 
 /// The stack keeps no counts of packets, so all are zero.

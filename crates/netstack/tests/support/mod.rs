@@ -15,6 +15,10 @@ pub fn server_address() -> SocketAddr {
     (member_v4(1), 80).into()
 }
 
+pub fn boot(side: usize, seed: u64) -> Stack {
+    Stack::new(side as u16, vec!["client".into(), "server".into()], seed)
+}
+
 pub struct Pair {
     pub stacks: [Stack; 2],
     pub now_ns: u64,
@@ -30,7 +34,7 @@ pub struct Pair {
 
 impl Pair {
     pub fn new(seed: u64) -> Self {
-        let stacks = [Stack::new(0, 2, seed), Stack::new(1, 2, !seed)];
+        let stacks = [boot(CLIENT, seed), boot(SERVER, !seed)];
         let (flying, trace) = Default::default();
         Self { stacks, now_ns: SECOND, link: Box::new(|| vec![0]), timers_fired: 0, flying, sent: 0, trace }
     }
