@@ -18,6 +18,13 @@ pub const NOBODY: u32 = 65_534;
 /// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
 pub const DESCRIPTOR_LIMIT: RawFd = 256;
 
+/// The root of a container that maps one ordinary user is that user, and has no other to become.
+pub fn is_root() -> bool {
+    let map = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    let is_one_user = matches!(map.split_whitespace().collect::<Vec<_>>()[..], [_, outside, "1"] if outside != "0");
+    process::geteuid().is_root() && !is_one_user
+}
+
 /// Enters a mount namespace and an empty network namespace.
 pub fn warden(as_root: bool) -> io::Result<()> {
     // When the host runs out of memory, it should take a guest and not the agent.

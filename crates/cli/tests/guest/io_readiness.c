@@ -142,10 +142,12 @@ static void a_mask_lasts_for_the_wait(void) {
     EQ(handled, 1);
     FAILS(pselect(0, NULL, NULL, NULL, NULL, &none), EINTR);
     raise(SIGUSR1);
+    FAILS(ppoll(NULL, 0, &(struct timespec){0}, &none), EINTR);
+    raise(SIGUSR1);
     FAILS(epoll_pwait(OK(epoll_create1(0)), found, 1, -1, &none), EINTR);
     raise(SIGUSR1);
     EQ(ppoll(&(struct pollfd){OK(eventfd(1, 0)), POLLIN}, 1, NULL, &none), 1);
-    EQ(handled, 3);
+    EQ(handled, 4);
 }
 
 int main(void) {

@@ -46,8 +46,11 @@ fn wait(files: &FdTable, watches: &mut [Watch], timeout_ns: &mut u64, counts: im
         count
     };
     let count = check(watches);
-    if count > 0 || *timeout_ns == 0 {
-        return Ok(count);
+    match (count, *timeout_ns) {
+        // Programs poll with no timeout and an open mask in order to take their signals.
+        (0, 0) if sched::current().is_interrupted() => return Err(Errno::ERESTARTNOHAND),
+        (0, 1..) => {}
+        _ => return Ok(count),
     }
     let deadline_ns = if *timeout_ns == NEVER { NEVER } else { time::deadline_after(*timeout_ns) };
     // As on Linux, a file stays open while it is waited on.
