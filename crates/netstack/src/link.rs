@@ -12,20 +12,7 @@ use crate::{
 use alloc::{collections::VecDeque, vec::Vec};
 
 /// The longest that an acknowledgement is held. Senders wait at least 200 ms past the round trip.
-pub const HOLD_NS: u64 = if matches!(POLICY, Policy::Hold40) { 40 } else { 150 } * MILLISECOND;
-pub const POLICY: Policy = Policy::Adaptive;
-
-/// The ways to acknowledge that are being compared.
-#[allow(dead_code, reason = "one is chosen at a time")]
-#[derive(PartialEq)]
-pub enum Policy {
-    EverySegment,
-    EndOfTurn,
-    Hold40,
-    Hold150,
-    Adaptive,
-}
-
+pub const HOLD_NS: u64 = 150 * MILLISECOND;
 /// Acknowledgements are held while a peer's confidence is at least this.
 const CONFIDENT: u8 = 2;
 
@@ -113,8 +100,7 @@ impl Link {
             if !peer.woken {
                 peer.lonely_ns = Some(now_ns);
             }
-            let doubtful = POLICY == Policy::Adaptive && peer.confidence < CONFIDENT;
-            if peer.woken || doubtful || POLICY == Policy::EndOfTurn {
+            if peer.woken || peer.confidence < CONFIDENT {
                 self.release(index, &mut acknowledge);
                 continue;
             }

@@ -82,7 +82,7 @@ impl Stack {
         let (was_closed, lapses_ns) = (connection.state == State::Closed, connection.timer.lapses_ns);
         let mut context = Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() };
         let result = step(connection, &mut context);
-        if connection.route == Route::Local || crate::link::POLICY == crate::link::Policy::EverySegment {
+        if connection.route == Route::Local {
             connection.acknowledge(&mut context);
         }
         if !context.wake.is_empty() && !connection.orphan {
