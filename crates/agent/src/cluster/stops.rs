@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 /// Past this many orders on their way, guests' requests for faults are refused.
 const MAX_UNANSWERED: usize = 1024;
 /// How many still turns a kernel gets to finish something that should take one or two.
-const MAX_SETTLING_TURNS: usize = 10_000;
+const MAX_SETTLING_TURNS: usize = 1000;
 
 #[derive(Default)]
 pub(super) struct Stops {
@@ -193,7 +193,6 @@ impl Cluster {
         for _ in 0..MAX_SETTLING_TURNS {
             self.still_turn(slot)?;
             if !self.members[slot].has_work() {
-                self.members[slot].flushes.clear();
                 return Ok(());
             }
         }

@@ -126,6 +126,8 @@ impl Cluster {
                     cut_off(member, at_ns, "trace");
                 }
             }
+            // Whoever asked is gone.
+            FromGuest::Flush { .. } | FromGuest::Fault { .. } if member.power == Power::Off => {}
             FromGuest::Flush { .. } if member.flushes.len() >= MAX_FLUSHES => return Err(member.lost(garbled())),
             FromGuest::Flush { id } => member.flush(id, now_ns),
             FromGuest::Fault { id, line } => self.ask_guest_fault(slot, id, line),

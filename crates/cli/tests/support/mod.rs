@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
+pub mod members;
+pub mod processes;
 pub mod programs;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -196,6 +198,17 @@ impl Farm {
     #[track_caller]
     pub fn start(&self, episode: &str, flags: &[&str]) -> String {
         self.write("episode.toml", episode).lockstep(&[&["start", "episode.toml"], flags].concat()).ok()
+    }
+
+    /// Forks a cluster, and gives the copies' ids.
+    #[track_caller]
+    pub fn fork(&self, id: &str, flags: &[&str]) -> Vec<String> {
+        self.lockstep(&[&["fork", id], flags].concat()).ok().lines().map(str::to_owned).collect()
+    }
+
+    #[track_caller]
+    pub fn clock_ns(&self, id: &str) -> u64 {
+        self.status(id)["clock_ns"].as_u64().unwrap()
     }
 
     #[track_caller]

@@ -1,0 +1,96 @@
+"""Times forks through the HTTP API, from the request to the reply that the copy is running.
+
+Usage: LOCKSTEP_BINARY=target/release/lockstep .venv/bin/python benches/fork/run.py
+"""
+
+import argparse
+import os
+import re
+import statistics
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from lockstep import Cluster, Farm
+from lockstep.connection import Connection
+
+HERE = Path(__file__).parent
+FILL_MEMORY = "import os, time\nhoard = b'x' * 10**9\nif not os.fork():\n os.closerange(0, 3); time.sleep(2e6)"
+FILL_DISK = "with open('/hoard', 'wb') as file:\n for _ in range(1000): file.write(b'x' * 10**6)"
+
+
+def descendants(pid: int) -> Iterator[int]:
+    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+        for child in map(int, children.read_text().split()):
+            yield child
+            yield from descendants(child)
+
+
+def guest_mib(farm: Farm) -> float:
+    """The guests' anonymous pages, page tables and memory files. Programs' own files are shared and left out."""
+    kib, memory_files = 0, {}
+    for pid in (pid for host in farm.hosts() for pid in descendants(host.pid)):
+        if os.readlink(f"/proc/{pid}/exe").startswith("/memfd:guest"):
+            text = Path(f"/proc/{pid}/smaps_rollup").read_text() + Path(f"/proc/{pid}/status").read_text()
+            kib += sum(map(int, re.findall(r"^(?:Pss_Anon|VmPTE): *\t? *(\d+)", text, re.MULTILINE)))
+            file = os.stat(f"/proc/{pid}/fd/3")
+            memory_files[file.st_ino] = file.st_blocks // 2
+    return (kib + sum(memory_files.values())) / 1024
+
+
+def fork(connection: Connection, source: Cluster, count: int, *, paused: bool) -> tuple[list[Cluster], float]:
+    began = time.perf_counter()
+    copies = connection.call("POST", f"clusters/{source.id}/forks", {"count": count, "paused": paused})
+    took_ms = (time.perf_counter() - began) * 1000
+    return [Cluster(connection, copy["id"]) for copy in copies], took_ms
+
+
+def time_forks(label: str, farm: Farm, source: Cluster, rounds: int) -> None:
+    connection, times_ms = Connection(farm.server, farm.token), []
+    before_mib = guest_mib(farm)
+    (copy,), _ = fork(connection, source, 1, paused=True)
+    copy_mib = guest_mib(farm) - before_mib
+    copy.remove()
+    for _ in range(rounds):
+        # So that the last copy's exit is not timed too.
+        time.sleep(0.2)
+        (copy,), took_ms = fork(connection, source, 1, paused=False)
+        times_ms.append(took_ms)
+        copy.remove()
+    print(
+        f"{label}: median {statistics.median(times_ms):.1f} ms, from {min(times_ms):.1f} to {max(times_ms):.1f};",
+        f"a fresh copy takes {copy_mib:.1f} MiB, {copy_mib / before_mib:.0%} of its source's {before_mib:.0f} MiB",
+    )
+
+
+def run_many(farm: Farm, source: Cluster, count: int) -> None:
+    copies, took_ms = fork(Connection(farm.server, farm.token), source, count, paused=True)
+    began, goal = time.perf_counter(), source.now + 5
+    for copy in copies:
+        copy.resume()
+    for copy in copies:
+        copy.advance_to(max(goal, copy.pause().clock_ns / 1e9))
+    took_s = time.perf_counter() - began
+    print(f"{count} copies: forked in {took_ms:.0f} ms, and all ran 5 s or more at once in {took_s:.1f} s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", default=["one", "four", "many", "memory", "disk"])
+    parser.add_argument("--rounds", type=int, default=20)
+    options = parser.parse_args()
+    for case in options.cases:
+        hosts = 4 if case == "four" else 1
+        with Farm.local(hosts) as farm:
+            if fill := {"memory": FILL_MEMORY, "disk": FILL_DISK}.get(case):
+                source = farm.start(HERE / "heavy.toml", until=1)
+                source.exec("heavy", ["python3", "-c", fill])
+                time_forks(f"1 GB of {case}", farm, source, min(options.rounds, 5))
+            elif case == "many":
+                run_many(farm, farm.start(HERE / "etcd.toml", until=60), 100)
+            else:
+                source = farm.start(HERE / "etcd.toml", until=60, spread=hosts)
+                time_forks(f"etcd on {case}", farm, source, options.rounds)
+
+
+main()

@@ -1,0 +1,151 @@
+//! Outside callers: holds, `exec` and `forward`.
+
+mod support;
+
+use rustix::process::Signal;
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    process::{Command, Stdio},
+};
+use support::{Farm, Running, eventually, members::*};
+
+/// Members that warp flat out, and for longer than any test.
+fn tickers(count: usize) -> String {
+    let tick = "import random, time\nwhile True: time.sleep(random.random())";
+    format!("limit = '3650d'\n{}count = {count}\n", member("node", &["python3", "-c", tick]))
+}
+
+fn warps(farm: &Farm, id: &str) -> u64 {
+    farm.status(id)["warps"].as_u64().unwrap()
+}
+
+fn await_more_warps(farm: &Farm, id: &str) {
+    let before = warps(farm, id);
+    eventually("it warps", || (warps(farm, id) > before).then_some(()));
+}
+
+/// Starts a command, and gives the first line that it prints.
+fn first_line(mut command: Command) -> (Running, String) {
+    let mut running = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    let mut line = String::new();
+    BufReader::new(running.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    (running, line.trim().to_owned())
+}
+
+#[test]
+fn no_warp_falls_inside_a_hold() {
+    for hosts in [1, 3] {
+        let farm = Farm::up(hosts);
+        let id = farm.start(&(tickers(3) + &judge(300_000_000)), &["--spread", &hosts.to_string()]);
+        await_more_warps(&farm, &id);
+        let hold = |nth: u64| {
+            let held =
+                farm.lockstep(&["hold", &id, "--json", "--", "sleep", &format!("0.0{:02}", nth * 7 % 23)]).json();
+            held["from_ns"].as_u64().unwrap()..held["to_ns"].as_u64().unwrap()
+        };
+        let holds: Vec<_> = std::thread::scope(|scope| {
+            let callers = [0, 100].map(|first| scope.spawn(move || (first..first + 12).map(hold).collect::<Vec<_>>()));
+            callers.into_iter().flat_map(|caller| caller.join().unwrap()).collect()
+        });
+        await_more_warps(&farm, &id);
+        farm.lockstep(&["pause", &id]).ok();
+        let log = farm.lockstep(&["warps", &id]).json_lines();
+        let spans: Vec<_> =
+            log.iter().map(|warp| ["from_ns", "to_ns"].map(|end| warp[end].as_u64().unwrap())).collect();
+        assert!(holds.iter().all(|hold| spans[0][1] <= hold.start && hold.end <= spans[spans.len() - 1][0]));
+        for [from_ns, to_ns] in spans {
+            assert!(holds.iter().all(|hold| to_ns <= hold.start || from_ns >= hold.end), "{from_ns}..{to_ns}");
+        }
+        farm.lockstep(&["fault", &id, "kill", "judge"]).ok();
+        let report = farm.lockstep(&["wait", &id, "--json"]).exits(1).stdout;
+        assert!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["declined"]["hold"].as_u64() > Some(0));
+    }
+}
+
+#[test]
+fn a_stalled_caller_loses_its_hold_and_is_told() {
+    let farm = Farm::up(1);
+    let id = farm.start(&tickers(1), &[]);
+    let (mut caller, _) = first_line(farm.command(&["hold", &id, "--", "sh", "-c", "echo held; exec cat"]));
+    let _input = caller.0.stdin.take();
+    caller.signal(Signal::STOP);
+    await_more_warps(&farm, &id);
+    caller.signal(Signal::CONT);
+    assert_eq!(caller.0.wait().unwrap().code(), Some(3));
+}
+
+#[test]
+fn exec_passes_on_input_output_and_the_exit_code_and_holds_throughout() {
+    let farm = Farm::up(2);
+    let id = farm.start(&tickers(2), &["--spread", "2"]);
+    let script = "hostname; cat; echo complaint >&2; exit 42";
+    let mut command = farm.command(&["exec", &id, "node1", "--", "sh", "-c", script]);
+    command.stderr(Stdio::piped());
+    let (mut caller, name) = first_line(command);
+    assert_eq!(name, "node1");
+    let before = warps(&farm, &id);
+
+    // Many windows' worth each way.
+    let sent: Vec<u8> = (0..3_000_000u32).map(|nth| (nth % 251) as u8).collect();
+    let (mut input, mut output) = (caller.0.stdin.take().unwrap(), caller.0.stdout.take().unwrap());
+    let mut echoed = vec![0; sent.len()];
+    std::thread::scope(|scope| {
+        scope.spawn(|| input.write_all(&sent).unwrap());
+        output.read_exact(&mut echoed).unwrap();
+    });
+    assert!(echoed == sent);
+    assert_eq!(warps(&farm, &id), before);
+    drop(input);
+    assert_eq!(std::io::read_to_string(caller.0.stderr.take().unwrap()).unwrap(), "complaint\n");
+    assert_eq!(caller.0.wait().unwrap().code(), Some(42));
+    await_more_warps(&farm, &id);
+}
+
+#[test]
+fn a_command_ends_with_its_caller_or_its_member() {
+    let farm = Farm::up(1);
+    let id = farm.start(&tickers(3), &[]);
+    let linger = |member| first_line(farm.command(&["exec", &id, member, "--", "sh", "-c", "echo $$; exec sleep 1d"]));
+    let (caller, pid) = linger("node0");
+    caller.signal(Signal::KILL);
+    await_more_warps(&farm, &id);
+    farm.lockstep(&["exec", &id, "node0", "--", "test", "-e", &format!("/proc/{pid}")]).exits(1);
+
+    let (mut caller, _) = linger("node1");
+    farm.lockstep(&["fault", &id, "kill", "node1"]).ok();
+    assert!(!caller.0.wait().unwrap().success());
+    farm.lockstep(&["fault", &id, "freeze", "node0"]).ok();
+    for (member, why) in [("node0", "frozen"), ("node1", "powered off")] {
+        let refusal = farm.lockstep(&["exec", &id, member, "--", "true"]);
+        assert!(refusal.code != Some(0) && refusal.stderr.contains(why), "{refusal:?}");
+    }
+}
+
+#[test]
+fn real_clients_work_through_forward() {
+    let farm = Farm::up(2);
+    let urls = ["--listen-client-urls", "http://{ip}:2379", "--advertise-client-urls", "http://{ip}:2379"];
+    let episode = "limit = '3650d'\n".to_owned()
+        + &member("etcd", &[&["etcd", "--log-level", "error"][..], &urls].concat())
+        + &member("redis", &["redis-server", "--protected-mode", "no"]);
+    let id = farm.start(&episode, &["--spread", "2", "--until", "10s"]);
+    farm.lockstep(&["resume", &id]).ok();
+    let client = |program: &str, arguments: &[&str]| {
+        let output = Command::new(program).args(arguments).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let (_etcd, address) = first_line(farm.command(&["forward", &id, "etcd:2379"]));
+    let etcdctl = |arguments: &[&str]| {
+        client(
+            "etcdctl",
+            &[&["--command-timeout=60s", "--dial-timeout=60s", "--endpoints", &address], arguments].concat(),
+        )
+    };
+    etcdctl(&["put", "key", "value"]);
+    await_more_warps(&farm, &id);
+    assert_eq!(etcdctl(&["get", "key"]), "key\nvalue\n");
+    let (_redis, address) = first_line(farm.command(&["forward", &id, "redis:6379"]));
+    let redis = |arguments: &[&str]| client("redis-cli", &[&["-u", &format!("redis://{address}")], arguments].concat());
+    assert_eq!([redis(&["incr", "count"]), redis(&["incr", "count"])], ["1\n", "2\n"]);
+}

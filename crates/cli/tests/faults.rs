@@ -1,0 +1,209 @@
+//! Every fault action, as members see it, on one host and on several.
+
+mod support;
+
+use lockstep_record::EventKind;
+use std::ops::Range;
+use support::{Scratch, members::*};
+
+/// How long a member may take to get from one line of its script to the next, on a loaded host.
+const MARGIN_NS: u64 = 40 * MILLISECOND_NS;
+
+/// Members that run `talk.py`, each with the peers that it sends to.
+fn talkers(members: &[(&str, &[&str])]) -> String {
+    members.iter().map(|(name, peers)| script(name, "talk.py", peers)).collect()
+}
+
+/// For each message that `from` sent in these seconds: when, and when `to` got it, if ever.
+fn fates(run: &Scratch, from: &str, to: &str, seconds: Range<u64>) -> Vec<(u64, Option<u64>)> {
+    let arrivals = run.rows("episode", to, &format!("from-{from}"));
+    let within = seconds.start * SECOND_NS..seconds.end * SECOND_NS - MARGIN_NS;
+    let sent = run.rows("episode", from, "sent").into_iter().map(|row| row[0]).filter(|at_ns| within.contains(at_ns));
+    let fates: Vec<_> =
+        sent.map(|at_ns| (at_ns, arrivals.iter().find(|row| row[0] == at_ns).map(|row| row[1]))).collect();
+    assert!(fates.len() as u64 >= 8 * (seconds.end - seconds.start), "{from} sent too little in {seconds:?}");
+    fates
+}
+
+#[track_caller]
+fn assert_delay(fates: Vec<(u64, Option<u64>)>, delay_ns: u64) {
+    for (sent_ns, arrived_ns) in fates {
+        let due = sent_ns + delay_ns..sent_ns + delay_ns + MARGIN_NS;
+        assert!(arrived_ns.is_some_and(|at_ns| due.contains(&at_ns)), "{arrived_ns:?} is not in {due:?}");
+    }
+}
+
+#[track_caller]
+fn assert_lost(fates: Vec<(u64, Option<u64>)>) {
+    assert!(fates.iter().all(|(_, arrived_ns)| arrived_ns.is_none()), "{fates:?}");
+}
+
+#[test]
+fn a_kill_or_a_freeze_stops_a_busy_member_at_its_exact_time() {
+    let spin = "import time\ntime.sleep(9.95 - time.monotonic())\nwhile True: print('at', time.time_ns(), flush=True)";
+    let episode = member("killed", &["python3", "-c", spin])
+        + &member("frozen", &["python3", "-c", spin])
+        + &judge(20)
+        + &faults(&[(10, "kill = 'killed'"), (10, "freeze = 'frozen'")]);
+    on_one_host_and_on(3, &episode, |run| {
+        for member in ["killed", "frozen"] {
+            let last_ns = run.rows("episode", member, "at").last().unwrap()[0];
+            assert!((10 * SECOND_NS - MARGIN_NS..=10 * SECOND_NS).contains(&last_ns), "{member}: {last_ns}");
+        }
+        let events = run.record("episode").events;
+        let faults = events.iter().filter(|event| event.kind == EventKind::Fault);
+        assert!(faults.map(|event| event.at_ns).eq([10 * SECOND_NS; 2]));
+    });
+}
+
+#[test]
+fn a_restart_keeps_the_disk_and_the_date_and_begins_a_new_uptime() {
+    let episode = talkers(&[("a", &["b"]), ("b", &["a"])])
+        + &judge(40)
+        + &faults(&[(10, "kill = 'b'"), (20, "restart = 'b'"), (30, "restart = 'b'")]);
+    on_one_host_and_on(3, &episode, |run| {
+        let boots = run.rows("episode", "b", "boot");
+        assert!(boots.iter().map(|boot| boot[2]).eq([1, 2, 3]));
+        for (boot, at_ns) in boots.iter().zip([0, 20 * SECOND_NS, 30 * SECOND_NS]) {
+            assert!((boot[0] + MARGIN_NS - boot[1]).abs_diff(at_ns + MARGIN_NS) < MARGIN_NS, "{boot:?}");
+        }
+        assert_lost(fates(run, "a", "b", 10..20));
+        assert_delay(fates(run, "a", "b", 25..30), 0);
+        assert_delay(fates(run, "b", "a", 35..39), 0);
+    });
+}
+
+#[test]
+fn a_member_that_is_off_for_a_month_comes_back_with_its_peers_date() {
+    let date = "import time; print('date', time.time_ns(), time.monotonic_ns())";
+    let episode = "limit = '31d'\n".to_owned()
+        + &member("early", &["python3", "-c", date])
+        + &member("late", &["python3", "-c", date])
+        + "start = '30d'\n"
+        + &judge(30 * 86_400 + 60)
+        + &faults(&[(30 * 86_400, "restart = 'early'")]);
+    on_one_host_and_on(3, &episode, |run| {
+        for member in ["early", "late"] {
+            let last = run.rows("episode", member, "date").pop().unwrap();
+            assert!((last[0] - last[1]).abs_diff(30 * 86_400 * SECOND_NS) < MARGIN_NS, "{member}: {last:?}");
+        }
+    });
+}
+
+#[test]
+fn a_frozen_member_does_nothing_and_gets_its_packets_when_thawed() {
+    let episode =
+        talkers(&[("a", &["b"]), ("b", &["a"])]) + &judge(20) + &faults(&[(10, "freeze = 'b'"), (15, "thaw = 'b'")]);
+    on_one_host_and_on(3, &episode, |run| {
+        let frozen = 10 * SECOND_NS..15 * SECOND_NS;
+        assert!(run.rows("episode", "b", "sent").iter().all(|row| !frozen.contains(&row[0])));
+        for (_, arrived_ns) in fates(run, "a", "b", 10..15) {
+            assert!((frozen.end..frozen.end + SECOND_NS).contains(&arrived_ns.unwrap()));
+        }
+        assert_delay(fates(run, "b", "a", 16..19), 0);
+        assert!(run.record("episode").skipped_ns > 15 * SECOND_NS, "a frozen member held up warps");
+    });
+}
+
+#[test]
+fn a_partition_cuts_only_between_sides_and_healing_keeps_link_settings() {
+    let episode = talkers(&[("a", &["b", "c"]), ("b", &["a"]), ("c", &["b"])])
+        + &judge(20)
+        + &faults(&[
+            (1, "link = { from = 'b', to = 'a', latency = '20ms' }"),
+            (10, "partition = [['a'], ['b']]"),
+            (15, "heal = true"),
+        ]);
+    on_one_host_and_on(4, &episode, |run| {
+        assert_delay(fates(run, "a", "b", 5..10), 0);
+        assert_lost(fates(run, "a", "b", 10..15));
+        assert_lost(fates(run, "b", "a", 10..15));
+        assert_delay(fates(run, "a", "c", 10..15), 0);
+        assert_delay(fates(run, "c", "b", 10..15), 0);
+        assert_delay(fates(run, "a", "b", 15..19), 0);
+        assert_delay(fates(run, "b", "a", 15..19), 20 * MILLISECOND_NS);
+    });
+}
+
+#[test]
+fn a_link_changes_one_direction_and_its_packets_outlive_their_sender() {
+    let episode = "latency = '70ms'\n".to_owned()
+        + &talkers(&[("a", &["b"]), ("b", &["a"])])
+        + &judge(60)
+        + &faults(&[
+            (10, "link = { from = 'a', to = 'b', loss = 0.5 }"),
+            (50, "link = { from = 'a', to = 'b', latency = '5s' }"),
+            (53, "kill = 'a'"),
+        ]);
+    on_one_host_and_on(3, &episode, |run| {
+        assert_delay(fates(run, "a", "b", 5..10), 70 * MILLISECOND_NS);
+        assert_delay(fates(run, "b", "a", 5..52), 70 * MILLISECOND_NS);
+        let (arrived, lost): (Vec<_>, Vec<_>) =
+            fates(run, "a", "b", 10..50).into_iter().partition(|fate| fate.1.is_some());
+        // Of 400 tosses, each side is eight standard deviations above this.
+        assert!(arrived.len() > 120 && lost.len() > 120, "{} arrived and {} were lost", arrived.len(), lost.len());
+        assert_delay(arrived, 0);
+        assert_delay(fates(run, "a", "b", 50..53), 5 * SECOND_NS);
+    });
+}
+
+#[test]
+fn a_slow_flush_takes_its_time_and_is_not_warped_over() {
+    let flush = "import os, time
+file = os.open('/data', os.O_WRONLY | os.O_CREAT)
+for at in (5, 15):
+    time.sleep(at - time.monotonic())
+    os.write(file, b'x')
+    began = time.time_ns()
+    os.fsync(file)
+    print('flush', began, time.time_ns())";
+    let episode = member("writer", &["python3", "-c", flush])
+        + &judge(20)
+        + &faults(&[(10, "disk = { member = 'writer', flush = '400ms' }")]);
+    on_one_host_and_on(2, &episode, |run| {
+        let took_ns: Vec<_> = run.rows("episode", "writer", "flush").iter().map(|row| row[1] - row[0]).collect();
+        let slow_ns = 400 * MILLISECOND_NS;
+        assert!(took_ns[0] < MARGIN_NS && (slow_ns..slow_ns + MARGIN_NS).contains(&took_ns[1]), "{took_ns:?}");
+        let record = run.record("episode");
+        let during = (15 * SECOND_NS + 100 * MILLISECOND_NS) / record.timeline.bucket_ns;
+        assert_eq!(record.timeline.skipped_ns[during as usize..][..6], [0; 6]);
+        assert!(record.declined.disk > 0);
+    });
+}
+
+#[test]
+fn a_killed_verdict_member_fails_the_episode_unless_it_is_restarted() {
+    let scratch = Scratch::new();
+    scratch.run(&(judge(20) + &faults(&[(10, "kill = 'judge'")])), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["outcome"], "fail");
+    assert_eq!(scratch.record("episode").clock_ns, 10 * SECOND_NS);
+    scratch.run(&(judge(20) + &faults(&[(10, "kill = 'judge'"), (15, "restart = 'judge'")])), &[]).exits(0);
+    assert!(scratch.record("episode").clock_ns >= 35 * SECOND_NS);
+}
+
+#[test]
+fn a_guests_fault_is_in_force_when_its_write_returns() {
+    let ask = "import os, time
+def ask(line):
+    try:
+        return os.write(os.open('/run/lockstep/fault', os.O_WRONLY), line) > 0
+    except OSError:
+        return False
+time.sleep(10.02 - time.monotonic())
+before = time.time_ns()
+print('asked', int(ask(b'kill = \"nobody\"')), int(ask(b'kill = \"a\"\\n')), before, time.time_ns())
+time.sleep(5)";
+    let members = talkers(&[("a", &[])]) + &member("driver", &["python3", "-c", ask]) + "verdict = true\n";
+    on_one_host_and_on(2, &format!("guest_faults = true\n{members}"), |run| {
+        let asked = run.rows("episode", "driver", "asked").remove(0);
+        assert_eq!(asked[..2], [0, 1]);
+        let record = run.record("episode");
+        let kill = record.events.iter().find(|event| event.kind == EventKind::Fault).unwrap();
+        assert!((asked[2]..=asked[3]).contains(&kill.at_ns) && asked[3] - asked[2] < 4 * MARGIN_NS);
+        assert!(run.rows("episode", "a", "sent").last().unwrap()[0] <= kill.at_ns);
+        assert!(record.members[1].notices[0].text.contains("nobody"));
+    });
+    let scratch = Scratch::new();
+    scratch.run(&members, &[]).exits(0);
+    assert_eq!(scratch.rows("episode", "driver", "asked")[0][..2], [0, 0], "it needs guest_faults");
+}

@@ -1,0 +1,216 @@
+//! Forks of whole clusters, on one host and on several.
+
+mod support;
+
+use itertools::Itertools;
+use rustix::process::Signal;
+use std::{process::Stdio, time::Duration};
+use support::{Farm, Running, eventually, members::*, processes, repository};
+
+const DAY_NS: u64 = 86_400 * SECOND_NS;
+
+fn sleepers(count: usize) -> String {
+    format!("limit = '30d'\n{}count = {count}\n", member("node", &["sleep", "30d"]))
+}
+
+#[test]
+fn every_kind_of_state_goes_on_in_each_branch_and_reaches_no_sibling() {
+    let branches = ["one", "two", "three"];
+    let episode = "fork_at = '20s'\nlatency = '100ms'\n".to_owned()
+        + &script("main", "heirloom.py", &[])
+        + "verdict = true\n"
+        + &script("echo", "heirloom.py", &["echo"])
+        + &member("late", &["cat", "/run/lockstep/branch"])
+        + "start = '23s'\n"
+        + &branches.map(|name| format!("[[branch]]\nname = '{name}'\n")).join("");
+    on_one_host_and_on(3, &episode, |run| {
+        let randoms = branches.map(|name| {
+            let output = run.stdout(&format!("episode.{name}"), "main");
+            let [prefix, random, last] = output.lines().collect_array().unwrap();
+            assert_eq!([prefix, last], ["before the fork", &format!("whole in {name}")]);
+            assert_eq!(run.stdout(&format!("episode.{name}"), "late").trim(), name);
+            random.to_owned()
+        });
+        assert!(randoms.iter().all_unique());
+    });
+}
+
+#[test]
+fn a_branch_has_the_faults_in_force_the_common_ones_and_only_its_own() {
+    let episode = "fork_at = '10s'\n".to_owned()
+        + &script("a", "talk.py", &["b"])
+        + &script("b", "talk.py", &[])
+        + &judge(30)
+        + &faults(&[(5, "partition = [['a'], ['b']]"), (20, "kill = 'a'")])
+        + "[[branch]]\nname = 'cut'\n[[branch]]\nname = 'healed'\nfault = [{ at = '15s', heal = true }]\n";
+    on_one_host_and_on(3, &episode, |run| {
+        let seconds_heard = |branch| {
+            let seconds = run.rows(branch, "b", "from-a").into_iter().map(|row| row[1] / SECOND_NS);
+            seconds.filter(|second| *second >= 4).dedup().collect_vec()
+        };
+        assert_eq!(seconds_heard("episode.cut"), [4]);
+        assert_eq!(seconds_heard("episode.healed"), [4, 15, 16, 17, 18, 19]);
+    });
+}
+
+#[test]
+fn a_copy_starts_at_its_sources_clock_and_they_then_warp_apart() {
+    for hosts in [1, 3] {
+        let farm = Farm::up(hosts);
+        let source = farm.start(&sleepers(3), &["--until", "1234567us", "--spread", &hosts.to_string()]);
+        let [first, second] = farm.fork(&source, &["--count", "2", "--paused"]).try_into().unwrap();
+        let clocks = || [&source, &first, &second].map(|id| farm.clock_ns(id));
+        assert_eq!(clocks(), [1_234_567_000; 3]);
+        farm.lockstep(&["resume", &first, "--until", "1d"]).ok();
+        assert_eq!(clocks(), [1_234_567_000, DAY_NS, 1_234_567_000]);
+        farm.lockstep(&["resume", &source, "--until", "2d"]).ok();
+        assert_eq!(clocks(), [2 * DAY_NS, DAY_NS, 1_234_567_000]);
+        let status = farm.status(&first);
+        assert!(status["members"].as_object().unwrap().values().map(|member| &member["offset_ns"]).all_equal());
+    }
+}
+
+#[test]
+fn real_time_spent_paused_shows_on_no_clock_and_brings_no_timer_nearer() {
+    let farm = Farm::up(2);
+    let nap = "import time\ntime.sleep(10.5 - time.monotonic())\nprint('woke', time.monotonic_ns())";
+    let episode = member("node", &["python3", "-c", nap]) + "count = 2\nverdict = true\n";
+    let source = farm.start(&episode, &["--until", "10s", "--spread", "2"]);
+    std::thread::sleep(Duration::from_secs(1));
+    let copy = farm.fork(&source, &["--paused"]).remove(0);
+    std::thread::sleep(Duration::from_secs(1));
+    for id in [&source, &copy] {
+        assert_eq!((farm.clock_ns(id), farm.lockstep(&["logs", id]).ok()), (10 * SECOND_NS, String::new()));
+        farm.lockstep(&["resume", id]).ok();
+        farm.lockstep(&["wait", id]).ok();
+        let woke_ns = rows(&farm.lockstep(&["logs", id, "node1"]).ok(), "woke")[0][0];
+        assert!((10_500 * MILLISECOND_NS..10_600 * MILLISECOND_NS).contains(&woke_ns), "{woke_ns}");
+    }
+}
+
+#[test]
+fn forks_of_forks_outlive_their_sources_and_all_draw_different_random_bytes() {
+    let farm = Farm::up(1);
+    let draw = "import os, time
+device = os.open('/dev/urandom', os.O_RDONLY)
+os.urandom(1), os.read(device, 1)
+time.sleep(100)
+print(os.urandom(16).hex(), os.read(device, 16).hex())";
+    let source = farm.start(&(member("node", &["python3", "-c", draw]) + "verdict = true\n"), &["--until", "50s"]);
+    let children = farm.fork(&source, &["--count", "2", "--paused"]);
+    let unrun = farm.fork(&children[0], &["--count", "2", "--paused"]);
+    farm.lockstep(&["resume", &children[1], "--until", "60s"]).ok();
+    let later = farm.fork(&children[1], &["--paused"]);
+    let mut draws = [vec![source], children, unrun, later].concat().into_iter().map(|id| {
+        farm.lockstep(&["resume", &id]).ok();
+        farm.lockstep(&["wait", &id]).ok();
+        let drawn = farm.lockstep(&["logs", &id, "node"]).ok();
+        farm.lockstep(&["rm", &id]).ok();
+        drawn
+    });
+    assert_eq!(draws.join(" ").split(' ').filter(|draw| draw.len() == 32).unique().count(), 12);
+}
+
+#[test]
+fn a_cluster_can_be_forked_before_it_has_run() {
+    let farm = Farm::up(1);
+    let source = farm.start(&judge(5), &["--until", "0s"]);
+    farm.lockstep(&["wait", &farm.fork(&source, &[])[0]]).exits(0);
+    assert_eq!(farm.clock_ns(&source), 0);
+}
+
+#[test]
+fn a_fork_that_would_not_fit_is_refused_and_its_source_goes_on() {
+    let farm = Farm::up(1);
+    // A thousand copies of this are more than the machine has.
+    let bytes = rustix::system::sysinfo().totalram / 900;
+    let fill = &format!("head -c {bytes} /dev/zero | tr '\\0' x > /big; echo filled; while sleep 1; do :; done");
+    let source = farm.start(&member("node", &["sh", "-c", fill]), &["--warp", "off"]);
+    eventually("it has filled its disk", || farm.lockstep(&["logs", &source]).ok().contains("filled").then_some(()));
+    let refusal = farm.lockstep(&["fork", &source, "--count", "1000"]);
+    assert!(refusal.code != Some(0) && refusal.stderr.contains("memory"), "{refusal:?}");
+    assert_eq!(farm.lockstep(&["status", "--json"]).json_lines().len(), 1);
+    assert_eq!(farm.lockstep(&["exec", &source, "node", "--", "wc", "-c", "/big"]).ok(), format!("{bytes} /big"));
+}
+
+/// Starts a fork of many copies, and returns once its first processes have appeared.
+fn fork_under_way(farm: &Farm, source: &str) -> Running {
+    let before = processes::guests_under(&farm.up).len();
+    let mut command = farm.command(&["fork", source, "--count", "60", "--paused"]);
+    let caller = Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the fork has begun", || (processes::guests_under(&farm.up).len() > before).then_some(()));
+    caller
+}
+
+#[test]
+fn a_caller_killed_in_mid_fork_leaves_all_the_copies_or_none() {
+    let farm = Farm::up(2);
+    let source = farm.start(&sleepers(4), &["--spread", "2", "--warp", "off"]);
+    farm.lockstep(&["resume", &source, "--until", "1s"]).ok();
+    let each = processes::guests_under(&farm.up).len();
+    farm.lockstep(&["resume", &source]).ok();
+    fork_under_way(&farm, &source).signal(Signal::KILL);
+    farm.lockstep(&["exec", &source, "node0", "--", "true"]).ok();
+    eventually("only whole clusters are left", || {
+        let clusters = farm.lockstep(&["status", "--json"]).json_lines().len();
+        ([1, 61].contains(&clusters) && processes::guests_under(&farm.up).len() == clusters * each).then_some(())
+    });
+}
+
+#[test]
+fn an_agent_killed_in_mid_fork_leaves_no_half_cluster_and_no_guest() {
+    let farm = Farm::up(2);
+    let source = farm.start(&sleepers(4), &["--spread", "2", "--until", "1s"]);
+    let agent = farm.lockstep(&["hosts", "--json"]).json_lines()[1]["pid"].as_i64().unwrap();
+    let mut caller = fork_under_way(&farm, &source);
+    processes::kill(agent as i32);
+    caller.0.wait().unwrap();
+    eventually("every guest is gone", || processes::guests_under(&farm.up).is_empty().then_some(()));
+    eventually("every cluster is reported failed", || {
+        let clusters = farm.lockstep(&["status", "--json"]).json_lines();
+        clusters.iter().all(|cluster| cluster["report"]["outcome"] == "cluster-failed").then_some(())
+    });
+}
+
+#[test]
+fn a_guest_killed_on_the_host_fails_only_its_own_cluster() {
+    let farm = Farm::up(1);
+    let source = farm.start(&judge(100), &["--until", "10s"]);
+    let victim = *processes::guests_under(&farm.up).last().unwrap();
+    let copy = farm.fork(&source, &["--paused"]).remove(0);
+    processes::kill(victim);
+    farm.lockstep(&["wait", &source]).exits(3);
+    farm.lockstep(&["resume", &copy]).ok();
+    farm.lockstep(&["wait", &copy]).exits(0);
+}
+
+#[test]
+fn each_of_twenty_forks_of_a_loaded_etcd_keeps_its_past_and_has_none_of_its_siblings_writes() {
+    let farm = Farm::up(4);
+    let episode = repository("benches/fork/etcd.toml");
+    let source = farm.lockstep(&["start", episode.to_str().unwrap(), "--spread", "4", "--until", "10s"]).ok();
+    let ledger = |id: &str| farm.lockstep(&["logs", id, "ledger"]).ok();
+    farm.lockstep(&["resume", &source]).ok();
+    eventually("etcd takes writes", || ledger(&source).contains("acknowledged").then_some(()));
+    // The source runs on between these, so each fork finds it at a moment that nobody chose.
+    let forks = (0..20).map(|_| (ledger(&source), farm.fork(&source, &["--paused"]).remove(0))).collect_vec();
+    farm.lockstep(&["rm", &source]).ok();
+    assert!(forks.iter().map(|(_, copy)| farm.clock_ns(copy)).all_unique());
+
+    let check = |nth: usize| {
+        let (before, copy) = &forks[nth];
+        farm.lockstep(&["fault", copy, "kill", &format!("etcd{}", nth % 7)]).ok();
+        farm.lockstep(&["exec", copy, "ledger", "--", "sh", "-c", &format!("echo copy{nth} > /next; mv /next /name")])
+            .ok();
+        farm.lockstep(&["resume", copy]).ok();
+        let ended = farm.lockstep(&["wait", copy]);
+        let after = ledger(copy);
+        assert!(
+            ended.code == Some(0) && after.starts_with(before) && after.ends_with("agreed 6"),
+            "{ended:?}\n{after}"
+        );
+    };
+    std::thread::scope(|scope| {
+        (0..4).for_each(|first| drop(scope.spawn(move || (first..20).step_by(4).for_each(check))))
+    });
+}

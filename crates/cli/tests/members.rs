@@ -1,0 +1,128 @@
+//! Members as machines: their clocks, their limits, and what is recorded of them.
+
+mod support;
+
+use itertools::Itertools;
+use std::{
+    process::Command,
+    time::{Duration, Instant},
+};
+use support::{Farm, Scratch, eventually, members::*, repository};
+
+fn verdict(command: &[&str]) -> String {
+    member("only", command) + "verdict = true\n"
+}
+
+#[test]
+fn a_member_that_spins_for_ever_times_out_and_holds_up_no_other_cluster() {
+    let farm = Farm::up(1);
+    let spin = verdict(&["sh", "-c", "while :; do :; done"]);
+    let endless = farm.start(&spin, &[]);
+    farm.run(&judge(3000), &[]).exits(0);
+    farm.run(&format!("limit = '300ms'\n{spin}"), &[]).exits(1);
+    let record = farm.record("episode");
+    assert_eq!(farm.report("episode")["outcome"], "timeout");
+    assert_eq!((record.clock_ns, record.warps), (300 * MILLISECOND_NS, 0));
+    assert!(record.wall_ns >= record.clock_ns, "a busy member's clock ran fast");
+    assert_eq!(farm.status(&endless)["state"], "running");
+}
+
+#[test]
+fn members_that_boot_together_get_different_first_readings() {
+    let episode = member("twin", &["date", "+date %s%N"]) + "count = 24\nverdict = true\n";
+    on_one_host_and_on(4, &episode, |run| {
+        assert!((0..24).map(|index| run.rows("episode", &format!("twin{index}"), "date")[0][0]).all_unique());
+    });
+}
+
+#[test]
+fn stepping_the_hosts_date_changes_no_sleep() {
+    let nap = "import time
+print('asleep', flush=True)
+before = time.time_ns(), time.monotonic_ns()
+time.sleep(2)
+print('slept', time.time_ns() - before[0], time.monotonic_ns() - before[1])";
+    for step_seconds in ["3600", "-3600"] {
+        let mut scratch = Scratch::new();
+        let (library, source) = (scratch.path("date.so"), repository("crates/cli/tests/members/stepped_date.c"));
+        assert!(
+            Command::new("gcc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success()
+        );
+        scratch.set_env("LD_PRELOAD", library.to_str().unwrap());
+        scratch.set_env("STEP_WHEN", scratch.path("step").to_str().unwrap());
+        scratch.set_env("STEP_SECONDS", step_seconds);
+        let farm = Farm::up_in(scratch, 1);
+        let began = Instant::now();
+        let id = farm.start(&verdict(&["python3", "-c", nap]), &["--warp", "off"]);
+        let logs = || farm.lockstep(&["logs", &id, "only"]).ok();
+        eventually("it sleeps", || logs().contains("asleep").then_some(()));
+        farm.write("step", "").lockstep(&["wait", &id]).exits(0);
+        assert!(began.elapsed() >= Duration::from_secs(2));
+        let slept = rows(&logs(), "slept").remove(0);
+        assert!(slept.iter().all(|ns| (2 * SECOND_NS..2 * SECOND_NS + SECOND_NS / 4).contains(ns)), "{slept:?}");
+    }
+}
+
+#[test]
+fn a_member_past_its_memory_loses_its_largest_process_and_the_report_says_so() {
+    let scratch = Scratch::new();
+    let hog = "python3 -c 'hoard = []\nwhile True: hoard.append(b\"x\" * 1000000)'; echo survived $?";
+    scratch.run(&(verdict(&["sh", "-c", hog]) + "memory = '64MiB'\n"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "only"), "survived 137\n");
+    assert!(scratch.record("episode").members[0].notices.iter().any(|notice| notice.text.contains("memory")));
+}
+
+#[test]
+fn pages_that_a_members_processes_share_count_once() {
+    let forks = "import os, time
+hoard = b'x' * 60_000_000
+children = [os.fork() or os._exit(len([time.sleep(0.001) for _ in range(200)]) - 200) for _ in range(8)]
+until = time.monotonic() + 0.1
+while time.monotonic() < until: pass
+assert all(os.waitpid(child, 0)[1] == 0 for child in children)";
+    Scratch::new().run(&(verdict(&["python3", "-c", forks]) + "memory = '128MiB'\n"), &[]).exits(0);
+}
+
+#[test]
+fn output_past_its_limit_is_cut_off_with_a_notice() {
+    let scratch = Scratch::new();
+    scratch.run(&(verdict(&["seq", "1000000"]) + "output = '3MiB'\n"), &[]).exits(0);
+    let whole = (1..=1_000_000).map(|number| format!("{number}\n")).join("");
+    assert!(scratch.stdout("episode", "only") == whole[..3 << 20]);
+    let notices = scratch.record("episode").members.remove(0).notices;
+    assert!(notices.len() == 1 && notices[0].text.contains("limit"), "{notices:?}");
+}
+
+#[test]
+fn results_are_collected_from_members_that_are_on_and_off() {
+    let fill = "mkdir -p /out/deep; seq 300000 > /out/deep/numbers; : > /out/empty";
+    let results = "results = ['/out', '/missing']\n";
+    let episode = member("off", &["sh", "-c", fill])
+        + results
+        + &member("on", &["sh", "-c", &format!("{fill}; sleep 1000")])
+        + results
+        + &judge(60);
+    on_one_host_and_on(3, &episode, |run| {
+        for (index, name) in ["off", "on"].into_iter().enumerate() {
+            let numbers = run.read(&format!("out/episode/results/{name}/out/deep/numbers"));
+            assert!(numbers.lines().map(|line| line.parse::<u32>().unwrap()).eq(1..=300_000));
+            assert_eq!(run.read(&format!("out/episode/results/{name}/out/empty")), "");
+            assert!(run.record("episode").members[index].notices[0].text.contains("/missing"));
+        }
+    });
+}
+
+#[test]
+fn the_record_says_who_kept_the_cluster_awake() {
+    let ticker = "import time\nfor _ in range(1000): time.sleep(0.01)";
+    let scratch = Scratch::new();
+    scratch.run(&(member("ticker", &["python3", "-c", ticker]) + &judge(60)), &[]).exits(0);
+    let record = scratch.record("episode");
+    let [ticker, judge] = &record.members[..] else { panic!("two members") };
+    assert!((990..1010).contains(&ticker.warps) && judge.warps < 3, "{} and {}", ticker.warps, judge.warps);
+    assert!(ticker.wakeups.values().map(|wakeups| wakeups.count).sum::<u64>() >= 990);
+    assert_eq!(record.gaps.count(), record.warps);
+    assert_eq!(record.timeline.skipped_ns.iter().sum::<u64>(), record.skipped_ns);
+    assert_eq!(record.timeline.busy_ns[0].iter().sum::<u64>(), ticker.busy_ns);
+    assert!(record.members.iter().all(|member| member.offset_ns == record.skipped_ns));
+}
