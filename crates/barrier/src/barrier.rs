@@ -36,13 +36,9 @@ pub struct Barrier {
 impl Barrier {
     /// The cluster starts as if at a stop: time begins once no host is [`Local::paused`].
     pub fn new(config: Config, real_ns: u64) -> Self {
-        Self::tuned(config, Tuning::default(), real_ns)
-    }
-
-    pub(crate) fn tuned(config: Config, tuning: Tuning, real_ns: u64) -> Self {
         Self {
             config,
-            protocol: Protocol::new(config, tuning),
+            protocol: Protocol::new(config, Tuning::default()),
             meter: Meter::starting_at(config.start.now_ns),
             skews: vec![Skew::default(); config.hosts],
             real_ns,
@@ -129,7 +125,8 @@ impl Barrier {
         let (host, mut message) = self.protocol.next_message()?;
         let sent_real_ns = self.real_ns.cast_signed();
         // If the warp woke no member here, the pause ends where this message wakes one.
-        let handed_on = self.meter.open_pause.take_if(|_| self.protocol.wakes_elsewhere(host, &message));
+        let wakes = message.calls.iter().any(|call| matches!(call, Call::Packet(_) | Call::Token(_)));
+        let handed_on = self.meter.open_pause.take_if(|_| wakes);
         message.timing = Timing {
             sent_real_ns,
             least_transit_ns: self.skews[host].least_transit_ns(sent_real_ns),

@@ -31,8 +31,6 @@ pub(crate) struct Round {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Call {
     Packet(Packet),
-    /// Asks for a vote.
-    Pause,
     Release,
     /// The right to decide, with the schedule unless the receiver has this version of it.
     Token(Option<Schedule>),
@@ -75,8 +73,6 @@ pub(crate) struct Report {
 pub(crate) enum Stance {
     #[default]
     Running,
-    /// A hint that a round is worth trying. It binds nobody.
-    Idle { deadline_ns: u64 },
     /// Idle, with its clock held and no guest running until a [`Call`] comes.
     Voted { deadline_ns: u64 },
     /// Still bound by a vote, but it has work from outside and wants a release.

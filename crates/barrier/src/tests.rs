@@ -1,6 +1,6 @@
 //! The barrier with its real distances, driven by a made-up real clock.
 
-use crate::{protocol::Tuning, *};
+use crate::*;
 use lockstep_device::{Grant, NEVER, WarpRecord, Yield};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ const TICK_NS: u64 = 2000;
 
 fn barrier(host: usize, hosts: usize, mode: Mode, real_ns: u64) -> Barrier {
     let config = Config { host, hosts, mode, flush_before_resume: false, start: Position::default() };
-    Barrier::tuned(config, Tuning { plain: false, ..Tuning::default() }, real_ns)
+    Barrier::new(config, real_ns)
 }
 
 fn sleeping_until(deadline_ns: u64) -> Local {

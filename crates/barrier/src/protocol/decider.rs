@@ -26,9 +26,6 @@ impl Protocol {
             }
         }
         self.publish_limit();
-        if self.tuning.plain {
-            self.poll_votes(outcome.warped);
-        }
         self.release_due();
         self.send_updates();
         if let Some(host) = self.successor().filter(|_| !outcome.warped) {
@@ -105,7 +102,7 @@ impl Protocol {
 
     /// A guest may warp to its own timers before this time, if the other local members are idle.
     pub fn loan_until_ns(&self) -> u64 {
-        let lends = self.has_token && self.mode != Mode::Off && !self.tuning.plain;
+        let lends = self.has_token && self.mode != Mode::Off;
         lends.then(|| self.clearance().ok()).flatten().map_or(0, |until_ns| until_ns.min(self.next_stop_ns()))
     }
 
@@ -114,7 +111,7 @@ impl Protocol {
         let own_ns = self.local.deadline_ns.min(self.next_stop_ns());
         let earliest_ns = own_ns.min(remote_ns);
         // The host whose timer is next makes the warp, since it has to be woken anyway.
-        if earliest_ns == NEVER || remote_ns < own_ns && !self.tuning.plain {
+        if earliest_ns == NEVER || remote_ns < own_ns {
             return Ok(false);
         }
         let from_ns = self.at.now_ns;
@@ -154,7 +151,7 @@ impl Protocol {
 
     /// Where the token is of more use than here. It never leaves a host that has work, or will soon.
     fn successor(&self) -> Option<usize> {
-        let stays = self.tuning.plain || self.mode == Mode::Off || self.stopped;
+        let stays = self.mode == Mode::Off || self.stopped;
         if stays || !self.willing() || self.at.now_ns < self.heard_ns || self.ledger.called(self.me) {
             return None;
         }

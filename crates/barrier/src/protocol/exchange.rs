@@ -1,9 +1,9 @@
 //! Building and reading messages. Each carries whatever its receiver may lack.
 
-use super::{Protocol, plain::Polling};
+use super::Protocol;
 use crate::{
     Event, Message, Position, Violation,
-    message::{Call, Report, Stance, Stop, Timing},
+    message::{Call, Report, Stop, Timing},
 };
 
 /// What a peer is known to have been told, and what it is about to be.
@@ -116,17 +116,6 @@ impl Protocol {
         Some((host, message))
     }
 
-    /// Whether the next member to run is likely to be on `host`, woken by this message.
-    pub fn wakes_elsewhere(&self, host: usize, message: &Message) -> bool {
-        let soon_ns = self.at.now_ns.saturating_add(1);
-        let due = matches!(self.ledger.reports[host].stance, Stance::Voted { deadline_ns } if deadline_ns <= soon_ns);
-        message.calls.iter().any(|call| match call {
-            Call::Packet(_) | Call::Token(_) => true,
-            Call::Release => due && self.local.deadline_ns > soon_ns,
-            _ => false,
-        })
-    }
-
     pub fn receive(&mut self, from: usize, message: Message) -> Result<(), Violation> {
         let hosts = self.peers.len();
         require(from < hosts && from != self.me && message.round.decider < hosts, "no such host")?;
@@ -180,8 +169,7 @@ impl Protocol {
                 let place = self.early.partition_point(|earlier| earlier.sent_ns <= packet.sent_ns);
                 self.early.insert(place, packet);
             }
-            Call::Pause => self.polling = Polling::Asked,
-            Call::Release => self.polling = Polling::Closed,
+            Call::Release => {}
             Call::Token(schedule) => {
                 require(!std::mem::replace(&mut self.has_token, true), "a second token")?;
                 if let Some(schedule) = schedule {

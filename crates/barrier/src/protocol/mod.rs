@@ -8,7 +8,6 @@ mod exchange;
 mod ledger;
 #[cfg(test)]
 mod model;
-mod plain;
 mod voter;
 
 use crate::{
@@ -35,8 +34,6 @@ pub(crate) struct Tuning {
     pub batch_warps: u64,
     /// Warps stop while a host has this many unconfirmed.
     pub window_warps: u64,
-    /// Votes are asked for in rounds, in place of standing.
-    pub plain: bool,
 }
 
 impl Default for Tuning {
@@ -49,7 +46,6 @@ impl Default for Tuning {
             least_gap_ns: 1_000,
             batch_warps: 1024,
             window_warps: 16 * 1024,
-            plain: false,
         }
     }
 }
@@ -82,7 +78,6 @@ pub(crate) struct Protocol {
     reported_ns: u64,
     round: Round,
     has_token: bool,
-    polling: plain::Polling,
     /// Current only while this host has the token.
     schedule: Schedule,
     asks: Vec<Stop>,
@@ -122,7 +117,6 @@ impl Protocol {
             reported_ns: start.now_ns,
             round: Round::default(),
             has_token: host == 0,
-            polling: plain::Polling::default(),
             schedule: Schedule::default(),
             asks: Vec::new(),
             stops_reached: 1,
@@ -231,7 +225,7 @@ impl Protocol {
         if self.bound || self.at.now_ns >= limit_ns {
             return None;
         }
-        let duty_ns = if self.has_token { self.polling.give_up_ns() } else { self.next_report_ns() };
+        let duty_ns = if self.has_token { NEVER } else { self.next_report_ns() };
         let wake_ns = self.next_timer_ns().min(limit_ns).min(duty_ns);
         (wake_ns != NEVER).then(|| wake_ns.saturating_sub(self.pace_ns.max(self.heard_ns)))
     }

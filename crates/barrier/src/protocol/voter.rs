@@ -34,11 +34,7 @@ impl Protocol {
             };
         }
         let near_ns = self.pace_ns.max(self.heard_ns).saturating_add(self.tuning.patience_ns);
-        if !self.willing() || self.at_stop() {
-            Stance::Running
-        } else if self.tuning.plain {
-            self.polling.stance(deadline_ns)
-        } else if deadline_ns > near_ns {
+        if self.willing() && !self.at_stop() && deadline_ns > near_ns {
             Stance::Voted { deadline_ns }
         } else {
             Stance::Running
@@ -53,7 +49,7 @@ impl Protocol {
         let last = &self.ledger.reports[self.me];
         let counted = last.links != self.ledger.links;
         let lacks_confirmation = self.at.seq - last.seq >= self.tuning.batch_warps;
-        if last.stops_passed != self.stops_passed || lacks_confirmation || self.polling.owes_answer() {
+        if last.stops_passed != self.stops_passed || lacks_confirmation {
             return true;
         }
         if stance != Stance::Running && (stance != last.stance || counted) {
@@ -73,7 +69,6 @@ impl Protocol {
     pub(super) fn report(&mut self, stance: Stance) {
         self.bound |= matches!(stance, Stance::Voted { .. });
         self.reported_ns = self.at.now_ns;
-        self.polling.answered();
         let report = &mut self.ledger.reports[self.me];
         report.version += 1;
         report.now_ns = self.at.now_ns;

@@ -61,17 +61,15 @@ fn explore(scenario: Scenario, properties: &[&'static str]) -> Result<(), String
 
 fn scenario(deadlines_ns: &[u64], end_ns: u64, budget: Budget) -> Scenario {
     let deadlines_ns = deadlines_ns.to_vec();
-    Scenario { mode: Mode::Jump, plain: false, deadlines_ns, end_ns, budget, counts_packets: true }
+    Scenario { mode: Mode::Jump, deadlines_ns, end_ns, budget, counts_packets: true }
 }
 
 fn check(scenario: Scenario) {
-    for plain in [false, true] {
-        explore(Scenario { plain, ..scenario.clone() }, &[PROMISES, PROGRESS]).unwrap();
-    }
+    explore(scenario, &[PROMISES, PROGRESS]).unwrap();
 }
 
 fn packet_race() -> Scenario {
-    scenario(&[NEVER, 0, 6], 9, Budget { packets: 3, ..Budget::default() })
+    scenario(&[NEVER, 0, 6], 9, Budget { packets: 4, timers: 1, ..Budget::default() })
 }
 
 #[test]
@@ -81,41 +79,39 @@ fn delayed_packets_among_three_hosts() {
 
 #[test]
 fn without_the_counts_a_warp_passes_a_packet() {
-    for plain in [false, true] {
-        let failure = explore(Scenario { plain, counts_packets: false, ..packet_race() }, &[PACKETS]).unwrap_err();
-        assert!(failure.starts_with(PASSED_A_PACKET), "{failure}");
-    }
+    let failure = explore(Scenario { counts_packets: false, ..packet_race() }, &[PACKETS]).unwrap_err();
+    assert!(failure.starts_with(PASSED_A_PACKET), "{failure}");
 }
 
 #[test]
 fn timers_loans_and_slow_hosts() {
-    check(scenario(&[3, 9], 12, Budget { packets: 1, timers: 2, bursts: 1, delays: 1, ..Budget::default() }));
+    check(scenario(&[3, 9], 16, Budget { packets: 2, timers: 3, bursts: 1, delays: 1, ..Budget::default() }));
 }
 
 #[test]
 fn the_token_travels_among_three_hosts() {
-    check(scenario(&[9, 3, 6], 11, Budget { packets: 1, timers: 1, bursts: 1, ..Budget::default() }));
+    check(scenario(&[9, 3, 6], 11, Budget { packets: 1, timers: 2, bursts: 1, ..Budget::default() }));
 }
 
 #[test]
 fn a_crash_at_every_step() {
-    check(scenario(&[NEVER, 3, 7], 10, Budget { packets: 1, timers: 1, crashes: 1, ..Budget::default() }));
+    check(scenario(&[NEVER, 3, 7], 10, Budget { packets: 2, crashes: 1, ..Budget::default() }));
 }
 
 #[test]
 fn holds_and_flushes() {
-    check(scenario(&[3, 6], 8, Budget { packets: 1, holds: 1, flushes: 1, ..Budget::default() }));
+    check(scenario(&[3, 6], 8, Budget { packets: 2, holds: 1, flushes: 1, ..Budget::default() }));
 }
 
 #[test]
 fn stops_asked_for_at_any_moment() {
-    check(scenario(&[3, 6], 9, Budget { packets: 1, bursts: 1, stops: 1, ..Budget::default() }));
+    check(scenario(&[NEVER, 3, 6], 9, Budget { packets: 1, stops: 1, ..Budget::default() }));
 }
 
 #[test]
 fn slack_and_off() {
     for mode in [Mode::Slack { late_ns: 2 }, Mode::Off] {
-        check(Scenario { mode, ..scenario(&[4, 3, 5], 8, Budget { packets: 1, delays: 1, ..Budget::default() }) });
+        check(Scenario { mode, ..scenario(&[4, 3, 5], 8, Budget { packets: 2, delays: 1, ..Budget::default() }) });
     }
 }
 
@@ -126,11 +122,10 @@ proptest! {
     fn long_random_runs_keep_every_promise(
         deadlines_ns in prop::collection::vec(0..20u64, 1..7),
         mode in prop::sample::select(&[Mode::Jump, Mode::Jump, Mode::Slack { late_ns: 2 }, Mode::Off][..]),
-        plain: bool,
         mut random: u64,
     ) {
         let budget = Budget { packets: 60, timers: 40, bursts: 20, holds: 4, flushes: 4, stops: 4, crashes: 0, delays: 30 };
-        let mut world = World::new(&Scenario { mode, plain, ..scenario(&deadlines_ns, 80, budget) });
+        let mut world = World::new(&Scenario { mode, ..scenario(&deadlines_ns, 80, budget) });
         let mut acts = Vec::new();
         for _ in 0..100_000 {
             acts.clear();

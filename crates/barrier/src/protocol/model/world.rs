@@ -33,7 +33,6 @@ pub struct Budget {
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub mode: Mode,
-    pub plain: bool,
     /// Each host's first timer.
     pub deadlines_ns: Vec<u64>,
     pub end_ns: u64,
@@ -117,7 +116,6 @@ impl World {
             least_gap_ns: 1,
             batch_warps: 2,
             window_warps: 3,
-            plain: scenario.plain,
         };
         let new_host = |(host, &deadline_ns)| {
             let start = Position::default();
