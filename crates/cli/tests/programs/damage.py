@@ -8,15 +8,17 @@ import subprocess
 import sys
 from pathlib import Path
 
-HEADER_WORDS = 100
+KERNEL_ADDRESS = 0x6000_0000_0000
 
 
 def damaged(program: bytes, draw: random.Random) -> bytes:
+    """Only what the loader reads changes. A program that itself jumps into the kernel may fail its own cluster."""
     copy = bytearray(program)
+    headers_end = 64 + 56 * int.from_bytes(program[56:58], "little")
     for _ in range(draw.randint(1, 3)):
-        at = 8 * draw.randrange(2, HEADER_WORDS)
+        at = draw.randrange(16, headers_end, 8)
         old = int.from_bytes(copy[at : at + 8], "little")
-        near_the_kernel = 0x6000_0000_0000 + 4096 * draw.randint(-3, 3) + old % 4096
+        near_the_kernel = KERNEL_ADDRESS + 4096 * draw.randint(-3, 3) + old % 4096
         new = draw.choice([0, 2**64 - 1 >> draw.randrange(64), old ^ 1 << draw.randrange(64), near_the_kernel])
         copy[at : at + 8] = new.to_bytes(8, "little")
     return bytes(copy if draw.random() < 0.9 else copy[: draw.randrange(len(copy))])

@@ -29,7 +29,7 @@ pub use loader::Program;
 pub use model::{INIT_PID, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
 pub use notices::kill_largest;
 pub(crate) use notices::report_crash;
-pub(crate) use pidfd::process_of_pidfd;
+pub(crate) use pidfd::process_to_signal;
 pub use usage::{CpuClock, TICK_NS, cpu_clock_ns};
 
 use crate::prelude::*;

@@ -183,7 +183,7 @@ fn pidfd_send_signal(sender: &Thread, pidfd: i32, signal: u32, info: Ptr<Info>, 
     if flags != 0 {
         return Err(Errno::EINVAL);
     }
-    let target = process::process_of_pidfd(&*sender.files().get(pidfd)?)?;
+    let target = process::process_to_signal(&sender.files().get(pidfd)?)?;
     let info = match info.is_null() {
         true => Info::of_sender(signal, SI_USER as i32, sender),
         false => read_info(sender, target.pid, signal, info)?,
