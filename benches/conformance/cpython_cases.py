@@ -40,8 +40,8 @@ def flatten(suite: unittest.TestSuite) -> Iterator[unittest.TestCase]:
 
 def main(module: str, *wanted: str) -> None:
     suite = unittest.defaultTestLoader.loadTestsFromModule(importlib.import_module(f"test.{module}"))
-    # No namespace confines a VSOCK socket, so on Linux those cases would reach outside the test's own network.
-    cases = {name_of(case): case for case in flatten(suite) if "VSOCK" not in case.id()}
+    # No namespace confines a VSOCK socket, so on Linux the case that connects one would reach outside.
+    cases = {name_of(case): case for case in flatten(suite) if "ThreadedVSOCK" not in case.id()}
     if wanted:
         unittest.TestSuite(cases[name] for name in wanted if name in cases).run(Verdicts())
     else:

@@ -61,6 +61,30 @@ static void stop_and_continue(void) {
     EQ(wait_status(child), SIGKILL);
 }
 
+static void *sleep_two_seconds(void *unused) {
+    sigset_t none;
+    sigemptyset(&none);
+    pthread_sigmask(SIG_SETMASK, &none, 0);
+    OK(nanosleep(&(struct timespec){2, 0}, 0));
+    calls = 1;
+    return 0;
+}
+
+// The first thread blocks the signal, so it is not simply dropped. A sleep that it restarted would never end.
+static void an_ignored_signal_delays_no_sleep(void) {
+    sigset_t all;
+    pthread_t thread;
+    sigfillset(&all);
+    sigprocmask(SIG_BLOCK, &all, 0);
+    calls = 0;
+    pthread_create(&thread, 0, sleep_two_seconds, 0);
+    for (int sent = 0; !calls; sent++) {
+        CHECK(sent < 100);
+        sleep_ms(100);
+        OK(kill(getpid(), SIGWINCH));
+    }
+}
+
 static void interval_timers(void) {
     struct itimerval left;
     EQ(alarm(100), 0);
@@ -115,6 +139,7 @@ int main(void) {
     RUN(a_read_restarts_only_if_asked);
     RUN(a_sleep_never_restarts);
     RUN(stop_and_continue);
+    RUN_APART(an_ignored_signal_delays_no_sleep);
     RUN(interval_timers);
     RUN(posix_timers);
 }

@@ -5,6 +5,7 @@
 #include <linux/capability.h>
 #include <linux/membarrier.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
@@ -39,6 +40,8 @@ static void dropping_root(void) {
     FAILS(setuid(0), EPERM);
     FAILS(setreuid(-1, 0), EPERM);
     FAILS(setgroups(0, 0), EPERM);
+    OK(setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1}));
+    FAILS(fork(), EAGAIN);
     OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){10, 20}));
     FAILS(setrlimit(RLIMIT_NOFILE, &(struct rlimit){10, 30}), EPERM);
 }
@@ -53,6 +56,22 @@ static void limits(void) {
     OK(prlimit(child, RLIMIT_NOFILE, 0, &limit));
     CHECK(limit.rlim_cur == 10 && limit.rlim_max == 20);
     kill(child, SIGKILL);
+}
+
+static void memory_and_cpu_limits(void) {
+    struct rusage usage;
+    OK(setrlimit(RLIMIT_AS, &(struct rlimit){100 << 20, 100 << 20}));
+    memset(OK(mmap(0, 60 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)), 1, 10 << 20);
+    FAILS(mmap(0, 60 << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), ENOMEM);
+    FAILS(sbrk(60 << 20), ENOMEM);
+    OK(getrusage(RUSAGE_SELF, &usage));
+    CHECK(usage.ru_maxrss > 8 << 10 && usage.ru_maxrss < 50 << 10);
+
+    OK(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}));
+    OK(setrlimit(RLIMIT_CPU, &(struct rlimit){1, 2}));
+    pid_t heeds = CHILD(for (;;) {}), ignores = CHILD(signal(SIGXCPU, SIG_IGN); for (;;) {});
+    EQ(WTERMSIG(wait_status(heeds)), SIGXCPU);
+    EQ(wait_status(ignores), SIGKILL);
 }
 
 static void scheduling(void) {
@@ -96,6 +115,7 @@ static void the_machine(void) {
 int main(void) {
     RUN_APART(dropping_root);
     RUN_APART(limits);
+    RUN_APART(memory_and_cpu_limits);
     RUN_APART(scheduling);
     RUN(the_machine);
 }

@@ -23,6 +23,7 @@ pub use access::Credentials;
 pub use anchor::{Anchor, descriptor_closed, path_of};
 pub use calls::{contents::sync_mapped, open::open_memory_file};
 pub use context::Context;
+pub use generated::machine_files::free_memory_bytes;
 pub use layout::{power_off, power_on};
 pub use locks::lock_command;
 pub use open::open_executable;

@@ -3,7 +3,7 @@
 use super::{Backing, Extent, Region, page_ceil, rdtsc, region::Regions};
 use crate::{file::OpenFile, prelude::*, sched};
 use core::ops::Range;
-use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE};
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
     Space,
     layout::GUEST_END,
@@ -155,7 +155,7 @@ impl AddressSpace {
         let at = |start: usize| start..start.saturating_add(len);
         let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
         let start = match placement {
-            _ if regions.count() >= MAX_REGIONS => None,
+            _ if regions.count() >= MAX_REGIONS || exceeds_limit(&regions, placement, len) => None,
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
             Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
             Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
@@ -235,6 +235,17 @@ impl AddressSpace {
         parts.into_iter().for_each(|part| self.record(Region { protection, ..part }));
         Ok(())
     }
+}
+
+/// Whether this many more bytes would pass the running process's `RLIMIT_AS`.
+fn exceeds_limit(regions: &Regions, placement: Placement, len: usize) -> bool {
+    let limit = crate::process::try_current().map_or(u64::MAX, |thread| thread.process.limit(RLIMIT_AS).soft);
+    let bytes_outside = |range: Range<usize>| {
+        let inside = |region: &Region| region.end.min(range.end).saturating_sub(region.start.max(range.start));
+        regions.iter().map(|region| region.bytes() - inside(region)).sum::<usize>()
+    };
+    let replaced = if let Placement::Replace(start) = placement { start..start.saturating_add(len) } else { 0..0 };
+    limit != u64::MAX && bytes_outside(replaced).saturating_add(len) as u64 > limit
 }
 
 fn return_to_own_space() {

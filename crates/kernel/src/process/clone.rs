@@ -10,7 +10,7 @@ use crate::{
     mm::AddressSpace,
     prelude::*,
     sched::{self, NEVER},
-    signal::LAST_SIGNAL,
+    signal::{self, LAST_SIGNAL},
 };
 use linux_raw_sys::general::*;
 
@@ -96,7 +96,7 @@ fn clone3(thread: &Thread, from: Addr, len: usize) -> Result<u32> {
 
 fn start(thread: &Thread, request: Request) -> Result<u32> {
     request.check()?;
-    if model::thread_count() >= MAX_THREADS {
+    if model::thread_count() >= MAX_THREADS || user_is_at_limit(thread) {
         return Err(Errno::EAGAIN);
     }
     let inheritance = inherit(thread, &request)?;
@@ -119,6 +119,15 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
         }
     }
     Ok(tid)
+}
+
+/// `RLIMIT_NPROC`, which does not bind root.
+fn user_is_at_limit(thread: &Thread) -> bool {
+    let (uid, limit) = (thread.credentials().uid.real, thread.process.limit(RLIMIT_NPROC).soft as usize);
+    let owned = || model::all().into_iter().filter(|process| process.real_uid() == uid);
+    uid != 0
+        && model::thread_count() >= limit
+        && owned().map(|process| process.threads().len().max(1)).sum::<usize>() >= limit
 }
 
 fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
@@ -157,6 +166,7 @@ fn new_process(thread: &Thread, pid: u32, request: &Request) -> Result<Rc<Proces
         limits: source.limits.clone(),
         ..Process::new(pid)
     });
+    signal::watch_cpu_limit(&process);
     if request.has(CLONE_CLEAR_SIGHAND) {
         process.signals.reset_handlers();
     }

@@ -12,6 +12,7 @@ mod ids;
 mod launch;
 mod limits;
 mod loader;
+mod memory;
 mod model;
 mod notices;
 mod pidfd;

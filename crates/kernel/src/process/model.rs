@@ -90,6 +90,7 @@ pub struct Process {
     pub(super) limits: Limits,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
+    pub(super) peak_bytes: Cell<usize>,
     /// Its mapped and resident bytes, and the CPU time until which those figures stand.
     pub(super) memory_sample: Cell<((usize, usize), u64)>,
     /// Announces that one of its threads ended, and `HUP` when it is reaped.

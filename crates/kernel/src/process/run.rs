@@ -12,12 +12,15 @@ pub(super) fn run(thread: &Thread) {
     let traced = machine::boot().strace;
     let mut unfinished = None;
     loop {
-        sched::preempt_point();
+        // Signals come first, or another thread might take the one for which a call gave up its wait.
         if thread.task.is_interrupted() || unfinished.is_some() {
             signal::deliver(thread, unfinished.take());
             if thread.is_ending() {
                 return exit::end_thread(thread);
             }
+        }
+        sched::preempt_point();
+        if thread.task.is_interrupted() {
             continue;
         }
         let mut context = thread.context.borrow_mut();

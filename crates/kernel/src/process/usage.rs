@@ -69,7 +69,8 @@ pub fn cpu_clock_ns(id: i32) -> Result<u64> {
 pub(super) struct Usage {
     user: Timeval,
     system: Timeval,
-    counters: [u64; 14],
+    peak_kib: usize,
+    counters: [u64; 13],
 }
 
 impl Usage {
@@ -79,12 +80,13 @@ impl Usage {
 }
 
 fn getrusage(thread: &Thread, who: i32, to: Ptr<Usage>) -> Result<()> {
-    to.write(&Usage::new(match who as u32 {
-        RUSAGE_SELF => thread.process.cpu_ns(),
-        RUSAGE_THREAD => thread.cpu_ns(),
-        _ if who == RUSAGE_CHILDREN => thread.process.children_cpu_ns(),
+    let own = |cpu_ns| Usage { peak_kib: thread.process.peak_resident_bytes() >> 10, ..Usage::new(cpu_ns) };
+    to.write(&match who as u32 {
+        RUSAGE_SELF => own(thread.process.cpu_ns()),
+        RUSAGE_THREAD => own(thread.cpu_ns()),
+        _ if who == RUSAGE_CHILDREN => Usage::new(thread.process.children_cpu_ns()),
         _ => return Err(Errno::EINVAL),
-    }))
+    })
 }
 
 fn times(thread: &Thread, to: Ptr<[u64; 4]>) -> Result<u64> {

@@ -22,6 +22,7 @@ pub(crate) use send::retarget;
 pub use send::{raise, send, send_from_kernel, send_to_group};
 pub use set::{LAST_SIGNAL, SignalName, SignalSet};
 pub use state::{ProcessSignals, ThreadSignals};
+pub(crate) use timers::watch_cpu_limit;
 
 use crate::prelude::*;
 

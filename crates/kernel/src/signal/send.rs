@@ -24,11 +24,16 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         _ if SignalSet::STOPPING.has(signal) => discard(process, |info| info.signal == SIGCONT),
         _ => {}
     }
-    // A blocked signal is queued even if ignored, since a handler may be set before it is unblocked.
-    let holds = |thread: &Thread| (thread.signals.blocked() | thread.signals.awaited.get()).has(signal);
-    let is_held = || thread.map_or_else(|| process.threads.borrow().iter().all(|thread| holds(thread)), holds);
+    // An ignored signal is kept only if it is awaited, or blocked by all who could take it. Were a sleeper
+    // woken just to drop it, the sleep would start again and end late.
+    let is_held = || {
+        let threads = process.threads.borrow();
+        let takers = || threads.iter().filter(|taker| thread.is_none_or(|only| only.tid() == taker.tid()));
+        takers().any(|taker| taker.signals.awaited.get().has(signal))
+            || takers().all(|taker| taker.signals.blocked().has(signal))
+    };
     match signals.effect(signal) {
-        Effect::Nothing if !thread.map_or_else(|| holds(&process.threads.borrow()[0]), holds) => return Ok(()),
+        Effect::Nothing if !is_held() => return Ok(()),
         Effect::Stop if !is_held() => {
             stop(process, signal);
             return Ok(());
@@ -69,12 +74,15 @@ pub fn raise(signal: u32) {
 }
 
 /// Interrupts exactly the threads that have something to take. A signal for
-/// the whole process goes to the oldest thread that does not block it.
+/// the whole process goes to those in `sigtimedwait` for it, or else to the oldest that does not block it.
 pub fn retarget(process: &Process) {
-    let mut unclaimed = process.signals.pending();
-    for thread in process.threads.borrow().iter().filter(|thread| !thread.is_ending()) {
-        let open = !thread.signals.blocked() | thread.signals.awaited.get();
-        thread.task.set_interrupted(!((thread.signals.pending() | unclaimed) & open).is_empty());
+    let threads = process.threads.borrow();
+    let living = || threads.iter().filter(|thread| !thread.is_ending());
+    let mut unclaimed = living().fold(process.signals.pending(), |set, thread| set & !thread.signals.awaited.get());
+    for thread in living() {
+        let (own, open) = (thread.signals.pending(), !thread.signals.blocked());
+        let awaited = (own | process.signals.pending()) & thread.signals.awaited.get();
+        thread.task.set_interrupted(!((own | unclaimed) & open | awaited).is_empty());
         unclaimed = unclaimed & !open;
     }
 }

@@ -143,6 +143,7 @@ impl ProcessSignals {
     pub(crate) fn stop_timers(&self) {
         self.timers.posix.take();
         self.timers.intervals.take();
+        self.timers.cpu_limits.take();
     }
 
     /// Whether to send this signal for a child that ended, or that stopped or continued.

@@ -31,6 +31,8 @@ const CPU_CHECK_NS: u64 = 4_000_000;
 pub(super) struct Timers {
     pub intervals: RefCell<[Option<Rc<SignalTimer>>; 3]>,
     pub posix: RefCell<BTreeMap<u32, Rc<SignalTimer>>>,
+    /// For the soft and the hard `RLIMIT_CPU`.
+    pub cpu_limits: RefCell<Vec<Rc<SignalTimer>>>,
     next_id: Cell<u32>,
 }
 
@@ -65,12 +67,12 @@ pub(super) struct SignalTimer {
 }
 
 impl SignalTimer {
-    fn new(owner: &Thread, base: Base, thread: Option<Weak<Thread>>, info: Option<Info>) -> Rc<Self> {
+    fn new(owner: &Rc<Process>, base: Base, thread: Option<Weak<Thread>>, info: Option<Info>) -> Rc<Self> {
         Rc::new_cyclic(|this: &Weak<Self>| {
             let this = this.clone();
             Self {
                 base,
-                process: Rc::downgrade(&owner.process),
+                process: Rc::downgrade(owner),
                 thread,
                 info,
                 due_ns: Cell::new(NEVER),
@@ -149,6 +151,19 @@ impl SignalTimer {
     }
 }
 
+/// Arms what the process's `RLIMIT_CPU` calls for: `SIGXCPU` each second from the soft limit, and death at the hard one.
+pub fn watch_cpu_limit(process: &Rc<Process>) {
+    let limit = process.limit(RLIMIT_CPU);
+    let steps = [(limit.hard, SIGKILL), (limit.soft, SIGXCPU)].into_iter().filter(|&(seconds, _)| seconds != u64::MAX);
+    let timers = steps.map(|(seconds, signal)| {
+        let clock = Base::Cpu(CpuClock::Process(Rc::downgrade(process)));
+        let timer = SignalTimer::new(process, clock, None, Some(Info::of_kernel(signal)));
+        timer.set([SECOND_NS, seconds.max(1).saturating_mul(SECOND_NS)], true);
+        timer
+    });
+    process.signals.timers.cpu_limits.replace(timers.collect());
+}
+
 fn interval_timer(thread: &Thread, which: usize) -> Result<Rc<SignalTimer>> {
     let signal = *[SIGALRM, SIGVTALRM, SIGPROF].get(which).ok_or(Errno::EINVAL)?;
     let base = match signal {
@@ -156,7 +171,7 @@ fn interval_timer(thread: &Thread, which: usize) -> Result<Rc<SignalTimer>> {
         _ => Base::Cpu(CpuClock::Process(Rc::downgrade(&thread.process))),
     };
     let slot = &mut thread.process.signals.timers.intervals.borrow_mut()[which];
-    Ok(slot.get_or_insert_with(|| SignalTimer::new(thread, base, None, Some(Info::of_kernel(signal)))).clone())
+    Ok(slot.get_or_insert_with(|| SignalTimer::new(&thread.process, base, None, Some(Info::of_kernel(signal)))).clone())
 }
 
 fn alarm(thread: &Thread, seconds: u32) -> Result<u64> {
@@ -201,7 +216,7 @@ fn timer_create(thread: &Thread, clock: i32, event: Ptr<Notification>, id_out: P
     }
     id_out.write(&id)?;
     let info = (event.how != SIGEV_NONE).then(|| Info::of_timer(event.signal, id, event.value));
-    timers.posix.borrow_mut().insert(id, SignalTimer::new(thread, base, target, info));
+    timers.posix.borrow_mut().insert(id, SignalTimer::new(&thread.process, base, target, info));
     timers.next_id.set(id + 1);
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! The machine's names, size and randomness.
 
-use crate::{entropy, machine, prelude::*, process, sched::clock};
+use crate::{entropy, fs, machine, prelude::*, process, sched::clock};
 use linux_raw_sys::general::{CAP_SYS_ADMIN, GRND_INSECURE, GRND_NONBLOCK, GRND_RANDOM};
 
 pub const CALLS: &[Call] = calls![
@@ -69,7 +69,7 @@ fn sysinfo(_: &Thread, to: Ptr<Summary>) -> Result<()> {
     to.write(&Summary {
         uptime_seconds: (clock::now() - clock::boot_ns()).div_ceil(1_000_000_000),
         total_memory: machine::boot().memory_bytes,
-        free_memory: machine::boot().memory_bytes,
+        free_memory: fs::free_memory_bytes(),
         threads: process::thread_count() as u64,
         unit_bytes: 1,
         ..Summary::new_zeroed()

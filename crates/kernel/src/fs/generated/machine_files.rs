@@ -139,11 +139,16 @@ fn uuid(bits: u128) -> String {
     [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-") + "\n"
 }
 
+/// What is left of the member's memory.
+pub fn free_memory_bytes() -> u64 {
+    let resident: usize = process::all().iter().map(|process| process.recent_memory_bytes().1).sum();
+    Quota::of(Volume::Shm).free_bytes().saturating_sub(resident as u64)
+}
+
 fn memory_info() -> String {
     let quota = Quota::of(Volume::Shm);
-    let resident: usize = process::all().iter().map(|process| process.recent_memory_bytes().1).sum();
     let (total, shared) = (quota.cap_bytes.get(), quota.used_bytes.get());
-    let free = quota.free_bytes().saturating_sub(resident as u64);
+    let free = free_memory_bytes();
     let known = [("MemTotal", total), ("MemFree", free), ("MemAvailable", free), ("Cached", shared), ("Shmem", shared)];
     let none =
         ["Buffers", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty", "Slab", "SReclaimable"];

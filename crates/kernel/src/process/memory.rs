@@ -1,0 +1,46 @@
+//! How much memory a process uses.
+
+use super::Process;
+use crate::{mm::Backing, prelude::*, user::Sink};
+use linux_raw_sys::general::PROT_WRITE;
+use lockstep_platform::map;
+
+impl Process {
+    /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands for 20 ms of CPU time.
+    pub fn recent_memory_bytes(&self) -> (usize, usize) {
+        let Some(space) = self.space() else { return (0, 0) };
+        if self.cpu_ns() >= self.memory_sample.get().1 {
+            let mapped = space.regions().iter().map(|region| region.end - region.start).sum();
+            self.memory_sample.set(((mapped, self.resident_bytes()), self.cpu_ns() + 20_000_000));
+        }
+        self.memory_sample.get().0
+    }
+
+    /// Its private memory that is in use. This takes a host call for each 16 MiB that it may write.
+    pub fn resident_bytes(&self) -> usize {
+        let Some(space) = self.space() else { return 0 };
+        let mut regions = space.regions();
+        regions.retain(|region| region.protection & PROT_WRITE != 0 && !region.shared);
+        regions.retain(|region| !matches!(region.backing, Backing::Base(_)));
+        let mut pages = vec![0; 4096];
+        let mut count = 0;
+        space.visit(|| {
+            for region in &regions {
+                for start in (region.start..region.end).step_by(pages.len() * PAGE) {
+                    let len = pages.len().min((region.end - start) / PAGE);
+                    if map::residency(start, Sink::Kernel(&mut pages[..len])).is_ok() {
+                        count += pages[..len].iter().filter(|&&page| page & 1 != 0).count();
+                    }
+                }
+            }
+        });
+        self.peak_bytes.update(|peak| peak.max(count * PAGE));
+        count * PAGE
+    }
+
+    /// The most resident bytes that any measurement has found, this one included.
+    pub(super) fn peak_resident_bytes(&self) -> usize {
+        self.recent_memory_bytes();
+        self.peak_bytes.get()
+    }
+}
