@@ -10,6 +10,7 @@ use rustix::{
     io::Errno,
     net::{RecvFlags, SendFlags, sockopt},
     process::Pid,
+    thread::{CpuSet, sched_setaffinity},
 };
 use std::{
     fs, io,
@@ -108,6 +109,16 @@ impl Member {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error.into()),
         })
+    }
+
+    /// Lets a parked member's processes use any of these CPUs while `work` runs, and then only `home` again.
+    pub fn roaming<T>(&self, cpus: &CpuSet, home: usize, work: impl FnOnce() -> T) -> T {
+        // This only saves time, so it does no harm to miss a process or to fail.
+        let processes = self.listed(CENSUS_AGE).unwrap_or_default();
+        let moved: Vec<_> = processes.into_iter().filter(|pid| sched_setaffinity(Some(*pid), cpus).is_ok()).collect();
+        let result = work();
+        moved.into_iter().for_each(|pid| _ = confine::pin(Some(pid), home));
+        result
     }
 
     fn listed(&self, max_age: Duration) -> io::Result<Vec<Pid>> {

@@ -10,12 +10,17 @@ use super::{
 };
 use crate::{
     CopySpec, Error, Part, State,
-    cores::Seat,
+    cores::{self, Seat},
     part::{Desk, ForkRequest},
 };
 use lockstep_device::ToGuest;
 use lockstep_record::EventKind;
-use std::{io, os::fd::AsFd};
+use rustix::thread::sched_setaffinity;
+use std::{
+    io,
+    os::fd::AsFd,
+    thread::{self, ScopedJoinHandle},
+};
 
 /// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
 const PRIVATE_SHARE: u64 = 8;
@@ -43,13 +48,21 @@ impl Cluster {
                 self.first_turn(slot)?;
             }
         }
-        let mut copies = Vec::new();
-        for spec in specs {
-            match self.copy(spec)? {
-                Ok(copy) => copies.push(copy),
-                Err(error) => return Ok(Err(Error::Host(format!("the fork failed: {error}")))),
+        let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
+        let mut copies = match specs.iter().map(|spec| self.copy_without_members(spec)).collect::<io::Result<Vec<_>>>()
+        {
+            Ok(copies) => copies,
+            Err(error) => return failed(error),
+        };
+        for copied in self.copy_members(&copies)? {
+            match copied {
+                Ok(members) => {
+                    copies.iter_mut().zip(members).for_each(|((.., copy), member)| copy.members.push(member))
+                }
+                Err(error) => return failed(error),
             }
         }
+        copies.iter_mut().for_each(|(.., copy)| self.hand_down_requests(copy));
         let start = |(part, desk, mut copy): (Part, Desk, Self)| {
             copy.upkeep.commit_by_real_ns = expiry_after(lease_ms);
             spawn(desk, |_| Ok(copy))?;
@@ -84,31 +97,48 @@ impl Cluster {
         Ok(())
     }
 
-    fn copy(&self, spec: CopySpec) -> Flow<io::Result<(Part, Desk, Self)>> {
-        let (part, desk, mut copy) = match self.copy_without_members(&spec) {
-            Ok(made) => made,
-            Err(error) => return Ok(Err(error)),
+    /// For each member, its copy for each of `copies`. The cluster stands still meanwhile, so members are copied side
+    /// by side, on whatever cores are free.
+    fn copy_members(&self, copies: &[(Part, Desk, Self)]) -> Flow<Vec<io::Result<Vec<Member>>>> {
+        let targets: Vec<_> =
+            copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
+        let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
+        let copy_member = |member: &Member| {
+            let mut made = Vec::new();
+            for (warp_page, core, folder) in &targets {
+                let guest = member.guest.fork(warp_page.as_fd(), *core, cancelled).map_err(|why| member.lost(why))?;
+                match guest.and_then(|guest| Ok((guest, member.console.fork(folder)?))) {
+                    Ok((guest, console)) => {
+                        made.push(Member { guest, console, forked: true, model: member.model.clone() })
+                    }
+                    Err(error) => return Ok(Err(error)),
+                }
+            }
+            Flow::Ok(Ok(made))
         };
-        let now_ns = self.barrier.now_ns();
-        for member in &self.members {
-            let guest = member.guest.fork(copy.log.page_file().as_fd(), copy.upkeep.core, &self.mailbox.removed);
-            let guest = guest.map_err(|why| member.lost(why))?;
-            let (guest, console) = match guest.and_then(|guest| Ok((guest, member.console.fork(&spec.folder)?))) {
-                Ok(made) => made,
-                Err(error) => return Ok(Err(error)),
+        // New threads inherit it.
+        sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
+        let copied = thread::scope(|scope| {
+            let workers = self.members.iter().map(|member| {
+                let work = || member.guest.processes.roaming(&all_cores, home, || copy_member(member));
+                thread::Builder::new().name("fork".to_owned()).spawn_scoped(scope, work)
+            });
+            let join = |worker: io::Result<ScopedJoinHandle<_>>| match worker {
+                Ok(worker) => worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                Err(error) => Ok(Err(error)),
             };
-            copy.members.push(Member { guest, console, forked: true, model: member.model.clone() });
-        }
+            workers.collect::<Vec<_>>().into_iter().map(join).collect()
+        });
+        sched_setaffinity(None, &cores::set_of(&[home])).map_err(io::Error::from)?;
+        copied
+    }
+
+    fn hand_down_requests(&self, copy: &mut Self) {
         // Callers stay with the source, so to the copy they have hung up.
         for (id, channel) in &self.callers.channels {
-            copy.members[channel.slot].inbox.push(now_ns, &ToGuest::Close { channel: *id });
+            copy.members[channel.slot].inbox.push(self.barrier.now_ns(), &ToGuest::Close { channel: *id });
         }
         self.stops.of_guests().for_each(|(order, waiter)| copy.ask(order, waiter));
-        if self.plan.part == 0 {
-            let text = spec.branch.map_or("forked".to_owned(), |branch| format!("forked for {}", branch.name));
-            copy.add_event(now_ns, EventKind::Fork, None, text);
-        }
-        Ok(Ok((part, desk, copy)))
     }
 
     fn copy_without_members(&self, spec: &CopySpec) -> io::Result<(Part, Desk, Self)> {
@@ -117,7 +147,7 @@ impl Cluster {
         let (log, loans) = create_log(&self.host, &spec.folder, position)?;
         let mut callers = Callers::default();
         callers.last_id = self.callers.last_id;
-        let copy = Self {
+        let mut copy = Self {
             host: self.host.clone(),
             plan: self.plan.clone(),
             folder: spec.folder.clone(),
@@ -136,6 +166,10 @@ impl Cluster {
             callers,
             upkeep: Upkeep::new(Seat::take(&self.host.0.cores)),
         };
+        if self.plan.part == 0 {
+            let text = spec.branch.as_ref().map_or("forked".to_owned(), |branch| format!("forked for {}", branch.name));
+            copy.add_event(position.now_ns, EventKind::Fork, None, text);
+        }
         Ok((part, desk, copy))
     }
 }
