@@ -3,7 +3,7 @@
 mod support;
 
 use std::os::unix::fs::PermissionsExt;
-use support::Scratch;
+use support::{Farm, Scratch};
 
 /// A verdict member that runs `script.sh`. The keys that follow it are its own.
 const MEMBER: &str = r#"
@@ -112,6 +112,57 @@ fn etcd_keeps_every_acknowledged_write_through_power_losses() {
     let scratch = Scratch::new();
     scratch.write("driver.py", ETCD_DRIVER).run(episode, &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "driver"), "50\n100\n150\n200\n");
+}
+
+#[test]
+fn a_disk_that_cannot_lose_writes_refuses_to_pretend() {
+    let farm = Farm::up(1);
+    farm.write("script.sh", "sleep 1h");
+    let id = farm.start(MEMBER, &["--until", "1s"]);
+    let refusal = farm.lockstep(&["fault", &id, "kill", "m", "lose_unsynced"]);
+    assert!(refusal.code != Some(0) && refusal.stderr.contains("guest_faults = true"), "{refusal:?}");
+}
+
+/// Changes a file at random, flushes it now and then, and prints a digest of what it last flushed.
+const SCRIBBLER: &str = r#"
+import ctypes, hashlib, mmap, os, random
+for seed in range(40):
+    random.seed(seed)
+    fd = os.open(f"/data/{seed}", os.O_RDWR | os.O_CREAT)
+    for step in range(60):
+        size, start = os.fstat(fd).st_size, random.randrange(400_000)
+        length = random.randrange(1, random.choice([100, 10_000, 300_000]))
+        action = random.choice(["write"] * 4 + ["truncate", "punch", "allocate", "store", "flush"]) if step else "flush"
+        if action == "write":
+            os.pwrite(fd, random.randbytes(length), start)
+        elif action == "truncate":
+            os.ftruncate(fd, start)
+        elif action == "punch":
+            assert ctypes.CDLL(None).fallocate(fd, 3, ctypes.c_long(start), ctypes.c_long(length)) == 0
+        elif action == "allocate":
+            os.posix_fallocate(fd, start, length)
+        elif action == "store" and size:
+            with mmap.mmap(fd, size) as view:
+                view[start % size] = step
+        elif action == "flush":
+            os.fsync(fd)
+            digest = hashlib.md5(os.pread(fd, size, 0)).hexdigest()
+    if seed % 2:
+        os.unlink(f"/data/{seed}")
+    os.close(fd)
+    print(f"{digest}  /data/{seed}")
+"#;
+
+#[test]
+fn a_power_loss_leaves_each_file_exactly_as_it_was_last_flushed() {
+    let before = format!("mkdir data; python3 > digests <<'END'{SCRIBBLER}END\nsync digests");
+    assert_eq!(across_restart(true, &before, "md5sum -c digests").matches(": OK").count(), 40);
+}
+
+#[test]
+fn a_removed_file_that_was_never_flushed_frees_its_space_at_once() {
+    let before = "free=$(stat -fc %f /); head -c 9M /dev/zero > brief; rm brief; echo $((free - $(stat -fc %f /)))";
+    assert_eq!(across_restart(true, before, ":"), "0\n");
 }
 
 #[test]

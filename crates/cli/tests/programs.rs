@@ -132,3 +132,23 @@ fn zookeeper_recovers_on_one_host() {
 fn zookeeper_recovers_on_four_hosts() {
     check_example("zookeeper", ["leader-loss", "session-expiry"], FOUR_HOSTS);
 }
+
+#[test]
+fn sentinel_recovers_on_one_host() {
+    check_example("sentinel", ["failover", "power-blip"], &[]);
+}
+
+#[test]
+fn sentinel_recovers_on_four_hosts() {
+    check_example("sentinel", ["failover", "power-blip"], FOUR_HOSTS);
+}
+
+#[test]
+fn patroni_promotes_a_replica_on_one_host() {
+    check_example("patroni", ["cut-off", "power-loss"], &[]);
+}
+
+#[test]
+fn patroni_promotes_a_replica_on_four_hosts() {
+    check_example("patroni", ["cut-off", "power-loss"], FOUR_HOSTS);
+}

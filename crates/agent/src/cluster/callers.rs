@@ -160,7 +160,17 @@ impl Cluster {
     }
 
     pub(super) fn check_fault(&self, action: &lockstep_episode::Action) -> Result<(), Error> {
-        action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))
+        use lockstep_episode::Action::{Kill, Restart};
+        action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))?;
+        match *action {
+            Kill { member, lose_unsynced: true } | Restart { member, lose_unsynced: true }
+                if !self.plan.episode.may_lose_unsynced(member) =>
+            {
+                let fix = "set `guest_faults = true` in the episode, so that every disk does";
+                Err(Error::Refused(format!("this member's disk does not track unflushed writes; {fix}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn release(&mut self, lease: u64) -> Option<()> {

@@ -218,8 +218,7 @@ impl Cluster {
             disk_bytes: spec.disk_bytes,
             branch: self.course.branch.clone().unwrap_or_default(),
             guest_faults: episode.guest_faults,
-            // A guest or a caller can ask for any fault, and only an episode with no verdict member must have a caller.
-            track_unsynced: episode.guest_faults || !episode.has_verdict() || episode.loses_unsynced(index),
+            track_unsynced: episode.may_lose_unsynced(index),
             strace: spec.strace,
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));

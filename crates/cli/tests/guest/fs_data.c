@@ -110,6 +110,9 @@ static void seals(void) {
     FAILS(write(fd, "d", 1), EPERM);
     FAILS(ftruncate(fd, 1), EPERM);
     EQ(pwrite(fd, "A", 1, 0), 1);
+    char *shared = OK(mmap(NULL, 3, PROT_WRITE, MAP_SHARED, fd, 0));
+    FAILS(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE), EBUSY);
+    OK(munmap(shared, 3));
     OK(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE));
     FAILS(pwrite(fd, "a", 1, 0), EPERM);
     FAILS(mmap(NULL, 3, PROT_WRITE, MAP_SHARED, fd, 0), EPERM);

@@ -30,7 +30,7 @@ pub struct Handle {
 pub fn flush(inode: &Rc<Inode>) -> Result<()> {
     if inode.volume == Volume::Disk {
         machine::flush_disk()?;
-        durability::commit(inode);
+        durability::commit(inode)?;
     }
     Ok(())
 }
@@ -56,6 +56,7 @@ pub fn note_modified(inode: &Rc<Inode>) {
 
 impl Handle {
     pub fn new(inode: Rc<Inode>) -> Rc<Self> {
+        inode.regular().inspect(|file| file.opens.update(|opens| opens + 1));
         Rc::new(Self { inode, position: Cell::new(0), text: RefCell::default(), entries: RefCell::default() })
     }
 
@@ -103,6 +104,13 @@ impl Handle {
             flush(&self.inode)?;
         }
         Ok(written)
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.inode.regular().inspect(|file| file.opens.update(|opens| opens - 1));
+        durability::trim(&self.inode);
     }
 }
 

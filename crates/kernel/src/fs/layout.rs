@@ -88,7 +88,7 @@ pub fn power_off(lose_unsynced: bool) {
     if lose_unsynced {
         durability::roll_back()
     } else {
-        durability::commit_all()
+        durability::commit_all().expect("only a mapped file can fail, and none is left")
     }
     for (folder, name) in [(&tree().root, "run"), (&tree().dev, "shm")] {
         folder.set_entry(&name.as_bytes().into(), None).into_iter().for_each(Inode::dismantle);

@@ -21,7 +21,10 @@ mod walk;
 
 pub use access::Credentials;
 pub use anchor::{Anchor, descriptor_closed, path_of};
-pub use calls::{contents::sync_mapped, open::open_memory_file};
+pub use calls::{
+    contents::{expect_stores, sync_mapped},
+    open::open_memory_file,
+};
 pub use context::Context;
 pub use generated::machine_files::free_memory_bytes;
 pub use layout::{power_off, power_on};

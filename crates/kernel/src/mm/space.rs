@@ -228,10 +228,8 @@ impl AddressSpace {
         if protection & PROT_WRITE != 0 && parts.iter().any(|part| !part.may_write) {
             return Err(Errno::EACCES);
         }
+        parts.iter().try_for_each(|part| note_sharing(part, protection))?;
         map::protect(range.start, range.len(), protection)?;
-        for extent in parts.iter().filter_map(Region::shared_extent) {
-            extent.note_mapping(protection & PROT_WRITE != 0);
-        }
         parts.into_iter().for_each(|part| self.record(Region { protection, ..part }));
         Ok(())
     }
@@ -254,6 +252,13 @@ fn return_to_own_space() {
     }
 }
 
+/// Warns a shared region's extent and file, since the kernel will not see what is stored through it.
+fn note_sharing(region: &Region, protection: u32) -> Result<()> {
+    let (Some(extent), writable) = (region.shared_extent(), protection & PROT_WRITE != 0) else { return Ok(()) };
+    extent.note_mapping(writable);
+    region.file.as_deref().filter(|_| writable).map_or(Ok(()), crate::fs::expect_stores)
+}
+
 /// Gives a region fresh pages from its backing.
 pub(super) fn map_on_host(region: &Region) -> Result<()> {
     let (start, len) = (region.start, region.bytes());
@@ -261,7 +266,7 @@ pub(super) fn map_on_host(region: &Region) -> Result<()> {
         Backing::Zero => Pages::Zero,
         Backing::Base(file) => Pages::Base(file, region.offset),
         Backing::Extent(extent) if region.shared => {
-            extent.note_mapping(region.protection & PROT_WRITE != 0);
+            note_sharing(region, region.protection)?;
             Pages::Store(extent.locate(region.offset, len).map_err(|_| Errno::ENOMEM)?)
         }
         Backing::Extent(extent) => return copy_privately(extent, region),

@@ -97,8 +97,14 @@ pub fn sync_mapped(open: &OpenFile) -> Result<()> {
     open.anchor.get().map_or(Ok(()), |anchor| flush(&anchor.inode))
 }
 
+/// Called before a shared mapping of a file becomes writable.
+pub fn expect_stores(open: &OpenFile) -> Result<()> {
+    let Some(inode) = open.anchor.get().map(|anchor| &anchor.inode) else { return Ok(()) };
+    inode.regular().map_or(Ok(()), |file| file.expect_stores(inode))
+}
+
 fn sync(_: &Thread) -> Result<()> {
-    machine::flush_disk().map(|()| durability::commit_all())
+    machine::flush_disk().and_then(|()| durability::commit_all())
 }
 
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
@@ -131,11 +137,13 @@ fn readahead(thread: &Thread, fd: i32) -> Result<()> {
 /// `F_GET_SEALS` and `F_ADD_SEALS`.
 pub fn seal_command(open: &Rc<OpenFile>, command: u32, seals: u32) -> Result {
     let inode = inode_of(open);
-    let held = &inode.regular().filter(|_| inode.volume != Volume::Disk).ok_or(Errno::EINVAL)?.seals;
+    let file = inode.regular().filter(|_| inode.volume != Volume::Disk).ok_or(Errno::EINVAL)?;
+    let held = &file.seals;
     match command {
         F_GET_SEALS => return Ok(held.get() as usize),
         _ if seals & !SEALS != 0 => return Err(Errno::EINVAL),
         _ if !open.is_writable() || held.get() & F_SEAL_SEAL != 0 => return Err(Errno::EPERM),
+        _ if seals & F_SEAL_WRITE != 0 && file.may_be_stored_to() => return Err(Errno::EBUSY),
         _ => held.set(held.get() | seals),
     }
     Ok(0)

@@ -28,17 +28,24 @@ pub(super) fn enlist(inode: &Rc<Inode>) -> bool {
 }
 
 /// Makes an inode's contents and name durable.
-pub fn commit(inode: &Rc<Inode>) {
+pub fn commit(inode: &Rc<Inode>) -> Result<()> {
     journal::commit(inode);
-    if inode.regular().is_some_and(|file| file.commit()) {
-        DIRTY.borrow_mut().remove(&inode.number);
-    }
+    let was_dirty = DIRTY.borrow_mut().remove(&inode.number).is_some();
+    inode.regular().filter(|_| was_dirty).map_or(Ok(()), |file| file.commit(inode))
 }
 
-pub fn commit_all() {
+pub fn commit_all() -> Result<()> {
     journal::commit_all();
     let dirty = DIRTY.borrow().clone();
-    dirty.values().filter_map(Weak::upgrade).for_each(|inode| commit(&inode));
+    dirty.values().filter_map(Weak::upgrade).try_for_each(|inode| commit(&inode))
+}
+
+/// A file with no name that nobody has open can only come back by a power loss,
+/// so it need not keep what that would take from it. This frees temporary files at once.
+pub fn trim(inode: &Inode) {
+    if let Some(file) = inode.regular().filter(|file| inode.attributes().links == 0 && file.opens.get() == 0) {
+        file.roll_back();
+    }
 }
 
 /// Puts the disk back to what was flushed. No process is left by now.

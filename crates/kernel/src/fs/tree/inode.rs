@@ -1,6 +1,6 @@
 //! The inode: one file, folder, link or device, whatever names it has.
 
-use super::{Directory, Regular};
+use super::{Directory, Regular, journal::Journaled};
 use crate::fs::{generated::Text, inotify::Watches, locks::Locks};
 use crate::{
     file::{OpenFile, Stat, new_inode_number},
@@ -90,6 +90,7 @@ pub struct Inode {
     /// The folder and name under which it was last linked or looked up.
     place: RefCell<Option<(Rc<Inode>, Name)>>,
     extras: OnceCell<Box<Extras>>,
+    pub(super) journaled: Journaled,
 }
 
 impl Inode {
@@ -99,7 +100,15 @@ impl Inode {
 
     pub fn numbered(number: u64, volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
         let attributes = Cell::new(attributes);
-        Rc::new(Self { number, volume, body, attributes, place: RefCell::default(), extras: OnceCell::new() })
+        Rc::new(Self {
+            number,
+            volume,
+            body,
+            attributes,
+            place: RefCell::default(),
+            extras: OnceCell::new(),
+            journaled: Journaled::default(),
+        })
     }
 
     /// Generated inodes are made anew at each lookup, so pointers do not tell.

@@ -18,6 +18,13 @@ pub struct Assignment<'a> {
     pub inode: Option<&'a Rc<Inode>>,
 }
 
+/// What the journal may hold about one inode, so that most flushes need not read it.
+#[derive(Default)]
+pub(super) struct Journaled {
+    name: Cell<bool>,
+    entries: Cell<bool>,
+}
+
 struct Step {
     folder: Rc<Inode>,
     name: Name,
@@ -33,6 +40,8 @@ pub fn apply(assignments: &[Assignment]) {
     let step = |&Assignment { folder, name, inode }: &Assignment| {
         let before = folder.set_entry(name, inode);
         folder.touch();
+        folder.journaled.entries.set(true);
+        inode.inspect(|inode| inode.journaled.name.set(true));
         for inode in before.iter().chain(inode) {
             inode.change(|_| ());
         }
@@ -40,6 +49,7 @@ pub fn apply(assignments: &[Assignment]) {
     };
     let change: Vec<Step> = assignments.iter().map(step).collect();
     if durability::is_tracked() && change.iter().any(|step| step.folder.volume == Volume::Disk) {
+        change.iter().filter_map(|step| step.before.as_deref()).for_each(durability::trim);
         let mut unflushed = UNFLUSHED.borrow_mut();
         if unflushed.len() == MAX_CHANGES {
             unflushed.pop_front();
@@ -51,7 +61,8 @@ pub fn apply(assignments: &[Assignment]) {
 /// Makes durable the changes that a flush of `flushed` covers, with the earlier ones that they build on.
 pub fn commit(flushed: &Rc<Inode>) {
     let mut unflushed = UNFLUSHED.borrow_mut();
-    if unflushed.is_empty() {
+    let new_names = flushed.ancestry().filter(|inode| inode.journaled.name.take()).count();
+    if !flushed.journaled.entries.take() && new_names == 0 {
         return;
     }
     let mut inodes: BTreeSet<u64> = flushed.ancestry().map(|inode| inode.number).collect();

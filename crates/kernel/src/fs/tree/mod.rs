@@ -11,6 +11,7 @@ pub mod journal;
 mod lower;
 mod quota;
 mod regular;
+mod version;
 
 pub use directory::{Directory, Generator, Listed};
 pub use inode::{Attributes, Body, Inode, Name, Volume, now_ns};

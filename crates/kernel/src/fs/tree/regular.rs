@@ -1,6 +1,9 @@
 //! The contents of a regular file.
 
-use super::{Inode, Quota, Volume, durability};
+use super::{
+    Inode, Quota, Volume, durability,
+    version::{Bytes, Undo, Version},
+};
 use crate::{
     mm::{Backing, Extent},
     prelude::*,
@@ -8,101 +11,18 @@ use crate::{
 use core::ops::Range;
 use linux_raw_sys::general::{F_SEAL_FUTURE_WRITE, F_SEAL_GROW, F_SEAL_SEAL, F_SEAL_SHRINK, F_SEAL_WRITE};
 use lockstep_platform::base::BaseFile;
-use rangemap::RangeSet;
-
-const EVERYTHING: Range<u64> = 0..Extent::BYTES;
-const COPY_CHUNK_BYTES: u64 = 128 * 1024;
-
-#[derive(Clone, Default)]
-enum Bytes {
-    #[default]
-    Zero,
-    Base(Rc<BaseFile>),
-    Own(Rc<Extent>),
-}
-
-#[derive(Clone, Default)]
-struct Version {
-    bytes: Bytes,
-    size: u64,
-    /// The whole pages that count against the cap. Those that were only reserved take no memory.
-    allocated: RangeSet<u64>,
-}
-
-/// What a power loss would leave of a file.
-struct Flushed {
-    version: Version,
-    changed_since: RangeSet<u64>,
-}
 
 pub struct Regular {
     live: RefCell<Version>,
-    flushed: RefCell<Option<Box<Flushed>>>,
+    /// Set while a power loss could take changes away.
+    undo: RefCell<Option<Box<Undo>>>,
     quota: &'static Quota,
     charged_bytes: Cell<u64>,
+    /// How many open file descriptions it has.
+    pub opens: Cell<u32>,
     pub seals: Cell<u32>,
     /// It was made with `O_TMPFILE`, and may yet be given a name.
     pub linkable: Cell<bool>,
-}
-
-impl Bytes {
-    fn read(&self, offset: u64, most: usize, to: &mut Writer) -> Result {
-        match self {
-            Self::Zero => to.write_zeroes(most),
-            Self::Base(file) => to.fill_with(most, |sink, moved| Ok(file.read(offset + moved as u64, sink)?)),
-            Self::Own(extent) => extent.read(offset, most, to),
-        }
-    }
-}
-
-impl Version {
-    /// The first run of data that ends after `offset`, from `offset` on.
-    fn next_data(&self, offset: u64) -> Option<Range<u64>> {
-        let data = match &self.bytes {
-            Bytes::Zero => None,
-            Bytes::Base(_) => Some(offset..self.size),
-            Bytes::Own(extent) => extent.next_data(offset),
-        }?;
-        Some(data.start..data.end.min(self.size)).filter(|data| !data.is_empty())
-    }
-
-    /// Makes a range of `extent` the same as this version, holes and all.
-    fn copy_to(&self, extent: &Extent, range: Range<u64>) -> Result<()> {
-        extent.discard(range.clone());
-        let mut offset = range.start;
-        while let Some(data) = self.next_data(offset).filter(|data| data.start < range.end) {
-            offset = data.end.min(range.end);
-            for start in (data.start..offset).step_by(COPY_CHUNK_BYTES as usize) {
-                let mut chunk = vec![0; (offset - start).min(COPY_CHUNK_BYTES) as usize];
-                let len = self.bytes.read(start, chunk.len(), &mut Writer::kernel(&mut chunk))?;
-                extent.write(start, len, &mut Reader::kernel(&chunk))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn was_mapped_for_writing(&self) -> bool {
-        matches!(&self.bytes, Bytes::Own(extent) if extent.was_mapped_for_writing())
-    }
-
-    /// Becomes a copy of `source`, given where the two may differ.
-    fn mirror(&mut self, source: &Self, changed: &RangeSet<u64>) -> Result<()> {
-        match (&self.bytes, &source.bytes) {
-            (Bytes::Own(extent), Bytes::Own(_))
-                if !self.was_mapped_for_writing() && !source.was_mapped_for_writing() =>
-            {
-                changed.iter().try_for_each(|range| source.copy_to(extent, range.clone()))?;
-            }
-            (_, Bytes::Own(_)) => {
-                let extent = Extent::new()?;
-                source.copy_to(&extent, EVERYTHING)?;
-                self.bytes = Bytes::Own(extent);
-            }
-            (_, unwritten) => self.bytes = unwritten.clone(),
-        }
-        (self.size, self.allocated) = (source.size, source.allocated.clone());
-        Ok(())
-    }
 }
 
 fn pages_around(range: &Range<u64>) -> Range<u64> {
@@ -113,9 +33,10 @@ impl Regular {
     pub fn empty(volume: Volume) -> Self {
         Self {
             live: RefCell::default(),
-            flushed: RefCell::default(),
+            undo: RefCell::default(),
             quota: Quota::of(volume),
             charged_bytes: Cell::new(0),
+            opens: Cell::new(0),
             seals: Cell::new(F_SEAL_SEAL),
             linkable: Cell::new(false),
         }
@@ -134,7 +55,8 @@ impl Regular {
     pub fn occupied_bytes(&self) -> u64 {
         let live = self.live.borrow();
         // Stores through a mapping are unseen, and archivers take a file with no blocks for one hole.
-        let unseen = live.was_mapped_for_writing() || matches!(live.bytes, Bytes::Base(_));
+        let unseen = live.bytes.extent().is_some_and(|extent| extent.was_mapped_for_writing())
+            || matches!(live.bytes, Bytes::Base(_));
         self.charged_bytes.get().max(if unseen { live.size.next_multiple_of(PAGE as u64) } else { 0 })
     }
 
@@ -147,7 +69,7 @@ impl Regular {
     }
 
     pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
-        self.live.borrow().next_data(offset)
+        self.live.borrow().bytes.next_data(offset..self.size())
     }
 
     /// Writes up to `most` bytes, or nothing if the disk has no room for them all.
@@ -211,25 +133,27 @@ impl Regular {
 
     /// Gets ready to change a range. A base file is copied up, as far as `keep_bytes`.
     fn own(&self, inode: &Rc<Inode>, keep_bytes: u64, changing: Range<u64>) -> Result<Rc<Extent>> {
-        if durability::enlist(inode) {
-            let mut flushed = self.flushed.borrow_mut();
-            if flushed.is_none() {
-                let mut version = Version::default();
-                version.mirror(&self.live.borrow(), &RangeSet::new())?;
-                *flushed = Some(Box::new(Flushed { version, changed_since: RangeSet::new() }));
-            }
-            if let Some(flushed) = flushed.as_mut().filter(|_| !changing.is_empty()) {
-                flushed.changed_since.insert(changing);
-            }
-        }
+        self.prepare_undo(inode, changing)?;
         if let Bytes::Own(extent) = &self.live.borrow().bytes {
             return Ok(extent.clone());
         }
         let (extent, kept) = (Extent::new()?, 0..self.size().min(keep_bytes));
         self.reserve(&kept)?;
-        self.live.borrow().copy_to(&extent, kept)?;
+        self.live.borrow().bytes.copy_to(&extent, kept)?;
         self.live.borrow_mut().bytes = Bytes::Own(extent.clone());
         Ok(extent)
+    }
+
+    fn prepare_undo(&self, inode: &Rc<Inode>, changing: Range<u64>) -> Result<()> {
+        if !durability::enlist(inode) {
+            return Ok(());
+        }
+        self.undo.borrow_mut().get_or_insert_with(|| Undo::new(self.live.borrow().clone())).save(changing)
+    }
+
+    /// Gets ready for stores through a mapping, which may change any byte unseen.
+    pub fn expect_stores(&self, inode: &Rc<Inode>) -> Result<()> {
+        self.prepare_undo(inode, 0..Extent::BYTES)
     }
 
     /// Before the file grows to `end`, forgets what a mapping stored past its old end.
@@ -270,20 +194,21 @@ impl Regular {
         self.quota.used_bytes.update(|used| used - before + bytes);
     }
 
-    /// Makes the contents durable. Says whether they can change again only through this type, with no mapping left.
-    pub(super) fn commit(&self) -> bool {
+    /// Makes the contents durable.
+    pub(super) fn commit(&self, inode: &Rc<Inode>) -> Result<()> {
+        drop(self.undo.take());
+        if self.may_be_stored_to() { self.expect_stores(inode) } else { Ok(()) }
+    }
+
+    /// Whether a mapping is left, and one has been writable.
+    pub fn may_be_stored_to(&self) -> bool {
         let live = self.live.borrow();
-        if let Some(flushed) = self.flushed.borrow_mut().as_mut() {
-            let changed = core::mem::take(&mut flushed.changed_since);
-            flushed.version.mirror(&live, &changed).expect("the store has room for a flushed copy");
-        }
-        !matches!(&live.bytes, Bytes::Own(extent) if Rc::strong_count(extent) > 1)
+        live.bytes.extent().is_some_and(|extent| extent.was_mapped_for_writing() && Rc::strong_count(extent) > 1)
     }
 
     pub(super) fn roll_back(&self) {
-        if let Some(flushed) = self.flushed.borrow_mut().as_mut() {
-            let changed = core::mem::take(&mut flushed.changed_since);
-            self.live.borrow_mut().mirror(&flushed.version, &changed).expect("the store has room for a restored copy");
+        if let Some(undo) = self.undo.take() {
+            self.live.replace(undo.restore().expect("the memory file takes back what it held"));
             self.recount();
         }
     }
