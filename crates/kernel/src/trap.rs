@@ -14,6 +14,7 @@ const CALLS_PER_READING: u32 = 32;
 pub const CYCLES_PER_NS: u64 = 1;
 
 static CALLS_SINCE_READING: Global<Cell<u32>> = Global::new(Cell::new(0));
+static QUICK_CALLS: Global<Cell<usize>> = Global::new(Cell::new(0));
 /// A host timer had to end a slice since the guest was last idle, so exact alarms are worth their cost.
 static COMPUTING: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -44,7 +45,7 @@ pub fn run(context: &mut UserContext) -> Event {
             }
             CALLS_SINCE_READING.set((CALLS_SINCE_READING.get() + 1) % CALLS_PER_READING);
             if CALLS_SINCE_READING.get() == 0 {
-                rdtsc::note_calls(CALLS_PER_READING as usize);
+                rdtsc::note_calls(CALLS_PER_READING as usize + QUICK_CALLS.take());
                 clock::now();
             }
             Event::Call
@@ -62,6 +63,16 @@ pub fn run(context: &mut UserContext) -> Event {
             Event::Interrupted
         }
         Trap::Fault(fault) => Event::Fault(fault),
+    }
+}
+
+/// Serves a vDSO call on the program's own stack, with no trap. A negative result asks for the usual way.
+#[inline]
+pub fn quick_call(number: u32, first: usize, second: usize) -> isize {
+    QUICK_CALLS.update(|count| count + 1);
+    match crate::time::read_clock(number, first, second) {
+        Ok(result) if !clock::must_reschedule() => result as isize,
+        _ => -1,
     }
 }
 

@@ -19,10 +19,16 @@ const HOST_USER_END: usize = 0x7fff_ffff_f000;
 #[global_allocator]
 static HEAP: Talck<AssumeUnlockable, ErrOnOom> = Talc::new(ErrOnOom).lock();
 
-/// Names the kernel's main function and its panic handler.
+/// Names the kernel's main function, its panic handler, and what serves the vDSO without a trap.
+/// That last one runs between a program's instructions, so it must not block, allocate or borrow.
 #[macro_export]
 macro_rules! entry {
-    ($main:path, $panicked:path) => {
+    ($main:path, $panicked:path, $quick_call:path) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn lockstep_kernel_quick_call(number: u32, first: usize, second: usize) -> isize {
+            $quick_call(number, first, second)
+        }
+
         #[unsafe(no_mangle)]
         extern "C" fn lockstep_kernel_main() -> ! {
             $main()

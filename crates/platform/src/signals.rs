@@ -71,12 +71,19 @@ pub(crate) fn arm_dispatch() -> Result<()> {
 extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     let at = frame.registers.rip as usize;
     if layout::text().contains(&at) {
-        if signal != timer::SIGNAL {
-            let recovery = user::recovery_for(at);
-            let recovery = recovery.unwrap_or_else(|| panic!("signal {signal} at {at:#x}, on {:#x}", info.address));
-            frame.registers.rip = recovery as u64;
+        if signal == timer::SIGNAL {
+            return;
         }
-        return;
+        if let Some(recovery) = user::recovery_for(at) {
+            frame.registers.rip = recovery as u64;
+            return;
+        }
+        // The vDSO runs on a program's stack, and if that overflows the fault is the program's.
+        assert!(
+            (frame.registers.rsp as usize) < layout::GUEST_END,
+            "signal {signal} at {at:#x}, on {:#x}",
+            info.address
+        );
     }
     let fault = |signal, code| {
         let (trap_number, error_code) = (frame.trap_number, frame.error_code);

@@ -1,4 +1,5 @@
-//! The vDSO that programs get: a small ELF library whose functions enter the kernel directly.
+//! The vDSO that programs get: a small ELF library whose functions call the kernel directly.
+//! Each first tries to be served on its caller's stack, and failing that traps like a system call.
 //!
 //! It has one load segment, since glibc ignores a vDSO with two, and symbol versions, since Go crashes without them.
 
@@ -48,7 +49,7 @@ lockstep_vdso:
     .long .Lname_\name - .Lstrings
     .byte 0x12, 0
     .short 1
-    .quad .Lcode_\name - lockstep_vdso, 18
+    .quad .Lcode_\name - lockstep_vdso, 48
     .endr
 .Lstrings:
     .byte 0
@@ -61,6 +62,11 @@ lockstep_vdso:
     .macro vdso_call name, number
     .balign 32
 .Lcode_\name:
+    push rdi; push rsi; push rax
+    mov rdx, rsi; mov rsi, rdi; mov edi, \number
+    call lockstep_kernel_quick_call
+    pop rsi; pop rsi; pop rdi
+    test rax, rax; jns 2f
     mov eax, \number
     lea rcx, [rip + 2f]
     jmp {entry}

@@ -70,7 +70,7 @@ pub fn ended_child() -> Option<Pid> {
     }
 }
 
-/// Stops this process from preempting the one that wakes it.
+/// Stops this thread from preempting the one that wakes it.
 pub fn schedule_as_batch() -> io::Result<()> {
     let priority = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call only reads `priority`, which outlives it.

@@ -32,6 +32,9 @@ const ENTER_BYTES: usize = 20;
 /// Sites that trapped lately, and how often. A collision only delays a patch.
 static TRAPS: Global<[Cell<(usize, u32)>; 61]> = Global::new([const { Cell::new((0, 0)) }; 61]);
 
+/// For each last byte of an address, whether some `int3` was put at such an address. It spares most returns a look at the code.
+static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::new(false) }; 256]);
+
 /// Counts a call that came by signal, and patches its site if it is busy.
 pub(crate) fn note_dispatched_call(registers: &Registers) {
     let site = (registers.rip as usize).wrapping_sub(2);
@@ -60,6 +63,7 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
         let stub = allocate_stub(space, site)?;
         let back = jump(stub + ENTER_BYTES + 6, after + 6);
         Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
+        MAY_BE_DISPLACED[after % 256].set(true);
         (site, [&HOP_OVER_INT3, &jump(site + 3, stub)[..]].concat())
     } else {
         return Ok(());
@@ -129,6 +133,9 @@ impl AddressSpace {
 /// If `address` is the `int3` of a patched site, where the instruction that stood there is now.
 #[inline]
 pub(crate) fn displaced_instruction(address: u64) -> Option<u64> {
+    if !MAY_BE_DISPLACED[address as usize % 256].get() {
+        return None;
+    }
     let site = Ptr::<[u8; 8]>::new((address as usize).wrapping_sub(2));
     let [0xeb, 0x01, 0xcc, JMP, offset @ ..] = site.read().ok()? else { return None };
     let stub = (site.address + 8).wrapping_add_signed(i32::from_le_bytes(offset) as isize);

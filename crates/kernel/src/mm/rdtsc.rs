@@ -27,7 +27,8 @@ const LEAST_CALLS: usize = 2048;
 const CHUNK_BYTES: usize = 16 << 10;
 const MAX_INSTRUCTION_BYTES: usize = 15;
 /// Decoding that starts at a wrong byte falls into step within a few instructions.
-const RUN_UP_BYTES: usize = 96;
+/// The shorter run-ups are for code that has an instruction which the decoder does not know.
+const RUN_UP_BYTES: [usize; 3] = [80, 56, 32];
 const NEIGHBOUR_BYTES: usize = 32;
 const MAX_SITES: usize = 256;
 
@@ -87,7 +88,7 @@ pub(crate) fn note_calls(count: usize) {
     let space = AddressSpace::current();
     let mut guard = space.rdtsc.borrow_mut();
     guard.calls += count;
-    if guard.lifted || !guard.calls.is_multiple_of(LEAST_CALLS) {
+    if guard.lifted || guard.calls % LEAST_CALLS >= count {
         return;
     }
     let is_stub = |region: &Region| space.holds_only_stubs(region);
@@ -141,9 +142,12 @@ fn find_candidates(code: Range<usize>) -> Result<Vec<(usize, usize)>> {
 
 /// False only if some run-up decodes, and each that does finds the bytes inside another instruction.
 fn may_be_instruction(site: usize, code_start: usize) -> bool {
-    let first = site.saturating_sub(RUN_UP_BYTES).max(code_start);
-    let verdicts = (first..=site.min(first + MAX_INSTRUCTION_BYTES)).filter_map(|start| leads_to_rdtsc(start, site));
-    verdicts.reduce(|one, other| one || other).unwrap_or(true)
+    let verdict = |run_up: &usize| {
+        let first = site.saturating_sub(*run_up).max(code_start);
+        let starts = first..=site.min(first + MAX_INSTRUCTION_BYTES);
+        starts.filter_map(|start| leads_to_rdtsc(start, site)).reduce(|one, other| one || other)
+    };
+    RUN_UP_BYTES.iter().find_map(verdict).unwrap_or(true)
 }
 
 /// Decodes from `start`, and says whether the instruction over `site` reads the counter.

@@ -1,5 +1,7 @@
 //! Reading the clocks. None can be set, since all members share one date.
 
+#![allow(non_upper_case_globals)]
+
 use super::{Timespec, Timeval};
 use crate::{
     machine,
@@ -8,15 +10,16 @@ use crate::{
     sched::{NEVER, clock},
 };
 use linux_raw_sys::general::{
-    CLOCK_BOOTTIME, CLOCK_BOOTTIME_ALARM, CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME,
-    CLOCK_REALTIME_ALARM, CLOCK_REALTIME_COARSE, CLOCK_TAI,
+    __NR_clock_gettime, __NR_gettimeofday, __NR_time, CLOCK_BOOTTIME, CLOCK_BOOTTIME_ALARM, CLOCK_MONOTONIC,
+    CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, CLOCK_REALTIME_ALARM, CLOCK_REALTIME_COARSE,
+    CLOCK_TAI,
 };
 
 pub const CALLS: &[Call] = calls![
     __NR_clock_gettime => clock_gettime,
     __NR_clock_getres => clock_getres,
-    __NR_gettimeofday => gettimeofday,
-    __NR_time => time,
+    __NR_gettimeofday => |_: &Thread, to, zone| gettimeofday(to, zone),
+    __NR_time => |_: &Thread, to| time(to),
     __NR_clock_settime => clock_settime,
     __NR_settimeofday => settimeofday,
     __NR_adjtimex => adjtimex,
@@ -77,12 +80,23 @@ fn clock_getres(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
     to.write_optional(&Timespec::from_ns(1))
 }
 
-fn gettimeofday(_: &Thread, to: Ptr<Timeval>, zone: Ptr<[i32; 2]>) -> Result<()> {
+/// The calls that need nothing but the clock, so that they can run outside any trap.
+#[inline]
+pub(crate) fn read_clock(number: u32, first: usize, second: usize) -> Result {
+    match (number, Clock::from_id(first as i32)) {
+        (__NR_clock_gettime, Some(clock)) => Ptr::new(second).write(&Timespec::from_ns(clock.now_ns())).map(|()| 0),
+        (__NR_gettimeofday, _) => gettimeofday(Ptr::new(first), Ptr::new(second)).map(|()| 0),
+        (__NR_time, _) => time(Ptr::new(first)).map(|seconds| seconds as usize),
+        _ => Err(Errno::ENOSYS),
+    }
+}
+
+fn gettimeofday(to: Ptr<Timeval>, zone: Ptr<[i32; 2]>) -> Result<()> {
     to.write_optional(&Timeval::from_ns(Clock::Real.now_ns()))?;
     zone.write_optional(&[0; 2])
 }
 
-fn time(_: &Thread, to: Ptr<i64>) -> Result<i64> {
+fn time(to: Ptr<i64>) -> Result<i64> {
     let seconds = Timespec::from_ns(Clock::Real.now_ns()).seconds;
     to.write_optional(&seconds).map(|()| seconds)
 }
