@@ -78,11 +78,17 @@ struct SlackGain {
 }
 
 impl SlackGain {
-    /// With slack, each warp covers at least that much, so shorter ones join up. A warp that goes saves its pause;
-    /// what it saves of the programs' own work depends on them, and is left out.
+    /// A slack warp goes to the last timer that is armed within the slack. So at best, warps shorter than the slack
+    /// join up into ones of that length. But the most frequent timer is only absorbed while another is in reach.
+    ///
+    /// A warp that goes saves its pause. What it saves of the programs' own work depends on them, and is left out.
     fn estimate(record: &Record, slack_ns: u64) -> Self {
         let kept = |(gap_ns, count): (u64, u64)| count as f64 * (gap_ns as f64 / slack_ns as f64).min(1.0);
-        let warps = (record.gaps.buckets().map(kept).sum::<f64>().ceil() as u64).min(record.warps);
+        let joined: f64 = record.gaps.buckets().map(kept).sum();
+        let owners = record.members.iter().flat_map(|member| member.wakeups.values());
+        let most = owners.map(|owner| owner.count).max().unwrap_or(0).min(record.warps);
+        let in_reach = (record.warps - most) as f64 * slack_ns as f64 / record.clock_ns.max(1) as f64;
+        let warps = (joined.max(most as f64 * (1.0 - in_reach)).ceil() as u64).min(record.warps);
         Self { slack_ns, warps, saved_ns: (record.warps - warps).saturating_mul(record.pauses.quantile_ns(0.5)) }
     }
 }
@@ -115,7 +121,7 @@ impl<'a> Explanation<'a> {
             pause_us: (&record.pauses).into(),
             declined: record.declined,
             members: members.sorted_by_key(|member| Reverse(member.busy_ns)).collect(),
-            timers: timers.sorted_by_key(|timer| Reverse(timer.wakeups)).collect(),
+            timers: timers.sorted_by_key(|timer| Reverse((timer.wakeups, timer.busy_ns))).collect(),
             slack: SLACKS_NS.map(|slack_ns| SlackGain::estimate(record, slack_ns)).into(),
         }
     }
@@ -147,11 +153,12 @@ impl<'a> Explanation<'a> {
             members,
         )?;
         let timers = self.timers.iter().map(|timer| {
-            let (every, busy) = (nanoseconds(self.cluster_ns / timer.wakeups.max(1)), nanoseconds(timer.busy_ns));
+            let every = self.cluster_ns.checked_div(timer.wakeups).map_or("-".to_owned(), nanoseconds);
+            let busy = nanoseconds(timer.busy_ns);
             let owner = harmless(timer.owner).replace('\t', " ");
             format!("{}\t{owner}\t{}\t{every}\t{busy}", timer.member, HumanCount(timer.wakeups))
         });
-        section(out, "Threads and timers that woke it", "MEMBER\tOWNER\tWAKE-UPS\tEVERY\tBUSY", timers)
+        section(out, "Threads and timers, by how often they woke it", "MEMBER\tOWNER\tWAKE-UPS\tEVERY\tBUSY", timers)
     }
 
     fn write_warps(&self, out: &mut fmt::Formatter) -> fmt::Result {

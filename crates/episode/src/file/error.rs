@@ -131,7 +131,7 @@ fn advise(message: &str) -> (String, String) {
     } else if let Some((problem, help)) = message.rsplit_once("; ") {
         (problem.to_owned(), help.to_owned())
     } else {
-        (message.to_owned(), "check the TOML syntax here: text and durations go in straight quotes".into())
+        (message.to_owned(), "text and durations go in straight quotes; pasted text may hide no-break spaces".into())
     }
 }
 

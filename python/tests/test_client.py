@@ -1,0 +1,124 @@
+"""The client and the `cluster` fixture, against a real farm."""
+
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+import redis
+
+from lockstep import Cluster, ClusterEnded, Farm, LockstepError, LogTimeout
+
+boots: list[Cluster] = []
+
+
+def load(cluster: Cluster) -> None:
+    boots.append(cluster)
+    cluster.wait_for_log("Ready to accept", "redis")
+    cluster.exec("redis", ["redis-cli", "set", "counter", "41"])
+    cluster.advance_to(305)
+
+
+pytestmark = pytest.mark.episode("counter.toml", setup=load)
+
+
+@pytest.mark.parametrize("step", [1, 2, 3])
+def test_each_test_gets_its_own_fork_of_one_boot(cluster: Cluster, step: int) -> None:
+    assert (len(boots), cluster.now, cluster.status().source) == (1, 305, boots[0].id)
+    assert cluster.exec("redis", ["redis-cli", "incrby", "counter", str(step)]).stdout == f"{41 + step}\n"
+
+
+def test_time_passes_only_when_asked(cluster: Cluster) -> None:
+    time.sleep(0.2)
+    assert cluster.advance(600).clock_ns == 905 * 10**9
+    assert 55 <= len(list(cluster.logs("watcher", since=305))) <= 60
+
+
+def test_a_real_client_talks_under_a_hold(cluster: Cluster) -> None:
+    warps = list(cluster.warps())
+    with cluster.forward("redis", 6379) as address, redis.Redis(*address) as client:
+        assert client.set("brief", "x", ex=100)
+        time.sleep(0.3)
+        assert client.get("brief") == b"x"
+    assert (cluster.status().state, list(cluster.warps())) == ("paused", warps)
+    cluster.advance(100)
+    assert cluster.exec("redis", ["redis-cli", "exists", "brief"]).stdout == "0\n"
+
+
+def test_faults_show_in_the_logs(cluster: Cluster) -> None:
+    def counter_is(value: str) -> None:
+        line = cluster.wait_for_log(f"counter: {value}", "watcher", within=30)
+        assert line.at <= cluster.now <= line.at + 1
+
+    assert cluster.kill("redis", lose_unsynced=True) == 305
+    counter_is("unknown")
+    cluster.restart("redis")
+    counter_is("41")
+    cluster.partition(["redis"], ["watcher"])
+    counter_is("unknown")
+    cluster.heal()
+    counter_is("41")
+    cluster.freeze("redis")
+    counter_is("unknown")
+    cluster.thaw("redis")
+    counter_is("41")
+    cluster.link("redis", "watcher", latency=5)
+    counter_is("unknown")
+
+
+def test_a_slow_disk_slows_a_flushed_write(cluster: Cluster) -> None:
+    before = cluster.slow_disk("redis", flush=0.5)
+    cluster.exec("redis", ["redis-cli", "incr", "counter"])
+    assert cluster.now >= before + 0.5
+
+
+def test_an_old_line_does_not_end_a_wait(cluster: Cluster) -> None:
+    with pytest.raises(LogTimeout):
+        cluster.wait_for_log("Ready to accept", within=20)
+    assert cluster.now == 325
+    assert cluster.wait_for_log("Ready to accept", since=0).member == "redis"
+
+
+def test_exec_passes_on_input_and_failure(cluster: Cluster) -> None:
+    assert cluster.exec("watcher", ["cat"], input="é\u2028x").stdout == "é\u2028x"
+    assert cluster.exec("watcher", ["sh", "-c", "exit 3"], check=False).returncode == 3
+    with pytest.raises(subprocess.CalledProcessError, match="status 1"):
+        cluster.exec("watcher", ["false"])
+    with pytest.raises(LockstepError, match="nobody"):
+        cluster.exec("nobody", ["true"])
+
+
+def test_the_limit_ends_an_advance(cluster: Cluster) -> None:
+    with pytest.raises(ClusterEnded) as ended:
+        cluster.advance(7200)
+    assert ended.value.report.outcome == cluster.wait().outcome == "timeout"
+
+
+def test_refusals_say_why(lockstep_farm: Farm, cluster: Cluster, tmp_path: Path) -> None:
+    with pytest.raises(LockstepError, match="did you mean `redis`"):
+        cluster.kill("reddis")
+    (tmp_path / "bad.toml").write_text("limt = '1s'")
+    with pytest.raises(LockstepError, match="bad.toml:1: unknown key"):
+        lockstep_farm.start(tmp_path / "bad.toml")
+    with Farm(lockstep_farm.server, "a-token-of-some-other-farm") as stranger, pytest.raises(LockstepError) as refused:
+        stranger.hosts()
+    assert refused.value.kind == "unauthorized"
+
+
+def test_a_controller_that_is_down_is_passed_over(lockstep_farm: Farm) -> None:
+    with Farm(f"http://127.0.0.1:1,{lockstep_farm.server}", lockstep_farm.token) as farm:
+        assert {host.state for host in farm.hosts()} == {"up"}
+
+
+def test_a_failed_test_shows_the_clusters_last_lines(pytester: pytest.Pytester) -> None:
+    pytester.makefile(".toml", one="[[member]]\nname = 'a'\ncommand = ['sh', '-c', 'echo a clue; sleep 9999']")
+    pytester.makepyfile("""
+        import pytest
+
+        @pytest.mark.episode("one.toml", until=60)
+        def test_it(cluster):
+            assert cluster.now == 0
+    """)
+    result = pytester.runpytest_subprocess()
+    result.assert_outcomes(failed=1)
+    result.stdout.fnmatch_lines(["*Last lines of the cluster*", "* a | a clue"])
