@@ -1,6 +1,7 @@
 """The JSON Schema of episode files, and the OpenAPI description of the farm."""
 
 import json
+import os
 import subprocess
 import sys
 import tomllib
@@ -37,9 +38,16 @@ def test_the_schema_catches_mistakes(validator: jsonschema.Draft7Validator, text
 
 
 def test_the_api_does_what_its_description_says(tmp_path: Path) -> None:
+    here, episode = Path(__file__).parent, tmp_path / "episode.toml"
+    episode.write_text("[[member]]\nname = 'a'\ncommand = ['sh', '-c', 'echo hi; sleep 60']\nverdict = true")
     # Its own farm, since generated requests drain hosts and remove clusters.
     with Farm.local() as farm:
-        settings = Path(__file__).with_name("schemathesis.toml")
-        command = [str(Path(sys.executable).with_name("schemathesis")), "--config-file", str(settings), "run"]
+        paused, ended = farm.start(episode, until=30), farm.start(episode)
+        ended.wait()
+        env = os.environ | {"LOCKSTEP_SERVER": farm.server, "LOCKSTEP_TOKEN": farm.token}
+        subprocess.run(["lockstep", "run", episode, "--batch", "finished"], cwd=tmp_path, env=env, check=True)
+
+        env |= {"PAUSED_CLUSTER": paused.id, "ENDED_CLUSTER": ended.id, "PYTHONPATH": str(here)}
+        command = [Path(sys.executable).with_name("schemathesis"), "--config-file", here / "schemathesis.toml", "run"]
         target = [f"{farm.server}/openapi.json", "--header", f"Authorization: Bearer {farm.token}"]
-        subprocess.run(command + target, cwd=tmp_path, check=True)
+        subprocess.run([*map(str, command), *target], cwd=tmp_path, env=env, check=True, timeout=600)

@@ -165,6 +165,7 @@ struct MemberPath {
 #[into_params(parameter_in = Path)]
 struct PortPath {
     member: String,
+    #[param(maximum = 65535)]
     port: u16,
 }
 
