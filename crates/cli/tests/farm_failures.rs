@@ -1,0 +1,181 @@
+//! A fault in the farm may cost time, but never changes a verdict or loses an accepted episode.
+
+mod nodes;
+mod support;
+
+use nodes::{Nodes, SPREAD_TICKERS, kill, napper, spawn};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::{process::Command, time::Duration};
+use support::{BINARY, eventually};
+
+fn count(reports: &[Value], name: &str, outcome: &str) -> usize {
+    reports.iter().filter(|report| report["name"] == name && report["outcome"] == outcome).count()
+}
+
+#[test]
+fn a_killed_agents_episodes_run_again_and_its_old_disk_counts_for_nothing() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 4));
+    let started = nodes.start(&napper("started", 3000.0, 0));
+    nodes.submit("batch", &napper("batch", 4.0, 0), &["--repeat", "3"]);
+    eventually("all are running", || (nodes.metric(0, "lockstep_queue_wait_seconds_count") == 3.0).then_some(()));
+    kill(&mut agent);
+
+    let failed = nodes.lockstep(&["wait", &started, "--json"]).exits(3);
+    assert!(failed.stdout.contains("host a was lost"), "{failed:?}");
+    assert_eq!((&nodes.status(&started)["state"], &nodes.host("a").unwrap()["state"]), (&"failed".into(), &"lost".into()));
+    assert!(nodes.path(&format!("a/work/clusters/{started}")).exists());
+
+    let _agent = nodes.agent("a", 4);
+    assert!(!nodes.path(&format!("a/work/clusters/{started}")).exists());
+    let reports = nodes.collect("batch", 0);
+    assert_eq!(count(&reports, "batch", "pass"), 3);
+    for report in reports {
+        assert_eq!(report["attempts"], 2);
+        assert!(report["retries"][0].as_str().unwrap().starts_with("host a was lost"), "{report}");
+    }
+}
+
+#[test]
+fn a_paused_host_stops_its_clusters_time_and_is_fenced() {
+    let nodes = Nodes::new(1);
+    let (_controller, paused) = (nodes.controller(0, &["--data", "data"]), nodes.agent("paused", 4));
+    nodes.submit("batch", &napper("batch", 4.0, 0), &[]);
+    eventually("it is running", || (nodes.metric(0, "lockstep_queue_wait_seconds_count") == 1.0).then_some(()));
+    let _other = nodes.agent("other", 4);
+    let spread = nodes.start(SPREAD_TICKERS);
+    let before_ns = eventually("it warps", || nodes.status(&spread)["clock_ns"].as_u64().filter(|ns| *ns > 10_000_000_000));
+    paused.signal(Signal::STOP);
+
+    let report = nodes.collect("batch", 0).remove(0);
+    assert_eq!((&report["attempts"], &report["hosts"]["m"]), (&2.into(), &"other".into()));
+    nodes.lockstep(&["wait", &spread]).exits(3);
+    let log = nodes.lockstep(&["warps", &spread]).json_lines();
+    let (stopped_ns, last_warp_ns) = (nodes.status(&spread)["clock_ns"].as_u64().unwrap(), log.last().unwrap()["to_ns"].as_u64().unwrap());
+    // The ten real seconds of the lease do not show on the survivor's clock.
+    assert!(stopped_ns >= before_ns && stopped_ns - last_warp_ns < 2_000_000_000, "{stopped_ns} {last_warp_ns}");
+
+    paused.signal(Signal::CONT);
+    nodes.await_host("paused", "state", "up");
+    eventually("it holds nothing", || nodes.path("paused/work/clusters").read_dir().unwrap().next().is_none().then_some(()));
+    assert_eq!(nodes.collect("batch", 0), [report]);
+    assert_eq!(nodes.status(&spread)["state"], "failed");
+}
+
+#[test]
+fn warps_and_episodes_go_on_while_no_controller_is_up() {
+    let nodes = Nodes::new(1);
+    let mut controller = nodes.controller(0, &["--data", "data"]);
+    let _agents = [nodes.agent("a", 4), nodes.agent("b", 4)];
+    let spread = nodes.start(SPREAD_TICKERS);
+    nodes.submit("batch", &napper("batch", 1.0, 0), &["--repeat", "2"]);
+    eventually("both are running", || (nodes.metric(0, "lockstep_queue_wait_seconds_count") == 2.0).then_some(()));
+    nodes.batch("batch");
+    kill(&mut controller);
+
+    let folder = nodes.path(&format!("a/work/clusters/{spread}/{}", lockstep_agent::WARPS_FOLDER));
+    let warps = || lockstep_agent::warp_log::read(&folder).unwrap().end.seq;
+    // Well past the time for which an agent waits for a controller.
+    std::thread::sleep(Duration::from_secs(4));
+    let before = warps();
+    eventually("it has warped again", || (warps() > before + 10).then_some(()));
+
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert!(nodes.collect("batch", 0).iter().map(|report| &report["attempts"]).eq([1, 1].iter()));
+    eventually("it is steered again", || (nodes.lockstep(&["pause", &spread]).code == Some(0)).then_some(()));
+    assert!(nodes.status(&spread)["warps"].as_u64().unwrap() > before);
+}
+
+#[test]
+fn a_second_agent_cannot_take_a_living_ones_name_or_folder() {
+    let nodes = Nodes::new(1);
+    let (_controller, first) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    assert!(nodes.lockstep(&["agent", "--name", "b", "--data", "a"]).exits(2).stderr.contains("another agent has it"));
+    let mut command = nodes.command(&["agent", "--name", "a", "--data", "second"]);
+    command.stderr(std::fs::File::create(nodes.path("second.log")).unwrap());
+    let _second = spawn(command);
+    eventually("it is refused", || nodes.read("second.log").contains("is already named a").then_some(()));
+    assert_eq!(nodes.host("a").unwrap()["pid"], first.0.id());
+}
+
+#[test]
+fn a_host_whose_disk_fills_fails_its_cluster_cleanly_and_the_episode_passes_elsewhere() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    // A small disk of its own, in namespaces that need no root. The agent then runs as an ordinary user in them.
+    let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
+                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
+    let (mut command, ours) = (Command::new("unshare"), nodes.command(&[]));
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, BINARY]).current_dir(nodes.path(""));
+    command.envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let _small = spawn(command);
+    nodes.await_host("small", "state", "up");
+
+    let flood = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['head', '-c', '64000000', '/dev/zero']";
+    let started = nodes.start(flood);
+    assert!(nodes.lockstep(&["wait", &started, "--json"]).exits(3).stdout.contains("No space left"));
+    nodes.run(&napper("episode", 0.0, 0), &[]).exits(0);
+
+    let _large = nodes.agent("large", 4);
+    nodes.submit("flood", flood, &["--repeat", "2"]);
+    assert_eq!(count(&nodes.collect("flood", 0), "flood", "pass"), 2);
+    assert_eq!(nodes.path("out/flood-1/m.stdout").metadata().unwrap().len(), 64_000_000);
+}
+
+#[test]
+fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
+    let mut nodes = Nodes::new(3);
+    let _s3 = nodes.s3();
+    let mut etcd = [0, 1, 2].map(|index| nodes.etcd(index));
+    let endpoints = [0, 1, 2].map(|index| nodes.etcd_url(index)).join(",");
+    let controller = |index| nodes.controller(index, &["--etcd", &endpoints, "--objects", "s3://farm/test"]);
+    let mut controllers = [0, 1, 2].map(controller);
+    let mut agents = ["a", "b", "c"].map(|name| nodes.agent(name, 4));
+
+    // Past the size at which an upload to S3 comes in parts.
+    nodes.write("large", vec![7; 11 << 20]);
+    let spread = "name = 'spread'\nspread = 2\n[[member]]\nname = 'm'\ncount = 2\nverdict = true\n\
+                  command = ['sh', '-c', 'sleep 60; wc -c < /large']\nfiles = { '/large' = 'large' }";
+    let forked = format!("fork_at = '100ms'\n{}[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'", napper("forked", 0.3, 0));
+    nodes.write("wrong.toml", napper("wrong", 0.3, 1)).write("spread.toml", spread).write("forked.toml", forked);
+    nodes.submit("batch", &napper("right", 0.3, 0), &["wrong.toml", "spread.toml", "forked.toml", "--repeat", "40", "--jobs", "3"]);
+    let started = nodes.start("limit = '1d'\nwarp = 'off'\n[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
+    let survivor = nodes.status(&started)["members"]["m"]["host"].as_str().unwrap().to_owned();
+    // Each controller carries a command to the member, whether it leads or passes it on.
+    for server in nodes.command(&[]).get_envs().filter(|(name, _)| *name == "LOCKSTEP_SERVER").flat_map(|(_, urls)| urls) {
+        for url in server.to_str().unwrap().split(',') {
+            assert_eq!(nodes.lockstep(&["exec", "--server", url, &started, "m", "--", "echo", "hi"]).ok(), "hi");
+        }
+    }
+
+    let reports = std::thread::scope(|scope| {
+        let collector = scope.spawn(|| nodes.collect("batch", 1));
+        nodes.await_verdicts("batch", 3);
+        let first = nodes.leader(&[0, 1, 2]);
+        kill(&mut controllers[first]);
+        nodes.await_verdicts("batch", 3);
+        controllers[first] = controller(first);
+
+        kill(&mut etcd[0]);
+        nodes.await_verdicts("batch", 3);
+
+        let stalled = nodes.leader(&[0, 1, 2]);
+        controllers[stalled].signal(Signal::STOP);
+        nodes.leader(&[(stalled + 1) % 3, (stalled + 2) % 3]);
+        std::thread::sleep(Duration::from_secs(2));
+        controllers[stalled].signal(Signal::CONT);
+        nodes.await_verdicts("batch", 3);
+
+        let (victim, name) = if survivor == "a" { (1, "b") } else { (0, "a") };
+        kill(&mut agents[victim]);
+        agents[victim] = nodes.agent(name, 4);
+        collector.join().unwrap()
+    });
+    let expected = [("right", "pass"), ("wrong", "fail"), ("spread", "pass"), ("forked.x", "pass"), ("forked.y", "pass")];
+    assert_eq!(expected.map(|(name, outcome)| count(&reports, name, outcome)), [40; 5]);
+    assert_eq!(reports.len(), 200);
+    assert_eq!(nodes.stdout("spread-39", "m1"), format!("{}\n", 11 << 20));
+    assert_eq!(nodes.status(&started)["state"], "running");
+    assert_eq!(nodes.collect("batch", 1).len(), 200);
+}

@@ -1,0 +1,158 @@
+//! The queue, placement, files and retention, on a farm in which nothing breaks.
+
+mod nodes;
+mod support;
+
+use nodes::{Nodes, TOKEN, kill, napper, spawn};
+use support::{Farm, Scratch, eventually};
+
+const SPINNER: &str = "limit = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'while :; do :; done']";
+
+fn files_under(nodes: &Nodes, folder: &str) -> usize {
+    walkdir::WalkDir::new(nodes.path(folder)).into_iter().flatten().filter(|entry| entry.file_type().is_file()).count()
+}
+
+#[test]
+fn a_queue_of_40_000_outlives_its_controller_and_does_not_starve_a_small_batch() {
+    let nodes = Nodes::new(1);
+    let mut controller = nodes.controller(0, &["--data", "data"]);
+    nodes.submit("large", &napper("large", 0.0, 0), &["--repeat", "40000"]);
+    kill(&mut controller);
+
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert_eq!(nodes.batch("large")["queued"], 40_000);
+    assert_eq!(nodes.metric(0, "lockstep_queued_episodes"), 40_000.0);
+    let _agent = nodes.agent("a", 1);
+    nodes.await_verdicts("large", 5);
+    nodes.submit("small", &napper("small", 0.0, 0), &["--repeat", "3"]);
+    assert_eq!(nodes.collect("small", 0).len(), 3);
+    assert!(nodes.batch("large")["queued"].as_u64().unwrap() > 30_000);
+
+    nodes.write("other.toml", napper("other", 0.0, 0));
+    let clash = nodes.lockstep(&["run", "other.toml", "--detach", "--batch", "large"]).exits(3);
+    assert!(clash.stderr.contains("another batch has the id large"), "{}", clash.stderr);
+    nodes.lockstep(&["cancel", "large"]).ok();
+    nodes.await_host("a", "clusters", 0);
+    eventually("the agent has deleted its parts", || (files_under(&nodes, "a/work/clusters") == 0).then_some(()));
+}
+
+#[test]
+fn idle_clusters_share_a_core_and_busy_ones_wait_for_it() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.submit("idle", &napper("idle", 3000.0, 0), &["--repeat", "20"]);
+    nodes.await_host("a", "clusters", 20);
+    nodes.lockstep(&["cancel", "idle"]).ok();
+
+    nodes.submit("busy", &SPINNER.replace("1s", "1h"), &["--repeat", "100"]);
+    let is_measured = |host: &serde_json::Value| host["busy_cores"].as_f64().unwrap() > 0.0;
+    eventually("a busy cluster has been measured", || nodes.host("a").filter(is_measured));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let batch = nodes.batch("busy");
+    assert_eq!(batch["running"], 1, "{batch}");
+}
+
+#[test]
+fn jobs_caps_a_batch_however_idle_its_clusters_are() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 8));
+    nodes.submit("capped", &napper("capped", 0.2, 0), &["--repeat", "8", "--jobs", "2"]);
+    eventually("the batch has ended", || {
+        let batch = nodes.batch("capped");
+        assert!(batch["running"].as_u64().unwrap() <= 2, "{batch}");
+        (batch["passed"] == 8).then_some(())
+    });
+}
+
+#[test]
+fn a_file_is_stored_once_and_cached_and_results_go_when_they_are_old() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data", "--retention", "5s"]), nodes.agent("a", 2));
+    nodes.write("app/run.sh", "cat /app/data/text").write("app/data/text", "uploaded");
+    let episode = "[[member]]\nname = 'm'\ncount = 2\nverdict = true\ncommand = ['sh', '/app/run.sh']\nfiles = { '/app' = 'app' }";
+    for limit in ["1m", "2m"] {
+        nodes.run(&format!("limit = '{limit}'\n{episode}"), &[]).exits(0);
+        assert_eq!(nodes.stdout("episode", "m1"), "uploaded");
+    }
+    // One upload, and the two submissions.
+    assert_eq!((files_under(&nodes, "data/objects/v1/files"), files_under(&nodes, "a/work/cache")), (3, 2));
+
+    let id = nodes.start(&napper("started", 0.0, 0));
+    nodes.lockstep(&["wait", &id]).ok();
+    assert!(nodes.lockstep(&["logs", &id]).ok().contains("woke"));
+    eventually("the results have gone", || (files_under(&nodes, "data/objects/v1/results") == 0).then_some(()));
+    nodes.lockstep(&["status", &id]).exits(2);
+    eventually("the batches have gone", || nodes.lockstep(&["batches", "--json"]).ok().is_empty().then_some(()));
+}
+
+#[test]
+fn an_agent_that_lacks_the_program_says_so_before_the_episode_starts() {
+    let farm = Farm::up(2);
+    let episode = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['no-such-program']";
+    let run = farm.run(episode, &[]).exits(3);
+    let report = farm.report("episode");
+    assert_eq!((&report["outcome"], &report["cluster_seconds"]), (&"cluster-failed".into(), &0.0.into()));
+    assert!(format!("{}{}", run.stdout, run.stderr).contains("cannot run `no-such-program`"), "{run:?}");
+    let start = farm.lockstep(&["start", "episode.toml"]).exits(2);
+    assert!(start.stderr.contains("on host host") && start.stderr.contains("no-such-program"), "{}", start.stderr);
+    assert_eq!(farm.lockstep(&["status", "--json"]).ok(), "");
+}
+
+#[test]
+fn branches_share_one_prefix_and_a_prefix_that_ends_early_gives_them_all_its_verdict() {
+    let scratch = Scratch::new();
+    let episode = |script: &str| {
+        let branches: String = (0..5).map(|index| format!("[[branch]]\nname = 'b{index}'\n")).collect();
+        format!("fork_at = '10s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', '{script}']\n{branches}")
+    };
+    scratch.run(&episode("od -An -N16 -x /dev/urandom; sleep 20"), &["--jobs", "2"]).exits(0);
+    let drawn: std::collections::BTreeSet<_> = (0..5).map(|index| scratch.stdout(&format!("episode.b{index}"), "m")).collect();
+    assert_eq!(drawn.len(), 1, "{drawn:?}");
+
+    scratch.run(&episode("echo early; exit 1"), &[]).exits(1);
+    for name in (0..5).map(|index| format!("episode.b{index}")) {
+        assert_eq!((&scratch.report(&name)["name"], &scratch.report(&name)["outcome"]), (&name.as_str().into(), &"fail".into()));
+        assert_eq!(scratch.stdout(&name, "m"), "early\n");
+    }
+}
+
+#[test]
+fn metrics_count_warps_pauses_declines_and_skipped_time() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    nodes.run(&napper("episode", 100.0, 0), &["--warp", "jump"]).exits(0);
+    let (report, metric) = (nodes.report("episode"), |name| nodes.metric(0, name));
+    assert_eq!(metric("lockstep_episodes_total{outcome=\"pass\"}"), 1.0);
+    assert_eq!(metric("lockstep_warps_total"), report["warps"].as_f64().unwrap());
+    assert_eq!(metric("lockstep_pause_seconds_bucket{le=\"+Inf\"}"), report["pause_us"]["count"].as_f64().unwrap());
+    assert!(metric("lockstep_skipped_seconds_total") > 99.0);
+    assert!(nodes.get(0, "/metrics").unwrap().contains("lockstep_declines_total{reason=\"hold\"} 0"));
+}
+
+#[test]
+fn off_loopback_both_ends_prove_that_they_have_the_token() {
+    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let (mut scratch, listen) = (Scratch::new(), format!("0.0.0.0:{port}"));
+    scratch.set_env("LOCKSTEP_SERVER", &format!("https://127.0.0.1:{port}"));
+    scratch.set_env("LOCKSTEP_TOKEN", TOKEN);
+    let short = scratch.lockstep(&["controller", "--listen", &listen, "--data", "data", "--token", "short"]).exits(2);
+    assert!(short.stderr.contains("24 characters"), "{}", short.stderr);
+
+    let _controller = spawn(scratch.command(&["controller", "--listen", &listen, "--data", "data"]));
+    let _agent = spawn(scratch.command(&["agent", "--data", "agent", "--name", "a"]));
+    eventually("the agent has joined", || scratch.lockstep(&["hosts", "--json"]).stdout.contains("\"up\"").then_some(()));
+    scratch.run(&napper("episode", 0.0, 0), &[]).exits(0);
+
+    for command in [&["hosts"][..], &["agent", "--data", "stranger"]] {
+        let stranger = scratch.lockstep(&[command, &["--token", "the-token-of-another-farm-entirely"]].concat()).exits(2);
+        assert!(stranger.stderr.contains("the token is not this farm's"), "{}", stranger.stderr);
+    }
+    scratch.lockstep(&["hosts", "--server", &format!("http://127.0.0.1:{port}")]).exits(3);
+
+    // Another TLS implementation accepts the derived authority.
+    scratch.write("ca.pem", scratch.lockstep(&["controller", "--print-ca"]).ok());
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["-sS", "--noproxy", "*", "--resolve", &format!("lockstep.invalid:{port}:127.0.0.1"), "--cacert"]);
+    let curl = curl.arg(scratch.path("ca.pem")).arg(format!("https://lockstep.invalid:{port}/v1/hosts")).output().unwrap();
+    assert!(String::from_utf8_lossy(&curl.stdout).contains("unauthorized"), "{curl:?}");
+}

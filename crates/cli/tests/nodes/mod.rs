@@ -1,0 +1,188 @@
+//! A farm put together node by node, as on real machines, so that a test can break any one of them.
+
+#![allow(dead_code, reason = "each test binary uses its own part")]
+
+use crate::support::{Running, Scratch, eventually};
+use serde_json::Value;
+use std::{
+    collections::BTreeSet,
+    io::{Read, Write},
+    net::{Ipv4Addr, TcpStream},
+    process::{Command, Stdio},
+};
+
+pub const TOKEN: &str = "a-token-that-is-long-enough-for-tls";
+const FIRST_CONTROLLER_PORT: usize = 7480;
+
+/// One member that sleeps through this much real time, and then exits with the code.
+pub fn napper(name: &str, seconds: f64, code: i32) -> String {
+    format!(
+        "name = '{name}'\nwarp = 'off'\n[[member]]\nname = 'm'\nverdict = true\n\
+         command = ['sh', '-c', 'sleep {seconds}; echo woke; exit {code}']\n"
+    )
+}
+
+/// Two members on two hosts that warp flat out, and never end.
+pub const SPREAD_TICKERS: &str = "spread = 2\nlimit = '3000d'\n[[member]]\nname = 'm'\ncount = 2\n\
+                                  command = ['sh', '-c', 'while sleep 1; do :; done']\n";
+
+pub struct Nodes {
+    scratch: Scratch,
+    /// A loopback address of this test's own, so that its ports are free and stay the same over restarts.
+    pub address: Ipv4Addr,
+}
+
+impl Nodes {
+    /// Commands are pointed at this many controllers, none of which is running yet.
+    pub fn new(controllers: usize) -> Self {
+        let [_, a, b, c] = std::process::id().to_be_bytes();
+        static TESTS: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(1);
+        let test = TESTS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let mut nodes = Self { scratch: Scratch::new(), address: Ipv4Addr::new(127, a.wrapping_add(test * 7), b, c) };
+        let urls: Vec<_> = (0..controllers).map(|index| format!("http://{}", nodes.controller_address(index))).collect();
+        nodes.scratch.set_env("LOCKSTEP_SERVER", &urls.join(","));
+        nodes.scratch.set_env("LOCKSTEP_TOKEN", TOKEN);
+        nodes
+    }
+
+    fn controller_address(&self, index: usize) -> String {
+        format!("{}:{}", self.address, FIRST_CONTROLLER_PORT + index)
+    }
+
+    pub fn controller(&self, index: usize, flags: &[&str]) -> Running {
+        let listen = self.controller_address(index);
+        let running = spawn(self.command(&[&["controller", "--listen", &listen], flags].concat()));
+        eventually("the controller is ready", || self.get(index, "/readyz").filter(|answer| answer.contains("200 OK")));
+        running
+    }
+
+    /// Starts an agent with a machine's worth of cores to itself, and waits until it has joined.
+    pub fn agent(&self, name: &str, cores: usize) -> Running {
+        let running = spawn(self.command(&["agent", "--name", name, "--data", name, "--cores", &cores.to_string()]));
+        eventually("the agent has joined", || self.host(name).filter(|host| host["pid"] == running.0.id()));
+        running
+    }
+
+    /// The whole response to a `GET` from one controller, with no failover.
+    pub fn get(&self, controller: usize, path: &str) -> Option<String> {
+        http(&self.controller_address(controller), &format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"))
+    }
+
+    pub fn metric(&self, controller: usize, name: &str) -> f64 {
+        let metrics = self.get(controller, "/metrics").unwrap();
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap_or(0.0)
+    }
+
+    pub fn leader(&self, among: &[usize]) -> usize {
+        let leads = |index: &usize| self.get(*index, "/readyz").is_some_and(|answer| answer.ends_with("leading\n"));
+        eventually("a controller leads", || among.iter().copied().find(leads))
+    }
+
+    pub fn host(&self, name: &str) -> Option<Value> {
+        self.lockstep(&["hosts", "--json"]).json_lines().into_iter().find(|host| host["name"] == name)
+    }
+
+    pub fn await_host(&self, name: &str, key: &str, value: impl Into<Value>) {
+        let value = value.into();
+        eventually(&format!("{name} has {key} {value}"), || self.host(name).filter(|host| host[key] == value));
+    }
+
+    pub fn submit(&self, batch: &str, episode: &str, flags: &[&str]) {
+        let file = format!("{batch}.toml");
+        self.write(&file, episode).lockstep(&[&["run", &file, "--detach", "--batch", batch], flags].concat()).ok();
+    }
+
+    pub fn batch(&self, batch: &str) -> Value {
+        self.lockstep(&["batches", batch, "--json"]).json()
+    }
+
+    pub fn await_verdicts(&self, batch: &str, more: u64) {
+        let passed = || self.batch(batch)["passed"].as_u64().unwrap();
+        let before = passed();
+        eventually("more episodes have passed", || (passed() >= before + more).then_some(()));
+    }
+
+    /// Waits for a batch to end, checks that no episode has two verdicts, and gives their reports.
+    pub fn collect(&self, batch: &str, exit_code: i32) -> Vec<Value> {
+        let collected = self.lockstep(&["collect", batch, "--out", "out", "--json"]).exits(exit_code);
+        let reports: Vec<Value> = collected.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        let folders: BTreeSet<_> = reports.iter().map(|report| report["folder"].as_str().unwrap()).collect();
+        assert_eq!(folders.len(), reports.len(), "an episode has two verdicts");
+        reports
+    }
+
+    pub fn start(&self, episode: &str) -> String {
+        self.write("started.toml", episode).lockstep(&["start", "started.toml"]).ok()
+    }
+
+    pub fn status(&self, id: &str) -> Value {
+        self.lockstep(&["status", id, "--json"]).json()
+    }
+
+    /// Starts one member of a real etcd of three.
+    pub fn etcd(&self, index: usize) -> Running {
+        let peer = |index: usize| format!("http://{}:{}", self.address, 2480 + index);
+        let cluster: Vec<_> = (0..3).map(|index| format!("e{index}={}", peer(index))).collect();
+        let mut command = Command::new("etcd");
+        command.args(["--name", &format!("e{index}"), "--initial-cluster", &cluster.join(",")]);
+        command.args(["--listen-peer-urls", &peer(index), "--initial-advertise-peer-urls", &peer(index)]);
+        command.args(["--listen-client-urls", &self.etcd_url(index), "--advertise-client-urls", &self.etcd_url(index)]);
+        command.arg("--data-dir").arg(self.path(&format!("etcd{index}"))).stderr(Stdio::null());
+        spawn(command)
+    }
+
+    pub fn etcd_url(&self, index: usize) -> String {
+        format!("http://{}:{}", self.address, 2379 + index)
+    }
+
+    /// Starts a real S3 server with the bucket `farm`, and points later controllers at it.
+    pub fn s3(&mut self) -> Killed {
+        let (address, folder) = (self.address.to_string(), self.path("s3"));
+        std::fs::create_dir(&folder).unwrap();
+        let keys = [("AWS_ACCESS_KEY_ID", "farm"), ("AWS_SECRET_ACCESS_KEY", "secret")];
+        let mut command = Command::new("weed");
+        command.args(["mini", "-admin.ui=false", "-webdav=false", "-master.telemetry=false"]);
+        command.args([format!("-ip={address}"), format!("-ip.bind={address}"), format!("-dir={}", folder.display())]);
+        command.envs(keys).current_dir(&folder).stderr(Stdio::null());
+        let server = Killed(spawn(command));
+        let endpoint = format!("http://{address}:8333");
+        for (name, value) in keys.into_iter().chain([("AWS_ENDPOINT", endpoint.as_str()), ("AWS_ALLOW_HTTP", "true")]) {
+            self.scratch.set_env(name, value);
+        }
+        let make_bucket = "POST /buckets/farm/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n";
+        eventually("the bucket is made", || http(&format!("{address}:8888"), make_bucket).filter(|answer| answer.contains("201")));
+        eventually("S3 answers", || http(&format!("{address}:8333"), "GET / HTTP/1.0\r\n\r\n"));
+        server
+    }
+}
+
+impl std::ops::Deref for Nodes {
+    type Target = Scratch;
+    fn deref(&self) -> &Scratch {
+        &self.scratch
+    }
+}
+
+/// A process that takes too long over a polite stop.
+pub struct Killed(pub Running);
+
+impl Drop for Killed {
+    fn drop(&mut self) {
+        kill(&mut self.0);
+    }
+}
+
+pub fn spawn(mut command: Command) -> Running {
+    Running(command.stdout(Stdio::null()).spawn().unwrap_or_else(|error| panic!("{command:?}: {error}")))
+}
+
+pub fn kill(process: &mut Running) {
+    process.0.kill().unwrap();
+    process.0.wait().unwrap();
+}
+
+fn http(address: &str, request: &str) -> Option<String> {
+    let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, String::new());
+    stream.write_all(request.as_bytes()).ok()?;
+    stream.read_to_string(&mut answer).ok().map(|_| answer)
+}
