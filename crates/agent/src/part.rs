@@ -14,7 +14,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc,
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::sync::{oneshot, watch};
 
@@ -66,9 +66,17 @@ pub struct Gauges {
     pub clock_ns: AtomicU64,
     pub warps: AtomicU64,
     pub skipped_ns: AtomicU64,
-    /// The real time for which the part has used its core.
-    pub busy_ns: AtomicU64,
     pub memory_bytes: AtomicU64,
+    /// How long the thread has slept in all, and since when if it is asleep now.
+    sleep: parking_lot::Mutex<(Duration, Option<Instant>)>,
+}
+
+impl Gauges {
+    /// The real time for which the part has had nothing to do. It does not lag, and a wait for a core is not part of it.
+    pub fn idle(&self) -> Duration {
+        let (slept, since) = *self.sleep.lock();
+        slept + since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
 }
 
 pub(crate) type Answer<T> = oneshot::Sender<Result<T, Error>>;
@@ -116,7 +124,10 @@ impl Mailbox {
     pub fn sleep<'a>(&'a self, others: impl IntoIterator<Item = PollFd<'a>>, timeout: Option<Duration>) {
         let mut fds = vec![PollFd::new(&self.bell, PollFlags::IN)];
         fds.extend(others);
+        self.gauges.sleep.lock().1 = Some(Instant::now());
         let _ = poll(&mut fds, timeout.and_then(|timeout| Timespec::try_from(timeout).ok()).as_ref());
+        let slept = self.gauges.idle();
+        *self.gauges.sleep.lock() = (slept, None);
         if !fds[0].revents().is_empty() {
             let _ = rustix::io::read(&self.bell, &mut [0; 8]);
         }

@@ -64,6 +64,8 @@ pub struct Agent {
     pub machine: u64,
     pub cores: usize,
     pub memory_bytes: u64,
+    /// How many descriptors it can spare for parts.
+    pub descriptors: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -24,7 +24,10 @@ fn a_killed_agents_episodes_run_again_and_its_old_disk_counts_for_nothing() {
 
     let failed = nodes.lockstep(&["wait", &started, "--json"]).exits(3);
     assert!(failed.stdout.contains("host a was lost"), "{failed:?}");
-    assert_eq!((&nodes.status(&started)["state"], &nodes.host("a").unwrap()["state"]), (&"failed".into(), &"lost".into()));
+    assert_eq!(
+        (&nodes.status(&started)["state"], &nodes.host("a").unwrap()["state"]),
+        (&"failed".into(), &"lost".into())
+    );
     assert!(nodes.path(&format!("a/work/clusters/{started}")).exists());
 
     let _agent = nodes.agent("a", 4);
@@ -45,20 +48,24 @@ fn a_paused_host_stops_its_clusters_time_and_is_fenced() {
     eventually("it is running", || (nodes.metric(0, "lockstep_queue_wait_seconds_count") == 1.0).then_some(()));
     let _other = nodes.agent("other", 4);
     let spread = nodes.start(SPREAD_TICKERS);
-    let before_ns = eventually("it warps", || nodes.status(&spread)["clock_ns"].as_u64().filter(|ns| *ns > 10_000_000_000));
+    let before_ns =
+        eventually("it warps", || nodes.status(&spread)["clock_ns"].as_u64().filter(|ns| *ns > 10_000_000_000));
     paused.signal(Signal::STOP);
 
     let report = nodes.collect("batch", 0).remove(0);
     assert_eq!((&report["attempts"], &report["hosts"]["m"]), (&2.into(), &"other".into()));
     nodes.lockstep(&["wait", &spread]).exits(3);
     let log = nodes.lockstep(&["warps", &spread]).json_lines();
-    let (stopped_ns, last_warp_ns) = (nodes.status(&spread)["clock_ns"].as_u64().unwrap(), log.last().unwrap()["to_ns"].as_u64().unwrap());
+    let (stopped_ns, last_warp_ns) =
+        (nodes.status(&spread)["clock_ns"].as_u64().unwrap(), log.last().unwrap()["to_ns"].as_u64().unwrap());
     // The ten real seconds of the lease do not show on the survivor's clock.
     assert!(stopped_ns >= before_ns && stopped_ns - last_warp_ns < 2_000_000_000, "{stopped_ns} {last_warp_ns}");
 
     paused.signal(Signal::CONT);
     nodes.await_host("paused", "state", "up");
-    eventually("it holds nothing", || nodes.path("paused/work/clusters").read_dir().unwrap().next().is_none().then_some(()));
+    eventually("it holds nothing", || {
+        nodes.path("paused/work/clusters").read_dir().unwrap().next().is_none().then_some(())
+    });
     assert_eq!(nodes.collect("batch", 0), [report]);
     assert_eq!(nodes.status(&spread)["state"], "failed");
 }
@@ -137,13 +144,20 @@ fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
     nodes.write("large", vec![7; 11 << 20]);
     let spread = "name = 'spread'\nspread = 2\n[[member]]\nname = 'm'\ncount = 2\nverdict = true\n\
                   command = ['sh', '-c', 'sleep 60; wc -c < /large']\nfiles = { '/large' = 'large' }";
-    let forked = format!("fork_at = '100ms'\n{}[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'", napper("forked", 0.3, 0));
+    let forked =
+        format!("fork_at = '100ms'\n{}[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'", napper("forked", 0.3, 0));
     nodes.write("wrong.toml", napper("wrong", 0.3, 1)).write("spread.toml", spread).write("forked.toml", forked);
-    nodes.submit("batch", &napper("right", 0.3, 0), &["wrong.toml", "spread.toml", "forked.toml", "--repeat", "40", "--jobs", "3"]);
+    nodes.submit(
+        "batch",
+        &napper("right", 0.3, 0),
+        &["wrong.toml", "spread.toml", "forked.toml", "--repeat", "40", "--jobs", "3"],
+    );
     let started = nodes.start("limit = '1d'\nwarp = 'off'\n[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
     let survivor = nodes.status(&started)["members"]["m"]["host"].as_str().unwrap().to_owned();
     // Each controller carries a command to the member, whether it leads or passes it on.
-    for server in nodes.command(&[]).get_envs().filter(|(name, _)| *name == "LOCKSTEP_SERVER").flat_map(|(_, urls)| urls) {
+    for server in
+        nodes.command(&[]).get_envs().filter(|(name, _)| *name == "LOCKSTEP_SERVER").flat_map(|(_, urls)| urls)
+    {
         for url in server.to_str().unwrap().split(',') {
             assert_eq!(nodes.lockstep(&["exec", "--server", url, &started, "m", "--", "echo", "hi"]).ok(), "hi");
         }
@@ -172,7 +186,8 @@ fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
         agents[victim] = nodes.agent(name, 4);
         collector.join().unwrap()
     });
-    let expected = [("right", "pass"), ("wrong", "fail"), ("spread", "pass"), ("forked.x", "pass"), ("forked.y", "pass")];
+    let expected =
+        [("right", "pass"), ("wrong", "fail"), ("spread", "pass"), ("forked.x", "pass"), ("forked.y", "pass")];
     assert_eq!(expected.map(|(name, outcome)| count(&reports, name, outcome)), [40; 5]);
     assert_eq!(reports.len(), 200);
     assert_eq!(nodes.stdout("spread-39", "m1"), format!("{}\n", 11 << 20));

@@ -6,7 +6,8 @@ mod support;
 use nodes::{Nodes, TOKEN, kill, napper, spawn};
 use support::{Farm, Scratch, eventually};
 
-const SPINNER: &str = "limit = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'while :; do :; done']";
+const SPINNER: &str =
+    "limit = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'while :; do :; done']";
 
 fn files_under(nodes: &Nodes, folder: &str) -> usize {
     walkdir::WalkDir::new(nodes.path(folder)).into_iter().flatten().filter(|entry| entry.file_type().is_file()).count()
@@ -89,7 +90,7 @@ fn a_file_is_stored_once_and_cached_and_results_go_when_they_are_old() {
 fn an_agent_that_lacks_the_program_says_so_before_the_episode_starts() {
     let farm = Farm::up(2);
     let episode = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['no-such-program']";
-    let run = farm.run(episode, &[]).exits(3);
+    let run = farm.run(episode, &[]).exits(2);
     let report = farm.report("episode");
     assert_eq!((&report["outcome"], &report["cluster_seconds"]), (&"cluster-failed".into(), &0.0.into()));
     assert!(format!("{}{}", run.stdout, run.stderr).contains("cannot run `no-such-program`"), "{run:?}");
@@ -103,15 +104,21 @@ fn branches_share_one_prefix_and_a_prefix_that_ends_early_gives_them_all_its_ver
     let scratch = Scratch::new();
     let episode = |script: &str| {
         let branches: String = (0..5).map(|index| format!("[[branch]]\nname = 'b{index}'\n")).collect();
-        format!("fork_at = '10s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', '{script}']\n{branches}")
+        format!(
+            "fork_at = '10s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', '{script}']\n{branches}"
+        )
     };
     scratch.run(&episode("od -An -N16 -x /dev/urandom; sleep 20"), &["--jobs", "2"]).exits(0);
-    let drawn: std::collections::BTreeSet<_> = (0..5).map(|index| scratch.stdout(&format!("episode.b{index}"), "m")).collect();
+    let drawn: std::collections::BTreeSet<_> =
+        (0..5).map(|index| scratch.stdout(&format!("episode.b{index}"), "m")).collect();
     assert_eq!(drawn.len(), 1, "{drawn:?}");
 
     scratch.run(&episode("echo early; exit 1"), &[]).exits(1);
     for name in (0..5).map(|index| format!("episode.b{index}")) {
-        assert_eq!((&scratch.report(&name)["name"], &scratch.report(&name)["outcome"]), (&name.as_str().into(), &"fail".into()));
+        assert_eq!(
+            (&scratch.report(&name)["name"], &scratch.report(&name)["outcome"]),
+            (&name.as_str().into(), &"fail".into())
+        );
         assert_eq!(scratch.stdout(&name, "m"), "early\n");
     }
 }
@@ -140,11 +147,14 @@ fn off_loopback_both_ends_prove_that_they_have_the_token() {
 
     let _controller = spawn(scratch.command(&["controller", "--listen", &listen, "--data", "data"]));
     let _agent = spawn(scratch.command(&["agent", "--data", "agent", "--name", "a"]));
-    eventually("the agent has joined", || scratch.lockstep(&["hosts", "--json"]).stdout.contains("\"up\"").then_some(()));
+    eventually("the agent has joined", || {
+        scratch.lockstep(&["hosts", "--json"]).stdout.contains("\"up\"").then_some(())
+    });
     scratch.run(&napper("episode", 0.0, 0), &[]).exits(0);
 
     for command in [&["hosts"][..], &["agent", "--data", "stranger"]] {
-        let stranger = scratch.lockstep(&[command, &["--token", "the-token-of-another-farm-entirely"]].concat()).exits(2);
+        let stranger =
+            scratch.lockstep(&[command, &["--token", "the-token-of-another-farm-entirely"]].concat()).exits(2);
         assert!(stranger.stderr.contains("the token is not this farm's"), "{}", stranger.stderr);
     }
     scratch.lockstep(&["hosts", "--server", &format!("http://127.0.0.1:{port}")]).exits(3);
@@ -153,6 +163,7 @@ fn off_loopback_both_ends_prove_that_they_have_the_token() {
     scratch.write("ca.pem", scratch.lockstep(&["controller", "--print-ca"]).ok());
     let mut curl = std::process::Command::new("curl");
     curl.args(["-sS", "--noproxy", "*", "--resolve", &format!("lockstep.invalid:{port}:127.0.0.1"), "--cacert"]);
-    let curl = curl.arg(scratch.path("ca.pem")).arg(format!("https://lockstep.invalid:{port}/v1/hosts")).output().unwrap();
+    let curl =
+        curl.arg(scratch.path("ca.pem")).arg(format!("https://lockstep.invalid:{port}/v1/hosts")).output().unwrap();
     assert!(String::from_utf8_lossy(&curl.stdout).contains("unauthorized"), "{curl:?}");
 }

@@ -102,7 +102,7 @@ impl Durations {
 impl EncodeMetric for Durations {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
         let bounds_ns = (3..12).flat_map(|power| [1, 2, 3, 5].map(|digit| digit * 10u64.pow(power)));
-        let mut buckets: Vec<_> = bounds_ns.map(|ns| (ns as f64 / 1e9, 0)).chain([(f64::MAX, 0)]).collect();
+        let mut buckets: Vec<_> = bounds_ns.map(|ns| (ns as f64 / 1e9, 0)).chain([(f64::INFINITY, 0)]).collect();
         let (histogram, mut sum) = (self.0.lock(), 0.0);
         for (top_ns, count) in histogram.buckets() {
             let seconds = top_ns as f64 / 1e9;

@@ -28,8 +28,6 @@ pub(super) struct Upkeep {
     /// Given up while the cluster is paused.
     seat: Option<Seat>,
     running_since_real_ns: Option<u64>,
-    /// Real time in guests' turns, and in waits for the core, since the last period.
-    busy_ns: u64,
     waited_ns: u64,
 }
 
@@ -42,7 +40,6 @@ impl Upkeep {
             core: seat.core,
             seat: Some(seat),
             running_since_real_ns: None,
-            busy_ns: 0,
             waited_ns: 0,
         }
     }
@@ -77,7 +74,6 @@ impl Cluster {
         gauges.clock_ns.store(position.now_ns, Ordering::Relaxed);
         gauges.warps.store(position.seq, Ordering::Relaxed);
         gauges.skipped_ns.store(position.offset_ns, Ordering::Relaxed);
-        gauges.busy_ns.fetch_add(std::mem::take(&mut self.upkeep.busy_ns), Ordering::Relaxed);
         gauges.memory_bytes.store(self.members.iter().map(|member| member.memory_bytes).sum(), Ordering::Relaxed);
     }
 
@@ -106,7 +102,6 @@ impl Cluster {
         let handoffs_ns = took_ns.saturating_sub(end.host_yielded_ns.saturating_sub(end.host_woke_ns));
         let waited_ns = if handoffs_ns > SLOW_HANDOFF_NS { handoffs_ns } else { 0 };
         self.upkeep.waited_ns += waited_ns;
-        self.upkeep.busy_ns += took_ns - waited_ns;
         self.members[slot].unmeasured_ns += took_ns;
         if self.members[slot].unmeasured_ns >= MEASURE_AFTER_NS {
             self.enforce_memory_cap(slot)?;

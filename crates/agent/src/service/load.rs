@@ -3,6 +3,7 @@
 use super::{Service, State};
 use crate::Gauges;
 use lockstep_api::link::{Agent, Load, PartLoad};
+use rustix::process::{Resource, getrlimit};
 use std::{
     fs, io,
     net::SocketAddr,
@@ -10,23 +11,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A shorter sample would mostly show how far the gauges lag.
+/// A shorter sample would be mostly noise.
 const LEAST_SAMPLE: Duration = Duration::from_millis(150);
 /// The first sample is mostly the boot, so a part is reported often until it has had this many.
 const EARLY_SAMPLES: u32 = 3;
 
-/// Turns a part's busy time into a share of a core.
+/// Turns a part's idle time into a share of a core.
 #[derive(Default)]
 pub struct Meter {
-    /// When it was last read, and the busy time then.
-    last: Option<(Instant, u64)>,
+    /// When it was last read, and the idle time then.
+    last: Option<(Instant, Duration)>,
     busy_cores: Option<f64>,
     samples: u32,
 }
 
 impl Meter {
     pub fn start(gauges: &Gauges) -> Self {
-        Self { last: Some((Instant::now(), gauges.busy_ns.load(Relaxed))), ..Self::default() }
+        Self { last: Some((Instant::now(), gauges.idle())), ..Self::default() }
     }
 
     pub fn is_young(&self) -> bool {
@@ -34,12 +35,12 @@ impl Meter {
     }
 
     fn read(&mut self, gauges: &Gauges) -> PartLoad {
-        let (now, busy_ns) = (Instant::now(), gauges.busy_ns.load(Relaxed));
-        if let Some((then, before_ns)) = self.last.filter(|(then, _)| now - *then >= LEAST_SAMPLE) {
-            let share = (busy_ns.saturating_sub(before_ns) as f64 / (now - then).as_nanos() as f64).min(1.0);
+        let (now, idle) = (Instant::now(), gauges.idle());
+        if let Some((then, before)) = self.last.filter(|(then, _)| now - *then >= LEAST_SAMPLE) {
+            let share = 1.0 - idle.saturating_sub(before).div_duration_f64(now - then).min(1.0);
             let history = self.busy_cores.filter(|_| !self.is_young());
             self.busy_cores = Some(history.map_or(share, |history| (history + share) / 2.0));
-            (self.last, self.samples) = (Some((now, busy_ns)), self.samples.saturating_add(1));
+            (self.last, self.samples) = (Some((now, idle)), self.samples.saturating_add(1));
         }
         PartLoad {
             busy_cores: self.busy_cores,
@@ -64,6 +65,8 @@ pub fn describe(name: String, address: SocketAddr, cores: Option<usize>) -> io::
         machine: u64::from_le_bytes(*machine.as_bytes().first_chunk().expect("a hash has 32 bytes")),
         cores: cores.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?,
         memory_bytes: crate::memory::measure().total_bytes,
+        // The rest are for its link, its uploads and callers' streams.
+        descriptors: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3,
     })
 }
 

@@ -29,7 +29,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
+
+/// Each takes a thread and a connection.
+const UPLOADS_AT_ONCE: usize = 16;
 
 pub struct Config {
     /// The controllers' URLs, with commas between them.
@@ -59,6 +62,7 @@ pub struct Service {
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
     link_lost: Notify,
+    uploads: Semaphore,
     /// Keeps a second agent out of the folder.
     _lock: File,
 }
@@ -114,6 +118,7 @@ impl Service {
             state: Mutex::default(),
             started: Notify::new(),
             link_lost: Notify::new(),
+            uploads: Semaphore::new(UPLOADS_AT_ONCE),
             _lock: lock,
         }))
     }

@@ -212,6 +212,7 @@ impl Service {
     /// Keeps trying while the farm is out of reach.
     async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
         let path = ["link", "results", &id.to_string(), &part.to_string(), kind.as_str()];
+        let _turn = self.uploads.acquire().await;
         loop {
             let body = match kind {
                 Upload::Output => streams::output(self.folder(id)),

@@ -54,6 +54,7 @@ impl Client {
         let http = reqwest::Client::builder()
             .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls::client_config(token)))
             .no_proxy()
+            .pool_idle_timeout(Duration::from_secs(10))
             .connect_timeout(CONNECT_TIMEOUT)
             .tcp_keepalive(Duration::from_secs(2))
             .tcp_keepalive_interval(Duration::from_secs(2))

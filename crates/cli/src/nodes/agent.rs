@@ -49,6 +49,8 @@ pub struct Agent {
 impl Agent {
     pub fn run(self, printer: Printer) -> Result<Exit> {
         super::start_logging(printer, if self.supervised { "error" } else { "info" })?;
+        // A supervised agent is started as /proc/self/exe, which would be its name in `top`.
+        let _ = rustix::thread::set_name(c"lockstep");
         super::allow_many_descriptors()?;
         let service = Service::new(Config {
             servers: self.server,

@@ -21,25 +21,22 @@ use tokio::{io::unix::AsyncFd, task::JoinSet};
 /// An agent that dies is started again after this long.
 const RESTART_GAP: Duration = Duration::from_secs(1);
 
-/// An agent and its sandbox's processes, which are a process group. Dropping it ends them and waits for them.
+/// A running agent. Dropping it kills it, and its sandbox and guests then end by themselves.
 struct Process {
-    group: Pid,
+    pidfd: OwnedFd,
     /// The agent ends when this closes, however its parent dies.
     _lifeline: Option<ChildStdin>,
 }
 
-impl Process {
-    fn kill(&self) {
-        let _ = process::kill_process_group(self.group, Signal::KILL);
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = process::pidfd_send_signal(&self.pidfd, Signal::KILL);
     }
 }
 
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.kill();
-        // This process adopts the orphans, and a sandbox's init is reaped only after all of its guests.
-        while matches!(process::waitpgid(self.group, WaitOptions::empty()), Ok(_) | Err(rustix::io::Errno::INTR)) {}
-    }
+/// Collects ended children. This process has none but its agents and their orphans, which it adopts.
+fn reap(options: WaitOptions) {
+    while matches!(process::wait(options), Ok(Some(_)) | Err(rustix::io::Errno::INTR)) {}
 }
 
 /// Starts agents, and starts again any that dies. Dropping it ends them all.
@@ -66,17 +63,18 @@ impl Nursery {
         command.args(["agent", "--supervised", "--name", &name, "--server", &self.url, "--listen", "127.0.0.1:0"]);
         command.arg("--data").arg(self.data.join(name)).args(&self.flags).env("LOCKSTEP_TOKEN", &self.token);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn()?;
-        let group = Pid::from_child(&child);
-        *slot = Some(Process { group, _lifeline: child.stdin.take() });
+        let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        *slot = Some(Process { pidfd: pidfd.try_clone()?, _lifeline: child.stdin.take() });
         #[allow(deprecated, reason = "the hazard is a borrowed descriptor, and this one is owned")]
-        AsyncFd::new(process::pidfd_open(group, PidfdFlags::empty())?)
+        AsyncFd::new(pidfd)
     }
 
     async fn keep_alive(self: Arc<Self>, index: usize, mut ended: AsyncFd<OwnedFd>) -> io::Result<()> {
         loop {
             drop(ended.readable().await?);
-            drop(self.processes.lock().as_mut().and_then(|processes| processes[index].take()));
+            reap(WaitOptions::NOHANG);
             tokio::time::sleep(RESTART_GAP).await;
+            reap(WaitOptions::NOHANG);
             ended = self.spawn(index)?;
         }
     }
@@ -132,9 +130,9 @@ impl Starting {
 
 impl Drop for Agents {
     fn drop(&mut self) {
-        // All are killed before any is waited for, so that they end side by side.
-        let processes = self.0.processes.lock().take();
-        processes.iter().flatten().flatten().for_each(Process::kill);
+        drop(self.0.processes.lock().take());
+        // A sandbox's init is reaped only after all of its guests, so then nothing at all is left.
+        reap(WaitOptions::empty());
     }
 }
 

@@ -39,7 +39,8 @@ impl Nodes {
         static TESTS: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(1);
         let test = TESTS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         let mut nodes = Self { scratch: Scratch::new(), address: Ipv4Addr::new(127, a.wrapping_add(test * 7), b, c) };
-        let urls: Vec<_> = (0..controllers).map(|index| format!("http://{}", nodes.controller_address(index))).collect();
+        let urls: Vec<_> =
+            (0..controllers).map(|index| format!("http://{}", nodes.controller_address(index))).collect();
         nodes.scratch.set_env("LOCKSTEP_SERVER", &urls.join(","));
         nodes.scratch.set_env("LOCKSTEP_TOKEN", TOKEN);
         nodes
@@ -65,7 +66,10 @@ impl Nodes {
 
     /// The whole response to a `GET` from one controller, with no failover.
     pub fn get(&self, controller: usize, path: &str) -> Option<String> {
-        http(&self.controller_address(controller), &format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"))
+        http(
+            &self.controller_address(controller),
+            &format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"),
+        )
     }
 
     pub fn metric(&self, controller: usize, name: &str) -> f64 {
@@ -143,15 +147,23 @@ impl Nodes {
         let mut command = Command::new("weed");
         command.args(["mini", "-admin.ui=false", "-webdav=false", "-master.telemetry=false"]);
         command.args([format!("-ip={address}"), format!("-ip.bind={address}"), format!("-dir={}", folder.display())]);
+        // It names sockets in /tmp after its ports, so they must differ from those of a test that runs beside this one.
+        let base = 10_000 + std::process::id() % 1000 * 10;
+        let services = ["s3.port", "filer.port", "master.port", "volume.port", "admin.port"];
+        command
+            .args(services.iter().zip(base..).map(|(service, port)| format!("-{service}={port}")))
+            .arg("-s3.port.iceberg=0");
         command.envs(keys).current_dir(&folder).stderr(Stdio::null());
         let server = Killed(spawn(command));
-        let endpoint = format!("http://{address}:8333");
+        let endpoint = format!("http://{address}:{base}");
         for (name, value) in keys.into_iter().chain([("AWS_ENDPOINT", endpoint.as_str()), ("AWS_ALLOW_HTTP", "true")]) {
             self.scratch.set_env(name, value);
         }
         let make_bucket = "POST /buckets/farm/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n";
-        eventually("the bucket is made", || http(&format!("{address}:8888"), make_bucket).filter(|answer| answer.contains("201")));
-        eventually("S3 answers", || http(&format!("{address}:8333"), "GET / HTTP/1.0\r\n\r\n"));
+        eventually("the bucket is made", || {
+            http(&format!("{address}:{}", base + 1), make_bucket).filter(|answer| answer.contains("201"))
+        });
+        eventually("S3 answers", || http(&format!("{address}:{base}"), "GET / HTTP/1.0\r\n\r\n"));
         server
     }
 }

@@ -1,6 +1,11 @@
 //! A cluster that is on hosts: its record in the store, and what its parts last said.
 
-use super::{Farm, Leader, placement::Demand, queue::Slot};
+use super::{
+    Farm, Leader,
+    demands::{Kind, first_guess},
+    placement::Demand,
+    queue::Slot,
+};
 use crate::store::Write;
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, MemberStatus, Result,
@@ -93,6 +98,7 @@ impl Part {
 pub struct Cluster {
     pub origin: Origin,
     pub episode: Arc<Episode>,
+    pub kind: Kind,
     pub source: Option<ClusterId>,
     pub parts: Vec<Part>,
     /// What it is charged until it has been measured.
@@ -110,7 +116,18 @@ impl Cluster {
     pub fn new(origin: Origin, episode: Arc<Episode>, hosts: Vec<String>, expected: Demand) -> Self {
         let part = |host| Part { host, standing: Standing::Held(PartState::Preparing), load: PartLoad::default() };
         let (parts, gone) = (hosts.into_iter().map(part).collect(), CancellationToken::new());
-        Self { origin, episode, source: None, parts, expected, loss: None, forking: false, closing: false, gone }
+        Self {
+            origin,
+            kind: Kind::of(&episode),
+            episode,
+            source: None,
+            parts,
+            expected,
+            loss: None,
+            forking: false,
+            closing: false,
+            gone,
+        }
     }
 
     pub fn hosts(&self) -> Vec<String> {
@@ -130,10 +147,18 @@ impl Cluster {
         self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
     }
 
-    /// What it uses, once every part has been measured.
+    /// What it uses left to itself, once every part has been measured.
     pub fn measured(&self) -> Option<Demand> {
+        let is_running = |part: &Part| part.standing == Standing::Held(PartState::Running);
+        if matches!(self.origin, Origin::Caller { .. }) || !self.parts.iter().all(is_running) {
+            return None;
+        }
         let cores = self.parts.iter().map(|part| part.load.busy_cores).sum::<Option<f64>>()?;
-        Some(Demand { cores, memory_bytes: self.parts.iter().map(|part| part.load.memory_bytes).sum() })
+        Some(Demand {
+            cores,
+            memory_bytes: self.parts.iter().map(|part| part.load.memory_bytes).sum(),
+            ..self.expected
+        })
     }
 
     /// Its status, with what is known of its members just now.
@@ -197,7 +222,7 @@ impl Leader {
                 self.journal.write([Write::Delete(key(id))]);
                 continue;
             };
-            let expected = super::schedule::first_guess(&episode);
+            let expected = first_guess(&episode);
             farm.clusters.insert(id, Cluster { source, ..Cluster::new(origin, episode, hosts, expected) });
         }
         // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
@@ -233,6 +258,10 @@ impl Leader {
     /// The same, for a cluster whose output nobody will ask for.
     pub(super) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, writes: Vec<Write>) {
         self.retire(farm, id, writes);
+        self.delete_output(id);
+    }
+
+    pub(super) fn delete_output(&self, id: ClusterId) {
         let (objects, durable) = (self.objects().clone(), self.journal.durable());
         self.spawn(async move {
             if let Err(error) = async {

@@ -4,7 +4,7 @@ use super::{
     Leader,
     cluster::{Cluster, Origin, ended_key},
     placement::{Demand, Refusal},
-    schedule::{first_guess, memory_cap, too_few_hosts},
+    schedule::too_few_hosts,
 };
 use crate::store::Write;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -121,8 +121,9 @@ impl Leader {
         self.check_episodes(std::slice::from_mut(&mut episode)).await?;
         let (id, origin) = (ClusterId::random(), Origin::Caller { episode: self.objects().put_value(&episode).await? });
         {
-            let (farm, expected) = (&mut *self.farm(), first_guess(&episode));
-            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, memory_cap(&episode), |_| true);
+            let farm = &mut *self.farm();
+            let (expected, size_bytes) = (farm.demands.expected(&episode), farm.demands.size_bytes(&episode));
+            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size_bytes, |_| true);
             let hosts = hosts.map_err(|refusal| match refusal {
                 Refusal::TooFewHosts => too_few_hosts(&episode),
                 Refusal::Full => ErrorKind::NoRoom.because(format!("no host has the memory for {}", episode.name)),

@@ -81,7 +81,7 @@ impl Leader {
         tracing::debug!(cluster = %id, name = status.name, ?outcome, "cluster ended");
         let farm = &mut *self.farm();
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
-            None => return self.discard(farm, id, Vec::new()),
+            None => return self.delete_output(id),
             Some(Origin::Batch { batch, slot }) => self.keep_verdict(farm, &batch, slot, id, outcome),
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = super::date().as_secs();

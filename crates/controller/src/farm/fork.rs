@@ -47,7 +47,7 @@ impl Leader {
         for copy in copies {
             let farm = &mut *self.farm();
             let source = farm.cluster(id)?;
-            let expected = Demand { cores: if paused { 0.0 } else { 1.0 }, memory_bytes: 0 };
+            let expected = Demand { cores: if paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
             let cluster = Cluster::new(source.origin.clone(), source.episode.clone(), source.hosts(), expected);
             self.add_cluster(farm, *copy, Cluster { source: Some(id), ..cluster });
         }

@@ -72,9 +72,9 @@ impl Host {
     }
 
     pub fn offer(&self) -> Offer {
-        let Agent { machine, cores, memory_bytes, .. } = self.record.agent;
+        let Agent { machine, cores, memory_bytes, descriptors, .. } = self.record.agent;
         let open = self.state() == HostState::Up && self.available_disk_bytes >= LEAST_DISK_BYTES;
-        Offer { machine, cores, memory_bytes, available_bytes: self.available_memory_bytes, open }
+        Offer { machine, cores, memory_bytes, available_bytes: self.available_memory_bytes, descriptors, open }
     }
 
     fn unlink(&mut self) {
@@ -187,7 +187,9 @@ impl Leader {
                 continue;
             };
             part.load = load;
-            farm.learn_demand(id);
+            if let Some(measured) = farm.clusters[&id].measured() {
+                farm.demands.learn(farm.clusters[&id].kind, measured);
+            }
         }
         self.replan.notify_one();
     }

@@ -7,6 +7,7 @@
 mod batch;
 mod cluster;
 mod control;
+mod demands;
 mod ending;
 mod fork;
 mod host;
@@ -42,6 +43,7 @@ struct Farm {
     clusters: HashMap<ClusterId, Cluster>,
     /// Callers' clusters that have ended, with the date, until they are removed.
     ended: HashMap<ClusterId, u64>,
+    demands: demands::Demands,
 }
 
 pub struct Leader {

@@ -15,11 +15,21 @@ const RESERVED_MEMORY: f64 = 0.1;
 pub struct Demand {
     pub cores: f64,
     pub memory_bytes: u64,
+    pub members: usize,
 }
 
 impl Demand {
     pub fn share(self, parts: usize) -> Self {
-        Self { cores: self.cores / parts as f64, memory_bytes: self.memory_bytes / parts as u64 }
+        Self {
+            cores: self.cores / parts as f64,
+            memory_bytes: self.memory_bytes / parts as u64,
+            members: self.members.div_ceil(parts),
+        }
+    }
+
+    /// The most descriptors that an agent keeps open for a part.
+    fn descriptors(self) -> u64 {
+        16 + 4 * self.members as u64
     }
 }
 
@@ -30,6 +40,8 @@ pub struct Offer {
     pub cores: usize,
     pub memory_bytes: u64,
     pub available_bytes: u64,
+    /// How many descriptors it can spare for parts.
+    pub descriptors: u64,
     /// It may be given new work.
     pub open: bool,
 }
@@ -53,7 +65,8 @@ pub struct Room {
     offers: Vec<Offer>,
     machine_of: Vec<usize>,
     machines: Vec<Machine>,
-    parts: Vec<usize>,
+    /// What each host's parts have open, which also tells how many there are.
+    descriptors: Vec<u64>,
 }
 
 impl Room {
@@ -65,7 +78,7 @@ impl Room {
         };
         let machine_of = offers.iter().map(&mut index_of).collect();
         let machines = (0..indexes.len()).map(|_| Machine::default()).collect();
-        Self { parts: vec![0; offers.len()], offers, machine_of, machines }
+        Self { descriptors: vec![0; offers.len()], offers, machine_of, machines }
     }
 
     /// Counts a part. Its memory is only that which the host's own figure does not show yet.
@@ -74,7 +87,7 @@ impl Room {
         machine.used.cores += part.cores;
         machine.used.memory_bytes += part.memory_bytes;
         machine.parts += 1;
-        self.parts[host] += 1;
+        self.descriptors[host] += part.descriptors();
     }
 
     /// The fewest hosts that could hold this much, or one if the farm has too few machines to help.
@@ -89,7 +102,7 @@ impl Room {
         let reserved = (offer.memory_bytes as f64 * RESERVED_MEMORY) as u64;
         let has_memory = machine.used.memory_bytes + part.memory_bytes + reserved <= offer.available_bytes;
         let has_cores = part.cores == 0.0 || machine.used.cores + part.cores <= offer.cores as f64 + SPARE_CORES;
-        has_memory && has_cores
+        has_memory && has_cores && self.descriptors[host] + part.descriptors() <= offer.descriptors
     }
 
     /// Takes room on these very hosts, for a fork, if all of them have it. `idle` says that nothing would free any.
@@ -121,7 +134,7 @@ impl Room {
         }
         let load = |host: &usize| {
             let share = self.machines[self.machine_of[*host]].used.cores / self.offers[*host].cores as f64;
-            ((share * 1000.0) as u64, self.parts[*host], *host)
+            ((share * 1000.0) as u64, self.descriptors[*host], *host)
         };
         hosts.select_nth_unstable_by_key(spread - 1, load);
         hosts.truncate(spread);
@@ -137,10 +150,10 @@ mod tests {
     use std::collections::HashSet;
 
     const GIB: u64 = 1 << 30;
-    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB };
+    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, members: 1 };
 
     fn offer(machine: u64, cores: usize) -> Offer {
-        Offer { machine, cores, memory_bytes: 100 * GIB, available_bytes: 100 * GIB, open: true }
+        Offer { machine, cores, memory_bytes: 100 * GIB, available_bytes: 100 * GIB, descriptors: 20_000, open: true }
     }
 
     fn fill(room: &mut Room, demand: Demand, spread: usize) -> Vec<Vec<usize>> {
@@ -154,9 +167,10 @@ mod tests {
     }
 
     #[test]
-    fn idle_clusters_are_limited_by_memory() {
+    fn idle_clusters_are_limited_by_memory_or_descriptors() {
         let idle = Demand { cores: 0.001, ..BUSY };
         assert_eq!(fill(&mut Room::new(vec![offer(0, 1)]), idle, 1).len(), 90);
+        assert_eq!(fill(&mut Room::new(vec![Offer { descriptors: 200, ..offer(0, 1) }]), idle, 1).len(), 10);
     }
 
     #[test]
@@ -182,7 +196,7 @@ mod tests {
             spread in 1..=4usize,
         ) {
             let mut room = Room::new(cores.iter().zip(0..).map(|(cores, machine)| offer(machine, *cores)).collect());
-            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0 }, spread);
+            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0, members: 4 }, spread);
             assert!(!placed.is_empty());
             assert!(placed.iter().all(|hosts| hosts.iter().collect::<HashSet<_>>().len() == spread));
             for (host, cores) in cores.iter().enumerate() {

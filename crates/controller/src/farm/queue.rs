@@ -1,6 +1,6 @@
 //! What a batch has still to run.
 
-use super::{cluster::Loss, placement::Demand};
+use super::cluster::Loss;
 use crate::store::Write;
 use lockstep_api::{ClusterId, Submission};
 use lockstep_episode::Episode;
@@ -46,8 +46,6 @@ pub struct Queue {
     pub prefixes: BTreeMap<u32, ClusterId>,
     pub losses: HashMap<Slot, Vec<Loss>>,
     hopeless: HashSet<Slot>,
-    /// What each of the episodes has been measured to use.
-    pub demands: HashMap<usize, Demand>,
     /// For each of the episodes, the hosts that have said that they cannot run it.
     pub unfit: HashMap<usize, HashSet<String>>,
     pub waiting_for: Option<String>,
@@ -73,7 +71,6 @@ impl Queue {
             prefixes: BTreeMap::new(),
             losses: HashMap::new(),
             hopeless: HashSet::new(),
-            demands: HashMap::new(),
             unfit: HashMap::new(),
             waiting_for: None,
         }

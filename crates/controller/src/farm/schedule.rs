@@ -2,7 +2,7 @@
 
 use super::{
     Farm, Leader,
-    cluster::{Cluster, Loss, Origin},
+    cluster::{Cluster, Loss, Origin, Standing},
     placement::{Demand, Refusal, Room},
     queue::{Queue, Slot},
 };
@@ -19,16 +19,9 @@ use std::{
     sync::Arc,
 };
 
-/// What a member is taken to need until its episode has been measured.
-const FIRST_MEMBER_BYTES: u64 = 32 << 20;
-/// Booting costs something however idle the cluster will be, so this paces a flood of idle ones.
-const LEAST_STARTING_CORES: f64 = 0.02;
-
-/// A cluster keeps at most one core busy while it is on one host, and about one when it is spread.
-pub fn first_guess(episode: &Episode) -> Demand {
-    let memory_bytes = episode.members.iter().map(|member| member.memory_bytes.min(FIRST_MEMBER_BYTES)).sum();
-    Demand { cores: 1.0, memory_bytes }
-}
+/// A cluster that is handing in its output leaves its core to the next, but not wholly, or short episodes would
+/// outrun the object store without end.
+const ENDING_CORES: f64 = 0.25;
 
 /// The room on every host, with their names in the same order.
 pub struct Plan {
@@ -58,17 +51,7 @@ impl Plan {
     }
 }
 
-/// The most memory that an episode may use.
-pub fn memory_cap(episode: &Episode) -> u64 {
-    episode.members.iter().map(|member| member.memory_bytes).sum()
-}
-
 impl Queue {
-    fn demand(&self, slot: Slot) -> Demand {
-        let demand = self.demands.get(&self.index(slot)).copied().unwrap_or_else(|| first_guess(self.episode(slot)));
-        Demand { cores: demand.cores.max(LEAST_STARTING_CORES), ..demand }
-    }
-
     /// The first slot that needs a cluster booted: a plain episode, or a prefix that is not running.
     fn next_to_boot(&self) -> Option<Slot> {
         let mut job = self.pending.first()?.job;
@@ -85,33 +68,26 @@ impl Farm {
         let mut plan = Plan { room, names: self.hosts.keys().cloned().collect(), running: HashMap::new() };
         for cluster in self.clusters.values() {
             let (expected, paused) = (cluster.expected.share(cluster.parts.len()), cluster.is_paused());
-            for part in cluster.parts.iter().filter(|part| part.has_guests()) {
-                let cores = if paused { 0.0 } else { part.load.busy_cores.unwrap_or(expected.cores) };
-                let memory_bytes = expected.memory_bytes.saturating_sub(part.load.memory_bytes);
+            for part in cluster.parts.iter().filter(|part| part.standing != Standing::Lost) {
+                let demand = match part.has_guests() {
+                    true => Demand {
+                        cores: if paused { 0.0 } else { part.load.busy_cores.unwrap_or(expected.cores) },
+                        memory_bytes: expected.memory_bytes.saturating_sub(part.load.memory_bytes),
+                        ..expected
+                    },
+                    false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
+                };
                 if let Some(host) = plan.index(&part.host) {
-                    plan.room.charge(host, Demand { cores, memory_bytes });
+                    plan.room.charge(host, demand);
                 }
             }
             if let Origin::Batch { batch, .. } = &cluster.origin
                 && !paused
-                && cluster.parts.iter().any(|part| part.has_guests())
             {
                 *plan.running.entry(batch.clone()).or_default() += 1;
             }
         }
         plan
-    }
-
-    /// Folds a running cluster's load into what its episode is expected to use.
-    pub(super) fn learn_demand(&mut self, id: ClusterId) {
-        let Some(cluster) = self.clusters.get(&id).filter(|cluster| !cluster.is_paused()) else { return };
-        let (Some(measured), Origin::Batch { batch, slot }) = (cluster.measured(), &cluster.origin) else { return };
-        let Some(queue) = self.batches.get_mut(batch).and_then(|batch| batch.queue.as_mut()) else { return };
-        let known = queue.demands.entry(queue.index(*slot)).or_insert(measured);
-        // It rises faster than it falls, since a cluster that waits for a stalled peer looks idle.
-        let weight = if measured.cores > known.cores { 0.3 } else { 0.1 };
-        known.cores += (measured.cores - known.cores) * weight;
-        known.memory_bytes = known.memory_bytes.max(measured.memory_bytes);
     }
 }
 
@@ -182,20 +158,21 @@ impl Leader {
             let hosts = farm.clusters.get(id).filter(|prefix| prefix.is_paused() && !prefix.forking)?.hosts();
             let is_heard = |host: &&String| matches!(farm.hosts[*host].state(), HostState::Up | HostState::Draining);
             let indexes: Vec<_> = hosts.iter().filter(is_heard).filter_map(|host| plan.index(host)).collect();
-            (indexes.len() == hosts.len() && plan.room.take_on(&indexes, queue.demand(slot), idle))
-                .then_some((slot, *id, hosts))
+            (indexes.len() == hosts.len()
+                && plan.room.take_on(&indexes, farm.demands.expected(queue.episode(slot)), idle))
+            .then_some((slot, *id, hosts))
         })?;
         let (id, origin) = (ClusterId::random(), Origin::Batch { batch: batch.to_owned(), slot });
-        let copy = Cluster::new(origin, queue.claim(slot, id), hosts, queue.demand(slot));
+        let copy = Cluster::new(origin, queue.claim(slot, id), hosts, farm.demands.expected(queue.episode(slot)));
         self.add_cluster(farm, id, Cluster { source: Some(source), ..copy });
         Some((source, id))
     }
 
     fn boot_next(self: &Arc<Self>, farm: &mut Farm, plan: &mut Plan, batch: &str) -> Result<(), Refusal> {
-        let queue = farm.queue_mut(batch).ok_or(Refusal::TooFewHosts)?;
+        let queue = farm.batches.get_mut(batch).and_then(|batch| batch.queue.as_mut()).ok_or(Refusal::TooFewHosts)?;
         let slot = queue.next_to_boot().ok_or(Refusal::TooFewHosts)?;
-        let (episode, demand, index) = (queue.episode(slot).clone(), queue.demand(slot), queue.index(slot));
-        let size_bytes = queue.demands.get(&index).map_or_else(|| memory_cap(&episode), |known| known.memory_bytes);
+        let (episode, index) = (queue.episode(slot).clone(), queue.index(slot));
+        let (demand, size_bytes) = (farm.demands.expected(&episode), farm.demands.size_bytes(&episode));
         let is_fit = |host: &str| queue.unfit.get(&index).is_none_or(|unfit| !unfit.contains(host));
         // If no fit host is left, an unfit one's refusal becomes the verdict.
         let (hosts, last_resort) = match plan.place(&episode, demand, size_bytes, is_fit) {
