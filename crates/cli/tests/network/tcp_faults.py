@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -65,10 +66,9 @@ def serve_one(peer: socket.socket) -> None:
 
 def serve(listener: socket.socket) -> None:
     def tolerate(peer: socket.socket) -> None:
-        try:
+        # The client judges each case.
+        with suppress(OSError, ValueError):
             serve_one(peer)
-        except (OSError, ValueError):
-            pass  # The client judges each case.
 
     while True:
         threading.Thread(target=tolerate, args=(listener.accept()[0],), daemon=True).start()
@@ -247,7 +247,9 @@ def judge(name: str, client: Client, bounded: bool) -> bool:
     seconds = time.monotonic() - client.started
     right = outcome == case.outcome and seconds >= case.seconds * 0.93
     right &= not bounded or seconds <= case.seconds * 1.07 + 0.2
-    sys.stdout.write(f"{name} {outcome} {seconds:.2f}" + ("\n" if right else f" WRONG, not {case.outcome}, {case.seconds}\n"))
+    sys.stdout.write(
+        f"{name} {outcome} {seconds:.2f}" + ("\n" if right else f" WRONG, not {case.outcome}, {case.seconds}\n")
+    )
     return right
 
 
