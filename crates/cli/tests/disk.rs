@@ -159,6 +159,35 @@ fn a_power_loss_leaves_each_file_exactly_as_it_was_last_flushed() {
     assert_eq!(across_restart(true, &before, "md5sum -c digests").matches(": OK").count(), 40);
 }
 
+/// Shuffles files and folders about, flushing some of them. It never removes a file.
+const SHUFFLER: &str = r#"
+import contextlib, os, pathlib, random
+trees = [pathlib.Path(f"/trees/{seed}") for seed in range(100)]
+for tree in trees:
+    for name in "abc":
+        (tree / name / "inner").mkdir(parents=True)
+        (tree / name / "inner" / name).touch()
+os.sync()
+for tree in trees:
+    random.seed(tree.name)
+    for step in range(40):
+        paths = sorted(tree.rglob("*"))
+        chosen, folder = random.choice(paths), random.choice([tree, *filter(pathlib.Path.is_dir, paths)])
+        with contextlib.suppress(OSError):
+            match random.randrange(8):
+                case 0: os.fsync(os.open(chosen, os.O_RDONLY))
+                case 1: (folder / str(step)).mkdir()
+                case 2 | 3: chosen.rmdir()
+                case _: chosen.rename(folder / str(step))
+"#;
+
+#[test]
+fn no_order_of_renames_and_flushes_loses_or_doubles_a_file() {
+    let before = format!("python3 <<'END'{SHUFFLER}END");
+    let after = "for tree in trees/*; do echo $(find $tree -type f -printf '%n\\n'); done";
+    assert_eq!(across_restart(true, &before, after), "1 1 1\n".repeat(100));
+}
+
 #[test]
 fn a_removed_file_that_was_never_flushed_frees_its_space_at_once() {
     let before = "free=$(stat -fc %f /); head -c 9M /dev/zero > brief; rm brief; echo $((free - $(stat -fc %f /)))";

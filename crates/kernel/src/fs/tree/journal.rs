@@ -58,6 +58,45 @@ pub fn apply(assignments: &[Assignment]) {
     }
 }
 
+/// Which earlier changes must be durable, given the later ones that are.
+#[derive(Default)]
+struct Cover {
+    /// Every change that gave these inodes a name.
+    placed: BTreeSet<u64>,
+    /// Every change in these folders.
+    folders: BTreeSet<u64>,
+    /// Every change to these names.
+    names: BTreeSet<(u64, Name)>,
+    /// Every move of a folder. Keeping one and undoing an earlier one could put a folder inside itself.
+    folder_moves: bool,
+}
+
+fn moves_folder(change: &[Step]) -> bool {
+    change.len() > 1 && change.iter().any(|step| step.before.as_ref().is_some_and(|inode| inode.is_directory()))
+}
+
+impl Cover {
+    fn includes(&self, change: &[Step]) -> bool {
+        let includes_step = |step: &Step| {
+            self.folders.contains(&step.folder.number)
+                || step.after.is_some_and(|number| self.placed.contains(&number))
+                || self.names.contains(&(step.folder.number, step.name.clone()))
+        };
+        self.folder_moves && moves_folder(change) || change.iter().any(includes_step)
+    }
+
+    fn widen(&mut self, change: &[Step]) {
+        self.folder_moves |= moves_folder(change);
+        for step in change {
+            self.placed.extend(step.folder.ancestry().map(|inode| inode.number).chain(step.after));
+            self.names.insert((step.folder.number, step.name.clone()));
+            // What left a folder before its removal must not go back into it.
+            let before = step.before.as_ref().map(|inode| inode.number);
+            self.folders.extend(before.filter(|_| change.iter().all(|other| other.after != before)));
+        }
+    }
+}
+
 /// Makes durable the changes that a flush of `flushed` covers, with the earlier ones that they build on.
 pub fn commit(flushed: &Rc<Inode>) {
     let mut unflushed = UNFLUSHED.borrow_mut();
@@ -65,23 +104,12 @@ pub fn commit(flushed: &Rc<Inode>) {
     if !flushed.journaled.entries.take() && new_names == 0 {
         return;
     }
-    let mut inodes: BTreeSet<u64> = flushed.ancestry().map(|inode| inode.number).collect();
-    let mut names: BTreeSet<(u64, Name)> = BTreeSet::new();
+    let mut cover = Cover::default();
+    cover.placed.extend(flushed.ancestry().map(|inode| inode.number));
+    cover.folders.insert(flushed.number);
     let mut remaining = VecDeque::new();
     while let Some(change) = unflushed.pop_back() {
-        let covered = change.iter().any(|step| {
-            step.folder.is(flushed)
-                || step.after.is_some_and(|number| inodes.contains(&number))
-                || names.contains(&(step.folder.number, step.name.clone()))
-        });
-        if !covered {
-            remaining.push_front(change);
-            continue;
-        }
-        for step in change {
-            inodes.extend(step.folder.ancestry().map(|inode| inode.number).chain(step.after));
-            names.insert((step.folder.number, step.name));
-        }
+        if cover.includes(&change) { cover.widen(&change) } else { remaining.push_front(change) }
     }
     *unflushed = remaining;
 }
