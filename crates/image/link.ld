@@ -2,7 +2,7 @@
    whole pages of their own, which start-up moves into the shared arena. */
 ENTRY(_start)
 SECTIONS {
-    . = 0x600000000000;
+    . = 0x7ef000000000;
     .text : { *(.text.vdso) *(.text .text.*) }
     __text_end = .;
     . = ALIGN(4096);

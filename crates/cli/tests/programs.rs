@@ -4,7 +4,7 @@ mod support;
 
 use serde_json::json;
 use std::process::Command;
-use support::{Scratch, repository};
+use support::{Scratch, programs::program_episode, repository};
 
 fn episode(command: &[&str], more: &str) -> String {
     format!("[[member]]\nname = \"app\"\nverdict = true\ncommand = {}\n{more}", json!(command))
@@ -23,12 +23,25 @@ fn failure(scratch: &Scratch, episode: &str) -> (i64, String) {
 #[test]
 fn a_static_go_program_gets_threads_signals_preemption_and_cluster_time() {
     let scratch = Scratch::new();
-    let mut build = Command::new("go");
-    build.env("CGO_ENABLED", "0").args(["build", "-o"]).arg(scratch.path("runtime"));
-    assert!(build.arg(repository("crates/cli/tests/programs/runtime.go")).status().unwrap().success());
-    scratch.run(&episode(&["/runtime"], r#"files = { "/runtime" = "runtime" }"#), &[]).exits(0);
-    assert_eq!(scratch.stdout("episode", "app").lines().count(), 6);
+    scratch.compile("programs/runtime.go", &[]).run(&program_episode("1h", &[]), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "guest").lines().count(), 6);
     assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 1790.0);
+}
+
+#[test]
+fn sanitizers_pass_a_sound_program_and_catch_mistakes() {
+    let scratch = Scratch::new();
+    let mistakes = [
+        ("-fsanitize=address", "overflow", "AddressSanitizer: heap-buffer-overflow"),
+        ("-fsanitize=address", "leak", "LeakSanitizer: detected memory leaks"),
+        ("-fsanitize=thread", "race", "ThreadSanitizer: data race"),
+    ];
+    for (flag, mistake, finding) in mistakes {
+        scratch.compile("programs/sanitized.c", &[flag]).run(&program_episode("1h", &["none"]), &[]).exits(0);
+        scratch.run(&program_episode("1h", &[mistake]), &[]).exits(1);
+        let stderr = scratch.read("out/episode/guest.stderr");
+        assert!(stderr.contains(finding), "{stderr}");
+    }
 }
 
 #[test]

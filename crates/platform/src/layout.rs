@@ -3,10 +3,11 @@
 /// The size of a page.
 pub const PAGE: usize = 4096;
 /// Programs may map anything below this address.
-pub const GUEST_END: usize = 0x5fff_ffff_f000;
+pub const GUEST_END: usize = 0x7eef_ffff_f000;
 
 /// Where the image is linked. `crates/image/link.ld` repeats it.
-pub(crate) const IMAGE: usize = 0x6000_0000_0000;
+/// Sanitizers claim most lower addresses, and accept mappings only from 0x7e80_0000_0000 up.
+pub(crate) const IMAGE: usize = 0x7ef0_0000_0000;
 /// The only kernel memory that is private to a host process: `Private` and two stacks.
 pub(crate) const PRIVATE: usize = IMAGE + (16 << 20);
 pub(crate) const STACK_BYTES: usize = 64 << 10;

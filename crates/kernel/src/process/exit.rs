@@ -36,7 +36,7 @@ pub fn kill(process: &Process, status: Status) {
 impl Thread {
     pub(super) fn condemn(&self) {
         self.ending.set(true);
-        self.task.set_held(false);
+        self.update_hold();
         self.task.set_interrupted(true);
     }
 
@@ -72,6 +72,7 @@ pub(super) fn end_thread(thread: &Thread) {
 fn end_process(process: &Rc<Process>, status: Status) {
     process.state.set(State::Zombie);
     process.program.take();
+    process.detach(|_| true);
     process.signals.stop_timers();
     let children = process.children.take();
     let ancestors = core::iter::successors(process.parent(), |ancestor| ancestor.parent());

@@ -9,6 +9,7 @@ mod exec;
 mod exit;
 mod groups;
 mod ids;
+mod inspect;
 mod launch;
 mod limits;
 mod loader;
@@ -41,6 +42,7 @@ pub const CALLS: &[&[Call]] = &[
     exit::CALLS,
     groups::CALLS,
     ids::CALLS,
+    inspect::CALLS,
     limits::CALLS,
     pidfd::CALLS,
     usage::CALLS,

@@ -1,6 +1,6 @@
 //! Threads, processes, and the tables that name them.
 
-use super::{Credentials, Program, limits::Limits, run};
+use super::{Credentials, Program, inspect::Attachment, limits::Limits, run};
 use crate::{
     file::FdTable,
     fs,
@@ -88,6 +88,7 @@ pub struct Process {
     pub(super) has_execed: Cell<bool>,
     pub(super) program: RefCell<Option<Rc<Program>>>,
     pub(super) limits: Limits,
+    pub(super) attachments: RefCell<Vec<Attachment>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
     pub(super) peak_bytes: Cell<usize>,
@@ -181,6 +182,7 @@ pub struct Thread {
     pub(crate) context: RefCell<UserContext>,
     /// It will not return to its program.
     pub(super) ending: Cell<bool>,
+    pub(super) is_attached: Cell<bool>,
     pub(super) tid: Cell<u32>,
     /// The task that is held until this thread execs or ends.
     pub(super) vfork_parent: RefCell<Option<Rc<Task>>>,
@@ -216,6 +218,7 @@ impl Thread {
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),
+                is_attached: Cell::new(false),
                 tid: tid.into(),
                 vfork_parent: RefCell::default(),
                 files: from.files.into(),

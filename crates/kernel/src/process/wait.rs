@@ -23,7 +23,19 @@ struct Change {
     pid: u32,
     status: Status,
     info: Info,
-    usage: Usage,
+    /// With that of its own children.
+    cpu_ns: u64,
+}
+
+impl Change {
+    fn new(pid: u32, child: &Process, status: Status) -> Self {
+        Self {
+            pid,
+            status,
+            info: Info::of_child(SIGCHLD, child, status),
+            cpu_ns: child.cpu_ns() + child.children_cpu_ns(),
+        }
+    }
 }
 
 fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<Usage>) -> Result<u32> {
@@ -36,7 +48,7 @@ fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<U
     };
     let Some(change) = wait(&thread.process, whom, options | WEXITED)? else { return Ok(0) };
     status.write_optional(&change.status.word())?;
-    usage.write_optional(&change.usage)?;
+    usage.write_optional(&Usage::new(change.cpu_ns))?;
     Ok(change.pid)
 }
 
@@ -59,7 +71,7 @@ fn waitid(thread: &Thread, kind: u32, id: i32, info: Ptr<Info>, options: u32, us
         _ => return Err(Errno::EINVAL),
     };
     match wait(&thread.process, whom, options | no_hang)? {
-        Some(change) => usage.write_optional(&change.usage).and(info.write_optional(&change.info)),
+        Some(change) => usage.write_optional(&Usage::new(change.cpu_ns)).and(info.write_optional(&change.info)),
         None if options & WNOHANG == 0 => Err(Errno::EAGAIN),
         None => info.write_optional(&Info::new_zeroed()),
     }
@@ -74,12 +86,19 @@ fn wait(parent: &Process, whom: Whom, options: u32) -> Result<Option<Change>> {
 }
 
 fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
-    let mut children = parent.children();
-    children.retain(|child| match whom {
+    let is_named = |id: u32, process: &Process| match whom {
         Whom::Any => true,
-        Whom::Process(pid) => child.pid == pid,
-        Whom::Group(group) => child.group() == group,
-    });
+        Whom::Process(pid) => id == pid,
+        Whom::Group(group) => process.group() == group,
+    };
+    let mut attachments = parent.attachments.borrow_mut();
+    if let Some(held) = attachments.iter_mut().find(|it| it.unreported && is_named(it.thread.tid(), &it.thread.process))
+    {
+        held.unreported = options & WNOWAIT != 0;
+        return Ok(Change::new(held.thread.tid(), &held.thread.process, Status::Stopped(SIGSTOP)));
+    }
+    let mut children = parent.children();
+    children.retain(|child| is_named(child.pid, child));
     children.retain(|child| options & __WALL != 0 || (child.exit_signal.get() != SIGCHLD) == (options & __WCLONE != 0));
     children.retain(|child| options & WEXITED != 0 || child.state() != State::Zombie);
     let wanted = |status: &Status| match status {
@@ -89,13 +108,11 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
     };
     let changed = children.iter().find_map(|child| Some((child, child.unreported.get().filter(wanted)?)));
     let (child, status) = changed.ok_or(if children.is_empty() { Errno::ECHILD } else { Errno::EAGAIN })?;
-    let cpu_ns = child.cpu_ns() + child.children_cpu_ns();
-    let change =
-        Change { pid: child.pid, status, info: Info::of_child(SIGCHLD, child, status), usage: Usage::new(cpu_ns) };
+    let change = Change::new(child.pid, child, status);
     if options & WNOWAIT == 0 {
         child.unreported.set(None);
         if child.state() == State::Zombie {
-            parent.children_cpu_ns.update(|total| total + cpu_ns);
+            parent.children_cpu_ns.update(|total| total + change.cpu_ns);
             child.reap();
         }
     }

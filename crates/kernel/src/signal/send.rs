@@ -121,7 +121,7 @@ fn set_stopped(process: &Process, status: Status) {
     let (from, to) = if stopped { (State::Running, State::Stopped) } else { (State::Stopped, State::Running) };
     if process.state() == from {
         process.state.set(to);
-        process.threads.borrow().iter().for_each(|thread| thread.task.set_held(stopped));
+        process.threads.borrow().iter().for_each(|thread| thread.update_hold());
         // The running thread may be one of them.
         clock::request_reschedule();
         process::notify_parent(process, status);

@@ -15,6 +15,8 @@ pub const CALLS: &[Call] = calls![
     __NR_getcpu => |_: &Thread, cpu: Ptr<u32>, node: Ptr<u32>| cpu.write_optional(&0).and(node.write_optional(&0)),
     __NR_sched_getscheduler => |thread: &Thread, tid| Ok(settings(thread, tid)?.policy),
     __NR_sched_setscheduler => sched_setscheduler,
+    __NR_sched_getattr => sched_getattr,
+    __NR_sched_setattr => sched_setattr,
     __NR_sched_getparam => sched_getparam,
     __NR_sched_setparam => sched_setparam,
     __NR_sched_get_priority_min => |_: &Thread, policy| Ok(*priorities(policy)?.start()),
@@ -77,7 +79,11 @@ fn priorities(policy: u32) -> Result<core::ops::RangeInclusive<u32>> {
 }
 
 fn sched_setscheduler(thread: &Thread, tid: i32, policy: u32, priority: Ptr<u32>) -> Result<()> {
-    let (priority, target) = (priority.read_optional()?.ok_or(Errno::EINVAL)?, named(thread, tid)?);
+    set_policy(thread, tid, policy, priority.read_optional()?.ok_or(Errno::EINVAL)?)
+}
+
+fn set_policy(thread: &Thread, tid: i32, policy: u32, priority: u32) -> Result<()> {
+    let target = named(thread, tid)?;
     if !priorities(policy & !SCHED_RESET_ON_FORK)?.contains(&priority) {
         return Err(Errno::EINVAL);
     }
@@ -87,6 +93,36 @@ fn sched_setscheduler(thread: &Thread, tid: i32, policy: u32, priority: Ptr<u32>
     }
     target.scheduling.update(|old| Scheduling { policy, priority, ..old });
     Ok(())
+}
+
+/// The first version of Linux's `sched_attr`.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Attributes {
+    bytes: u32,
+    policy: u32,
+    resets_on_fork: u64,
+    nice: i32,
+    priority: u32,
+    deadline_terms: [u64; 3],
+}
+
+fn sched_getattr(thread: &Thread, tid: i32, to: Ptr<Attributes>, room: u32, flags: u32) -> Result<()> {
+    let (bytes, Scheduling { policy, priority, nice, .. }) = (size_of::<Attributes>() as u32, settings(thread, tid)?);
+    if room < bytes || flags != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let (policy, resets_on_fork) = (policy & !SCHED_RESET_ON_FORK, (policy & SCHED_RESET_ON_FORK != 0).into());
+    to.write(&Attributes { bytes, policy, resets_on_fork, nice, priority, deadline_terms: [0; 3] })
+}
+
+fn sched_setattr(thread: &Thread, tid: i32, from: Ptr<Attributes>, flags: u32) -> Result<()> {
+    let Attributes { policy, resets_on_fork, nice, priority, .. } = from.read()?;
+    if flags != 0 || resets_on_fork > 1 {
+        return Err(Errno::EINVAL);
+    }
+    set_policy(thread, tid, policy | if resets_on_fork != 0 { SCHED_RESET_ON_FORK } else { 0 }, priority)?;
+    if priority == 0 { setpriority(thread, PRIO_PROCESS, tid as u32, nice) } else { Ok(()) }
 }
 
 fn sched_getparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {

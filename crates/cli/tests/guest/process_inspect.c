@@ -1,0 +1,42 @@
+// Holding another process's thread, and reading its registers and memory.
+#include "check.h"
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+#include <sys/user.h>
+
+static long secret;
+static volatile long *progress;
+
+static void count_with_a_marked_register(void) {
+    secret = 42;
+    __asm__ volatile("mov $0x1234, %%r12; 1: incq (%0); jmp 1b" ::"r"(progress) : "r12", "memory");
+}
+
+static void a_held_thread_can_be_read(void) {
+    progress = OK(mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    pid_t child = CHILD(count_with_a_marked_register());
+    while (!*progress) sleep_ms(1);
+    struct user_regs_struct registers;
+    FAILS(ptrace(PTRACE_GETREGS, child, 0, &registers), ESRCH);
+    OK(ptrace(PTRACE_ATTACH, child, 0, 0));
+    FAILS(ptrace(PTRACE_ATTACH, child, 0, 0), EPERM);
+    EQ(wait_status(child), SIGSTOP << 8 | 0x7f);
+
+    long held_at = *progress, copied = 0;
+    OK(ptrace(PTRACE_GETREGS, child, 0, &registers));
+    CHECK(registers.r12 == 0x1234 && registers.fs_base == pthread_self());
+    EQ(ptrace(PTRACE_PEEKDATA, child, &secret, 0), 42);
+    EQ(process_vm_readv(child, &(struct iovec){&copied, 8}, 1, &(struct iovec){&secret, 8}, 1, 0), 8);
+    EQ(copied, 42);
+    FAILS(process_vm_readv(child, &(struct iovec){&copied, 8}, 1, &(struct iovec){0, 8}, 1, 0), EFAULT);
+    sleep_ms(20);
+    EQ(*progress, held_at);
+
+    OK(ptrace(PTRACE_DETACH, child, 0, 0));
+    while (*progress == held_at) sleep_ms(1);
+    kill(child, SIGKILL);
+    EQ(wait_status(child), SIGKILL);
+}
+
+int main(void) { RUN(a_held_thread_can_be_read); }
