@@ -52,7 +52,7 @@ fn explain_names_what_kept_the_cluster_awake_and_slack_does_as_it_says() {
     let several = format!("{}\ncount = 4", episode.replace("0.005", "0.001 + rand 0.04"));
     for episode in [episode, &several] {
         scratch.run(episode, &[]).ok();
-        let gain = &scratch.lockstep(&["explain", "out/episode", "--json"]).json()["slack"][2];
+        let gain = &scratch.lockstep(&["explain", "out/episode", "--json"]).json()["slack"][1];
         scratch.run(episode, &["--slack", &format!("{}ns", gain["slack_ns"])]).ok();
         let warps = scratch.report("episode")["warps"].as_f64().unwrap();
         assert!((0.5..2.0).contains(&(gain["warps"].as_f64().unwrap() / warps)), "{gain} foretold, {warps} seen");

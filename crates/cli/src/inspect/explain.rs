@@ -13,7 +13,8 @@ use serde::Serialize;
 use std::{cmp::Reverse, fmt, path::PathBuf};
 
 const ROWS_SHOWN: usize = 10;
-const SLACKS_NS: [u64; 4] = [100_000, 1_000_000, 10_000_000, 100_000_000];
+/// Below a millisecond, bursts of short sleeps make the estimate far too hopeful.
+const SLACKS_NS: [u64; 3] = [1_000_000, 10_000_000, 100_000_000];
 
 #[derive(clap::Args)]
 pub struct Explain {
@@ -89,7 +90,9 @@ impl SlackGain {
         let most = owners.map(|owner| owner.count).max().unwrap_or(0).min(record.warps);
         let in_reach = (record.warps - most) as f64 * slack_ns as f64 / record.clock_ns.max(1) as f64;
         let warps = (joined.max(most as f64 * (1.0 - in_reach)).ceil() as u64).min(record.warps);
-        Self { slack_ns, warps, saved_ns: (record.warps - warps).saturating_mul(record.pauses.quantile_ns(0.5)) }
+        let paused_ns: f64 = record.pauses.buckets().map(|(pause_ns, count)| pause_ns as f64 * count as f64).sum();
+        let mean_pause_ns = paused_ns / record.pauses.count().max(1) as f64;
+        Self { slack_ns, warps, saved_ns: ((record.warps - warps) as f64 * mean_pause_ns) as u64 }
     }
 }
 
@@ -135,7 +138,7 @@ impl<'a> Explanation<'a> {
         writeln!(out, "  {awake:>7} awake: some member was running")?;
         writeln!(out, "  {waited:>7} idle, but not skipped")?;
         let warps = HumanCount(self.warps);
-        writeln!(out, "  {skipped:>7} skipped by {warps} warps, which paused {p50:.1}us each (p99 {p99:.1}us)")
+        writeln!(out, "  {skipped:>7} skipped by {warps} warps, with pauses of {p50:.2}us (p50) and {p99:.2}us (p99)")
     }
 
     fn write_costs(&self, out: &mut fmt::Formatter) -> fmt::Result {

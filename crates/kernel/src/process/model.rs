@@ -230,6 +230,10 @@ impl Thread {
         });
         thread.set_name(&from.name);
         thread.process.threads.borrow_mut().push(thread.clone());
+        // Many runtimes never name their threads. Counting live ones tells them apart, and churn makes no new names.
+        if let number @ 2.. = thread.process.threads.borrow().len() {
+            thread.task.set_name(&alloc::format!("{} thread {number}", String::from_utf8_lossy(&from.name)));
+        }
         THREADS.borrow_mut().insert(tid, thread.clone());
         thread
     }

@@ -10,9 +10,9 @@ let view = [0, wholeNs];
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 function duration(ns) {
-  const units = [[86400e9, "d"], [3600e9, "h"], [60e9, "m"], [1e9, "s"], [1e6, "ms"], [1e3, "µs"]];
+  const units = [[86400e9, "d"], [3600e9, "h"], [1e9, "s"], [1e6, "ms"], [1e3, "µs"]];
   const [size, unit] = units.find(([size]) => ns >= size) ?? [1e9, "s"];
-  return `${Number((ns / size).toPrecision(3))}${unit}`;
+  return `${Number((ns / size).toPrecision(ns >= 1e12 ? 4 : 3))}${unit}`;
 }
 
 /** The spans in which a member was off or frozen. */
@@ -49,7 +49,9 @@ class Panel {
     this.marks = record.events.filter(({ kind }) => kind === "fault" || kind === "fork");
     this.nameWidth = Math.max(7, ...record.members.map((member) => member.name.length));
     this.left = 14 + 7 * Math.min(this.nameWidth, 16);
-    this.busiestNs = record.timeline.busy_ns.flat().reduce((most, ns) => Math.max(most, ns), 1);
+    // A boot can be a thousand times busier than a heartbeat, so the busiest hundredth is cut off at the top.
+    const busy = Float64Array.from(record.timeline.busy_ns.flat().filter((ns) => ns > 0)).sort();
+    this.tallestNs = busy[Math.floor(busy.length * 0.99)];
     this.allRows = [
       ...record.events.filter(({ kind }) => kind !== "boot").map(({ at_ns, text }) => [at_ns, "", text, "event"]),
       ...record.members.flatMap(({ name, notices }) => notices.map(({ at_ns, text }) => [at_ns, name, text, "event"])),
@@ -134,8 +136,7 @@ class Panel {
       for (const [state, from, to] of outages(this.record, index)) {
         if (to > from) this.fill(state, from, to, this.y(place + 1), LANE);
       }
-      // A boot can be a thousand times busier than a heartbeat. A square root keeps both in sight.
-      bars("busy", place + 1, timeline.busy_ns[index] ?? [], (ns) => Math.sqrt(ns / this.busiestNs) * (LANE - 5));
+      bars("busy", place + 1, timeline.busy_ns[index] ?? [], (ns) => Math.min(1, ns / this.tallestNs) * (LANE - 5));
     });
     this.pen.fillStyle = colour("printed");
     for (const [at, member] of this.lines) this.fill(null, at, at, this.y(member + 1), 4);
@@ -144,14 +145,14 @@ class Panel {
   drawMarks(bottom) {
     const taken = [0, 0];
     for (const { at_ns, kind, text } of this.marks.filter(({ at_ns }) => at_ns >= view[0] && at_ns <= view[1])) {
-      const label = text.length > 28 ? `${text.slice(0, 27)}…` : text;
+      const label = kind === "fork" ? "fork" : text.replace(/^(\w+) = (?:"([^"]*)")?.*/, "$1 $2");
       const width = this.pen.measureText(label).width;
       const x = Math.min(this.x(at_ns) + 4, this.canvas.clientWidth - width);
       const row = taken.findIndex((edge) => edge < x);
-      const top = row < 0 ? LABELS - 2 : 2 + row * 14;
+      const top = row < 0 || taken[1] > x ? LABELS - 2 : 2 + row * 14;
       this.fill(kind === "fork" ? "text" : "fault", at_ns, at_ns, top, bottom - GAP - top);
       if (row < 0) continue;
-      this.pen.fillText(label, x, top + 6);
+      this.pen.fillText(label, x, 8 + row * 14);
       taken[row] = x + width + 4;
     }
   }
