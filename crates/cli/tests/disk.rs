@@ -221,6 +221,20 @@ fn files_join_the_base_without_hiding_it() {
 }
 
 #[test]
+fn a_reader_that_mapped_a_base_file_sees_another_process_change_it() {
+    let script = r#"exec python3 -c "
+import mmap, os
+view = mmap.mmap(os.open('/etc/passwd', os.O_RDONLY), 8, prot=mmap.PROT_READ)
+print(view[:].decode())
+os.system('printf ROOT 1<> /etc/passwd')
+print(view[:].decode())
+""#;
+    let scratch = Scratch::new();
+    scratch.write("script.sh", script).run(MEMBER, &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "root:x:0\nROOT:x:0\n");
+}
+
+#[test]
 fn file_times_follow_the_cluster_and_bytecode_caches_stay_valid() {
     let scratch = Scratch::new();
     let script = "touch first; sleep 30m; touch second

@@ -10,7 +10,7 @@ mod space;
 pub use extent::Extent;
 pub use region::{Backing, Region};
 pub(crate) use space::remap_after_fork;
-pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
+pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, follow_copy_up};
 
 use crate::prelude::*;
 

@@ -6,6 +6,7 @@ use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
     Space,
+    base::BaseFile,
     layout::GUEST_END,
     map::{self, Pages},
 };
@@ -284,6 +285,18 @@ fn copy_privately(extent: &Extent, region: &Region) -> Result<()> {
         offset = data.start + extent.read(data.start, len, &mut Writer::user(to, len))? as u64;
     }
     Ok(map::protect(region.start, region.bytes(), region.protection)?)
+}
+
+/// Points the shared mappings of a base file at the copy that has replaced it, so that they see later writes.
+pub fn follow_copy_up(copy: &Rc<Extent>, original: &Rc<BaseFile>) -> Result<()> {
+    let follows =
+        |region: &Region| matches!(&region.backing, Backing::Base(file) if region.shared && Rc::ptr_eq(file, original));
+    for space in SPACES.borrow().iter().filter_map(Weak::upgrade) {
+        for region in space.regions().into_iter().filter(follows) {
+            space.visit(|| space.install(Region { backing: Backing::Extent(copy.clone()), ..region }))?;
+        }
+    }
+    Ok(())
 }
 
 /// In a new copy of the member, points shared mappings at its own memory file in place of its source's.

@@ -5,7 +5,7 @@ use super::{
     version::{Bytes, Undo, Version},
 };
 use crate::{
-    mm::{Backing, Extent},
+    mm::{Backing, Extent, follow_copy_up},
     prelude::*,
 };
 use core::ops::Range;
@@ -140,7 +140,10 @@ impl Regular {
         let (extent, kept) = (Extent::new()?, 0..self.size().min(keep_bytes));
         self.reserve(&kept)?;
         self.live.borrow().bytes.copy_to(&extent, kept)?;
-        self.live.borrow_mut().bytes = Bytes::Own(extent.clone());
+        let before = core::mem::replace(&mut self.live.borrow_mut().bytes, Bytes::Own(extent.clone()));
+        if let Bytes::Base(original) = before {
+            follow_copy_up(&extent, &original)?;
+        }
         Ok(extent)
     }
 
