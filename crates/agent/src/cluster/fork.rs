@@ -154,6 +154,7 @@ impl Cluster {
             mailbox: desk.mailbox.clone(),
             barrier: self.plan.barrier(&self.host, position),
             peers: self.plan.connect(&self.host, &spec.cluster)?,
+            vigil: Default::default(),
             log,
             loans,
             course: self.course.fork(spec.branch.as_ref()),

@@ -22,7 +22,7 @@ use crate::{
     course::{Course, Ending},
     network::Network,
     part::{Desk, Mailbox},
-    peer::Peers,
+    peer::{Peers, Vigil},
     warp_log::WarpLog,
 };
 use lockstep_barrier::{Barrier, Event, Local};
@@ -65,6 +65,7 @@ pub(crate) struct Cluster {
     mailbox: Arc<Mailbox>,
     barrier: Barrier,
     peers: Peers,
+    vigil: Vigil,
     log: WarpLog,
     loans: Mapped<WarpPage>,
     course: Course,
@@ -128,13 +129,16 @@ impl Cluster {
             return self.keep_up(real_ns);
         }
         if moved || disturbed || (self.barrier.may_run() && (self.serve_timers() || self.give_turn(real_ns)?)) {
+            self.vigil.interrupted();
             return Ok(());
         }
         let wake_real_ns = self.upkeep.due_real_ns.min(self.callers.expiry_real_ns());
         let left_ns = self.barrier.wake_at_real_ns().unwrap_or(NEVER).min(wake_real_ns).saturating_sub(real_ns);
         let left = Duration::from_nanos(left_ns).min(self.peers.flush_due_in().unwrap_or(Duration::MAX));
         self.crash_point("wait");
-        if left >= LEAST_SLEEP {
+        if self.vigil.stay_awake(real_ns) {
+            std::thread::yield_now();
+        } else if left >= LEAST_SLEEP {
             self.mailbox.sleep(self.peers.poll_fds(), Some(left));
         }
         Ok(())
@@ -198,7 +202,9 @@ impl Cluster {
         let mut obeyed = Ok(());
         let received = self.peers.receive(|from, message| {
             // Hosts compare their clocks by this reading, so it must be taken after the message has arrived.
-            obeyed = obeyed.and_then(|()| self.barrier.receive(real_ns(), from, message));
+            let real_ns = real_ns();
+            self.vigil.rewarded(real_ns);
+            obeyed = obeyed.and_then(|()| self.barrier.receive(real_ns, from, message));
         });
         obeyed.map_err(Ending::failure)?;
         received.map_err(Ending::failure)

@@ -110,6 +110,7 @@ impl Cluster {
             folder,
             mailbox,
             peers,
+            vigil: Default::default(),
             log,
             loans,
         })

@@ -12,6 +12,8 @@ mod peers;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod vigil;
 
 pub use network::{Network, Settings};
 pub use peers::{Lost, Peers};
+pub use vigil::Vigil;

@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""Measures the pauses of warps that cross hosts, on a farm of agent processes on this machine.
+
+crowd:   many clusters of 8 at spread 4, each paced by slow flushes, optionally with one agent stopped half the time.
+outside: one cluster that only sleeps. It watches the warp logs, and compares the real time between warps with the report.
+"""
+
+import argparse
+import json
+import mmap
+import os
+import signal
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+MEMBERS = 8
+SPREAD = 4
+# Each warp is followed by a flush this long, which makes a little over 20 warps a second.
+FLUSH_MS = 45
+STOPPED_SECONDS = 0.5
+# The layout of a warp log's `tail` page, in 64-bit words.
+TAIL_SLOTS, SLOT_WORDS = 512, 4
+
+
+@dataclass
+class Farm:
+    binary: str
+    folder: Path
+    env: dict[str, str]
+
+    def lockstep(self, *args: object) -> str:
+        command = [self.binary, *map(str, args)]
+        return subprocess.run(
+            command, cwd=self.folder, env=self.env, check=True, stdout=subprocess.PIPE
+        ).stdout.decode()
+
+    def hosts(self) -> list[Any]:
+        return [json.loads(line) for line in self.lockstep("hosts", "--json").splitlines()]
+
+    def write_ring(self, warps: int, paced: bool) -> None:
+        """Writes ring.toml, in which each wake-up is on another host than the one before."""
+        subprocess.run(["cc", "-O2", "-static", "-o", self.folder / "ring", HERE / "ring.c"], check=True)
+        command = ["/ring", "{index}", str(MEMBERS), str(warps // MEMBERS), *["flush"] * paced]
+        lines = ['limit = "3000d"', f"spread = {SPREAD}", "[[member]]", 'name = "m"', f"count = {MEMBERS}"]
+        lines += [f"command = {json.dumps(command)}", 'files = { "/ring" = "ring" }', "verdict = true"]
+        for index in range(MEMBERS * paced):
+            lines += ["[[fault]]", 'at = "0s"', f'disk = {{ member = "m{index}", flush = "{FLUSH_MS}ms" }}']
+        (self.folder / "ring.toml").write_text("\n".join(lines))
+
+
+@contextmanager
+def farm_of(binary: str, hosts: int) -> Iterator[Farm]:
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        up = subprocess.Popen([binary, "up", "--hosts", str(hosts), "--data", folder], stdout=subprocess.DEVNULL)
+        try:
+            while not (folder / "env").exists():
+                if up.poll() is not None:
+                    raise SystemExit("lockstep up ended")
+                time.sleep(0.05)
+            lines = (folder / "env").read_text().splitlines()
+            env = dict(line.removeprefix("export ").split("=", 1) for line in lines)
+            yield Farm(binary, folder, os.environ | env)
+        finally:
+            up.terminate()
+            up.wait()
+
+
+def pooled_us(records: list[Any], share: float) -> float:
+    """A quantile over all the records' cross-host pauses: the top of its bucket, of which a power of two has 8."""
+    counts: Counter[int] = Counter()
+    for record in records:
+        counts.update(dict(enumerate(record["cross_host_pauses"]["counts"])))
+    sums = accumulate(counts[bucket] for bucket in range(len(counts)))
+    bucket = next(bucket for bucket, seen in enumerate(sums) if seen >= share * counts.total())
+    shift = max(bucket // 8 - 1, 0)
+    return ((bucket - 8 * shift + 1) << shift) / 1000
+
+
+def summarize(title: str, folders: list[Path]) -> None:
+    reports = [json.loads((folder / "report.json").read_text()) for folder in folders]
+    records = [json.loads((folder / "record.json").read_text())["record"] for folder in folders]
+    rates = [report["warps"] / report["wall_seconds"] for report in reports]
+    outcomes = Counter(f"{report['outcome']} at attempt {report['attempts']}" for report in reports)
+    print(f"{title}: {dict(outcomes)}")
+    print(f"  warps a second: median {statistics.median(rates):.1f}, least {min(rates):.1f}")
+    quantiles = ", ".join(f"p{100 * share:g} {pooled_us(records, share):.0f}" for share in (0.5, 0.9, 0.99, 0.999))
+    worst_us = max(report["cross_host_pause_us"]["p99"] for report in reports)
+    print(f"  cross-host pause in us: {quantiles}; the worst cluster's own p99 {worst_us:.0f}")
+
+
+def stop_half_the_time(pid: int, done: threading.Event) -> None:
+    while not done.wait(STOPPED_SECONDS):
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(STOPPED_SECONDS)
+        os.kill(pid, signal.SIGCONT)
+
+
+def crowd(options: argparse.Namespace) -> None:
+    with farm_of(options.lockstep, options.hosts) as farm:
+        farm.write_ring(options.seconds * 1000 // FLUSH_MS, paced=True)
+        victim, done, most_parts = farm.hosts()[0], threading.Event(), [0]
+
+        def count_parts() -> None:
+            while not done.wait(5):
+                most_parts.append(sum(host["clusters"] for host in farm.hosts()))
+
+        helpers = [threading.Thread(target=count_parts)]
+        helpers += [threading.Thread(target=stop_half_the_time, args=(victim["pid"], done))] * options.stop_one
+        for helper in helpers:
+            helper.start()
+        try:
+            farm.lockstep("run", "ring.toml", "--repeat", options.clusters, "--jobs", options.clusters, "--out", "out")
+        finally:
+            done.set()
+            for helper in helpers:
+                helper.join()
+        print(f"{max(most_parts) // SPREAD} clusters ran at once on {options.hosts} agents")
+        groups: dict[str, list[Path]] = {}
+        for report in (farm.folder / "out").glob("*/report.json"):
+            slowed = options.stop_one and victim["name"] in json.loads(report.read_text())["hosts"].values()
+            groups.setdefault("on the stopped agent" if slowed else "on running agents", []).append(report.parent)
+        for title, folders in sorted(groups.items()):
+            summarize(title, folders)
+
+
+def outside(options: argparse.Namespace) -> None:
+    with farm_of(options.lockstep, SPREAD) as farm:
+        farm.write_ring(options.warps, paced=False)
+        cluster = farm.lockstep("start", "ring.toml", "--until", "1s").strip()
+        tails = []
+        for path in farm.folder.glob(f"*/work/clusters/{cluster}/warps/tail"):
+            with path.open("rb") as file:
+                tails.append(memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).cast("Q"))
+        first_seq = json.loads(farm.lockstep("status", cluster, "--json"))["warps"] + 1
+        resume = threading.Thread(target=farm.lockstep, args=("resume", cluster))
+        resume.start()
+        # The host whose member wakes next logs each warp first, just before it runs that member.
+        seen_ns = []
+        for seq in range(first_seq, options.warps):
+            word = seq % TAIL_SLOTS * SLOT_WORDS
+            while all(tail[word] < seq for tail in tails):
+                pass
+            seen_ns.append(time.monotonic_ns())
+        resume.join()
+        farm.lockstep("wait", cluster)
+        reported = json.loads(farm.lockstep("status", cluster, "--json"))["report"]["cross_host_pause_us"]
+        gaps_us = [(later - earlier) / 1000 for earlier, later in pairwise(seen_ns)]
+        cuts = statistics.quantiles(gaps_us, n=100)
+        print(f"between {len(gaps_us)} warps, in us: p50 {cuts[49]:.0f}, p99 {cuts[98]:.0f}, max {max(gaps_us):.0f}")
+        print("reported pauses, in us: " + ", ".join(f"{name} {value:.0f}" for name, value in reported.items()))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--lockstep", type=os.path.abspath, default=str(HERE / "../../target/release/lockstep"))
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("crowd")
+    command.add_argument("--hosts", type=int, default=60)
+    command.add_argument("--clusters", type=int, default=300)
+    command.add_argument("--seconds", type=int, default=60)
+    command.add_argument("--stop-one", action="store_true")
+    command.set_defaults(run=crowd)
+    command = commands.add_parser("outside")
+    command.add_argument("--warps", type=int, default=40_000)
+    command.set_defaults(run=outside)
+    options = parser.parse_args()
+    options.run(options)
+
+
+if __name__ == "__main__":
+    main()

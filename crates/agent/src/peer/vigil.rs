@@ -1,0 +1,89 @@
+//! Decides when a part waits for its peers awake.
+//!
+//! Waking a halted core takes several times as long as a message between agents on one machine, and a busy spread
+//! cluster waits for such messages thousands of times a second. Staying awake pays only while waits are short and
+//! nobody else wants the core, so it stops as soon as either is no longer so.
+
+use std::ops::RangeInclusive;
+
+/// The longest that a part stays awake with nothing to do.
+const WATCH_NS: u64 = 500_000;
+/// A round of the loop takes about a microsecond, so one that took this long lost the core.
+const DISPLACED_NS: u64 = 100_000;
+/// How long a part sleeps through its waits after losing the core. It doubles while that keeps happening.
+const REST_NS: RangeInclusive<u64> = 10_000_000..=2_000_000_000;
+/// After this many long waits in a row, it no longer expects a short one.
+const MOST_HOPE: u8 = 4;
+
+#[derive(Default)]
+pub struct Vigil {
+    waiting_since_real_ns: Option<u64>,
+    /// When it last chose to stay awake, in this wait.
+    looked_real_ns: Option<u64>,
+    hope: u8,
+    rest_ns: u64,
+    rest_until_real_ns: u64,
+}
+
+impl Vigil {
+    /// The part has nothing to do. Returns whether it should look again at once, in place of sleeping.
+    pub fn stay_awake(&mut self, real_ns: u64) -> bool {
+        self.check_core(real_ns);
+        let waited_ns = real_ns - *self.waiting_since_real_ns.get_or_insert(real_ns);
+        let awake = self.hope > 0 && waited_ns < WATCH_NS && real_ns >= self.rest_until_real_ns;
+        self.looked_real_ns = awake.then_some(real_ns);
+        awake
+    }
+
+    /// A message has come.
+    pub fn rewarded(&mut self, real_ns: u64) {
+        self.check_core(real_ns);
+        if let Some(since_ns) = self.waiting_since_real_ns.take() {
+            self.hope = if real_ns - since_ns < WATCH_NS { MOST_HOPE } else { self.hope.saturating_sub(1) };
+        }
+    }
+
+    /// The part has had work of its own.
+    pub fn interrupted(&mut self) {
+        (self.waiting_since_real_ns, self.looked_real_ns) = (None, None);
+    }
+
+    fn check_core(&mut self, real_ns: u64) {
+        if self.looked_real_ns.take().is_some_and(|looked_ns| real_ns - looked_ns > DISPLACED_NS) {
+            let again = real_ns < self.rest_until_real_ns + REST_NS.start();
+            self.rest_ns = if again { 2 * self.rest_ns } else { 0 }.clamp(*REST_NS.start(), *REST_NS.end());
+            self.rest_until_real_ns = real_ns + self.rest_ns;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Waits for a message that comes after `wait_ns`, looking every `round_ns`. Returns the time spent awake.
+    fn wait(vigil: &mut Vigil, real_ns: &mut u64, wait_ns: u64, round_ns: u64) -> u64 {
+        let mut awake_ns = 0;
+        while awake_ns < wait_ns && vigil.stay_awake(*real_ns + awake_ns) {
+            awake_ns += round_ns;
+        }
+        *real_ns += wait_ns.max(awake_ns);
+        vigil.rewarded(*real_ns);
+        awake_ns
+    }
+
+    #[test]
+    fn it_stays_awake_only_while_waits_are_short() {
+        let (mut vigil, mut real_ns) = (Vigil::default(), 0);
+        let awake_us = [50, 50, 900, 900, 900, 900, 900, 50, 50]
+            .map(|wait_us| wait(&mut vigil, &mut real_ns, wait_us * 1000, 1000) / 1000);
+        assert_eq!(awake_us, [0, 50, 500, 500, 500, 500, 0, 0, 50]);
+    }
+
+    #[test]
+    fn it_seldom_tries_a_core_that_another_program_keeps_taking() {
+        let (mut vigil, mut real_ns) = (Vigil::default(), 0);
+        let tries = (0..200_000).filter(|_| wait(&mut vigil, &mut real_ns, 50_000, 4_000_000) > 0).count();
+        assert!((1..20).contains(&tries), "{tries}");
+    }
+}
