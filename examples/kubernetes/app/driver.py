@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from kube import PODS, call, wait_for_api
+from kube import PODS, call, sleep_until, wait_for_api
 
 T = TypeVar("T")
 DEPLOYMENTS = "/apis/apps/v1/namespaces/default/deployments"
@@ -91,10 +91,10 @@ def main() -> None:
     wait_for_api()
     say("the API server is ready")
     deploy()
-    time.sleep(max(0, FAULT_AT_SECONDS - time.monotonic()))
+    sleep_until(FAULT_AT_SECONDS)
     scenario()
     settled = sorted(running_nodes())
-    time.sleep(max(0, EPISODE_SECONDS - time.monotonic()))
+    sleep_until(EPISODE_SECONDS)
     if sorted(running_nodes()) != settled:
         sys.exit("FAIL: pods moved after the recovery")
     say("PASS")

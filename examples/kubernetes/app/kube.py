@@ -41,5 +41,11 @@ def wait_for_api() -> None:
             time.sleep(1)
 
 
+def sleep_until(uptime_seconds: float) -> None:
+    """The API server drops a connection that is idle for 90 s, so this closes it first."""
+    _connection.close()
+    time.sleep(max(0, uptime_seconds - time.monotonic()))
+
+
 def timestamp() -> str:
     return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")

@@ -1,0 +1,48 @@
+//! The Kubernetes examples, whose drivers check each step against Kubernetes' default timers.
+
+mod support;
+
+use support::{Scratch, repository};
+
+/// Runs an example with these branches, forked once its pods run, or as it is if there are none.
+fn check(example: &str, branches: &[&str], flags: &[&str]) {
+    let folder = repository("examples/kubernetes");
+    let text = std::fs::read_to_string(folder.join(example).with_extension("toml")).unwrap();
+    let mut text = text.replace(r#"= "app""#, &format!("= {:?}", folder.join("app")));
+    let mut episodes = vec![format!("kubernetes-{example}")];
+    if !branches.is_empty() {
+        text.insert_str(0, "fork_at = '110s'\n");
+        text.extend(branches.iter().map(|name| format!("[[branch]]\nname = '{name}'\n")));
+        episodes = branches.iter().map(|name| format!("kubernetes-{example}.{name}")).collect();
+    }
+    let scratch = Scratch::new();
+    scratch.run(&text, flags).exits(0);
+    for (index, episode) in episodes.iter().enumerate() {
+        let output = scratch.stdout(episode, "driver");
+        assert!(output.ends_with("540 s  PASS\n"), "{output}");
+        assert!(branches.get(index).is_none_or(|lost| output.contains(lost)), "{output}");
+        assert!(scratch.report(episode)["skipped_seconds"].as_f64().unwrap() > 0.0);
+    }
+}
+
+const FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
+
+#[test]
+fn a_dead_nodes_pods_are_evicted_on_one_host() {
+    check("eviction", &[], &[]);
+}
+
+#[test]
+fn each_branch_evicts_from_its_own_dead_node_on_four_hosts() {
+    check("eviction", &["node0", "node2"], FOUR_HOSTS);
+}
+
+#[test]
+fn the_other_controller_manager_takes_over_in_a_copy_on_one_host() {
+    check("failover", &["controller"], &[]);
+}
+
+#[test]
+fn the_other_controller_manager_takes_over_on_four_hosts() {
+    check("failover", &[], FOUR_HOSTS);
+}
