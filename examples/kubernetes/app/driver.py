@@ -1,7 +1,7 @@
 """Runs a deployment, breaks the cluster under it, and checks that Kubernetes recovers on schedule.
 
-driver.py eviction    a node loses power
-driver.py failover    the leading controller manager loses power
+driver.py eviction NODES    a node loses power
+driver.py failover NODES    the leading controller manager loses power
 """
 
 import sys
@@ -44,7 +44,12 @@ def running_nodes() -> list[str]:
     return [pod["spec"]["nodeName"] for pod in pods if "deletionTimestamp" not in pod["metadata"]]
 
 
-def deploy() -> None:
+def deploy(node_count: int) -> None:
+    def all_nodes_take_pods() -> bool:
+        nodes = call("GET", "/api/v1/nodes")["items"]
+        return sum("taints" not in node["spec"] for node in nodes) == node_count
+
+    expect(f"{node_count} nodes are ready", (0, 60), all_nodes_take_pods)
     labels = {"app": "web"}
     pod = {"metadata": {"labels": labels}, "spec": {"containers": [{"name": "web", "image": "web"}]}}
     spec = {"replicas": REPLICAS, "selector": {"matchLabels": labels}, "template": pod}
@@ -90,7 +95,7 @@ def main() -> None:
     scenario = {"eviction": eviction, "failover": failover}[sys.argv[1]]
     wait_for_api()
     say("the API server is ready")
-    deploy()
+    deploy(int(sys.argv[2]))
     sleep_until(FAULT_AT_SECONDS)
     scenario()
     settled = sorted(running_nodes())
