@@ -78,6 +78,7 @@ async fn main() -> Result<ExitCode, Box<dyn Error>> {
         placement: vec![0],
         epoch_ns: SystemTime::UNIX_EPOCH.elapsed()?.as_nanos().try_into()?,
         until_ns: None,
+        steered: false,
         folder: folder.path().to_owned(),
     })?;
 

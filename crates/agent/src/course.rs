@@ -62,6 +62,8 @@ pub struct Course {
     pub branch: Option<String>,
     until_ns: Option<u64>,
     pins: u32,
+    /// False for a copy whose fork may still be undone.
+    committed: bool,
     faults: VecDeque<Fault>,
     orders: VecDeque<Asked>,
     fates: Vec<Fate>,
@@ -75,6 +77,7 @@ impl Course {
             branch: None,
             until_ns,
             pins: 0,
+            committed: true,
             faults: episode.faults.iter().cloned().collect(),
             orders: VecDeque::new(),
             fates: vec![Fate::Open; episode.members.len()],
@@ -84,7 +87,8 @@ impl Course {
 
     /// A copy starts paused. Orders that waited for the fork stay with the source.
     pub fn fork(&self, branch: Option<&lockstep_episode::Branch>) -> Self {
-        let mut copy = Self { paused: true, until_ns: None, pins: 0, orders: VecDeque::new(), ..self.clone() };
+        let mut copy =
+            Self { paused: true, until_ns: None, pins: 0, committed: false, orders: VecDeque::new(), ..self.clone() };
         if let Some(branch) = branch {
             copy.branch = Some(branch.name.clone());
             copy.faults.extend(branch.faults.iter().cloned());
@@ -95,6 +99,11 @@ impl Course {
 
     pub fn is_pinned(&self) -> bool {
         self.pins > 0
+    }
+
+    /// An ending waits for a fork that is under way, so that the fork is still all or none.
+    pub fn may_end(&self) -> bool {
+        self.committed && !self.is_pinned()
     }
 
     pub fn power_cycles(&self, member: u16) -> u32 {
@@ -128,7 +137,8 @@ impl Course {
         let pinned = self.is_pinned();
         let asked = self.orders.pop_front_if(|asked| !pinned || matches!(asked.order, Order::Pin | Order::Unpin))?;
         match asked.order {
-            Order::Tick | Order::Commit => {}
+            Order::Tick => {}
+            Order::Commit => self.committed = true,
             Order::Pause => (self.paused, self.until_ns) = (true, None),
             Order::Resume { until_ns } => {
                 self.paused = until_ns.is_some_and(|until_ns| until_ns <= now_ns);

@@ -47,6 +47,8 @@ pub struct PartSpec {
     pub epoch_ns: u64,
     /// Pause at this cluster time. The same on all parts.
     pub until_ns: Option<u64>,
+    /// Callers may ask for faults, so disks must be ready to lose unflushed writes. The same on all parts.
+    pub steered: bool,
     /// A folder, made if need be, for the files that [`lockstep_record`] lists and the warp log. The caller removes it.
     pub folder: PathBuf,
 }

@@ -68,6 +68,7 @@ impl Cage {
             placement: vec![0],
             epoch_ns: 0,
             until_ns: None,
+            steered: false,
             folder,
         };
         let part = self.host.start(spec).unwrap();

@@ -155,6 +155,8 @@ pub struct Order {
     pub epoch_ns: u64,
     pub until_ns: Option<u64>,
     pub keep_warps: bool,
+    /// A caller started it, and may ask for any fault.
+    pub steered: bool,
 }
 
 /// The part that runs a member. Members are dealt out in turn, so that a service's replicas land on different hosts.

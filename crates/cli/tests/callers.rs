@@ -149,3 +149,13 @@ fn real_clients_work_through_forward() {
     let redis = |arguments: &[&str]| client("redis-cli", &[&["-u", &format!("redis://{address}")], arguments].concat());
     assert_eq!([redis(&["incr", "count"]), redis(&["incr", "count"])], ["1\n", "2\n"]);
 }
+
+#[test]
+fn a_caller_can_drop_unflushed_writes_that_the_episode_never_planned_to() {
+    let farm = Farm::up(1);
+    let write = "mkdir -p /data; ls /data; echo > /data/flushed; sync; echo > /data/unflushed; sleep 1d";
+    let id = farm.start(&(member("node", &["sh", "-c", write]) + &judge(20)), &["--until", "2s"]);
+    farm.lockstep(&["fault", &id, "restart", "node", "lose_unsynced"]).ok();
+    farm.lockstep(&["resume", &id, "--until", "15s"]).ok();
+    assert_eq!(farm.lockstep(&["logs", &id, "node"]).ok(), "flushed");
+}

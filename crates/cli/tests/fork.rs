@@ -5,7 +5,7 @@ mod support;
 use itertools::Itertools;
 use rustix::process::Signal;
 use std::{process::Stdio, time::Duration};
-use support::{Farm, Running, eventually, members::*, processes, repository};
+use support::{Farm, Running, Scratch, eventually, members::*, processes, repository};
 
 const DAY_NS: u64 = 86_400 * SECOND_NS;
 
@@ -213,4 +213,18 @@ fn each_of_twenty_forks_of_a_loaded_etcd_keeps_its_past_and_has_none_of_its_sibl
     std::thread::scope(|scope| {
         (0..4).for_each(|first| drop(scope.spawn(move || (first..20).step_by(4).for_each(check))))
     });
+}
+
+#[test]
+fn a_branch_that_fails_at_the_fork_itself_leaves_its_siblings_to_run() {
+    let episode = format!("fork_at = '10s'\n{}", judge(20))
+        + &member("other", &["sleep", "1d"])
+        + "[[branch]]\nname = 'lost'\nfault = [{ at = '10s', kill = 'judge' }]\n[[branch]]\nname = 'kept'\n";
+    for hosts in ["1", "2"] {
+        let scratch = Scratch::new();
+        scratch.run(&episode, &["--hosts", hosts, "--spread", hosts]).exits(1);
+        let reports = ["episode.lost", "episode.kept"].map(|branch| scratch.report(branch));
+        assert_eq!(reports.each_ref().map(|report| &report["outcome"]), ["fail", "pass"]);
+        assert!(reports.iter().all(|report| report["attempts"] == 1));
+    }
 }

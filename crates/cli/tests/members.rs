@@ -3,11 +3,14 @@
 mod support;
 
 use itertools::Itertools;
+use pcap_file::pcap::PcapReader;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::{
+    fs::File,
     process::Command,
     time::{Duration, Instant},
 };
-use support::{Farm, Scratch, eventually, members::*, repository};
+use support::{Farm, Running, Scratch, eventually, members::*, repository};
 
 fn verdict(command: &[&str]) -> String {
     member("only", command) + "verdict = true\n"
@@ -125,4 +128,39 @@ fn the_record_says_who_kept_the_cluster_awake() {
     assert_eq!(record.timeline.skipped_ns.iter().sum::<u64>(), record.skipped_ns);
     assert_eq!(record.timeline.busy_ns[0].iter().sum::<u64>(), ticker.busy_ns);
     assert!(record.members.iter().all(|member| member.offset_ns == record.skipped_ns));
+}
+
+#[test]
+fn an_overloaded_host_slows_time_and_makes_no_packet_late() {
+    let core = sched_getcpu();
+    let mut only = CpuSet::new();
+    only.set(core);
+    // All that this thread starts shares the core.
+    sched_setaffinity(None, &only).unwrap();
+    let hog = || Running(Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap());
+    let _hogs: Vec<_> = (0..12).map(|_| hog()).collect();
+    let scratch = Scratch::new();
+    scratch.run(&(script("a", "talk.py", &["b"]) + &script("b", "talk.py", &[]) + &judge(6)), &[]).exits(0);
+    let delays_ns = scratch.rows("episode", "b", "from-a").into_iter().map(|row| row[1] - row[0]).collect_vec();
+    // One round of the host's scheduler takes several times this.
+    assert!(delays_ns.len() > 40 && delays_ns.iter().all(|ns| *ns < 10 * MILLISECOND_NS), "{delays_ns:?}");
+}
+
+#[test]
+fn a_capture_and_a_trace_are_stamped_in_cluster_time() {
+    let scratch = Scratch::new();
+    let episode = script("a", "talk.py", &["b"]) + "start = '100s'\n" + &member("b", &["sleep", "1d"]) + &judge(103);
+    scratch.run(&episode, &["--pcap", "--strace", "a"]).exits(0);
+    let sent_ns = scratch.rows("episode", "a", "sent").concat();
+    let stamped_soon_after = |stamps_ns: Vec<u64>| {
+        assert_eq!(stamps_ns.len(), sent_ns.len());
+        assert!(stamps_ns.iter().zip(&sent_ns).all(|(at, sent)| (*sent..sent + 40 * MILLISECOND_NS).contains(at)));
+    };
+    let mut capture = PcapReader::new(File::open(scratch.path("out/episode/capture.pcap")).unwrap()).unwrap();
+    let packets = std::iter::from_fn(|| capture.next_packet().map(|packet| packet.unwrap().into_owned()));
+    let from_a = packets.filter(|packet| packet.data[12..16] == [10, 0, 0, 1]);
+    stamped_soon_after(from_a.map(|packet| packet.timestamp.as_nanos() as u64).collect());
+    let trace = scratch.read("out/episode/a.strace");
+    let sends = trace.lines().filter(|line| line.contains("sendto(")).map(|line| line.split(' ').next().unwrap());
+    stamped_soon_after(sends.map(|stamp| stamp.replace('.', "").parse().unwrap()).collect());
 }

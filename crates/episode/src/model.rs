@@ -185,10 +185,9 @@ impl Episode {
         Self { name, members, faults, fork_at_ns: None, branches: Vec::new(), ..*self }
     }
 
-    /// Whether this member's disk must be able to drop its unflushed writes. A guest or a caller can ask
-    /// for any fault, and only an episode with no verdict member must have a caller.
+    /// Whether the episode itself may drop this member's unflushed writes. A guest can ask for any fault.
     pub fn may_lose_unsynced(&self, index: u16) -> bool {
-        self.guest_faults || !self.has_verdict() || self.loses_unsynced(index)
+        self.guest_faults || self.loses_unsynced(index)
     }
 
     /// Whether a fault in the file, in any branch, drops this member's unflushed writes.

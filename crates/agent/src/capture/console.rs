@@ -31,6 +31,8 @@ pub struct Console {
     /// Stdout, stderr, the index, and the trace if there is one. The index is written after what it describes.
     pub spools: Vec<Spool>,
     output: Allowance,
+    /// Writes of a byte each would make the index far larger than the output.
+    index: Allowance,
     trace: Allowance,
     growth_bytes: usize,
 }
@@ -42,7 +44,8 @@ impl Console {
         spools.push(Spool::new(folder.join(index_file_name(&member.name)), &INDEX_HEADER));
         spools.extend(member.strace.then(|| Spool::new(folder.join(format!("{}.strace", member.name)), b"")));
         let allowance = Allowance { left_bytes: member.output_bytes, overrun: false };
-        Self { spools, output: allowance, trace: allowance, growth_bytes: 0 }
+        let index = Allowance { left_bytes: member.output_bytes + (1 << 20), ..allowance };
+        Self { spools, output: allowance, index, trace: allowance, growth_bytes: 0 }
     }
 
     pub fn fork(&self, folder: &Path) -> io::Result<Self> {
@@ -50,8 +53,11 @@ impl Console {
     }
 
     pub fn print(&mut self, at_ns: u64, stream: Stream, bytes: &[u8]) -> Result<(), LimitReached> {
+        if self.index.take(Chunk::BYTES).0 < Chunk::BYTES {
+            self.output.left_bytes = 0;
+        }
         let (kept, result) = self.output.take(bytes.len());
-        self.growth_bytes += kept;
+        self.growth_bytes += kept + kept.min(1) * Chunk::BYTES;
         self.spools[stream as usize].pending.extend_from_slice(&bytes[..kept]);
         for piece in bytes[..kept].chunks(u16::MAX.into()) {
             self.spools[2].pending.extend(Chunk { at_ns, stream, len: piece.len() as u16 }.to_bytes());

@@ -46,6 +46,10 @@ fn refused<T>(why: impl Into<String>) -> Result<T, Error> {
     Err(Error::Refused(why.into()))
 }
 
+fn crowded<T>() -> Result<T, Error> {
+    refused(format!("the cluster already has {MAX_CALLERS} holds and connections"))
+}
+
 impl Callers {
     pub fn want_hold(&self) -> bool {
         !self.entering.is_empty() || !self.channels.is_empty() || self.leases.values().any(|lease| !lease.pins)
@@ -64,6 +68,11 @@ impl Callers {
         let heard = answer.send(Ok(Reply::Lease { lease: self.last_id, clock_ns })).is_ok();
         self.leases
             .insert(self.last_id, Lease { pins, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
+    }
+
+    fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
+        self.leases.get_mut(&lease).ok_or(Error::LeaseLost)?.expiry_real_ns = expiry_after(lease_ms);
+        Ok(())
     }
 
     fn is_crowded(&self) -> bool {
@@ -121,42 +130,34 @@ impl Cluster {
 
     fn obey(&mut self, command: Command, answer: Answer<Reply>) -> Flow {
         let clock_ns = self.barrier.now_ns();
-        let order = match command {
-            Command::Pause => Order::Pause,
-            Command::Resume { until_ns } => Order::Resume { until_ns },
-            Command::Commit => Order::Commit,
-            Command::Fault(action) if self.check_fault(&action).is_ok() => Order::Fault(action),
-            Command::BeginFork { lease_ms } => {
-                self.ask(Order::Pin, Some(Waiter::Forker { lease_ms, answer }));
-                return Ok(());
-            }
-            Command::Hold { lease_ms } if !self.callers.is_crowded() => {
+        let reply = match command {
+            Command::Pause => return self.order(Order::Pause, Waiter::Caller(answer)),
+            Command::Resume { until_ns } => return self.order(Order::Resume { until_ns }, Waiter::Caller(answer)),
+            Command::Commit => return self.order(Order::Commit, Waiter::Caller(answer)),
+            Command::BeginFork { lease_ms } => return self.order(Order::Pin, Waiter::Forker { lease_ms, answer }),
+            Command::Fault(action) => match self.check_fault(&action) {
+                Ok(()) => return self.order(Order::Fault(action), Waiter::Caller(answer)),
+                Err(error) => Err(error),
+            },
+            Command::Hold { .. } if self.callers.is_crowded() => crowded(),
+            Command::Hold { lease_ms } => {
                 self.callers.entering.push(Entering::Hold { lease_ms, answer });
                 return Ok(());
             }
-            command => {
-                let _ = answer.send(self.answer_at_once(command, clock_ns)?);
-                return Ok(());
+            Command::Renew { lease, lease_ms } => {
+                self.callers.renew(lease, lease_ms).map(|()| Reply::Lease { lease, clock_ns })
             }
+            Command::Release { lease } => self.release(lease).map(|()| Reply::At { clock_ns }),
+            Command::Status => Ok(Reply::Status(self.write_out().map(|()| self.status())?)),
+            Command::Record => Ok(Reply::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
         };
-        self.ask(order, Some(Waiter::Caller(answer)));
+        let _ = answer.send(reply);
         Ok(())
     }
 
-    fn answer_at_once(&mut self, command: Command, clock_ns: u64) -> Flow<Result<Reply, Error>> {
-        Ok(match command {
-            Command::Renew { lease, lease_ms } => {
-                self.callers.leases.get_mut(&lease).ok_or(Error::LeaseLost).map(|held| {
-                    held.expiry_real_ns = expiry_after(lease_ms);
-                    Reply::Lease { lease, clock_ns }
-                })
-            }
-            Command::Release { lease } => self.release(lease).ok_or(Error::LeaseLost).map(|()| Reply::At { clock_ns }),
-            Command::Status => Ok(Reply::Status(self.write_out().map(|()| self.status())?)),
-            Command::Record => Ok(Reply::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
-            Command::Fault(action) => self.check_fault(&action).map(|()| Reply::At { clock_ns }),
-            _ => refused(format!("the cluster already has {MAX_CALLERS} holds and connections")),
-        })
+    fn order(&mut self, order: Order, waiter: Waiter) -> Flow {
+        self.ask(order, Some(waiter));
+        Ok(())
     }
 
     pub(super) fn check_fault(&self, action: &lockstep_episode::Action) -> Result<(), Error> {
@@ -164,7 +165,7 @@ impl Cluster {
         action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))?;
         match *action {
             Kill { member, lose_unsynced: true } | Restart { member, lose_unsynced: true }
-                if !self.plan.episode.may_lose_unsynced(member) =>
+                if !self.plan.may_lose_unsynced(member) =>
             {
                 let fix = "set `guest_faults = true` in the episode, so that every disk does";
                 Err(Error::Refused(format!("this member's disk does not track unflushed writes; {fix}")))
@@ -173,17 +174,17 @@ impl Cluster {
         }
     }
 
-    fn release(&mut self, lease: u64) -> Option<()> {
-        if self.callers.leases.remove(&lease)?.pins {
+    fn release(&mut self, lease: u64) -> Result<(), Error> {
+        if self.callers.leases.remove(&lease).ok_or(Error::LeaseLost)?.pins {
             self.ask(Order::Unpin, None);
         }
-        Some(())
+        Ok(())
     }
 
     /// Ends a lease that has run out, and returns whether there was one. Until then it holds, so it can be renewed.
     pub(super) fn expire_leases(&mut self, real_ns: u64) -> bool {
         let expired = self.callers.leases.iter().find(|(_, lease)| lease.expiry_real_ns <= real_ns).map(|(id, _)| *id);
-        expired.and_then(|id| self.release(id)).is_some()
+        expired.is_some_and(|id| self.release(id).is_ok())
     }
 
     fn admit(&self, member: u16, to: &ChannelTarget) -> Result<usize, Error> {
@@ -196,7 +197,7 @@ impl Cluster {
         };
         match (self.members[slot].state(), to) {
             _ if text_bytes > MAX_COMMAND_BYTES => refused(format!("the command is over {MAX_COMMAND_BYTES} bytes")),
-            _ if self.callers.is_crowded() => refused(format!("the cluster already has {MAX_CALLERS} connections")),
+            _ if self.callers.is_crowded() => crowded(),
             (MemberState::Waiting, _) => refused(format!("{name} has not started yet")),
             (MemberState::Off, ChannelTarget::Exec { .. } | ChannelTarget::Connect { .. }) => {
                 refused(format!("{name} is powered off"))

@@ -49,6 +49,14 @@ struct Plan {
     part: u16,
     homes: Vec<Home>,
     epoch_ns: u64,
+    steered: bool,
+}
+
+impl Plan {
+    /// Whether a fault could drop this member's unflushed writes. Being ready for that costs memory.
+    fn may_lose_unsynced(&self, member: u16) -> bool {
+        self.steered || self.episode.may_lose_unsynced(member)
+    }
 }
 
 /// Where a member runs.

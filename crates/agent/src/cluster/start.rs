@@ -71,13 +71,13 @@ pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Res
 
 impl Cluster {
     pub(crate) fn boot(host: Host, spec: PartSpec, mailbox: Arc<Mailbox>) -> Flow<Self> {
-        let PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, folder } = spec;
+        let PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder } = spec;
         let home = |(index, on): (usize, &u16)| match *on == part {
             true => Home::Here { slot: placement[..index].iter().filter(|on| **on == part).count() },
             false => Home::On { part: usize::from(*on) },
         };
         let homes = placement.iter().enumerate().map(home).collect();
-        let plan = Arc::new(Plan { names: episode.member_names(), episode, hosts, part, homes, epoch_ns });
+        let plan = Arc::new(Plan { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered });
         let episode = &plan.episode;
         let peers = plan.connect(&host, &cluster)?;
         let (log, loans) = create_log(&host, &folder, Position::default())?;

@@ -104,8 +104,7 @@ impl Cluster {
             }
         }
         self.ask_next_tick();
-        // A fork that has begun goes on, and the copies then end as their source does.
-        let ending = self.course.ending(&self.plan.episode, at_ns).filter(|_| !self.course.is_pinned());
+        let ending = self.course.ending(&self.plan.episode, at_ns).filter(|_| self.course.may_end());
         if ending.is_none() {
             self.publish(desk, at_ns)?;
         }
@@ -218,7 +217,7 @@ impl Cluster {
             disk_bytes: spec.disk_bytes,
             branch: self.course.branch.clone().unwrap_or_default(),
             guest_faults: episode.guest_faults,
-            track_unsynced: episode.may_lose_unsynced(index),
+            track_unsynced: self.plan.may_lose_unsynced(index),
             strace: spec.strace,
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));

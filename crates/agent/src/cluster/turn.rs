@@ -114,6 +114,12 @@ impl Cluster {
             FromGuest::Packet { to, .. } if usize::from(to) >= self.plan.homes.len() => {}
             FromGuest::Packet { to, sent_ns, bytes } => {
                 member.record.packets_sent += 1;
+                if let Some(pcap) = &mut self.pcap {
+                    self.upkeep.unwritten_bytes += bytes.len();
+                    if pcap.add(sent_ns, bytes) {
+                        add_notice(&mut member.record, sent_ns, "its host's packet capture is full, and ends here");
+                    }
+                }
                 self.transmit(index, to, sent_ns, bytes, may_send);
             }
             FromGuest::Output { stream, at_ns, bytes } => {
@@ -170,10 +176,6 @@ impl Cluster {
 
     /// Puts a packet on its link. While the cluster stands still, even a link with no delay holds it.
     fn transmit(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8], may_send: bool) {
-        if let Some(pcap) = &mut self.pcap {
-            pcap.add(sent_ns, bytes);
-            self.upkeep.unwritten_bytes += bytes.len();
-        }
         match self.network.delay_ns(from, to) {
             None => {}
             // Held packets that are due must not be overtaken.

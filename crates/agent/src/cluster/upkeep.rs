@@ -121,7 +121,7 @@ impl Cluster {
         (member.memory_bytes, member.unmeasured_ns) = (private_bytes + file_bytes, 0);
         // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
         // Until a flush, a disk that can lose writes also holds the bytes that they replaced.
-        let disk_bytes = spec.disk_bytes * if self.plan.episode.may_lose_unsynced(member.record.index) { 2 } else { 1 };
+        let disk_bytes = spec.disk_bytes * if self.plan.may_lose_unsynced(member.record.index) { 2 } else { 1 };
         let whole_cap_bytes = spec.memory_bytes + disk_bytes + KERNEL_ALLOWANCE_BYTES;
         if member.memory_bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES {
             return Err(member.lost(format_args!("it took {}, far past its caps", format_size(member.memory_bytes))));

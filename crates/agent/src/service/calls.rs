@@ -28,7 +28,11 @@ impl Service {
                 return async move {
                     let (part, _) = service.part(id)?;
                     let committed = run(&part, Command::Commit).await?;
-                    if resume { run(&part, Command::Resume { until_ns: None }).await } else { Ok(committed) }
+                    if resume {
+                        // It fails only if the copy has ended, as a branch may at once. That is reported as any end is.
+                        let _ = part.command(Command::Resume { until_ns: None }).await;
+                    }
+                    Ok(committed)
                 }
                 .boxed();
             }

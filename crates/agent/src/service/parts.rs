@@ -69,7 +69,7 @@ impl Service {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let service = self.clone();
         async move {
-            let Order { mut episode, agents, part, epoch_ns, until_ns, keep_warps } = order;
+            let Order { mut episode, agents, part, epoch_ns, until_ns, keep_warps, steered } = order;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -82,7 +82,8 @@ impl Service {
             let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), service.folder(id));
             let mut state = service.state.lock();
             let held = state.preparing(id)?;
-            held.spec = Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, folder });
+            held.spec =
+                Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder });
             held.family = Arc::new(Family { part, keep_warps, members, _files: files });
             Ok(())
         }

@@ -216,7 +216,8 @@ impl Leader {
             let cluster = farm.cluster(id).map_err(|error| (String::new(), error))?;
             let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
             let (episode, epoch_ns) = (Episode::clone(&cluster.episode), super::date().as_nanos() as u64);
-            (cluster.hosts(), Order { episode, agents, part: 0, epoch_ns, until_ns, keep_warps })
+            let steered = matches!(cluster.origin, Origin::Caller { .. });
+            (cluster.hosts(), Order { episode, agents, part: 0, epoch_ns, until_ns, keep_warps, steered })
         };
         let prepare = |part: usize| Request::Prepare(Box::new(Order { part: part as u16, ..order.clone() }));
         let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];
