@@ -19,6 +19,7 @@ pub mod peer;
 mod schedule;
 pub mod service;
 mod testimony;
+mod trial;
 pub mod warp_log;
 
 pub use channel::{ChannelInput, ChannelOutput};
