@@ -38,9 +38,6 @@ impl Seat {
     /// Takes the best free seat. Among equals it prefers the thread's present core, which the host chose as quiet.
     pub fn take(cores: &[usize]) -> Self {
         let here = thread::sched_getcpu();
-        if crate::trial::is("no-seats") {
-            return Self { core: here, row: 0, _claim: None, idle_ticks: Vec::new() };
-        }
         let (below, from_here) = cores.split_at(cores.partition_point(|core| *core < here));
         let cores = [from_here, below].concat();
         let standing = || Self { core: cores[0], row: SEATS_PER_CORE, _claim: None, idle_ticks: Vec::new() };
@@ -61,7 +58,7 @@ impl Seat {
     /// Moves to a better seat if the part has been kept waiting for its core, and says whether the core changed.
     pub fn rebalance(&mut self, cores: &[usize], contended: bool) -> bool {
         let before = std::mem::take(&mut self.idle_ticks);
-        if !contended || ["no-seats", "no-moves", "unpinned"].into_iter().any(crate::trial::is) {
+        if !contended {
             return false;
         }
         let better = Self::first_free(cores, self.row).or_else(|| {

@@ -36,13 +36,7 @@ impl Guest {
     ) -> io::Result<Self> {
         let memory = MemoryFile::new()?;
         let device = Mapped::new(&memory)?;
-        let processes = family.launch(Launch {
-            memory: &memory,
-            warp_page,
-            base,
-            files,
-            cpu: Some(core).filter(|_| !crate::trial::is("unpinned")),
-        })?;
+        let processes = family.launch(Launch { memory: &memory, warp_page, base, files, cpu: Some(core) })?;
         Ok(Self { processes, memory, device, process_count: 0, terms: Vec::new() })
     }
 

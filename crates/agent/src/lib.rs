@@ -19,7 +19,6 @@ pub mod peer;
 mod schedule;
 pub mod service;
 mod testimony;
-mod trial;
 pub mod warp_log;
 
 pub use channel::{ChannelInput, ChannelOutput};

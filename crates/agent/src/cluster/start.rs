@@ -117,9 +117,7 @@ impl Cluster {
     }
 
     fn run(&mut self, desk: &Desk) -> Flow<std::convert::Infallible> {
-        if !crate::trial::is("unpinned") {
-            rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.upkeep.core])).map_err(io::Error::from)?;
-        }
+        rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.upkeep.core])).map_err(io::Error::from)?;
         // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
         rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
         // A guest wakes this thread just before it sleeps, and preempting it there would cost a third switch.

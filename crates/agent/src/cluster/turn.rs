@@ -41,13 +41,6 @@ impl Cluster {
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
         (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, LAG_NS);
 
-        if crate::trial::is("no-grace") {
-            grant.grace_ns = 0;
-            grant.limit_ns = self.barrier.grant(0).limit_ns.min(turn.limit_ns.max(now_ns + LAG_NS));
-        } else if crate::trial::is("whole-turns") {
-            grant = self.barrier.grant(turn.lend_until_ns);
-        }
-
         let woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
         let end = self.exchange(turn.slot, &grant)?;
         self.crash_point("resume");
