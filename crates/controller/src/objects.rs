@@ -11,11 +11,12 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Cluster, ClusterId, Error, ErrorKind, Record, Result, link::Upload};
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, buffered::BufWriter,
+    GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, buffered::BufWriter,
     local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::HashSet, sync::Arc, time::Duration};
+use tokio_util::io::ReaderStream;
 
 #[derive(Clone)]
 pub struct Objects(Arc<dyn ObjectStore>);
@@ -57,7 +58,13 @@ impl Objects {
 
     async fn read(&self, path: &Path) -> Result<ByteStream> {
         let object = self.0.get(path).await.map_err(failed)?;
-        Ok(object.into_stream().map_err(|error| failed(error).into()).boxed())
+        Ok(match object.payload {
+            // The library's own stream hands each 8 KiB of a file to another thread, and manages only 120 MB/s.
+            GetResultPayload::File(file, _) => {
+                ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10).boxed()
+            }
+            GetResultPayload::Stream(stream) => stream.map_err(|error| failed(error).into()).boxed(),
+        })
     }
 
     async fn read_json<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {

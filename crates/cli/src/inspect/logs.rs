@@ -101,7 +101,7 @@ impl Results {
                 }
             }
             Self::Farm(client, id) => {
-                let mut lines = client.logs(*id, query).await?;
+                let mut lines = client.logs(*id, &LogQuery { since_ns: range_ns.start, ..query.clone() }).await?;
                 loop {
                     let next = match lines.try_next().now_or_never() {
                         Some(ready) => ready,
@@ -111,14 +111,7 @@ impl Results {
                         }
                     };
                     let Some(line) = next?.filter(|line| line.at_ns < range_ns.end) else { break };
-                    if line.at_ns >= range_ns.start {
-                        sink.line(Line {
-                            at_ns: line.at_ns,
-                            member: &line.member,
-                            stream: line.stream,
-                            text: &line.text,
-                        })?;
-                    }
+                    sink.line(Line { at_ns: line.at_ns, member: &line.member, stream: line.stream, text: &line.text })?;
                 }
             }
         }
