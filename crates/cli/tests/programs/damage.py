@@ -24,9 +24,9 @@ def damaged(program: bytes, draw: random.Random) -> bytes:
     return bytes(copy if draw.random() < 0.9 else copy[: draw.randrange(len(copy))])
 
 
-def outcome_of(path: Path) -> str:
+def outcome_of(path: Path, through: list[str]) -> str:
     try:
-        code = subprocess.run([path], capture_output=True, timeout=1, check=False).returncode
+        code = subprocess.run([*through, path], capture_output=True, timeout=1, check=False).returncode
     except OSError:
         return "refused"
     except subprocess.TimeoutExpired:
@@ -43,7 +43,8 @@ def main(seed: int, count: int) -> None:
         path.unlink(missing_ok=True)
         path.write_bytes(damaged(draw.choice(programs), draw))
         path.chmod(0o755)
-        outcomes.add(outcome_of(path))
+        # A vfork child execs into a new address space, and `env` reuses its own.
+        outcomes |= {outcome_of(path, []), outcome_of(path, ["env"])}
     assert outcomes >= {"ran", "refused", "crashed"}, outcomes
     print("some ran, some were refused and some crashed")
 

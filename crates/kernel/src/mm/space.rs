@@ -108,6 +108,14 @@ impl AddressSpace {
         Ok(child)
     }
 
+    /// Empties the running task's space, for an exec that reuses it.
+    pub fn clear(&self) -> Result<()> {
+        rdtsc::restore_trap(self);
+        self.rdtsc.take();
+        self.stub_rooms.take();
+        self.unmap(LOWEST_ADDRESS..GUEST_END)
+    }
+
     fn register(host: Space, regions: Regions, heap: Range<usize>) -> Rc<Self> {
         let space = Rc::new(Self {
             host,

@@ -1,6 +1,9 @@
 //! Replacing a process's program.
 
-use super::loader::{self, Executable, Invocation};
+use super::{
+    Status, kill,
+    loader::{self, Executable, Invocation},
+};
 use crate::{
     file::OpenFile,
     fs,
@@ -17,6 +20,8 @@ pub const CALLS: &[Call] = calls![
 
 const MAX_STRING_BYTES: usize = 128 << 10;
 const MAX_NESTED_SCRIPTS: usize = 5;
+/// The references to a space that no other thread shares: its task's, and the one just taken.
+const SOLE_USER: usize = 2;
 
 fn execveat(thread: &Thread, folder: i32, path: Addr, args: Ptr<Addr>, env: Ptr<Addr>, flags: u32) -> Result<()> {
     if flags & !(AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW) != 0 {
@@ -44,7 +49,6 @@ fn read_strings(list: Ptr<Addr>, room: &mut usize) -> Result<Vec<Vec<u8>>> {
     Ok(strings)
 }
 
-/// The new program is loaded in a space of its own first, so that any failure leaves the old one whole.
 pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocation) -> Result<()> {
     let process = &thread.process;
     if invocation.args.is_empty() {
@@ -54,9 +58,22 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     let linker = executable.linker()?;
     let stat = executable.file.file.stat()?;
     let credentials = thread.credentials().after_exec(stat.mode, stat.uid, stat.gid);
-    let (space, stack_limit) = (AddressSpace::new()?, process.limit(RLIMIT_STACK).soft);
-    let load = || loader::load(&space, &executable, linker.as_ref(), &invocation, &credentials, stack_limit);
-    let (program, context) = space.visit(load)?;
+    let stack_limit = process.limit(RLIMIT_STACK).soft;
+    let load = |space: &AddressSpace| {
+        loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limit)
+    };
+    let (space, (program, context)) = match thread.space().filter(|space| Rc::strong_count(space) == SOLE_USER) {
+        // Reusing it saves a host fork. As on Linux, a failure past this point kills.
+        Some(space) => {
+            thread.leave_space();
+            let loaded = space.clear().and_then(|()| load(&space));
+            (space, loaded.inspect_err(|_| kill(process, Status::Killed(SIGSEGV)))?)
+        }
+        None => {
+            let space = AddressSpace::new()?;
+            (space.clone(), space.visit(|| load(&space))?)
+        }
+    };
 
     end_other_threads(thread)?;
     thread.leave_space();
