@@ -1,7 +1,7 @@
 //! The messages in the mailboxes.
 
 use alloc::{boxed::Box, string::String, vec::Vec};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// From the agent to a guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +12,13 @@ pub enum ToGuest<'a> {
     /// The disk stays, and [`Channel::ReadFiles`] still works.
     PowerOff { lose_unsynced: bool },
     /// An IPv4 or IPv6 packet.
-    Packet(&'a [u8]),
+    Packet(#[serde(serialize_with = "whole")] &'a [u8]),
+    /// A bare TCP acknowledgement that arrived earlier, while [`Yield::acks_can_wait`](crate::Yield) held.
+    WaitingAck {
+        arrived_ns: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// Answers [`FromGuest::Flush`].
     Flushed { id: u64 },
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
@@ -24,7 +30,11 @@ pub enum ToGuest<'a> {
     /// Opens a byte stream for an outside caller.
     Open { channel: u64, to: Channel },
     /// Input for a channel, within the credit given.
-    Input { channel: u64, bytes: &'a [u8] },
+    Input {
+        channel: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// No more input will come.
     InputEnd { channel: u64 },
     /// The guest may send this many more bytes.
@@ -37,9 +47,19 @@ pub enum ToGuest<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromGuest<'a> {
     /// An IP packet for the member with this index.
-    Packet { to: u16, sent_ns: u64, bytes: &'a [u8] },
+    Packet {
+        to: u16,
+        sent_ns: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// What the member's command printed.
-    Output { stream: Stream, at_ns: u64, bytes: &'a [u8] },
+    Output {
+        stream: Stream,
+        at_ns: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// A disk flush, in flight until it is answered.
     Flush { id: u64 },
     /// A line written to `/run/lockstep/fault`.
@@ -58,7 +78,12 @@ pub enum FromGuest<'a> {
     /// Sent now and then, and at power-off.
     Wakeups { owner: &'a str, count: u64, busy_ns: u64 },
     /// Output of a channel, within the credit given.
-    ChannelOutput { channel: u64, stream: Stream, bytes: &'a [u8] },
+    ChannelOutput {
+        channel: u64,
+        stream: Stream,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// On a [`Channel::ReadFiles`], the output that follows belongs to this file.
     ChannelFile { channel: u64, path: &'a str },
     /// The agent may send this many more bytes.
@@ -108,6 +133,11 @@ pub struct Boot {
     /// The disk must remember what was last flushed, since a power-off may drop the rest.
     pub track_unsynced: bool,
     pub strace: bool,
+}
+
+/// Copies bytes in one piece. Left to itself, serde takes them one at a time.
+fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 /// Appends a value to a mailbox's contents.

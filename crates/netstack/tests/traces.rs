@@ -215,10 +215,11 @@ fn a_full_backlog_ignores_syns_until_there_is_room() {
 fn an_acknowledgement_wakes_no_writer_that_had_room() {
     let mut pair = Pair::new(1);
     let [client, _] = pair.connect(|_| {});
-    while pair.stacks[CLIENT].next_event().is_some() {}
+    pair.take_events(CLIENT).clear();
     pair.send(CLIENT, client, b"x");
     pair.run_for(0);
-    assert_eq!(pair.stacks[CLIENT].next_event(), None);
+    assert_eq!(*pair.take_events(CLIENT), []);
+    assert_eq!(pair.could_wait, 1);
 }
 
 #[test]
