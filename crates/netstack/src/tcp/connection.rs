@@ -112,6 +112,7 @@ pub struct Receiver {
     /// The peer's last timestamp and when it came, until a segment echoes it.
     pub echo: Option<(u32, u64)>,
     pub owes_ack: bool,
+    pub ignores_probes_until_ns: u64,
     /// The program or the peer ended this direction.
     pub shut: bool,
 }

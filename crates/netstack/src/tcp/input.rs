@@ -4,9 +4,12 @@ use super::{
     connection::{Connection, Context, Origin, Position, State, WINDOW_SHIFT},
     output::{segment_limit, timestamp},
 };
-use crate::{Error, Ready};
+use crate::{Error, MILLISECOND, Ready};
 use bytes::{Buf, BytesMut};
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
+
+/// `tcp_invalid_ratelimit`. It also keeps two confused ends from answering each other without end.
+const PROBE_ANSWER_GAP_NS: u64 = 500 * MILLISECOND;
 
 /// The segment belongs to no connection that we know, and must be answered with a reset.
 pub struct Stray;
@@ -77,7 +80,11 @@ impl Connection {
                 self.take_data(context, segment, start);
                 self.transmit(context);
             }
+            _ if segment.is_empty() && context.now_ns < self.receive.ignores_probes_until_ns => {}
             _ => {
+                if segment.is_empty() {
+                    self.receive.ignores_probes_until_ns = context.now_ns + PROBE_ANSWER_GAP_NS;
+                }
                 self.note_timestamp(context, segment);
                 self.owe_ack(context, true);
             }
