@@ -202,9 +202,12 @@ fn a_full_disk_refuses_writes_and_says_so() {
         if fallocate -l 2M third; then exit 2; fi
         truncate -s 100G sparse
         rm first second
-        head -c 3M /dev/zero > again";
+        head -c 3M /dev/zero > again
+        if touch $(seq 1024); then exit 3; fi
+        rm again
+        touch 1024";
     scratch.write("script.sh", script).run(&format!("{MEMBER}disk = '4MiB'"), &[]).exits(0);
-    assert_eq!(scratch.read("out/episode/m.stderr").matches("No space left on device").count(), 2);
+    assert_eq!(scratch.read("out/episode/m.stderr").matches("No space left on device").count(), 3);
     assert!(scratch.read("out/episode/report.json").contains("the disk is full"));
 }
 

@@ -77,7 +77,7 @@ static void permissions(void) {
         put("home/sticky/roots", "x");
         OK(chown("home", 1234, 1234));
         OK(chdir("home"));
-        OK(setgroups(0, NULL) | setgid(1234) | setuid(1234));
+        CHECK(!setgroups(0, NULL) && !setgid(1234) && !setuid(1234));
         FAILS(unlink("sticky/roots"), EPERM);
         FAILS(chmod("roots", 0644), EPERM);
         FAILS(utimensat(AT_FDCWD, "roots", NULL, 0), EACCES);

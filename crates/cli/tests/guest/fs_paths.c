@@ -97,6 +97,16 @@ static void working_folder(void) {
     SAME(get("../inner"), "inner");
 }
 
+static void deep_folders(void) {
+    int depth = 0;
+    for (; depth < 5000; depth++) CHECK(!mkdir("d", 0755) && !chdir("d"));
+    char path[PATH_MAX];
+    FAILS(syscall(SYS_getcwd, path, sizeof path), ENAMETOOLONG);
+    int deepest = OK(open(".", O_PATH));
+    while (depth--) CHECK(!chdir("..") && !rmdir("d"));
+    OK(close(deepest));
+}
+
 static long open_limited(int folder, const char *path, uint64_t resolve) {
     return syscall(SYS_openat2, folder, path, &(struct open_how){.resolve = resolve}, sizeof(struct open_how));
 }
@@ -120,5 +130,6 @@ int main(void) {
     RUN(symlinks);
     RUN(relative_to_descriptors);
     RUN_APART(working_folder);
+    RUN(deep_folders);
     RUN(limited_resolution);
 }

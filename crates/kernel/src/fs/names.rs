@@ -44,7 +44,7 @@ pub fn create(walk: &Walk, last: &Last, mode: u32, body: Body) -> Result<Rc<Inod
         Body::Device(_) if !walk.who.can(CAP_MKNOD) => return Err(Errno::EPERM),
         _ => mode & !Context::current().umask(),
     };
-    let inode = Inode::new(last.folder.volume, walk.who.attributes_in(&last.folder, mode), body);
+    let inode = Inode::charged(last.folder.volume, walk.who.attributes_in(&last.folder, mode), body)?;
     last.add(&inode);
     Ok(inode)
 }

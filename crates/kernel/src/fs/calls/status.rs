@@ -32,8 +32,6 @@ pub const CALLS: &[Call] = calls![
 const SECOND_NS: i128 = 1_000_000_000;
 /// `ST_VALID` and `ST_NOATIME`.
 const VOLUME_FLAGS: u64 = 0x20 | 0x400;
-/// Inodes are not counted, so any volume has this many free.
-const FREE_INODES: u64 = 1 << 22;
 
 /// Linux's `stat`.
 #[derive(IntoBytes, Immutable)]
@@ -156,8 +154,28 @@ fn write_volume(inode: &Inode, to: Ptr<[u64; 15]>) -> Result<()> {
         Volume::Run | Volume::Dev | Volume::Shm | Volume::Unnamed => (TMPFS_MAGIC, true),
     };
     let (quota, block) = (Quota::of(inode.volume), PAGE as u64);
-    let [blocks, free, inodes] =
-        if holds_files { [quota.cap_bytes.get() / block, quota.free_bytes() / block, FREE_INODES] } else { [0; 3] };
+    let [blocks, free, inodes] = if holds_files {
+        [quota.cap_bytes.get() / block, quota.free_bytes() / block, quota.cap_inodes()]
+    } else {
+        [0; 3]
+    };
+    let free_inodes = inodes.saturating_sub(quota.used_inodes.get());
     let (magic, id) = (magic.into(), inode.volume as u64);
-    to.write(&[magic, block, blocks, free, free, inodes, inodes, id, NAME_MAX.into(), block, VOLUME_FLAGS, 0, 0, 0, 0])
+    to.write(&[
+        magic,
+        block,
+        blocks,
+        free,
+        free,
+        inodes,
+        free_inodes,
+        id,
+        NAME_MAX.into(),
+        block,
+        VOLUME_FLAGS,
+        0,
+        0,
+        0,
+        0,
+    ])
 }

@@ -1,6 +1,6 @@
 //! The inode: one file, folder, link or device, whatever names it has.
 
-use super::{Directory, Regular, journal::Journaled};
+use super::{Directory, Quota, Regular, journal::Journaled};
 use crate::fs::{generated::Text, inotify::Watches, locks::Locks};
 use crate::{
     file::{OpenFile, Stat, new_inode_number},
@@ -91,11 +91,21 @@ pub struct Inode {
     place: RefCell<Option<(Rc<Inode>, Name)>>,
     extras: OnceCell<Box<Extras>>,
     pub(super) journaled: Journaled,
+    /// It counts against its volume's cap.
+    charged: Cell<bool>,
 }
 
 impl Inode {
     pub fn new(volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
         Self::numbered(new_inode_number(), volume, attributes, body)
+    }
+
+    /// One that a program makes, if the volume has room for it.
+    pub fn charged(volume: Volume, attributes: Attributes, body: Body) -> Result<Rc<Self>> {
+        Quota::of(volume).charge_inode()?;
+        let inode = Self::new(volume, attributes, body);
+        inode.charged.set(true);
+        Ok(inode)
     }
 
     pub fn numbered(number: u64, volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
@@ -108,6 +118,7 @@ impl Inode {
             place: RefCell::default(),
             extras: OnceCell::new(),
             journaled: Journaled::default(),
+            charged: Cell::new(false),
         })
     }
 
@@ -201,5 +212,16 @@ impl Inode {
 
     pub fn extras_if_any(&self) -> Option<&Extras> {
         self.extras.get().map(Box::as_ref)
+    }
+}
+
+impl Drop for Inode {
+    fn drop(&mut self) {
+        Quota::of(self.volume).used_inodes.update(|used| used - u64::from(self.charged.get()));
+        // One open file can hold any number of removed folders above it, too many to drop by recursion.
+        let mut place = self.place.take();
+        while let Some(parent) = place.and_then(|(parent, _)| Rc::into_inner(parent)) {
+            place = parent.place.take();
+        }
     }
 }
