@@ -115,12 +115,15 @@ fn etcd_keeps_every_acknowledged_write_through_power_losses() {
 }
 
 #[test]
-fn a_disk_that_cannot_lose_writes_refuses_to_pretend() {
+fn a_caller_can_cause_a_power_loss_that_the_episode_did_not_plan() {
     let farm = Farm::up(1);
-    farm.write("script.sh", "sleep 1h");
-    let id = farm.start(MEMBER, &["--until", "1s"]);
-    let refusal = farm.lockstep(&["fault", &id, "kill", "m", "lose_unsynced"]);
-    assert!(refusal.code != Some(0) && refusal.stderr.contains("guest_faults = true"), "{refusal:?}");
+    farm.write("script.sh", "[ ! -e /log ] || exec cat /log; echo kept > log; sync; echo lost >> log; sleep 30m");
+    let id = farm.start(MEMBER, &["--until", "10m"]);
+    farm.lockstep(&["fault", &id, "restart", "m", "lose_unsynced"]).ok();
+    farm.lockstep(&["resume", &id]).ok();
+    farm.lockstep(&["wait", &id]).ok();
+    let output = farm.lockstep(&["logs", &id, "m"]).ok();
+    assert!(output.contains("kept") && !output.contains("lost"), "{output}");
 }
 
 /// Changes a file at random, flushes it now and then, and prints a digest of what it last flushed.
@@ -203,9 +206,9 @@ fn a_full_disk_refuses_writes_and_says_so() {
         truncate -s 100G sparse
         rm first second
         head -c 3M /dev/zero > again
-        if touch $(seq 1024); then exit 3; fi
+        if touch $(seq 1022); then exit 3; fi
         rm again
-        touch 1024";
+        touch 1022";
     scratch.write("script.sh", script).run(&format!("{MEMBER}disk = '4MiB'"), &[]).exits(0);
     assert_eq!(scratch.read("out/episode/m.stderr").matches("No space left on device").count(), 3);
     assert!(scratch.read("out/episode/report.json").contains("the disk is full"));
