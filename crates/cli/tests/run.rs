@@ -51,6 +51,15 @@ fn a_failure_ends_with_the_culprits_last_lines_as_plain_text() {
 }
 
 #[test]
+fn a_server_that_died_is_shown_beside_the_member_that_noticed() {
+    let server = "[[member]]\nname = 'server'\ncommand = ['bash', '-c', 'echo no config; kill -SEGV $$']\n";
+    let printed = Scratch::new().run(&(script("sleep 60; false") + server), &[]).exits(1).stdout;
+    assert!(printed.contains("server also exited, with 139") && printed.contains("| no config"), "{printed}");
+    let printed = Scratch::new().run(&(script("sleep 60") + server), &[]).ok();
+    assert!(printed.contains("SIGSEGV") && !printed.contains("no config"), "{printed}");
+}
+
+#[test]
 fn junit_has_a_case_for_each_verdict() {
     let scratch = Scratch::new();
     scratch.write("good.toml", script("true")).write("slow.toml", script("echo waiting; sleep 2h"));

@@ -107,6 +107,14 @@ fn a_branch_cannot_act_before_the_fork() {
 }
 
 #[test]
+fn a_program_beside_the_file_must_be_passed_in() {
+    let text = "[[member]]\nname = 'a'\ncommand = ['./tests/files.rs']";
+    let error =
+        parse(text, &Path::new(env!("CARGO_MANIFEST_DIR")).join("a.toml"), Programs::OnThisMachine).unwrap_err();
+    assert!(error.help.contains(r#"files = { "/app/files.rs" = "./tests/files.rs" }"#), "{error}");
+}
+
+#[test]
 fn an_endless_file_is_refused() {
     assert_eq!(load(Path::new("/dev/zero"), Programs::OnTheFarm).unwrap_err().message, "it is over 4MiB");
 }

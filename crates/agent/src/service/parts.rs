@@ -99,7 +99,7 @@ impl Service {
             }
             let Some(image) = &mut member.image else {
                 let missing = |invalid| ErrorKind::BadInput.because(invalid);
-                Programs::OnThisMachine.check(member).map_err(missing)?;
+                Programs::OnThisMachine.check(member, None).map_err(missing)?;
                 continue;
             };
             let entry = self.localize(image).await?;

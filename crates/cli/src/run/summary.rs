@@ -3,11 +3,11 @@
 use super::ResultFolder;
 use crate::{
     exit::{Exit, Result},
-    print::{self, Printer, harmless, seconds, shell_word, stamp, word},
+    print::{Printer, harmless, nanoseconds, seconds, shell_word, stamp, word},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, Outcome, Report, Verdict};
+use lockstep_api::{ClusterId, Notice, Outcome, Report, Verdict};
 use lockstep_episode::Episode;
 use std::{
     collections::BTreeMap,
@@ -18,12 +18,14 @@ use std::{
 
 /// In a larger batch, episodes that pass get no line of their own.
 const PASSES_LISTED: u64 = 100;
-/// Later failures get only a line.
-const FAILURES_DETAILED: u64 = 5;
+/// Later episodes with the same outcome get only a line.
+const DETAILED: u64 = 5;
 const LAST_LINES: usize = 15;
 const LINE_CHARS: usize = 300;
 const NOTICES_SHOWN: usize = 5;
 const SUSPECTS_SHOWN: usize = 3;
+/// The exit code of a member that a fault killed.
+const POWERED_OFF: i32 = 137;
 
 /// An episode whose results have been saved. With `--json`, this is its line.
 #[derive(serde::Serialize)]
@@ -70,37 +72,50 @@ impl Finished {
         let (covered, took) = (seconds(cluster_seconds), seconds(wall_seconds));
         let speed = cluster_seconds / wall_seconds.max(1e-6);
         let speed = if speed < 10.0 { format!("{speed:.1}") } else { HumanCount(speed as u64).to_string() };
-        format!("{outcome}  {}  {covered} in {took} ({speed}x), {} warps", self.title, HumanCount(warps))
+        let plural = if warps == 1 { "" } else { "s" };
+        format!("{outcome}  {}  {covered} in {took} ({speed}x), {} warp{plural}", self.title, HumanCount(warps))
     }
 
-    /// Why it did not pass, and where to look next.
+    /// For a pass, what went wrong all the same. Otherwise also why it did not pass, and where to look next.
     pub fn details(&self) -> String {
         let report = &self.report;
         let mut lines = Vec::from_iter(report.reason.iter().flat_map(|reason| reason.lines()).map(str::to_owned));
         lines.extend(report.retries.iter().map(|reason| format!("an earlier attempt was lost: {reason}")));
-        let crashed = report.exit_codes.iter().filter(|(name, code)| **code != 0 && !self.suspects.contains(name));
-        let crashed = crashed.map(|(name, code)| format!("{name} ({code})")).join(", ");
-        lines.extend((!crashed.is_empty()).then(|| format!("other members that ended, and their codes: {crashed}")));
+        let notices = report.notices.iter().take(NOTICES_SHOWN);
         lines.extend(
-            report
-                .notices
-                .iter()
-                .take(NOTICES_SHOWN)
-                .map(|notice| format!("{} at {}: {}", notice.member, print::nanoseconds(notice.at_ns), notice.text)),
+            notices.map(|Notice { member, at_ns, text }| format!("{member} at {}: {text}", nanoseconds(*at_ns))),
         );
-        let unsupported = report.unsupported_calls.values().flat_map(BTreeMap::keys).unique().join(", ");
-        lines.extend((!unsupported.is_empty()).then(|| format!("calls that guests do not support: {unsupported}")));
-        self.suspects.iter().for_each(|member| lines.extend(self.last_words(member)));
-        let folder = self.folder.path().to_string_lossy();
-        lines.push(format!("all members' output: lockstep logs {}", shell_word(&folder)));
-        let replay = self.replay.iter().map(|path| shell_word(&path.to_string_lossy()));
-        lines.extend(replay.map(|path| format!("this branch alone: lockstep run {path}")));
+        if report.outcome != Outcome::Pass {
+            lines.extend(self.clues());
+        }
         lines.iter().map(|line| harmless(line)).join("\n")
     }
 
-    fn last_words(&self, member: &str) -> Vec<String> {
+    fn clues(&self) -> Vec<String> {
+        let unsupported = self.report.unsupported_calls.values().flat_map(BTreeMap::keys).unique().join(", ");
+        let mut lines = Vec::from_iter(
+            (!unsupported.is_empty()).then(|| format!("calls that guests do not support: {unsupported}")),
+        );
+        // A server that died is often the cause, and the member with the verdict only noticed.
+        let died = self
+            .report
+            .exit_codes
+            .iter()
+            .filter(|(member, code)| ![0, POWERED_OFF].contains(code) && !self.suspects.contains(member));
+        for (member, code) in died.take(SUSPECTS_SHOWN) {
+            lines.push(format!("{member} also exited, with {code}"));
+            lines.extend(self.last_words(member, LAST_LINES / 3));
+        }
+        self.suspects.iter().for_each(|member| lines.extend(self.last_words(member, LAST_LINES)));
+        let typed = |path: &Path| shell_word(&path.to_string_lossy());
+        lines.push(format!("all members' output: lockstep logs {}", typed(self.folder.path())));
+        lines.extend(self.replay.iter().map(|path| format!("this branch alone: lockstep run {}", typed(path))));
+        lines
+    }
+
+    fn last_words(&self, member: &str, count: usize) -> Vec<String> {
         // A cluster that lost its host has no output to show.
-        let Ok(last) = self.folder.last_lines(member, LAST_LINES) else { return Vec::new() };
+        let Ok(last) = self.folder.last_lines(member, count) else { return Vec::new() };
         let heading =
             if last.is_empty() { format!("{member} printed nothing") } else { format!("last lines of {member}:") };
         let shown = last.iter().map(|line| {
@@ -146,7 +161,7 @@ impl Summary {
             return Ok(());
         }
         self.printer.value(finished, || {
-            let details = (outcome != Outcome::Pass && *count <= FAILURES_DETAILED).then(|| finished.details());
+            let details = (*count <= DETAILED).then(|| finished.details());
             std::iter::once(&*finished.headline()).chain(details.iter().flat_map(|text| text.lines())).join("\n    ")
         })
     }

@@ -113,7 +113,7 @@ pub enum Programs {
 
 impl Programs {
     /// Looks for a member's program, if it is to be found on this machine.
-    pub fn check(self, member: &Member) -> Result<(), Invalid> {
+    pub fn check(self, member: &Member, episode_folder: Option<&Path>) -> Result<(), Invalid> {
         // An image is searched by the agent that unpacks it.
         let (Self::OnThisMachine, None, Some(program)) = (self, &member.image, member.command.first()) else {
             return Ok(());
@@ -128,6 +128,11 @@ impl Programs {
         }
         let help = if let Some((_, path)) = found.first() {
             format!("make it executable with `chmod +x {}`", path.display())
+        } else if episode_folder.is_some_and(|folder| folder.join(program).is_file()) {
+            let name = Path::new(program).file_name().unwrap_or_default().display();
+            format!(
+                "members do not see that folder: add files = {{ \"/app/{name}\" = {program:?} }}, and run \"/app/{name}\""
+            )
         } else if program.contains(' ') {
             "give each argument its own string, as in [\"sleep\", \"60\"]".to_owned()
         } else if let Some(help) =

@@ -22,7 +22,7 @@ pub fn load(path: &Path, programs: Programs) -> Result<Episode, FileError> {
     let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
     let mut bytes = Vec::new();
     File::open(path).and_then(|file| file.take(limits::MAX_EPISODE_FILE_BYTES + 1).read_to_end(&mut bytes)).map_err(
-        |error| refuse(format!("cannot read it: {error}"), "check the path, or make one with `lockstep init`"),
+        |error| refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`"),
     )?;
     if bytes.len() as u64 > limits::MAX_EPISODE_FILE_BYTES {
         let most = units::format_size(limits::MAX_EPISODE_FILE_BYTES);
@@ -72,7 +72,7 @@ fn resolve(file: &EpisodeFile, path: &Path, programs: Programs) -> Result<Episod
     for group in &groups {
         for member in &group.members {
             episode.check_member(member, &mut taken).within(group.table)?;
-            programs.check(member).within(group.table)?;
+            programs.check(member, Some(folder)).within(group.table)?;
         }
     }
     let names = Names::of_groups(&groups);

@@ -1,0 +1,46 @@
+"""Runs the examples in the manual as they are printed."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from lockstep import Farm
+
+ROOT = Path(__file__).parents[2]
+
+
+def blocks(page: str, language: str, containing: str) -> list[str]:
+    found: list[str] = re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
+    wanted = [block for block in found if containing in block]
+    assert wanted
+    return wanted
+
+
+@pytest.mark.parametrize(
+    "episode", blocks("docs/episodes.md", "toml", "verdict = true"), ids=lambda text: text.split()[0]
+)
+def test_whole_episodes_pass(episode: str, tmp_path: Path) -> None:
+    (tmp_path / "episode.toml").write_text(episode)
+    subprocess.run(["lockstep", "run", "episode.toml"], cwd=tmp_path, check=True)
+
+
+def test_the_walk_through_one_cluster(lockstep_farm: Farm) -> None:
+    (script,) = blocks("docs/commands.md", "sh", "lockstep fork")
+    env = os.environ | {"LOCKSTEP_SERVER": lockstep_farm.server, "LOCKSTEP_TOKEN": lockstep_farm.token}
+    assert "paused at 50.0s" in subprocess.check_output(["sh", "-ec", script], cwd=ROOT, env=env, text=True)
+
+
+def test_the_pytest_example(pytester: pytest.Pytester) -> None:
+    shutil.copy(ROOT / "python/tests/counter.toml", pytester.path)
+    pytester.makepyfile(*blocks("docs/python.md", "python", "import pytest"))
+    pytester.runpytest_subprocess().assert_outcomes(passed=2)
+
+
+def test_the_plain_python_example() -> None:
+    (script,) = blocks("docs/python.md", "python", "Farm.local()")
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=ROOT) == b"pass\n"
