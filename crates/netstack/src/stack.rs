@@ -5,7 +5,7 @@ use crate::{
     address::{Host, Route},
     link::Link,
     socket::{Claim, Role, Socket},
-    tcp::{self, Tables},
+    tcp::Tables,
     wire::IpPacket,
 };
 use alloc::{
@@ -54,26 +54,21 @@ impl Stack {
         self.events.pop_front()
     }
 
-    /// Whether [`flush`](Self::flush) has anything to do.
-    pub fn needs_flush(&self) -> bool {
-        self.link.needs_flush()
-    }
-
     /// Sends the acknowledgements that no reply has carried. Call it when the member's turn ends or it goes idle.
     pub fn flush(&mut self, now_ns: u64) {
-        self.link.flush(now_ns, |link, id| tcp::acknowledge(&mut self.sockets, link, id, now_ns));
+        while let Some(id) = self.link.owing.pop_front() {
+            self.acknowledge(id, now_ns);
+        }
     }
 
     /// When [`run_timers`](Self::run_timers) must next be called.
     pub fn deadline_ns(&self) -> Option<u64> {
-        self.tcp.deadline_ns().into_iter().chain(self.link.deadline_ns()).min()
+        self.tcp.deadline_ns()
     }
 
     pub fn run_timers(&mut self, now_ns: u64) {
         self.run_tcp_timers(now_ns);
         self.loop_back(now_ns);
-        self.flush(now_ns);
-        self.link.expire(now_ns, |link, id| tcp::acknowledge(&mut self.sockets, link, id, now_ns));
     }
 
     /// Delivers what the member sent to itself, before the call that sent it returns, as Linux does.

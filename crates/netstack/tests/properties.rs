@@ -104,8 +104,8 @@ proptest! {
     }
 
     #[test]
-    fn a_healthy_link_fires_no_timer(seed: u64, buffer_bytes in buffer_sizes()) {
-        prop_assert_eq!(exchange(seed, buffer_bytes, false, None), 0);
+    fn a_healthy_link_fires_no_timer(seed: u64, buffer_bytes in buffer_sizes(), no_delay: bool) {
+        prop_assert_eq!(exchange(seed, buffer_bytes, no_delay, None), 0);
     }
 
     #[test]

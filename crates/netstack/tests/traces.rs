@@ -89,37 +89,13 @@ fn nagle_holds_short_segments_for_one_round_trip() {
 }
 
 #[test]
-fn acknowledgements_ride_with_regular_heartbeats() {
-    let mut pair = Pair::new(1);
-    let [out, back] = [(); 2].map(|()| pair.connect(|options| options.no_delay = true));
-    let beat = |pair: &mut Pair| {
-        pair.send(CLIENT, out[CLIENT], b"beat");
-        pair.collect(CLIENT, true);
-        pair.deliver();
-        pair.send(SERVER, back[SERVER], b"ok");
-        pair.run_for(100 * MS);
-        pair.take_trace()
-    };
-    assert_eq!(beat(&mut pair), ["0 > . 4", "0 < . 2", "0 < .", "0 > ."]);
-    (0..3).for_each(|_| drop(beat(&mut pair)));
-    // Each member now wakes once a beat.
-    assert_eq!(beat(&mut pair), ["400 > . 4", "400 > .", "400 < . 2", "400 < ."]);
-    assert_eq!(pair.timers_fired, 0);
-    pair.run_for(SECOND);
-    pair.expect(&["550 > ."]);
-    pair.expect_silence();
-}
-
-#[test]
-fn a_slow_conversation_is_acknowledged_at_once() {
+fn one_acknowledgement_answers_a_whole_turn() {
     let mut pair = Pair::new(1);
     let [client, _] = pair.connect(|options| options.no_delay = true);
-    for second in 0..10 {
-        pair.send(CLIENT, client, b"x");
-        pair.run_for(SECOND);
-        pair.expect(&[&format!("{} > . 1", second * 1000), &format!("{} < .", second * 1000)]);
-    }
-    assert_eq!(pair.timers_fired, 0);
+    (0..3).for_each(|_| pair.send(CLIENT, client, b"x"));
+    pair.run_for(0);
+    pair.expect(&["0 > . 1", "0 > . 1", "0 > . 1", "0 < ."]);
+    pair.expect_silence();
 }
 
 #[test]

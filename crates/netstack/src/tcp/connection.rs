@@ -109,8 +109,8 @@ pub struct Receiver {
     pub early_bytes: usize,
     /// Where the peer's FIN is, once a segment has shown it.
     pub fin: Option<Position>,
-    /// The peer's last timestamp and when it came, until a segment echoes it.
-    pub echo: Option<(u32, u64)>,
+    /// The peer's last timestamp, until a segment echoes it.
+    pub echo: Option<u32>,
     pub owes_ack: bool,
     pub ignores_probes_until_ns: u64,
     /// The program or the peer ended this direction.

@@ -25,13 +25,13 @@ impl Connection {
     fn note_syn(&mut self, context: &Context, syn: &TcpRepr) {
         self.receive.origin = Origin(syn.seq_number);
         self.receive.next = 1;
-        self.note_timestamp(context, syn);
+        self.note_timestamp(syn);
         self.send.segment_bytes = segment_limit(context.options).min(syn.max_seg_size.unwrap_or(536).max(1).into());
         self.open_window(1, syn.window_len.into());
     }
 
-    fn note_timestamp(&mut self, context: &Context, segment: &TcpRepr) {
-        self.receive.echo = segment.timestamp.map(|stamp| (stamp.tsval, context.now_ns));
+    fn note_timestamp(&mut self, segment: &TcpRepr) {
+        self.receive.echo = segment.timestamp.map(|stamp| stamp.tsval);
     }
 
     fn open_window(&mut self, acknowledged: Position, window: Position) {
@@ -59,7 +59,7 @@ impl Connection {
             (TcpControl::Rst, _) if in_window => self.reset(context),
             (TcpControl::Rst, _) => {}
             (TcpControl::Syn, None) if self.state == State::SynReceived && start == 0 => {
-                self.note_timestamp(context, segment);
+                self.note_timestamp(segment);
                 self.send_syn(context);
             }
             (TcpControl::Syn, Some(1)) if self.state == State::SynReceived && start == 0 => {
@@ -85,8 +85,8 @@ impl Connection {
                 if segment.is_empty() {
                     self.receive.ignores_probes_until_ns = context.now_ns + PROBE_ANSWER_GAP_NS;
                 }
-                self.note_timestamp(context, segment);
-                self.owe_ack(context, true);
+                self.note_timestamp(segment);
+                self.owe_ack(context);
             }
         }
         Ok(())
@@ -183,13 +183,13 @@ impl Connection {
         if !segment.payload.is_empty() && end > self.receive.next && self.receive.shut && self.send.shut {
             return self.abort(context, Some(Error::Reset));
         }
-        self.note_timestamp(context, segment);
+        self.note_timestamp(segment);
         let receive = &mut self.receive;
         let data = &segment.payload[..(end.min(receive.window_end) - start).max(0) as usize];
         if segment.control == TcpControl::Fin {
             receive.fin = Some(end);
         }
-        let (before, in_order) = (receive.next, start == receive.next && receive.early.is_empty());
+        let before = receive.next;
         if start <= before {
             self.append(start, data);
         } else if receive.early_bytes < 2 * context.options.receive_buffer_bytes {
@@ -204,7 +204,7 @@ impl Connection {
         if self.receive.next > before {
             context.wake |= self.ready(context.options) & Ready::READ;
         }
-        self.owe_ack(context, segment.control != TcpControl::Psh || !in_order);
+        self.owe_ack(context);
         if self.receive.fin == Some(self.receive.next) {
             self.take_fin(context);
         }

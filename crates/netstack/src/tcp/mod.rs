@@ -13,4 +13,4 @@ mod timers;
 pub(crate) use connection::Connection;
 pub use connection::{State, TcpInfo};
 pub(crate) use listener::Listener;
-pub(crate) use table::{Tables, acknowledge};
+pub(crate) use table::Tables;

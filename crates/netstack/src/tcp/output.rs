@@ -1,7 +1,7 @@
 //! What a connection sends.
 
 use super::connection::{Connection, Context, MAX_SEGMENT_BYTES, Position, State, WINDOW_SHIFT};
-use crate::{Options, SECOND, address::Route, wire};
+use crate::{Options, address::Route, wire};
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber, TcpTimestampRepr};
 
 /// A segment with nothing optional.
@@ -71,24 +71,10 @@ impl Connection {
         end
     }
 
-    /// Whether the peer may hold its acknowledgement, since nothing here waits for it. PSH tells it so.
-    pub(super) fn is_patient(&self, options: &Options) -> bool {
-        let spare = options.send_buffer_bytes.min((self.send.window_end - self.send.unacknowledged).max(0) as usize);
-        options.no_delay
-            && !self.send.shut
-            && self.outgoing.len() <= spare / 4
-            && self.timer.is_calm()
-            && !(1..SECOND).contains(&options.user_timeout_ns)
-    }
-
     /// Returns the position after the segment, which carries the FIN if that comes next.
     fn send_data(&mut self, context: &mut Context, start: Position, end: Position) -> Position {
         let fin = self.send.shut && end == self.data_end();
-        let control = match fin {
-            true => TcpControl::Fin,
-            false if start >= self.send.highest && self.is_patient(context.options) => TcpControl::Psh,
-            false => TcpControl::None,
-        };
+        let control = if fin { TcpControl::Fin } else { TcpControl::Psh };
         let header = self.header(context, control, start);
         let offset = |position: Position| (position - self.send.data_start) as usize;
         self.emit(context, &TcpRepr { payload: &self.outgoing[offset(start)..offset(end)], ..header });
@@ -125,11 +111,10 @@ impl Connection {
         self.emit(context, &segment);
     }
 
-    /// Has an acknowledgement sent, unless data carries it first. The peer may be waiting for one that is `awaited`.
-    pub(super) fn owe_ack(&mut self, context: &mut Context, awaited: bool) {
-        let first = !core::mem::replace(&mut self.receive.owes_ack, true);
-        if let Route::Member(index) = self.route {
-            context.link.owe(index, context.id, first, awaited);
+    /// Has an acknowledgement sent by the next flush, unless data carries it first.
+    pub(super) fn owe_ack(&mut self, context: &mut Context) {
+        if !core::mem::replace(&mut self.receive.owes_ack, true) && self.route != Route::Local {
+            context.link.owing.push_back(context.id);
         }
     }
 
@@ -153,7 +138,7 @@ impl Connection {
         let possible = self.possible_window_end(context.options) - self.receive.next;
         let open = matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
         if open && known <= capacity / 2 && possible - known >= (capacity / 4).min(MAX_SEGMENT_BYTES as Position) {
-            self.owe_ack(context, true);
+            self.owe_ack(context);
         }
     }
 
@@ -163,8 +148,7 @@ impl Connection {
         let receive = &mut self.receive;
         receive.owes_ack = false;
         receive.window_end = receive.window_end.max(window_end);
-        // The echo is moved on by the time for which it was held, so that the peer measures the link alone.
-        let echo = receive.echo.take().map(|(value, at_ns)| value.wrapping_add(timestamp(context.now_ns - at_ns)));
+        let echo = receive.echo.take();
         let number = |position| receive.origin.number(position);
         let sacked = receive.early.first_key_value().map(|(&start, data)| {
             (number(start).0.cast_unsigned(), number(start + data.len() as Position).0.cast_unsigned())

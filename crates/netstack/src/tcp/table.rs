@@ -8,7 +8,6 @@ use super::{
 use crate::{
     Ready, SocketId, Stack,
     address::Route,
-    link::Link,
     socket::{Claim, Role, Socket},
     wire::{self, IpPacket},
 };
@@ -17,7 +16,6 @@ use alloc::{
     collections::{BTreeMap, BTreeSet, VecDeque},
 };
 use core::net::{IpAddr, SocketAddr};
-use slab::Slab;
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 
 /// The ports come first, since they nearly always settle a comparison.
@@ -48,19 +46,19 @@ impl Tables {
     }
 }
 
-/// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
-pub fn acknowledge(sockets: &mut Slab<Socket>, link: &mut Link, id: SocketId, now_ns: u64) {
-    if let Some(Socket { options, role: Role::Connection(connection), .. }) = sockets.get_mut(id) {
-        connection.acknowledge(&mut Context { id, now_ns, options, link, wake: Ready::empty() });
-    }
-}
-
 impl Stack {
     /// Whether acknowledgements are due, and none could wake a program or let a segment go. Then
     /// [bare ones](crate::is_bare_ack) may be passed in late, with their times of arrival, before any other call.
     pub fn acks_can_wait(&self) -> bool {
         let expecting = |expectation| self.tcp.expecting[expectation as usize] > 0;
         expecting(Expectation::Unhurried) && !expecting(Expectation::Awaited)
+    }
+
+    /// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
+    pub(crate) fn acknowledge(&mut self, id: SocketId, now_ns: u64) {
+        if let Some(Socket { options, role: Role::Connection(connection), .. }) = self.sockets.get_mut(id) {
+            connection.acknowledge(&mut Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() });
+        }
     }
 
     pub(super) fn connection(&self, id: SocketId) -> Option<&Connection> {

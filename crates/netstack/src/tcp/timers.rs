@@ -124,11 +124,11 @@ impl Connection {
         }
     }
 
-    /// With one segment in flight, or a peer that may hold its acknowledgement, the probe waits a whole timeout.
+    /// With one segment in flight, the probe waits a whole timeout.
     fn arm_tail_probe(&mut self, context: &Context, latest_ns: u64) {
         let several = self.send.highest - self.send.unacknowledged > self.send.segment_bytes as Position;
         let wait_ns = match self.round_trip.mean_ns {
-            Some(mean_ns) if several && !self.is_patient(context.options) => 2 * (mean_ns + TICK_NS),
+            Some(mean_ns) if several => 2 * (mean_ns + TICK_NS),
             _ => u64::MAX,
         };
         self.timer.armed = Some((Action::ProbeTail, latest_ns.min(context.now_ns + wait_ns.min(self.timeout_ns()))));
