@@ -131,6 +131,19 @@ def a_frozen_peer_is_silent_and_then_goes_on() -> None:
     assert peer.recv(9) == b"x"
 
 
+def a_waiting_ack_counts_from_its_arrival() -> None:
+    peer = meet()
+    if IS_SERVER:
+        read_all(peer)
+        return
+    # Each acknowledgement lies in the inbox until the sleep ends.
+    for _ in range(30):
+        peer.sendall(b"x")
+        time.sleep(0.18)
+    (round_trip_us,) = struct.unpack_from("I", peer.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 72), 68)
+    assert round_trip_us < 90_000, round_trip_us
+
+
 def the_outside_fails_at_once() -> None:
     with fails(socket.EAI_NONAME):
         socket.getaddrinfo("absent.invalid", 80)
