@@ -55,7 +55,7 @@ def output_of(*command: str | Path) -> str:
 
 def python_suite(name: str, folder: Path) -> Suite:
     shutil.copy(HERE / "cpython_cases.py", folder)
-    script = f"exec /usr/bin/python3 cpython_cases.py {name} \"$@\""
+    script = f'exec /usr/bin/python3 cpython_cases.py {name} "$@"'
     listing = output_of(*ISOLATE, "/usr/bin/python3", folder / "cpython_cases.py", name)
     return Suite(name, folder, script, re.findall(r"^case (\S+)$", listing, re.MULTILINE))
 

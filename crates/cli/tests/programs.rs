@@ -29,6 +29,15 @@ fn a_static_go_program_gets_threads_signals_preemption_and_cluster_time() {
 }
 
 #[test]
+fn warps_resume_once_spinners_sleep_or_stop_however_the_program_is_linked() {
+    for linking in ["-pie", "-no-pie", "-static", "-static-pie", "-Wl,-z,max-page-size=0x200000"] {
+        let scratch = Scratch::new();
+        scratch.compile("programs/spinners.c", &[linking]).run(&program_episode("11m", &[]), &[]).exits(0);
+        assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 599.0, "{linking}");
+    }
+}
+
+#[test]
 fn sanitizers_pass_a_sound_program_and_catch_mistakes() {
     let scratch = Scratch::new();
     let mistakes = [

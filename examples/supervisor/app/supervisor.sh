@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # usage: supervisor.sh SHELL...
 # Restarts a worker with exponential backoff for three minutes, stops it, and checks what happened.
 cd /tmp || exit
@@ -31,5 +32,5 @@ expected='HEALTHY,backoff 1,backoff 2,backoff 4,backoff 8,backoff 16,backoff 32,
 [ "$story" = "$expected" ] || fail "expected $expected but saw $story"
 awk '$1 < due { exit 1 } $2 == "backoff" { due = $1 + $3 }' events || fail "a backoff was cut short"
 ended=$(tail -n 1 events | cut -d ' ' -f 1)
-[ "$ended" -ge 180 ] && [ "$ended" -le 185 ] || fail "the worker stopped after $ended s, not 180 s"
+[ $((ended >= 180 && ended <= 185)) = 1 ] || fail "the worker stopped after $ended s, not 180 s"
 echo "ok: $story"

@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # usage: server.sh INDEX
 # Starts one of three servers, with the timers of ZooKeeper's sample configuration.
 mkdir -p /data

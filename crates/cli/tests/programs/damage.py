@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-KERNEL_ADDRESS = 0x7ef0_0000_0000
+KERNEL_ADDRESS = 0x7EF0_0000_0000
 
 
 def damaged(program: bytes, draw: random.Random) -> bytes:
