@@ -66,8 +66,9 @@ pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
 /// Leads whenever nobody else does. It returns only if this build cannot use the store at all.
 async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
     let Config { store, url, .. } = &controller.config;
+    let process = rand::random();
     loop {
-        let (journal, writer) = term::campaign(store, url, |leader| {
+        let (journal, writer) = term::campaign(store, url, process, |leader| {
             controller.role.send_if_modified(|role| {
                 let known = if let Role::Following { url } = role { Some(url.as_str()) } else { None };
                 let changed = known != leader;

@@ -27,8 +27,8 @@ struct Head {
     format: u32,
     leader: String,
     term: u64,
-    /// Tells apart two controllers that claim the same term under the same URL.
-    nonce: u64,
+    /// Random for each run of a controller. Its URL would not do, since two may be given the same one by mistake.
+    process: u64,
     commits: u64,
 }
 
@@ -39,7 +39,7 @@ impl Head {
 }
 
 /// Waits to become the leader, and meanwhile says who is.
-pub async fn campaign(store: &Store, url: &str, follow: impl Fn(Option<&str>)) -> Result<(Journal, Writer)> {
+pub async fn campaign(store: &Store, url: &str, process: u64, follow: impl Fn(Option<&str>)) -> Result<(Journal, Writer)> {
     let (mut seen, mut since) = (None, Instant::now());
     loop {
         let stored = match store.head().await {
@@ -59,13 +59,16 @@ pub async fn campaign(store: &Store, url: &str, follow: impl Fn(Option<&str>)) -
             );
         }
         if stored != seen {
+            if seen.is_some() && old.as_ref().is_some_and(|old| old.leader == url && old.process != process) {
+                tracing::warn!(url, "the leader advertises this controller's URL, so requests cannot be passed on to it");
+            }
             (seen, since) = (stored, Instant::now());
         }
-        let rival = old.as_ref().filter(|old| store.is_shared() && old.leader != url && since.elapsed() < LEASE);
-        follow(rival.map(|rival| rival.leader.as_str()));
+        let rival = old.as_ref().filter(|old| store.is_shared() && old.process != process && since.elapsed() < LEASE);
+        follow(rival.map(|rival| rival.leader.as_str()).filter(|leader| *leader != url));
         if rival.is_none() {
             let term = old.map_or(1, |old| old.term + 1);
-            let head = Head { format: FORMAT, leader: url.to_owned(), term, nonce: rand::random(), commits: 0 };
+            let head = Head { format: FORMAT, leader: url.to_owned(), term, process, commits: 0 };
             match swap(store, seen.as_deref(), &head, &[]).await {
                 Ok(()) => {
                     let (sender, changes) = mpsc::unbounded_channel();
@@ -179,8 +182,8 @@ mod tests {
     #[tokio::test]
     async fn a_deposed_leader_cannot_write_a_second_verdict() {
         let store = Store::in_memory();
-        let (old_journal, old_writer) = campaign(&store, "old", |_| {}).await.unwrap();
-        let (new_journal, new_writer) = campaign(&store, "new", |_| {}).await.unwrap();
+        let (old_journal, old_writer) = campaign(&store, "old", 1, |_| {}).await.unwrap();
+        let (new_journal, new_writer) = campaign(&store, "new", 2, |_| {}).await.unwrap();
         new_journal.write([Write::put("verdict/0".to_owned(), &"pass")]);
         tokio::select! {
             Err(error) = new_writer.run(&store) => panic!("{error}"),
@@ -196,7 +199,7 @@ mod tests {
     #[tokio::test]
     async fn writes_land_in_order_across_groups_and_pages() {
         let store = Store::in_memory();
-        let (journal, writer) = campaign(&store, "only", |_| {}).await.unwrap();
+        let (journal, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
         journal.write([Write::put("a/early".to_owned(), &0), Write::put("ab/kept".to_owned(), &0)]);
         journal.write([Write::DeleteUnder("a/".to_owned())]);
         (0..4500).for_each(|index| journal.write([Write::put(format!("a/{index:04}"), &index)]));
