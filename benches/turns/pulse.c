@@ -8,7 +8,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { ROUNDS = 1000, PERIOD_NS = 10000000, BURST_STEPS = 150000 };
+enum { ROUNDS = 1000, PERIOD_NS = 10000000, BURST_STEPS = 45000 };
 
 static long date_ns(void) {
     struct timespec now;

@@ -165,7 +165,8 @@ impl Cluster {
         for member in &self.members {
             local.busy |= member.has_work();
             local.flushing |= !member.flushes.is_empty();
-            local.deadline_ns = local.deadline_ns.min(member.timers_ns()[0]);
+            // An unread packet holds the clock as a timer does. Otherwise time that a grace put off would land on it.
+            local.deadline_ns = local.deadline_ns.min(member.demand(0).due_ns);
         }
         local.slack_deadline_ns = local.deadline_ns;
         if let Warp::Slack { slack_ns } = self.plan.episode.warp {
