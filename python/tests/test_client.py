@@ -1,6 +1,10 @@
 """The client and the `cluster` fixture, against a real farm."""
 
+import os
+import select
+import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -108,6 +112,35 @@ def test_refusals_say_why(lockstep_farm: Farm, cluster: Cluster, tmp_path: Path)
 def test_a_controller_that_is_down_is_passed_over(lockstep_farm: Farm) -> None:
     with Farm(f"http://127.0.0.1:1,{lockstep_farm.server}", lockstep_farm.token) as farm:
         assert {host.state for host in farm.hosts()} == {"up"}
+
+
+def test_off_loopback_only_the_farms_own_certificate_is_trusted(tmp_path: Path) -> None:
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    server, token = f"https://127.0.0.1:{port}", os.urandom(16).hex()
+    command = ["lockstep", "controller", "--listen", f"0.0.0.0:{port}", "--data", str(tmp_path), "--token", token]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as controller:
+        try:
+            assert controller.stderr and b"listening" in controller.stderr.readline()
+            subprocess.run(["lockstep", "hosts", "--server", server, "--token", token], check=True)
+            with Farm(server, token) as farm:
+                assert farm.hosts() == []
+            with Farm(server, token[::-1]) as stranger, pytest.raises(LockstepError, match="CERTIFICATE_VERIFY_FAILED"):
+                stranger.hosts()
+        finally:
+            controller.terminate()
+
+
+def test_a_temporary_farm_ends_with_a_killed_test_process(tmp_path: Path) -> None:
+    script = "from lockstep import Farm\nwith Farm.local() as farm: print(farm.hosts()[0].pid, flush=True); input()"
+    env = os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(
+        [sys.executable, "-c", script], env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as test:
+        assert test.stdout
+        with open(os.pidfd_open(int(test.stdout.readline()))) as agent:
+            test.kill()
+            assert select.select([agent], [], [], 60)[0]
 
 
 def test_a_failed_test_shows_the_clusters_last_lines(pytester: pytest.Pytester) -> None:

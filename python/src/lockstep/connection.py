@@ -27,7 +27,7 @@ def program() -> str:
 @contextlib.contextmanager
 def background(command: list[str], env: dict[str, str] | None = None) -> Iterator[Any]:
     """Runs a command that serves, and gives the JSON line with which it says that it is ready."""
-    with subprocess.Popen(command, env=env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as process:
+    with subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout
             if not (line := process.stdout.readline()):

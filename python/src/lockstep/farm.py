@@ -25,9 +25,9 @@ class Farm:
     @classmethod
     @contextlib.contextmanager
     def local(cls, hosts: int = 1) -> Iterator[Self]:
-        """A temporary farm on this machine."""
+        """A temporary farm on this machine. It ends with this process, however that ends."""
         with tempfile.TemporaryDirectory(prefix="lockstep-") as data:
-            command = [program(), "up", "--json", "--hosts", str(hosts), "--data", data]
+            command = [program(), "up", "--json", "--supervised", "--hosts", str(hosts), "--data", data]
             with background(command) as ready, cls(ready["server"], ready["token"]) as farm:
                 yield farm
 

@@ -78,6 +78,6 @@ impl Agent {
     }
 }
 
-async fn parent_gone() -> std::io::Result<()> {
+pub async fn parent_gone() -> std::io::Result<()> {
     Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
 }

@@ -30,6 +30,9 @@ pub struct Up {
     listen: SocketAddr,
     #[command(flatten)]
     retention: Retention,
+    /// End when standard input, a pipe from the parent, closes
+    #[arg(long, hide = true)]
+    supervised: bool,
 }
 
 impl Up {
@@ -69,7 +72,10 @@ impl Up {
                     )
                 },
             )?;
-            Ok(tasks.join_next().await.transpose().map_err(lockstep_api::Error::from)?.unwrap_or(Ok(()))?)
+            tokio::select! {
+                ended = tasks.join_next() => Ok(ended.transpose().map_err(lockstep_api::Error::from)?.unwrap_or(Ok(()))?),
+                closed = super::agent::parent_gone(), if self.supervised => Ok(closed?),
+            }
         });
         let _ = fs::remove_file(&env);
         ended
