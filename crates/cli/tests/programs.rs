@@ -122,6 +122,25 @@ fn strace_shows_calls_in_cluster_time() {
     }
 }
 
+/// The fork and the power loss find threads stopped, in handlers, in a vfork and half way through an exec.
+#[test]
+fn process_tests_pass_when_forked_and_restarted_in_mid_run() {
+    for name in ["process_lifecycle", "process_exec", "signal_delivery", "futex_waits"] {
+        let scratch = Scratch::new();
+        scratch.compile(&format!("guest/{name}.c"), &[]);
+        let script = format!("cd /tmp; for round in 1 2 3; do /{name} || exit; done; sleep 1");
+        let member = episode(&["sh", "-c", &script], &format!(r#"files = {{ "/{name}" = "program" }}"#));
+        for at_ms in [7, 23, 51] {
+            let restart = format!("fault = [{{ at = '{}ms', restart = 'app' }}]", at_ms * 2);
+            let branches = format!("[[branch]]\nname = 'goes-on'\n[[branch]]\nname = 'restarts'\n{restart}");
+            scratch.run(&format!("fork_at = '{at_ms}ms'\n{member}\n{branches}"), &[]).exits(0);
+            for branch in ["episode.goes-on", "episode.restarts"] {
+                assert_eq!(scratch.report(branch)["attempts"], 1, "{name} at {at_ms} ms");
+            }
+        }
+    }
+}
+
 /// Each example forks into its branches, and checks itself.
 fn check_example(name: &str, branches: [&str; 2], flags: &[&str]) {
     let scratch = Scratch::new();
