@@ -70,7 +70,7 @@ fn tcp_under_faults_takes_as_long_as_on_linux() {
 fn run_example(name: &str, branches: &[&str], (member, words): (&str, &str)) {
     for flags in [&[], ON_FOUR_HOSTS] {
         let scratch = Scratch::new();
-        scratch.run_example(&format!("examples/{name}/episode.toml"), flags).exits(0);
+        scratch.run_example(&format!("examples/{name}/{name}.toml"), flags).exits(0);
         for branch in branches {
             assert!(scratch.stdout(&format!("{name}.{branch}"), member).contains(words));
         }
