@@ -17,7 +17,7 @@ in just the places that episodes probe, and these are private constants or missi
 | TIME_WAIT | 10 s | 60 s |
 | listen backlog | none | yes, and a full one drops SYNs |
 
-After a partition of 2 s, the first row alone decides when traffic resumes. Using it would have meant keeping a fork of its
+Using it would have meant keeping a fork of its
 largest file. We kept its `wire` module, which parses and builds IP, TCP, UDP, ICMP and DNS without allocating.
 
 Two things made our own stack small. Links have no bandwidth and no queue, so there is no congestion window. And they

@@ -211,6 +211,25 @@ static void no_descriptor_loses_no_connection(void) {
     READS(OK(accept(listener, NULL, NULL)), "x");
 }
 
+static void stall(int seconds, int and_close) {
+    int listener = listening(SOCK_STREAM, address_of(loopback, 0));
+    pid_t child = CHILD(
+        int a = connected(SOCK_STREAM, name_of(listener));
+        OK(setsockopt(a, SOL_SOCKET, SO_LINGER, (int[]){1, seconds}, sizeof(struct linger)));
+        while (send(a, buffer, sizeof buffer, MSG_DONTWAIT) > 0) {}
+        if (and_close) close(a));
+    EQ(wait_status(child), 0);
+    close(listener);
+}
+
+static void a_close_lingers_and_an_exit_does_not(void) {
+    long long start = now_ns(CLOCK_MONOTONIC);
+    stall(1, 1);
+    CHECK(now_ns(CLOCK_MONOTONIC) - start >= 990 * MS);
+    stall(300, 0);
+    CHECK(now_ns(CLOCK_MONOTONIC) - start < 300 * SECOND);
+}
+
 static void both_families_on_one_socket(void) {
     int listener = listening(SOCK_STREAM, address_of("::", 0)), port = port_of(listener);
     FAILS(bind_to(OK(socket(AF_INET, SOCK_STREAM, 0)), address_of("127.0.0.1", port)), EADDRINUSE);
@@ -241,5 +260,6 @@ int main(void) {
         RUN(shutdown_wakes_an_acceptor);
         RUN_APART(no_descriptor_loses_no_connection);
     }
+    RUN(a_close_lingers_and_an_exit_does_not);
     RUN(both_families_on_one_socket);
 }

@@ -28,6 +28,7 @@ fn plain(name: Name) -> Option<(i32, Values)> {
     Some(match name {
         (SOL_SOCKET, SO_SNDBUF) => (BUFFER_BYTES, Values::Size(4608)),
         (SOL_SOCKET, SO_RCVBUF) => (BUFFER_BYTES, Values::Size(2304)),
+        (SOL_SOCKET, SO_INCOMING_NAPI_ID) => (0, Values::Range(0..=0)),
         (SOL_SOCKET, SO_RCVLOWAT) => (1, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST | SO_PASSCRED | SO_TIMESTAMP_OLD)
