@@ -7,8 +7,8 @@ use lockstep_device::{CREEP_NS, NEVER};
 
 /// How far one member's turn may take the clock past another's unserved timer or packet.
 pub const LAG_NS: u64 = 50_000;
-/// How long a freshly woken member may run on with the clock held, so that its burst is not cut in two.
-pub const GRACE_NS: u64 = 250_000;
+/// How long a member may run on while others wait, so that its burst is not cut in two.
+const BURST_NS: u64 = 500_000;
 /// A computing member goes ahead of timers and packets once it has waited this long, so that they cannot starve it.
 const PATIENCE_NS: u64 = 2_000_000;
 
@@ -41,16 +41,19 @@ pub struct Turn {
     /// Always after the present, so that the member's programs get to run.
     pub limit_ns: u64,
     pub grace_ns: u64,
+    pub packet_lag_ns: u64,
     /// The earliest timer of anyone else if they are all idle, and zero if not.
     pub lend_until_ns: u64,
 }
 
-/// Chooses a turn. `own_deadline_ns` is the agent's earliest timer, and `grace_ns` is what a fresh member gets.
+/// Chooses a turn. `own_deadline_ns` is the agent's earliest timer.
+///
+/// With `may_hold` a burst runs on with the clock held. Without, the clock keeps to real time and the others wait.
 pub fn choose(
     demands: impl Iterator<Item = Demand> + Clone,
     now_ns: u64,
     own_deadline_ns: u64,
-    grace_ns: u64,
+    may_hold: bool,
 ) -> Option<Turn> {
     let wanting = demands.clone().enumerate().filter(|(_, demand)| demand.wants_core(now_ns));
     let (slot, chosen) = wanting.min_by_key(|(_, demand)| demand.rank_ns())?;
@@ -59,11 +62,15 @@ pub fn choose(
         others_due_ns = others_due_ns.min(other.due_ns);
         others_busy |= other.wants_core(now_ns);
     }
-    let grace_ns = if chosen.busy_since_ns.is_some() { 0 } else { grace_ns };
-    // The member needs some room on the clock to do anything at all.
-    let least_ns = now_ns + if grace_ns == 0 { LAG_NS } else { CREEP_NS };
-    let limit_ns = others_due_ns.saturating_add(LAG_NS).max(least_ns);
-    Some(Turn { slot, limit_ns, grace_ns, lend_until_ns: if others_busy { 0 } else { others_due_ns } })
+    // A member that was cut short and now finds a queue is part of an overload. Short turns would only deepen it.
+    let is_burst = chosen.busy_since_ns.is_none() || others_due_ns <= now_ns;
+    let (grace_ns, room_ns, packet_lag_ns) = match (is_burst, may_hold) {
+        (true, true) => (BURST_NS, CREEP_NS, LAG_NS),
+        (true, false) => (0, BURST_NS, BURST_NS),
+        (false, _) => (0, LAG_NS, LAG_NS),
+    };
+    let limit_ns = others_due_ns.saturating_add(LAG_NS).max(now_ns + room_ns);
+    Some(Turn { slot, limit_ns, grace_ns, packet_lag_ns, lend_until_ns: if others_busy { 0 } else { others_due_ns } })
 }
 
 #[cfg(test)]
@@ -82,12 +89,12 @@ mod tests {
     }
 
     fn turn(demands: &[Demand]) -> Option<Turn> {
-        choose(demands.iter().copied(), NOW_NS, NEVER, GRACE_NS)
+        choose(demands.iter().copied(), NOW_NS, NEVER, true)
     }
 
     #[test]
     fn a_due_timer_goes_before_computing_and_gets_grace() {
-        let expected = Turn { slot: 1, limit_ns: NEVER, grace_ns: GRACE_NS, lend_until_ns: 0 };
+        let expected = Turn { slot: 1, limit_ns: NEVER, grace_ns: BURST_NS, packet_lag_ns: LAG_NS, lend_until_ns: 0 };
         assert_eq!(turn(&[computing(NOW_NS - 1_000_000), asleep(NOW_NS)]), Some(expected));
     }
 
@@ -95,7 +102,8 @@ mod tests {
     fn computing_goes_round_robin_and_cannot_be_starved() {
         assert_eq!(turn(&[computing(NOW_NS), computing(NOW_NS - 5)]).unwrap().slot, 1);
         let starved = turn(&[asleep(NOW_NS), computing(NOW_NS - PATIENCE_NS - 1)]).unwrap();
-        assert_eq!(starved, Turn { slot: 1, limit_ns: NOW_NS + LAG_NS, grace_ns: 0, lend_until_ns: 0 });
+        assert_eq!((starved.slot, starved.limit_ns, starved.grace_ns), (1, NOW_NS + LAG_NS, BURST_NS));
+        assert_eq!(turn(&[asleep(NOW_NS + 1), computing(NOW_NS)]).unwrap().grace_ns, 0);
     }
 
     fn demand() -> impl Strategy<Value = Demand> {

@@ -39,7 +39,12 @@ impl Head {
 }
 
 /// Waits to become the leader, and meanwhile says who is.
-pub async fn campaign(store: &Store, url: &str, process: u64, follow: impl Fn(Option<&str>)) -> Result<(Journal, Writer)> {
+pub async fn campaign(
+    store: &Store,
+    url: &str,
+    process: u64,
+    follow: impl Fn(Option<&str>),
+) -> Result<(Journal, Writer)> {
     let (mut seen, mut since) = (None, Instant::now());
     loop {
         let stored = match store.head().await {
@@ -60,7 +65,10 @@ pub async fn campaign(store: &Store, url: &str, process: u64, follow: impl Fn(Op
         }
         if stored != seen {
             if seen.is_some() && old.as_ref().is_some_and(|old| old.leader == url && old.process != process) {
-                tracing::warn!(url, "the leader advertises this controller's URL, so requests cannot be passed on to it");
+                tracing::warn!(
+                    url,
+                    "the leader advertises this controller's URL, so requests cannot be passed on to it"
+                );
             }
             (seen, since) = (stored, Instant::now());
         }

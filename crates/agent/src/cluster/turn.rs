@@ -8,7 +8,7 @@ use crate::{
     channel::Overdrawn,
     course::Order,
     guest::garbled,
-    schedule::{self, GRACE_NS, LAG_NS},
+    schedule,
     testimony::{self, add_notice},
 };
 use lockstep_barrier::{Packet, Position};
@@ -35,11 +35,11 @@ impl Cluster {
         let (now_ns, floor_ns) = (self.barrier.now_ns(), self.turns.warped_to_ns);
         let demands = self.members.iter().map(|member| member.demand(floor_ns));
         // Holding the clock would make it fall behind real time.
-        let grace_ns = if self.plan.episode.warp == Warp::Off { 0 } else { GRACE_NS };
-        let Some(turn) = schedule::choose(demands, now_ns, self.own_deadline_ns(), grace_ns) else { return Ok(false) };
+        let may_hold = self.plan.episode.warp != Warp::Off;
+        let Some(turn) = schedule::choose(demands, now_ns, self.own_deadline_ns(), may_hold) else { return Ok(false) };
         let mut grant = self.barrier.grant(turn.lend_until_ns);
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
-        (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, LAG_NS);
+        (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, turn.packet_lag_ns);
 
         let woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
         let end = self.exchange(turn.slot, &grant)?;
