@@ -2,7 +2,7 @@
 """Measures the pauses of warps that cross hosts, on a farm of agent processes on this machine.
 
 crowd:   many clusters of 8 at spread 4, each paced by slow flushes, optionally with one agent stopped half the time.
-outside: one cluster that only sleeps. It watches the warp logs, and compares the real time between warps with the report.
+outside: one cluster that only sleeps. It times the warps as they appear in the logs, to check the reported pauses.
 """
 
 import argparse
@@ -29,6 +29,8 @@ SPREAD = 4
 # Each warp is followed by a flush this long, which makes a little over 20 warps a second.
 FLUSH_MS = 45
 STOPPED_SECONDS = 0.5
+# One flush this long at each end keeps a cluster from warping while the others boot or end.
+CALM_SECONDS = 7
 # The layout of a warp log's `tail` page, in 64-bit words.
 TAIL_SLOTS, SLOT_WORDS = 512, 4
 
@@ -48,14 +50,19 @@ class Farm:
     def hosts(self) -> list[Any]:
         return [json.loads(line) for line in self.lockstep("hosts", "--json").splitlines()]
 
-    def write_ring(self, warps: int, paced: bool) -> None:
+    def write_ring(self, warps: int, paced: bool, calm: bool = False) -> None:
         """Writes ring.toml, in which each wake-up is on another host than the one before."""
         subprocess.run(["cc", "-O2", "-static", "-o", self.folder / "ring", HERE / "ring.c"], check=True)
         command = ["/ring", "{index}", str(MEMBERS), str(warps // MEMBERS), *["flush"] * paced]
         lines = ['limit = "3000d"', f"spread = {SPREAD}", "[[member]]", 'name = "m"', f"count = {MEMBERS}"]
         lines += [f"command = {json.dumps(command)}", 'files = { "/ring" = "ring" }', "verdict = true"]
-        for index in range(MEMBERS * paced):
-            lines += ["[[fault]]", 'at = "0s"', f'disk = {{ member = "m{index}", flush = "{FLUSH_MS}ms" }}']
+        flushes = [(0, index, FLUSH_MS) for index in range(MEMBERS * paced)]
+        if calm:
+            last_second = (warps // MEMBERS + 1) * MEMBERS - 1
+            flushes += [(1, 0, 1000 * CALM_SECONDS), (MEMBERS + 1, 0, FLUSH_MS)]
+            flushes += [(last_second - 1, MEMBERS - 1, 1000 * CALM_SECONDS)]
+        for second, index, flush_ms in flushes:
+            lines += ["[[fault]]", f'at = "{second}s"', f'disk = {{ member = "m{index}", flush = "{flush_ms}ms" }}']
         (self.folder / "ring.toml").write_text("\n".join(lines))
 
 
@@ -88,10 +95,10 @@ def pooled_us(records: list[Any], share: float) -> float:
     return ((bucket - 8 * shift + 1) << shift) / 1000
 
 
-def summarize(title: str, folders: list[Path]) -> None:
+def summarize(title: str, folders: list[Path], calm_seconds: int) -> None:
     reports = [json.loads((folder / "report.json").read_text()) for folder in folders]
     records = [json.loads((folder / "record.json").read_text())["record"] for folder in folders]
-    rates = [report["warps"] / report["wall_seconds"] for report in reports]
+    rates = [report["warps"] / (report["wall_seconds"] - calm_seconds) for report in reports]
     outcomes = Counter(f"{report['outcome']} at attempt {report['attempts']}" for report in reports)
     print(f"{title}: {dict(outcomes)}")
     print(f"  warps a second: median {statistics.median(rates):.1f}, least {min(rates):.1f}")
@@ -109,7 +116,7 @@ def stop_half_the_time(pid: int, done: threading.Event) -> None:
 
 def crowd(options: argparse.Namespace) -> None:
     with farm_of(options.lockstep, options.hosts) as farm:
-        farm.write_ring(options.seconds * 1000 // FLUSH_MS, paced=True)
+        farm.write_ring(options.seconds * 1000 // FLUSH_MS, paced=True, calm=not options.with_boots)
         victim, done, most_parts = farm.hosts()[0], threading.Event(), [0]
 
         def count_parts() -> None:
@@ -132,7 +139,7 @@ def crowd(options: argparse.Namespace) -> None:
             slowed = options.stop_one and victim["name"] in json.loads(report.read_text())["hosts"].values()
             groups.setdefault("on the stopped agent" if slowed else "on running agents", []).append(report.parent)
         for title, folders in sorted(groups.items()):
-            summarize(title, folders)
+            summarize(title, folders, 0 if options.with_boots else 2 * CALM_SECONDS)
 
 
 def outside(options: argparse.Namespace) -> None:
@@ -171,6 +178,7 @@ def main() -> None:
     command.add_argument("--clusters", type=int, default=300)
     command.add_argument("--seconds", type=int, default=60)
     command.add_argument("--stop-one", action="store_true")
+    command.add_argument("--with-boots", action="store_true", help="also warp while other clusters boot and end")
     command.set_defaults(run=crowd)
     command = commands.add_parser("outside")
     command.add_argument("--warps", type=int, default=40_000)

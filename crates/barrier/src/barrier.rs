@@ -2,7 +2,7 @@
 
 use crate::{
     Config, Event, LAG_NS, Lie, Local, Message, Mode, Packet, Position, STALL_NS, Stats, Violation,
-    message::{Call, Stop, Timing},
+    message::{Call, Stop},
     meter::{Meter, OpenPause},
     protocol::{Protocol, Tuning},
     skew::Skew,
@@ -76,6 +76,9 @@ impl Barrier {
         self.received_real_ns = real_ns;
         let has_token = message.calls.iter().any(|call| matches!(call, Call::Token(_)));
         self.protocol.receive(from, message)?;
+        if skew_ns != 0 && self.skews[from].owes_echo(real_ns) {
+            self.protocol.write_to(from);
+        }
         if has_token {
             // The stock clock ran on while the token travelled, so passing it never loses time.
             let transit_ns = real_ns.saturating_sub(timing.sent_real_ns.saturating_add(skew_ns));
@@ -123,15 +126,11 @@ impl Barrier {
     /// The next message and the host that it is for.
     pub fn next_message(&mut self) -> Option<(usize, Message)> {
         let (host, mut message) = self.protocol.next_message()?;
-        let sent_real_ns = self.real_ns.cast_signed();
         // If the warp woke no member here, the pause ends where this message wakes one.
         let wakes = message.calls.iter().any(|call| matches!(call, Call::Packet(_) | Call::Token(_)));
         let handed_on = self.meter.open_pause.take_if(|_| wakes);
-        message.timing = Timing {
-            sent_real_ns,
-            least_transit_ns: self.skews[host].least_transit_ns(sent_real_ns),
-            paused_since_real_ns: handed_on.map(|pause| pause.since_real_ns),
-        };
+        message.timing = self.skews[host].stamp(self.real_ns.cast_signed());
+        message.timing.paused_since_real_ns = handed_on.map(|pause| pause.since_real_ns);
         Some((host, message))
     }
 

@@ -181,6 +181,15 @@ fn a_warp_to_another_host_takes_one_message_and_is_timed_across_clocks() {
 }
 
 #[test]
+fn pauses_are_timed_rightly_when_the_token_only_goes_one_way_round() {
+    let mut relay = Relay::new(4, Mode::Jump);
+    relay.run_for(2 * SECOND).unwrap();
+    for pauses in relay.barriers.iter().map(|barrier| &barrier.stats().cross_host_pauses) {
+        assert!(pauses.quantile_ns(0.01) > HOP_NS * 9 / 10 && pauses.quantile_ns(0.99) < HOP_NS * 5 / 4);
+    }
+}
+
+#[test]
 fn off_keeps_to_the_stock_clock_across_hosts() {
     let mut relay = Relay::new(3, Mode::Off);
     relay.run_for(400 * MS).unwrap();

@@ -86,6 +86,11 @@ impl Protocol {
         }
     }
 
+    /// Sends a peer a message even if there is nothing to say. It wakes no guest.
+    pub fn write_to(&mut self, host: usize) {
+        self.peers[host].stale = true;
+    }
+
     pub(super) fn confirm_warps(&mut self) {
         let common_seq = self.ledger.others().map(|report| report.seq).fold(self.at.seq, u64::min);
         self.forget_warps(common_seq);
