@@ -83,7 +83,7 @@ pub struct MemberStatus {
     pub host: String,
     pub address: String,
     pub state: MemberState,
-    /// The sum of all warps that it has received.
+    /// The sum of all warps that it has received. It may be out of date if the state is unknown.
     pub offset_ns: u64,
     pub exit_code: Option<i32>,
 }
@@ -91,8 +91,10 @@ pub struct MemberStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
-    /// Its first boot is still to come.
+    /// Its host was not asked, as in a list of clusters or a fork's answer, or did not answer.
     #[default]
+    Unknown,
+    /// Its first boot is still to come.
     Waiting,
     Running,
     Frozen,

@@ -37,8 +37,10 @@ pub enum ToController {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToAgent {
-    /// Answers `Hello` and each `Load`.
-    Heard,
+    /// Answers `Hello` and each `Load`. An agent with no link tries these others, to learn whether it is cut off.
+    Heard {
+        witnesses: Vec<SocketAddr>,
+    },
     /// Answers `Hello`, and ends the link.
     Refused(String),
     Call {

@@ -6,7 +6,7 @@ mod support;
 use nodes::{Nodes, SPREAD_TICKERS, kill, napper, spawn};
 use rustix::process::Signal;
 use serde_json::Value;
-use std::{process::Command, time::Duration};
+use std::time::Duration;
 use support::{BINARY, eventually};
 
 fn count(reports: &[Value], name: &str, outcome: &str) -> usize {
@@ -81,8 +81,7 @@ fn warps_and_episodes_go_on_while_no_controller_is_up() {
     nodes.batch("batch");
     kill(&mut controller);
 
-    let folder = nodes.path(&format!("a/work/clusters/{spread}/{}", lockstep_agent::WARPS_FOLDER));
-    let warps = || lockstep_agent::warp_log::read(&folder).unwrap().end.seq;
+    let warps = || nodes.logged_warps("a", &spread);
     // Well past the time for which an agent waits for a controller.
     std::thread::sleep(Duration::from_secs(4));
     let before = warps();
@@ -92,6 +91,51 @@ fn warps_and_episodes_go_on_while_no_controller_is_up() {
     assert!(nodes.collect("batch", 0).iter().map(|report| &report["attempts"]).eq([1, 1].iter()));
     eventually("it is steered again", || (nodes.lockstep(&["pause", &spread]).code == Some(0)).then_some(()));
     assert!(nodes.status(&spread)["warps"].as_u64().unwrap() > before);
+}
+
+#[test]
+fn a_host_with_no_controller_goes_on_until_it_is_cut_off_from_other_hosts_too() {
+    let nodes = Nodes::new(1);
+    // The whole farm is in a network of its own, which the test can take down.
+    let network =
+        spawn(nodes.other_command("unshare", &["--map-root-user", "--net", "sh", "-c", "touch made; exec sleep 600"]));
+    eventually("the network is made", || nodes.path("made").exists().then_some(()));
+    let pid = network.0.id().to_string();
+    let inside = |args: &[&str]| {
+        nodes.other_command("nsenter", &[&["-t", &pid, "-U", "-n", "--preserve-credentials"], args].concat())
+    };
+    let set_link = |state| assert!(inside(&["ip", "link", "set", "lo", state]).status().unwrap().success());
+    let lockstep =
+        |args: &[&str]| inside(&[&["unshare", "--map-user=1000", "--map-group=1000", BINARY], args].concat());
+    let printed = |args: &[&str]| String::from_utf8(lockstep(args).output().unwrap().stdout).unwrap();
+    let await_hosts =
+        |up| eventually("it has joined", || (printed(&["hosts"]).matches(" up ").count() == up).then_some(()));
+
+    set_link("up");
+    let mut controller =
+        spawn(lockstep(&["controller", "--data", "data", "--listen", &format!("{}:7480", nodes.address)]));
+    // Agents at different addresses count as different machines.
+    let agent = |name, listen| spawn(lockstep(&["agent", "--name", name, "--data", name, "--listen", listen]));
+    let _witness = agent("b", "127.0.0.3:0");
+    await_hosts(1);
+    printed(&["drain", "b"]);
+    let _agent = agent("a", "127.0.0.2:0");
+    await_hosts(1);
+    nodes.write("episode.toml", SPREAD_TICKERS.replace("spread = 2", ""));
+    let id = printed(&["start", "episode.toml"]);
+    let moves = || {
+        let before = nodes.logged_warps("a", id.trim());
+        std::thread::sleep(Duration::from_secs(1));
+        nodes.logged_warps("a", id.trim()) > before
+    };
+
+    kill(&mut controller);
+    std::thread::sleep(Duration::from_secs(3));
+    eventually("it goes on with no controller", || moves().then_some(()));
+    set_link("down");
+    eventually("it stands still", || (0..3).all(|_| !moves()).then_some(()));
+    set_link("up");
+    eventually("it goes on again", || moves().then_some(()));
 }
 
 #[test]
@@ -113,10 +157,7 @@ fn a_host_whose_disk_fills_fails_its_cluster_cleanly_and_the_episode_passes_else
     // A small disk of its own, in namespaces that need no root. The agent then runs as an ordinary user in them.
     let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
                   exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
-    let (mut command, ours) = (Command::new("unshare"), nodes.command(&[]));
-    command.args(["--map-root-user", "--mount", "sh", "-c", script, BINARY]).current_dir(nodes.path(""));
-    command.envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    let _small = spawn(command);
+    let _small = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
     nodes.await_host("small", "state", "up");
 
     let flood = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['head', '-c', '64000000', '/dev/zero']";

@@ -49,7 +49,7 @@ class MemberStatus(BaseModel, frozen=True):
     index: int
     host: str
     address: str
-    state: Literal["waiting", "running", "frozen", "off"]
+    state: Literal["unknown", "waiting", "running", "frozen", "off"]
     offset_ns: int
     exit_code: int | None = None
 

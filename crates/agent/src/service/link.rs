@@ -27,6 +27,13 @@ const MAX_REDIAL_GAP_MS: u64 = 400;
 impl Service {
     /// Serves the farm. It returns only if the farm refuses the agent's token or version before ever taking it in.
     pub async fn run(self: Arc<Self>) -> Result<Infallible> {
+        tokio::select! {
+            refusal = self.keep_linked() => refusal,
+            never = self.stop_while_cut_off() => Ok(never),
+        }
+    }
+
+    async fn keep_linked(self: &Arc<Self>) -> Result<Infallible> {
         let (joined, mut last_error) = (AtomicBool::new(false), None);
         loop {
             let Err(error) = self.serve_link(&joined).await;
@@ -35,7 +42,7 @@ impl Service {
                 return Err(error);
             }
             if was_linked {
-                self.link_lost.notify_waiters();
+                self.relinking.notify_waiters();
                 self.client.fail_over();
             }
             if last_error.as_ref() != Some(&error) {
@@ -60,6 +67,7 @@ impl Service {
             let _ = outbox.send(ToController::Hello { agent: self.agent.clone(), load, parts });
             state.outbox = Some(outbox.clone());
         }
+        self.relinking.notify_waiters();
         let outgoing = stream::poll_fn(|context| outgoing.poll_recv(context));
         let send =
             outgoing.map(|message| Ok(Message::Binary(link::encode(&message)))).forward(sink.sink_map_err(broken));
@@ -101,7 +109,7 @@ impl Service {
 
     fn obey(self: &Arc<Self>, message: ToAgent, outbox: &mpsc::UnboundedSender<ToController>) -> Result<()> {
         match message {
-            ToAgent::Heard => {}
+            ToAgent::Heard { witnesses } => self.state.lock().witnesses = witnesses,
             ToAgent::Refused(why) => return Err(ErrorKind::Conflict.because(why)),
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),

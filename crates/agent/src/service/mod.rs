@@ -1,10 +1,11 @@
 //! The agent as a node of a farm: it takes its orders over a link to the controllers, and hands in what parts write.
 //!
-//! Nothing here is on the path of a warp, and parts go on while there is no link. Nothing on disk outlives the process
+//! Nothing here is on the path of a warp, and parts go on while no controller is up. Nothing on disk outlives the process
 //! either, so an agent that comes back with an old disk is no different from one with an empty disk.
 
 mod cache;
 mod calls;
+mod isolation;
 mod link;
 mod load;
 mod parts;
@@ -61,7 +62,8 @@ pub struct Service {
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
-    link_lost: Notify,
+    /// Told when a link is lost or made.
+    relinking: Notify,
     uploads: Semaphore,
     /// Keeps a second agent out of the folder.
     _lock: File,
@@ -73,6 +75,8 @@ struct State {
     parts: HashMap<ClusterId, Held>,
     /// It cannot grow for long: a link that the controller does not read is dropped.
     outbox: Option<mpsc::UnboundedSender<ToController>>,
+    /// Some agents on other machines, as the controller last named them.
+    witnesses: Vec<SocketAddr>,
 }
 
 impl Service {
@@ -117,7 +121,7 @@ impl Service {
             cache,
             state: Mutex::default(),
             started: Notify::new(),
-            link_lost: Notify::new(),
+            relinking: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             _lock: lock,
         }))

@@ -10,12 +10,14 @@ use lockstep_episode::{Branch, Episode, Programs, Source};
 use std::{io, path::Path, sync::Arc, time::Duration};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+const FIRST_UPLOAD_PATIENCE: Duration = Duration::from_secs(60);
 const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
 
 /// What a part has in common with its forks.
 #[derive(Default)]
 pub struct Family {
     pub part: u16,
+    pub parts: usize,
     pub keep_warps: bool,
     /// Those on this host.
     pub members: Vec<String>,
@@ -78,13 +80,14 @@ impl Service {
                 .await
                 .map_err(|error| error.kind.because(format!("on host {}, {error}", service.agent.name)))?;
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
+            let parts = agents.len();
             let peer = |Agent { name, incarnation, address, .. }| PeerHost { name, incarnation, address };
             let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), service.folder(id));
             let mut state = service.state.lock();
             let held = state.preparing(id)?;
             held.spec =
                 Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder });
-            held.family = Arc::new(Family { part, keep_warps, members, _files: files });
+            held.family = Arc::new(Family { part, parts, keep_warps, members, _files: files });
             Ok(())
         }
     }
@@ -214,19 +217,21 @@ impl Service {
     async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
         let path = ["link", "results", &id.to_string(), &part.to_string(), kind.as_str()];
         let _turn = self.uploads.acquire().await;
+        let mut patience = FIRST_UPLOAD_PATIENCE;
         loop {
             let body = match kind {
                 Upload::Output => streams::output(self.folder(id)),
                 Upload::Warps => streams::warps(&self.folder(id)),
             };
-            let link_lost = self.link_lost.notified();
+            let relinking = self.relinking.notified();
             tokio::select! {
                 sent = self.client.put_stream(&path, body) => match sent {
                     Err(error) if error.kind == ErrorKind::Unavailable => tracing::debug!(%error, "cannot hand in yet"),
                     sent => return sent,
                 },
                 // A controller that has stalled would keep the upload waiting for ever.
-                () = link_lost => {}
+                () = relinking => {}
+                () = tokio::time::sleep(patience) => patience *= 2,
             }
             tokio::time::sleep(UPLOAD_RETRY_GAP).await;
         }

@@ -139,12 +139,13 @@ impl Client {
 
     /// Repeats something that is safe to repeat, while the farm changes controllers.
     pub async fn patiently<T, F: Future<Output = Result<T>>>(&self, mut attempt: impl FnMut() -> F) -> Result<T> {
-        let mut first_failure = None;
+        let (mut first_failure, mut untried) = (None, self.servers.len());
         loop {
+            untried = untried.saturating_sub(1);
             match attempt().await {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
-                        && self.answered.load(Ordering::Relaxed)
+                        && (untried > 0 || self.answered.load(Ordering::Relaxed))
                         && first_failure.get_or_insert_with(Instant::now).elapsed() < FAILOVER_PATIENCE =>
                 {
                     tokio::time::sleep(RETRY_GAP).await;

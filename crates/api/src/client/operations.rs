@@ -133,7 +133,13 @@ impl Client {
 
     /// Returns when the cluster has a report.
     pub async fn wait(&self, id: ClusterId) -> Result<Cluster> {
-        self.ask_at_length(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await
+        loop {
+            match self.ask_at_length(|| self.request(Method::GET, &["clusters", &id.to_string(), "wait"])).await {
+                // A long wait can outlast several leaders, so it gives up only if the farm stays away.
+                Err(error) if error.kind == ErrorKind::Unavailable && self.hosts().await.is_ok() => {}
+                ended => return ended,
+            }
+        }
     }
 
     pub async fn remove(&self, id: ClusterId) -> Result<()> {

@@ -7,9 +7,13 @@ use parking_lot::Mutex;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
 use std::{
     ffi::OsString,
+    fs::Permissions,
     io,
     net::{Ipv4Addr, TcpListener},
-    os::{fd::OwnedFd, unix::process::CommandExt},
+    os::{
+        fd::OwnedFd,
+        unix::{fs::PermissionsExt, process::CommandExt},
+    },
     path::{Path, PathBuf},
     process::{ChildStdin, Command, Stdio},
     sync::Arc,
@@ -147,7 +151,10 @@ pub struct LocalFarm {
 
 impl LocalFarm {
     pub async fn start(hosts: usize) -> Result<Self> {
-        let (folder, token) = (tempfile::Builder::new().prefix("lockstep-").tempdir()?, lockstep_api::random_name());
+        let (folder, token) = (
+            tempfile::Builder::new().prefix("lockstep-").permissions(Permissions::from_mode(0o700)).tempdir()?,
+            lockstep_api::random_name(),
+        );
         let (listener, url) = super::controller::listen((Ipv4Addr::LOCALHOST, 0).into())?;
         let starting =
             Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;

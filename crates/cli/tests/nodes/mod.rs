@@ -64,6 +64,22 @@ impl Nodes {
         running
     }
 
+    /// `PROGRAM ARGS`, with the folder and the variables that `lockstep` commands get.
+    pub fn other_command(&self, program: &str, args: &[&str]) -> Command {
+        let (mut command, ours) = (Command::new(program), self.command(&[]));
+        command
+            .args(args)
+            .current_dir(self.path(""))
+            .envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command
+    }
+
+    /// How many warps an agent's log of a cluster has. It needs no controller.
+    pub fn logged_warps(&self, agent: &str, cluster: &str) -> u64 {
+        let folder = self.path(&format!("{agent}/work/clusters/{cluster}/{}", lockstep_agent::WARPS_FOLDER));
+        lockstep_agent::warp_log::read(&folder).unwrap().end.seq
+    }
+
     /// The whole response to a `GET` from one controller, with no failover.
     pub fn get(&self, controller: usize, path: &str) -> Option<String> {
         http(

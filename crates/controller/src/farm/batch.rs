@@ -117,7 +117,15 @@ impl Leader {
         for (id, mut record) in self.store().all::<BatchRecord>(FOLDER).await? {
             let mut queue = None;
             if record.state == BatchState::Running {
-                let queue = queue.insert(Queue::new(self.objects().value(&record.submission).await?));
+                let submission = match self.objects().value(&record.submission).await {
+                    // One missing object must not keep every controller from leading. The batch stays in the store.
+                    Err(error) if error.kind == ErrorKind::NotFound => {
+                        tracing::error!(batch = id, %error, "a batch's episodes are gone, so it is left out");
+                        continue;
+                    }
+                    submission => submission?,
+                };
+                let queue = queue.insert(Queue::new(submission));
                 for (_, verdict) in self.store().all::<VerdictRecord>(&verdict_folder(&id)).await? {
                     queue.pending.remove(&verdict.slot);
                     *record.outcomes.entry(verdict.outcome).or_default() += 1;

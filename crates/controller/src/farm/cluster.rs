@@ -213,9 +213,10 @@ impl Leader {
             let id = id.parse()?;
             let episode = match &origin {
                 Origin::Caller { episode: digest } if episodes.contains_key(digest) => Some(episodes[digest].clone()),
-                Origin::Caller { episode: digest } => {
-                    Some(episodes.entry(digest.clone()).or_insert(self.objects().value(digest).await?).clone())
-                }
+                Origin::Caller { episode: digest } => match self.objects().value(digest).await {
+                    Err(error) if error.kind == ErrorKind::NotFound => None,
+                    episode => Some(episodes.entry(digest.clone()).or_insert(episode?).clone()),
+                },
                 Origin::Batch { batch, slot } => farm.queue_mut(batch).map(|queue| queue.claim(*slot, id)),
             };
             let Some(episode) = episode else {

@@ -1,7 +1,7 @@
 //! What episodes have been measured to use, so that the next of a kind is admitted on more than a guess.
 
 use super::placement::Demand;
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, limits::DEFAULT_MEMORY_BYTES};
 use std::{
     collections::HashMap,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -40,9 +40,10 @@ impl Demands {
         Demand { cores: demand.cores.max(LEAST_STARTING_CORES), ..demand }
     }
 
-    /// The most memory that an episode has been seen to use, or else the most that it may.
+    /// The most memory that an episode has been seen to use, or else what it asks for. The default cap asks for nothing.
     pub fn size_bytes(&self, episode: &Episode) -> u64 {
-        let caps = || episode.members.iter().map(|member| member.memory_bytes).sum();
+        let asked = |cap| if cap == DEFAULT_MEMORY_BYTES { FIRST_MEMBER_BYTES } else { cap };
+        let caps = || episode.members.iter().map(|member| asked(member.memory_bytes)).sum();
         self.0.get(&Kind::of(episode)).map_or_else(caps, |known| known.memory_bytes)
     }
 

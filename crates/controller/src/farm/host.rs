@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap},
     convert::Infallible,
+    net::SocketAddr,
+    ops::Bound::{Included, Unbounded},
     sync::Arc,
     time::Duration,
 };
@@ -94,6 +96,15 @@ impl Farm {
         if let Ok(link) = self.link(host) {
             link.send(message);
         }
+    }
+
+    /// A few agents on other machines, from among those whose names come next.
+    fn witnesses(&self, name: &str) -> Vec<SocketAddr> {
+        let machine = self.hosts[name].record.agent.machine;
+        let next =
+            self.hosts.range::<str, _>((Included(name), Unbounded)).chain(&self.hosts).take(self.hosts.len().min(16));
+        let others = next.map(|(_, host)| host).filter(|host| host.is_heard() && host.record.agent.machine != machine);
+        others.map(|host| host.record.agent.address).take(5).collect()
     }
 
     fn clusters_on(&self, host: &str) -> Vec<ClusterId> {
@@ -180,7 +191,7 @@ impl Leader {
         host.silence = Duration::ZERO;
         host.available_memory_bytes = load.available_memory_bytes;
         host.available_disk_bytes = load.available_disk_bytes;
-        farm.tell(name, ToAgent::Heard);
+        farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name) });
         for (id, load) in load.parts {
             let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(name)) else {
                 self.disown(farm, name, id);

@@ -1,0 +1,40 @@
+# How much work a host is given
+
+## The problem
+
+A warped cluster keeps a core busy, and a cluster in real time may use a thousandth of one. A fixed count of clusters
+for each host is wrong for one or the other. So each cluster is charged its measured share of a core, and a new one is
+charged what its kind has used, or a whole core if that is not known.
+
+## What we got wrong
+
+**An ended cluster freed its whole core at once**, so that the next could boot while its output was uploaded. With 40,000
+episodes of a few milliseconds each, booting was faster than uploading. After one second 2,477 clusters were in flight
+and 103 had verdicts. The agent then used up its 20,000 descriptors, could not open a new link, and was declared lost.
+An ending cluster now keeps a quarter of a core, which lets one overlap with the next and no more, and descriptors count
+as room. The same batch then had about 50 in flight on 32 cores.
+
+**Use was first the time that guests ran.** On a machine with a load average of 50, an agent limited to one core was
+given four spinning clusters: the time that they waited for a core did not count, so each looked mostly idle. A crowded
+host attracted work. Counting the wait still left two, probably because a slow boot looked idle too. Use is now all the time for
+which the cluster's thread is not asleep, and that gave one.
+
+**The default memory cap is not a size.** A cluster was first spread if its members' caps added up to more than a host
+had. Forty members at the default of 1 GiB would have been spread over hosts of 32 GiB, at a great cost in speed. Only a
+cap that the file sets, or measured use, counts now.
+
+## What breaks first past 1,000 agents
+
+`benches/farm/many_agents.py` put 5,000 sleeping clusters on 1,000 agents, on a shared 32-vCPU Intel Xeon VM with a load
+average near 40 from other work. [The figures](../docs/performance.md#the-farm) point to these limits, in order. Only
+the second was actually reached.
+
+1. **Process ids, on one machine.** The farm took 22,725 of the default 32,768: three for each agent and four for each
+   cluster. About 7,500 clusters would use them up. Real hosts do not share them.
+2. **The rate of starts.** All 5,000 submitted at once took 3.3 s to start, so a burst of more than about 1,500 misses
+   one second on this machine. We did not separate the cost of booting from the controller's.
+3. **The leader's one lock.** It used 0.4 to 0.6 of a core in all, with 1,000 links and episodes passing through. Each
+   round of placing walks every host and cluster, and a round follows each report while anything is queued. That grows
+   with the square of the farm, and would be the first thing to change.
+4. **The leader's network.** All output passes through it on the way to the object store. The etcd episode's is 270 KB,
+   so 35 a second is 10 MB/s. Agents could upload to signed URLs.
