@@ -1,0 +1,133 @@
+"""Rules about what a caller was told about one cluster."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from guest_rules import Trace
+from history import Call, Cluster, Json
+
+STATUS_OPS = {"status", "pause", "resume", "born"}
+DRIFT_NS = 20_000_000
+"""Hosts' readings may differ by 10 ms, at both ends of a spell."""
+
+
+def replies(cluster: Cluster, *ops: str) -> Iterator[tuple[Call, Json]]:
+    return ((call, call["reply"]) for call in cluster["calls"] if call["op"] in ops and "reply" in call)
+
+
+def live_statuses(cluster: Cluster) -> list[tuple[Call, Json]]:
+    return [(call, reply) for call, reply in replies(cluster, *STATUS_OPS) if reply["state"] != "failed"]
+
+
+def offsets(status: Json) -> set[int]:
+    return {member["offset_ns"] for member in status["members"].values()}
+
+
+def status_rises(cluster: Cluster) -> Iterator[str]:
+    """No controller gives an older answer than another has given. That holds for a failed cluster's clock too."""
+    last_ns, last_op = 0, ""
+    for call, reply in replies(cluster, *STATUS_OPS, "hold", "keep", "release", "fork"):
+        clock_ns = (reply[0] if call["op"] == "fork" else reply)["clock_ns"]
+        if clock_ns < last_ns:
+            state = reply.get("state", "") if isinstance(reply, dict) else ""
+            yield f"{last_op} read {last_ns}, and then {call['op']} read {clock_ns} {state}"
+        last_ns, last_op = clock_ns, call["op"]
+
+
+def end_is_final(cluster: Cluster) -> Iterator[str]:
+    for (_, earlier), (_, later) in pairwise(replies(cluster, *STATUS_OPS)):
+        before, after = ((s["state"], (s.get("report") or {}).get("outcome")) for s in (earlier, later))
+        if before[0] in ("ended", "failed") and before != after:
+            yield f"it was {before}, and then {after}"
+
+
+def offsets_agree(cluster: Cluster) -> Iterator[str]:
+    """All members have one offset. It never falls, and the rest of the clock runs no faster than real time."""
+    statuses = live_statuses(cluster)
+    for call, status in statuses:
+        if len(offsets(status)) != 1:
+            yield f"{call['op']} gave the offsets {offsets(status)}"
+    for (first, earlier), (second, later) in pairwise(statuses):
+        skipped_ns = max(offsets(later)) - max(offsets(earlier))
+        lived_ns = later["clock_ns"] - earlier["clock_ns"] - skipped_ns
+        if skipped_ns < 0 or not 0 <= lived_ns <= second["ended_ns"] - first["began_ns"] + DRIFT_NS:
+            yield f"from {first['op']} to {second['op']}, {skipped_ns} ns were skipped and {lived_ns} ns were lived"
+
+
+def seen_warps_are_logged(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    lengths = {seq: to_ns - from_ns for seq, from_ns, to_ns in trace.warps}
+    for (first, earlier), (second, later) in pairwise(live_statuses(cluster)):
+        logged_ns = sum(lengths.get(seq + 1, 0) for seq in range(earlier["warps"], later["warps"]))
+        if (skipped_ns := max(offsets(later)) - max(offsets(earlier))) != logged_ns:
+            yield f"from {first['op']} to {second['op']}, {skipped_ns} ns were skipped and {logged_ns} ns are logged"
+
+
+def nothing_seen_is_taken_back(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    for op, final in ("logs", trace.evidence["lines"]), ("warps", trace.warps):
+        for _, seen in replies(cluster, op):
+            if missing := set(map(tuple, seen)) - set(map(tuple, final)):
+                yield f"{len(missing)} items of {op} are gone, such as {min(missing)}"
+
+
+def no_warp_in_hold(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    spells = [("exec", trace.time(words[0]), trace.time(words[-1])) for _, words in replies(cluster, "exec")]
+    spells += [("forward", trace.time(read[0]), trace.time(read[-1])) for _, read in replies(cluster, "forward")]
+    granted_ns = 0
+    for call, reply in replies(cluster, "hold", "keep", "release", "release-late"):
+        if call["op"] == "hold":
+            granted_ns = reply["clock_ns"]
+        else:
+            spells.append(("hold", granted_ns, reply["clock_ns"]))
+    for what, begin_ns, end_ns in spells:
+        if warp := trace.warp_between(begin_ns, end_ns):
+            yield f"the warp {warp} is inside the {what} from {begin_ns} to {end_ns}"
+
+
+def declines_are_counted(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    """An `exec` sleeps under its hold, and a probe waits for its flush. So both leave the cluster idle."""
+    if len(list(replies(cluster, "exec"))) > 1 and not trace.evidence["declined"]["hold"]:
+        yield "no decline is counted for its holds"
+    if len(trace.lines["flushed"]) > 10 and not trace.evidence["declined"]["disk"]:
+        yield "no decline is counted for its flushes"
+
+
+def stops_are_exact(cluster: Cluster) -> Iterator[str]:
+    """A paused cluster keeps its clock while its relatives warp. Its forks start at it, and `until` is met exactly."""
+    paused_ns = None
+    for call in cluster["calls"]:
+        if "reply" not in call:
+            return  # It may take effect at any later time.
+        op, reply = call["op"], call["reply"]
+        if op == "fork":
+            clocks = {copy["clock_ns"] for copy in reply}
+            if len(reply) != call["asked"]["count"] or len(clocks) != 1 or paused_ns not in (None, *clocks):
+                yield f"{call['asked']} of a source paused at {paused_ns} gave {len(reply)} copies at {clocks}"
+        elif op in STATUS_OPS:
+            if reply["state"] == "failed":
+                return
+            seen = reply["state"], reply["clock_ns"]
+            if op != "resume" and paused_ns is not None and seen != ("paused", paused_ns):
+                yield f"it was paused at {paused_ns}, and then {op} gave {seen}"
+            until_ns = call["asked"].get("until_ns")
+            if until_ns is not None and seen != ("paused", until_ns) and reply["state"] != "ended":
+                yield f"resume until {until_ns} gave {seen}"
+            paused_ns = reply["clock_ns"] if reply["state"] == "paused" else None
+
+
+def disks_are_private(cluster: Cluster) -> Iterator[str]:
+    """A disk has every write from before the fork and all its own, and none of a relative's."""
+    for call, words in replies(cluster, "exec"):
+        if words[1:-1] != call["asked"]["marks"]:
+            yield f"the disk has {words[1:-1]}, and not {call['asked']['marks']}"
+
+
+def goes_on_or_fails(cluster: Cluster) -> Iterator[str]:
+    if cluster["stuck"]:
+        yield f"it neither goes on nor is reported failed: {cluster['stuck']}"
+    if cluster["calm"] and not cluster["evidence"]:
+        yield "it failed on a farm without faults"
+    for call in cluster["calls"]:
+        error = call.get("error", "")
+        if error.startswith(("404", "500")) or (error and cluster["calm"] and call["op"] != "release-late"):
+            yield f"{call['op']} got {error}"
+            return

@@ -1,0 +1,153 @@
+"""Judges a record against every promise. It exits with 1 if one is broken, or if the record shows too little."""
+
+import argparse
+from collections import Counter
+from collections.abc import Callable, Iterator
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import caller_rules
+import farm_rules
+import guest_rules
+import history
+from guest_rules import Trace
+from history import Batch, Cluster, Entry, Resources
+
+GUEST_RULES = [
+    guest_rules.readings_rise,
+    guest_rules.never_split,
+    guest_rules.log_is_whole,
+    guest_rules.no_early_timer,
+    guest_rules.no_late_timer,
+    guest_rules.packets_on_time,
+    guest_rules.packets_arrive_once,
+    guest_rules.no_warp_in_flush,
+    guest_rules.only_cluster_time,
+    guest_rules.output_is_whole,
+]
+CALLER_RULES = [
+    caller_rules.status_rises,
+    caller_rules.end_is_final,
+    caller_rules.offsets_agree,
+    caller_rules.stops_are_exact,
+    caller_rules.disks_are_private,
+    caller_rules.goes_on_or_fails,
+]
+CALLER_AND_LOG_RULES = [
+    caller_rules.seen_warps_are_logged,
+    caller_rules.nothing_seen_is_taken_back,
+    caller_rules.no_warp_in_hold,
+    caller_rules.declines_are_counted,
+]
+BATCH_RULES = [farm_rules.one_verdict_each, farm_rules.verdicts_stay, farm_rules.verdicts_are_right]
+
+MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "verdicts: pass", "verdicts: fail", "verdicts: timeout"]
+MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "logs")]
+"""A record without one of these would pass some rule for lack of evidence."""
+
+
+class Violation(NamedTuple):
+    rule: str
+    subject: str
+    text: str
+
+    def __str__(self) -> str:
+        return f"VIOLATION of {self.rule} by {self.subject}: {self.text}"
+
+
+class Checker:
+    def __init__(self) -> None:
+        self.violations: list[Violation] = []
+        self.seen: Counter[str] = Counter()
+        self.worst: Counter[str] = Counter()
+        self.outcomes: Counter[tuple[str, str]] = Counter()
+        self.references: dict[str, str] = {}
+        self.resources: list[Resources] = []
+
+    def judge(self, entry: Entry) -> list[Violation]:
+        known = len(self.violations)
+        if entry["kind"] == "cluster":
+            self._judge_cluster(entry)
+        elif entry["kind"] == "batch":
+            self._judge_batch(entry)
+        elif entry["kind"] == "resources":
+            self.resources.append(entry)
+            self._apply(farm_rules.no_leak, f"round {len(self.resources) - 1}", entry, self.resources[0])
+        elif entry["kind"] == "crash":
+            self._apply(farm_rules.no_crash, entry["node"], entry)
+        elif entry["kind"] == "reference":
+            self.references |= entry["outcomes"]
+        else:
+            self.seen[f"faults: {entry['action']} {entry['node'].rstrip('0123456789')}"] += 1
+        return self.violations[known:]
+
+    def finish(self) -> list[Violation]:
+        """Applies the rules that need the whole record, and gives all violations."""
+        self._apply(farm_rules.same_as_stock_clock, "the run", self.outcomes, self.references)
+        self.violations += [Violation("coverage", "the run", f"no {x}") for x in MUST_BE_SEEN if not self.seen[x]]
+        return self.violations
+
+    def conclude(self) -> int:
+        by_rule: dict[str, list[Violation]] = {}
+        for violation in self.finish():
+            by_rule.setdefault(violation.rule, []).append(violation)
+        for what, count in sorted(self.seen.items()) + sorted(self.worst.items()):
+            print(f"{count:>14,} {what}")
+        for resource in self.resources[0]["amounts"] if self.resources else []:
+            print(f"{resource} after each round:", *(sum(r["amounts"][resource].values()) for r in self.resources))
+        for violations in by_rule.values():
+            print(f"{len(violations)} times, first:", violations[0])
+        print(f"{len(self.violations)} violations")
+        return 1 if self.violations else 0
+
+    def _apply(self, rule: Callable[..., Iterator[str]], subject: str, *evidence: object) -> None:
+        self.violations += [Violation(rule.__name__, subject, text) for text in islice(rule(*evidence), 3)]
+
+    def _note_worst(self, what: str, amount: int) -> None:
+        self.worst[what] = max(self.worst[what], amount)
+
+    def _judge_cluster(self, cluster: Cluster) -> None:
+        self.seen["clusters: traced" if cluster["evidence"] else "clusters: reported failed"] += 1
+        self.seen.update(f"calls: {call['op'] if 'reply' in call else 'with an error'}" for call in cluster["calls"])
+        for caller_rule in CALLER_RULES:
+            self._apply(caller_rule, cluster["id"], cluster)
+        if cluster["evidence"] is None:
+            return
+        setup = cluster["setup"]
+        trace = Trace(setup, cluster["evidence"])
+        for guest_rule in GUEST_RULES:
+            self._apply(guest_rule, cluster["id"], trace)
+        for rule in CALLER_AND_LOG_RULES:
+            self._apply(rule, cluster["id"], cluster, trace)
+        timers = [line.now_ns - due_ns for line, due_ns in trace.waits()]
+        packets = [receipt.now_ns - sending.now_ns - setup["latency_ns"] for sending, receipt in trace.deliveries()]
+        self.seen.update(warps=len(trace.warps), timers=len(timers), packets=len(packets))
+        self.seen.update(flushes=len(trace.lines["flushed"]))
+        if setup["warp"] == "jump":
+            self._note_worst("ns at most from a timer to its guest's next reading", max(timers, default=0))
+            self._note_worst("ns at most from a packet being due to its guest's next reading", max(packets, default=0))
+
+    def _judge_batch(self, batch: Batch) -> None:
+        for rule in BATCH_RULES:
+            self._apply(rule, batch["id"], batch)
+        for verdict in batch["readings"][-1] if batch["readings"] else []:
+            report = verdict["report"]
+            self.outcomes[report["name"], report["outcome"]] += 1
+            self.seen[f"verdicts: {report['outcome']}"] += 1
+            self.seen["attempts lost and run again"] += len(report["retries"])
+            self._note_worst("attempts at most for one episode", report["attempts"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path, help="the record.jsonl.gz that record.py wrote")
+    checker = Checker()
+    for entry in history.read(parser.parse_args().record):
+        for violation in checker.judge(entry):
+            print(violation)
+    return checker.conclude()
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

@@ -1,0 +1,115 @@
+"""Reaches a farm through its HTTP API and its command line, with nothing but the standard library."""
+
+import http.client
+import json
+import os
+import random
+import socket
+import ssl
+import subprocess
+import time
+from collections.abc import Callable
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+from history import Json
+
+T = TypeVar("T")
+
+CONNECT_SECONDS = 2
+REPLY_SECONDS = 45
+PATIENCE_SECONDS = 240
+"""Faults may cost time. What takes longer than this counts as lost."""
+
+
+class Failed(Exception):
+    """A request was refused, or got no answer and may or may not have taken effect."""
+
+
+def persist(attempt: Callable[[], T]) -> T:
+    """Repeats a request that is safe to repeat."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            return attempt()
+        except Failed:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.3)
+
+
+class Client:
+    def __init__(self, binary: str, servers: list[str], token: str) -> None:
+        self.binary = binary
+        self.servers = servers
+        self.token = token
+        self.tls = ssl.create_default_context(cadata=self.command("controller", "--print-ca"))
+
+    def spawn(self, *arguments: str) -> subprocess.Popen[str]:
+        servers = ",".join(random.sample(self.servers, len(self.servers)))
+        return subprocess.Popen(
+            [self.binary, *arguments],
+            env=os.environ | {"LOCKSTEP_SERVER": servers, "LOCKSTEP_TOKEN": self.token},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    def command(self, *arguments: str) -> str:
+        with self.spawn(*arguments) as process:
+            try:
+                output, errors = process.communicate(timeout=REPLY_SECONDS)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                raise Failed(f"no answer: lockstep {arguments[0]}") from None
+        if process.returncode != 0:
+            raise Failed(f"exit {process.returncode}: {errors.strip()}")
+        return output
+
+    def call(self, method: str, path: str, body: Json = None) -> Json:
+        return json.loads(self._request(method, path, body) or "null")
+
+    def lines(self, path: str) -> list[Json]:
+        return [json.loads(line) for line in self._request("GET", path, None).splitlines() if line]
+
+    def delete(self, path: str) -> None:
+        def attempt() -> None:
+            try:
+                self.call("DELETE", path)
+            except Failed as error:
+                if not str(error).startswith("404"):
+                    raise
+
+        persist(attempt)
+
+    def _request(self, method: str, path: str, body: Json) -> bytes:
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+        connection = self._connect()
+        try:
+            connection.request(method, "/v1" + path, None if body is None else json.dumps(body), headers)
+            response = connection.getresponse()
+            data = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise Failed(f"no answer: {type(error).__name__}") from None
+        finally:
+            connection.close()
+        if response.status >= 300:
+            raise Failed(f"{response.status}: {data.decode()}")
+        return data
+
+    def _connect(self) -> http.client.HTTPConnection:
+        for server in random.sample(self.servers, len(self.servers)):
+            url = urlsplit(server)
+            connection = http.client.HTTPConnection(url.netloc)
+            try:
+                stream = socket.create_connection((connection.host, connection.port), CONNECT_SECONDS)
+                stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                if url.scheme == "https":
+                    stream = self.tls.wrap_socket(stream, server_hostname="lockstep.invalid")
+            except OSError:
+                continue
+            stream.settimeout(REPLY_SECONDS)
+            connection.sock = stream
+            return connection
+        raise Failed("no answer: no controller accepts connections")

@@ -1,0 +1,134 @@
+"""A farm on this machine, with each node in a network namespace of its own.
+
+It runs inside the network and PID namespaces that `enter_namespaces` makes. So its addresses reach nothing else, and
+every process that it can see is its own.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+SUBNET = "192.0.2"
+INSIDE = "LOCKSTEP_CHECK_INSIDE"
+
+
+def enter_namespaces() -> None:
+    """Starts this program again in new namespaces, under a shell that reaps orphans."""
+    if INSIDE in os.environ:
+        return
+    unshare = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    if os.geteuid() != 0:
+        unshare.append("--map-root-user")
+    environment = os.environ | {INSIDE: "1", "PATH": os.environ["PATH"] + ":/usr/sbin"}
+    os.execvpe("unshare", [*unshare, "bash", "-c", '"$@"; exit', "init", sys.executable, *sys.argv], environment)
+
+
+def run(command: str, *prefix: str) -> None:
+    subprocess.run([*prefix, *command.split()], check=True)
+
+
+def processes() -> dict[int, tuple[int, str]]:
+    """The parent and the name of each process."""
+    found = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            head, _, tail = (path / "stat").read_text().rpartition(")")
+            found[int(path.name)] = int(tail.split()[1]), head.partition("(")[2]
+    return found
+
+
+class Node:
+    def __init__(self, role: str, index: int, number: int, folder: Path) -> None:
+        self.role = role
+        self.name = f"{role}{index}"
+        self.address = f"{SUBNET}.{number}"
+        self.data = folder / self.name
+        self.old_data = folder / f"{self.name}.old"
+        self.log = folder / f"{self.name}.log"
+        self.command: list[str] = []
+        self.process: subprocess.Popen[bytes]
+        self.data.mkdir(parents=True)
+        # The namespace lasts as long as this process, so across restarts of the node.
+        self.anchor = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self.anchor.stdin is not None and self.anchor.stdout is not None
+        os.write(self.anchor.stdin.fileno(), b"\n")
+        self.anchor.stdout.readline()
+        self.inside = ["nsenter", f"--net=/proc/{self.anchor.pid}/ns/net"]
+        run(f"ip link add {self.name} up master switch type veth peer name eth0 netns {self.anchor.pid}")
+        for step in "link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up":
+            run(f"ip {step}", *self.inside)
+
+    def start(self) -> None:
+        with self.log.open("ab") as log:
+            self.process = subprocess.Popen([*self.inside, *self.command], stdout=log, stderr=log)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def family(self) -> list[int]:
+        """Its process and all that descend from it."""
+        table = processes()
+        family = [self.process.pid]
+        for parent in family:
+            family += [pid for pid, (its_parent, _) in table.items() if its_parent == parent]
+        return family
+
+    def signal(self, pids: list[int], number: signal.Signals) -> None:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def plug(self, connected: bool) -> None:
+        """An unplugged node's packets vanish, both ways."""
+        run(f"ip link set {self.name} {'master switch' if connected else 'nomaster'}")
+
+    def copy_disk(self) -> None:
+        """Like a backup of a live machine, it misses files that vanish meanwhile."""
+        shutil.rmtree(self.old_data, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.data, self.old_data], stderr=subprocess.DEVNULL, check=False)
+
+    def replace_disk(self, old: bool) -> None:
+        shutil.rmtree(self.data)
+        if old:
+            self.old_data.rename(self.data)
+        else:
+            self.data.mkdir()
+
+
+class Farm:
+    """With no etcd members, its one controller uses the embedded store."""
+
+    def __init__(self, binary: str, folder: Path, token: str, *, agents: int, controllers: int, etcds: int) -> None:
+        for step in "link set lo up", "link add switch up type bridge", f"address add {SUBNET}.1/24 dev switch":
+            run(f"ip {step}")
+        self.etcds = [Node("etcd", index, 10 + index, folder) for index in range(etcds)]
+        self.controllers = [Node("controller", index, 20 + index, folder) for index in range(controllers)]
+        self.agents = [Node("agent", index, 30 + index, folder) for index in range(agents)]
+        self.nodes = self.etcds + self.controllers + self.agents
+        self.objects = folder / "objects"
+        self.objects.mkdir()
+        self.servers = [f"https://{node.address}:7480" for node in self.controllers]
+        self.store = ",".join(f"http://{node.address}:2379" for node in self.etcds)
+
+        members = ",".join(f"{node.name}=http://{node.address}:2380" for node in self.etcds)
+        for node in self.etcds:
+            node.command = ["etcd", f"--name={node.name}", f"--data-dir={node.data}", f"--initial-cluster={members}"]
+            node.command += ["--auto-compaction-retention=5m"]
+            node.command += [f"--{f}-urls=http://{node.address}:2379" for f in ("listen-client", "advertise-client")]
+            node.command += [
+                f"--{f}-urls=http://{node.address}:2380" for f in ("listen-peer", "initial-advertise-peer")
+            ]
+        for node in self.controllers:
+            node.command = [binary, "controller", f"--token={token}", f"--data={node.data}"]
+            node.command += [f"--listen={node.address}:7480", f"--objects={self.objects}"]
+            node.command += [f"--etcd={self.store}"] if etcds else []
+        for node in self.agents:
+            node.command = [binary, "agent", f"--token={token}", f"--data={node.data}", f"--name={node.name}"]
+            node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
+        for node in self.nodes:
+            node.start()

@@ -1,0 +1,60 @@
+"""Rules about verdicts, and about the farm itself."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+from history import Batch, Crash, Resources
+
+MIB = 1 << 20
+ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 4}
+"""Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
+
+
+def one_verdict_each(batch: Batch) -> Iterator[str]:
+    if batch["stuck"]:
+        yield batch["stuck"]
+    verdicts = batch["readings"][-1] if batch["readings"] else []
+    got = Counter((verdict["report"]["name"], verdict["repeat"]) for verdict in verdicts)
+    wanted = Counter((name, repeat) for name in batch["expected"] for repeat in range(batch["repeat"]))
+    if got != wanted:
+        yield f"missing {list(wanted - got)}, surplus {list(got - wanted)}"
+    if [verdict["seq"] for verdict in verdicts] != list(range(len(verdicts))):
+        yield f"the verdicts are numbered {[verdict['seq'] for verdict in verdicts]}"
+
+
+def verdicts_stay(batch: Batch) -> Iterator[str]:
+    for earlier, later in pairwise(batch["readings"]):
+        if later[: len(earlier)] != earlier:
+            before, after = ([(v["seq"], v["cluster"]) for v in verdicts] for verdicts in (earlier, later))
+            yield f"the verdicts were {before}, and then {after}"
+
+
+def verdicts_are_right(batch: Batch) -> Iterator[str]:
+    for verdict in batch["readings"][-1] if batch["readings"] else []:
+        report = verdict["report"]
+        expected = batch["expected"].get(report["name"])
+        if report["outcome"] == "cluster-failed" or expected not in (None, report["outcome"]):
+            yield (
+                f"{report['name']} in {verdict['cluster']} is {report['outcome']}, not {expected}: "
+                f"{report['reason']}; lost attempts: {report['retries']}"
+            )
+
+
+def same_as_stock_clock(outcomes: Counter[tuple[str, str]], references: dict[str, str]) -> Iterator[str]:
+    for (name, outcome), count in outcomes.items():
+        if outcome != references.get(name):
+            yield f'{name} was {outcome} {count} times, and {references.get(name)} with warp = "off"'
+
+
+def no_leak(now: Resources, first: Resources) -> Iterator[str]:
+    yield from now["strays"]
+    for resource, holders in now["amounts"].items():
+        for holder, amount in holders.items():
+            before = first["amounts"][resource].get(holder, 0)
+            if amount > before + ALLOWED_GROWTH[resource]:
+                yield f"{resource} of {holder} grew from {before} to {amount}"
+
+
+def no_crash(crash: Crash) -> Iterator[str]:
+    yield crash["text"]

@@ -1,0 +1,128 @@
+"""The record of a run: what was sent and what came back, as one JSON object a line, compressed.
+
+Each entry stands alone, so that rules can judge it as soon as it is written.
+"""
+
+import gzip
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal, NotRequired, TypedDict
+
+VERSION = 1
+
+Json = Any
+"""A reply of the product, as it came."""
+
+
+class Call(TypedDict):
+    """One request about a cluster. It has a reply or an error. Its times are the recorder's monotonic clock."""
+
+    op: str
+    began_ns: int
+    ended_ns: int
+    asked: dict[str, Json]
+    reply: NotRequired[Json]
+    error: NotRequired[str]
+
+
+class Setup(TypedDict):
+    """What an episode of probes asked for."""
+
+    warp: str
+    slack_ns: int
+    latency_ns: int
+    flush_ns: int
+    lossless: bool
+    payload: str
+
+
+class Evidence(TypedDict):
+    """What the farm gave out about a cluster that had stopped."""
+
+    lines: list[tuple[int, str, str]]
+    warps: list[tuple[int, int, int]]
+    epoch_ns: int
+    clock_ns: int
+    skipped_ns: int
+    wall_ns: int
+    declined: dict[str, int]
+
+
+class Cluster(TypedDict):
+    kind: Literal["cluster"]
+    id: str
+    calm: bool
+    setup: Setup
+    calls: list[Call]
+    evidence: Evidence | None
+    """None if it was reported failed, or if `stuck` says why not."""
+    stuck: str | None
+
+
+class Batch(TypedDict):
+    """A batch that the farm accepted."""
+
+    kind: Literal["batch"]
+    id: str
+    repeat: int
+    expected: dict[str, str | None]
+    """The outcome of each episode by name, or None where only the run with `warp = "off"` can say."""
+    readings: list[list[Json]]
+    """Its verdicts as read time after time, through any controller. The last reading follows a repeated submission."""
+    stuck: str | None
+
+
+class Reference(TypedDict):
+    """Outcomes with `warp = "off"`, on a farm without faults."""
+
+    kind: Literal["reference"]
+    outcomes: dict[str, str]
+
+
+class Fault(TypedDict):
+    kind: Literal["fault"]
+    node: str
+    action: str
+    date: float
+    seconds: float
+
+
+class Crash(TypedDict):
+    """A node panicked or died by itself, or a part of the recorder did."""
+
+    kind: Literal["crash"]
+    node: str
+    text: str
+
+
+class Resources(TypedDict):
+    """What the farm holds once all work has been removed."""
+
+    kind: Literal["resources"]
+    amounts: dict[str, dict[str, int]]
+    """By resource, then by holder."""
+    strays: list[str]
+
+
+Entry = Cluster | Batch | Reference | Fault | Crash | Resources
+
+
+class Writer:
+    def __init__(self, path: Path) -> None:
+        self.file = gzip.open(path, "wt", compresslevel=3)  # noqa: SIM115
+        self.file.write(json.dumps({"version": VERSION}) + "\n")
+
+    def write(self, entry: Entry) -> None:
+        self.file.write(json.dumps(entry, separators=(",", ":")) + "\n")
+        self.file.flush()
+
+    def close(self) -> None:
+        self.file.close()
+
+
+def read(path: Path) -> Iterator[Entry]:
+    with gzip.open(path, "rt") as file:
+        if json.loads(file.readline()) != {"version": VERSION}:
+            raise ValueError(f"{path} is not a record of version {VERSION}")
+        yield from map(json.loads, file)

@@ -1,0 +1,132 @@
+"""The guest: it arms timers, pings its peers and flushes its disk, and prints every reading of its clock.
+
+A line is `KIND NOW_NS ...`, with readings of CLOCK_REALTIME. Like a failure detector, it exits with 1 if a ping went
+unanswered for too long, so a fault of the farm that showed in a guest would change the verdict.
+"""
+
+import ctypes
+import os
+import random
+import select
+import socket
+import threading
+import time
+from collections.abc import Callable
+
+PING_PORT = 7000
+CLOCK_PORT = 7001
+SECOND = 10**9
+QUIET_NS = 2 * SECOND  # No pings while peers boot, or once they may have left.
+ANSWER_WITHIN_NS = SECOND // 2
+TFD_TIMER_ABSTIME = 1
+
+NAME = socket.gethostname()
+PEERS = [peer for peer in os.environ["PEERS"].split() if peer != NAME]
+END_NS = int(os.environ["SECONDS"]) * SECOND
+LONGEST_GAP_NS = int(os.environ["LONGEST_GAP_MS"]) * 10**6
+
+libc = ctypes.CDLL(None)
+
+
+def say(*words: object) -> None:
+    os.write(1, (" ".join(map(str, words)) + "\n").encode())
+
+
+def gap_ns() -> int:
+    """Mostly long gaps, which are skipped, and some so short that they race with packets."""
+    return random.randrange(1000, random.choice([300_000, 5_000_000, LONGEST_GAP_NS, LONGEST_GAP_NS]))
+
+
+def sleep_in_many_ways() -> None:
+    never = threading.Event()
+    epoll = select.epoll()
+    ways: list[Callable[[float], object]] = [time.sleep, never.wait, epoll.poll, lambda s: select.select([], [], [], s)]
+    while True:
+        milliseconds = 1 + gap_ns() // 10**6
+        began_ns = time.time_ns()
+        random.choice(ways)(milliseconds / 1000)
+        say("slept", time.time_ns(), began_ns + milliseconds * 10**6)
+
+
+def tell_the_time() -> None:
+    """Answers each line from an outside client with a reading."""
+    with socket.create_server(("", CLOCK_PORT)) as server:
+        while True:
+            with server.accept()[0] as client:
+                try:
+                    while client.recv(1):
+                        client.sendall(b"%d\n" % time.time_ns())
+                except OSError:
+                    pass
+
+
+def flush() -> None:
+    with open("/flushed", "wb", buffering=0) as file:
+        file.write(b"data")
+        began_ns = time.time_ns()
+        os.fsync(file)
+        say("flushed", time.time_ns(), began_ns)
+
+
+def read_other_clocks() -> None:
+    before_ns = time.time_ns()
+    since_boot = [time.monotonic_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)]
+    with open("/proc/uptime") as uptime, open("/stamped", "w") as stamped:
+        since_boot.append(int(float(uptime.read().split()[0]) * SECOND))
+        stamped.write("data")
+    modified_ns = os.stat("/stamped").st_mtime_ns
+    say("clocks", time.time_ns(), before_ns, modified_ns, *since_boot)
+
+
+class Pinger:
+    def __init__(self) -> None:
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.socket.bind(("", PING_PORT))
+        self.addresses = {peer: (socket.gethostbyname(peer), PING_PORT) for peer in PEERS}
+        self.sent = 0
+        self.unanswered: dict[str, int] = {}
+
+    def send(self, peer: str, answers: str = "-") -> str:
+        self.sent += 1
+        packet = f"{NAME}:{self.sent}"
+        before_ns = time.time_ns()
+        self.socket.sendto(f"{packet} {answers}".encode(), self.addresses[peer])
+        say("sent", time.time_ns(), before_ns, packet, peer)
+        return packet
+
+    def ping(self) -> None:
+        now_ns = time.time_ns()
+        self.unanswered[self.send(random.choice(PEERS))] = now_ns
+
+    def receive(self) -> None:
+        packet, answers = self.socket.recv(100).decode().split()
+        now_ns = time.time_ns()
+        say("received", now_ns, packet)
+        if answers == "-":
+            self.send(packet.split(":")[0], packet)
+        elif now_ns - self.unanswered[answers] < ANSWER_WITHIN_NS:
+            del self.unanswered[answers]
+
+
+def main() -> int:
+    with open("/payload") as payload:
+        say("booted", time.time_ns(), payload.read(), ",".join(name for _, name in socket.if_nameindex()))
+    pinger = Pinger()
+    for job in sleep_in_many_ways, tell_the_time:
+        threading.Thread(target=job, daemon=True).start()
+    timer = libc.timerfd_create(time.CLOCK_REALTIME, 0)
+    while time.monotonic_ns() < END_NS:
+        due_ns = time.time_ns() + gap_ns()
+        libc.timerfd_settime(timer, TFD_TIMER_ABSTIME, (ctypes.c_long * 4)(0, 0, *divmod(due_ns, SECOND)), None)
+        while timer not in select.select([timer, pinger.socket], [], [])[0]:
+            pinger.receive()
+        say("fired", time.time_ns(), due_ns)
+        if QUIET_NS < time.monotonic_ns() < END_NS - QUIET_NS:
+            pinger.ping()
+        if random.random() < 0.1:
+            random.choice([flush, read_other_clocks])()
+    return 1 if pinger.unanswered else 0
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

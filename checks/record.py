@@ -1,0 +1,180 @@
+"""Puts a farm under load and faults, records what callers and guests saw, and checks it against the promises."""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import secrets
+import shutil
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+import resources
+from batches import run_batch, run_reference
+from check import Checker
+from client import Client, Failed, persist
+from episodes import Episode, Episodes
+from farm import Farm, enter_namespaces
+from faults import Faults
+from history import Crash, Entry, Writer
+from sessions import Session
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("out", type=Path, help="a new folder, for the record and the nodes' disks and logs")
+    add("--binary", default="lockstep", help="the program under test")
+    add("--seconds", type=float, default=60, help="how long each round of faults lasts")
+    add("--rounds", type=int, default=1, help="leaks are measured after each")
+    add("--seed", type=int, default=0)
+    add("--batches", type=int, default=2, help="callers that submit batches")
+    add("--sessions", type=int, default=2, help="callers that step, fork, hold and enter clusters")
+    add("--episode", type=Path, action="append", default=[], help="also run this file now and then")
+    add("--agents", type=int, default=4, help="how many to start, or with --server to wait for")
+    add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
+    add("--controllers", type=int, default=2)
+    add("--etcd", type=int, default=3, help="members of the store; with 0, one controller uses the embedded store")
+    add("--gap", type=float, default=3, help="the mean seconds before each of the two sources of faults strikes")
+    add("--long-share", type=float, default=0.1, help="the share of faults that outlast a host's lease")
+    return parser.parse_args()
+
+
+class Recorder:
+    def __init__(self, options: argparse.Namespace, client: Client) -> None:
+        self.options = options
+        self.client = client
+        self.lock = threading.Lock()
+        self.writer = Writer(options.out / "record.jsonl.gz")
+        self.checker = Checker()
+        self.prefix = f"check-{secrets.token_hex(3)}"
+        self.numbers = itertools.count()
+        self.extras = [self.load(path) for path in options.episode]
+
+    def load(self, path: Path) -> Episode:
+        episode = json.loads(self.client.command("check", "--json", str(path)))
+        names = [f"{episode['name']}.{branch['name']}" for branch in episode["branches"]] or [episode["name"]]
+        return Episode(path, dict.fromkeys(names))
+
+    def emit(self, entry: Entry) -> None:
+        with self.lock:
+            self.writer.write(entry)
+            for violation in self.checker.judge(entry):
+                print(time.strftime("%T"), violation, flush=True)
+
+    def thread(self, job: Callable[[], None], again: Callable[[], bool] = lambda: False) -> threading.Thread:
+        def repeat() -> None:
+            while True:
+                try:
+                    job()
+                except Exception:
+                    self.emit(Crash(kind="crash", node="recorder", text=traceback.format_exc()))
+                    time.sleep(1)
+                if not again():
+                    return
+
+        thread = threading.Thread(target=repeat, daemon=True)
+        thread.start()
+        return thread
+
+    def new_work(self) -> tuple[str, Episodes]:
+        number = next(self.numbers)
+        draw = random.Random(f"{self.options.seed} {number}")
+        return f"{self.prefix}-{number}", Episodes(self.options.out / f"work/{number}", self.options.agents - 1, draw)
+
+    def reference(self, extras: bool) -> None:
+        _, source = self.new_work()
+        episodes = self.extras if extras else source.with_verdicts()
+        self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
+
+    def batch(self, calm: bool) -> None:
+        name, source = self.new_work()
+        episodes = source.with_verdicts()
+        if self.extras and source.draw.random() < 0.15:
+            episodes.append(source.draw.choice(self.extras))
+        for entry in run_batch(self.client, name, episodes, 1 if calm else source.draw.randint(1, 2), calm):
+            self.emit(entry)
+        shutil.rmtree(source.folder)
+
+    def session(self, calm: bool) -> None:
+        name, source = self.new_work()
+        for entry in Session(self.client, name, source.long_lived(name, 24 if calm else 1), calm, source.draw).run():
+            self.emit(entry)
+        shutil.rmtree(source.folder)
+        time.sleep(0.1)
+
+    def round(self, seconds: float, faults: Faults | None, calm: bool = False) -> None:
+        end = time.monotonic() + seconds
+
+        def again() -> bool:
+            return time.monotonic() < end or (faults is not None and not faults.tried_every_kind())
+
+        threads = [self.thread(lambda: self.batch(calm), again) for _ in range(self.options.batches)]
+        threads += [self.thread(lambda: self.session(calm), again) for _ in range(self.options.sessions)]
+        if faults:
+            threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
+        for thread in threads:
+            thread.join()
+        # A request that was held up by a fault may have made a cluster after its session ended.
+        for cluster in persist(lambda: self.client.call("GET", "/clusters")):
+            if cluster["name"].startswith(self.prefix):
+                self.client.delete(f"/clusters/{cluster['id']}")
+
+    def wait_for_agents(self) -> None:
+        def attempt() -> None:
+            if sum(host["state"] == "up" for host in self.client.call("GET", "/hosts")) < self.options.agents:
+                raise Failed("too few agents are up")
+
+        persist(attempt)
+
+    def run(self, farm: Farm | None) -> None:
+        self.wait_for_agents()
+        references = [self.thread(lambda: self.reference(extras=False))]
+        if self.extras:
+            references.append(self.thread(lambda: self.reference(extras=True)))
+        faults = Faults(farm, self.options.long_share, random.Random(self.options.seed), self.emit) if farm else None
+        for number in range(self.options.rounds + 1):
+            if number == 0:
+                self.round(0, None, calm=True)
+            else:
+                self.round(self.options.seconds, faults)
+            if farm and faults:
+                for node in farm.nodes:
+                    faults.revive(node)
+                self.thread(lambda: self.emit(resources.measure(farm, self.client))).join()
+            print(time.strftime("%T"), f"round {number} of {self.options.rounds} is over", flush=True)
+        for thread in references:
+            thread.join()
+        for crash in resources.panics(farm) if farm else []:
+            self.emit(crash)
+        self.writer.close()
+
+
+def main() -> int:
+    options = parse_arguments()
+    binary = shutil.which(options.binary)
+    if binary is None:
+        raise SystemExit(f"there is no program {options.binary}")
+    farm = None
+    if options.server:
+        options.out.mkdir(parents=True)
+        client = Client(binary, options.server.split(","), os.environ.pop("LOCKSTEP_TOKEN"))
+    else:
+        enter_namespaces()
+        options.out.mkdir(parents=True)
+        token = secrets.token_hex(16)
+        controllers = options.controllers if options.etcd else 1
+        farm = Farm(binary, options.out, token, agents=options.agents, controllers=controllers, etcds=options.etcd)
+        client = Client(binary, farm.servers, token)
+    os.environ.pop("LOCKSTEP_SERVER", None)
+    recorder = Recorder(options, client)
+    recorder.run(farm)
+    return recorder.checker.conclude()
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

@@ -1,0 +1,74 @@
+"""Measures what a farm on this machine holds when it has no work."""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from client import Client, persist
+from farm import Farm, processes
+from history import Crash, Resources
+
+SETTLE_SECONDS = 60
+
+
+def disk_bytes(folder: Path) -> int:
+    total = 0
+    for parent, folders, files in os.walk(folder):
+        for name in folders + files:
+            with contextlib.suppress(FileNotFoundError):
+                total += os.lstat(f"{parent}/{name}").st_blocks * 512
+    return total
+
+
+def strays(farm: Farm, client: Client) -> list[str]:
+    """An idle farm has no clusters, and no processes but its nodes and a warden for each agent."""
+    table = processes()
+    mine = {1, os.getpid()}
+    for node in farm.nodes:
+        mine |= {node.process.pid, node.anchor.pid}
+    agents = {node.process.pid for node in farm.agents}
+    # The recorder's other children, such as the farm that runs the references, are not the farm's.
+    others = [pid for pid, (parent, _) in table.items() if parent == os.getpid() and pid not in mine]
+    for other in others:
+        others += [pid for pid, (parent, _) in table.items() if parent == other]
+    found = [
+        f"process {pid} {name}, child of {parent}"
+        for pid, (parent, name) in table.items()
+        if pid not in mine and pid not in others and not (parent in agents and name == "lockstep-warden")
+    ]
+    hosts = persist(lambda: client.call("GET", "/hosts"))
+    found += [f"host {host}" for host in hosts if host["clusters"] or host["state"] != "up"]
+    for kind in "clusters", "batches":
+        found += [f"{kind}: {item['id']} {item['state']}" for item in persist(lambda: client.call("GET", f"/{kind}"))]  # noqa: B023
+    return found
+
+
+def measure(farm: Farm, client: Client) -> Resources:
+    deadline = time.monotonic() + SETTLE_SECONDS
+    while (found := strays(farm, client)) and time.monotonic() < deadline:
+        time.sleep(0.3)
+    amounts: dict[str, dict[str, int]] = {"descriptors": {}, "threads": {}, "mounts": {}, "memory": {}, "disk": {}}
+    for node in farm.controllers + farm.agents:
+        amounts["disk"][node.name] = disk_bytes(node.data)
+        for holder, pid in zip((node.name, f"{node.name}'s warden"), node.family(), strict=False):
+            process = Path(f"/proc/{pid}")
+            status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+            amounts["descriptors"][holder] = len(os.listdir(process / "fd"))
+            amounts["threads"][holder] = int(status["Threads"])
+            amounts["mounts"][holder] = len((process / "mountinfo").read_text().splitlines())
+            amounts["memory"][holder] = sum(int(status[key].split()[0]) * 1024 for key in ("RssAnon", "RssShmem"))
+    amounts["disk"]["objects"] = disk_bytes(farm.objects)
+    if farm.etcds:
+        command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--limit=1", "--write-out=json"]
+        amounts["keys"] = {"etcd": json.loads(subprocess.check_output(command)).get("count", 0)}
+    return Resources(kind="resources", amounts=amounts, strays=found)
+
+
+def panics(farm: Farm) -> Iterator[Crash]:
+    for node in farm.controllers + farm.agents:
+        for text in node.log.read_text(errors="replace").split("panicked at")[1:]:
+            yield Crash(kind="crash", node=node.name, text="panicked at" + text[:300])

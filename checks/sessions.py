@@ -1,0 +1,198 @@
+"""The load from outside callers: starts a cluster, then steps, holds, forks and enters it in a random order."""
+
+import contextlib
+import random
+import select
+import socket
+import time
+from collections.abc import Callable, Iterator
+
+from batches import fetch_evidence, fetch_lines, fetch_warps
+from client import REPLY_SECONDS, Client, Failed, persist
+from episodes import PROBES, Episode
+from history import Call, Cluster, Json, Setup
+
+SECOND = 10**9
+CLOCK_PORT = 7001
+
+
+class Handle:
+    """One cluster, with every request about it."""
+
+    def __init__(self, client: Client, cluster: str, setup: Setup, calm: bool) -> None:
+        self.client = client
+        self.id = cluster
+        self.entry = Cluster(kind="cluster", id=cluster, calm=calm, setup=setup, calls=[], evidence=None, stuck=None)
+        self.marks: list[str] = []
+        """What has been written to the first probe's disk, here and before the fork."""
+
+    def record(self, op: str, asked: dict[str, Json], request: Callable[[], Json]) -> Json:
+        call = Call(op=op, began_ns=time.monotonic_ns(), ended_ns=0, asked=asked)
+        self.entry["calls"].append(call)
+        try:
+            call["reply"] = request()
+        except Failed as error:
+            call["error"] = str(error)
+            raise
+        finally:
+            call["ended_ns"] = time.monotonic_ns()
+        return call["reply"]
+
+    def call(self, op: str, method: str, path: str, body: dict[str, Json] | None = None) -> Json:
+        return self.record(op, body or {}, lambda: self.client.call(method, f"/clusters/{self.id}{path}", body))
+
+    def status(self) -> Json:
+        return self.call("status", "GET", "")
+
+    def pause(self) -> Json:
+        return self.call("pause", "POST", "/pause")
+
+    def resume(self) -> None:
+        self.call("resume", "POST", "/resume", {})
+
+    def advance(self, by_ns: int) -> Json:
+        return self.call("resume", "POST", "/resume", {"until_ns": self.pause()["clock_ns"] + by_ns})
+
+    def finish(self) -> Cluster:
+        """Whatever failed before, the cluster must now either go on or be reported failed."""
+
+        def attempt() -> None:
+            state = self.status()["state"]
+            if state not in ("failed", "ended"):
+                state = self.advance(SECOND)["state"]
+            if state != "failed":
+                evidence = fetch_evidence(self.client, self.id)
+                if self.status()["state"] != "failed":
+                    self.entry["evidence"] = evidence
+
+        try:
+            persist(attempt)
+        except Failed as error:
+            self.entry["stuck"] = str(error)
+        return self.entry
+
+
+class Session:
+    """A family of clusters. Each action takes one that is paused and leaves it so. The first error ends them all."""
+
+    def __init__(self, client: Client, name: str, episode: Episode, calm: bool, draw: random.Random) -> None:
+        assert episode.setup is not None
+        self.client = client
+        self.name = name
+        self.path = episode.path
+        self.setup = episode.setup
+        self.calm = calm
+        self.draw = draw
+        self.family: list[Handle] = []
+
+    def run(self) -> Iterator[Cluster]:
+        actions: list[Callable[[Handle], None]]
+        actions = [self.step, self.hold, self.abandon_a_hold, self.execute, self.forward, self.read_output]
+        actions += [self.fork_paused, self.fork_running, self.hold, self.execute]
+        with contextlib.suppress(Failed):
+            self.adopt(self.client.command("start", str(self.path), "--until", "3s").strip())
+            for action in self.draw.sample(actions, len(actions)):
+                cluster = self.draw.choice(self.family)
+                if cluster.status()["state"] != "paused":
+                    break
+                action(cluster)
+            for cluster in self.family:
+                self.execute(cluster)
+        for cluster in self.family:
+            yield cluster.finish()
+        # A request that got no answer may have made clusters too.
+        for listed in persist(lambda: self.client.call("GET", "/clusters")):
+            if listed["name"] == self.name:
+                self.client.delete(f"/clusters/{listed['id']}")
+
+    def adopt(self, cluster: str) -> Handle:
+        self.family.append(Handle(self.client, cluster, self.setup, self.calm))
+        return self.family[-1]
+
+    def linger(self, most_seconds: float = 0.05) -> None:
+        time.sleep(self.draw.uniform(0, most_seconds))
+
+    def step(self, cluster: Handle) -> None:
+        cluster.advance(self.draw.randrange(1, 120 * SECOND))
+
+    def hold(self, cluster: Handle) -> None:
+        lease = {"lease_ms": 20_000}
+        cluster.resume()
+        for _ in range(3):
+            hold = cluster.call("hold", "POST", "/holds", lease)["id"]
+            self.linger()
+            cluster.call("keep", "PUT", f"/holds/{hold}", lease)
+            self.linger()
+            cluster.call("release", "DELETE", f"/holds/{hold}")
+        cluster.pause()
+
+    def abandon_a_hold(self, cluster: Handle) -> None:
+        """Ten minutes pass within the time for a reply only if the lease ends the hold."""
+        hold = cluster.call("hold", "POST", "/holds", {"lease_ms": 100})["id"]
+        cluster.advance(600 * SECOND)
+        with contextlib.suppress(Failed):
+            cluster.call("release-late", "DELETE", f"/holds/{hold}")
+
+    def execute(self, cluster: Handle) -> None:
+        mark = f"{cluster.id}-{len(cluster.marks)}"
+        cluster.marks.append(mark)
+        script = f"date +%s%N; echo {mark} >> /marks; cat /marks; sleep 0.03; date +%s%N"
+        command = ["exec", cluster.id, PROBES[0], "--", "sh", "-c", script]
+        cluster.resume()
+        cluster.record("exec", {"marks": cluster.marks.copy()}, lambda: self.client.command(*command).split())
+        cluster.pause()
+
+    def forward(self, cluster: Handle) -> None:
+        def ask_the_time() -> list[int]:
+            assert forwarder.stdout is not None
+            try:
+                if not select.select([forwarder.stdout], [], [], REPLY_SECONDS)[0]:
+                    raise TimeoutError
+                host, port = forwarder.stdout.readline().rsplit(":", 1)
+                with socket.create_connection((host, int(port)), REPLY_SECONDS) as stream, stream.makefile() as lines:
+                    readings = []
+                    for _ in range(3):
+                        stream.sendall(b"\n")
+                        readings.append(int(lines.readline()))
+                        self.linger()
+                    return readings
+            except (OSError, ValueError) as error:
+                raise Failed(f"no answer: {type(error).__name__}") from None
+
+        cluster.resume()
+        with self.client.spawn("forward", cluster.id, f"{self.draw.choice(PROBES)}:{CLOCK_PORT}") as forwarder:
+            try:
+                cluster.record("forward", {}, ask_the_time)
+            finally:
+                forwarder.kill()
+        cluster.pause()
+
+    def read_output(self, cluster: Handle) -> None:
+        cluster.resume()
+        cluster.record("logs", {}, lambda: fetch_lines(self.client, cluster.id))
+        cluster.record("warps", {}, lambda: fetch_warps(self.client, cluster.id))
+        cluster.pause()
+
+    def fork(self, source: Handle, paused: bool) -> list[Handle]:
+        count = self.draw.randint(1, 2)
+        copies = []
+        for reply in source.call("fork", "POST", "/forks", {"count": count, "paused": paused}):
+            copy = self.adopt(reply["id"])
+            copy.marks = source.marks.copy()
+            birth = source.entry["calls"][-1].copy()
+            birth["op"], birth["reply"] = "born", reply
+            copy.entry["calls"].append(birth)
+            copies.append(copy)
+        return copies
+
+    def fork_paused(self, source: Handle) -> None:
+        relatives = [source, *self.fork(source, paused=True)]
+        self.step(self.draw.choice(relatives))
+        for cluster in relatives:
+            cluster.status()
+
+    def fork_running(self, source: Handle) -> None:
+        source.resume()
+        self.linger()
+        for cluster in source, *self.fork(source, paused=self.draw.random() < 0.5):
+            cluster.pause()

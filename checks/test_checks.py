@@ -1,0 +1,199 @@
+"""The short form of the check, and proof that it can fail: each test plants one fault in a real record."""
+
+import copy
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import history
+import pytest
+from check import Checker
+from history import Batch, Cluster, Entry, Evidence, Json, Resources
+
+SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0"]
+SECOND = 10**9
+
+
+@pytest.fixture(scope="module")
+def runs(tmp_path_factory: pytest.TempPathFactory) -> Callable[[int], tuple[int, Path]]:
+    """Records a farm once for each size of etcd, and gives the exit code and the record."""
+    done: dict[int, tuple[int, Path]] = {}
+
+    def run(etcd: int) -> tuple[int, Path]:
+        if etcd not in done:
+            out = tmp_path_factory.mktemp("check") / "out"
+            command = [sys.executable, str(Path(__file__).with_name("record.py")), str(out), f"--etcd={etcd}", *SHORT]
+            done[etcd] = subprocess.run(command, check=False).returncode, out / "record.jsonl.gz"
+        return done[etcd]
+
+    return run
+
+
+@pytest.mark.parametrize("etcd", [3, 0], ids=["etcd", "embedded"])
+def test_every_promise_holds_under_faults(runs: Callable[[int], tuple[int, Path]], etcd: int) -> None:
+    assert runs(etcd)[0] == 0
+
+
+class Record:
+    """The calm first round of a real record, to be damaged."""
+
+    def __init__(self, entries: list[Entry]) -> None:
+        self.entries = copy.deepcopy(entries)
+
+    def clusters(self) -> Iterator[Cluster]:
+        return (entry for entry in self.entries if entry["kind"] == "cluster")
+
+    def batch(self) -> Batch:
+        return next(entry for entry in self.entries if entry["kind"] == "batch")
+
+    def resources(self) -> Resources:
+        """A second measurement, so far equal to the first."""
+        again = copy.deepcopy(next(entry for entry in self.entries if entry["kind"] == "resources"))
+        self.entries.append(again)
+        return again
+
+    def evidence(self) -> Evidence:
+        """Of the cluster with the most warps, which is one that a caller advanced by ten minutes or more."""
+        return max((c["evidence"] for c in self.clusters() if c["evidence"]), key=lambda e: len(e["warps"]))
+
+    def call(self, op: str) -> tuple[Cluster, Json]:
+        return next((c, call["reply"]) for c in self.clusters() for call in c["calls"] if call["op"] == op)
+
+    def edit_line(self, kind: str, reading: Callable[[list[str]], int]) -> None:
+        """Changes the reading in a line of this kind, and moves the agent's stamp along."""
+        lines, logged_ns = self.evidence()["lines"], self.evidence()["warps"][0][2]
+        index = next(i for i, line in enumerate(lines) if line[0] > logged_ns and line[2].startswith(kind))
+        stamp_ns, member, text = lines[index]
+        words = text.split()
+        change_ns = reading(words) - int(words[1])
+        lines[index] = stamp_ns + change_ns, member, " ".join([kind, str(int(words[1]) + change_ns), *words[2:]])
+
+    def broken_rules(self) -> set[str]:
+        checker = Checker()
+        for entry in self.entries:
+            checker.judge(entry)
+        return {violation.rule for violation in checker.finish()}
+
+
+@pytest.fixture(scope="module")
+def calm(runs: Callable[[int], tuple[int, Path]]) -> list[Entry]:
+    entries = list(history.read(runs(3)[1]))
+    end = next(index for index, entry in enumerate(entries) if entry["kind"] == "resources") + 1
+    return entries[:end] + [entry for entry in entries[end:] if entry["kind"] == "reference"]
+
+
+def split_cluster(record: Record) -> None:
+    """One member misses the longest warp, and so does its host."""
+    evidence = record.evidence()
+    _, from_ns, to_ns = max(evidence["warps"][:100], key=lambda warp: warp[2] - warp[1])
+    for index, (stamp_ns, member, text) in enumerate(evidence["lines"]):
+        if member == "probe1" and stamp_ns >= to_ns:
+            words = [str(int(w) - to_ns + from_ns) if w.isdigit() and len(w) > 18 else w for w in text.split()]
+            evidence["lines"][index] = stamp_ns - to_ns + from_ns, member, " ".join(words)
+
+
+def unequal_offsets(record: Record) -> None:
+    record.call("pause")[1]["members"]["probe2"]["offset_ns"] += 1
+
+
+def early_timer(record: Record) -> None:
+    record.edit_line("fired", lambda words: int(words[2]) - 1)
+
+
+def late_timer(record: Record) -> None:
+    record.edit_line("fired", lambda words: int(words[2]) + SECOND // 5)
+
+
+def clock_that_goes_back(record: Record) -> None:
+    record.edit_line("received", lambda words: int(words[1]) - 20 * SECOND)
+
+
+def late_packet(record: Record) -> None:
+    record.edit_line("received", lambda words: int(words[1]) + SECOND // 5)
+
+
+def lost_packet(record: Record) -> None:
+    lines = record.evidence()["lines"]
+    lines.remove(next(line for line in lines if line[2].startswith("received")))
+
+
+def unlogged_warp(record: Record) -> None:
+    del record.evidence()["warps"][5]
+
+
+def warp_in_a_hold(record: Record) -> None:
+    cluster, hold = record.call("keep")
+    assert cluster["evidence"] is not None
+    cluster["evidence"]["warps"].append((0, hold["clock_ns"] - 2, hold["clock_ns"] - 1))
+    cluster["evidence"]["warps"].sort(key=lambda warp: warp[1])
+
+
+def warp_in_a_flush(record: Record) -> None:
+    record.edit_line("flushed", lambda words: int(words[1]) + 20 * SECOND)
+
+
+def fork_at_another_time(record: Record) -> None:
+    forks = (call for cluster in record.clusters() for call in cluster["calls"] if call["op"] == "born")
+    next(call for call in forks if call["asked"]["paused"])["reply"]["clock_ns"] -= 1
+
+
+def write_of_a_sibling(record: Record) -> None:
+    record.call("exec")[1].insert(1, "sibling-0")
+
+
+def lost_verdict(record: Record) -> None:
+    for verdicts in record.batch()["readings"]:
+        del verdicts[6:]
+
+
+def double_verdict(record: Record) -> None:
+    verdicts = record.batch()["readings"][-1]
+    verdicts.append(verdicts[0] | {"seq": len(verdicts)})
+
+
+def replaced_verdict(record: Record) -> None:
+    record.batch()["readings"][-1][0]["cluster"] = "another"
+
+
+def failure_that_passes(record: Record) -> None:
+    next(v for v in record.batch()["readings"][-1] if v["report"]["name"] == "cut")["report"]["outcome"] = "pass"
+
+
+def leaked_descriptors(record: Record) -> None:
+    record.resources()["amounts"]["descriptors"]["agent0"] += 25
+
+
+def no_load(record: Record) -> None:
+    record.entries.clear()
+
+
+PLANTS = [
+    (split_cluster, "never_split"),
+    (unequal_offsets, "offsets_agree"),
+    (early_timer, "no_early_timer"),
+    (late_timer, "no_late_timer"),
+    (clock_that_goes_back, "readings_rise"),
+    (late_packet, "packets_on_time"),
+    (lost_packet, "packets_arrive_once"),
+    (unlogged_warp, "log_is_whole"),
+    (warp_in_a_hold, "no_warp_in_hold"),
+    (warp_in_a_flush, "no_warp_in_flush"),
+    (fork_at_another_time, "stops_are_exact"),
+    (write_of_a_sibling, "disks_are_private"),
+    (lost_verdict, "one_verdict_each"),
+    (double_verdict, "one_verdict_each"),
+    (replaced_verdict, "verdicts_stay"),
+    (failure_that_passes, "verdicts_are_right"),
+    (failure_that_passes, "same_as_stock_clock"),
+    (leaked_descriptors, "no_leak"),
+    (no_load, "coverage"),
+]
+
+
+@pytest.mark.parametrize(("plant", "rule"), PLANTS)
+def test_a_planted_fault_is_found(calm: list[Entry], plant: Callable[[Record], None], rule: str) -> None:
+    record = Record(calm)
+    assert rule not in record.broken_rules()
+    plant(record)
+    assert rule in record.broken_rules()
