@@ -76,7 +76,7 @@ def run_many(farm: Farm, source: Cluster, count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", default=["one", "four", "many", "memory", "disk"])
+    parser.add_argument("cases", nargs="*", default=["one", "four", "many", "memory", "disk", "kubernetes"])
     parser.add_argument("--rounds", type=int, default=20)
     options = parser.parse_args()
     for case in options.cases:
@@ -88,6 +88,9 @@ def main() -> None:
                 time_forks(f"1 GB of {case}", farm, source, min(options.rounds, 5))
             elif case == "many":
                 run_many(farm, farm.start(HERE / "etcd.toml", until=60), 100)
+            elif case == "kubernetes":
+                source = farm.start(HERE / "../../examples/kubernetes/eviction.toml", until=100)
+                time_forks("Kubernetes", farm, source, options.rounds)
             else:
                 source = farm.start(HERE / "etcd.toml", until=60, spread=hosts)
                 time_forks(f"etcd on {case}", farm, source, options.rounds)
