@@ -65,13 +65,12 @@ def time_forks(label: str, farm: Farm, source: Cluster, rounds: int) -> None:
 
 def run_many(farm: Farm, source: Cluster, count: int) -> None:
     copies, took_ms = fork(Connection(farm.server, farm.token), source, count, paused=True)
-    began, goal = time.perf_counter(), source.now + 5
+    goal = source.now + 5
     for copy in copies:
         copy.resume()
     for copy in copies:
         copy.advance_to(max(goal, copy.pause().clock_ns / 1e9))
-    took_s = time.perf_counter() - began
-    print(f"{count} copies: forked in {took_ms:.0f} ms, and all ran 5 s or more at once in {took_s:.1f} s")
+    print(f"{count} copies: forked in {took_ms:.0f} ms, and all ran for 5 s or more at once")
 
 
 def main() -> None:

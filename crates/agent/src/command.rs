@@ -11,7 +11,7 @@ pub enum Command {
     Pause,
     /// Answers [`Reply::At`] once running. With `until_ns` it pauses there, or at once if that is past.
     Resume { until_ns: Option<u64> },
-    /// Answers [`Reply::At`] once the fault is in force on every part.
+    /// Answers [`Reply::At`] once every part has stopped for the fault, so that no guest runs without it.
     Fault(Action),
     /// Answers [`Reply::Lease`] once no warp can begin. None does until the lease is released or runs out.
     Hold { lease_ms: u64 },

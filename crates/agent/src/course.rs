@@ -6,15 +6,17 @@
 use lockstep_episode::{Action, Episode, Fault, units::format_duration};
 use lockstep_record::Outcome;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// The exit code of a member that was powered off, as of a process that got SIGKILL.
 pub const KILLED_CODE: i32 = 137;
+/// A pin's number is also its lease's id, so pins count from above every hold's.
+const PINS_FROM: u64 = 1 << 48;
 
 /// What a part can ask the whole cluster to stop for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
-    /// Something on the schedule may be due.
+    /// Something on the schedule may be due, or a part wants to be sure that it has seen all earlier orders.
     Tick,
     Pause,
     Resume {
@@ -29,7 +31,9 @@ pub enum Order {
     },
     /// Keeps everything as it is, for a fork. Other orders wait until each `Pin` has had its `Unpin`.
     Pin,
-    Unpin,
+    Unpin {
+        pin: u64,
+    },
     Commit,
 }
 
@@ -61,7 +65,8 @@ pub struct Course {
     /// The branch that this copy runs.
     pub branch: Option<String>,
     until_ns: Option<u64>,
-    pins: u32,
+    pins: BTreeSet<u64>,
+    last_pin: u64,
     /// False for a copy whose fork may still be undone.
     committed: bool,
     faults: VecDeque<Fault>,
@@ -76,7 +81,8 @@ impl Course {
             paused: false,
             branch: None,
             until_ns,
-            pins: 0,
+            pins: BTreeSet::new(),
+            last_pin: PINS_FROM,
             committed: true,
             faults: episode.faults.iter().cloned().collect(),
             orders: VecDeque::new(),
@@ -87,8 +93,14 @@ impl Course {
 
     /// A copy starts paused. Orders that waited for the fork stay with the source.
     pub fn fork(&self, branch: Option<&lockstep_episode::Branch>) -> Self {
-        let mut copy =
-            Self { paused: true, until_ns: None, pins: 0, committed: false, orders: VecDeque::new(), ..self.clone() };
+        let mut copy = Self {
+            paused: true,
+            until_ns: None,
+            pins: BTreeSet::new(),
+            committed: false,
+            orders: VecDeque::new(),
+            ..self.clone()
+        };
         if let Some(branch) = branch {
             copy.branch = Some(branch.name.clone());
             copy.faults.extend(branch.faults.iter().cloned());
@@ -98,7 +110,16 @@ impl Course {
     }
 
     pub fn is_pinned(&self) -> bool {
-        self.pins > 0
+        !self.pins.is_empty()
+    }
+
+    /// Pins are numbered alike on every part. A reading would not do, since a paused cluster can change at one reading.
+    pub fn last_pin(&self) -> u64 {
+        self.last_pin
+    }
+
+    pub fn has_pin(&self, pin: u64) -> bool {
+        self.pins.contains(&pin)
     }
 
     /// An ending waits for a fork that is under way, so that the fork is still all or none.
@@ -127,7 +148,7 @@ impl Course {
 
     pub fn submit(&mut self, asked: Asked) {
         match asked.order {
-            Order::Pin | Order::Unpin => self.orders.push_front(asked),
+            Order::Pin | Order::Unpin { .. } => self.orders.push_front(asked),
             _ => self.orders.push_back(asked),
         }
     }
@@ -135,7 +156,8 @@ impl Course {
     /// The next order that takes effect now. The caller carries out its effects on members.
     pub fn next_order(&mut self, now_ns: u64) -> Option<Asked> {
         let pinned = self.is_pinned();
-        let asked = self.orders.pop_front_if(|asked| !pinned || matches!(asked.order, Order::Pin | Order::Unpin))?;
+        let asked =
+            self.orders.pop_front_if(|asked| !pinned || matches!(asked.order, Order::Pin | Order::Unpin { .. }))?;
         match asked.order {
             Order::Tick => {}
             Order::Commit => self.committed = true,
@@ -153,8 +175,11 @@ impl Course {
                     *fate = Fate::Exited(code);
                 }
             }
-            Order::Pin => self.pins += 1,
-            Order::Unpin => self.pins = self.pins.saturating_sub(1),
+            Order::Pin => {
+                self.last_pin += 1;
+                self.pins.insert(self.last_pin);
+            }
+            Order::Unpin { pin } => _ = self.pins.remove(&pin),
         }
         Some(asked)
     }
@@ -259,11 +284,12 @@ mod tests {
     fn nothing_changes_while_any_fork_is_under_way() {
         let episode = episode(&[]);
         let mut course = Course::new(&episode, None);
-        for order in [Order::Pin, Order::Fault(KILL), Order::Pin, Order::Pause, Order::Unpin] {
+        let [first, second] = [1, 2].map(|nth| Order::Unpin { pin: PINS_FROM + nth });
+        for order in [Order::Pin, Order::Fault(KILL), Order::Pin, Order::Pause, first] {
             stop(&mut course, 5, order);
         }
         assert!(!course.paused && outcome(&course, &episode, 5).is_none());
         assert_eq!(stop(&mut course.fork(None), 5, Order::Commit), [Order::Commit]);
-        assert_eq!(stop(&mut course, 5, Order::Unpin), [Order::Unpin, Order::Fault(KILL), Order::Pause]);
+        assert_eq!(stop(&mut course, 5, second.clone()), [second, Order::Fault(KILL), Order::Pause]);
     }
 }

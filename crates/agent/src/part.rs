@@ -87,7 +87,7 @@ pub(crate) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 pub(crate) enum Request {
     Command(Command, Answer<Reply>),
     Fork(ForkRequest),
-    Open { member: u16, to: ChannelTarget, answer: Answer<(ChannelInput, ChannelOutput)> },
+    Open(OpenRequest),
     Channel { channel: u64, act: ChannelAct },
 }
 
@@ -99,8 +99,14 @@ pub(crate) enum ChannelAct {
     Close,
 }
 
+pub(crate) struct OpenRequest {
+    pub member: u16,
+    pub to: ChannelTarget,
+    pub answer: Answer<(ChannelInput, ChannelOutput)>,
+}
+
 pub(crate) struct ForkRequest {
-    pub clock_ns: u64,
+    pub lease: u64,
     pub copies: Vec<CopySpec>,
     pub lease_ms: u64,
     pub answer: Answer<Vec<Part>>,
@@ -196,15 +202,15 @@ impl Part {
         &self.owner.0.gauges
     }
 
-    /// Makes all these copies of this part, or none. Call it on every part, with the reading that
+    /// Makes all these copies of this part, or none. Call it on every part, with the lease that
     /// [`Command::BeginFork`] gave. A copy ends as failed unless it gets [`Command::Commit`] within `lease_ms`.
-    pub async fn fork(&self, clock_ns: u64, copies: Vec<CopySpec>, lease_ms: u64) -> Result<Vec<Part>, Error> {
-        self.ask(|answer| Request::Fork(ForkRequest { clock_ns, copies, lease_ms, answer })).await
+    pub async fn fork(&self, lease: u64, copies: Vec<CopySpec>, lease_ms: u64) -> Result<Vec<Part>, Error> {
+        self.ask(|answer| Request::Fork(ForkRequest { lease, copies, lease_ms, answer })).await
     }
 
     /// Opens a stream into one of this part's members. No warp happens while it is open.
     pub async fn open(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
-        self.ask(|answer| Request::Open { member, to, answer }).await
+        self.ask(|answer| Request::Open(OpenRequest { member, to, answer })).await
     }
 
     /// Ends the part, and waits until it has let go of its guests and its files. Its peers see the cluster fail.

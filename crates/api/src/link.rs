@@ -128,7 +128,7 @@ pub enum Request {
     },
     /// Copies a stopped part. A copy that is not committed within the lease ends.
     Fork {
-        clock_ns: u64,
+        lease: u64,
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     },

@@ -228,3 +228,21 @@ fn a_branch_that_fails_at_the_fork_itself_leaves_its_siblings_to_run() {
         assert!(reports.iter().all(|report| report["attempts"] == 1));
     }
 }
+
+#[test]
+fn a_host_that_hears_its_peers_late_still_copies_and_serves_what_the_caller_was_told() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_LINK_DELAY_US", "30000");
+    let farm = Farm::up_in(scratch, 2);
+    let source = farm.start(&sleepers(2), &["--spread", "2", "--until", "1ms"]);
+    for (fault, state) in [("kill", "off"), ("restart", "running")].repeat(3) {
+        farm.fork(&source, &["--paused"]);
+        farm.lockstep(&["fault", &source, fault, "node1"]).ok();
+        let copy = farm.fork(&source, &["--paused"]).remove(0);
+        assert_eq!(farm.status(&copy)["members"]["node1"]["state"], state);
+    }
+    for _ in 0..3 {
+        farm.lockstep(&["fault", &source, "restart", "node1"]).ok();
+        assert_eq!(farm.lockstep(&["exec", &source, "node1", "--", "hostname"]).ok(), "node1");
+    }
+}

@@ -5,7 +5,7 @@ use crate::{
     ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState, Reply,
     channel::{Channel, Overdrawn},
     course::Order,
-    part::{Answer, ChannelAct, Desk, ForkRequest, Request},
+    part::{Answer, ChannelAct, Desk, ForkRequest, OpenRequest, Request},
 };
 use lockstep_device::{FromGuest, NEVER, ToGuest};
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
@@ -59,15 +59,12 @@ impl Callers {
         self.leases.values().map(|lease| lease.expiry_real_ns).fold(NEVER, u64::min)
     }
 
-    pub fn lease_pin(&mut self, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
-        self.lease(true, lease_ms, clock_ns, answer);
-    }
-
-    fn lease(&mut self, pins: bool, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
+    /// Grants a lease on this pin, or else on a hold.
+    pub fn lease(&mut self, pin: Option<u64>, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
         self.last_id += 1;
-        let heard = answer.send(Ok(Reply::Lease { lease: self.last_id, clock_ns })).is_ok();
-        self.leases
-            .insert(self.last_id, Lease { pins, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
+        let (lease, pins) = (pin.unwrap_or(self.last_id), pin.is_some());
+        let heard = answer.send(Ok(Reply::Lease { lease, clock_ns })).is_ok();
+        self.leases.insert(lease, Lease { pins, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
     }
 
     fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
@@ -118,10 +115,9 @@ impl Cluster {
             match request {
                 Request::Command(command, answer) => self.obey(command, answer)?,
                 Request::Fork(fork) => self.callers.forks.push(fork),
-                Request::Open { member, to, answer } => match self.admit(member, &to) {
-                    Ok(slot) => self.callers.entering.push(Entering::Channel { slot, to, answer }),
-                    Err(error) => drop(answer.send(Err(error))),
-                },
+                Request::Open(open) if self.plan.part == 0 => self.knock(open),
+                // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
+                Request::Open(open) => self.ask(Order::Tick, Some(Waiter::Opener(open))),
                 Request::Channel { channel, act } => self.act_on_channel(channel, act),
             }
         }
@@ -176,7 +172,7 @@ impl Cluster {
 
     fn release(&mut self, lease: u64) -> Result<(), Error> {
         if self.callers.leases.remove(&lease).ok_or(Error::LeaseLost)?.pins {
-            self.ask(Order::Unpin, None);
+            self.ask(Order::Unpin { pin: lease }, None);
         }
         Ok(())
     }
@@ -185,6 +181,13 @@ impl Cluster {
     pub(super) fn expire_leases(&mut self, real_ns: u64) -> bool {
         let expired = self.callers.leases.iter().find(|(_, lease)| lease.expiry_real_ns <= real_ns).map(|(id, _)| *id);
         expired.is_some_and(|id| self.release(id).is_ok())
+    }
+
+    pub(super) fn knock(&mut self, OpenRequest { member, to, answer }: OpenRequest) {
+        match self.admit(member, &to) {
+            Ok(slot) => self.callers.entering.push(Entering::Channel { slot, to, answer }),
+            Err(error) => drop(answer.send(Err(error))),
+        }
     }
 
     fn admit(&self, member: u16, to: &ChannelTarget) -> Result<usize, Error> {
@@ -219,7 +222,7 @@ impl Cluster {
             for entering in mem::take(&mut self.callers.entering) {
                 match entering {
                     Entering::Hold { lease_ms, answer } => {
-                        self.callers.lease(false, lease_ms, self.barrier.now_ns(), answer)
+                        self.callers.lease(None, lease_ms, self.barrier.now_ns(), answer)
                     }
                     Entering::Channel { slot, to, answer } => drop(answer.send(Ok(self.open_channel(slot, to).1))),
                 }

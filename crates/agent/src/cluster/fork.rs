@@ -28,11 +28,10 @@ const PRIVATE_SHARE: u64 = 8;
 impl Cluster {
     /// Serves the forks whose stop this part has reached, and returns whether there were any.
     pub(super) fn serve_forks(&mut self) -> Flow<bool> {
-        let (now_ns, pinned) = (self.barrier.now_ns(), self.course.is_pinned());
-        let ready = |fork: &ForkRequest| fork.clock_ns < now_ns || pinned || fork.answer.is_closed();
+        let ready = |fork: &ForkRequest| fork.lease <= self.course.last_pin() || fork.answer.is_closed();
         let Some(position) = self.callers.forks.iter().position(ready) else { return Ok(false) };
-        let ForkRequest { clock_ns, copies, lease_ms, answer } = self.callers.forks.remove(position);
-        let parts = if pinned && clock_ns == now_ns { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
+        let ForkRequest { lease, copies, lease_ms, answer } = self.callers.forks.remove(position);
+        let parts = if self.course.has_pin(lease) { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
         // If the caller is gone, dropping the copies removes them.
         let _ = answer.send(parts);
         Ok(true)

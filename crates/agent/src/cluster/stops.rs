@@ -5,7 +5,7 @@ use crate::{
     Reply, State,
     course::{Asked, Ending, KILLED_CODE, Order},
     network::Link,
-    part::{Answer, Desk},
+    part::{Answer, Desk, OpenRequest},
     testimony::add_notice,
 };
 use lockstep_device::{Boot, NEVER, ToGuest};
@@ -29,6 +29,7 @@ pub(super) struct Stops {
 pub(super) enum Waiter {
     Caller(Answer<Reply>),
     Forker { lease_ms: u64, answer: Answer<Reply> },
+    Opener(OpenRequest),
     Guest { slot: usize, id: u64 },
 }
 
@@ -130,8 +131,9 @@ impl Cluster {
             }
             Waiter::Forker { lease_ms, answer } => {
                 self.log.flush()?;
-                self.callers.lease_pin(lease_ms, clock_ns, answer);
+                self.callers.lease(Some(self.course.last_pin()), lease_ms, clock_ns, answer);
             }
+            Waiter::Opener(open) => self.knock(open),
             Waiter::Guest { slot, id } => {
                 self.members[slot].inbox.push(clock_ns, &ToGuest::FaultAnswered { id, accepted: true });
             }

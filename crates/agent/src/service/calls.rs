@@ -17,8 +17,8 @@ impl Service {
             Request::Prepare(order) => return self.prepare(id, *order).map_ok(done).boxed(),
             Request::Launch => return std::future::ready(self.launch(id).map(done)).boxed(),
             Request::Remove => return self.remove(id).map(done).map(Ok).boxed(),
-            Request::Fork { clock_ns, copies, lease_ms } => {
-                return async move { service.fork(id, clock_ns, copies, lease_ms).await.map(done) }.boxed();
+            Request::Fork { lease, copies, lease_ms } => {
+                return async move { service.fork(id, lease, copies, lease_ms).await.map(done) }.boxed();
             }
             Request::Open { stream, target } => {
                 return async move { service.open(id, stream, target).await.map(done) }.boxed();

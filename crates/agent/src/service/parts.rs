@@ -139,14 +139,14 @@ impl Service {
     pub(super) async fn fork(
         self: &Arc<Self>,
         source: ClusterId,
-        clock_ns: u64,
+        lease: u64,
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     ) -> Result<()> {
         let (part, family) = self.part(source)?;
         let ids: Vec<_> = copies.iter().map(|(id, _)| *id).collect();
         let spec = |(id, branch): (ClusterId, _)| CopySpec { cluster: id.to_string(), branch, folder: self.folder(id) };
-        let parts = match part.fork(clock_ns, copies.into_iter().map(spec).collect(), lease_ms).await {
+        let parts = match part.fork(lease, copies.into_iter().map(spec).collect(), lease_ms).await {
             Ok(parts) => parts,
             Err(error) => {
                 futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;

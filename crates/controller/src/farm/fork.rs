@@ -87,7 +87,7 @@ impl Leader {
         let Answer::Lease { lease, clock_ns } = self.call(source, 0, Request::Stop { lease_ms }).await? else {
             return Err(unexpected());
         };
-        let fork = Request::Fork { clock_ns, copies, lease_ms };
+        let fork = Request::Fork { lease, copies, lease_ms };
         let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
         // The copies no longer depend on the source, and it goes on by itself if this is lost.
         drop(self.call(source, 0, Request::Release { lease }));
