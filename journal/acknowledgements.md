@@ -41,9 +41,16 @@ Medians of 5 runs:
 | **waiting in the inbox** | 63,690 | 1.93 | 534,142 | 10.52 (10.34 to 10.52) |
 | both | 64,820 | 1.93 | 534,246 | 10.70 (10.43 to 11.29) |
 
-The leases episode takes about 1,780 turns under every policy. We kept the wait, which saves 7 or 8% of the turns and
+The leases episode takes about 1,780 turns under every policy. At first we kept the wait, which saves 7 or 8% of the turns and
 about 2% of etcd's time, and removed the hold. That also removed a difference from Linux: a held ACK could be lost to a
 partition that began up to 150 ms after its data had arrived.
+
+## Why the wait went too
+
+A warp could pass an ACK that lay unread in an inbox. No program could tell, but only by an argument about TCP's states
+that every later change to the stack would have had to keep true. The promise is simpler: no warp happens while a message
+is in flight. 2% is no reason to bend it. 6547178 added the wait, and 5c6ab46 still has it. Now every packet gets a turn
+before the next warp, and an ACK is sent at the end of its sender's turn.
 
 ## Where the time was
 

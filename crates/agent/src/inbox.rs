@@ -1,14 +1,12 @@
 //! The messages that wait for a member's next turns.
 
 use lockstep_device::{NEVER, ToGuest, decode, encode, layout::MAILBOX_BYTES};
-use lockstep_netstack::is_bare_ack;
 use std::collections::VecDeque;
 
 /// Packets that find this many mailboxes full are dropped, as by a network card whose host does not empty it.
 const MAX_FULL_MAILBOXES: usize = 16;
 /// A batch leaves room in the mailbox for the news of a fork.
 const BATCH_BYTES: usize = MAILBOX_BYTES - 1024;
-const MAX_WAITING_BYTES: usize = 16 * 1024;
 
 #[derive(Clone)]
 pub struct Inbox {
@@ -44,22 +42,11 @@ impl Inbox {
         }
     }
 
-    /// Queues a packet. A bare acknowledgement asks for no turn of its own if the member has said that it `can_wait`.
-    pub fn push_packet(&mut self, at_ns: u64, bytes: &[u8], can_wait: bool) {
-        if can_wait && self.due_ns == NEVER && self.open.len() < MAX_WAITING_BYTES && is_bare_ack(bytes) {
-            encode(&ToGuest::WaitingAck { arrived_ns: at_ns, bytes }, &mut self.open);
-        } else {
-            self.push(at_ns, &ToGuest::Packet(bytes));
-        }
-    }
-
     pub fn discard_packets(&mut self) {
         let Self { full, open, due_ns } = std::mem::take(self);
         for mut bytes in full.iter().chain([&open]).map(Vec::as_slice) {
             let messages = std::iter::from_fn(|| decode(&mut bytes).ok());
-            messages
-                .filter(|message| !matches!(message, ToGuest::Packet(_) | ToGuest::WaitingAck { .. }))
-                .for_each(|kept| self.push(due_ns, &kept));
+            messages.filter(|message| !matches!(message, ToGuest::Packet(_))).for_each(|kept| self.push(due_ns, &kept));
         }
     }
 

@@ -43,7 +43,7 @@ cases! {
     data_crosses_a_lossy_link
     a_restarted_server_resets_old_connections
     a_frozen_peer_is_silent_and_then_goes_on
-    a_waiting_ack_counts_from_its_arrival
+    an_ack_to_a_sleeper_counts_from_its_arrival
     the_outside_fails_at_once
     members_have_names_in_dns
     datagrams_reach_everyone

@@ -13,12 +13,6 @@ pub enum ToGuest<'a> {
     PowerOff { lose_unsynced: bool },
     /// An IPv4 or IPv6 packet.
     Packet(#[serde(serialize_with = "whole")] &'a [u8]),
-    /// A bare TCP acknowledgement that arrived earlier, while [`Yield::acks_can_wait`](crate::Yield) held.
-    WaitingAck {
-        arrived_ns: u64,
-        #[serde(serialize_with = "whole")]
-        bytes: &'a [u8],
-    },
     /// Answers [`FromGuest::Flush`].
     Flushed { id: u64 },
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.

@@ -49,9 +49,6 @@ pub struct Yield {
     pub deadline_ns: u64,
     /// The latest timer within `slack_ns` of the earliest one.
     pub slack_deadline_ns: u64,
-    /// A bare TCP acknowledgement would wake no program and send no packet, and the timer
-    /// that it cancels is not the earliest. So it can wait in the inbox for the next turn.
-    pub acks_can_wait: bool,
     /// How many records of the warp page this turn filled.
     pub warps: u32,
     /// The guest's own sum of all warps.

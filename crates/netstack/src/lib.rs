@@ -22,7 +22,7 @@ pub use datagram::Datagram;
 pub use socket::{Error, Family, Options, Protocol, Ready, SocketId, Summary};
 pub use stack::Stack;
 pub use tcp::{State, TcpInfo};
-pub use wire::{Marks, is_bare_ack};
+pub use wire::Marks;
 
 /// The size of the largest packet between members.
 pub const MTU: usize = 65_535;

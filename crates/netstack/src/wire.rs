@@ -4,10 +4,7 @@ use alloc::{vec, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
 use smoltcp::{
     phy::ChecksumCapabilities,
-    wire::{
-        IpProtocol, IpRepr, IpVersion, Ipv4Packet, Ipv6Packet, TcpControl, TcpPacket, TcpRepr, UDP_HEADER_LEN,
-        UdpPacket,
-    },
+    wire::{IpProtocol, IpRepr, IpVersion, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, UDP_HEADER_LEN, UdpPacket},
 };
 
 /// The fields of an IP header that a program can set and read. No router is there to change them.
@@ -84,12 +81,6 @@ impl<'a> IpPacket<'a> {
         let udp = UdpPacket::new_checked(self.payload).ok()?;
         Some(((self.from, udp.src_port()).into(), (self.to, udp.dst_port()).into(), udp.payload()))
     }
-}
-
-/// Whether a packet only acknowledges TCP data: it carries none, reports no hole and asks for no answer.
-pub fn is_bare_ack(packet: &[u8]) -> bool {
-    let segment = IpPacket::parse(packet).filter(|packet| packet.protocol == IpProtocol::Tcp).and_then(|ip| ip.tcp());
-    matches!(segment, Some(TcpRepr { control: TcpControl::None, payload: [], sack_ranges: [None, ..], .. }))
 }
 
 /// Builds a packet between two addresses of one family. `fill` writes its payload.

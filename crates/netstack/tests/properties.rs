@@ -3,7 +3,7 @@
 mod support;
 
 use fastrand::Rng;
-use lockstep_netstack::{Error, Family, Protocol, Ready, SocketId};
+use lockstep_netstack::{Error, Family, Protocol, Ready, SocketId, Stack};
 use proptest::{prelude::*, test_runner::RngSeed};
 use support::*;
 
@@ -19,11 +19,10 @@ struct Program {
 }
 
 impl Program {
-    fn step(&mut self, pair: &mut Pair, side: usize, random: &mut Rng) {
-        for (id, ready) in pair.take_events(side).drain(..) {
+    fn step(&mut self, stack: &mut Stack, now_ns: u64, random: &mut Rng) {
+        while let Some((id, ready)) = stack.next_event() {
             self.may |= if id == self.id { ready } else { Ready::empty() };
         }
-        let (stack, now_ns) = (&mut pair.stacks[side], pair.now_ns);
         let size = random.usize(1..=100_000) >> random.u8(..12) | 1;
         if self.may.contains(Ready::WRITE) && random.bool() {
             let rest = &self.data[self.written..];
@@ -51,15 +50,13 @@ impl Program {
 }
 
 /// Sends a stream each way, closes, and returns how many timers fired.
-fn exchange(seed: u64, buffer_bytes: usize, no_delay: bool, faults: Option<Box<dyn FnMut() -> Vec<u64>>>) -> usize {
+fn exchange(seed: u64, buffer_bytes: usize, no_delay: bool, link: impl FnMut() -> Vec<u64> + 'static) -> usize {
     let (mut pair, mut random) = (Pair::new(seed), Rng::with_seed(seed));
     let ends = pair.connect(|options| {
         (options.send_buffer_bytes, options.receive_buffer_bytes) = (2 * buffer_bytes, buffer_bytes);
         options.no_delay = no_delay;
     });
-    if let Some(link) = faults {
-        (pair.link, pair.checks_waiting) = (link, false);
-    }
+    pair.link = Box::new(link);
     let mut programs = ends.map(|id| {
         let mut data = vec![0; random.usize(..buffer_bytes.min(50_000) * 20)];
         random.fill(&mut data);
@@ -67,7 +64,7 @@ fn exchange(seed: u64, buffer_bytes: usize, no_delay: bool, faults: Option<Box<d
     });
     while !programs.iter().all(|program| program.at_end) {
         for side in [CLIENT, SERVER] {
-            programs[side].step(&mut pair, side, &mut random);
+            programs[side].step(&mut pair.stacks[side], pair.now_ns, &mut random);
         }
         let blocked = programs.iter().all(|program| !program.may.intersects(Ready::READ | Ready::WRITE));
         let wait_ns =
@@ -97,22 +94,21 @@ proptest! {
         seed: u64, buffer_bytes in buffer_sizes(), no_delay: bool, loss in 0.0..0.15, jitter_ns in 1..20 * MS,
     ) {
         let mut random = Rng::with_seed(seed);
-        exchange(seed, buffer_bytes, no_delay, Some(Box::new(move || {
+        exchange(seed, buffer_bytes, no_delay, move || {
             let copies = if random.f64() < loss { 0 } else { 1 + usize::from(random.f64() < loss) };
             (0..copies).map(|_| random.u64(..jitter_ns)).collect()
-        })));
+        });
     }
 
     #[test]
     fn a_healthy_link_fires_no_timer(seed: u64, buffer_bytes in buffer_sizes(), no_delay: bool) {
-        prop_assert_eq!(exchange(seed, buffer_bytes, no_delay, None), 0);
+        prop_assert_eq!(exchange(seed, buffer_bytes, no_delay, || vec![0]), 0);
     }
 
     #[test]
     fn damaged_packets_do_no_harm(seed: u64) {
         let (mut pair, mut random) = (Pair::new(seed), Rng::with_seed(seed));
         let ends = pair.connect(|options| options.no_delay = true);
-        pair.checks_waiting = false;
         pair.listen(1, |options| options.reuse_address = true);
         pair.stacks[SERVER].open(Family::V4, Protocol::RawIcmp);
         for _ in 0..200 {

@@ -191,11 +191,10 @@ fn a_full_backlog_ignores_syns_until_there_is_room() {
 fn an_acknowledgement_wakes_no_writer_that_had_room() {
     let mut pair = Pair::new(1);
     let [client, _] = pair.connect(|_| {});
-    pair.take_events(CLIENT).clear();
+    while pair.stacks[CLIENT].next_event().is_some() {}
     pair.send(CLIENT, client, b"x");
     pair.run_for(0);
-    assert_eq!(*pair.take_events(CLIENT), []);
-    assert_eq!(pair.could_wait, 1);
+    assert_eq!(pair.stacks[CLIENT].next_event(), None);
 }
 
 #[test]

@@ -37,8 +37,6 @@ pub(super) struct Model {
     pub busy_since_ns: Option<u64>,
     /// Its earliest timer, and its latest within the slack of that one.
     pub deadlines_ns: [u64; 2],
-    /// As its last turn said.
-    pub acks_can_wait: bool,
     /// How long each flush takes.
     pub flush_ns: u64,
     /// Each slow flush's end and id, in order.
@@ -74,7 +72,6 @@ impl Model {
             inbox: Inbox::default(),
             busy_since_ns: None,
             deadlines_ns: [NEVER; 2],
-            acks_can_wait: false,
             flush_ns: 0,
             flushes: VecDeque::new(),
             memory_bytes: 0,

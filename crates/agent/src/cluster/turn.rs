@@ -85,7 +85,6 @@ impl Cluster {
             return Err(self.members[slot].lost(garbled()));
         }
         member.busy_since_ns = (!end.idle).then_some(end.now_ns);
-        member.acks_can_wait = end.acks_can_wait;
         member.deadlines_ns = [end.deadline_ns, end.slack_deadline_ns];
         Ok(end)
     }
@@ -195,8 +194,7 @@ impl Cluster {
     pub(super) fn deliver(&mut self, to: u16, due_ns: u64, bytes: &[u8]) {
         let member = self.slot_of(to).map(|slot| &mut self.members[slot]);
         if let Some(member) = member.filter(|member| member.power == Power::On) {
-            let can_wait = member.acks_can_wait && !member.frozen;
-            member.inbox.push_packet(due_ns, bytes, can_wait);
+            member.inbox.push(due_ns, &ToGuest::Packet(bytes));
         }
     }
 

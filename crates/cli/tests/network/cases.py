@@ -131,12 +131,12 @@ def a_frozen_peer_is_silent_and_then_goes_on() -> None:
     assert peer.recv(9) == b"x"
 
 
-def a_waiting_ack_counts_from_its_arrival() -> None:
+def an_ack_to_a_sleeper_counts_from_its_arrival() -> None:
     peer = meet()
     if IS_SERVER:
         read_all(peer)
         return
-    # Each acknowledgement lies in the inbox until the sleep ends.
+    # Each acknowledgement arrives during the sleep.
     for _ in range(30):
         peer.sendall(b"x")
         time.sleep(0.18)

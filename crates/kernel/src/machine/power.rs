@@ -42,6 +42,10 @@ pub(super) fn is_on() -> bool {
     POWER.get() == Power::On
 }
 
+pub(super) fn has_network() -> bool {
+    POWER.get() != Power::Off
+}
+
 pub(super) fn switch_on(boot: Boot) {
     switch_off(false);
     entropy::seed(boot.entropy);

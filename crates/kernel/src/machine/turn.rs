@@ -51,8 +51,8 @@ fn receive(message: ToGuest) {
     match message {
         ToGuest::PowerOn(boot) => power::switch_on(*boot),
         ToGuest::PowerOff { lose_unsynced } => power::switch_off(lose_unsynced),
-        ToGuest::Packet(bytes) => net::receive(clock::recent(), bytes),
-        ToGuest::WaitingAck { arrived_ns, bytes } => net::receive(arrived_ns, bytes),
+        ToGuest::Packet(bytes) if power::has_network() => net::receive(bytes),
+        ToGuest::Packet(_) => {}
         ToGuest::Flushed { id } => requests::answer(id, true),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
         ToGuest::Forked { entropy, branch } => {
@@ -137,7 +137,6 @@ impl Turn {
             idle: all_posted && !sched::has_runnable(TaskKind::Thread) && !sched::has_runnable(TaskKind::Service),
             deadline_ns: timer::earliest(),
             slack_deadline_ns: timer::latest_within(self.grant.slack_ns),
-            acks_can_wait: net::acks_can_wait(),
             warps: self.warps,
             offset_ns: self.grant.offset_ns + self.skipped_ns,
             idle_ns: self.idle_ns,

@@ -13,7 +13,7 @@ mod proc_files;
 mod socket;
 mod unix;
 
-pub use network::{acks_can_wait, flush, is_drained, power_off, power_on, receive};
+pub use network::{flush, is_drained, power_off, power_on, receive};
 pub use proc_files::PROC_FILES;
 
 use crate::{file::OpenFile, prelude::*};

@@ -3,7 +3,7 @@
 use crate::{
     entropy, machine,
     prelude::*,
-    sched::{Events, NEVER, Timer, WaitQueue, clock, timer},
+    sched::{Events, NEVER, Timer, WaitQueue, clock},
 };
 use lockstep_netstack::{Error, SocketId, Stack};
 
@@ -15,7 +15,6 @@ pub struct Network {
     timer: Timer,
     /// Within a turn the timer only moves earlier, since most deadlines are gone again by its end.
     timer_ns: Cell<u64>,
-    flushed_ns: Cell<u64>,
     on: Cell<bool>,
 }
 
@@ -90,8 +89,7 @@ pub fn power_on() {
         }
     });
     let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
-    let (held, flushed_ns) = Default::default();
-    let network = Network { stack, held, flushed_ns, timer, timer_ns: Cell::new(NEVER), on: Cell::new(true) };
+    let network = Network { stack, held: RefCell::default(), timer, timer_ns: Cell::new(NEVER), on: Cell::new(true) };
     NETWORK.replace(Some(Rc::new(network)));
 }
 
@@ -105,10 +103,9 @@ pub fn power_off() {
 }
 
 /// Takes an IP packet from the agent. It is called outside any task.
-pub fn receive(arrived_ns: u64, packet: &[u8]) {
+pub fn receive(packet: &[u8]) {
     if let Ok(network) = current() {
-        // Another host may have sent it at a reading that this member had passed already.
-        network.with(|stack| stack.receive_packet(arrived_ns.max(network.flushed_ns.get()), packet));
+        network.with(|stack| stack.receive_packet(clock::recent(), packet));
     }
 }
 
@@ -118,19 +115,10 @@ pub fn flush() {
     if USED.get()
         && let Ok(network) = current()
     {
-        network.flushed_ns.set(clock::recent());
         network.with(|stack| stack.flush(clock::recent()));
         network.set_timer(network.stack.borrow().deadline_ns().unwrap_or(NEVER));
         USED.set(false);
     }
-}
-
-/// Whether a bare acknowledgement can wait for the member's next turn at no cost. It follows a flush.
-pub fn acks_can_wait() -> bool {
-    let network = NETWORK.borrow();
-    network
-        .as_ref()
-        .is_some_and(|network| timer::earliest() < network.timer_ns.get() && network.stack.borrow().acks_can_wait())
 }
 
 /// Whether all that closed sockets sent has been delivered, or given up.

@@ -28,17 +28,6 @@ pub enum State {
     Closing,
 }
 
-/// What the next acknowledgement means to a connection.
-#[derive(Clone, Copy, Default)]
-pub enum Expectation {
-    #[default]
-    None,
-    /// It will only free a buffer and stop a timer.
-    Unhurried,
-    /// It may let a segment go or wake a program.
-    Awaited,
-}
-
 /// Figures for `TCP_INFO`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpInfo {
@@ -135,8 +124,6 @@ pub struct Connection {
     pub(super) receive: Receiver,
     pub(super) round_trip: RoundTrip,
     pub(super) timer: Timer,
-    /// As the stack has counted it.
-    pub(super) counted: Expectation,
 }
 
 impl Connection {
@@ -158,7 +145,6 @@ impl Connection {
             receive,
             round_trip,
             timer,
-            counted: Expectation::None,
         }
     }
 
@@ -174,18 +160,6 @@ impl Connection {
     /// Whether the peer has yet to confirm data or a FIN.
     pub fn has_undelivered(&self) -> bool {
         !self.outgoing.is_empty() || matches!(self.state, State::FinWait1 | State::Closing | State::LastAck)
-    }
-
-    pub(super) fn expectation(&self, options: &Options) -> Expectation {
-        let blocked = self.send.next < self.data_end() + Position::from(self.send.shut) || !self.has_room(options);
-        match self.state {
-            State::SynSent | State::SynReceived => Expectation::Awaited,
-            _ if !self.has_undelivered() => Expectation::None,
-            _ if blocked || (self.send.shut && !self.orphan) => Expectation::Awaited,
-            // Here a partial acknowledgement would bring the timer forward.
-            _ if !self.timer.is_calm() || self.outgoing.len() > self.send.segment_bytes => Expectation::Awaited,
-            _ => Expectation::Unhurried,
-        }
     }
 
     pub(super) fn has_room(&self, options: &Options) -> bool {

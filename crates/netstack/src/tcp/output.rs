@@ -97,9 +97,9 @@ impl Connection {
         self.send_empty(context, TcpControl::None, self.send.highest);
     }
 
-    /// An old sequence number, which a live peer must answer. PSH sets it apart from a bare acknowledgement.
+    /// An old sequence number, which a live peer must answer.
     pub(super) fn send_probe(&mut self, context: &mut Context) {
-        self.send_empty(context, TcpControl::Psh, self.send.unacknowledged - 1);
+        self.send_empty(context, TcpControl::None, self.send.unacknowledged - 1);
     }
 
     pub(super) fn send_reset(&mut self, context: &mut Context) {

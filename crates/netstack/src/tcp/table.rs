@@ -1,7 +1,7 @@
 //! Finds the connection for a segment or a deadline, and files it again after each step.
 
 use super::{
-    connection::{Connection, Context, Expectation, Origin, State},
+    connection::{Connection, Context, Origin, State},
     input::Stray,
     output::bare_segment,
 };
@@ -32,8 +32,6 @@ pub struct Tables {
     deadlines: BTreeSet<(u64, SocketId)>,
     /// Connections that end in silence at these times, earliest first. An entry may be stale.
     lapsing: VecDeque<(u64, SocketId)>,
-    /// How many connections have each [`Expectation`]. The count for `None` means nothing.
-    expecting: [isize; 3],
 }
 
 impl Tables {
@@ -47,13 +45,6 @@ impl Tables {
 }
 
 impl Stack {
-    /// Whether acknowledgements are due, and none could wake a program or let a segment go. Then
-    /// [bare ones](crate::is_bare_ack) may be passed in late, with their times of arrival, before any other call.
-    pub fn acks_can_wait(&self) -> bool {
-        let expecting = |expectation| self.tcp.expecting[expectation as usize] > 0;
-        expecting(Expectation::Unhurried) && !expecting(Expectation::Awaited)
-    }
-
     /// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
     pub(crate) fn acknowledge(&mut self, id: SocketId, now_ns: u64) {
         if let Some(Socket { options, role: Role::Connection(connection), .. }) = self.sockets.get_mut(id) {
@@ -95,9 +86,6 @@ impl Stack {
         if !context.wake.is_empty() && !connection.orphan {
             self.events.push_back((id, context.wake));
         }
-        self.tcp.expecting[connection.counted as usize] -= 1;
-        connection.counted = connection.expectation(options);
-        self.tcp.expecting[connection.counted as usize] += 1;
         let deadline_ns = connection.deadline_ns(options);
         let filed_ns = core::mem::replace(&mut connection.timer.filed_ns, deadline_ns);
         if filed_ns != deadline_ns {

@@ -75,10 +75,6 @@ impl Timer {
     pub fn heard(&mut self, now_ns: u64) {
         (self.heard_ns, self.probes) = (now_ns, 0);
     }
-
-    pub fn is_calm(&self) -> bool {
-        self.troubled_ns.is_none()
-    }
 }
 
 /// How long Linux lets `retries` retransmissions take, whatever the real timeout is.

@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
-use lockstep_netstack::{Error, Family, Options, Protocol, Ready, SocketId, Stack, address::member_v4, is_bare_ack};
+use lockstep_netstack::{Error, Family, Options, Protocol, SocketId, Stack, address::member_v4};
 use smoltcp::wire::{Ipv4Packet, TcpPacket};
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -26,10 +26,6 @@ pub struct Pair {
     pub link: Box<dyn FnMut() -> Vec<u64>>,
     /// How often a stack's timer has fired.
     pub timers_fired: usize,
-    /// Whether to assert that an acknowledgement which could have waited changed nothing. Old ones draw a reply.
-    pub checks_waiting: bool,
-    pub could_wait: usize,
-    events: [Vec<(SocketId, Ready)>; 2],
     /// By arrival, and then in the order sent.
     flying: BTreeMap<(u64, usize), (usize, Vec<u8>)>,
     sent: usize,
@@ -39,19 +35,8 @@ pub struct Pair {
 impl Pair {
     pub fn new(seed: u64) -> Self {
         let stacks = [boot(CLIENT, seed), boot(SERVER, !seed)];
-        let (timers_fired, could_wait, events, flying, sent, trace) = Default::default();
-        Self {
-            stacks,
-            now_ns: SECOND,
-            link: Box::new(|| vec![0]),
-            timers_fired,
-            checks_waiting: true,
-            could_wait,
-            events,
-            flying,
-            sent,
-            trace,
-        }
+        let (flying, trace) = Default::default();
+        Self { stacks, now_ns: SECOND, link: Box::new(|| vec![0]), timers_fired: 0, flying, sent: 0, trace }
     }
 
     pub fn cut(&mut self) {
@@ -122,28 +107,11 @@ impl Pair {
         }
     }
 
-    /// The wake-ups of a side that no test has taken yet.
-    pub fn take_events(&mut self, side: usize) -> &mut Vec<(SocketId, Ready)> {
-        self.events[side].extend(std::iter::from_fn(|| self.stacks[side].next_event()));
-        &mut self.events[side]
-    }
-
     /// Delivers the packets that are due, and leaves the receivers in mid-turn. Returns whether there were any.
     pub fn deliver(&mut self) -> bool {
         let later = self.flying.split_off(&(self.now_ns + 1, 0));
         let due = std::mem::replace(&mut self.flying, later);
-        for (to, packet) in due.values() {
-            self.collect(*to, false);
-            self.take_events(*to);
-            let (stack, before_ns) = (&mut self.stacks[*to], self.now_ns + 100 * MS);
-            let (could_wait, deadline_ns) = (stack.acks_can_wait() && is_bare_ack(packet), stack.deadline_ns());
-            stack.receive_packet(self.now_ns, packet);
-            if could_wait && self.checks_waiting {
-                assert_eq!((stack.next_event(), stack.next_packet()), (None, None), "the acknowledgement was awaited");
-                assert!(stack.deadline_ns().is_none_or(|at_ns| Some(at_ns) >= deadline_ns.min(Some(before_ns))));
-                self.could_wait += 1;
-            }
-        }
+        due.values().for_each(|(to, packet)| self.stacks[*to].receive_packet(self.now_ns, packet));
         !due.is_empty()
     }
 
