@@ -1,7 +1,7 @@
 # How system calls are caught
 
 **Problem.** Syscall user dispatch turns every call into a host signal. That is exact, and works for any program, but seven
-etcd members make about five million calls in an episode.
+etcd members make some three million calls in an episode.
 
 | option | `getppid` | etcd | Sentinel |
 |---|---|---|---|

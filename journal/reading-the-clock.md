@@ -2,7 +2,7 @@
 
 **Problem.** `rdtsc` shows real time, so the host must trap it. But the trap is for the whole process, so the guest kernel loses
 the counter too, and each of its readings becomes a host call. A trace of one etcd leader showed 28,000 clock reads in 10 s
-beside 11,000 other calls.
+beside 10,000 other calls.
 
 | option | a reading | etcd |
 |---|---|---|
