@@ -52,7 +52,8 @@ pub struct Cluster {
     pub id: ClusterId,
     pub name: String,
     pub state: ClusterState,
-    /// In a list of clusters, this and the counts are as last reported, up to a second ago.
+    /// In a list of clusters, this and the counts are as last reported, up to a second ago. For a cluster that has
+    /// failed they are the highest that the leading controller heard, which may be less than an earlier leader gave out.
     pub clock_ns: u64,
     pub limit_ns: u64,
     pub warps: u64,
@@ -91,7 +92,7 @@ pub struct MemberStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
-    /// Its host was not asked, as in a list of clusters or a fork's answer, or did not answer.
+    /// Its host was not asked, as in a list of clusters.
     #[default]
     Unknown,
     /// Its first boot is still to come.

@@ -31,6 +31,7 @@ pub enum ToController {
     },
     Answer {
         call: u64,
+        cluster: ClusterId,
         answer: Result<Answer>,
     },
 }
@@ -198,6 +199,7 @@ pub struct PartStatus {
     pub paused: bool,
     pub clock_ns: u64,
     pub warps: u64,
+    pub offset_ns: u64,
     pub members: Vec<PartMember>,
 }
 

@@ -139,6 +139,31 @@ fn a_host_with_no_controller_goes_on_until_it_is_cut_off_from_other_hosts_too() 
 }
 
 #[test]
+fn no_status_goes_back_when_a_cluster_is_forked_or_its_hosts_stall_or_die() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let mut agents = [nodes.agent("a", 4), nodes.agent("b", 4)];
+    let id = nodes.start(SPREAD_TICKERS);
+    nodes.lockstep(&["pause", &id]).ok();
+    let until = format!("{}s", nodes.status(&id)["clock_ns"].as_u64().unwrap() / 1_000_000_000 + 60);
+    let paused = nodes.lockstep(&["resume", &id, "--until", &until, "--json"]).json();
+    let copy = nodes.lockstep(&["fork", &id, "--paused", "--json"]).json();
+    assert!(["clock_ns", "warps", "members"].iter().all(|key| copy[key] == paused[key]), "{copy} {paused}");
+
+    agents[1].signal(Signal::STOP);
+    std::thread::scope(|scope| {
+        let status = scope.spawn(|| nodes.status(&id));
+        std::thread::sleep(Duration::from_secs(3));
+        agents[1].signal(Signal::CONT);
+        assert_eq!(status.join().unwrap(), paused);
+    });
+
+    agents.iter_mut().for_each(kill);
+    let failed = nodes.status(&id);
+    assert_eq!((&failed["state"], &failed["clock_ns"]), (&"failed".into(), &paused["clock_ns"]));
+}
+
+#[test]
 fn a_second_agent_cannot_take_a_living_ones_name_or_folder() {
     let nodes = Nodes::new(1);
     let (_controller, first) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));

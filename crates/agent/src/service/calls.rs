@@ -69,7 +69,13 @@ async fn run(part: &Part, command: Command) -> Result<Answer> {
                 State::Ended(_) => return Err(ended()),
             };
             let members = status.members.iter().map(member).collect();
-            Answer::Status(PartStatus { paused, clock_ns: status.clock_ns, warps: status.warps, members })
+            Answer::Status(PartStatus {
+                paused,
+                clock_ns: status.clock_ns,
+                warps: status.warps,
+                offset_ns: status.offset_ns,
+                members,
+            })
         }
     })
 }

@@ -115,7 +115,9 @@ impl Service {
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
             ToAgent::Call { call, cluster, request } => {
                 let (answer, outbox) = (self.call(cluster, request), outbox.clone());
-                tokio::spawn(async move { drop(outbox.send(ToController::Answer { call, answer: answer.await })) });
+                tokio::spawn(
+                    async move { drop(outbox.send(ToController::Answer { call, cluster, answer: answer.await })) },
+                );
             }
         }
         Ok(())

@@ -8,8 +8,8 @@ use super::{
 };
 use crate::store::Write;
 use lockstep_api::{
-    self as api, ClusterId, ClusterState, Error, ErrorKind, MemberStatus, Result,
-    link::{PartLoad, PartMember, PartState, ToAgent, part_of},
+    self as api, ClusterId, ClusterState, Error, ErrorKind, MemberStatus, Record, Result,
+    link::{Answer, PartLoad, PartMember, PartState, PartStatus, ToAgent, part_of},
 };
 use lockstep_episode::{Episode, member_address};
 use serde::{Deserialize, Serialize};
@@ -95,6 +95,41 @@ impl Part {
     }
 }
 
+/// The furthest that a cluster has been heard to get. It is all that is known if its hosts are lost.
+#[derive(Clone, Copy, Default)]
+pub struct Reached {
+    pub clock_ns: u64,
+    pub warps: u64,
+    pub offset_ns: u64,
+}
+
+impl Reached {
+    pub fn raise(&mut self, to: Self) {
+        self.clock_ns = self.clock_ns.max(to.clock_ns);
+        self.warps = self.warps.max(to.warps);
+        self.offset_ns = self.offset_ns.max(to.offset_ns);
+    }
+}
+
+impl From<&Answer> for Reached {
+    fn from(answer: &Answer) -> Self {
+        match answer {
+            Answer::Done => Self::default(),
+            Answer::At { clock_ns } | Answer::Lease { clock_ns, .. } => Self { clock_ns: *clock_ns, ..Self::default() },
+            Answer::Status(status) => {
+                Self { clock_ns: status.clock_ns, warps: status.warps, offset_ns: status.offset_ns }
+            }
+            Answer::Record(record) => Self::from(&**record),
+        }
+    }
+}
+
+impl From<&Record> for Reached {
+    fn from(record: &Record) -> Self {
+        Self { clock_ns: record.clock_ns, warps: record.warps, offset_ns: record.skipped_ns }
+    }
+}
+
 pub struct Cluster {
     pub origin: Origin,
     pub episode: Arc<Episode>,
@@ -103,6 +138,7 @@ pub struct Cluster {
     pub parts: Vec<Part>,
     /// What it is charged until it has been measured.
     pub expected: Demand,
+    pub reached: Reached,
     pub loss: Option<Loss>,
     /// It is a prefix, and branches are being forked from it.
     pub forking: bool,
@@ -123,6 +159,7 @@ impl Cluster {
             source: None,
             parts,
             expected,
+            reached: Reached::default(),
             loss: None,
             forking: false,
             closing: false,
@@ -161,9 +198,17 @@ impl Cluster {
         })
     }
 
+    /// Its status, from all its parts' at one reading.
+    pub fn describe_at(&self, id: ClusterId, parts: &[PartStatus]) -> api::Cluster {
+        let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
+        let PartStatus { paused, clock_ns, warps, .. } = parts[0];
+        let state = if paused { ClusterState::Paused } else { ClusterState::Running };
+        api::Cluster { state, clock_ns, warps, ..self.describe(id, &members) }
+    }
+
     /// Its status, with what is known of its members just now.
     pub fn describe(&self, id: ClusterId, members: &[PartMember]) -> api::Cluster {
-        let (episode, load) = (&self.episode, self.parts[0].load);
+        let (episode, reached) = (&self.episode, self.reached);
         let (name, batch) = match &self.origin {
             Origin::Batch { batch, slot } => (slot.name(episode), Some(batch.clone())),
             Origin::Caller { .. } => (episode.name.clone(), None),
@@ -174,14 +219,14 @@ impl Cluster {
             _ => ClusterState::Running,
         };
         let members = episode.members.iter().zip(0..).map(|(member, index)| {
-            let unknown = PartMember { offset_ns: load.skipped_ns, ..PartMember::default() };
+            let unknown = PartMember { offset_ns: reached.offset_ns, ..PartMember::default() };
             let PartMember { state, offset_ns, exit_code, .. } =
                 members.iter().find(|member| member.index == index).copied().unwrap_or(unknown);
             let host = self.parts[part_of(index.into(), self.parts.len())].host.clone();
             let address = member_address(index).to_string();
             (member.name.clone(), MemberStatus { index, host, address, state, offset_ns, exit_code })
         });
-        let (clock_ns, warps, limit_ns, source) = (load.clock_ns, load.warps, episode.limit_ns, self.source);
+        let (clock_ns, warps, limit_ns, source) = (reached.clock_ns, reached.warps, episode.limit_ns, self.source);
         api::Cluster {
             id,
             name,

@@ -2,7 +2,7 @@
 
 use super::{
     Leader,
-    cluster::{Cluster, Origin, ended_key},
+    cluster::{Cluster, Origin, Standing, ended_key},
     placement::{Demand, Refusal},
     schedule::too_few_hosts,
 };
@@ -10,13 +10,16 @@ use crate::store::Write;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, Hold, Reading, Record, Result, StartRequest,
-    link::{Answer, PartStatus, Request},
+    link::{Answer, PartState, PartStatus, Request},
 };
 use lockstep_episode::{Episode, Source};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-/// How long a status waits for a stalled host before it gives what was last reported.
-const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than a host's lease, by which time a cluster that cannot answer has failed.
+const STATUS_PATIENCE: Duration = Duration::from_secs(15);
+const STATUS_RETRY_GAP: Duration = Duration::from_millis(100);
+const STATUS_STOP_MS: u64 = 2000;
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_HOLD_LEASE_MS: u32 = 600_000;
 
 pub fn unexpected() -> Error {
@@ -159,45 +162,59 @@ impl Leader {
         self.objects().status(id).await
     }
 
+    /// It never answers from an old report. If a host is out of reach, it waits until it is back or lost.
     pub async fn status(&self, id: ClusterId) -> Result<api::Cluster> {
-        let parts = match tokio::time::timeout(STATUS_PATIENCE, self.read_parts(id)).await {
-            Ok(Ok(parts)) => parts,
-            Ok(Err(error)) if error.kind != ErrorKind::Unavailable => {
-                // It is ending, and its report is moments away unless a lease has to run out first.
-                if let Ok(ended) = tokio::time::timeout(STATUS_PATIENCE, self.wait(id)).await {
-                    return ended;
+        let read = async {
+            loop {
+                match self.read_status(id).await {
+                    Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(STATUS_RETRY_GAP).await,
+                    Err(_) => return self.wait(id).await,
+                    status => return status,
                 }
-                Vec::new()
             }
-            _ => Vec::new(),
         };
-        let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
-        let Ok(mut status) = self.farm().cluster(id).map(|cluster| cluster.describe(id, &members)) else {
-            return self.wait(id).await;
-        };
-        if let Some(&PartStatus { paused, clock_ns, warps, .. }) = parts.first() {
-            status.state = if paused { ClusterState::Paused } else { ClusterState::Running };
-            (status.clock_ns, status.warps) = (clock_ns, warps);
-        }
-        Ok(status)
+        let silent = |_| ErrorKind::Unavailable.because(format!("the hosts of cluster {id} do not answer"));
+        tokio::time::timeout(STATUS_PATIENCE, read).await.map_err(silent)?
     }
 
-    /// Every part's status at one reading, or nothing while the cluster is being prepared.
-    async fn read_parts(&self, id: ClusterId) -> Result<Vec<PartStatus>> {
-        let parts = match self.farm().cluster(id)? {
-            cluster if cluster.describe(id, &[]).state == ClusterState::Starting => return Ok(Vec::new()),
-            cluster => cluster.parts.len(),
+    async fn read_status(&self, id: ClusterId) -> Result<api::Cluster> {
+        let parts = {
+            let farm = self.farm();
+            let cluster = farm.cluster(id)?;
+            cluster.parts.iter().try_for_each(|part| farm.link(&part.host).map(drop))?;
+            if cluster.loss.is_none()
+                && cluster.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
+            {
+                return Ok(api::Cluster { state: ClusterState::Starting, ..cluster.describe(id, &[]) });
+            }
+            cluster.parts.len()
         };
         let mut stop = None;
         if parts > 1 {
-            stop = Some(self.call(id, 0, Request::Stop { lease_ms: STATUS_PATIENCE.as_millis() as u64 }).await?);
+            stop = Some(self.call(id, 0, Request::Stop { lease_ms: STATUS_STOP_MS }).await?);
         }
-        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Request::Status))).await;
+        let statuses = self.ask_statuses(id, parts).await;
         if let Some(Answer::Lease { lease, .. }) = stop {
             drop(self.call(id, 0, Request::Release { lease }));
         }
-        let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };
-        answers?.into_iter().map(status).collect()
+        Ok(self.farm().cluster(id)?.describe_at(id, &statuses?))
+    }
+
+    /// Asks every part at once. The caller keeps the cluster still, so their readings differ only if its lease ran out.
+    pub(super) fn ask_statuses(
+        &self,
+        id: ClusterId,
+        parts: usize,
+    ) -> impl Future<Output = Result<Vec<PartStatus>>> + use<> {
+        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Request::Status)));
+        async move {
+            let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };
+            let statuses: Vec<PartStatus> = answers.await?.into_iter().map(status).collect::<Result<_>>()?;
+            match statuses.iter().all(|status| status.clock_ns == statuses[0].clock_ns) {
+                true => Ok(statuses),
+                false => Err(ErrorKind::Unavailable.because(format!("a host of cluster {id} stalled"))),
+            }
+        }
     }
 
     pub async fn record(&self, id: ClusterId) -> Result<Record> {
@@ -237,7 +254,7 @@ impl Leader {
             removals
         };
         // A host that does not answer is told when it is next heard from.
-        let _ = tokio::time::timeout(STATUS_PATIENCE, futures_util::future::join_all(removals)).await;
+        let _ = tokio::time::timeout(REMOVAL_PATIENCE, futures_util::future::join_all(removals)).await;
         self.journal.durable().await
     }
 

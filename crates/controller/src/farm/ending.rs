@@ -2,7 +2,7 @@
 
 use super::{
     Farm, Leader,
-    cluster::{Cluster, Loss, Origin, Standing, ended_key},
+    cluster::{Cluster, Loss, Origin, Reached, Standing, ended_key},
 };
 use crate::store::Write;
 use lockstep_api::{
@@ -54,6 +54,10 @@ impl Leader {
             .or_else(|| own_failure().map(|reason| Loss { reason, of_host: false, bad_input: false }));
         if let Some(loss) = &loss {
             (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
+            cluster.reached.raise((&record).into());
+            let Reached { clock_ns, warps, offset_ns } = cluster.reached;
+            (record.clock_ns, record.warps, record.skipped_ns) = (clock_ns, warps, offset_ns);
+            record.idle_ns = record.idle_ns.max(offset_ns);
         }
         let mut status = final_status(cluster, id, &record);
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));

@@ -5,14 +5,14 @@
 
 use super::{
     Leader,
-    cluster::{Cluster, Origin},
+    cluster::{Cluster, Origin, Reached},
     control::unexpected,
     placement::Demand,
 };
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, ErrorKind, ForkRequest, Result,
-    link::{Answer, Request},
+    link::{Answer, PartStatus, Request},
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -52,14 +52,11 @@ impl Leader {
             self.add_cluster(farm, *copy, Cluster { source: Some(id), ..cluster });
         }
         let durable = self.journal.durable();
-        let clock_ns = self.copy(id, copies, !paused).await?;
+        let statuses = self.copy(id, copies, !paused).await?;
         durable.await?;
         let (farm, state) = (self.farm(), if paused { ClusterState::Paused } else { ClusterState::Running });
-        let source = farm.cluster(id)?.describe(id, &[]);
-        Ok(copies
-            .iter()
-            .map(|copy| api::Cluster { id: *copy, state, clock_ns, source: Some(id), ..source.clone() })
-            .collect())
+        let source = farm.cluster(id)?.describe_at(id, &statuses);
+        Ok(copies.iter().map(|copy| api::Cluster { id: *copy, state, source: Some(id), ..source.clone() }).collect())
     }
 
     pub(super) async fn fork_branches(self: Arc<Self>, prefix: ClusterId, copies: Vec<ClusterId>) {
@@ -72,8 +69,8 @@ impl Leader {
         self.replan.notify_one();
     }
 
-    /// Makes clusters that the farm already counts, and gives the reading that they start at.
-    async fn copy(&self, source: ClusterId, ids: &[ClusterId], resume: bool) -> Result<u64> {
+    /// Makes clusters that the farm already counts, and gives the status that they start with.
+    async fn copy(&self, source: ClusterId, ids: &[ClusterId], resume: bool) -> Result<Vec<PartStatus>> {
         let lease_ms = LEASE_MS + LEASE_MS_PER_COPY * ids.len() as u64;
         let (parts, copies) = {
             let farm = self.farm();
@@ -87,12 +84,18 @@ impl Leader {
         let Answer::Lease { lease, clock_ns } = self.call(source, 0, Request::Stop { lease_ms }).await? else {
             return Err(unexpected());
         };
+        let statuses = self.ask_statuses(source, parts);
         let fork = Request::Fork { lease, copies, lease_ms };
         let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
         // The copies no longer depend on the source, and it goes on by itself if this is lost.
         drop(self.call(source, 0, Request::Release { lease }));
         forked.into_iter().try_for_each(|answer| answer.map(drop))?;
+        let statuses = statuses.await?;
+        for copy in ids {
+            let reached = Reached { clock_ns, warps: statuses[0].warps, offset_ns: statuses[0].offset_ns };
+            self.farm().clusters.entry(*copy).and_modify(|copy| copy.reached.raise(reached));
+        }
         try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Request::Commit { resume }))).await?;
-        Ok(clock_ns)
+        Ok(statuses)
     }
 }

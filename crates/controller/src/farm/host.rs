@@ -2,7 +2,7 @@
 
 use super::{
     Farm, Leader,
-    cluster::{Loss, Standing},
+    cluster::{Loss, Reached, Standing},
     link::{Link, out_of_reach},
     placement::Offer,
 };
@@ -172,7 +172,12 @@ impl Leader {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Load(load) => self.take_load(farm, name, load),
             ToController::Changed { cluster, state } => self.part_changed(farm, name, cluster, state),
-            ToController::Answer { call, answer } => link.answer(call, answer),
+            ToController::Answer { call, cluster, answer } => {
+                if let (Some(cluster), Ok(answer)) = (farm.clusters.get_mut(&cluster), &answer) {
+                    cluster.reached.raise(answer.into());
+                }
+                link.answer(call, answer);
+            }
         }
     }
 
@@ -198,6 +203,8 @@ impl Leader {
                 continue;
             };
             part.load = load;
+            let reached = Reached { clock_ns: load.clock_ns, warps: load.warps, offset_ns: load.skipped_ns };
+            farm.clusters.entry(id).and_modify(|cluster| cluster.reached.raise(reached));
             if let Some(measured) = farm.clusters[&id].measured() {
                 farm.demands.learn(farm.clusters[&id].kind, measured);
             }
