@@ -3,7 +3,7 @@
 use crate::{
     mm::{patch, rdtsc},
     prelude::*,
-    sched::clock,
+    sched::{self, clock},
 };
 use linux_raw_sys::general::SIGTRAP;
 use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
@@ -15,8 +15,6 @@ pub const CYCLES_PER_NS: u64 = 1;
 
 static CALLS_SINCE_READING: Global<Cell<u32>> = Global::new(Cell::new(0));
 static QUICK_CALLS: Global<Cell<usize>> = Global::new(Cell::new(0));
-/// A host timer had to end a slice since the guest was last idle, so exact alarms are worth their cost.
-static COMPUTING: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// What a thread must see to.
 pub enum Event {
@@ -30,8 +28,11 @@ pub enum Event {
 /// Runs the current task's program. Call `sched::preempt_point` and deliver signals first.
 #[inline]
 pub fn run(context: &mut UserContext) -> Event {
-    if COMPUTING.get() {
+    // The tick alone comes up to a few milliseconds late, and the clock stands at its limit meanwhile.
+    if sched::is_computing() {
         timer::set_alarm(clock::reschedule_at_host_ns());
+    } else {
+        timer::cancel_alarm();
     }
     let registers = context.registers();
     if let Some(moved_to) = patch::displaced_instruction(registers.rip) {
@@ -52,7 +53,6 @@ pub fn run(context: &mut UserContext) -> Event {
         }
         Trap::Tick => {
             clock::now();
-            COMPUTING.update(|computing| computing || clock::must_reschedule());
             Event::Interrupted
         }
         Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) || rdtsc::recover(&fault) => {
@@ -79,12 +79,6 @@ pub fn quick_call(number: u32, first: usize, second: usize) -> isize {
 /// Whether the program jumped to the `int3` in a patched site.
 fn is_at_patch(registers: &Registers) -> bool {
     patch::displaced_instruction(registers.rip.wrapping_sub(1)).is_some()
-}
-
-pub(crate) fn went_idle() {
-    if COMPUTING.replace(false) {
-        timer::cancel_alarm();
-    }
 }
 
 /// Answers `rdtsc` and `rdtscp` in cluster time.

@@ -34,6 +34,7 @@ pub fn set_alarm(host_ns: u64) {
     }
 }
 
+#[inline]
 pub fn cancel_alarm() {
     if ALARM_AT.take().is_some() {
         let _ = set(private().alarm_timer.get(), 0, 0, 0);

@@ -6,7 +6,6 @@ use crate::{
     prelude::*,
     process,
     sched::{self, TaskKind, clock, timer},
-    trap,
 };
 use lockstep_device::{Grant, ToGuest, WarpPage, WarpRecord, Yield, decode, encode};
 use lockstep_platform::{
@@ -92,7 +91,6 @@ impl Turn {
                 return;
             }
             if !sched::run_next(TaskKind::Thread) {
-                trap::went_idle();
                 net::flush();
                 if !self.reach_next_timer() {
                     return;

@@ -11,6 +11,9 @@ pub const TIMER_SLACK_NS: u64 = 50_000;
 /// Only waits shorter than this get that slack. It sets the pace of a loop that polls, such as
 /// Go's 20 µs one, which would otherwise go round three times as often as on Linux.
 const SHORT_WAIT_NS: u64 = 1_000_000;
+/// A task that keeps the CPU for this much real time at a stretch counts as computing, until it has blocked this often.
+const LONG_RUN_NS: u64 = 750_000;
+const COMPUTING_BLOCKS: u8 = 16;
 /// Names past this many share one account.
 const MAX_ACCOUNTS: usize = 256;
 
@@ -61,6 +64,7 @@ pub struct Task {
     owner: RefCell<Option<Weak<dyn Any>>>,
     account: RefCell<Rc<Account>>,
     cpu_ns: Cell<u64>,
+    computing_blocks_left: Cell<u8>,
     pub timer_slack_ns: Cell<u64>,
 }
 
@@ -69,6 +73,7 @@ struct Scheduler {
     runnable: [RefCell<VecDeque<Rc<Task>>>; 2],
     current: RefCell<Option<Rc<Task>>>,
     running_since_ns: Cell<u64>,
+    current_computes: Cell<bool>,
     accounts: RefCell<BTreeMap<String, Rc<Account>>>,
 }
 
@@ -76,6 +81,7 @@ static SCHEDULER: Global<Scheduler> = Global::new(Scheduler {
     runnable: [const { RefCell::new(VecDeque::new()) }; 2],
     current: RefCell::new(None),
     running_since_ns: Cell::new(0),
+    current_computes: Cell::new(false),
     accounts: RefCell::new(BTreeMap::new()),
 });
 
@@ -95,6 +101,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             owner: RefCell::new(None),
             account: RefCell::new(account_named("kernel")),
             cpu_ns: Cell::new(0),
+            computing_blocks_left: Cell::new(0),
             timer_slack_ns: Cell::new(try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }
     });
@@ -252,6 +259,12 @@ pub fn preempt_point() {
     }
 }
 
+/// Whether the running task has lately computed for long, so that it may well make no call before it must give way.
+#[inline]
+pub(crate) fn is_computing() -> bool {
+    SCHEDULER.current_computes.get()
+}
+
 pub(crate) fn has_runnable(kind: TaskKind) -> bool {
     !SCHEDULER.runnable[kind as usize].borrow().is_empty()
 }
@@ -264,7 +277,8 @@ pub(crate) fn run_next(kind: TaskKind) -> bool {
         task.state.set(State::Held);
         return true;
     }
-    let started_ns = clock::recent();
+    let (started_ns, started_host_ns) = (clock::recent(), clock::recent_host_ns());
+    SCHEDULER.current_computes.set(task.computing_blocks_left.get() > 0);
     SCHEDULER.running_since_ns.set(started_ns);
     SCHEDULER.current.replace(Some(task.clone()));
     task.state.set(State::Running);
@@ -277,6 +291,9 @@ pub(crate) fn run_next(kind: TaskKind) -> bool {
     let ran_ns = clock::now() - started_ns;
     task.cpu_ns.update(|total| total + ran_ns);
     task.account.borrow().busy_ns.update(|total| total + ran_ns);
+    let ran_long = clock::recent_host_ns() - started_host_ns > LONG_RUN_NS;
+    task.computing_blocks_left
+        .update(|left| if ran_long { COMPUTING_BLOCKS } else { left.saturating_sub(task.is_blocked().into()) });
     // Timers first, so that the tasks they wake run ahead of one that was preempted for them.
     timer::fire_due();
     if finished {
