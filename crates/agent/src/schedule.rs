@@ -4,6 +4,7 @@
 //! run whole and on time, and only sustained computing is sliced.
 
 use lockstep_device::{CREEP_NS, NEVER};
+use lockstep_episode::limits::MAX_MEMBERS;
 
 /// How far one member's turn may take the clock past another's unserved timer or packet.
 pub const LAG_NS: u64 = 50_000;
@@ -19,10 +20,12 @@ pub struct Demand {
     pub due_ns: u64,
     /// When its last turn ended, if it was still computing then.
     pub busy_since_ns: Option<u64>,
+    /// It has not been idle since it booted.
+    pub booting: bool,
 }
 
 impl Demand {
-    pub const NONE: Self = Self { due_ns: NEVER, busy_since_ns: None };
+    pub const NONE: Self = Self { due_ns: NEVER, busy_since_ns: None, booting: false };
 
     fn wants_core(self, now_ns: u64) -> bool {
         self.busy_since_ns.is_some() || self.due_ns <= now_ns
@@ -63,7 +66,8 @@ pub fn choose(
         others_busy |= other.wants_core(now_ns);
     }
     // A member that was cut short and now finds a queue is part of an overload. Short turns would only deepen it.
-    let is_burst = chosen.busy_since_ns.is_none() || others_due_ns <= now_ns;
+    // A boot is no burst: a held clock would give members that boot together the same first readings.
+    let is_burst = !chosen.booting && (chosen.busy_since_ns.is_none() || others_due_ns <= now_ns);
     let (grace_ns, room_ns, packet_lag_ns) = match (is_burst, may_hold) {
         (true, true) => (BURST_NS, CREEP_NS, LAG_NS),
         (true, false) => (0, BURST_NS, BURST_NS),
@@ -71,6 +75,34 @@ pub fn choose(
     };
     let limit_ns = others_due_ns.saturating_add(LAG_NS).max(now_ns + room_ns);
     Some(Turn { slot, limit_ns, grace_ns, packet_lag_ns, lend_until_ns: if others_busy { 0 } else { others_due_ns } })
+}
+
+/// Lowers a limit by under 256 ns, to one that is this member's alone.
+///
+/// A program that reads the clock at its limit gets the limit itself, and hosts often grant the same one. Members that
+/// boot together would then seed their random numbers alike.
+pub fn own_limit_ns(limit_ns: u64, now_ns: u64, member: u16) -> u64 {
+    const _: () = assert!(MAX_MEMBERS <= 256);
+    let lowered_ns = limit_ns.saturating_sub(limit_ns.wrapping_sub(member.into()) % 256);
+    if lowered_ns > now_ns { lowered_ns } else { limit_ns }
+}
+
+/// Notices turns that keep the clock all but still. Only a lying kernel has those, and its episode would never end.
+#[derive(Default)]
+pub struct Progress {
+    turns: u64,
+    since_ns: u64,
+}
+
+impl Progress {
+    /// Counts a turn. The most members, all running on grace, still gain ten times the least that is asked for here.
+    pub fn is_stalled(&mut self, now_ns: u64) -> bool {
+        const TURNS: u64 = 1 << 15;
+        const LEAST_NS_A_TURN: u64 = LAG_NS / MAX_MEMBERS as u64 / 10;
+        self.turns += 1;
+        self.turns.is_multiple_of(TURNS)
+            && now_ns - std::mem::replace(&mut self.since_ns, now_ns) < TURNS * LEAST_NS_A_TURN
+    }
 }
 
 #[cfg(test)]
@@ -81,11 +113,11 @@ mod tests {
     const NOW_NS: u64 = 10_000_000;
 
     fn asleep(due_ns: u64) -> Demand {
-        Demand { due_ns, busy_since_ns: None }
+        Demand { due_ns, busy_since_ns: None, booting: false }
     }
 
     fn computing(since_ns: u64) -> Demand {
-        Demand { due_ns: NEVER, busy_since_ns: Some(since_ns) }
+        Demand { due_ns: NEVER, busy_since_ns: Some(since_ns), booting: false }
     }
 
     fn turn(demands: &[Demand]) -> Option<Turn> {
@@ -108,10 +140,16 @@ mod tests {
 
     fn demand() -> impl Strategy<Value = Demand> {
         (NOW_NS - LAG_NS..NOW_NS + 4 * LAG_NS, proptest::option::weighted(0.2, 0..NOW_NS))
-            .prop_map(|(due_ns, busy_since_ns)| Demand { due_ns, busy_since_ns })
+            .prop_map(|(due_ns, busy_since_ns)| Demand { due_ns, busy_since_ns, booting: false })
     }
 
     proptest! {
+        #[test]
+        fn no_two_members_share_a_limit(limit_ns in NOW_NS + 256..=NEVER, first in 0..250u16, second in 0..250u16) {
+            let [own_ns, others_ns] = [first, second].map(|member| own_limit_ns(limit_ns, NOW_NS, member));
+            assert!((limit_ns - 255..=limit_ns).contains(&own_ns) && (own_ns == others_ns) == (first == second));
+        }
+
         #[test]
         fn no_turn_runs_far_past_anothers_timer_or_warps_while_another_has_work(
             demands in proptest::collection::vec(demand(), 1..6),

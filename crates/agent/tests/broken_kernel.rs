@@ -9,7 +9,7 @@ use std::{fs, mem::offset_of, process::Command};
 use tempfile::TempDir;
 
 /// The parrot cannot read its grant, so the honest answer must fit every turn: the clock is at the episode's limit.
-const LIMIT_NS: u64 = 40_000;
+const LIMIT_NS: u64 = 160 * 256;
 const TERMS_END: usize = 4 + 192;
 
 fn honest() -> Yield {
@@ -89,6 +89,7 @@ async fn each_lie_fails_the_cluster_and_names_the_member() {
     };
     let lies = [
         (script(Yield { now_ns: NEVER, ..honest() }, &[]), ""),
+        (script(Yield { now_ns: LIMIT_NS - 256, deadline_ns: 0, ..honest() }, &[]), ""),
         (script(Yield { offset_ns: 5, ..honest() }, &[]), ""),
         (script(Yield { warps: 1, ..honest() }, &[]), ""),
         (script(Yield { warps: u32::MAX, ..honest() }, &[]), ""),

@@ -73,10 +73,10 @@ impl Cluster {
     /// A kernel can copy itself only once it has started up. What waits for the member is kept for later.
     fn first_turn(&mut self, slot: usize) -> Flow {
         let member = &mut self.members[slot];
-        let kept = (std::mem::take(&mut member.inbox), member.busy_since_ns);
+        let kept = (std::mem::take(&mut member.inbox), member.busy_since_ns, member.booting);
         self.still_turn(slot)?;
         let member = &mut self.members[slot].model;
-        (member.inbox, member.busy_since_ns) = kept;
+        (member.inbox, member.busy_since_ns, member.booting) = kept;
         Ok(())
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Model {
     pub inbox: Inbox,
     /// When its last turn ended, if it was still computing then.
     pub busy_since_ns: Option<u64>,
+    /// It has not been idle since it booted.
+    pub booting: bool,
     /// Its earliest timer, and its latest within the slack of that one.
     pub deadlines_ns: [u64; 2],
     /// How long each flush takes.
@@ -71,6 +73,7 @@ impl Model {
             frozen: false,
             inbox: Inbox::default(),
             busy_since_ns: None,
+            booting: false,
             deadlines_ns: [NEVER; 2],
             flush_ns: 0,
             flushes: VecDeque::new(),
@@ -103,7 +106,11 @@ impl Member {
     /// Nothing counts as due before `floor_ns`, the end of the last warp, since slack may have made it late on purpose.
     pub fn demand(&self, floor_ns: u64) -> Demand {
         let due_ns = self.deadlines_ns[0].min(self.inbox.due_ns()).max(floor_ns);
-        if self.frozen { Demand::NONE } else { Demand { due_ns, busy_since_ns: self.busy_since_ns } }
+        if self.frozen {
+            Demand::NONE
+        } else {
+            Demand { due_ns, busy_since_ns: self.busy_since_ns, booting: self.booting }
+        }
     }
 
     /// The next time that the agent has to act for it.

@@ -224,8 +224,7 @@ impl Cluster {
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
         (member.power, member.record.exit_code) = (Power::On, None);
-        // Booting is sustained computing. With no grace, members that boot together also get different first readings.
-        member.busy_since_ns = Some(at_ns);
+        (member.busy_since_ns, member.booting) = (Some(at_ns), true);
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);
     }

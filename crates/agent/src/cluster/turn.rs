@@ -8,7 +8,7 @@ use crate::{
     channel::Overdrawn,
     course::Order,
     guest::garbled,
-    schedule,
+    schedule::{self, Progress},
     testimony::{self, add_notice},
 };
 use lockstep_barrier::{Packet, Position};
@@ -24,6 +24,7 @@ const MAX_FLUSHES: usize = 1 << 16;
 pub(super) struct Turns {
     /// Where the last warp ended.
     pub warped_to_ns: u64,
+    progress: Progress,
     /// Mailbox contents, kept so that no turn allocates.
     inbox: Vec<u8>,
     outbox: Vec<u8>,
@@ -39,6 +40,9 @@ impl Cluster {
         let Some(turn) = schedule::choose(demands, now_ns, self.own_deadline_ns(), may_hold) else { return Ok(false) };
         let mut grant = self.barrier.grant(turn.lend_until_ns);
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
+        if turn.grace_ns == 0 {
+            grant.limit_ns = schedule::own_limit_ns(grant.limit_ns, now_ns, self.members[turn.slot].record.index);
+        }
         (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, turn.packet_lag_ns);
 
         let woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
@@ -46,6 +50,9 @@ impl Cluster {
         self.crash_point("resume");
         let member = &mut self.members[turn.slot];
         self.barrier.end_turn(&grant, &end, |slot| self.loans.read(slot)).map_err(|lie| member.lost(lie))?;
+        if self.turns.progress.is_stalled(end.now_ns) {
+            return Err(member.lost("its kernel keeps the clock from moving"));
+        }
 
         let busy_ns = (end.now_ns - grant.start_ns).saturating_sub(end.idle_ns.max(end.offset_ns - grant.offset_ns));
         let record = &mut member.record;
@@ -85,6 +92,7 @@ impl Cluster {
             return Err(self.members[slot].lost(garbled()));
         }
         member.busy_since_ns = (!end.idle).then_some(end.now_ns);
+        member.booting &= !end.idle;
         member.deadlines_ns = [end.deadline_ns, end.slack_deadline_ns];
         Ok(end)
     }
