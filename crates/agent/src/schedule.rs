@@ -81,10 +81,9 @@ pub fn choose(
 ///
 /// A program that reads the clock at its limit gets the limit itself, and hosts often grant the same one. Members that
 /// boot together would then seed their random numbers alike.
-pub fn own_limit_ns(limit_ns: u64, now_ns: u64, member: u16) -> u64 {
+pub fn own_limit_ns(limit_ns: u64, member: u16) -> u64 {
     const _: () = assert!(MAX_MEMBERS <= 256);
-    let lowered_ns = limit_ns.saturating_sub(limit_ns.wrapping_sub(member.into()) % 256);
-    if lowered_ns > now_ns { lowered_ns } else { limit_ns }
+    limit_ns.saturating_sub(limit_ns.wrapping_sub(member.into()) % 256)
 }
 
 /// Notices turns that keep the clock all but still. Only a lying kernel has those, and its episode would never end.
@@ -146,7 +145,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_two_members_share_a_limit(limit_ns in NOW_NS + 256..=NEVER, first in 0..250u16, second in 0..250u16) {
-            let [own_ns, others_ns] = [first, second].map(|member| own_limit_ns(limit_ns, NOW_NS, member));
+            let [own_ns, others_ns] = [first, second].map(|member| own_limit_ns(limit_ns, member));
             assert!((limit_ns - 255..=limit_ns).contains(&own_ns) && (own_ns == others_ns) == (first == second));
         }
 

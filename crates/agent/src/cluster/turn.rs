@@ -40,8 +40,12 @@ impl Cluster {
         let Some(turn) = schedule::choose(demands, now_ns, self.own_deadline_ns(), may_hold) else { return Ok(false) };
         let mut grant = self.barrier.grant(turn.lend_until_ns);
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
-        if turn.grace_ns == 0 {
-            grant.limit_ns = schedule::own_limit_ns(grant.limit_ns, now_ns, self.members[turn.slot].record.index);
+        if self.members[turn.slot].booting {
+            match schedule::own_limit_ns(grant.limit_ns, self.members[turn.slot].record.index) {
+                own_ns if own_ns > now_ns => grant.limit_ns = own_ns,
+                // The last nanoseconds before a shared limit pass with no program running.
+                _ => grant.start_ns = grant.limit_ns,
+            }
         }
         (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, turn.packet_lag_ns);
 
