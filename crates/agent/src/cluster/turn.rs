@@ -41,7 +41,10 @@ impl Cluster {
         let mut grant = self.barrier.grant(turn.lend_until_ns);
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
         if self.members[turn.slot].booting {
-            match schedule::own_limit_ns(grant.limit_ns, self.members[turn.slot].record.index) {
+            match schedule::own_limit_ns(
+                grant.limit_ns.min(now_ns + grant.lease_ns),
+                self.members[turn.slot].record.index,
+            ) {
                 own_ns if own_ns > now_ns => grant.limit_ns = own_ns,
                 // The last nanoseconds before a shared limit pass with no program running.
                 _ => grant.start_ns = grant.limit_ns,
