@@ -5,6 +5,7 @@ usage: commands.py [small] [warps] [output] [results]
 It uses the `lockstep` on the PATH, and about 5 GB under TMPDIR.
 """
 
+import json
 import os
 import statistics
 import subprocess
@@ -59,6 +60,7 @@ def one_episode(name: str) -> None:
     timed(f"rm {timed(f'fork {cluster} --paused')}")
     timed(f"resume {cluster}")
     timed(f"wait {cluster}")
+    timed(f"logs {cluster} --since 991s")
     timed(f"rm {cluster}")
 
 
@@ -78,11 +80,11 @@ def many_results(name: str) -> None:
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
-        with subprocess.Popen(["lockstep", "up", "--data", "farm"], stdout=subprocess.PIPE) as farm:
+        with subprocess.Popen(["lockstep", "up", "--json", "--data", "farm"], stdout=subprocess.PIPE) as farm:
             try:
-                assert farm.stdout and farm.stdout.readline()
-                lines = Path("farm/env").read_text().splitlines()
-                os.environ.update(line.removeprefix("export ").split("=", 1) for line in lines)  # type: ignore[misc]
+                assert farm.stdout
+                ready = json.loads(farm.stdout.readline())
+                os.environ.update(LOCKSTEP_SERVER=ready["server"], LOCKSTEP_TOKEN=ready["token"])
                 for name in sys.argv[1:] or EPISODES:
                     print(f"# {name}")
                     tail = "" if name == "results" else "; sleep 7200"

@@ -45,6 +45,10 @@ impl Destination {
         if let Some(path) = &self.junit {
             let folder = path.parent().unwrap_or(path);
             fs::create_dir_all(folder).and_then(|()| File::create(path)).map_err(Failure::bad_path(path))?;
+            // A run that is cut short must leave neither an empty report nor an earlier run's.
+            if path.symlink_metadata()?.is_file() {
+                fs::remove_file(path)?;
+            }
         }
         Ok(())
     }
@@ -88,7 +92,7 @@ impl Collection<'_> {
         let folder = ResultFolder::make(&self.destination.out, &name)?;
         let passed = report.outcome == Outcome::Pass;
         if !(passed && self.destination.brief) {
-            self.download(&verdict, &folder).await?;
+            self.download(&name, &verdict, &folder).await?;
         }
         let episode = self.episodes.get(verdict.episode as usize);
         let branch = episode.zip(verdict.branch).filter(|_| !passed);
@@ -99,11 +103,11 @@ impl Collection<'_> {
         Ok(Finished::new(name, verdict, folder, episode, replay))
     }
 
-    async fn download(&self, verdict: &Verdict, folder: &ResultFolder) -> Result<()> {
+    async fn download(&self, name: &str, verdict: &Verdict, folder: &ResultFolder) -> Result<()> {
         let id = verdict.cluster;
         let (record, output) = tokio::join!(self.client.record(id), self.client.save_output(id, folder.path()));
         match output.and(record) {
-            Ok(record) => folder.write_record(&verdict.report.name, record)?,
+            Ok(record) => folder.write_record(name, record)?,
             // Its files went with its host, or it never had one.
             Err(error) if error.kind == ErrorKind::NotFound && verdict.report.outcome != Outcome::Pass => return Ok(()),
             Err(error) => return Err(Failure::writing(folder.path())(error)),
