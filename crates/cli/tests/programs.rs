@@ -193,3 +193,13 @@ fn patroni_promotes_a_replica_on_one_host() {
 fn patroni_promotes_a_replica_on_four_hosts() {
     check_example("patroni", ["cut-off", "power-loss"], FOUR_HOSTS);
 }
+
+#[test]
+fn a_busy_programs_time_stamp_counter_shows_cluster_time_and_its_code_stays_whole() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/counter.c", &["-shared", "-fPIC"]);
+    std::fs::rename(scratch.path("program"), scratch.path("library")).unwrap();
+    let files = "files = { '/program' = 'program', '/library' = 'library' }";
+    scratch.compile("programs/counter.c", &[]);
+    scratch.run(&format!("limit = '2d'\n{}", episode(&["/program"], files)), &[]).exits(0);
+}

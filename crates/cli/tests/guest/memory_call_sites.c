@@ -1,5 +1,6 @@
 // A guest rewrites busy call sites. Nothing that a program can see may change when it does.
 #include "check.h"
+#include <sys/mman.h>
 #include <ucontext.h>
 
 enum { ENOUGH_TO_PATCH = 100 };
@@ -58,8 +59,21 @@ static void a_call_restarts_at_its_own_address(void) {
     EQ(interrupted_at, after_call - 2);
 }
 
+static void a_gap_that_a_program_makes_stays_its_own(void) {
+    static const char code[] = "\x90\x90\x90\x90\xb8\x27\0\0\0\x0f\x05\xc3";
+    int file = OK(memfd_create("code", 0));
+    EQ(write(file, code, sizeof code), sizeof code);
+    char *room = OK(mmap(NULL, 4L << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)), *gap = room + 4096;
+    long (*own_id)(void) = OK(mmap(gap + 4096, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED, file, 0));
+    OK(munmap(gap, 4096));
+    for (int round = 0; round < ENOUGH_TO_PATCH; round++) EQ(own_id(), getpid());
+    OK(mmap(gap, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+    EQ(own_id(), getpid());
+}
+
 int main(void) {
     RUN(every_way_in_still_works);
     RUN(registers_survive);
+    RUN(a_gap_that_a_program_makes_stays_its_own);
     RUN(a_call_restarts_at_its_own_address);
 }

@@ -77,6 +77,7 @@ static void file_views(void) {
 
     int reader = OK(open("file", O_RDONLY));
     FAILS(mmap(NULL, PAGE, RW, MAP_SHARED, reader, 0), EACCES);
+    FAILS(mmap(NULL, PAGE, RW, MAP_PRIVATE, reader, -PAGE), EOVERFLOW);
     FAILS(mprotect(OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, reader, 0)), PAGE, RW), EACCES);
 }
 

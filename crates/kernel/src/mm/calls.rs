@@ -57,6 +57,7 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
     let mapping = Mapping::anonymous(placement, len, protection & ACCESS);
     AddressSpace::current().map(match open {
         None => Mapping { shared, ..mapping },
+        Some(_) if offset > (i64::MAX as u64).saturating_sub(len as u64) => return Err(Errno::EOVERFLOW),
         Some(open) if open.is_readable() => mapping.of_file(&open, offset, shared)?,
         Some(_) => return Err(Errno::EACCES),
     })
@@ -117,6 +118,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place(placement, new_len)?.start;
     move_pages(&old, start)?;
+    space.rdtsc.borrow_mut().note_departure(&old, Some(start));
     if new_len > old.len() {
         map_on_host(&tail_of(start))?;
     }

@@ -4,12 +4,13 @@
 //! host call. So once a space has made enough calls to pay for it, the kernel searches its code, and
 //! lifts the trap if it can put each `rdtsc` out of reach:
 //!
-//! - one that has trapped, or that closely follows one that has, is surely code, and becomes `ud2`;
-//! - any other may be data, so it is left as it is, and its page loses the right to run.
+//! - one in a file that has trapped, or that closely follows one that has, is surely code, and becomes `ud2`;
+//! - any other may be data, or generated code that its owner will copy. It is left as it is, and its page loses
+//!   the right to run.
 //!
 //! Running such a page, or mapping more code, puts the trap back.
 
-use super::{AddressSpace, Region, page_floor, patch::overwrite_code};
+use super::{AddressSpace, Backing, Region, page_floor, patch::overwrite_code};
 use crate::prelude::*;
 use alloc::collections::BTreeSet;
 use core::ops::Range;
@@ -39,8 +40,10 @@ pub(super) struct Guard {
     /// Each search doubles the calls that the next must wait for.
     searches: u32,
     lifted: bool,
-    /// Each `rdtsc` that is known to be one, and its length.
+    /// Each `rdtsc` that is known to be one, and its length. That holds only until its mapping changes.
     sites: BTreeMap<usize, usize>,
+    /// Those that became `ud2`. They outlast a new mapping, into which a program may copy its old code.
+    rewritten: BTreeMap<usize, usize>,
     hidden_pages: BTreeSet<usize>,
 }
 
@@ -49,7 +52,7 @@ pub(crate) fn trapped_length(fault: &Fault, rip: usize) -> Option<usize> {
     let space = AddressSpace::current();
     let mut guard = space.rdtsc.borrow_mut();
     if fault.signal == SIGILL && starts_with(rip, UD2) {
-        return guard.sites.get(&rip).copied();
+        return guard.rewritten.get(&rip).copied();
     }
     let trapped = (fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32);
     let len = [RDTSC, RDTSCP].into_iter().find(|code| trapped && starts_with(rip, code))?.len();
@@ -104,15 +107,31 @@ pub(crate) fn note_calls(count: usize) {
 }
 
 impl Guard {
+    /// Other bytes may come to stand in this range.
+    pub(super) fn note_change(&mut self, range: &Range<usize>) {
+        self.sites.extract_if(range.clone(), |_, _| true).for_each(drop);
+    }
+
+    /// The pages of a range have left it, for the address `to` or for good.
+    pub(super) fn note_departure(&mut self, range: &Range<usize>, to: Option<usize>) {
+        self.note_change(range);
+        let gone: Vec<_> = self.rewritten.extract_if(range.clone(), |_, _| true).collect();
+        self.rewritten.extend(gone.into_iter().filter_map(|(site, len)| Some((to? + (site - range.start), len))));
+    }
+
     fn secure(&mut self, region: &Region) -> Result<()> {
+        let is_generated = matches!(region.backing, Backing::Zero);
         for (site, len) in find_candidates(region.start..region.end)? {
             let near = self.sites.range(site.saturating_sub(NEIGHBOUR_BYTES).max(region.start)..=site).next();
-            if near.is_some_and(|(&known, &known_len)| {
-                known == site || leads_to_rdtsc(known + known_len, site) == Some(true)
-            }) {
+            if !is_generated
+                && near.is_some_and(|(&known, &known_len)| {
+                    known == site || leads_to_rdtsc(known + known_len, site) == Some(true)
+                })
+            {
                 overwrite_code(site, UD2, region.protection)?;
                 self.sites.insert(site, len);
-            } else if may_be_instruction(site, region.start) {
+                self.rewritten.insert(site, len);
+            } else if self.sites.contains_key(&site) || may_be_instruction(site, region.start) {
                 self.hidden_pages.insert(page_floor(site));
             }
         }

@@ -14,7 +14,7 @@ use lockstep_platform::{
 /// The end of a program's first stack.
 pub const STACK_TOP: usize = GUEST_END - PAGE;
 /// Mappings are placed downward from here, which leaves a gigabyte for the stack.
-const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1);
+pub(super) const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1);
 const LOWEST_ADDRESS: usize = 0x1_0000;
 /// A little under the host's default limit, which also counts the kernel's own mappings.
 const MAX_REGIONS: usize = 65_000;
@@ -211,6 +211,7 @@ impl AddressSpace {
 
     pub(super) fn record(&self, region: Region) {
         let is_code = region.protection & PROT_EXEC != 0;
+        self.rdtsc.borrow_mut().note_change(&(region.start..region.end));
         let _replaced = self.regions.borrow_mut().remove(&(region.start..region.end));
         self.regions.borrow_mut().insert(region);
         if is_code {
@@ -221,6 +222,7 @@ impl AddressSpace {
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
         if !range.is_empty() {
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
+            self.rdtsc.borrow_mut().note_departure(&range, None);
             let _removed = self.regions.borrow_mut().remove(&range);
         }
         Ok(())

@@ -1,0 +1,117 @@
+// A guest stops trapping `rdtsc` in a busy program once it has put each one out of reach.
+// However the program comes by one afterwards, it must still count cluster time.
+#include "../guest/check.h"
+#include <dlfcn.h>
+#include <sys/mman.h>
+
+typedef long (*Function)(void);
+
+// Each is on a page of its own.
+#define READER(name, instruction) \
+    long name(void); \
+    __asm__(".text; .globl " #name "; .balign 4096\n" #name ": " instruction "; shl $32, %rdx; or %rdx, %rax; ret; .balign 4096");
+READER(run_early, "rdtsc")
+READER(never_run, "rdtsc")
+READER(never_run_ordered, "rdtscp")
+READER(run_in_a_child, "rdtsc")
+
+static const char READS[] = "\x90\x0f\x31\x48\xc1\xe2\x20\x48\x09\xd0\xc3";
+// `mov eax, 0x310f; ret`, with the same two bytes in the same place.
+static const char ONLY_LOOKS_ALIKE[] = "\xb8\x0f\x31\0\0\xc3\0\0\0\0\0";
+
+// Each search doubles the calls that the next one waits for.
+static void get_busy(void) {
+    static long calls = 20000;
+    for (long i = 0; i < calls; i++) getppid();
+    calls *= 2;
+}
+
+// The guest's counter is its monotonic clock.
+#define SHOWS_CLUSTER_TIME(read) ({ \
+    long long before = now_ns(CLOCK_MONOTONIC), cycles = (read)(); \
+    CHECK(before <= cycles && cycles <= now_ns(CLOCK_MONOTONIC)); })
+
+static Function generate(void *at, const char *code) {
+    void *page = OK(mmap(at, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | (at ? MAP_FIXED : 0), -1, 0));
+    memcpy(page, code, sizeof READS);
+    OK(mprotect(page, 4096, PROT_READ | PROT_EXEC));
+    return page;
+}
+
+static void linked_code(void) {
+    SHOWS_CLUSTER_TIME(run_early);
+    get_busy();
+    SHOWS_CLUSTER_TIME(run_early);
+    EQ(wait_status(CHILD(SHOWS_CLUSTER_TIME(run_in_a_child))), 0);
+    SHOWS_CLUSTER_TIME(never_run);
+    get_busy();
+    SHOWS_CLUSTER_TIME(never_run_ordered);
+}
+
+static void a_library_loaded_later(void) {
+    get_busy();
+    Function read = dlsym(dlopen("/library", RTLD_NOW), "never_run");
+    CHECK(read && read != never_run);
+    SHOWS_CLUSTER_TIME(read);
+    get_busy();
+    SHOWS_CLUSTER_TIME(read);
+}
+
+static void generated_code_that_moves(void) {
+    get_busy();
+    Function read = generate(NULL, READS);
+    SHOWS_CLUSTER_TIME(read);
+    get_busy();
+    read = OK(mremap(read, 4096, 4096, MREMAP_MAYMOVE | MREMAP_FIXED, (void *)(1L << 32)));
+    SHOWS_CLUSTER_TIME(read);
+}
+
+static void code_that_its_owner_copies(void) {
+    Function read = generate(NULL, READS);
+    SHOWS_CLUSTER_TIME(read);
+    get_busy();
+    SHOWS_CLUSTER_TIME(generate(NULL, (char *)read));
+}
+
+static void other_code_in_the_same_place(void) {
+    Function function = generate(NULL, READS);
+    SHOWS_CLUSTER_TIME(function);
+    generate(function, ONLY_LOOKS_ALIKE);
+    get_busy();
+    EQ(function(), 0x310f);
+}
+
+static void another_library_in_the_same_place(void) {
+    Function function = NULL;
+    for (int reads = 1; reads >= 0; reads--) {
+        int file = OK(memfd_create("code", 0));
+        OK(write(file, reads ? READS : ONLY_LOOKS_ALIKE, sizeof READS));
+        function = OK(mmap(function, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE, file, 0));
+        if (reads) SHOWS_CLUSTER_TIME(function);
+        get_busy();
+        if (reads) SHOWS_CLUSTER_TIME(function);
+        else EQ(function(), 0x310f);
+        OK(munmap(function, 4096));
+    }
+}
+
+static void a_mapped_file_that_moves(void) {
+    int file = OK(memfd_create("code", 0));
+    OK(write(file, READS, sizeof READS));
+    Function read = OK(mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE, file, 0));
+    SHOWS_CLUSTER_TIME(read);
+    get_busy();
+    read = OK(mremap(read, 4096, 4096, MREMAP_MAYMOVE | MREMAP_FIXED, (void *)(1L << 32)));
+    SHOWS_CLUSTER_TIME(read);
+}
+
+int main(void) {
+    void (*const cases[])(void) = {
+        linked_code, a_library_loaded_later, generated_code_that_moves, code_that_its_owner_copies,
+        other_code_in_the_same_place, another_library_in_the_same_place, a_mapped_file_that_moves};
+    int failures = 0;
+    sleep(86400);
+    for (size_t i = 0; i < sizeof cases / sizeof *cases; i++)
+        if (wait_status(CHILD(cases[i]()))) failures++, fprintf(stderr, "case %zu failed\n", i);
+    return failures;
+}
