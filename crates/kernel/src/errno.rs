@@ -40,6 +40,8 @@ errnos! {
 impl Errno {
     /// Restarts unless a handler without `SA_RESTART` runs.
     pub const ERESTARTSYS: Self = Self(512);
+    /// Always restarts.
+    pub const ERESTARTNOINTR: Self = Self(513);
     /// Restarts unless a handler runs.
     pub const ERESTARTNOHAND: Self = Self(514);
 }

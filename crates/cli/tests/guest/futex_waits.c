@@ -101,6 +101,23 @@ static void mutexes_exclude_and_outlive_their_owner(void) {
     }
 }
 
+static void shrug(int signal) {}
+
+static void a_signal_does_not_open_a_mutex(void) {
+    OK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = shrug}, NULL));
+    for (int protocol = PTHREAD_PRIO_NONE; protocol <= PTHREAD_PRIO_INHERIT; protocol++) {
+        pthread_mutex_t *mutex = new_mutex(protocol);
+        pthread_t thread;
+        total = 0;
+        pthread_mutex_lock(mutex);
+        pthread_create(&thread, 0, add, mutex);
+        for (int i = 0; i < 5; i++) sleep_ms(2), pthread_kill(thread, SIGUSR1);
+        EQ(total, 0);
+        pthread_mutex_unlock(mutex);
+        pthread_join(thread, 0);
+    }
+}
+
 static void *raise_flag(void *flag) { return (void *)(long)(*(volatile int *)flag = 1); }
 
 static void spinning_lets_others_run(void) {
@@ -118,5 +135,6 @@ int main(void) {
     RUN(bitsets_requeue_and_wake_op);
     RUN(shared_between_processes);
     RUN(mutexes_exclude_and_outlive_their_owner);
+    RUN(a_signal_does_not_open_a_mutex);
     RUN(spinning_lets_others_run);
 }

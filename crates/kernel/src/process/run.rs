@@ -34,7 +34,7 @@ pub(super) fn run(thread: &Thread) {
                 let serve = if traced { trace::dispatch } else { syscall::dispatch };
                 let value = match serve(thread, number, &arguments) {
                     Ok(value) => value as u64,
-                    Err(error @ (Errno::ERESTARTSYS | Errno::ERESTARTNOHAND)) => {
+                    Err(error @ (Errno::ERESTARTSYS | Errno::ERESTARTNOINTR | Errno::ERESTARTNOHAND)) => {
                         unfinished = Some(error);
                         continue;
                     }

@@ -139,7 +139,7 @@ pub(super) fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> R
         _ if thread.is_ending() => "?".into(),
         Ok(value) if value >> 32 != 0 => hex(value as u64),
         Ok(value) => format!("{value}"),
-        Err(Errno::ERESTARTSYS | Errno::ERESTARTNOHAND) => "? (interrupted by a signal)".into(),
+        Err(Errno::ERESTARTSYS | Errno::ERESTARTNOINTR | Errno::ERESTARTNOHAND) => "? (interrupted by a signal)".into(),
         Err(error) => format!("-1 {error:?}"),
     };
     let (seconds, micros) = (took_us / 1_000_000, took_us % 1_000_000);

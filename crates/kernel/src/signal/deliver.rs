@@ -36,7 +36,8 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
             Effect::Handle => {
                 let action = process.signals.action(info.signal);
                 if let Some(how) = unfinished.take() {
-                    settle_call(thread, how == Errno::ERESTARTSYS && action.has(SA_RESTART));
+                    let asked_for = how == Errno::ERESTARTSYS && action.has(SA_RESTART);
+                    settle_call(thread, asked_for || how == Errno::ERESTARTNOINTR);
                 }
                 handle(thread, &info, action);
             }
