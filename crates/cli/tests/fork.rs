@@ -246,3 +246,50 @@ fn a_host_that_hears_its_peers_late_still_copies_and_serves_what_the_caller_was_
         assert_eq!(farm.lockstep(&["exec", &source, "node1", "--", "hostname"]).ok(), "node1");
     }
 }
+
+#[test]
+fn a_fork_in_mid_boot_has_its_own_name_and_random_bytes() {
+    for fork_at in ["5s", "5000001us", "5000050us"] {
+        let draw = "sleep 1; cat /run/lockstep/branch; od -An -N16 -tx8 /dev/urandom";
+        let members = member("node", &["sh", "-c", draw]) + "count = 4\nstart = '5s'\nverdict = true\n";
+        let episode = format!("fork_at = '{fork_at}'\n{members}[[branch]]\nname = 'one'\n[[branch]]\nname = 'two'\n");
+        on_one_host_and_on(2, &episode, |run| {
+            let draws = ["one", "two"].into_iter().cartesian_product(0..4).map(|(branch, node)| {
+                let output = run.stdout(&format!("episode.{branch}"), &format!("node{node}"));
+                output.strip_prefix(branch).unwrap_or_else(|| panic!("{output}")).to_owned()
+            });
+            assert!(draws.into_iter().all_unique());
+        });
+    }
+}
+
+#[test]
+fn members_that_restart_in_a_pause_draw_different_random_bytes_in_each_copy() {
+    let farm = Farm::up(1);
+    let draw = member("node", &["sh", "-c", "sleep 10; od -An -N16 -tx8 /dev/urandom"]) + "verdict = true\n";
+    let source = farm.start(&draw, &["--until", "1s"]);
+    farm.lockstep(&["fault", &source, "restart", "node"]).ok();
+    let draws = farm.fork(&source, &["--count", "2"]).into_iter().map(|id| {
+        farm.lockstep(&["wait", &id]).ok();
+        farm.lockstep(&["logs", &id, "node"]).ok()
+    });
+    assert!(draws.into_iter().all_unique());
+}
+
+/// Each fork finds host processes being made or ending, threads in mid-computation, and shared pages in use.
+#[test]
+fn forks_at_any_moment_of_a_churning_member_finish_its_work() {
+    let farm = Farm::up(1);
+    farm.compile("programs/churn.c", &[]);
+    let source = farm.start(&support::programs::program_episode("1h", &[]), &["--until", "1us"]);
+    let mut copies = Vec::new();
+    for step in 1..=20 {
+        farm.lockstep(&["resume", &source, "--until", &format!("{}us", step * step * 137)]).ok();
+        copies.extend(farm.fork(&source, &["--paused"]));
+    }
+    farm.lockstep(&["rm", &source]).ok();
+    for id in copies {
+        farm.lockstep(&["resume", &id]).ok();
+        farm.lockstep(&["wait", &id]).ok();
+    }
+}

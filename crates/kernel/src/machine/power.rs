@@ -50,7 +50,10 @@ pub(super) fn switch_on(boot: Boot) {
     switch_off(false);
     entropy::seed(boot.entropy);
     clock::boot(boot.epoch_ns);
-    set_branch(&boot.branch);
+    // A boot that was ordered just before a fork does not know of the branch.
+    if branch().is_empty() {
+        set_branch(&boot.branch);
+    }
     let command = boot.command.clone();
     BOOT.replace(Some(Rc::new(boot)));
     POWER.set(Power::On);
