@@ -17,6 +17,8 @@ pub const BASE_FD: i32 = 6;
 pub const FILES_FD: i32 = 7;
 /// The descriptors that a copy replaces.
 pub const FORK_FDS: [i32; 3] = [MEMORY_FD, WARP_PAGE_FD, CONTROL_FD];
+/// The lowest number that a guest can free. It must be free at a fork, for the copy's memory file to arrive at.
+pub const NEW_MEMORY_FD: i32 = FILES_FD + 1;
 
 /// The length of the memory file. The [`Device`](crate::Device) is at offset 0.
 pub const MEMORY_FILE_BYTES: u64 = 1 << 62;

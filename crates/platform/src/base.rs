@@ -89,12 +89,20 @@ impl BaseFile {
         let open_files = &private().open_files;
         let entry = &open_files[self.id as usize % open_files.len()];
         if entry.get().0 != self.id {
-            let (old_id, old_fd) = entry.replace((self.id, self.layer.open(&self.path)?.into_raw_fd()));
-            if old_id != 0 {
-                // SAFETY: the table owned that descriptor, and no longer lists it.
-                let _ = unsafe { host::call(__NR_close, [old_fd as usize]) };
-            }
+            replace(entry, (self.id, self.layer.open(&self.path)?.into_raw_fd()));
         }
         Ok(entry.get().1)
     }
+}
+
+fn replace(entry: &Cell<(u64, i32)>, new: (u64, i32)) {
+    if let (1.., old_fd) = entry.replace(new) {
+        // SAFETY: the table owned that descriptor, and no longer lists it.
+        let _ = unsafe { host::call(__NR_close, [old_fd as usize]) };
+    }
+}
+
+/// Closes the base file that this process keeps open under this number, if there is one.
+pub(crate) fn free_number(fd: i32) {
+    private().open_files.iter().filter(|entry| entry.get().1 == fd).for_each(|entry| replace(entry, (0, 0)));
 }

@@ -3,7 +3,7 @@
 //! This runs on the home stack and without the baton, so it touches no static and no heap.
 
 use crate::{
-    HostError,
+    HostError, base,
     host::{self, Result, fixed_fd},
     layout, signals, timer,
 };
@@ -14,7 +14,7 @@ use linux_raw_sys::general::{
 };
 use lockstep_device::{
     Device, WarpPage,
-    layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, MEMORY_FD, WARP_PAGE_FD},
+    layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD},
 };
 use rustix::{
     fd::{AsRawFd, OwnedFd},
@@ -40,6 +40,7 @@ pub(crate) fn clone_process() -> Result<Side> {
 
 /// Forks this process into the member whose descriptors wait on the control socket.
 pub(crate) fn join_new_member() -> Result<Side> {
+    base::free_number(NEW_MEMORY_FD);
     let descriptors = receive_descriptors(RecvFlags::PEEK)?;
     let side = clone_process()?;
     if let Side::Child = side {

@@ -2,7 +2,7 @@
 
 use crate::confine::DESCRIPTOR_LIMIT;
 use libc::*;
-use lockstep_device::layout::{CONTROL_FD, FILES_FD, FORK_FDS, MEMORY_FD};
+use lockstep_device::layout::{CONTROL_FD, FILES_FD, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD};
 use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule, TargetArch,
@@ -20,7 +20,6 @@ const PLAIN: &[c_long] = &[
     SYS_mprotect,
     SYS_mremap,
     SYS_madvise,
-    SYS_msync,
     SYS_mincore,
     SYS_timer_settime,
     SYS_rt_sigaction,
@@ -28,12 +27,9 @@ const PLAIN: &[c_long] = &[
     SYS_rt_sigreturn,
     SYS_sigaltstack,
     SYS_exit_group,
-    SYS_newfstatat,
-    SYS_fstat,
     SYS_readlinkat,
     SYS_getdents64,
     SYS_pread64,
-    SYS_getrusage,
     SYS_sched_yield,
     SYS_restart_syscall,
 ];
@@ -56,7 +52,7 @@ fn is_own_descriptor(argument: u8) -> Test {
 
 /// Each row allows a call whose arguments pass all the row's tests.
 fn guarded() -> Vec<(c_long, Vec<Test>)> {
-    let mut rows = vec![
+    vec![
         // Anonymous shared memory would escape the memory cap, and leak between a guest and its copies.
         (SYS_mmap, vec![lacks(3, MAP_ANONYMOUS)]),
         (SYS_mmap, vec![lacks(3, MAP_SHARED | MAP_HUGETLB)]),
@@ -68,6 +64,8 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_prctl, vec![is(0, PR_SET_TSC)]),
         (SYS_clone, vec![is(0, CLONE_PARENT | SIGCHLD)]),
         (SYS_openat, vec![lacks(2, O_ACCMODE | O_CREAT | O_TRUNC | (O_TMPFILE & !O_DIRECTORY))]),
+        // The files that a guest can write carry the host's date in their time stamps.
+        (SYS_newfstatat, vec![lacks(3, AT_EMPTY_PATH)]),
         (SYS_close, vec![is_own_descriptor(0)]),
         (SYS_pwrite64, vec![is(0, MEMORY_FD)]),
         (SYS_fallocate, vec![is(0, MEMORY_FD)]),
@@ -76,9 +74,11 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_sendto, vec![is(0, CONTROL_FD)]),
         (SYS_write, vec![is(0, STDERR_FILENO)]),
         (SYS_execveat, vec![is(0, DESCRIPTOR_LIMIT)]),
-    ];
-    rows.extend(FORK_FDS.map(|fd| (SYS_dup3, vec![is_own_descriptor(0), is(1, fd)])));
-    rows
+        // A warp page arrives after a memory file, so it never has this number, and can never be written past its end.
+        (SYS_dup3, vec![is(0, NEW_MEMORY_FD), is(1, MEMORY_FD)]),
+        (SYS_dup3, vec![is_own_descriptor(0), is(1, WARP_PAGE_FD)]),
+        (SYS_dup3, vec![is_own_descriptor(0), is(1, CONTROL_FD)]),
+    ]
 }
 
 /// A program that allows the calls that `wanted` picks from the lists above.
