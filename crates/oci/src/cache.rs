@@ -24,7 +24,8 @@ pub fn unpacked(archive: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     let file = File::open(archive)?;
     // Hashing the contents would take longer than most episodes.
     let stat = file.metadata()?;
-    let identity = (stat.dev(), stat.ino(), stat.len(), stat.mtime(), stat.mtime_nsec());
+    // Reproducible builds give every archive the same time of modification, but nobody can set the time of change.
+    let identity = (stat.dev(), stat.ino(), stat.len(), stat.ctime(), stat.ctime_nsec());
     let entry = cache.join(format!("v1-{:.32x}", Sha256::digest(format!("{identity:?}"))));
     DirBuilder::new().recursive(true).mode(0o700).create(&entry)?;
     let lock = File::open(&entry)?;

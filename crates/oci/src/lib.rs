@@ -27,7 +27,7 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
         if member.command.is_empty() {
             member.command = [settings.entrypoint(), settings.cmd()].into_iter().flatten().flatten().cloned().collect();
         }
-        for (name, value) in settings.env().iter().flatten().filter_map(|entry| entry.split_once('=')) {
+        for (name, value) in settings.env().iter().flatten().rev().filter_map(|entry| entry.split_once('=')) {
             member.env.entry(name.to_owned()).or_insert_with(|| value.to_owned());
         }
         let working_dir = settings.working_dir().clone().filter(|folder| !folder.is_empty());

@@ -44,7 +44,7 @@ fn gzip(bytes: &[u8]) -> Vec<u8> {
 fn config(layers: &[Vec<u8>]) -> Vec<u8> {
     let digests: Vec<_> = layers.iter().map(|layer| format!("sha256:{}", hex(layer))).collect();
     let settings = json!({"Entrypoint": ["serve"], "Cmd": ["--fast"], "WorkingDir": "/srv", "Labels": null,
-        "Env": ["PATH=/bin", "A=image", "B=x=y"], "ExposedPorts": {"80/tcp": {}}, "Volumes": null});
+        "Env": ["PATH=/bin", "A=image", "B=replaced", "B=x=y"], "ExposedPorts": {"80/tcp": {}}, "Volumes": null});
     let rootfs = json!({"type": "layers", "diff_ids": digests});
     json!({"architecture": "amd64", "os": "linux", "config": settings, "rootfs": rootfs}).to_string().into()
 }
@@ -211,4 +211,18 @@ fn damaged_archives_are_refused() {
     }
     assert!(Host::with(&layers()[0]).refusal(&[]).contains("docker save"));
     assert!(Host::with(&[b'?'; 2000]).refusal(&[]).contains("not a tar archive"));
+}
+
+#[test]
+fn a_rebuilt_archive_of_the_same_size_and_date_is_unpacked_again() {
+    let build = |version| docker_save(&[tar_of(&[(Regular, "bin/serve", version)])]);
+    let host = Host::with(&build("one"));
+    for version in ["one", "two"] {
+        // Time stamps are only as fine as the host's tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        let mut file = fs::File::create(host.0.path().join("image.tar")).unwrap();
+        file.write_all(&build(version)).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_eq!(fs::read_to_string(host.prepare(&[]).unwrap().1.join("bin/serve")).unwrap(), version);
+    }
 }
