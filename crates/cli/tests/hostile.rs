@@ -83,3 +83,10 @@ fn a_member_that_spins_for_ever_times_out_at_the_stock_rate() {
     assert_eq!(report["warps"], 0);
     assert!(report["wall_seconds"].as_f64().unwrap() >= 1.0, "{report}");
 }
+
+#[test]
+fn calls_made_at_random_neither_break_nor_hang_the_kernel() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/random_calls.c", &[]).run(&program_episode("1h", &["0", "500"]), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "guest").lines().count(), 500);
+}
