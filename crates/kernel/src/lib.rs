@@ -10,29 +10,30 @@
 
 extern crate alloc;
 
-pub mod entropy;
-pub mod errno;
-pub mod file;
-pub mod fs;
-pub mod futex;
-pub mod io;
-pub mod ipc;
-pub mod machine;
-pub mod mm;
-pub mod net;
-pub mod process;
-pub mod sched;
-pub mod signal;
-pub mod syscall;
-pub mod system;
-pub mod time;
-pub mod trap;
-pub mod user;
+mod entropy;
+mod errno;
+mod file;
+mod fs;
+mod futex;
+mod io;
+mod ipc;
+mod machine;
+mod mm;
+mod net;
+mod process;
+mod sched;
+mod signal;
+mod syscall;
+mod system;
+mod time;
+mod trap;
+mod user;
 
 pub use machine::{panicked, run};
+pub use trap::quick_call;
 
 /// What nearly every module needs.
-pub mod prelude {
+mod prelude {
     pub use crate::{
         calls,
         errno::{Errno, Result},

@@ -11,7 +11,7 @@ use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
 /// A thread that makes calls, but none that reads the clock, has it read this often.
 const CALLS_PER_READING: u32 = 32;
 /// The time-stamp counter's rate. It counts `CLOCK_MONOTONIC`.
-pub const CYCLES_PER_NS: u64 = 1;
+const CYCLES_PER_NS: u64 = 1;
 
 static CALLS_SINCE_READING: Global<Cell<u32>> = Global::new(Cell::new(0));
 static QUICK_CALLS: Global<Cell<usize>> = Global::new(Cell::new(0));

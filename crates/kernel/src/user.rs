@@ -8,9 +8,10 @@ use smallvec::{SmallVec, smallvec};
 pub use lockstep_platform::user::{Sink, Source};
 
 const PATH_MAX: usize = 4096;
-const MAX_VECTORS: usize = 1024;
+/// The most buffers in a call, as on Linux.
+pub const MAX_VECTORS: usize = 1024;
 /// The most that one call moves, as on Linux.
-const MAX_TRANSFER: usize = 0x7fff_f000;
+pub const MAX_TRANSFER: usize = 0x7fff_f000;
 
 /// The address of a `T` in a program.
 #[repr(transparent)]
@@ -121,6 +122,12 @@ impl Addr {
 
     pub fn read_path(self) -> Result<Vec<u8>> {
         self.read_string(PATH_MAX)
+    }
+
+    /// Checks a structure of `len` bytes that grows with each version of Linux: what follows the `known` part must be zero.
+    pub fn require_no_extension(self, known: usize, len: usize) -> Result<()> {
+        let refused = len > PAGE || self.at(known).read_vec(len - known)?.iter().any(|&byte| byte != 0);
+        if refused { Err(Errno::E2BIG) } else { Ok(()) }
     }
 }
 

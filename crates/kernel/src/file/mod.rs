@@ -2,7 +2,7 @@
 
 mod table;
 
-pub use table::{Descriptor, FdTable};
+pub use table::FdTable;
 
 use crate::{
     fs::Anchor,
@@ -11,7 +11,7 @@ use crate::{
     sched::{Events, NEVER, WaitQueue},
 };
 use core::{any::Any, cell::OnceCell};
-use linux_raw_sys::general::{O_ACCMODE, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
+use linux_raw_sys::general::{O_ACCMODE, O_CLOEXEC, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
 
 /// What the `stat` family reports. Times are `CLOCK_REALTIME` in nanoseconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -134,4 +134,28 @@ impl OpenFile {
     pub fn write(&self, offset: Option<u64>, from: &mut Reader) -> Result {
         if self.is_writable() { self.file.write(self, offset, from) } else { Err(Errno::EBADF) }
     }
+}
+
+/// Refuses a negative offset or length.
+pub fn position(offset: i64) -> Result<u64> {
+    offset.try_into().map_err(|_| Errno::EINVAL)
+}
+
+/// Refuses a position on a stream.
+#[inline]
+pub fn no_offset(offset: Option<u64>) -> Result<()> {
+    offset.map_or(Ok(()), |_| Err(Errno::ESPIPE))
+}
+
+/// As on Linux, all `anon_inode` files share one inode, which has no type.
+pub fn anonymous_stat() -> Result<Stat> {
+    Ok(Stat::anonymous(1, 0o600))
+}
+
+/// Gives a new `anon_inode` file a descriptor. Any flag but `O_CLOEXEC` and `O_NONBLOCK` is refused.
+pub fn install_anonymous(thread: &Thread, file: Rc<dyn File>, flags: u32) -> Result<i32> {
+    if flags & !(O_CLOEXEC | O_NONBLOCK) != 0 {
+        return Err(Errno::EINVAL);
+    }
+    thread.files().install(OpenFile::new(file, O_RDWR | flags & O_NONBLOCK), flags & O_CLOEXEC != 0)
 }

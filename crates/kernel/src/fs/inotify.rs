@@ -7,8 +7,7 @@ use super::{
     walk::Last,
 };
 use crate::{
-    file::{File, OpenFile, Stat, new_inode_number},
-    io,
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous, new_inode_number, no_offset},
     prelude::*,
     sched::{Events, WaitQueue},
 };
@@ -95,7 +94,7 @@ impl Drop for Queue {
 
 impl File for Queue {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
-        io::no_offset(offset)?;
+        no_offset(offset)?;
         self.readers.retry(Events::IN, open.deadline_ns(), || {
             let (mut events, mut written) = (self.events.borrow_mut(), 0);
             while let Some(bytes) = events.front().map(Event::encode).filter(|bytes| bytes.len() <= to.remaining()) {
@@ -119,7 +118,7 @@ impl File for Queue {
     }
 
     fn stat(&self) -> Result<Stat> {
-        io::anonymous_stat()
+        anonymous_stat()
     }
 
     fn name(&self) -> Vec<u8> {
@@ -136,7 +135,7 @@ impl File for Queue {
 }
 
 fn create(thread: &Thread, flags: u32) -> Result<i32> {
-    io::install_anonymous(thread, Rc::new(Queue::default()), flags)
+    install_anonymous(thread, Rc::new(Queue::default()), flags)
 }
 
 fn queue_of(thread: &Thread, fd: i32) -> Result<Rc<Queue>> {

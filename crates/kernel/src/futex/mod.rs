@@ -9,8 +9,8 @@ pub(crate) use table::FutexState;
 use crate::{
     machine,
     prelude::*,
-    sched::{NEVER, clock},
-    time::Timespec,
+    sched::NEVER,
+    time::{Clock, Timespec, deadline_after},
 };
 use linux_raw_sys::general::*;
 use table::{ANY, Key};
@@ -25,9 +25,9 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
     let deadline_ns = || -> Result<u64> {
         let Some(timeout) = Ptr::<Timespec>::new(fourth).read_optional()? else { return Ok(NEVER) };
         Ok(match command {
-            FUTEX_WAIT => timeout.to_ns()?.saturating_add(clock::now()),
-            _ if is_realtime || command == FUTEX_LOCK_PI => timeout.to_ns()?.saturating_sub(clock::epoch_ns()),
-            _ => timeout.to_ns()?.saturating_add(clock::boot_ns()),
+            FUTEX_WAIT => deadline_after(timeout.to_ns()?),
+            _ if is_realtime || command == FUTEX_LOCK_PI => Clock::Real.deadline_ns(timeout.to_ns()?),
+            _ => Clock::Monotonic.deadline_ns(timeout.to_ns()?),
         })
     };
     // Linux wakes one waiter even when asked for none.

@@ -1,8 +1,7 @@
 //! `epoll`. A file that announces an event is put on a list, and is asked again when the list is read.
 
-use super::{anonymous_stat, install_anonymous};
 use crate::{
-    file::{File, OpenFile, Stat},
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous},
     prelude::*,
     sched::{Events, NEVER, Subscription, WaitQueue, Watcher},
     signal,
@@ -262,6 +261,6 @@ fn wait_masked(
     mask: Addr,
     size: usize,
 ) -> Result {
-    let timeout_ns = timeout.read_optional()?.map_or(Ok(NEVER), Timespec::to_ns)?;
+    let timeout_ns = timeout.read_timeout_ns()?;
     signal::with_mask(mask.cast(), size, || wait(thread, fd, to, most, timeout_ns))
 }

@@ -1,8 +1,7 @@
 //! Counters that are read and written like files.
 
-use super::{anonymous_stat, install_anonymous, no_offset};
 use crate::{
-    file::{File, OpenFile, Stat},
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous, no_offset},
     prelude::*,
     sched::{Events, WaitQueue},
 };

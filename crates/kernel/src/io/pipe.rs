@@ -1,8 +1,7 @@
 //! Pipes and FIFOs.
 
-use super::no_offset;
 use crate::{
-    file::{File, OpenFile, Stat, new_inode_number},
+    file::{File, OpenFile, Stat, new_inode_number, no_offset},
     machine,
     prelude::*,
     sched::{Events, NEVER, WaitQueue},

@@ -74,7 +74,7 @@ fn wait(files: &FdTable, watches: &mut [Watch], timeout_ns: &mut u64, counts: im
 
 /// Runs a wait whose timeout is a `timespec`, and writes back what is left of it.
 fn with_timespec(timeout: Ptr<Timespec>, wait: impl FnOnce(&mut u64) -> Result) -> Result {
-    let given_ns = timeout.read_optional()?.map_or(Ok(NEVER), Timespec::to_ns)?;
+    let given_ns = timeout.read_timeout_ns()?;
     let mut left_ns = given_ns;
     let outcome = wait(&mut left_ns);
     if left_ns != given_ns {

@@ -1,6 +1,10 @@
 //! The `read` and `write` families, and `lseek`.
 
-use crate::{file::OpenFile, prelude::*, user::IoVec};
+use crate::{
+    file::{OpenFile, position},
+    prelude::*,
+    user::IoVec,
+};
 use linux_raw_sys::general::{O_APPEND, O_DSYNC, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_SYNC, SEEK_HOLE};
 
 pub const CALLS: &[Call] = calls![
@@ -16,10 +20,6 @@ pub const CALLS: &[Call] = calls![
     __NR_pwritev2 => pwritev2,
     __NR_lseek => lseek,
 ];
-
-pub(super) fn position(offset: i64) -> Result<u64> {
-    offset.try_into().map_err(|_| Errno::EINVAL)
-}
 
 /// Linux refuses a length that cannot be a buffer's before it looks at the file.
 fn length(len: isize) -> Result {

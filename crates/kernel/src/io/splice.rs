@@ -1,11 +1,11 @@
 //! Copies from one file to another, through a buffer in the kernel.
 
-use super::{pipe, read_write::position};
+use super::pipe;
 use crate::{
-    file::OpenFile,
+    file::{OpenFile, no_offset, position},
     prelude::*,
     sched::{self, NEVER},
-    user::IoVec,
+    user::{IoVec, MAX_TRANSFER},
 };
 use linux_raw_sys::general::{O_APPEND, O_NONBLOCK, S_IFDIR, S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET, SPLICE_F_NONBLOCK};
 
@@ -18,8 +18,6 @@ pub const CALLS: &[Call] = calls![
 ];
 
 const BUFFER_BYTES: usize = 64 << 10;
-/// The most that one call moves, as on Linux.
-const MAX_BYTES: usize = 0x7fff_f000;
 const SPLICE_FLAGS: u32 = 0xf;
 
 /// One side of a copy.
@@ -45,13 +43,13 @@ impl Side {
     }
 
     fn pipe(&self) -> Result<Option<Rc<pipe::Pipe>>> {
-        pipe::of(&self.open).map(|pipe| super::no_offset(self.offset).map(|()| pipe)).transpose()
+        pipe::of(&self.open).map(|pipe| no_offset(self.offset).map(|()| pipe)).transpose()
     }
 }
 
 /// Copies from a file that has positions, so that what `to` does not take is not lost.
 fn copy(from: &Side, to: &Side, len: usize) -> Result {
-    let (start, len) = (from.position().map_err(|_| Errno::EINVAL)?, len.min(MAX_BYTES));
+    let (start, len) = (from.position().map_err(|_| Errno::EINVAL)?, len.min(MAX_TRANSFER));
     let mut buffer = vec![0; len.min(BUFFER_BYTES)];
     let mut done = 0;
     while done < len {

@@ -1,6 +1,10 @@
 //! The keys, ids and permissions that all System V objects have.
 
-use crate::{fs::Credentials, prelude::*, time::Clock};
+use crate::{
+    fs::Credentials,
+    prelude::*,
+    time::{Clock, SECOND_NS},
+};
 use linux_raw_sys::general::{CAP_IPC_OWNER, CAP_SYS_ADMIN};
 
 pub const IPC_PRIVATE: i32 = 0;
@@ -39,7 +43,7 @@ pub struct Registry<T> {
 
 /// The date, in the whole seconds that these objects report.
 pub fn date() -> u64 {
-    Clock::Real.now_ns() / 1_000_000_000
+    Clock::Real.now_ns() / SECOND_NS
 }
 
 impl<T> Object<T> {

@@ -4,7 +4,7 @@ use super::registry::*;
 use crate::{
     machine,
     prelude::*,
-    sched::{Events, NEVER, WaitQueue},
+    sched::{Events, WaitQueue},
     time::{self, Timespec},
 };
 
@@ -124,8 +124,7 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
         count @ ..=MAX_OPERATIONS => operations.read_vec(count)?,
         _ => return Err(Errno::E2BIG),
     };
-    let deadline_ns =
-        timeout.read_optional()?.map_or(Ok(NEVER), |timeout| timeout.to_ns().map(time::deadline_after))?;
+    let deadline_ns = time::deadline_after(timeout.read_timeout_ns()?);
     let object = SETS.get(id)?;
     let set = &object.body;
     if operations.iter().any(|operation| usize::from(operation.index) >= set.len()) {

@@ -2,7 +2,7 @@
 
 use super::{outbox, power};
 use crate::{
-    file::{File, OpenFile, Stat, new_inode_number},
+    file::{File, OpenFile, Stat, new_inode_number, no_offset},
     fs, net,
     prelude::*,
     process::{self, Launch},
@@ -154,7 +154,7 @@ struct End {
 
 impl File for End {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
-        offset.map_or(Ok(()), |_| Err(Errno::ESPIPE))?;
+        no_offset(offset)?;
         let channel = &self.channel;
         channel.changes.retry(Events::IN, open.deadline_ns(), || {
             if self.poll().is_empty() && to.remaining() > 0 {

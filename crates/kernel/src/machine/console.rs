@@ -2,7 +2,7 @@
 
 use super::outbox;
 use crate::{
-    file::{File, OpenFile, Stat, new_inode_number},
+    file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
     sched::{self, Events, WaitQueue, clock},
 };
@@ -22,9 +22,7 @@ pub(super) fn open(stream: Stream) -> Rc<OpenFile> {
 
 impl File for Console {
     fn write(&self, _: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
-        if offset.is_some() {
-            return Err(Errno::ESPIPE);
-        }
+        no_offset(offset)?;
         let wanted = from.remaining();
         while from.remaining() > 0 && super::power::is_on() {
             let bytes = from.read_vec(MAX_CHUNK_BYTES)?;

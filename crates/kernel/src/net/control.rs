@@ -47,8 +47,8 @@ impl Credentials {
     fn check_claim(self, thread: &Thread) -> Result<Self> {
         let own = thread.credentials();
         let allowed = (self.pid == thread.process.pid || own.can(CAP_SYS_ADMIN))
-            && ([own.uid.real, own.uid.effective, own.uid.saved].contains(&self.uid) || own.can(CAP_SETUID))
-            && ([own.gid.real, own.gid.effective, own.gid.saved].contains(&self.gid) || own.can(CAP_SETGID));
+            && (own.uid.includes(self.uid) || own.can(CAP_SETUID))
+            && (own.gid.includes(self.gid) || own.can(CAP_SETGID));
         if allowed { Ok(self) } else { Err(Errno::EPERM) }
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     prelude::*,
     sched::clock,
     time::{Timespec, deadline_after},
-    user::IoVec,
+    user::{IoVec, MAX_VECTORS},
 };
 use core::mem::offset_of;
 use linux_raw_sys::net::{MSG_CMSG_CLOEXEC, MSG_DONTWAIT, MSG_TRUNC};
@@ -26,8 +26,6 @@ pub const CALLS: &[Call] = calls![
 ];
 
 const MSG_WAITFORONE: u32 = 0x10000;
-/// The most buffers in a message, and messages in a call.
-const MAX_VECTORS: usize = 1024;
 
 /// Linux's `msghdr`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]

@@ -7,10 +7,11 @@ use super::{
     options::{Name, Settings},
 };
 use crate::{
-    file::{File, OpenFile, Stat, new_inode_number},
+    file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
-    sched::{self, Events, NEVER, WaitQueue, clock},
+    sched::{self, Events, NEVER, WaitQueue},
     signal,
+    time::deadline_after,
 };
 use core::any::Any;
 use linux_raw_sys::{
@@ -124,7 +125,7 @@ impl SocketFile {
         match if interest == Events::IN { settings.receive_timeout_ns } else { settings.send_timeout_ns } {
             _ if open.has_flag(O_NONBLOCK) || flags & MSG_DONTWAIT != 0 => 0,
             0 => NEVER,
-            timeout_ns => clock::now().saturating_add(timeout_ns),
+            timeout_ns => deadline_after(timeout_ns),
         }
     }
 
@@ -231,7 +232,8 @@ impl File for SocketFile {
     }
 
     fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
-        if offset.is_some() { Err(Errno::ESPIPE) } else { self.send(open, Outgoing::default(), from) }
+        no_offset(offset)?;
+        self.send(open, Outgoing::default(), from)
     }
 
     fn poll(&self) -> Events {

@@ -84,9 +84,7 @@ fn clone3(thread: &Thread, from: Addr, len: usize) -> Result<u32> {
     }
     let mut request = Request::new_zeroed();
     let known = len.min(size_of::<Request>());
-    if len > PAGE || from.at(known).read_vec(len - known)?.iter().any(|&byte| byte != 0) {
-        return Err(Errno::E2BIG);
-    }
+    from.require_no_extension(known, len)?;
     from.read_slice(&mut request.as_mut_bytes()[..known])?;
     if (request.stack == 0) != (request.stack_bytes == 0) {
         return Err(Errno::EINVAL);

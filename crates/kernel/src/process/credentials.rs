@@ -67,11 +67,6 @@ impl Credentials {
         }
     }
 
-    /// For access to files.
-    pub fn in_group(&self, gid: u32) -> bool {
-        self.gid.fs == gid || self.groups.binary_search(&gid).is_ok()
-    }
-
     /// Capabilities come and go with user zero.
     pub(super) fn set_uid(&mut self, new: Ids) {
         let old = core::mem::replace(&mut self.uid, new);

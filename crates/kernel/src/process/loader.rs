@@ -8,6 +8,7 @@ use crate::{
     mm::{AddressSpace, Mapping, Placement, STACK_TOP, page_ceil},
     prelude::*,
     signal::FRAME_BYTES,
+    time::SECOND_NS,
 };
 use core::ops::Range;
 use linux_raw_sys::{auxvec::*, general::*};
@@ -136,7 +137,7 @@ pub(super) fn load(
         (AT_MINSIGSTKSZ, FRAME_BYTES),
         (AT_HWCAP, BASELINE_FEATURES),
         (AT_PAGESZ, PAGE as u64),
-        (AT_CLKTCK, 1_000_000_000 / TICK_NS),
+        (AT_CLKTCK, SECOND_NS / TICK_NS),
         (AT_PHDR, elf.headers_address.wrapping_add(bias)),
         (AT_PHENT, lockstep_elf::HEADER_BYTES),
         (AT_PHNUM, elf.header_count),

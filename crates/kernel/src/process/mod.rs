@@ -26,7 +26,6 @@ pub use credentials::{Credentials, Ids};
 pub(crate) use exit::{kill, notify_parent};
 pub use groups::{in_group, is_orphaned};
 pub use launch::{Launch, kill_all, kill_session, launch, power_off};
-pub use limits::Limit;
 pub use loader::Program;
 pub use model::{INIT_PID, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
 pub use notices::kill_largest;

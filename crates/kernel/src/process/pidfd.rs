@@ -2,8 +2,8 @@
 
 use super::{Process, State, find};
 use crate::{
-    file::{File, OpenFile, Stat},
-    fs, io,
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous},
+    fs,
     prelude::*,
     sched::{Events, WaitQueue},
 };
@@ -29,7 +29,7 @@ impl File for PidFile {
     }
 
     fn stat(&self) -> Result<Stat> {
-        io::anonymous_stat()
+        anonymous_stat()
     }
 
     fn name(&self) -> Vec<u8> {
@@ -38,7 +38,7 @@ impl File for PidFile {
 }
 
 pub(super) fn install(thread: &Thread, process: Rc<Process>, flags: u32) -> Result<i32> {
-    io::install_anonymous(thread, Rc::new(PidFile { process }), flags | O_CLOEXEC)
+    install_anonymous(thread, Rc::new(PidFile { process }), flags | O_CLOEXEC)
 }
 
 pub(super) fn process_of_pidfd(open: &OpenFile) -> Result<Rc<Process>> {

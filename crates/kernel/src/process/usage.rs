@@ -1,7 +1,10 @@
 //! CPU time. It is the cluster time for which a thread ran, and all of it counts as user time.
 
 use super::{Process, current};
-use crate::{prelude::*, sched::clock, time::Timeval};
+use crate::{
+    prelude::*,
+    time::{Clock, Timeval},
+};
 use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![__NR_getrusage => getrusage, __NR_times => times];
@@ -91,5 +94,5 @@ fn getrusage(thread: &Thread, who: i32, to: Ptr<Usage>) -> Result<()> {
 
 fn times(thread: &Thread, to: Ptr<[u64; 4]>) -> Result<u64> {
     to.write_optional(&[thread.process.cpu_ns() / TICK_NS, 0, thread.process.children_cpu_ns() / TICK_NS, 0])?;
-    Ok((clock::now() - clock::boot_ns()) / TICK_NS)
+    Ok(Clock::Monotonic.now_ns() / TICK_NS)
 }

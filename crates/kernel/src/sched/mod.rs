@@ -7,8 +7,8 @@ mod wait;
 
 pub use lockstep_device::NEVER;
 pub use task::{
-    Account, SLICE_NS, TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, current, preempt_point,
-    spawn, try_current, yield_now,
+    SLICE_NS, TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, current, preempt_point, spawn,
+    try_current, yield_now,
 };
 pub(crate) use task::{accounts, has_runnable, is_computing, run_next};
 pub use timer::Timer;

@@ -43,11 +43,6 @@ impl Timer {
     pub fn cancel(&self) {
         self.set(NEVER);
     }
-
-    /// The deadline, while the timer is armed.
-    pub fn deadline_ns(&self) -> Option<u64> {
-        Some(self.deadline_ns.get()).filter(|&deadline_ns| ARMED.borrow().contains_key(&(deadline_ns, self.id)))
-    }
 }
 
 impl Drop for Timer {

@@ -7,8 +7,8 @@ use super::{
 use crate::{
     prelude::*,
     process::{self, INIT_PID, Process},
-    sched::{self, NEVER, Woken, clock},
-    time::Timespec,
+    sched::{self, NEVER, Woken},
+    time::{Timespec, deadline_after},
 };
 use linux_raw_sys::general::*;
 
@@ -101,7 +101,7 @@ fn sigtimedwait(
 ) -> Result<u32> {
     check_set_size(bytes)?;
     let wanted = set.read()? & !SignalSet::UNBLOCKABLE;
-    let deadline_ns = clock::now().saturating_add(timeout.read_optional()?.map_or(Ok(NEVER), Timespec::to_ns)?);
+    let deadline_ns = deadline_after(timeout.read_timeout_ns()?);
     let mut woken = Woken::Notified;
     thread.signals.awaited.set(wanted);
     let outcome = loop {

@@ -2,8 +2,7 @@
 
 use super::{Info, SignalSet, calls::check_set_size, send};
 use crate::{
-    file::{File, OpenFile, Stat},
-    io,
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous},
     prelude::*,
     process,
     sched::{Events, WaitQueue},
@@ -83,7 +82,7 @@ impl File for SignalFile {
     }
 
     fn stat(&self) -> Result<Stat> {
-        io::anonymous_stat()
+        anonymous_stat()
     }
 
     fn name(&self) -> Vec<u8> {
@@ -99,5 +98,5 @@ fn signalfd(thread: &Thread, fd: i32, mask: Ptr<SignalSet>, set_bytes: usize, fl
         ARRIVALS.notify(Events::IN);
         return Ok(fd);
     }
-    io::install_anonymous(thread, Rc::new(SignalFile { mask: mask.into() }), flags)
+    install_anonymous(thread, Rc::new(SignalFile { mask: mask.into() }), flags)
 }

@@ -5,8 +5,8 @@ use crate::prelude::*;
 use linux_raw_sys::general::{SA_NOCLDSTOP, SA_NOCLDWAIT, SIGCHLD};
 use lockstep_platform::Fault;
 
-pub(super) const DEFAULT: u64 = 0;
-pub(super) const IGNORE: u64 = 1;
+const DEFAULT: u64 = 0;
+const IGNORE: u64 = 1;
 
 /// The kernel's `sigaction`.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]

@@ -5,7 +5,7 @@ use crate::{
     prelude::*,
     process::{self, CpuClock, Process},
     sched::{NEVER, Timer, clock},
-    time::{Clock, Itimerspec, Timespec, Timeval},
+    time::{Clock, Itimerspec, SECOND_NS, Timespec, Timeval},
 };
 use linux_raw_sys::general::*;
 
@@ -20,7 +20,6 @@ pub const CALLS: &[Call] = calls![
     __NR_timer_delete => timer_delete,
 ];
 
-const SECOND_NS: u64 = 1_000_000_000;
 const MAX_OVERRUNS: u64 = i32::MAX as u64;
 /// A faster timer counts its expiries as overruns, and so cannot keep its program from running.
 const LEAST_PERIOD_NS: u64 = 20_000;

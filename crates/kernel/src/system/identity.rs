@@ -1,6 +1,11 @@
 //! The machine's names, size and randomness.
 
-use crate::{entropy, fs, machine, prelude::*, process, sched::clock};
+use crate::{
+    entropy, fs, machine,
+    prelude::*,
+    process,
+    time::{Clock, SECOND_NS},
+};
 use linux_raw_sys::general::{CAP_SYS_ADMIN, GRND_INSECURE, GRND_NONBLOCK, GRND_RANDOM};
 
 pub const CALLS: &[Call] = calls![
@@ -13,7 +18,7 @@ pub const CALLS: &[Call] = calls![
 
 /// The Linux whose calls a guest offers.
 pub const RELEASE: &str = "6.1.0-lockstep";
-pub const VERSION: &str = "#1 SMP";
+const VERSION: &str = "#1 SMP";
 const MAX_NAME_BYTES: usize = 64;
 
 /// Holds what a program has set since boot.
@@ -26,7 +31,7 @@ pub fn host_name() -> Vec<u8> {
     HOST_NAME.borrow().clone().unwrap_or_else(|| boot.members[usize::from(boot.index)].clone().into_bytes())
 }
 
-pub fn domain_name() -> Vec<u8> {
+fn domain_name() -> Vec<u8> {
     DOMAIN_NAME.borrow().clone().unwrap_or_else(|| b"(none)".to_vec())
 }
 
@@ -67,7 +72,7 @@ struct Summary {
 
 fn sysinfo(_: &Thread, to: Ptr<Summary>) -> Result<()> {
     to.write(&Summary {
-        uptime_seconds: (clock::now() - clock::boot_ns()).div_ceil(1_000_000_000),
+        uptime_seconds: Clock::Monotonic.now_ns().div_ceil(SECOND_NS),
         total_memory: machine::boot().memory_bytes,
         free_memory: fs::free_memory_bytes(),
         threads: process::thread_count() as u64,

@@ -5,7 +5,7 @@ mod options;
 mod scheduling;
 
 pub(crate) use identity::power_off;
-pub use identity::{RELEASE, VERSION, domain_name, host_name};
+pub use identity::{RELEASE, host_name};
 pub use options::Options;
 pub use scheduling::Scheduling;
 

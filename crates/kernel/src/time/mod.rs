@@ -8,7 +8,7 @@ mod units;
 pub use clocks::Clock;
 pub(crate) use clocks::read_clock;
 pub use sleep::deadline_after;
-pub use units::{Itimerspec, Timespec, Timeval};
+pub use units::{Itimerspec, SECOND_NS, Timespec, Timeval};
 
 use crate::prelude::*;
 

@@ -2,8 +2,7 @@
 
 use super::{Clock, Itimerspec, Timespec, deadline_after};
 use crate::{
-    file::{File, OpenFile, Stat},
-    io::{anonymous_stat, install_anonymous, no_offset},
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous, no_offset},
     prelude::*,
     sched::{Events, NEVER, Timer, WaitQueue, clock},
 };

@@ -1,8 +1,8 @@
 //! Linux's structures for lengths of time. The kernel itself counts nanoseconds.
 
-use crate::prelude::*;
+use crate::{prelude::*, sched::NEVER};
 
-const SECOND_NS: u64 = 1_000_000_000;
+pub const SECOND_NS: u64 = 1_000_000_000;
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -31,13 +31,21 @@ impl Timespec {
         Self { seconds: (ns / SECOND_NS) as i64, nanoseconds: (ns % SECOND_NS) as i64 }
     }
 
-    /// A time too long to count becomes [`NEVER`](crate::sched::NEVER).
+    /// A time too long to count becomes [`NEVER`].
     #[inline]
     pub fn to_ns(self) -> Result<u64> {
         match (u64::try_from(self.seconds), u64::try_from(self.nanoseconds)) {
             (Ok(seconds), Ok(ns @ ..SECOND_NS)) => Ok(seconds.saturating_mul(SECOND_NS).saturating_add(ns)),
             _ => Err(Errno::EINVAL),
         }
+    }
+}
+
+impl Ptr<Timespec> {
+    /// Reads a timeout, where a null one is [`NEVER`].
+    #[inline]
+    pub fn read_timeout_ns(self) -> Result<u64> {
+        self.read_optional()?.map_or(Ok(NEVER), Timespec::to_ns)
     }
 }
 

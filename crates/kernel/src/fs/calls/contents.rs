@@ -1,7 +1,7 @@
 //! Sizing, sealing and flushing files.
 
 use crate::{
-    file::OpenFile,
+    file::{OpenFile, position},
     fs::{
         access::{Credentials, WRITE},
         anchor::inode_of,
@@ -31,10 +31,6 @@ const SEALS: u32 = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_
 /// `SYNC_FILE_RANGE_WAIT_BEFORE`, `SYNC_FILE_RANGE_WRITE` and `SYNC_FILE_RANGE_WAIT_AFTER`.
 const SYNC_RANGE_FLAGS: u32 = 7;
 
-fn unsigned(value: i64) -> Result<u64> {
-    value.try_into().map_err(|_| Errno::EINVAL)
-}
-
 fn resize(inode: &Rc<Inode>, size: u64) -> Result<()> {
     let file = inode.regular().ok_or(Errno::EINVAL)?;
     if size > file.size() {
@@ -46,7 +42,7 @@ fn resize(inode: &Rc<Inode>, size: u64) -> Result<()> {
 }
 
 fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
-    let (size, inode) = (unsigned(size)?, at::lookup(AT_FDCWD, path, 0, 0)?);
+    let (size, inode) = (position(size)?, at::lookup(AT_FDCWD, path, 0, 0)?);
     if inode.is_directory() {
         return Err(Errno::EISDIR);
     }
@@ -55,13 +51,13 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
 }
 
 fn ftruncate(thread: &Thread, fd: i32, size: i64) -> Result<()> {
-    let (size, open) = (unsigned(size)?, thread.files().get(fd)?);
+    let (size, open) = (position(size)?, thread.files().get(fd)?);
     if open.is_writable() { resize(&inode_of(&open), size) } else { Err(Errno::EINVAL) }
 }
 
 fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Result<()> {
     let open = thread.files().get(fd)?;
-    let range = Some(unsigned(offset)?..unsigned(offset)? + unsigned(len)?).filter(|range| !range.is_empty());
+    let range = Some(position(offset)?..position(offset)? + position(len)?).filter(|range| !range.is_empty());
     let (range, keep_size) = (range.ok_or(Errno::EINVAL)?, mode & FALLOC_FL_KEEP_SIZE != 0);
     let (zeroes, allocates) = match mode & !FALLOC_FL_KEEP_SIZE {
         0 => (false, true),

@@ -55,10 +55,10 @@ fn openat(thread: &Thread, fd: i32, path: Addr, flags: u32, mode: u32) -> Result
 }
 
 fn openat2(thread: &Thread, fd: i32, path: Addr, how: Ptr<[u64; 3]>, len: usize) -> Result<i32> {
-    let extra = len.checked_sub(size_of::<open_how>()).ok_or(Errno::EINVAL)?;
-    if len > PAGE || how.at(1).cast::<u8>().read_vec(extra)?.iter().any(|&byte| byte != 0) {
-        return Err(Errno::E2BIG);
+    if len < size_of::<open_how>() {
+        return Err(Errno::EINVAL);
     }
+    how.cast::<u8>().require_no_extension(size_of::<open_how>(), len)?;
     let [flags, mode, resolve] = how.read()?;
     let within =
         |value: u64, allowed: u32| u32::try_from(value).ok().filter(|value| value & !allowed == 0).ok_or(Errno::EINVAL);

@@ -66,7 +66,7 @@ pub fn write(device: u64, from: &mut Reader) -> Result {
 pub fn open_terminal(device: u64, flags: u32) -> Result<Rc<dyn File>> {
     match device {
         TTY => pty::open_controlling(),
-        PTMX => pty::open_master(flags),
+        PTMX => pty::open_master(),
         FIRST_TERMINAL..=LAST_TERMINAL => pty::open_slave((device - FIRST_TERMINAL) as u32, flags),
         _ => Err(Errno::ENXIO),
     }

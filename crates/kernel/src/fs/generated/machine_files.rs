@@ -15,7 +15,7 @@ use crate::{
     prelude::*,
     process::{self, TICK_NS},
     sched::clock,
-    time::Clock,
+    time::{Clock, SECOND_NS},
 };
 
 /// Each volume's source, path and type.
@@ -171,7 +171,7 @@ fn uptime() -> String {
 fn statistics() -> String {
     let (up, idle) = ticks();
     let (cpu, booted) =
-        (format!("{} 0 0 {idle} 0 0 0 0 0 0", up - idle), (clock::epoch_ns() + clock::boot_ns()) / 1_000_000_000);
+        (format!("{} 0 0 {idle} 0 0 0 0 0 0", up - idle), (clock::epoch_ns() + clock::boot_ns()) / SECOND_NS);
     format!("cpu  {cpu}\ncpu0 {cpu}\nintr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n")
 }
 

@@ -130,11 +130,6 @@ impl Inode {
         }
     }
 
-    /// As [`find`](Self::find), for a name that must be there.
-    pub fn child(self: &Rc<Self>, name: &[u8]) -> Result<Rc<Self>> {
-        self.find(name)?.ok_or(Errno::ENOENT)
-    }
-
     fn generate(self: &Rc<Self>, generator: &dyn Generator, name: &[u8]) -> Option<Rc<Self>> {
         let (mode, body) = generator.make(name)?;
         let (uid, gid) = generator.owner(name);

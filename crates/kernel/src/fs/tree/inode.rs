@@ -6,7 +6,7 @@ use crate::{
     file::{OpenFile, Stat, new_inode_number},
     io::pipe::Fifo,
     prelude::*,
-    sched::clock,
+    time::Clock,
 };
 use core::cell::OnceCell;
 use linux_raw_sys::general::{S_IFMT, S_ISGID, S_ISUID, S_IXGRP};
@@ -30,7 +30,7 @@ pub enum Volume {
 
 /// The guest's `CLOCK_REALTIME`.
 pub fn now_ns() -> i128 {
-    (clock::epoch_ns() + clock::now()).into()
+    Clock::Real.now_ns().into()
 }
 
 #[derive(Clone, Copy, Debug)]

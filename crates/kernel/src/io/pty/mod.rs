@@ -3,9 +3,8 @@
 mod control;
 mod discipline;
 
-use super::no_offset;
 use crate::{
-    file::{File, OpenFile, Stat},
+    file::{File, OpenFile, Stat, no_offset},
     prelude::*,
     process,
     sched::{Events, NEVER, WaitQueue},
@@ -245,7 +244,7 @@ fn of_session(session: u32) -> Option<Rc<Terminal>> {
 }
 
 /// Opens `/dev/ptmx`, which makes a terminal.
-pub fn open_master(_flags: u32) -> Result<Rc<dyn File>> {
+pub fn open_master() -> Result<Rc<dyn File>> {
     let mut terminals = TERMINALS.borrow_mut();
     let number = (0..MAX_TERMINALS).find(|number| !terminals.contains_key(number)).ok_or(Errno::ENOSPC)?;
     let terminal = Rc::new(Terminal { number, ..Terminal::default() });

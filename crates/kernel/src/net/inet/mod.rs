@@ -12,6 +12,7 @@ use super::{
 use crate::{
     prelude::*,
     sched::{self, Events, clock},
+    time::deadline_after,
 };
 use core::net::SocketAddr;
 use linux_raw_sys::net::*;
@@ -117,7 +118,7 @@ impl Inet {
         }
         // The socket is closed whatever the outcome.
         let _ = self.shutdown(true, true).and_then(|()| {
-            self.common.queue.retry(Events::OUT, clock::now().saturating_add(linger_ns), || {
+            self.common.queue.retry(Events::OUT, deadline_after(linger_ns), || {
                 if self.stack().has_undelivered(self.id) { Err(Errno::EAGAIN) } else { Ok(()) }
             })
         });

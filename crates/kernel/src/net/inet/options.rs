@@ -8,13 +8,14 @@ use crate::{
     },
     prelude::*,
     sched::clock,
+    time::SECOND_NS,
 };
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use linux_raw_sys::net::*;
 use lockstep_netstack::{MTU, Options, State};
 
-const MILLISECOND: u64 = 1_000_000;
-const SECOND: u64 = 1000 * MILLISECOND;
+const MILLISECOND_NS: u64 = 1_000_000;
+
 const ICMP_FILTER: u32 = 1;
 /// The size of `tcp_info`.
 const INFO_BYTES: usize = 232;
@@ -46,9 +47,9 @@ fn slot(options: &mut Options, name: Name) -> Option<Slot<'_>> {
         (SOL_TCP, TCP_NODELAY) => Slot::Flag(&mut options.no_delay),
         (SOL_TCP, TCP_KEEPCNT) => Slot::Count(&mut options.keep_count, 127),
         (SOL_TCP, TCP_SYNCNT) => Slot::Count(&mut options.syn_retries, 127),
-        (SOL_TCP, TCP_KEEPIDLE) => Slot::Time(&mut options.keep_idle_ns, SECOND, 1, 32_767),
-        (SOL_TCP, TCP_KEEPINTVL) => Slot::Time(&mut options.keep_interval_ns, SECOND, 1, 32_767),
-        (SOL_TCP, TCP_USER_TIMEOUT) => Slot::Time(&mut options.user_timeout_ns, MILLISECOND, 0, i32::MAX),
+        (SOL_TCP, TCP_KEEPIDLE) => Slot::Time(&mut options.keep_idle_ns, SECOND_NS, 1, 32_767),
+        (SOL_TCP, TCP_KEEPINTVL) => Slot::Time(&mut options.keep_interval_ns, SECOND_NS, 1, 32_767),
+        (SOL_TCP, TCP_USER_TIMEOUT) => Slot::Time(&mut options.user_timeout_ns, MILLISECOND_NS, 0, i32::MAX),
         _ => return None,
     })
 }
@@ -58,7 +59,7 @@ impl Inet {
         let mut options = *self.stack().options(self.id);
         let value = match name {
             (SOL_SOCKET, SO_LINGER) => {
-                let linger = options.linger_ns.map_or([0, 0], |ns| [1, (ns / SECOND) as u32]);
+                let linger = options.linger_ns.map_or([0, 0], |ns| [1, (ns / SECOND_NS) as u32]);
                 return Some(linger.as_bytes().to_vec());
             }
             (SOL_TCP, TCP_INFO) => return Some(self.tcp_info()),
@@ -99,7 +100,7 @@ impl Inet {
             (SOL_TCP, TCP_MAXSEG) => options.max_segment_bytes = within(88, 32_767).or_else(|_| within(0, 0))? as usize,
             (SOL_SOCKET, SO_LINGER) => {
                 let [on, seconds]: [u32; 2] = field(value, 0)?;
-                options.linger_ns = (on != 0).then_some(u64::from(seconds) * SECOND);
+                options.linger_ns = (on != 0).then_some(u64::from(seconds) * SECOND_NS);
             }
             _ => match slot(&mut options, name) {
                 None => return Ok(false),

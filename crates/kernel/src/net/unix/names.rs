@@ -37,11 +37,7 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
             }
         },
         [0, ..] => Key::Abstract(socket.kind(), name.clone()),
-        [path @ .., _] => {
-            let inode =
-                fs::bind_socket(path).map_err(|error| if error == Errno::EEXIST { Errno::EADDRINUSE } else { error });
-            Key::Inode(inode?.number)
-        }
+        [path @ .., _] => Key::Inode(fs::bind_socket(path)?.number),
     };
     if BOUND.borrow().contains_key(&key) {
         return Err(Errno::EADDRINUSE);
