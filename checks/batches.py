@@ -1,9 +1,11 @@
 """The load on the queue: submits a batch, reads its verdicts again and again, and fetches what its guests printed."""
 
+import hashlib
 import json
 import subprocess
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 from client import PATIENCE_SECONDS, Client, Failed, persist
@@ -34,6 +36,7 @@ def fetch_evidence(client: Client, cluster: str) -> Evidence:
 
 
 def run_batch(client: Client, name: str, episodes: list[Episode], repeat: int, calm: bool) -> Iterator[Entry]:
+    """Gives the batch last. It stays on the farm, through more faults, until `close_batch`."""
     files = [str(episode.path) for episode in episodes]
 
     def submit() -> None:
@@ -44,7 +47,7 @@ def run_batch(client: Client, name: str, episodes: list[Episode], repeat: int, c
 
     persist(submit)
     expected = {name: outcome for episode in episodes for name, outcome in episode.outcomes.items()}
-    batch = Batch(kind="batch", id=name, repeat=repeat, expected=expected, readings=[], stuck=None)
+    batch = Batch(kind="batch", id=name, repeat=repeat, expected=expected, readings=[], outputs=[], stuck=None)
     try:
         deadline = time.monotonic() + PATIENCE_SECONDS
         while (progress := persist(lambda: client.call("GET", f"/batches/{name}")))["state"] == "running":
@@ -56,15 +59,30 @@ def run_batch(client: Client, name: str, episodes: list[Episode], repeat: int, c
             if time.monotonic() > deadline:
                 raise Failed(f"it makes no progress: {progress}")
             time.sleep(0.4)
-        persist(read_verdicts)
+        read_again(client, batch)
         persist(submit)
         for verdict in batch["readings"][-1]:
             yield from _traced(client, episodes[verdict["episode"]], verdict, calm)
-        persist(read_verdicts)
     except Failed as error:
         batch["stuck"] = str(error)
     yield batch
-    client.delete(f"/batches/{name}")
+
+
+def read_again(client: Client, batch: Batch) -> None:
+    """What was once given out must be there whenever it is asked for again."""
+    batch["readings"].append(persist(lambda: client.lines(f"/batches/{batch['id']}/verdicts")))
+    for verdict in batch["readings"][-1][-1:]:
+        lines = persist(partial(fetch_lines, client, verdict["cluster"]))
+        batch["outputs"].append(hashlib.sha256(json.dumps(lines).encode()).hexdigest())
+
+
+def close_batch(client: Client, batch: Batch) -> Batch:
+    try:
+        read_again(client, batch)
+    except Failed as error:
+        batch["stuck"] = str(error)
+    client.delete(f"/batches/{batch['id']}")
+    return batch
 
 
 def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iterator[Cluster]:

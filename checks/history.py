@@ -69,7 +69,9 @@ class Batch(TypedDict):
     expected: dict[str, str | None]
     """The outcome of each episode by name, or None where only the run with `warp = "off"` can say."""
     readings: list[list[Json]]
-    """Its verdicts as read time after time, through any controller. The last reading follows a repeated submission."""
+    """Its verdicts as read time after time, through any controller. The last is at the end of the round."""
+    outputs: list[str]
+    """Digests of the output of its last verdict, when that was new and at the end of the round."""
     stuck: str | None
 
 

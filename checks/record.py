@@ -14,13 +14,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 import resources
-from batches import run_batch, run_reference
+from batches import close_batch, run_batch, run_reference
 from check import Checker
 from client import Client, Failed, persist
 from episodes import Episode, Episodes
 from farm import Farm, enter_namespaces
 from faults import Faults
-from history import Crash, Entry, Writer
+from history import Batch, Crash, Entry, Writer
 from sessions import Session
 
 
@@ -53,6 +53,7 @@ class Recorder:
         self.checker = Checker()
         self.prefix = f"check-{secrets.token_hex(3)}"
         self.numbers = itertools.count()
+        self.open_batches: list[Batch] = []
         self.extras = [self.load(path) for path in options.episode]
 
     def load(self, path: Path) -> Episode:
@@ -97,7 +98,10 @@ class Recorder:
         if self.extras and source.draw.random() < 0.15:
             episodes.append(source.draw.choice(self.extras))
         for entry in run_batch(self.client, name, episodes, 1 if calm else source.draw.randint(1, 2), calm):
-            self.emit(entry)
+            if entry["kind"] == "batch":
+                self.open_batches.append(entry)
+            else:
+                self.emit(entry)
         shutil.rmtree(source.folder)
 
     def session(self, calm: bool) -> None:
@@ -119,10 +123,15 @@ class Recorder:
             threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
         for thread in threads:
             thread.join()
+        while self.open_batches:
+            self.emit(close_batch(self.client, self.open_batches.pop()))
         # A request that was held up by a fault may have made a cluster after its session ended.
         for cluster in persist(lambda: self.client.call("GET", "/clusters")):
             if cluster["name"].startswith(self.prefix):
                 self.client.delete(f"/clusters/{cluster['id']}")
+
+    def measure(self, farm: Farm) -> None:
+        self.emit(resources.settle(farm, self.client, next(iter(self.checker.resources), None)))
 
     def wait_for_agents(self) -> None:
         def attempt() -> None:
@@ -145,7 +154,7 @@ class Recorder:
             if farm and faults:
                 for node in farm.nodes:
                     faults.revive(node)
-                self.thread(lambda: self.emit(resources.measure(farm, self.client))).join()
+                self.thread(lambda: self.measure(farm)).join()
             print(time.strftime("%T"), f"round {number} of {self.options.rounds} is over", flush=True)
         for thread in references:
             thread.join()

@@ -10,9 +10,10 @@ from pathlib import Path
 
 from client import Client, persist
 from farm import Farm, processes
+from farm_rules import no_leak
 from history import Crash, Resources
 
-SETTLE_SECONDS = 60
+SETTLE_SECONDS = 120
 
 
 def disk_bytes(folder: Path) -> int:
@@ -47,10 +48,18 @@ def strays(farm: Farm, client: Client) -> list[str]:
     return found
 
 
-def measure(farm: Farm, client: Client) -> Resources:
+def settle(farm: Farm, client: Client, first: Resources | None) -> Resources:
+    """A leak is what stays. Clean-up takes a moment, and pools of threads and connections shrink only when idle."""
     deadline = time.monotonic() + SETTLE_SECONDS
-    while (found := strays(farm, client)) and time.monotonic() < deadline:
-        time.sleep(0.3)
+    while True:
+        now = measure(farm, client)
+        if not any(no_leak(now, first or now)) or time.monotonic() > deadline:
+            return now
+        time.sleep(0.5)
+
+
+def measure(farm: Farm, client: Client) -> Resources:
+    found = strays(farm, client)
     amounts: dict[str, dict[str, int]] = {"descriptors": {}, "threads": {}, "mounts": {}, "memory": {}, "disk": {}}
     for node in farm.controllers + farm.agents:
         amounts["disk"][node.name] = disk_bytes(node.data)
