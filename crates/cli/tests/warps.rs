@@ -167,3 +167,35 @@ fn an_agent_killed_at_any_step_of_a_warp_fails_the_cluster_and_the_logs_agree() 
         }
     });
 }
+
+#[test]
+fn no_output_or_status_leaves_before_the_warps_behind_it_are_flushed() {
+    let farm = Farm::up(2);
+    // Paced so that no page of warps fills. Only a flush then moves a warp from the page to a segment.
+    let slow_disk = "[[fault]]\nat = '0s'\ndisk = { member = 'm1', flush = '20ms' }";
+    let id = farm.start(&(episode("ring.py", 2, "2 100000 flush") + slow_disk), &["--spread", "2", "--until", "4s"]);
+    let host = farm.status(&id)["members"]["m0"]["host"].as_str().unwrap().to_owned();
+    let segment = farm.path(&format!("farm/{host}/work/clusters/{id}/{WARPS_FOLDER}/segment-00000000"));
+    let after_power_loss = || {
+        farm.write("survivor/segment-00000000", fs::read(&segment).unwrap());
+        warp_log::read(&farm.path("survivor")).unwrap()
+    };
+    farm.lockstep(&["resume", &id]).ok();
+    for _ in 0..10 {
+        std::thread::sleep(Duration::from_millis(50));
+        let seen_ns = *numbers(&farm.lockstep(&["logs", &id, "m0"]).ok()).last().unwrap();
+        let log = after_power_loss();
+        assert!(log.end.now_ns + SECOND_NS / 2 > seen_ns && log.ending == Ending::Lost, "{seen_ns}: {log:?}");
+        std::thread::sleep(Duration::from_millis(50));
+        let offset_ns = number(&farm.status(&id)["members"]["m0"], "offset_ns");
+        assert!(after_power_loss().end.offset_ns >= offset_ns);
+    }
+}
+
+#[test]
+fn an_episode_passes_with_a_flush_before_every_resume() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_FLUSH_BEFORE_RESUME", "1");
+    scratch.run(&episode("race.py", 8, "10"), &["--hosts", "4", "--spread", "4"]).exits(0);
+    assert!(number(&scratch.report("episode"), "warps") >= 80);
+}
