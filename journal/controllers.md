@@ -36,7 +36,7 @@ the process, and a restarted controller waits out the lease like any other.
 ## etcd through its JSON gateway
 
 `etcd-client` runs `protoc` in its build script, which would make `cargo install` fail on a machine that has only Rust.
-The two calls that we need are 130 lines over the HTTP client that S3 already brings in.
+The three calls that we need are about 140 lines over the HTTP client that S3 already brings in.
 
 ## TLS from the token
 

@@ -11,11 +11,15 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Cluster, ClusterId, Error, ErrorKind, Record, Result, link::Upload};
 use object_store::{
-    GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, buffered::BufWriter,
-    local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    ClientConfigKey, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    buffered::BufWriter,
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio_util::io::ReaderStream;
 
 #[derive(Clone)]
@@ -29,6 +33,10 @@ fn failed(error: object_store::Error) -> Error {
 
 fn file(digest: &str) -> Path {
     Path::from_iter(["v1", "files", digest])
+}
+
+fn date_s(object: &ObjectMeta) -> u64 {
+    object.last_modified.timestamp().try_into().unwrap_or(0)
 }
 
 fn results(cluster: ClusterId) -> Path {
@@ -52,7 +60,13 @@ impl Objects {
         let _ = lockstep_api::tls::provider().install_default();
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
-        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
+        // By default a whole request has 30 s, which a large download or a slow reader cannot keep to.
+        let timeouts = [(ClientConfigKey::Timeout, "1day"), (ClientConfigKey::ReadTimeout, "30s")];
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        let store = timeouts
+            .into_iter()
+            .fold(builder, |builder, (key, time)| builder.with_config(AmazonS3ConfigKey::Client(key), time))
+            .build();
         Ok(Self(Arc::new(PrefixStore::new(store.map_err(|error| ErrorKind::BadInput.because(error))?, prefix))))
     }
 
@@ -108,8 +122,10 @@ impl Objects {
 
 /// Files, by content.
 impl Objects {
-    pub(crate) async fn has_file(&self, digest: &str) -> Result<bool> {
-        Ok(found(self.0.head(&file(digest)).await.map_err(failed))?.is_some())
+    /// The date at which a file was stored, if it is there.
+    pub(crate) async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
+        let file = found(self.0.head(&file(digest)).await.map_err(failed))?;
+        Ok(file.as_ref().map(date_s))
     }
 
     pub(crate) async fn file(&self, digest: &str) -> Result<ByteStream> {
@@ -132,15 +148,14 @@ impl Objects {
         self.read_json(&file(digest)).await
     }
 
-    /// Deletes the files that were stored before a date, apart from those that `in_use` then names.
-    pub(crate) async fn delete_files(&self, before_s: u64, in_use: impl FnOnce() -> HashSet<String>) -> Result<()> {
-        let mut files = self.list(&Path::from("v1/files")).await?;
-        let in_use = in_use();
-        files.retain(|file| {
-            let unused = file.location.filename().is_some_and(|digest| !in_use.contains(digest));
-            unused && file.last_modified.timestamp() < before_s as i64
-        });
-        self.delete(files).await
+    /// The digests of the files that were stored before a date.
+    pub(crate) async fn files_before(&self, before_s: u64) -> Result<Vec<String>> {
+        let old = self.list(&Path::from("v1/files")).await?.into_iter().filter(|file| date_s(file) < before_s);
+        Ok(old.filter_map(|file| file.location.filename().map(str::to_owned)).collect())
+    }
+
+    pub(crate) async fn delete_file(&self, digest: &str) -> Result<()> {
+        found(self.0.delete(&file(digest)).await.map_err(failed)).map(drop)
     }
 }
 

@@ -150,6 +150,7 @@ impl Leader {
         if let Some(episode) = submission.episodes.iter().find(|episode| !episode.has_verdict()) {
             return refuse(format!("{} has no verdict member, so it could only time out", episode.name));
         }
+        let _accepting = self.accepting.read().await;
         self.check_episodes(&mut submission.episodes).await?;
         let record = BatchRecord {
             submission: self.objects().put_value(&submission).await?,

@@ -113,7 +113,7 @@ impl Leader {
         }
         let check = |digest: String| async move {
             let missing = ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded"));
-            self.objects().has_file(&digest).await?.then_some(()).ok_or(missing)
+            self.objects().file_date_s(&digest).await?.map(drop).ok_or(missing)
         };
         stream::iter(digests).map(check).buffer_unordered(16).try_collect().await
     }
@@ -121,6 +121,7 @@ impl Leader {
     /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
     pub async fn start(self: &Arc<Self>, request: StartRequest) -> Result<api::Cluster> {
         let StartRequest { mut episode, until_ns } = request;
+        let accepting = self.accepting.read().await;
         self.check_episodes(std::slice::from_mut(&mut episode)).await?;
         let (id, origin) = (ClusterId::random(), Origin::Caller { episode: self.objects().put_value(&episode).await? });
         {
@@ -133,6 +134,7 @@ impl Leader {
             })?;
             self.add_cluster(farm, id, Cluster::new(origin, Arc::new(episode), hosts, expected));
         }
+        drop(accepting);
         // A caller that gets an error, or has gone, never learns the id.
         let unclaimed = scopeguard::guard((), |()| self.discard(&mut self.farm(), id, Vec::new()));
         self.launch(id, until_ns, true).await.map_err(|(_, error)| error)?;

@@ -84,18 +84,24 @@ impl Leader {
         let Answer::Lease { lease, clock_ns } = self.call(source, 0, Request::Stop { lease_ms }).await? else {
             return Err(unexpected());
         };
-        let statuses = self.ask_statuses(source, parts);
         let fork = Request::Fork { lease, copies, lease_ms };
         let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
-        // The copies no longer depend on the source, and it goes on by itself if this is lost.
-        drop(self.call(source, 0, Request::Release { lease }));
-        forked.into_iter().try_for_each(|answer| answer.map(drop))?;
-        let statuses = statuses.await?;
+        let read_and_release = async {
+            let statuses = self.ask_statuses(source, parts).await;
+            // The source goes on by itself if this is lost.
+            drop(self.call(source, 0, Request::Release { lease }));
+            statuses
+        };
+        let commit = async {
+            forked.into_iter().try_for_each(|answer| answer.map(drop))?;
+            try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Request::Commit { resume }))).await
+        };
+        let (committed, statuses) = tokio::join!(commit, read_and_release);
+        let statuses = committed.and(statuses)?;
         for copy in ids {
             let reached = Reached { clock_ns, warps: statuses[0].warps, offset_ns: statuses[0].offset_ns };
             self.farm().clusters.entry(*copy).and_modify(|copy| copy.reached.raise(reached));
         }
-        try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Request::Commit { resume }))).await?;
         Ok(statuses)
     }
 }

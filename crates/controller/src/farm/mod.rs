@@ -33,7 +33,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, RwLock, oneshot};
 use tokio_util::sync::CancellationToken;
 
 #[derive(Default)]
@@ -54,6 +54,8 @@ pub struct Leader {
     replan: Notify,
     /// Told when there are results to delete.
     sweep: Notify,
+    /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
+    accepting: RwLock<()>,
     /// Told when an agent connects.
     joined: Notify,
     /// Callers that wait for an agent to open a stream, by its number.
@@ -69,9 +71,18 @@ fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
-        let (replan, sweep, joined, streams, deposed) = Default::default();
-        let leader =
-            Arc::new(Self { controller, journal, farm: Mutex::default(), replan, sweep, joined, streams, deposed });
+        let (replan, sweep, accepting, joined, streams, deposed) = Default::default();
+        let leader = Arc::new(Self {
+            controller,
+            journal,
+            farm: Mutex::default(),
+            replan,
+            sweep,
+            accepting,
+            joined,
+            streams,
+            deposed,
+        });
         let mut farm =
             Farm { hosts: leader.load_hosts().await?, batches: leader.load_batches().await?, ..Farm::default() };
         leader.load_clusters(&mut farm).await?;
@@ -84,6 +95,7 @@ impl Leader {
             never = self.keep_scheduling() => Ok(never),
             never = self.keep_watching_leases() => Ok(never),
             never = self.keep_sweeping() => Ok(never),
+            never = self.keep_compacting() => Ok(never),
         }
     }
 

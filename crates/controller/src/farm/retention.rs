@@ -7,7 +7,7 @@ use super::{
     host,
 };
 use crate::store::Write;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lockstep_api::{ErrorKind, Result};
 use lockstep_episode::{Episode, Source};
 use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
@@ -15,6 +15,13 @@ use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 const SWEEP_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 /// A file must outlive the time between its upload and its submission, even if dates differ by hours.
 const LEAST_FILE_AGE: Duration = Duration::from_secs(86_400);
+/// As long as Kubernetes keeps, since other users of the same etcd may be watching it.
+const HISTORY_KEPT: Duration = Duration::from_secs(300);
+const FILES_AT_ONCE: usize = 64;
+
+fn ago(age: Duration) -> u64 {
+    super::date().saturating_sub(age).as_secs()
+}
 
 impl Leader {
     pub(super) async fn keep_sweeping(self: &Arc<Self>) -> Infallible {
@@ -28,8 +35,19 @@ impl Leader {
         }
     }
 
+    /// etcd keeps every old value until it is told not to, and stops when they fill its quota.
+    pub(super) async fn keep_compacting(&self) -> Infallible {
+        let mut revision = None;
+        loop {
+            match self.store().compact(revision.clone()).await {
+                Ok(now) => revision = now,
+                Err(error) => tracing::warn!(%error, "cannot compact the store"),
+            }
+            tokio::time::sleep(HISTORY_KEPT).await;
+        }
+    }
+
     async fn sweep_once(self: &Arc<Self>, retention: Duration) -> Result<()> {
-        let ago = |age| super::date().saturating_sub(age).as_secs();
         let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(retention));
         let (batches, clusters): (Vec<_>, Vec<_>) = {
             let farm = &mut *self.farm();
@@ -50,7 +68,33 @@ impl Leader {
         for id in clusters {
             self.remove(id).await?;
         }
-        self.objects().delete_files(ago(retention.max(LEAST_FILE_AGE)), || self.farm().files_in_use()).await
+        self.delete_files(ago(self.file_life())).await
+    }
+
+    fn file_life(&self) -> Duration {
+        self.controller.config.retention.max(LEAST_FILE_AGE)
+    }
+
+    /// Whether a file is stored, and will still be when its caller submits. An old one is uploaded again.
+    pub async fn has_lasting_file(&self, digest: &str) -> Result<bool> {
+        let date_s = self.objects().file_date_s(digest).await?;
+        Ok(date_s.is_some_and(|date_s| date_s >= ago(self.file_life() / 2)))
+    }
+
+    async fn delete_files(&self, before_s: u64) -> Result<()> {
+        for digests in self.objects().files_before(before_s).await?.chunks(FILES_AT_ONCE) {
+            let _no_submissions = self.accepting.write().await;
+            let in_use = self.farm().files_in_use();
+            let delete = async |digest: &String| {
+                // It may have been stored again since it was listed.
+                match self.objects().file_date_s(digest).await? {
+                    Some(date_s) if date_s < before_s => self.objects().delete_file(digest).await,
+                    _ => Ok(()),
+                }
+            };
+            try_join_all(digests.iter().filter(|digest| !in_use.contains(*digest)).map(delete)).await?;
+        }
+        Ok(())
     }
 
     /// The verdicts go last, since they are the list of what to delete if this is cut short.

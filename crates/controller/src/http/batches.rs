@@ -65,11 +65,11 @@ async fn get_file(Extension(leader): Leading, Path(path): Path<FilePath>) -> Rep
     Ok(streamed("application/x-tar", leader.objects().file(path.digest()?).await?))
 }
 
-/// Whether a file is stored already
+/// Whether a file is stored already, and is not about to expire
 #[utoipa::path(get, path = "/v1/files/{digest}/present", params(FilePath),
     responses((status = 200, body = bool, content_type = "application/json"), Failure))]
 async fn has_file(Extension(leader): Leading, Path(path): Path<FilePath>) -> Reply<Json<bool>> {
-    Ok(Json(leader.objects().has_file(path.digest()?).await?))
+    Ok(Json(leader.has_lasting_file(path.digest()?).await?))
 }
 
 /// List the batches, oldest first

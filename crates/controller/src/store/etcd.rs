@@ -109,6 +109,18 @@ impl Etcd {
         entries.ok_or_else(|| ErrorKind::Internal.because("etcd gave a key that was not asked for"))
     }
 
+    pub async fn compact(&self, before: Option<String>) -> Result<Option<String>> {
+        if let Some(revision) = before
+            && let Err(error) = self.call::<Value>("compaction", &json!({"revision": revision})).await
+            // Somebody else has done it.
+            && !error.message.contains("has been compacted")
+        {
+            return Err(error);
+        }
+        let answer: Value = self.call("range", &json!({"key": self.key(HEAD), "count_only": true})).await?;
+        Ok(answer["header"]["revision"].as_str().map(str::to_owned))
+    }
+
     pub async fn swap(&self, expected: Option<&[u8]>, writes: &[Write]) -> Result<bool> {
         let head = self.key(HEAD);
         let compare = match expected {
@@ -126,5 +138,55 @@ impl Etcd {
         };
         let request = json!({"compare": [compare], "success": writes.iter().map(operation).collect::<Vec<_>>()});
         Ok(self.call::<TransactionAnswer>("txn", &request).await?.succeeded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{
+        net::TcpListener,
+        process::{Command, Stdio},
+    };
+
+    #[tokio::test]
+    async fn a_real_etcd_swaps_and_drops_its_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let [_, a, b, c] = std::process::id().to_be_bytes();
+        let free_url = || {
+            format!("http://{}", TcpListener::bind(format!("127.{}.{b}.{c}:0", a + 128)).unwrap().local_addr().unwrap())
+        };
+        let (url, mut command) = (free_url(), Command::new("etcd"));
+        command.args([
+            "--listen-client-urls",
+            &url,
+            "--advertise-client-urls",
+            &url,
+            "--listen-peer-urls",
+            &free_url(),
+        ]);
+        let server = command.current_dir(&folder).stderr(Stdio::null()).spawn().unwrap();
+        let _server = scopeguard::guard(server, |mut server| drop(server.kill().and_then(|()| server.wait())));
+        let etcd = Etcd::new(&[url], "/test", EtcdTls::default()).unwrap();
+        let is_up = async {
+            while etcd.compact(None).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), is_up).await.unwrap();
+
+        let head = |value: &[u8]| [Write::Put(HEAD.to_owned(), value.to_vec())];
+        assert!(etcd.swap(None, &head(b"1")).await.unwrap());
+        let first = etcd.compact(None).await.unwrap();
+        assert!(!etcd.swap(None, &head(b"x")).await.unwrap());
+        assert!(etcd.swap(Some(b"1"), &head(b"2")).await.unwrap());
+        assert!(!etcd.swap(Some(b"1"), &head(b"x")).await.unwrap());
+
+        let past = json!({"key": etcd.key(HEAD), "revision": first});
+        etcd.call::<Value>("range", &past).await.unwrap();
+        etcd.compact(etcd.compact(None).await.unwrap()).await.unwrap();
+        assert!(etcd.call::<Value>("range", &past).await.is_err());
+        etcd.compact(first).await.unwrap();
+        assert_eq!(etcd.range("a".into().."z".into(), 10).await.unwrap(), [(HEAD.to_owned(), b"2".to_vec())]);
     }
 }

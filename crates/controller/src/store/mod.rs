@@ -78,6 +78,14 @@ impl Store {
         }
     }
 
+    /// Drops the history from before a revision that an earlier call gave, and gives the present one.
+    pub(crate) async fn compact(&self, before: Option<String>) -> Result<Option<String>> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(None),
+            Backend::Etcd(store) => store.compact(before).await,
+        }
+    }
+
     pub(crate) async fn head(&self) -> Result<Option<Vec<u8>>> {
         Ok(self.range(HEAD.to_owned()..format!("{HEAD}\0"), 1).await?.pop().map(|(_, value)| value))
     }
