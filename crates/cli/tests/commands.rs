@@ -7,9 +7,8 @@ use std::{
     net::{Shutdown, TcpStream},
     process::Stdio,
 };
-use support::{Farm, Running, eventually};
+use support::{Farm, Running, eventually, members::SECOND_NS};
 
-const SECOND: u64 = 1_000_000_000;
 /// It keeps the stock clock, so that it does not reach its limit between two commands.
 const ECHO: &str = r#"
     warp = "off"
@@ -35,7 +34,7 @@ fn a_cluster_is_stepped_forked_broken_and_removed() {
     let id = farm.start(episode, &["--until", "1m"]);
     assert_eq!(
         [&farm.status(&id)["state"], &farm.status(&id)["clock_ns"]],
-        [&serde_json::json!("paused"), &(60 * SECOND).into()]
+        [&serde_json::json!("paused"), &(60 * SECOND_NS).into()]
     );
     assert_eq!(farm.lockstep(&["resume", &id, "--until", "150s"]).ok(), "paused at 2m30s");
     assert_eq!(farm.lockstep(&["logs", &id, "a"]).ok(), "woke");
@@ -43,7 +42,7 @@ fn a_cluster_is_stepped_forked_broken_and_removed() {
     let copies = farm.lockstep(&["fork", &id, "--count", "2", "--paused"]).ok();
     let (killed, spared) = copies.split_once('\n').unwrap();
     assert_eq!(farm.lockstep(&["status", "--json"]).json_lines().len(), 3);
-    assert_eq!(farm.lockstep(&["fault", killed, "kill", "a", "--json"]).json()["clock_ns"], 150 * SECOND);
+    assert_eq!(farm.lockstep(&["fault", killed, "kill", "a", "--json"]).json()["clock_ns"], 150 * SECOND_NS);
     assert!(farm.lockstep(&["fault", spared, "kill", "b"]).exits(2).stderr.contains("no member `b`"));
     farm.lockstep(&["resume", spared]).ok();
     assert_eq!(farm.lockstep(&["wait", spared, "--json"]).json()["outcome"], "pass");

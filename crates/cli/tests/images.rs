@@ -4,7 +4,7 @@ mod support;
 
 use serde_json::json;
 use std::{fs, os::unix::fs::symlink, process::Command};
-use support::Scratch;
+use support::{Scratch, TWO_HOSTS};
 
 /// Runs a shell script in the scratch folder, and gives what it printed.
 fn shell(scratch: &Scratch, script: &str) -> String {
@@ -54,7 +54,7 @@ fn a_root_folder_replaces_the_hosts_system() {
 fn an_archive_gives_the_files_command_and_environment_on_every_host() {
     let scratch = with_images();
     let episode = "[[member]]\nname = 'box'\ncount = 2\nimage = 'image.tar'\nenv = { B = '{name}' }\nverdict = true";
-    scratch.run(episode, &["--hosts", "2", "--spread", "2"]).exits(0);
+    scratch.run(episode, TWO_HOSTS).exits(0);
     for member in ["box0", "box1"] {
         assert_eq!(scratch.stdout("episode", member), format!("image {member} /srv greeting upper\n"));
     }

@@ -3,9 +3,7 @@
 mod support;
 
 use std::process::Command;
-use support::Scratch;
-
-const ON_TWO_HOSTS: [&str; 4] = ["--hosts", "2", "--spread", "2"];
+use support::{Scratch, TWO_HOSTS};
 
 #[test]
 fn logs_merge_members_in_cluster_time() {
@@ -19,7 +17,7 @@ fn logs_merge_members_in_cluster_time() {
         name = 'even'
         command = ['sh', '-c', 'sleep 200; echo 2; sleep 200; printf 4']
         verdict = true";
-    scratch.run(episode, &ON_TWO_HOSTS).ok();
+    scratch.run(episode, TWO_HOSTS).ok();
     let merged = scratch.lockstep(&["logs", "out/episode"]).ok();
     let lines = merged.lines().map(|line| line.trim_start().split_once(' ').unwrap());
     let lines: Vec<_> = lines.map(|(at, rest)| format!("{} {rest}", at.parse::<f64>().unwrap() as u32 / 100)).collect();
@@ -68,7 +66,7 @@ fn tshark_reads_one_capture_of_all_hosts_in_cluster_time() {
         count = 2
         command = ['bash', '-c', 'sleep $((100 + 100 * {index})); echo > /dev/udp/peer$((1 - {index}))/9; sleep 200']
         verdict = true";
-    scratch.run(episode, &[&ON_TWO_HOSTS[..], &["--pcap"]].concat()).ok();
+    scratch.run(episode, &[TWO_HOSTS, &["--pcap"]].concat()).ok();
     let fields = ["-n", "-Y", "udp && !icmp", "-T", "fields", "-e", "frame.time_epoch", "-e", "ip.src", "-r"];
     let read = Command::new("tshark").args(fields).arg(scratch.path("out/episode/capture.pcap")).output().unwrap();
     let text = String::from_utf8(read.stdout).unwrap();

@@ -2,7 +2,7 @@
 
 mod support;
 
-use support::{Scratch, repository};
+use support::{FOUR_HOSTS, Scratch, repository};
 
 /// Runs an example with these branches, forked once its pods run, or as it is if there are none.
 fn check(example: &str, branches: &[&str], flags: &[&str]) {
@@ -21,11 +21,9 @@ fn check(example: &str, branches: &[&str], flags: &[&str]) {
         let output = scratch.stdout(episode, "driver");
         assert!(output.ends_with("540 s  PASS\n"), "{output}");
         assert!(branches.get(index).is_none_or(|lost| output.contains(lost)), "{output}");
-        assert!(scratch.report(episode)["skipped_seconds"].as_f64().unwrap() > 0.0);
+        assert!(scratch.skipped_seconds(episode) > 0.0);
     }
 }
-
-const FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
 
 #[test]
 fn a_dead_nodes_pods_are_evicted_on_one_host() {

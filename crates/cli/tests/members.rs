@@ -13,7 +13,7 @@ use std::{
 use support::{Farm, Running, Scratch, eventually, members::*, repository};
 
 fn verdict(command: &[&str]) -> String {
-    member("only", command) + "verdict = true\n"
+    verdict_member("only", command)
 }
 
 #[test]

@@ -1,20 +1,17 @@
-//! The network between members, and the examples that lean on it.
+//! The network between members.
 
 mod support;
 
-use std::process::Command;
-use support::{Scratch, repository};
-
-const ON_FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
+use support::{Scratch, members::member, repository};
 
 /// An episode whose two members each run a script of `network/`.
 fn episode(settings: &str, server: &[&str], client: &[&str]) -> String {
     let folder = repository("crates/cli/tests/network");
-    let member = |name: &str, words: &[&str]| {
-        let command = [&["env", "-C", "/app", "python3", "-B"], words].concat();
-        format!("[[member]]\nname = {name:?}\ncommand = {command:?}\nfiles = {{ \"/app\" = {folder:?} }}\n")
+    let in_folder = |name: &str, words: &[&str]| {
+        member(name, &[&["env", "-C", "/app", "python3", "-B"], words].concat())
+            + &format!("files = {{ '/app' = {folder:?} }}\n")
     };
-    let (server, client) = (member("server", server), member("client", client));
+    let (server, client) = (in_folder("server", server), in_folder("client", client));
     format!("limit = \"3h\"\nguest_faults = true\n{settings}\n{server}{client}start = \"2s\"\nverdict = true\n")
 }
 
@@ -64,27 +61,4 @@ fn tcp_under_faults_takes_as_long_as_on_linux() {
     let scratch = Scratch::new();
     scratch.run(&episode, &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "client").lines().count(), 22);
-}
-
-/// Runs an example's branches, and checks that each passed with this in its verdict member's output.
-fn run_example(name: &str, branches: &[&str], (member, words): (&str, &str)) {
-    for flags in [&[], ON_FOUR_HOSTS] {
-        let scratch = Scratch::new();
-        scratch.run_example(&format!("examples/{name}/{name}.toml"), flags).exits(0);
-        for branch in branches {
-            assert!(scratch.stdout(&format!("{name}.{branch}"), member).contains(words));
-        }
-    }
-}
-
-#[test]
-fn jetstream_loses_no_acknowledged_message() {
-    run_example("nats", &["restart", "partition"], ("driver", "acknowledged messages are there"));
-}
-
-#[test]
-fn go_node_and_tokio_retry_across_partitions() {
-    assert!(Command::new(repository("examples/retries/build.sh")).status().unwrap().success());
-    let branches = ["ledger-cut-off", "gateway-cut-off", "receipts-cut-off"];
-    run_example("retries", &branches, ("client", "120 payments booked once each"));
 }

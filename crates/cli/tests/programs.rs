@@ -4,10 +4,10 @@ mod support;
 
 use serde_json::json;
 use std::process::Command;
-use support::{Scratch, programs::program_episode, repository};
+use support::{Scratch, members::verdict_member, programs::program_episode, repository};
 
 fn episode(command: &[&str], more: &str) -> String {
-    format!("[[member]]\nname = \"app\"\nverdict = true\ncommand = {}\n{more}", json!(command))
+    verdict_member("app", command) + more
 }
 
 /// Runs a failing episode, and gives its member's exit code and only notice.
@@ -25,7 +25,7 @@ fn a_static_go_program_gets_threads_signals_preemption_and_cluster_time() {
     let scratch = Scratch::new();
     scratch.compile("programs/runtime.go", &[]).run(&program_episode("1h", &[]), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "guest").lines().count(), 6);
-    assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 1790.0);
+    assert!(scratch.skipped_seconds("episode") > 1790.0);
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn warps_resume_once_spinners_sleep_or_stop_however_the_program_is_linked() {
     for linking in ["-pie", "-no-pie", "-static", "-static-pie", "-Wl,-z,max-page-size=0x200000"] {
         let scratch = Scratch::new();
         scratch.compile("programs/spinners.c", &[linking]).run(&program_episode("11m", &[]), &[]).exits(0);
-        assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 599.0, "{linking}");
+        assert!(scratch.skipped_seconds("episode") > 599.0, "{linking}");
     }
 }
 
@@ -139,59 +139,6 @@ fn process_tests_pass_when_forked_and_restarted_in_mid_run() {
             }
         }
     }
-}
-
-/// Each example forks into its branches, and checks itself.
-fn check_example(name: &str, branches: [&str; 2], flags: &[&str]) {
-    let scratch = Scratch::new();
-    scratch.run_example(&format!("examples/{name}/{name}.toml"), flags).exits(0);
-    for branch in branches {
-        let report = scratch.report(&format!("{name}.{branch}"));
-        assert_eq!((&report["outcome"], &report["attempts"]), (&json!("pass"), &json!(1)), "{report:#}");
-        assert!(report["skipped_seconds"].as_f64().unwrap() > 20.0, "{report:#}");
-    }
-}
-
-const FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
-
-#[test]
-fn supervisors_back_off_on_one_host() {
-    check_example("supervisor", ["power-loss", "partition"], &[]);
-}
-
-#[test]
-fn supervisors_back_off_on_four_hosts() {
-    check_example("supervisor", ["power-loss", "partition"], FOUR_HOSTS);
-}
-
-#[test]
-fn zookeeper_recovers_on_one_host() {
-    check_example("zookeeper", ["leader-loss", "session-expiry"], &[]);
-}
-
-#[test]
-fn zookeeper_recovers_on_four_hosts() {
-    check_example("zookeeper", ["leader-loss", "session-expiry"], FOUR_HOSTS);
-}
-
-#[test]
-fn sentinel_recovers_on_one_host() {
-    check_example("sentinel", ["failover", "power-blip"], &[]);
-}
-
-#[test]
-fn sentinel_recovers_on_four_hosts() {
-    check_example("sentinel", ["failover", "power-blip"], FOUR_HOSTS);
-}
-
-#[test]
-fn patroni_promotes_a_replica_on_one_host() {
-    check_example("patroni", ["cut-off", "power-loss"], &[]);
-}
-
-#[test]
-fn patroni_promotes_a_replica_on_four_hosts() {
-    check_example("patroni", ["cut-off", "power-loss"], FOUR_HOSTS);
 }
 
 #[test]

@@ -4,7 +4,7 @@ mod support;
 
 use rustix::process::Signal;
 use std::{fs, process::Command};
-use support::{Running, Scratch, eventually};
+use support::{Running, Scratch, eventually, processes::descendants};
 
 /// An episode whose one member runs this script.
 fn script(text: &str) -> String {
@@ -158,16 +158,12 @@ fn bench_counts_only_right_verdicts() {
 }
 
 /// Every process below this one, with its start time, so that a reused id is not mistaken for it.
-fn descendants(pid: &str) -> Vec<(String, String)> {
-    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let children = tasks.filter_map(|task| fs::read_to_string(task.path().join("children")).ok()).collect::<String>();
-    let family =
-        |child: &str| start_time(child).map(|time| (child.to_owned(), time)).into_iter().chain(descendants(child));
-    children.split_whitespace().flat_map(family).collect()
+fn family_of(root: &Running) -> Vec<(i32, String)> {
+    descendants(root.0.id() as i32).into_iter().filter_map(|pid| Some((pid, start_time(pid)?))).collect()
 }
 
 /// `None` for a process that has ended, reaped or not.
-fn start_time(pid: &str) -> Option<String> {
+fn start_time(pid: i32) -> Option<String> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     (fields[0] != "Z").then(|| fields[19].to_owned())
@@ -183,11 +179,11 @@ fn no_process_outlives_a_run_that_is_interrupted_or_killed() {
         scratch.set_env("TMPDIR", temporary.to_str().unwrap());
         let flags = ["run", "episode.toml", "--warp", "off", "--hosts", "2", "--spread", "2"];
         let mut run = Running(scratch.command(&flags).spawn().unwrap());
-        let started = || Some(descendants(&run.0.id().to_string())).filter(|family| family.len() > SLEEPERS + 4);
+        let started = || Some(family_of(&run)).filter(|family| family.len() > SLEEPERS + 4);
         let family = eventually("the guests run", started);
         run.signal(signal);
         assert_eq!(run.0.wait().unwrap().code(), code);
-        let gone = || family.iter().all(|(pid, time)| start_time(pid).as_ref() != Some(time)).then_some(());
+        let gone = || family.iter().all(|(pid, time)| start_time(*pid).as_ref() != Some(time)).then_some(());
         eventually("every process is gone", gone);
         assert!(code.is_none() || fs::read_dir(temporary).unwrap().count() == 1, "temporary files were left");
     }

@@ -6,7 +6,6 @@ mod support;
 use libtest_mimic::{Arguments, Trial};
 use std::{
     fs,
-    path::Path,
     process::{Command, ExitCode},
 };
 use support::{Scratch, repository};
@@ -16,17 +15,17 @@ fn main() -> ExitCode {
     let trials = files.filter(|path| path.extension().is_some_and(|extension| extension == "c")).map(|source| {
         let name = source.file_stem().unwrap().to_str().unwrap().to_owned();
         Trial::test(name.clone(), move || {
-            compare(&name, &source);
+            compare(&name);
             Ok(())
         })
     });
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit_code()
 }
 
-fn compare(name: &str, source: &Path) {
+fn compare(name: &str) {
     let scratch = Scratch::new();
     let (program, folder) = (scratch.path(name), scratch.path("work"));
-    stdout_of(Command::new("gcc").args(["-O1", "-Wall", "-Werror", "-pthread", "-o"]).arg(&program).arg(source));
+    fs::rename(scratch.compile(&format!("guest/{name}.c"), &[]).path("program"), &program).unwrap();
     fs::create_dir(&folder).unwrap();
     // A test harness may ignore signals, and its children would inherit that.
     let on_linux = stdout_of(Command::new("env").arg("--default-signal").arg(&program).current_dir(folder));

@@ -2,7 +2,7 @@
 
 mod support;
 
-use support::{Scratch, programs::program_episode};
+use support::{Scratch, TWO_HOSTS, programs::program_episode};
 
 const LIMIT: &str = "365d";
 /// Linux lets a sleep end this late by default, before the time that it takes to wake a CPU.
@@ -27,7 +27,7 @@ const TICKER: &str = "[[member]]\nname = 'ticker'\ncommand = ['perl', '-e', 'sle
 
 #[test]
 fn in_jump_mode_no_wait_is_early_or_later_than_on_linux() {
-    for (others, flags) in [("", &[][..]), (TICKER, &[]), (TICKER, &["--hosts", "2", "--spread", "2"])] {
+    for (others, flags) in [("", &[][..]), (TICKER, &[]), (TICKER, TWO_HOSTS)] {
         for (way, late_ns) in lateness_ns(["60000", "9"], "", others, flags) {
             assert!(late_ns <= LINUX_TIMER_SLACK_NS, "{way} is {late_ns} ns late with {flags:?} {others}");
         }
@@ -51,7 +51,7 @@ fn all_readings_agree_across_long_warps() {
     for linking in [&[][..], &["-static"]] {
         let scratch = Scratch::new();
         scratch.compile("guest/time_clocks.c", linking).run(&program_episode(LIMIT, &["86400"]), &[]).exits(0);
-        assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 7.0 * 86_400.0);
+        assert!(scratch.skipped_seconds("episode") > 7.0 * 86_400.0);
     }
 }
 
@@ -60,7 +60,7 @@ fn a_go_loop_is_preempted_and_an_idle_go_server_warps() {
     let scratch = Scratch::new();
     scratch.compile("programs/spinner.go", &[]).run(&program_episode(LIMIT, &[]), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "guest"), "1h0m0s 1h0m0s\n");
-    assert!(scratch.report("episode")["skipped_seconds"].as_f64().unwrap() > 3590.0);
+    assert!(scratch.skipped_seconds("episode") > 3590.0);
 }
 
 #[test]
@@ -94,12 +94,4 @@ fn a_member_restarted_much_later_has_its_peers_date_and_a_new_uptime() {
     };
     let (away, stayed) = (last_numbers("away"), last_numbers("stayed"));
     assert!((away[0] - stayed[0]).abs() <= 5.0 && away[1] < 5.0, "{away:?} {stayed:?}");
-}
-
-#[test]
-fn members_that_boot_together_first_read_different_times() {
-    let scratch = Scratch::new();
-    scratch.run("[[member]]\nname = 'm'\ncount = 8\nverdict = true\ncommand = ['date', '+%s%N']", &[]).exits(0);
-    let readings: std::collections::BTreeSet<_> = (0..8).map(|i| scratch.stdout("episode", &format!("m{i}"))).collect();
-    assert_eq!(readings.len(), 8);
 }

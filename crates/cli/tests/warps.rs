@@ -9,9 +9,7 @@ use lockstep_agent::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{fs, path::Path, time::Duration};
-use support::{Farm, Scratch, eventually, repository};
-
-const SECOND_NS: u64 = 1_000_000_000;
+use support::{FOUR_HOSTS, Farm, Scratch, eventually, members::SECOND_NS, repository};
 
 /// An episode whose members all run one of the scripts in `warps/`, with their index as its first argument.
 fn episode(script: &str, members: usize, arguments: &str) -> String {
@@ -47,7 +45,7 @@ fn warps(farm: &Farm, id: &str) -> Vec<(u64, u64)> {
 fn no_packet_is_early_or_late_in_100_000_warps_over_delayed_links() {
     let mut scratch = Scratch::new();
     scratch.set_env("LOCKSTEP_LINK_DELAY_US", "100");
-    scratch.run(&episode("race.py", 8, "12600"), &["--hosts", "4", "--spread", "4"]).exits(0);
+    scratch.run(&episode("race.py", 8, "12600"), FOUR_HOSTS).exits(0);
     let report = scratch.report("episode");
     assert!(number(&report, "warps") >= 100_000 && number(&report["declined"], "message") > 0, "{report}");
     let counts: Vec<_> = (0..8).map(|index| numbers(&scratch.stdout("episode", &format!("m{index}")))).collect();

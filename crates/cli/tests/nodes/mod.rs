@@ -135,10 +135,6 @@ impl Nodes {
         self.write("started.toml", episode).lockstep(&["start", "started.toml"]).ok()
     }
 
-    pub fn status(&self, id: &str) -> Value {
-        self.lockstep(&["status", id, "--json"]).json()
-    }
-
     /// Starts one member of a real etcd of three.
     pub fn etcd(&self, index: usize) -> Running {
         let peer = |index: usize| format!("http://{}:{}", self.address, 2480 + index);

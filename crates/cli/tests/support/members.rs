@@ -17,9 +17,14 @@ pub fn member(name: &str, command: &[&str]) -> String {
     format!("[[member]]\nname = {name:?}\ncommand = {command:?}\n")
 }
 
+/// A verdict member with this command. More keys may follow it.
+pub fn verdict_member(name: &str, command: &[&str]) -> String {
+    member(name, command) + "verdict = true\n"
+}
+
 /// A verdict member that ends the episode after this many seconds.
 pub fn judge(seconds: u64) -> String {
-    member("judge", &["sleep", &seconds.to_string()]) + "verdict = true\n"
+    verdict_member("judge", &["sleep", &seconds.to_string()])
 }
 
 /// `[[fault]]` tables, from pairs of seconds and an action.

@@ -16,6 +16,9 @@ use std::{
 };
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_lockstep");
+/// The flags that spread a cluster over a temporary farm.
+pub const TWO_HOSTS: &[&str] = &["--hosts", "2", "--spread", "2"];
+pub const FOUR_HOSTS: &[&str] = &["--hosts", "4", "--spread", "4"];
 
 /// A path in the repository.
 pub fn repository(path: &str) -> PathBuf {
@@ -96,14 +99,19 @@ impl Scratch {
         self.write("episode.toml", episode).lockstep(&[&["run", "episode.toml", "--out", "out"], flags].concat())
     }
 
-    /// Runs an episode file of the repository, such as `examples/etcd/etcd.toml`, with results in `out/`.
-    pub fn run_example(&self, path: &str, flags: &[&str]) -> Finished {
-        self.lockstep(&[&["run", repository(path).to_str().unwrap(), "--out", "out"], flags].concat())
-    }
-
     #[track_caller]
     pub fn report(&self, episode: &str) -> Value {
         serde_json::from_str(&self.read(&format!("out/{episode}/report.json"))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn skipped_seconds(&self, episode: &str) -> f64 {
+        self.report(episode)["skipped_seconds"].as_f64().unwrap()
+    }
+
+    #[track_caller]
+    pub fn status(&self, id: &str) -> Value {
+        self.lockstep(&["status", id, "--json"]).json()
     }
 
     /// What a member printed on its standard output.
@@ -209,11 +217,6 @@ impl Farm {
     #[track_caller]
     pub fn clock_ns(&self, id: &str) -> u64 {
         self.status(id)["clock_ns"].as_u64().unwrap()
-    }
-
-    #[track_caller]
-    pub fn status(&self, id: &str) -> Value {
-        self.lockstep(&["status", id, "--json"]).json()
     }
 }
 

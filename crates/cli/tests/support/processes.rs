@@ -4,21 +4,19 @@ use super::Running;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 
-fn children(pid: i32) -> Vec<i32> {
+/// Every process below this one.
+pub fn descendants(pid: i32) -> Vec<i32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let lists: String = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
-    lists.split_whitespace().map(|child| child.parse().unwrap()).collect()
+    let children = lists.split_whitespace().map(|child| child.parse().unwrap());
+    children.flat_map(|child| [child].into_iter().chain(descendants(child))).collect()
 }
 
 /// The host processes of every guest that descends from this one.
 pub fn guests_under(root: &Running) -> Vec<i32> {
-    let (mut unvisited, mut guests) = (vec![root.0.id() as i32], Vec::new());
-    while let Some(pid) = unvisited.pop() {
-        unvisited.extend(children(pid));
-        let program = fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
-        guests.extend(program.to_string_lossy().starts_with("/memfd:guest").then_some(pid));
-    }
-    guests
+    let program = |pid: i32| fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
+    let is_guest = |pid: &i32| program(*pid).to_string_lossy().starts_with("/memfd:guest");
+    descendants(root.0.id() as i32).into_iter().filter(is_guest).collect()
 }
 
 pub fn kill(pid: i32) {

@@ -1,6 +1,6 @@
 //! Builds the programs that tests run in guests.
 
-use super::{Scratch, repository};
+use super::{Scratch, members::verdict_member, repository};
 use std::process::Command;
 
 impl Scratch {
@@ -20,9 +20,6 @@ impl Scratch {
 
 /// An episode in which one member, `guest`, runs `program` with these arguments. More of its keys may follow.
 pub fn program_episode(limit: &str, arguments: &[&str]) -> String {
-    let command = [&["/program"], arguments].concat();
-    format!(
-        "limit = '{limit}'\n[[member]]\nname = 'guest'\nverdict = true\n\
-         command = {command:?}\nfiles = {{ '/program' = 'program' }}\n"
-    )
+    let member = verdict_member("guest", &[&["/program"], arguments].concat());
+    format!("limit = '{limit}'\n{member}files = {{ '/program' = 'program' }}\n")
 }

@@ -1,0 +1,116 @@
+//! The episodes in `examples/`, which check themselves. Kubernetes has its own file.
+
+mod support;
+
+use serde_json::json;
+use std::process::Command;
+use support::{FOUR_HOSTS, Finished, Scratch, repository};
+
+impl Scratch {
+    /// Runs `examples/FOLDER/FILE.toml`, with results in `out/`.
+    fn run_example(&self, folder: &str, file: &str, flags: &[&str]) -> Finished {
+        let path = repository(&format!("examples/{folder}/{file}.toml"));
+        self.lockstep(&[&["run", path.to_str().unwrap(), "--out", "out"], flags].concat())
+    }
+}
+
+#[test]
+fn etcd_keeps_every_write_through_the_loss_of_its_leader() {
+    let scratch = Scratch::new();
+    scratch.run_example("etcd", "etcd", &[]).ok();
+    let said = scratch.stdout("etcd", "driver");
+    assert!(said.contains("kill etcd") && said.contains("all 7 members hold all"), "{said}");
+}
+
+#[test]
+fn etcd_survives_each_branch_on_four_hosts() {
+    let flags = [FOUR_HOSTS, &["--json"]].concat();
+    assert_eq!(Scratch::new().run_example("etcd", "branches", &flags).json_lines().len(), 3);
+}
+
+#[test]
+fn leases_with_fencing_lose_no_update() {
+    let scratch = Scratch::new();
+    scratch.run_example("leases", "leases", &[]).ok();
+    assert!(scratch.stdout("leases", "store").ends_with("counter is 30\n"));
+}
+
+#[test]
+fn a_sweep_finds_the_missing_fence() {
+    let printed = Scratch::new().run_example("leases", "unfenced", &[]).exits(1).stdout;
+    assert!(printed.contains("lost update") && printed.contains(" passed, "), "{printed}");
+}
+
+/// Runs an example on one host and on four, and checks that each branch passed with this in its verdict member's output.
+fn check_output_of_branches(name: &str, branches: &[&str], (member, words): (&str, &str)) {
+    for flags in [&[], FOUR_HOSTS] {
+        let scratch = Scratch::new();
+        scratch.run_example(name, name, flags).exits(0);
+        for branch in branches {
+            assert!(scratch.stdout(&format!("{name}.{branch}"), member).contains(words));
+        }
+    }
+}
+
+#[test]
+fn jetstream_loses_no_acknowledged_message() {
+    check_output_of_branches("nats", &["restart", "partition"], ("driver", "acknowledged messages are there"));
+}
+
+#[test]
+fn go_node_and_tokio_retry_across_partitions() {
+    assert!(Command::new(repository("examples/retries/build.sh")).status().unwrap().success());
+    let branches = ["ledger-cut-off", "gateway-cut-off", "receipts-cut-off"];
+    check_output_of_branches("retries", &branches, ("client", "120 payments booked once each"));
+}
+
+/// Runs an example, and checks that each branch passed at its first attempt and skipped time.
+fn check_reports_of_branches(name: &str, branches: [&str; 2], flags: &[&str]) {
+    let scratch = Scratch::new();
+    scratch.run_example(name, name, flags).exits(0);
+    for branch in branches {
+        let report = scratch.report(&format!("{name}.{branch}"));
+        assert_eq!((&report["outcome"], &report["attempts"]), (&json!("pass"), &json!(1)), "{report:#}");
+        assert!(report["skipped_seconds"].as_f64().unwrap() > 20.0, "{report:#}");
+    }
+}
+
+#[test]
+fn supervisors_back_off_on_one_host() {
+    check_reports_of_branches("supervisor", ["power-loss", "partition"], &[]);
+}
+
+#[test]
+fn supervisors_back_off_on_four_hosts() {
+    check_reports_of_branches("supervisor", ["power-loss", "partition"], FOUR_HOSTS);
+}
+
+#[test]
+fn zookeeper_recovers_on_one_host() {
+    check_reports_of_branches("zookeeper", ["leader-loss", "session-expiry"], &[]);
+}
+
+#[test]
+fn zookeeper_recovers_on_four_hosts() {
+    check_reports_of_branches("zookeeper", ["leader-loss", "session-expiry"], FOUR_HOSTS);
+}
+
+#[test]
+fn sentinel_recovers_on_one_host() {
+    check_reports_of_branches("sentinel", ["failover", "power-blip"], &[]);
+}
+
+#[test]
+fn sentinel_recovers_on_four_hosts() {
+    check_reports_of_branches("sentinel", ["failover", "power-blip"], FOUR_HOSTS);
+}
+
+#[test]
+fn patroni_promotes_a_replica_on_one_host() {
+    check_reports_of_branches("patroni", ["cut-off", "power-loss"], &[]);
+}
+
+#[test]
+fn patroni_promotes_a_replica_on_four_hosts() {
+    check_reports_of_branches("patroni", ["cut-off", "power-loss"], FOUR_HOSTS);
+}
