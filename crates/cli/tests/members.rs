@@ -4,13 +4,12 @@ mod support;
 
 use itertools::Itertools;
 use pcap_file::pcap::PcapReader;
-use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::{
     fs::File,
     process::Command,
     time::{Duration, Instant},
 };
-use support::{Farm, Running, Scratch, eventually, members::*, repository};
+use support::{Farm, Scratch, eventually, members::*, processes::crowd_one_core, repository};
 
 fn verdict(command: &[&str]) -> String {
     verdict_member("only", command)
@@ -36,6 +35,17 @@ fn members_that_boot_together_get_different_first_readings() {
     on_one_host_and_on(4, &episode, |run| {
         assert!((0..24).map(|index| run.rows("episode", &format!("twin{index}"), "date")[0][0]).all_unique());
     });
+}
+
+/// etcd seeds its election timeouts from the clock. Members that drew the same ones would tie for ever.
+#[test]
+fn identical_etcd_members_that_boot_together_elect_a_leader_in_every_repeat() {
+    let etcd = "etcd --name {name} --listen-peer-urls http://{ip}:2380 --initial-advertise-peer-urls http://{name}:2380 \
+        --listen-client-urls http://{ip}:2379 --advertise-client-urls http://{name}:2379 \
+        --initial-cluster e0=http://e0:2380,e1=http://e1:2380,e2=http://e2:2380";
+    let put = "sleep 20; etcdctl --endpoints e0:2379 put key value";
+    let episode = member("e", &etcd.split(' ').collect_vec()) + "count = 3\n" + &verdict(&["sh", "-c", put]);
+    assert_eq!(Scratch::new().run(&episode, &["--repeat", "10", "--json"]).json_lines().len(), 10);
 }
 
 #[test]
@@ -132,13 +142,7 @@ fn the_record_says_who_kept_the_cluster_awake() {
 
 #[test]
 fn an_overloaded_host_slows_time_and_makes_no_packet_late() {
-    let core = sched_getcpu();
-    let mut only = CpuSet::new();
-    only.set(core);
-    // All that this thread starts shares the core.
-    sched_setaffinity(None, &only).unwrap();
-    let hog = || Running(Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap());
-    let _hogs: Vec<_> = (0..12).map(|_| hog()).collect();
+    let _loops = crowd_one_core(12);
     let scratch = Scratch::new();
     scratch.run(&(script("a", "talk.py", &["b"]) + &script("b", "talk.py", &[]) + &judge(6)), &[]).exits(0);
     let delays_ns = scratch.rows("episode", "b", "from-a").into_iter().map(|row| row[1] - row[0]).collect_vec();

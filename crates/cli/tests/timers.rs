@@ -2,7 +2,7 @@
 
 mod support;
 
-use support::{Scratch, TWO_HOSTS, programs::program_episode};
+use support::{Scratch, TWO_HOSTS, members::verdict_member, processes::crowd_one_core, programs::program_episode};
 
 const LIMIT: &str = "365d";
 /// Linux lets a sleep end this late by default, before the time that it takes to wake a CPU.
@@ -56,6 +56,27 @@ fn all_readings_agree_across_long_warps() {
 }
 
 #[test]
+fn all_readings_agree_on_a_loaded_host() {
+    let scratch = Scratch::new();
+    scratch.compile("guest/time_clocks.c", &[]);
+    let _loops = crowd_one_core(6);
+    scratch.run(&program_episode(LIMIT, &["86400"]), &[]).exits(0);
+}
+
+#[test]
+fn an_epoll_whose_event_has_passed_leaves_its_guest_idle() {
+    let wait = "import os, select
+for mode in 0, select.EPOLLET:
+    counter, epoll = os.eventfd(1), select.epoll()
+    epoll.register(counter, select.EPOLLIN | mode)
+    os.eventfd_read(counter)
+    assert epoll.poll(600) == []";
+    let scratch = Scratch::new();
+    scratch.run(&verdict_member("waiter", &["python3", "-c", wait]), &[]).exits(0);
+    assert!(scratch.skipped_seconds("episode") > 1199.0);
+}
+
+#[test]
 fn a_go_loop_is_preempted_and_an_idle_go_server_warps() {
     let scratch = Scratch::new();
     scratch.compile("programs/spinner.go", &[]).run(&program_episode(LIMIT, &[]), &[]).exits(0);
@@ -64,14 +85,16 @@ fn a_go_loop_is_preempted_and_an_idle_go_server_warps() {
 }
 
 #[test]
-fn no_warp_happens_inside_a_loop_on_the_clock() {
-    let scratch = Scratch::new();
-    let member = "[[member]]\nname = 'loop'\nverdict = true\n\
-        command = ['perl', '-e', 'alarm 600; $end = time + 2; 1 while time < $end']";
-    scratch.run(member, &[]).exits(0);
-    let report = scratch.report("episode");
-    assert_eq!(report["warps"], 0);
-    assert!(report["wall_seconds"].as_f64() >= report["cluster_seconds"].as_f64(), "{report}");
+fn no_warp_happens_inside_a_loop_on_the_clock_or_on_calls_that_never_block() {
+    let on_the_clock = "alarm 600; $end = time + 2; 1 while time < $end";
+    let on_calls = "$SIG{ALRM} = sub { exit }; alarm 1; select undef, undef, undef, 0 while 1";
+    for program in [on_the_clock, on_calls] {
+        let scratch = Scratch::new();
+        scratch.run(&verdict_member("loop", &["perl", "-e", program]), &[]).exits(0);
+        let report = scratch.report("episode");
+        assert_eq!(report["warps"], 0);
+        assert!(report["wall_seconds"].as_f64() >= report["cluster_seconds"].as_f64(), "{report}");
+    }
 }
 
 #[test]

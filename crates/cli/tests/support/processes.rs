@@ -1,8 +1,11 @@
-//! Finds the processes that a test's own farm has started.
+//! The host processes that a test has started.
 
 use super::Running;
-use rustix::process::{Pid, Signal, kill_process};
-use std::fs;
+use rustix::{
+    process::{Pid, Signal, kill_process},
+    thread::{CpuSet, sched_getcpu, sched_setaffinity},
+};
+use std::{fs, process::Command};
 
 /// Every process below this one.
 pub fn descendants(pid: i32) -> Vec<i32> {
@@ -21,4 +24,12 @@ pub fn guests_under(root: &Running) -> Vec<i32> {
 
 pub fn kill(pid: i32) {
     kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+}
+
+/// Confines this thread, and all that it starts from now on, to one core, and sets busy loops to compete for it.
+pub fn crowd_one_core(loops: usize) -> Vec<Running> {
+    let mut only = CpuSet::new();
+    only.set(sched_getcpu());
+    sched_setaffinity(None, &only).unwrap();
+    (0..loops).map(|_| Running(Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap())).collect()
 }
