@@ -114,3 +114,13 @@ fn patroni_promotes_a_replica_on_one_host() {
 fn patroni_promotes_a_replica_on_four_hosts() {
     check_reports_of_branches("patroni", ["cut-off", "power-loss"], FOUR_HOSTS);
 }
+
+/// The whole episode computes for nearly three minutes, so this is its first ten seconds.
+#[test]
+fn the_profiles_ring_passes_its_job_round() {
+    let text = std::fs::read_to_string(repository("examples/profile/profile.toml")).unwrap();
+    let app = format!("= {:?}", repository("examples/profile/app"));
+    let scratch = Scratch::new();
+    scratch.run(&text.replace(r#"= "app""#, &app).replace(r#""540""#, r#""10""#), &[]).exits(0);
+    assert!(scratch.skipped_seconds("profile") > 0.0);
+}
