@@ -207,6 +207,8 @@ pub fn kill(process: &mut Running) {
 
 fn http(address: &str, request: &str) -> Option<String> {
     let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, String::new());
+    // A server that is still starting can take a connection and sit on it for minutes.
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(10))).ok()?;
     stream.write_all(request.as_bytes()).ok()?;
     stream.read_to_string(&mut answer).ok().map(|_| answer)
 }
