@@ -21,8 +21,10 @@ const MXCSR_AT: usize = 24;
 const HEADER_AT: usize = 512;
 /// Carry, parity, adjust, zero, sign, trap, direction, overflow and ID.
 const USER_FLAGS: u64 = 0x20_0dd5;
-const FIXED_FLAGS: u64 = 0x202;
-const TRAP_FLAG: u64 = 0x100;
+pub(crate) const FIXED_FLAGS: u64 = 0x202;
+pub(crate) const TRAP_FLAG: u64 = 0x100;
+/// Direction, nested task and alignment check. A program can set them, and the kernel cannot run under them.
+const HARMFUL_FLAGS: u64 = 0x4_4400;
 
 /// The integer registers, in the order of Linux's `sigcontext`.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -297,8 +299,11 @@ pub(crate) unsafe extern "C" fn direct_entry() {
         each_kept_register!("mov [r11 + at], \\r"),
         "mov [r11 + {rcx}], rcx; mov [r11 + {rip}], rcx; mov [r11 + {rsp}], rsp",
         "mov rsp, [r11 + {kernel_sp}]",
-        "pushfq; pop rax; mov [r11 + {rflags}], rax; mov [r11 + {r11}], rax; cld",
-        "jmp {leave}",
+        "pushfq; pop rax; mov [r11 + {rflags}], rax; mov [r11 + {r11}], rax",
+        "test eax, {harmful}; jz {leave}",
+        "push {fixed}; popfq; jmp {leave}",
+        harmful = const HARMFUL_FLAGS,
+        fixed = const FIXED_FLAGS,
         loaded = sym LOADED,
         leave = sym leave_program,
         kernel_sp = const offset_of!(State, kernel_stack_pointer),

@@ -74,6 +74,11 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
         if signal == timer::SIGNAL {
             return;
         }
+        // A program that steps through its own code cannot step through the kernel's.
+        if signal == SIGTRAP && frame.registers.rflags & cpu::TRAP_FLAG != 0 {
+            frame.registers.rflags &= !cpu::TRAP_FLAG;
+            return;
+        }
         if let Some(recovery) = user::recovery_for(at) {
             frame.registers.rip = recovery as u64;
             return;
@@ -101,7 +106,8 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     unsafe {
         (*state).registers = frame.registers;
         (*state).trap = trap;
-        asm!("xrstor64 [rdi]", "jmp {}", sym cpu::leave_program, in("rdi") frame.extended_state,
+        asm!("push {}", "popfq", "xrstor64 [rdi]", "jmp {}", const cpu::FIXED_FLAGS, sym cpu::leave_program,
+            in("rdi") frame.extended_state,
             in("eax") cpu::EXTENDED_MASK, in("edx") 0, in("r11") state, options(noreturn));
     }
 }

@@ -71,9 +71,24 @@ static void a_gap_that_a_program_makes_stays_its_own(void) {
     EQ(own_id(), getpid());
 }
 
+static void ignore(int signal) {}
+
+static void no_flag_harms_a_call(void) {
+    enum { TRAP = 0x100, DIRECTION = 0x400, NESTED_TASK = 0x4000, ALIGNMENT_CHECK = 0x40000 };
+    const long flags[] = {TRAP, DIRECTION, NESTED_TASK, ALIGNMENT_CHECK};
+    signal(SIGTRAP, ignore);
+    for (int round = 0; round < ENOUGH_TO_PATCH; round++) {
+        long result;
+        __asm__ volatile("sub $128, %%rsp; pushf; pushf; or %1, (%%rsp); popf; mov $21, %%eax; syscall; popf; add $128, %%rsp"
+                         : "=&a"(result) : "d"(flags[3 - round % 4]), "D"(&"/./no/such/file"[round % 3]), "S"(0) : "rcx", "r11", "memory");
+        EQ(result, -ENOENT);
+    }
+}
+
 int main(void) {
     RUN(every_way_in_still_works);
     RUN(registers_survive);
+    RUN(no_flag_harms_a_call);
     RUN(a_gap_that_a_program_makes_stays_its_own);
     RUN(a_call_restarts_at_its_own_address);
 }

@@ -41,11 +41,17 @@ impl Watcher for Notifier {
                 None => return,
             },
         };
+        // A `signalfd` announces the signal that is sent here, which must not send another.
+        static SENDING: Global<Cell<bool>> = Global::new(Cell::new(false));
+        if SENDING.replace(true) {
+            return;
+        }
         for process in processes {
             if signal::send(&process, thread.as_deref(), info).is_err() {
                 signal::send_from_kernel(&process, SIGIO);
             }
         }
+        SENDING.set(false);
     }
 }
 

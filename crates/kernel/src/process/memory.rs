@@ -5,6 +5,9 @@ use crate::{mm::Backing, prelude::*, user::Sink};
 use linux_raw_sys::general::PROT_WRITE;
 use lockstep_platform::map;
 
+/// Of a longer mapping, only this much at each end is measured. Sanitizers map terabytes, which would take seconds.
+const MEASURED_END_BYTES: usize = 16 << 30;
+
 impl Process {
     /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands for 20 ms of CPU time.
     pub fn recent_memory_bytes(&self) -> (usize, usize) {
@@ -26,7 +29,9 @@ impl Process {
         let mut count = 0;
         space.visit(|| {
             for region in &regions {
-                for start in (region.start..region.end).step_by(pages.len() * PAGE) {
+                let is_near_an_end =
+                    |start: &usize| (start - region.start).min(region.end - start) < MEASURED_END_BYTES;
+                for start in (region.start..region.end).step_by(pages.len() * PAGE).filter(is_near_an_end) {
                     let len = pages.len().min((region.end - start) / PAGE);
                     if map::residency(start, Sink::Kernel(&mut pages[..len])).is_ok() {
                         count += pages[..len].iter().filter(|&&page| page & 1 != 0).count();

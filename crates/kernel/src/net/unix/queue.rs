@@ -26,6 +26,25 @@ pub struct Queue {
     data_bytes: usize,
 }
 
+/// A socket that waits here may hold another, and so on for thousands, too many to close by recursion.
+impl Drop for Queue {
+    fn drop(&mut self) {
+        const MAX_DEPTH: usize = 8;
+        static DEPTH: Global<Cell<usize>> = Global::new(Cell::new(0));
+        static PUT_OFF: Global<RefCell<Vec<VecDeque<Message>>>> = Global::new(RefCell::new(Vec::new()));
+        let mut next = Some(core::mem::take(&mut self.messages));
+        if DEPTH.get() == MAX_DEPTH {
+            return PUT_OFF.borrow_mut().extend(next);
+        }
+        DEPTH.update(|depth| depth + 1);
+        while let Some(messages) = next {
+            drop(messages);
+            next = PUT_OFF.borrow_mut().pop();
+        }
+        DEPTH.update(|depth| depth - 1);
+    }
+}
+
 impl Queue {
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
