@@ -1,8 +1,8 @@
 //! A guest kernel that lies or writes garbage gets its own cluster reported failed, and the agent goes on.
 
-use lockstep_agent::{Host, HostConfig, PartSpec, State};
+use lockstep_agent::{Host, HostConfig, Part, PartSpec, State};
 use lockstep_device::{Device, FromGuest, NEVER, Stream, Yield, encode};
-use lockstep_episode::{Episode, GuestFile, Member, Source};
+use lockstep_episode::{Action, Episode, GuestFile, Member, Source};
 use lockstep_record::{Outcome, Record};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{fs, mem::offset_of, process::Command};
@@ -51,15 +51,22 @@ impl Cage {
     }
 
     async fn run(&self, script: &[u8]) -> Box<Record> {
+        ending(self.start(script, false)).await
+    }
+
+    /// One that `pauses` does so where another would reach its limit, and is an episode that can lose no writes.
+    fn start(&self, script: &[u8], pauses: bool) -> Part {
         let folder = tempfile::tempdir_in(&self.folder).unwrap();
         let source = folder.path().join("script");
         fs::write(&source, script).unwrap();
         let files = vec![GuestFile { path: "/script".to_owned(), source: Source::Local(source) }];
         let results = vec!["/results".to_owned()];
-        let member = Member { files, results, strace: true, ..Member::new("parrot", ["true"]) };
-        let episode =
-            Episode { limit_ns: LIMIT_NS, guest_faults: true, pcap: true, ..Episode::new("cage", vec![member]) };
-        let (cluster, folder) = ("cage".to_owned(), folder.path().to_owned());
+        let (memory_bytes, disk_bytes) = (16 << 20, 16 << 20);
+        let member =
+            Member { files, results, memory_bytes, disk_bytes, strace: true, ..Member::new("parrot", ["true"]) };
+        let limit_ns = if pauses { 2 * LIMIT_NS } else { LIMIT_NS };
+        let episode = Episode { limit_ns, guest_faults: !pauses, pcap: true, ..Episode::new("cage", vec![member]) };
+        let (cluster, folder) = ("cage".to_owned(), folder.keep());
         let spec = PartSpec {
             cluster,
             episode,
@@ -67,16 +74,19 @@ impl Cage {
             part: 0,
             placement: vec![0],
             epoch_ns: 0,
-            until_ns: None,
+            until_ns: pauses.then_some(LIMIT_NS),
             steered: false,
             folder,
         };
-        let part = self.host.start(spec).unwrap();
-        let ended = part.state().wait_for(|state| matches!(state, State::Ended(_))).await.map(|state| state.clone());
-        part.remove().await;
-        let Ok(State::Ended(record)) = ended else { panic!("the part's thread died on {script:?}") };
-        record
+        self.host.start(spec).unwrap()
     }
+}
+
+async fn ending(part: Part) -> Box<Record> {
+    let ended = part.state().wait_for(|state| matches!(state, State::Ended(_))).await.map(|state| state.clone());
+    part.remove().await;
+    let Ok(State::Ended(record)) = ended else { panic!("the part's thread died") };
+    record
 }
 
 #[tokio::test]
@@ -139,4 +149,22 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
         outcomes.extend(record.outcome);
     }
     assert!(outcomes.contains(&Outcome::Timeout) && outcomes.contains(&Outcome::ClusterFailed));
+}
+
+#[tokio::test]
+async fn memory_that_is_taken_outside_a_turn_counts() {
+    let (cage, mut greedy) = (Cage::new(), script(honest(), &[]));
+    greedy.resize(4096, 0);
+    greedy[4095] = 1;
+    let record = ending(cage.start(&greedy, true)).await;
+    assert!(record.reason.as_ref().unwrap().contains("far past its caps"), "{record:?}");
+}
+
+#[tokio::test]
+async fn a_disk_that_tracks_nothing_is_never_told_to_lose_writes() {
+    let cage = Cage::new();
+    let part = cage.start(&script(honest(), &[]), true);
+    let refusal = part.command(lockstep_agent::Command::Fault(Action::Kill { member: 0, lose_unsynced: true })).await;
+    assert!(refusal.unwrap_err().to_string().contains("does not track unflushed writes"));
+    part.remove().await;
 }

@@ -1,5 +1,7 @@
 /* Stands in for the guest kernel. It answers every turn with the same bytes, read from its file "script":
- * the phase to pass, the terms mailbox, and the outbox. The test defines the mailboxes' offsets. */
+ * the phase to pass, the terms mailbox, and the outbox. The test defines the mailboxes' offsets.
+ * If the script's last byte is set, it takes much memory a moment after its turn. */
+#include <errno.h>
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
@@ -27,5 +29,7 @@ void _start(void) {
             device[OUTBOX + at] = script[4 + TERMS_BYTES + at];
         *phase = *(const int *)script;
         call(SYS_futex, (long)phase, FUTEX_WAKE, 1, 0, 0);
+        if (script[SCRIPT_BYTES - 1] && call(SYS_futex, (long)phase, FUTEX_WAIT, 0, (long)(long[]){0, 200000000}, 0) == -ETIMEDOUT)
+            call(SYS_mmap, 0, 600 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1);
     }
 }

@@ -65,9 +65,11 @@ fn a_flood_of_output_is_cut_off_at_the_cap() {
 
 #[test]
 fn the_memory_cap_holds() {
-    let (report, _) = beside_a_bystander("10m", &["memory"], "memory = '32MiB'");
-    assert_eq!(report["exit_codes"]["guest"], 137, "{report}");
-    assert!(report["notices"].to_string().contains("memory"), "{report}");
+    for how in ["memory", "gulp"] {
+        let (report, _) = beside_a_bystander("10m", &[how], "memory = '32MiB'\ndisk = '16MiB'");
+        assert_eq!(report["exit_codes"]["guest"], 137, "{report}");
+        assert!(report["notices"].to_string().contains("memory"), "{report}");
+    }
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub(super) struct Model {
     pub memory_bytes: u64,
     /// Real time that it has run since then.
     pub unmeasured_ns: u64,
+    /// Every measurement since then has found it far past its caps.
+    pub overrun_since_real_ns: Option<u64>,
     /// Keeps its `files` on disk.
     pub _files: Option<Arc<FileTree>>,
 }
@@ -79,6 +81,7 @@ impl Model {
             flushes: VecDeque::new(),
             memory_bytes: 0,
             unmeasured_ns: 0,
+            overrun_since_real_ns: None,
             _files: files,
         }
     }

@@ -12,6 +12,10 @@ use std::{io, sync::atomic::Ordering};
 const PERIOD_NS: u64 = 100_000_000;
 /// A member's memory is measured whenever it has run this long, which bounds how far it can get past its cap.
 const MEASURE_AFTER_NS: u64 = 10_000_000;
+/// One member is also measured this often, since a guest that has taken over its kernel need not wait for a turn.
+const SPOT_CHECK_NS: u64 = 1_000_000_000;
+/// One large read can take an honest member far past its caps. This is how long its kernel has to kill the reader.
+const OVERRUN_NS: u64 = 3_000_000_000;
 /// What a guest's kernel may take for itself, beside the member's memory and disk.
 const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// Output waits in memory until there is this much, or a caller asks.
@@ -29,6 +33,8 @@ pub(super) struct Upkeep {
     seat: Option<Seat>,
     running_since_real_ns: Option<u64>,
     waited_ns: u64,
+    /// How many spans of `SPOT_CHECK_NS` the host's clock had counted at the last check.
+    spot_check: u64,
 }
 
 impl Upkeep {
@@ -41,6 +47,7 @@ impl Upkeep {
             seat: Some(seat),
             running_since_real_ns: None,
             waited_ns: 0,
+            spot_check: real_ns() / SPOT_CHECK_NS,
         }
     }
 
@@ -59,6 +66,10 @@ impl Cluster {
         if let Some(ending) = self.members.iter().find_map(|member| Some(member.lost(member.guest.processes.death()?)))
         {
             return Err(ending);
+        }
+        let check = real_ns / SPOT_CHECK_NS;
+        if std::mem::replace(&mut self.upkeep.spot_check, check) != check && !self.members.is_empty() {
+            self.is_over_memory_cap(check as usize % self.members.len())?;
         }
         self.update_gauges();
         let contended = std::mem::take(&mut self.upkeep.waited_ns) > PERIOD_NS / 10;
@@ -104,12 +115,16 @@ impl Cluster {
         self.upkeep.waited_ns += waited_ns;
         self.members[slot].unmeasured_ns += took_ns;
         if self.members[slot].unmeasured_ns >= MEASURE_AFTER_NS {
-            self.enforce_memory_cap(slot)?;
+            self.members[slot].unmeasured_ns = 0;
+            if self.is_over_memory_cap(slot)? {
+                self.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::OutOfMemory);
+            }
         }
         Ok(())
     }
 
-    fn enforce_memory_cap(&mut self, slot: usize) -> Flow {
+    /// Measures a member. One that stays or grows far past its caps is lost.
+    fn is_over_memory_cap(&mut self, slot: usize) -> Flow<bool> {
         let member = &mut self.members[slot];
         let spec = &self.plan.episode.members[usize::from(member.record.index)];
         let (mut private_bytes, file_bytes) =
@@ -118,18 +133,19 @@ impl Cluster {
             // The quick figure counts a page once for each process that shares it.
             private_bytes = member.guest.processes.distinct_bytes()?;
         }
-        (member.memory_bytes, member.unmeasured_ns) = (private_bytes + file_bytes, 0);
+        let before_bytes = std::mem::replace(&mut member.memory_bytes, private_bytes + file_bytes);
         // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
         // Until a flush, a disk that can lose writes also holds the bytes that they replaced.
         let disk_bytes = spec.disk_bytes * if self.plan.may_lose_unsynced(member.record.index) { 2 } else { 1 };
         let whole_cap_bytes = spec.memory_bytes + disk_bytes + KERNEL_ALLOWANCE_BYTES;
-        if member.memory_bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES {
+        let is_far_past = member.memory_bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES;
+        let since_ns = member.overrun_since_real_ns.filter(|_| is_far_past);
+        member.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
+        let has_grown = member.memory_bytes > before_bytes + KERNEL_ALLOWANCE_BYTES;
+        if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
             return Err(member.lost(format_args!("it took {}, far past its caps", format_size(member.memory_bytes))));
         }
-        if private_bytes > spec.memory_bytes || member.memory_bytes > whole_cap_bytes {
-            member.inbox.push(self.barrier.now_ns(), &ToGuest::OutOfMemory);
-        }
-        Ok(())
+        Ok(private_bytes > spec.memory_bytes || member.memory_bytes > whole_cap_bytes)
     }
 
     /// Makes the part's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.

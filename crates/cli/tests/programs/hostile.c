@@ -48,6 +48,7 @@ int main(int argc, char **argv) {
     if (!strcmp(how, "bomb")) fork_bomb();
     if (!strcmp(how, "disk")) fill_the_disk();
     if (!strcmp(how, "flood")) for (int i = 0; i < 300; i++) OK(write(1, memset(block, 'x', sizeof block), sizeof block));
+    if (!strcmp(how, "gulp")) OK(read(open("/dev/zero", O_RDONLY), malloc(700 << 20), 700 << 20)), sleep(1);
     if (!strcmp(how, "spin")) for (;;) {}
     if (!strcmp(how, "memory")) {
         static char *volatile kept;
