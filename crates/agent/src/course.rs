@@ -8,8 +8,6 @@ use lockstep_record::Outcome;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
-/// The exit code of a member that was powered off, as of a process that got SIGKILL.
-pub const KILLED_CODE: i32 = 137;
 /// A pin's number is also its lease's id, so pins count from above every hold's.
 const PINS_FROM: u64 = 1 << 48;
 

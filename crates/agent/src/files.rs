@@ -1,13 +1,14 @@
 //! Lays out members' `files` at their guest paths, for the sandbox to show read-only.
 
 use lockstep_episode::{GuestFile, Source};
+use parking_lot::Mutex;
 use std::{
     collections::HashMap,
     fs::{self, File, FileTimes, Permissions},
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError, Weak},
+    sync::{Arc, Weak},
 };
 use tempfile::TempDir;
 use walkdir::WalkDir;
@@ -29,7 +30,7 @@ impl FileTrees {
     }
 
     pub fn get(&self, files: &[GuestFile]) -> io::Result<Arc<FileTree>> {
-        let lock = || self.trees.lock().unwrap_or_else(PoisonError::into_inner);
+        let lock = || self.trees.lock();
         let key: Key = files.iter().map(|file| (file.path.clone(), file.source.clone())).collect();
         if let Some(tree) = lock().get(&key).and_then(Weak::upgrade) {
             return Ok(tree);
@@ -105,12 +106,17 @@ fn copy_tree(source: &Path, target: &Path, folders: &mut Vec<(PathBuf, Permissio
     Ok(())
 }
 
+/// Removes a tree whose folders may be read-only, as uploaded ones can be.
+pub fn remove_tree(folder: &Path) -> io::Result<()> {
+    for entry in WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_dir()) {
+        fs::set_permissions(entry.path(), Permissions::from_mode(0o700))?;
+    }
+    fs::remove_dir_all(folder)
+}
+
 impl Drop for FileTree {
     fn drop(&mut self) {
-        // A read-only folder cannot be emptied.
-        for folder in WalkDir::new(self.0.path()).into_iter().flatten().filter(|entry| entry.file_type().is_dir()) {
-            let _ = fs::set_permissions(folder.path(), Permissions::from_mode(0o700));
-        }
+        let _ = remove_tree(self.0.path());
     }
 }
 

@@ -1,7 +1,13 @@
 //! Runs one host's parts of clusters.
 //!
-//! A [`Host`] starts a [`Part`]: one thread that takes turns with the guests of one cluster.
+//! A [`Host`] starts a [`Part`]: one thread that takes turns with the guests of one cluster. From the outside in:
+//!
+//! - [`service`] is the farm's node. It steers parts through `host`, `part`, `command` and `channel`.
+//! - `cluster` is a part's thread.
+//! - `course`, `schedule`, `network`, `inbox` and `testimony` are that thread's rules. They do no I/O.
+//! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `cores` and `memory` are its ways to the host.
 
+mod bell;
 mod capture;
 mod channel;
 mod cluster;
@@ -15,7 +21,7 @@ mod inbox;
 mod memory;
 mod network;
 mod part;
-pub mod peer;
+mod peer;
 mod schedule;
 pub mod service;
 mod testimony;
@@ -26,3 +32,4 @@ pub use command::{ChannelEvent, Command, Error, MemberState, MemberStatus, Reply
 pub use host::{Host, HostConfig};
 pub use lockstep_device::Channel as ChannelTarget;
 pub use part::{CopySpec, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub use peer::Network;

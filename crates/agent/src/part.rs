@@ -1,13 +1,12 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
-use crate::{ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Reply, State};
+use crate::{ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Reply, State, bell::Bell};
 use lockstep_episode::{Branch, Episode};
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::event::{PollFd, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::{
     io,
     net::SocketAddr,
-    os::fd::OwnedFd,
     path::PathBuf,
     sync::{
         Arc,
@@ -115,8 +114,8 @@ pub(crate) struct ForkRequest {
 /// What a part's thread shares with its callers.
 pub(crate) struct Mailbox {
     requests: mpsc::Sender<Request>,
-    /// An eventfd that ends the thread's sleep.
-    bell: OwnedFd,
+    /// Ends the thread's sleep.
+    bell: Bell,
     pub removed: AtomicBool,
     pub gauges: Gauges,
 }
@@ -125,29 +124,25 @@ impl Mailbox {
     /// A request to a part that has ended is dropped, with its answer.
     pub fn post(&self, request: Request) {
         let _ = self.requests.send(request);
-        self.ring();
+        self.bell.ring();
     }
 
     /// Sleeps until a caller or one of `others` has something to say.
     pub fn sleep<'a>(&'a self, others: impl IntoIterator<Item = PollFd<'a>>, timeout: Option<Duration>) {
-        let mut fds = vec![PollFd::new(&self.bell, PollFlags::IN)];
+        let mut fds = vec![self.bell.poll_fd()];
         fds.extend(others);
         self.gauges.sleep.lock().1 = Some(Instant::now());
         let _ = poll(&mut fds, timeout.and_then(|timeout| Timespec::try_from(timeout).ok()).as_ref());
         let slept = self.gauges.idle();
         *self.gauges.sleep.lock() = (slept, None);
         if !fds[0].revents().is_empty() {
-            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+            self.bell.silence();
         }
-    }
-
-    fn ring(&self) {
-        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
     }
 
     fn remove(&self) {
         self.removed.store(true, Ordering::Relaxed);
-        self.ring();
+        self.bell.ring();
     }
 }
 
@@ -176,7 +171,7 @@ pub struct Part {
 impl Part {
     pub(crate) fn new(state: State) -> io::Result<(Self, Desk)> {
         let (sender, requests) = mpsc::channel();
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let bell = Bell::new()?;
         let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges: Gauges::default() });
         let (state, watcher) = watch::channel(state);
         Ok((Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher }, Desk { mailbox, requests, state }))

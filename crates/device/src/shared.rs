@@ -95,7 +95,7 @@ impl Device {
     }
 
     /// Ends the other side's [`wait`](Self::wait) without changing the phase.
-    pub fn nudge(&self) {
+    fn nudge(&self) {
         let _ = futex::wake(&self.phase, futex::Flags::empty(), i32::MAX.unsigned_abs());
     }
 

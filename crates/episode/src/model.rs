@@ -191,7 +191,7 @@ impl Episode {
     }
 
     /// Whether a fault in the file, in any branch, drops this member's unflushed writes.
-    pub fn loses_unsynced(&self, index: u16) -> bool {
+    fn loses_unsynced(&self, index: u16) -> bool {
         self.faults.iter().chain(self.branches.iter().flat_map(|branch| &branch.faults)).any(|fault| {
             matches!(fault.action,
                 Action::Kill { member, lose_unsynced: true } | Action::Restart { member, lose_unsynced: true }

@@ -43,10 +43,6 @@ impl Histogram {
         self.counts.iter().sum()
     }
 
-    pub fn max_ns(&self) -> u64 {
-        self.max_ns
-    }
-
     /// Each bucket that is in use, in rising order: its longest duration and its count.
     pub fn buckets(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
         let used = self.counts.iter().enumerate().filter(|(_, count)| **count > 0);

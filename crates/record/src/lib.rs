@@ -19,6 +19,9 @@ pub use histogram::Histogram;
 pub use record::{Declined, Event, EventKind, MemberRecord, Notice, Outcome, Record, Wakeups};
 pub use timeline::Timeline;
 
+/// The exit code of a member that was powered off, as of a process that got SIGKILL.
+pub const KILLED_CODE: i32 = 137;
+
 /// Adds two series item by item. The shorter counts as padded with zeroes.
 fn add_each(sums: &mut Vec<u64>, more: &[u64]) {
     sums.resize(sums.len().max(more.len()), 0);

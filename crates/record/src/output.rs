@@ -14,7 +14,7 @@ use std::{
 /// The format's name and version.
 pub const INDEX_HEADER: [u8; 8] = *b"LSINDEX1";
 /// A longer line is given in pieces.
-pub const MAX_LINE_BYTES: usize = 64 << 10;
+const MAX_LINE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -21,7 +21,7 @@ impl Default for Timeline {
 }
 
 impl Timeline {
-    pub const MAX_BUCKETS: u64 = 1024;
+    const MAX_BUCKETS: u64 = 1024;
 
     pub fn add_skipped(&mut self, from_ns: u64, to_ns: u64) {
         self.cover(to_ns);

@@ -3,14 +3,14 @@
 use super::{Cluster, Flow, entropy, member::Power};
 use crate::{
     Reply, State,
-    course::{Asked, Ending, KILLED_CODE, Order},
+    course::{Asked, Ending, Order},
     network::Link,
     part::{Answer, Desk, OpenRequest},
     testimony::add_notice,
 };
 use lockstep_device::{Boot, NEVER, ToGuest};
 use lockstep_episode::{Action, DEFAULT_PATH};
-use lockstep_record::EventKind;
+use lockstep_record::{EventKind, KILLED_CODE};
 use std::collections::BTreeMap;
 
 /// Past this many orders on their way, guests' requests for faults are refused.

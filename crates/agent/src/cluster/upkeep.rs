@@ -80,7 +80,7 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) fn update_gauges(&mut self) {
+    fn update_gauges(&mut self) {
         let (gauges, position) = (&self.mailbox.gauges, self.barrier.position());
         gauges.clock_ns.store(position.now_ns, Ordering::Relaxed);
         gauges.warps.store(position.seq, Ordering::Relaxed);

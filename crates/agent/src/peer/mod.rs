@@ -15,5 +15,5 @@ mod tests;
 mod vigil;
 
 pub use network::{Network, Settings};
-pub use peers::{Lost, Peers};
+pub use peers::Peers;
 pub use vigil::Vigil;

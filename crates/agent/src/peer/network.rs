@@ -5,15 +5,16 @@ use super::{
     greeting::{Key, Route},
     stream::Stream,
 };
+use crate::bell::Bell;
 use lockstep_api::tls;
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use parking_lot::{Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use std::{
     collections::{HashMap, VecDeque},
     io::{self, ErrorKind},
     net::{SocketAddr, TcpListener},
-    os::fd::OwnedFd,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak},
+    sync::{Arc, OnceLock, Weak},
     thread,
     time::{Duration, Instant},
 };
@@ -51,8 +52,8 @@ struct Inner {
 struct Lobby {
     /// Streams that have greeted. They may come before their cluster has started here.
     arrivals: Vec<(Route, Stream, Instant)>,
-    /// An eventfd for each cluster that expects streams.
-    bells: HashMap<String, Weak<OwnedFd>>,
+    /// One for each cluster that expects streams.
+    bells: HashMap<String, Weak<Bell>>,
 }
 
 impl Network {
@@ -77,7 +78,7 @@ impl Network {
     }
 
     fn lobby(&self) -> MutexGuard<'_, Lobby> {
-        self.0.lobby.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lobby.lock()
     }
 
     /// Both ends judge by the listener's address, so they agree.
@@ -101,10 +102,11 @@ impl Network {
         Stream::new(socket, tls.transpose().map_err(io::Error::other)?.map(Into::into))
     }
 
-    /// An eventfd that becomes readable whenever a stream comes for the cluster.
-    pub(super) fn expect(&self, cluster: &str) -> io::Result<Arc<OwnedFd>> {
-        // It starts readable, since streams may be waiting already.
-        let bell = Arc::new(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+    /// A bell that rings whenever a stream comes for the cluster.
+    pub(super) fn expect(&self, cluster: &str) -> io::Result<Arc<Bell>> {
+        let bell = Arc::new(Bell::new()?);
+        // Streams may be waiting already.
+        bell.ring();
         self.lobby().bells.insert(cluster.to_owned(), Arc::downgrade(&bell));
         Ok(bell)
     }
@@ -133,8 +135,7 @@ impl Network {
         let bell = lobby.bells.get(&route.cluster).and_then(Weak::upgrade);
         lobby.arrivals.push((route, stream, Instant::now()));
         if let Some(bell) = bell {
-            // It fails only if the counter is full, and then the bell is ringing anyway.
-            let _ = rustix::io::write(bell, &1u64.to_ne_bytes());
+            bell.ring();
         }
     }
 

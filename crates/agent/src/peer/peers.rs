@@ -6,13 +6,12 @@ use super::{
     greeting::{End, Route},
     stream::Stream,
 };
-use crate::PeerHost;
+use crate::{PeerHost, bell::Bell};
 use lockstep_barrier::Message;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, Timespec, poll};
 use std::{
     collections::VecDeque,
     io,
-    os::fd::OwnedFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -95,7 +94,7 @@ pub struct Peers {
     network: Option<Network>,
     links: Vec<Link>,
     /// Rings when a stream may have come. It is gone once they all have.
-    bell: Option<Arc<OwnedFd>>,
+    bell: Option<Arc<Bell>>,
 }
 
 impl Peers {
@@ -162,7 +161,7 @@ impl Peers {
         let mut stirred = stirred.into_iter();
         let rang = self.bell.as_ref().is_some_and(|bell| {
             stirred.next();
-            rustix::io::read(bell, &mut [0; 8]).is_ok()
+            bell.silence()
         });
         for link in &mut self.links {
             let readable = if link.stream.is_some() {
@@ -184,7 +183,7 @@ impl Peers {
 
     /// When one of these is ready, call `receive` and `flush`.
     pub fn poll_fds(&self) -> impl Iterator<Item = PollFd<'_>> {
-        let bell = self.bell.iter().map(|bell| PollFd::new(bell, PollFlags::IN));
+        let bell = self.bell.iter().map(|bell| bell.poll_fd());
         bell.chain(self.links.iter().filter_map(|link| Some(link.stream.as_ref()?.poll_fd())))
     }
 

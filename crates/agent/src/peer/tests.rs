@@ -1,4 +1,4 @@
-use super::{frame::MAX_FRAME_BYTES, *};
+use super::{frame::MAX_FRAME_BYTES, peers::Lost, *};
 use crate::PeerHost;
 use lockstep_barrier::{Barrier, Config, Local, Message, Mode, Packet, Position};
 use proptest::{prelude::*, test_runner::RngSeed};

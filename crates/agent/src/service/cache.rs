@@ -1,11 +1,12 @@
 //! Uploaded files and images, fetched once and kept while there is room.
 
+use crate::files::remove_tree;
 use lockstep_api::{Client, ErrorKind, Result, upload};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
     fs, io,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -113,12 +114,4 @@ impl Cache {
 fn tree_bytes(folder: &Path) -> u64 {
     let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
     entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
-}
-
-/// Removes a tree whose folders may be read-only, as uploaded ones can be.
-pub fn remove_tree(folder: &Path) -> io::Result<()> {
-    for entry in walkdir::WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_dir()) {
-        fs::set_permissions(entry.path(), fs::Permissions::from_mode(0o700))?;
-    }
-    fs::remove_dir_all(folder)
 }

@@ -12,7 +12,7 @@ mod parts;
 mod streams;
 
 use crate::{
-    Host, HostConfig,
+    Host, HostConfig, files,
     peer::{self, Network},
 };
 use cache::Cache;
@@ -93,7 +93,7 @@ impl Service {
         lock.try_lock().map_err(|_| unusable("another agent has it".to_owned()))?;
         let work = data.canonicalize()?.join("work");
         if work.exists() {
-            cache::remove_tree(&work)?;
+            files::remove_tree(&work)?;
         }
 
         let listen = listen.map_or_else(|| address_towards(&client), Ok)?;

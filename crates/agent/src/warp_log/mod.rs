@@ -16,13 +16,14 @@ pub use reader::{Ending, Log, read};
 
 use lockstep_barrier::{Position, Warp};
 use lockstep_device::{Mapped, WarpPage, WarpRecord};
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{FallocateFlags, fallocate};
 use segments::{Limits, Segments};
 use std::{
     fs::{self, File},
     io,
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -42,7 +43,7 @@ struct Shared {
 impl Shared {
     /// Moves the tail's new warps to the segments.
     fn drain(&self) -> io::Result<MutexGuard<'_, Segments>> {
-        let mut segments = self.segments.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut segments = self.segments.lock();
         let following = (segments.end().seq + 1..).map_while(|seq| warp_in(&self.tail, slot_of(seq), seq));
         segments.append(&following.collect::<Vec<_>>())?;
         Ok(segments)
@@ -65,12 +66,12 @@ pub struct Flusher(Arc<Shared>);
 impl Flusher {
     /// Returns once every warp appended before the call is on disk. It is cheap when there is none.
     pub fn flush(&self) -> io::Result<()> {
-        let _one_at_a_time = self.0.flushing.lock().unwrap_or_else(PoisonError::into_inner);
+        let _one_at_a_time = self.0.flushing.lock();
         let files = self.0.drain()?.take_unsynced();
         let synced = files.iter().try_for_each(|file| file.sync_data());
         if synced.is_err() {
             // Linux may have dropped the pages that it could not write, so a retry proves nothing.
-            self.0.segments.lock().unwrap_or_else(PoisonError::into_inner).condemn();
+            self.0.segments.lock().condemn();
         }
         synced
     }

@@ -6,7 +6,7 @@ use crate::{
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, Cluster, ClusterId};
+use lockstep_api::{Client, Cluster, ClusterId, pipe::write_json_line};
 use std::io::{self, BufWriter, Write};
 
 /// Such as `paused at 1m00s`, or `fail at 3.00s: driver exited with 1`.
@@ -47,8 +47,7 @@ pub async fn warps(client: &Client, id: ClusterId) -> Result<()> {
     let mut out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
     let mut warps = client.warps(id).await?;
     while let Some(warp) = warps.try_next().await? {
-        serde_json::to_writer(&mut out, &warp)?;
-        out.write_all(b"\n")?;
+        write_json_line(&mut out, &warp)?;
     }
     Ok(out.flush()?)
 }

@@ -7,7 +7,6 @@ use crate::{
 use lockstep_agent::service::{Config, Service};
 use lockstep_episode::units::parse_size;
 use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
-use tokio::{io::AsyncReadExt, net::unix::pipe::Receiver};
 
 #[derive(clap::Args)]
 pub struct Agent {
@@ -55,7 +54,7 @@ impl Agent {
         let service = Service::new(Config {
             servers: self.server,
             token: self.token,
-            name: self.name.unwrap_or_else(super::controller::machine_name),
+            name: self.name.unwrap_or_else(super::machine_name),
             data: self.data,
             listen: self.listen,
             cores: self.cores.map(NonZero::get),
@@ -69,15 +68,11 @@ impl Agent {
         super::serve(runtime, async {
             tokio::select! {
                 Err(refusal) = service.run() => Err(refusal.into()),
-                closed = parent_gone(), if self.supervised => {
+                closed = super::parent_gone(), if self.supervised => {
                     self.temporary.inspect(|folder| drop(std::fs::remove_dir_all(folder)));
                     Ok(closed?)
                 }
             }
         })
     }
-}
-
-pub async fn parent_gone() -> std::io::Result<()> {
-    Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
 }

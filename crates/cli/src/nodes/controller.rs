@@ -114,10 +114,6 @@ pub fn embedded_store(data: &Path) -> Result<Store> {
     Ok(Store::in_file(&data.join("store.redb"))?)
 }
 
-pub fn machine_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 /// A controller's listener, and its URL.
 pub fn listen(address: SocketAddr) -> lockstep_api::Result<(TcpListener, String)> {
     let bind = || -> std::io::Result<_> {
@@ -132,7 +128,7 @@ pub fn listen(address: SocketAddr) -> lockstep_api::Result<(TcpListener, String)
     let listener = bind().map_err(refused)?;
     let url = match listener.local_addr()? {
         address if address.ip().is_loopback() => format!("http://{address}"),
-        address if address.ip().is_unspecified() => format!("https://{}:{}", machine_name(), address.port()),
+        address if address.ip().is_unspecified() => format!("https://{}:{}", super::machine_name(), address.port()),
         address => format!("https://{address}"),
     };
     Ok((listener, url))

@@ -140,7 +140,9 @@ impl Drop for Agents {
     }
 }
 
-/// A farm for the length of one command. It keeps nothing, and reads the caller's files in place.
+/// A farm for the length of one command. It reads the caller's files in place.
+///
+/// Dropping it blocks until none of its processes or files is left.
 pub struct LocalFarm {
     client: Client,
     _tasks: JoinSet<Result<()>>,
@@ -168,7 +170,4 @@ impl LocalFarm {
     pub fn client(&self) -> &Client {
         &self.client
     }
-
-    /// Returns when no process or file of the farm is left, as dropping it does.
-    pub async fn stop(self) {}
 }

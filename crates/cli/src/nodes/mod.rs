@@ -14,6 +14,7 @@ use crate::{
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::IsTerminal;
+use tokio::{io::AsyncReadExt, net::unix::pipe::Receiver};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 #[derive(clap::Subcommand)]
@@ -67,4 +68,13 @@ fn serve(mut runtime: tokio::runtime::Builder, node: impl Future<Output = Result
     });
     runtime.shutdown_background();
     result.map(|()| Exit::PASSED)
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// Returns when standard input, a pipe from the parent, closes.
+async fn parent_gone() -> std::io::Result<()> {
+    Receiver::from_owned_fd(rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), 0)?)?.read(&mut [0]).await.map(drop)
 }

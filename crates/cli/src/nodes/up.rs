@@ -74,7 +74,7 @@ impl Up {
             )?;
             tokio::select! {
                 ended = tasks.join_next() => Ok(ended.transpose().map_err(lockstep_api::Error::from)?.unwrap_or(Ok(()))?),
-                closed = super::agent::parent_gone(), if self.supervised => Ok(closed?),
+                closed = super::parent_gone(), if self.supervised => Ok(closed?),
             }
         });
         let _ = fs::remove_file(&env);

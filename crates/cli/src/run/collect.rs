@@ -10,7 +10,7 @@ use crate::{
     print::Printer,
 };
 use futures_util::TryStreamExt;
-use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict};
+use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict, pipe::write_json_line};
 use lockstep_episode::Episode;
 use std::{
     fs::{self, File},
@@ -123,7 +123,7 @@ impl Collection<'_> {
         let mut file = BufWriter::new(File::create(path).map_err(Failure::writing(path))?);
         let mut warps = self.client.warps(verdict.cluster).await?;
         while let Some(warp) = warps.try_next().await? {
-            writeln!(file, "{}", serde_json::to_string(&warp)?).map_err(Failure::writing(path))?;
+            write_json_line(&mut file, &warp).map_err(Failure::writing(path))?;
         }
         file.flush().map_err(Failure::writing(path))
     }

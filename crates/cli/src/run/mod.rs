@@ -111,14 +111,7 @@ impl Run {
         self.destination.prepare()?;
         let mut interrupt = Interrupt::catch()?;
         let farm = interrupt.or(async { Ok(LocalFarm::start(hosts.into()).await?) }).await?;
-        let client = farm.client().clone();
-        let work = async {
-            let batch = self.submit(&client, "run", &episodes).await?;
-            self.collect(&client, batch, &episodes, printer).await
-        };
-        let result = interrupt.or(work).await;
-        farm.stop().await;
-        result
+        interrupt.or(self.submit_and_collect(farm.client(), "run", &episodes, printer)).await
     }
 
     async fn on_farm(&self, printer: Printer) -> Result<Exit> {
@@ -131,11 +124,7 @@ impl Run {
         }
         self.destination.prepare()?;
         let mut interrupt = Interrupt::catch()?;
-        let work = async {
-            let batch = self.submit(&client, &id, &episodes).await?;
-            self.collect(&client, batch, &episodes, printer).await
-        };
-        match interrupt.or(work).await {
+        match interrupt.or(self.submit_and_collect(&client, &id, &episodes, printer)).await {
             Err(failure) if failure.exit == Exit::INTERRUPTED && self.batch.is_none() => {
                 // Nobody knows this batch's name, so nobody could collect it. A second Ctrl-C does not wait.
                 interrupt.or(async { Ok(client.cancel(&id).await.ok()) }).await?;
@@ -156,7 +145,14 @@ impl Run {
         Ok(client.submit(id, &Submission { episodes, repeat, jobs, keep_warps }).await?)
     }
 
-    async fn collect(&self, client: &Client, batch: Batch, episodes: &[Episode], printer: Printer) -> Result<Exit> {
+    async fn submit_and_collect(
+        &self,
+        client: &Client,
+        id: &str,
+        episodes: &[Episode],
+        printer: Printer,
+    ) -> Result<Exit> {
+        let batch = self.submit(client, id, episodes).await?;
         let (destination, numbered, warps) = (&self.destination, self.repeat.is_some(), self.keep_warps);
         Collection { client, batch, destination, episodes, numbered, follow: true, warps }.run(printer).await
     }

@@ -9,6 +9,7 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use lockstep_api::{ClusterId, Notice, Outcome, Report, Verdict};
 use lockstep_episode::Episode;
+use lockstep_record::KILLED_CODE;
 use std::{
     collections::BTreeMap,
     io::{self, Write},
@@ -24,8 +25,6 @@ const LAST_LINES: usize = 15;
 const LINE_CHARS: usize = 300;
 const NOTICES_SHOWN: usize = 5;
 const SUSPECTS_SHOWN: usize = 3;
-/// The exit code of a member that a fault killed.
-const POWERED_OFF: i32 = 137;
 
 /// An episode whose results have been saved. With `--json`, this is its line.
 #[derive(serde::Serialize)]
@@ -101,7 +100,7 @@ impl Finished {
             .report
             .exit_codes
             .iter()
-            .filter(|(member, code)| ![0, POWERED_OFF].contains(code) && !self.suspects.contains(member));
+            .filter(|(member, code)| ![0, KILLED_CODE].contains(code) && !self.suspects.contains(member));
         for (member, code) in died.take(SUSPECTS_SHOWN) {
             lines.push(format!("{member} also exited, with {code}"));
             lines.extend(self.last_words(member, LAST_LINES / 3));

@@ -237,7 +237,7 @@ impl Leader {
         self.journal.write(saved);
     }
 
-    pub(super) fn lose_part(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, host: &str, why: &str) {
+    fn lose_part(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, host: &str, why: &str) {
         farm.tell(host, ToAgent::Remove(id));
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
         // A part that has ended has nothing more to give.

@@ -98,7 +98,7 @@ impl Queue {
         self.episode(slot).clone()
     }
 
-    pub fn unclaim(&mut self, slot: Slot) {
+    fn unclaim(&mut self, slot: Slot) {
         if self.is_prefix(slot) {
             self.prefixes.remove(&slot.job);
         } else {
