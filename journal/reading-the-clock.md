@@ -23,6 +23,11 @@ straight on from one that has, is changed. A page with any other possible site l
 **What failed.** The decoder does not know some of glibc's AVX-512 instructions. Every run-up to one chance match failed, a hot string
 routine's page was hidden, and Redis searched its code again and again. Shorter run-ups are now tried next.
 
+That was not the end of it. glibc has a real `rdtsc`, which only adaptive mutexes reach, on the same page as the plain mutex
+routines. So Redis ran a hidden page, lost the counter and searched again, for the whole episode. Now, when a hidden page is run, the file's
+unwind index is asked for the function over each site. A site that decodes straight on from its function's start is code, and is changed.
+A table lies outside any function, and still puts the trap back. Sentinel fell from 2.06 to 1.70 s of CPU (medians of 10, side by side).
+
 **The vDSO.** It first entered the kernel like any call. Serving it on the caller's stack (24e6631) took etcd from 11.0 and 11.3 s
 to 10.8 and 11.6 s, which is noise, and Sentinel from 2.2 to 2.0 s.
 

@@ -3,6 +3,10 @@
 
 extern crate alloc;
 
+mod unwind;
+
+pub use unwind::function_at;
+
 use alloc::vec::Vec;
 use core::ops::Range;
 use object::{
@@ -51,6 +55,8 @@ pub struct Elf {
     pub header_count: u64,
     pub interpreter: Option<Vec<u8>>,
     pub executable_stack: bool,
+    /// The address of the index that [`function_at`] reads.
+    pub unwind_index: Option<u64>,
 }
 
 /// `read` gives exactly this many bytes from an offset in the file, or nothing.
@@ -95,6 +101,7 @@ pub fn parse(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Elf> {
         headers_address: headers_address.unwrap_or(0),
         header_count,
         interpreter,
+        unwind_index: of_type(elf::PT_GNU_EH_FRAME).map(|index| index.p_vaddr.get(Le)).find(|at| *at < ADDRESS_LIMIT),
         executable_stack: of_type(elf::PT_GNU_STACK).any(|stack| stack.p_flags.get(Le) & elf::PF_X != 0),
     })
 }

@@ -8,7 +8,8 @@
 //! - any other may be data, or generated code that its owner will copy. It is left as it is, and its page loses
 //!   the right to run.
 //!
-//! Running such a page, or mapping more code, puts the trap back.
+//! When such a page is run, its sites become `ud2` too if their file's unwind index puts them in functions.
+//! Failing that, or when more code is mapped, the trap is put back.
 
 use super::{AddressSpace, Backing, Region, page_floor, patch::overwrite_code};
 use crate::prelude::*;
@@ -65,9 +66,9 @@ pub(crate) fn trapped_length(fault: &Fault, rip: usize) -> Option<usize> {
 /// If a fault was on a page that the search hid, makes it run again.
 pub(crate) fn recover(fault: &Fault) -> bool {
     let space = AddressSpace::current();
-    let hidden =
-        fault.signal == SIGSEGV && space.rdtsc.borrow().hidden_pages.contains(&page_floor(fault.address as usize));
-    if hidden {
+    let page = page_floor(fault.address as usize);
+    let hidden = fault.signal == SIGSEGV && space.rdtsc.borrow().hidden_pages.contains(&page);
+    if hidden && space.region_at(page).and_then(|region| space.rdtsc.borrow_mut().reveal(page, &region)).is_none() {
         restore_trap(&space);
     }
     hidden
@@ -137,6 +138,29 @@ impl Guard {
         }
         self.hidden_pages.range(region.start..region.end).try_for_each(|&page| Ok(map::protect(page, PAGE, PROT_READ)?))
     }
+
+    /// Lets a hidden page run, unless it has a site that may be either code or data.
+    fn reveal(&mut self, page: usize, region: &Region) -> Option<()> {
+        let candidates = find_candidates(page..region.end.min(page + PAGE + RDTSCP.len())).ok()?;
+        for (site, len) in candidates.into_iter().filter(|(site, _)| page_floor(*site) == page) {
+            if may_be_instruction(site, region.start) && leads_to_rdtsc(function_start(site, region)?, site)? {
+                overwrite_code(site, UD2, region.protection).ok()?;
+                self.sites.insert(site, len);
+            }
+        }
+        map::protect(page, PAGE, region.protection).ok()?;
+        self.hidden_pages.remove(&page).then_some(())
+    }
+}
+
+/// Where the function over `site` starts, if the file that `region` maps says so.
+fn function_start(site: usize, region: &Region) -> Option<usize> {
+    // Linkers put the headers as far before the code in memory as in the file.
+    let headers = region.start.checked_sub(region.offset as usize)?;
+    let elf = lockstep_elf::parse(|offset, len| Addr::new(headers + offset as usize).read_vec(len).ok())?;
+    let index = (headers as u64 + elf.unwind_index?).checked_sub(elf.span.start)?;
+    let function = lockstep_elf::function_at(|at| Ptr::new(at as usize).read().ok(), index, site as u64)?;
+    Some(function.start as usize).filter(|start| *start >= region.start)
 }
 
 fn starts_with(address: usize, code: &[u8]) -> bool {
