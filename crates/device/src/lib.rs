@@ -12,6 +12,7 @@ pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
+pub mod relay;
 mod shared;
 mod turn;
 mod warp_page;
