@@ -12,7 +12,6 @@ pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
-pub mod relay;
 mod shared;
 mod turn;
 mod warp_page;

@@ -45,18 +45,6 @@ impl<const BYTES: usize> Mailbox<BYTES> {
         self.len.store(u32::try_from(contents.len()).unwrap_or(u32::MAX), Ordering::Release);
     }
 
-    /// Adds to the contents, and returns whether that fitted.
-    pub fn append(&self, more: &[u8]) -> bool {
-        let len = self.len.load(Ordering::Relaxed) as usize;
-        let fits = len + more.len() <= BYTES;
-        if fits {
-            // SAFETY: as in `put`.
-            unsafe { self.bytes.get().cast::<u8>().add(len).copy_from_nonoverlapping(more.as_ptr(), more.len()) };
-            self.len.store((len + more.len()) as u32, Ordering::Release);
-        }
-        fits
-    }
-
     /// Copies the contents over `into`, and empties the mailbox.
     pub fn take(&self, into: &mut Vec<u8>) -> Result<(), Malformed> {
         into.clear();
@@ -82,8 +70,6 @@ pub struct Device {
     phase: AtomicU32,
     /// An encoded `Grant` on the way in, and an encoded `Yield` on the way out.
     pub terms: Mailbox<188>,
-    /// An encoded `Yield` for each turn that it has handed on since the agent last looked.
-    pub hops: Mailbox<3068>,
     /// Encoded `ToGuest` messages.
     pub inbox: Mailbox<MAILBOX_BYTES>,
     /// Encoded `FromGuest` messages.
@@ -104,13 +90,8 @@ impl Device {
 
     /// Enters a phase and wakes the other side.
     pub fn pass(&self, phase: Phase) {
-        self.set(phase);
-        self.nudge();
-    }
-
-    /// Enters a phase and wakes nobody.
-    pub fn set(&self, phase: Phase) {
         self.phase.store(phase as u32, Ordering::Release);
+        self.nudge();
     }
 
     /// Ends the other side's [`wait`](Self::wait) without changing the phase.

@@ -15,7 +15,7 @@ pub struct WarpRecord {
 
 /// Slots for warp records. A slot counts only if its `seq` follows the one before it.
 #[repr(C)]
-pub struct WarpPage([[AtomicU64; 4]; WarpPage::SLOTS], pub crate::relay::Relay);
+pub struct WarpPage([[AtomicU64; 4]; WarpPage::SLOTS]);
 
 impl WarpPage {
     pub const SLOTS: usize = 512;

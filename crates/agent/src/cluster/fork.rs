@@ -102,12 +102,10 @@ impl Cluster {
         let targets: Vec<_> =
             copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
         let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
-        let relay = &self.loans.1;
         let copy_member = |member: &Member| {
             let mut made = Vec::new();
             for (warp_page, core, folder) in &targets {
-                let guest =
-                    member.guest.fork(warp_page.as_fd(), *core, relay, cancelled).map_err(|why| member.lost(why))?;
+                let guest = member.guest.fork(warp_page.as_fd(), *core, cancelled).map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, member.console.fork(folder)?))) {
                     Ok((guest, console)) => {
                         made.push(Member { guest, console, forked: true, model: member.model.clone() })

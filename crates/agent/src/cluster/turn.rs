@@ -12,10 +12,7 @@ use crate::{
     testimony::{self, add_notice},
 };
 use lockstep_barrier::{Packet, Position};
-use lockstep_device::{
-    FromGuest, Grant, ToGuest, Yield, encode,
-    relay::{Course, SEATS},
-};
+use lockstep_device::{FromGuest, Grant, ToGuest, Yield, encode};
 use lockstep_episode::{Warp, units::format_size};
 use lockstep_record::{EventKind, output::Stream};
 use std::mem;
@@ -31,8 +28,6 @@ pub(super) struct Turns {
     /// Mailbox contents, kept so that no turn allocates.
     inbox: Vec<u8>,
     outbox: Vec<u8>,
-    /// The relay's course, out of the guests' reach.
-    course: Course,
 }
 
 impl Cluster {
@@ -44,7 +39,6 @@ impl Cluster {
         let may_hold = self.plan.episode.warp != Warp::Off;
         let Some(turn) = schedule::choose(demands, now_ns, self.own_deadline_ns(), may_hold) else { return Ok(false) };
         let mut grant = self.barrier.grant(turn.lend_until_ns);
-        let hard_limit_ns = grant.limit_ns;
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
         if self.members[turn.slot].booting {
             match schedule::own_limit_ns(
@@ -57,62 +51,12 @@ impl Cluster {
             }
         }
         (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, turn.packet_lag_ns);
-        grant.seat = self.seat_of(turn.slot);
-        grant.relays = grant.grace_ns > 0 && grant.slack_ns == 0 && self.open_relay(turn.slot, &grant, hard_limit_ns);
 
-        let mut woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
-        let (mut slot, mut began_real_ns) = (turn.slot, real_ns);
-        self.hand_over(slot, &grant)?;
+        let woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
+        let end = self.exchange(turn.slot, &grant)?;
         self.crash_point("resume");
-        while grant.relays
-            && let Some(end) = self.members[slot].guest.next_hop().map_err(|why| self.members[slot].lost(why))?
-        {
-            self.account(slot, &grant, &end, mem::take(&mut woken_by_warp))?;
-            let member = &mut self.members[slot];
-            (member.busy_since_ns, member.deadlines_ns) = (None, [end.deadline_ns, end.slack_deadline_ns]);
-            grant =
-                self.turns.course.next(&grant, &end).ok_or_else(|| member.lost("it kept the turn from its agent"))?;
-            let took_ns = end.host_yielded_ns.saturating_sub(end.host_woke_ns);
-            member.unmeasured_ns += took_ns;
-            began_real_ns += took_ns;
-            slot = grant.seat.map_or(slot, usize::from);
-        }
-        let end = self.take_back(slot, &grant)?;
-        self.account(slot, &grant, &end, woken_by_warp)?;
-        self.hear(slot, grant.start_ns, end.now_ns, true)?;
-        self.after_turn(slot, began_real_ns, &end)?;
-        Ok(true)
-    }
-
-    fn seat_of(&self, slot: usize) -> Option<u16> {
-        (2..=SEATS).contains(&self.members.len()).then_some(slot as u16)
-    }
-
-    /// Sets the relay's course, and returns whether this turn may be handed on.
-    fn open_relay(&self, slot: usize, grant: &Grant, limit_ns: u64) -> bool {
-        let mut until_ns = self.barrier.grant(self.own_deadline_ns()).loan_until_ns;
-        for (_, member) in self.members.iter().enumerate().filter(|(other, _)| *other != slot) {
-            if member.has_work() {
-                return false;
-            }
-            if member.forked || member.booting || member.guest.seat.is_none() {
-                until_ns = until_ns.min(member.timers_ns()[0]);
-            }
-        }
-        let member = &self.members[slot];
-        let opens =
-            until_ns > grant.start_ns && member.guest.seat.is_some() && !member.booting && member.inbox.is_last_batch();
-        for course in [&self.turns.course, &self.loans.1.course].into_iter().filter(|_| opens) {
-            course.set(until_ns, limit_ns, grant.lease_ns, self.members.iter().map(|member| member.timers_ns()[0]));
-        }
-        opens
-    }
-
-    /// Checks a turn against its grant, and adds it to the record.
-    fn account(&mut self, slot: usize, grant: &Grant, end: &Yield, woken_by_warp: bool) -> Flow {
-        let member = &mut self.members[slot];
-        let read_slot = |nth| self.loans.read(grant.first_slot as usize + nth);
-        self.barrier.end_turn(grant, end, read_slot).map_err(|lie| member.lost(lie))?;
+        let member = &mut self.members[turn.slot];
+        self.barrier.end_turn(&grant, &end, |slot| self.loans.read(slot)).map_err(|lie| member.lost(lie))?;
         if self.turns.progress.is_stalled(end.now_ns) {
             return Err(member.lost("its kernel keeps the clock from moving"));
         }
@@ -124,16 +68,16 @@ impl Cluster {
         record.warps += u64::from(end.warps) + u64::from(woken_by_warp);
         record.offset_ns = end.offset_ns;
         self.record.timeline.add_busy(record.index.into(), end.now_ns, busy_ns);
-        Ok(())
+        self.hear(turn.slot, grant.start_ns, end.now_ns, true)?;
+        self.after_turn(turn.slot, real_ns, &end)?;
+        Ok(true)
     }
 
     /// A turn outside the barrier's time, in which the kernel handles its inbox and no program runs.
     pub(super) fn still_turn(&mut self, slot: usize) -> Flow {
         let Position { now_ns, seq, offset_ns } = self.barrier.position();
         let grant = Grant { start_ns: now_ns, next_seq: seq + 1, offset_ns, ..self.barrier.grant(0) };
-        let grant = Grant { limit_ns: now_ns, seat: self.seat_of(slot), ..grant };
-        self.hand_over(slot, &grant)?;
-        let end = self.take_back(slot, &grant)?;
+        let end = self.exchange(slot, &Grant { limit_ns: now_ns, ..grant })?;
         if (end.now_ns, end.warps, end.offset_ns) != (now_ns, 0, offset_ns) {
             return Err(self.members[slot].lost("its clock moved while the cluster stood still"));
         }
@@ -141,19 +85,14 @@ impl Cluster {
         self.hear(slot, now_ns, now_ns, false)
     }
 
-    fn hand_over(&mut self, slot: usize, grant: &Grant) -> Flow {
-        let (member, Turns { inbox, .. }) = (&mut self.members[slot], &mut self.turns);
+    fn exchange(&mut self, slot: usize, grant: &Grant) -> Flow<Yield> {
+        let (member, Turns { inbox, outbox, .. }) = (&mut self.members[slot], &mut self.turns);
         inbox.clear();
         if mem::take(&mut member.forked) {
             encode(&ToGuest::Forked { entropy: entropy(), branch: self.course.branch.as_deref() }, inbox);
         }
         member.inbox.take(inbox);
-        member.guest.run(grant, inbox, &self.loans.1, &self.mailbox.removed).map_err(|why| member.lost(why))
-    }
-
-    fn take_back(&mut self, slot: usize, grant: &Grant) -> Flow<Yield> {
-        let member = &mut self.members[slot];
-        let end = member.guest.end_turn(grant, &mut self.turns.outbox).map_err(|why| member.lost(why))?;
+        let end = member.guest.turn(grant, inbox, outbox, &self.mailbox.removed).map_err(|why| member.lost(why))?;
         // A kernel that has panicked cannot account for its turn, and its last words say more than that would.
         if end.processes == 0 {
             self.hear(slot, grant.start_ns, grant.start_ns, false)?;

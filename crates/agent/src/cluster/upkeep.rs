@@ -109,7 +109,7 @@ impl Cluster {
     /// `began_real_ns` is from just before the turn.
     pub(super) fn after_turn(&mut self, slot: usize, began_real_ns: u64, end: &Yield) -> Flow {
         // By the agent's own clock, so that a guest cannot put off being measured.
-        let took_ns = real_ns().saturating_sub(began_real_ns);
+        let took_ns = real_ns() - began_real_ns;
         let handoffs_ns = took_ns.saturating_sub(end.host_yielded_ns.saturating_sub(end.host_woke_ns));
         let waited_ns = if handoffs_ns > SLOW_HANDOFF_NS { handoffs_ns } else { 0 };
         self.upkeep.waited_ns += waited_ns;

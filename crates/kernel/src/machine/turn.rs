@@ -7,10 +7,10 @@ use crate::{
     process,
     sched::{self, TaskKind, clock, timer},
 };
-use lockstep_device::{Grant, Phase, ToGuest, WarpPage, WarpRecord, Yield, decode, encode};
+use lockstep_device::{Grant, ToGuest, WarpPage, WarpRecord, Yield, decode, encode};
 use lockstep_platform::{
     Space, host_now_ns,
-    turn::{Next, device, park, wait_for_first, warp_page},
+    turn::{device, park, wait_for_first, warp_page},
 };
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
@@ -22,8 +22,7 @@ pub fn run() -> ! {
     let mut reported_host_ns = host_now_ns();
     wait_for_first();
     loop {
-        let terms = if device().phase() == Ok(Phase::Guest) { &device().terms } else { &warp_page().1.grant };
-        terms.take(&mut buffer).expect("the agent's grant fits");
+        device().terms.take(&mut buffer).expect("the agent's grant fits");
         let grant: Grant = decode(&mut &buffer[..]).expect("the agent's grant is well formed");
         clock::begin_turn(&grant);
         outbox::begin_turn(grant.packet_lag_ns);
@@ -41,23 +40,9 @@ pub fn run() -> ! {
             power::report_wakeups();
         }
         buffer.clear();
-        let (silent, end) = (outbox::is_empty(), turn.end());
-        encode(&end, &mut buffer);
-        let relay = &warp_page().1;
-        let onward = (silent && !outbox::has_in_flight()).then(|| relay.course.next(&grant, &end)).flatten();
-        let next = match onward {
-            Some(onward @ Grant { seat: Some(seat), .. }) if device().hops.append(&buffer) => {
-                buffer.clear();
-                encode(&onward, &mut buffer);
-                relay.grant.put(&buffer);
-                Next::Member(seat)
-            }
-            _ => {
-                device().terms.put(&buffer);
-                if grant.relays { Next::AgentByBell } else { Next::Agent }
-            }
-        };
-        park(grant.seat, next);
+        encode(&turn.end(), &mut buffer);
+        device().terms.put(&buffer);
+        park();
     }
 }
 
@@ -117,19 +102,18 @@ impl Turn {
     /// With nothing runnable, gets to the earliest timer on the agent's loan. Returns false if the loan does not allow it.
     fn reach_next_timer(&mut self) -> bool {
         let Grant { loan_until_ns, limit_ns, slack_ns, least_gap_ns, next_seq, .. } = self.grant;
-        let idle_host_ns = self.grant.idle_since_host_ns.take().filter(|_| clock::recent() == self.grant.start_ns);
-        let (from_ns, idle_host_ns) = (clock::recent(), idle_host_ns.unwrap_or(clock::recent_host_ns()));
-        let slot = (self.grant.first_slot + self.warps) as usize;
+        let (from_ns, idle_host_ns) = (clock::recent(), clock::recent_host_ns());
         let target_ns = timer::latest_within(slack_ns);
         let lent = target_ns < loan_until_ns.min(limit_ns) && !outbox::has_in_flight() && clock::lease_is_left();
-        if !lent || slot == WarpPage::SLOTS {
+        if !lent || self.warps as usize == WarpPage::SLOTS {
             return false;
         }
         let to_ns = target_ns.saturating_sub(1);
         if to_ns > from_ns + least_gap_ns {
             let host_ns = host_now_ns();
             let seq = next_seq + u64::from(self.warps);
-            warp_page().write(slot, WarpRecord { seq, from_ns, to_ns, pause_ns: host_ns.saturating_sub(idle_host_ns) });
+            warp_page()
+                .write(self.warps as usize, WarpRecord { seq, from_ns, to_ns, pause_ns: host_ns - idle_host_ns });
             self.warps += 1;
             self.skipped_ns += to_ns - from_ns;
             clock::warp(to_ns, host_ns);
@@ -157,7 +141,6 @@ impl Turn {
             host_woke_ns: self.host_woke_ns,
             host_yielded_ns: clock::recent_host_ns(),
             processes: Space::count(),
-            seated: self.grant.seat.is_some(),
         }
     }
 }
