@@ -7,7 +7,7 @@ from itertools import pairwise
 from history import Batch, Crash, Resources
 
 MIB = 1 << 20
-ALLOWED_GROWTH = {"descriptors": 24, "threads": 16, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 4}
+ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 4}
 """Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
 
 

@@ -13,7 +13,7 @@ from farm import Farm, processes
 from farm_rules import no_leak
 from history import Crash, Resources
 
-SETTLE_SECONDS = 120
+SETTLE_SECONDS = 30
 
 
 def disk_bytes(folder: Path) -> int:
