@@ -243,8 +243,9 @@ impl Cluster {
 }
 
 impl Farm {
+    /// Only the object store can say that an id is unknown. One that is not here may have ended a moment ago.
     pub(super) fn cluster(&self, id: ClusterId) -> Result<&Cluster> {
-        self.clusters.get(&id).ok_or_else(|| unknown_cluster(id))
+        self.clusters.get(&id).ok_or_else(|| ErrorKind::Conflict.because(format!("cluster {id} has ended")))
     }
 }
 

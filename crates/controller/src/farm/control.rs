@@ -242,18 +242,24 @@ impl Leader {
     }
 
     pub async fn remove(self: &Arc<Self>, id: ClusterId) -> Result<()> {
-        if self.farm().ended.remove(&id).is_some() {
-            self.journal.write([Write::Delete(ended_key(id))]);
+        let steerable = self.check_steerable(id).await;
+        // It may end at any moment, so one look decides which way it goes.
+        let removals: Option<Vec<_>> = {
+            let farm = &mut *self.farm();
+            if farm.ended.remove(&id).is_some() {
+                self.journal.write([Write::Delete(ended_key(id))]);
+                None
+            } else {
+                steerable?;
+                let links = farm.cluster(id)?.parts.iter().filter_map(|part| farm.link(&part.host).ok());
+                let removals = links.map(|link| link.call(id, Request::Remove)).collect();
+                self.discard(farm, id, Vec::new());
+                Some(removals)
+            }
+        };
+        let Some(removals) = removals else {
             self.journal.durable().await?;
             return self.objects().delete_results(id).await;
-        }
-        self.check_steerable(id).await?;
-        let removals: Vec<_> = {
-            let farm = &mut *self.farm();
-            let links = farm.cluster(id)?.parts.iter().filter_map(|part| farm.link(&part.host).ok());
-            let removals = links.map(|link| link.call(id, Request::Remove)).collect();
-            self.discard(farm, id, Vec::new());
-            removals
         };
         // A host that does not answer is told when it is next heard from.
         let _ = tokio::time::timeout(REMOVAL_PATIENCE, futures_util::future::join_all(removals)).await;
