@@ -55,4 +55,4 @@ before the next warp, and an ACK is sent at the end of its sender's turn.
 ## Where the time was
 
 For bulk data it was in the mailboxes. serde writes a `&[u8]` a byte at a time unless told otherwise. Copying packets
-whole, in the same commit, took `benches/network` from 252 to 1,330 MB/s, in one run each.
+whole, in the same commit, took `benches/network.py` from 252 to 1,330 MB/s, in one run each.

@@ -25,7 +25,7 @@ cap that the file sets, or measured use, counts now.
 
 ## What breaks first past 1,000 agents
 
-`benches/farm/many_agents.py` put 5,000 sleeping clusters on 1,000 agents, on a shared 32-vCPU Intel Xeon VM with a load
+`benches/many_agents.py` put 5,000 sleeping clusters on 1,000 agents, on a shared 32-vCPU Intel Xeon VM with a load
 average near 40 from other work. [The figures](../docs/performance.md#the-farm) point to these limits, in order. Only
 the second was actually reached.
 

@@ -10,7 +10,7 @@ process with nothing in it. There are two ways to get one.
    must kill the process, as it does on Linux. A `vfork` child and a threaded program still need the first way.
 
 The guess was that the second would gain under a tenth, since the old memory must be torn down either way and the dynamic
-linker's work is the same. It gained more. These are the medians of `benches/processes.c`, in three alternating runs of
+linker's work is the same. It gained more. These are the medians of `benches/processes.py`, in three alternating runs of
 release builds on a shared 32-vCPU Xeon VM under other load:
 
 | | fork, exec and wait | `posix_spawn` and wait |

@@ -24,7 +24,7 @@ that shuffles 100 small trees at random failed on that first version. With both 
 ## How contents are put back
 
 We first kept a second copy of each flushed file, and copied the changed ranges into it at each flush (e874ce8, replaced
-in a9665de). It is the obvious design, and we guessed that it would cost about a second write. `benches/disk/run.sh`
+in a9665de). It is the obvious design, and we guessed that it would cost about a second write. `benches/disk.py`
 gave this CPU time for 4 KiB and an `fdatasync` in a file of up to 64 MiB, with a development build on a shared 32-vCPU
 Intel Xeon VM under load:
 

@@ -187,7 +187,7 @@ fn a_guest_killed_on_the_host_fails_only_its_own_cluster() {
 #[test]
 fn each_of_twenty_forks_of_a_loaded_etcd_keeps_its_past_and_has_none_of_its_siblings_writes() {
     let farm = Farm::up(4);
-    let episode = repository("benches/fork/etcd.toml");
+    let episode = repository("benches/guests/etcd.toml");
     let source = farm.lockstep(&["start", episode.to_str().unwrap(), "--spread", "4", "--until", "10s"]).ok();
     let ledger = |id: &str| farm.lockstep(&["logs", id, "ledger"]).ok();
     farm.lockstep(&["resume", &source]).ok();

@@ -19,8 +19,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
-TARGET = HERE.parent.parent / "target"
+from harness import GUESTS, REPOSITORY, flags, member
+
 PYTHON_MODULES = (
     "time select poll epoll selectors socket signal threading subprocess os posix fcntl mmap asyncio "
     "multiprocessing_fork multiprocessing_forkserver multiprocessing_spawn multiprocessing_main_handling"
@@ -54,7 +54,7 @@ def output_of(*command: str | Path) -> str:
 
 
 def python_suite(name: str, folder: Path) -> Suite:
-    shutil.copy(HERE / "cpython_cases.py", folder)
+    shutil.copy(GUESTS / "cpython_cases.py", folder)
     script = f'exec /usr/bin/python3 cpython_cases.py {name} "$@"'
     listing = output_of(*ISOLATE, "/usr/bin/python3", folder / "cpython_cases.py", name)
     return Suite(name, folder, script, re.findall(r"^case (\S+)$", listing, re.MULTILINE))
@@ -84,13 +84,11 @@ def run_on_linux(suite: Suite, cases: list[str], scratch: Path) -> str:
     return run_with_deadline("KILL", command, scratch / "suite")
 
 
-def run_in_guest(lockstep: Path, suite: Suite, cases: list[str], scratch: Path) -> str:
+def run_in_guest(lockstep: str, suite: Suite, cases: list[str], scratch: Path) -> str:
     command = ["sh", "-c", f"cd /suite; {suite.script}", "suite", *cases]
-    (scratch / "batch.toml").write_text(
-        f'limit = "10m"\n[[member]]\nname = "guest"\nverdict = true\n'
-        f'command = {json.dumps(command)}\nfiles = {{ "/suite" = {json.dumps(str(suite.folder))} }}\n'
-    )
-    summary = run_with_deadline("INT", [str(lockstep), "run", "batch.toml", "--out", "out"], scratch)
+    guest = member("guest", command, {"/suite": str(suite.folder)}, verdict=True)
+    (scratch / "batch.toml").write_text(f'limit = "10m"\n{guest}')
+    summary = run_with_deadline("INT", [lockstep, "run", "batch.toml", "--out", "out"], scratch)
     printed = [path.read_text(errors="replace") for path in sorted(scratch.glob("out/*/guest.std*"))]
     return "\n".join([*printed, *(f"lockstep: {line}" for line in summary.splitlines())])
 
@@ -138,7 +136,7 @@ def compare(name: str, options: argparse.Namespace) -> tuple[int, int]:
         known.write_text(json.dumps(judge(suite, suite.cases, run_on_linux, home / "linux", options.jobs)))
     on_linux: Verdicts = json.loads(known.read_text())
     wanted = [case for case, verdict in on_linux.items() if verdict == "PASS" and re.search(options.only, case)]
-    in_guest = judge(suite, wanted, partial(run_in_guest, options.lockstep.resolve()), home / "guest", options.jobs)
+    in_guest = judge(suite, wanted, partial(run_in_guest, options.lockstep), home / "guest", options.jobs)
     misses = {case: verdict for case, verdict in in_guest.items() if verdict != "PASS"}
     print(f"{name}: {len(wanted) - len(misses)} of {len(wanted)} ({len(suite.cases)} in the suite)", flush=True)
     for case, verdict in misses.items():
@@ -147,13 +145,15 @@ def compare(name: str, options: argparse.Namespace) -> tuple[int, int]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = flags(__doc__)
     parser.add_argument("suites", nargs="*", default=SUITES, help="default: all")
     parser.add_argument("--only", default="", metavar="REGEX", help="run only the matching cases in the guest")
-    parser.add_argument("--lockstep", type=Path, default=TARGET / "release/lockstep")
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1))
     parser.add_argument(
-        "--out", type=Path, default=TARGET / "conformance", help="for logs, and Linux's verdicts, which are reused"
+        "--out",
+        type=Path,
+        default=REPOSITORY / "target/conformance",
+        help="for logs, and Linux's verdicts, which are reused",
     )
     options = parser.parse_args()
     results = [compare(name, options) for name in options.suites]

@@ -8,20 +8,19 @@ that the agent has launched the cluster. Whole episodes are then run through the
 import argparse
 import json
 import os
-import subprocess
-import tempfile
 import time
 import urllib.request
 from pathlib import Path
-from typing import Any
+
+from harness import Scratch, flags, scratch_for
 
 EPISODE = 'warp = "off"\n[[member]]\nname = "m"\nverdict = true\ncommand = ["sleep", "{seconds}"]\n'
 PROBES = 100
 
 
-class Farm:
-    def __init__(self, ready: Any) -> None:
-        self.server, self.token = ready["server"], ready["token"]
+class Api:
+    def __init__(self, farm: Scratch) -> None:
+        self.server, self.token = farm.env["LOCKSTEP_SERVER"], farm.env["LOCKSTEP_TOKEN"]
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def call(self, path: str, body: object = None) -> str:
@@ -55,56 +54,50 @@ def machine() -> tuple[int, int]:
     return int(Path("/proc/loadavg").read_text().split()[3].split("/")[1]), available_kib >> 10
 
 
-def measure(options: argparse.Namespace, folder: Path, up: "subprocess.Popen[bytes]") -> dict[str, object]:
-    began, (tasks, available_mib) = time.monotonic(), machine()
-    farm = Farm(json.loads(next(iter(up.stdout or []))))
-    figures: dict[str, object] = {"up_seconds": round(time.monotonic() - began, 1)}
+def measure(options: argparse.Namespace, farm: Scratch, pid: int) -> dict[str, object]:
+    api = Api(farm)
+    figures: dict[str, object] = {}
     for name, seconds in ("sleeper", 3000), ("probe", 0):
-        (folder / f"{name}.toml").write_text(EPISODE.format(seconds=seconds))
-    episode = json.loads(subprocess.check_output([options.lockstep, "check", "--json", folder / "sleeper.toml"]))
+        farm.write(EPISODE.format(seconds=seconds), name)
+    episode = json.loads(farm.lockstep("check", "--json", "sleeper.toml"))
 
     began = time.monotonic()
     for sent in range(0, options.clusters, options.batch):
         time.sleep(max(0.0, began + sent / options.rate - time.monotonic()))
-        farm.call(f"/v1/batches/b{sent}", {"episodes": [episode], "repeat": options.batch})
-    while (metrics := farm.metrics())["lockstep_queue_wait_seconds_count"] < options.clusters:
+        api.call(f"/v1/batches/b{sent}", {"episodes": [episode], "repeat": options.batch})
+    while (metrics := api.metrics())["lockstep_queue_wait_seconds_count"] < options.clusters:
         if time.monotonic() - began > options.clusters / options.rate + 60:
             break
         time.sleep(0.1)
     figures["fill_seconds"] = round(time.monotonic() - began, 1)
     figures["wait_seconds_under"] = {f"p{share}": wait_bound(metrics, share / 100) for share in (50, 99, 100)}
 
-    began, cpu_seconds, probes = time.monotonic(), usage(up.pid)[0], []
+    began, cpu_seconds, probes = time.monotonic(), usage(pid)[0], []
     for _ in range(PROBES):
         asked = time.monotonic()
-        command = [options.lockstep, "run", folder / "probe.toml", "--out", folder / "out", "--server", farm.server]
-        subprocess.run(command, env={"LOCKSTEP_TOKEN": farm.token}, check=True, capture_output=True, timeout=60)
+        farm.lockstep("run", "probe.toml")
         probes.append(round(time.monotonic() - asked, 3))
     probes.sort()
     figures["whole_episode_seconds"] = {"p50": probes[PROBES // 2], "p99": probes[-2], "max": probes[-1]}
-    used_seconds, resident_mib, descriptors = usage(up.pid)
+    used_seconds, resident_mib, descriptors = usage(pid)
     cores = round((used_seconds - cpu_seconds) / (time.monotonic() - began), 2)
     figures["controller"] = {"cores": cores, "resident_mib": resident_mib, "descriptors": descriptors}
-    figures["machine"] = {"more_tasks": machine()[0] - tasks, "more_mib": available_mib - machine()[1]}
-    metrics = farm.metrics()
+    metrics = api.metrics()
     return figures | {name: metrics[f"lockstep_{name}"] for name in ("clusters", "retries_total", "hosts_lost_total")}
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--lockstep", default="target/release/lockstep")
+    parser = flags(__doc__)
     parser.add_argument("--agents", type=int, default=1000)
     parser.add_argument("--clusters", type=int, default=5000)
     parser.add_argument("--batch", type=int, default=25, help="clusters in each submission")
     parser.add_argument("--rate", type=float, default=250, help="clusters a second")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        command = [options.lockstep, "up", "--json", "--hosts", str(options.agents), "--data", f"{folder}/farm"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as up:
-            try:
-                print(json.dumps(measure(options, Path(folder), up)))
-            finally:
-                up.terminate()
+    began, (tasks, available_mib) = time.monotonic(), machine()
+    with scratch_for(options.lockstep) as scratch, scratch.farm(options.agents) as (farm, pid):
+        figures = {"up_seconds": round(time.monotonic() - began, 1), **measure(options, farm, pid)}
+        figures["machine"] = {"more_tasks": machine()[0] - tasks, "more_mib": available_mib - machine()[1]}
+        print(json.dumps(figures))
 
 
 if __name__ == "__main__":

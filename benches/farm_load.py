@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
 """Runs one episode many times on a farm, and prints its throughput, pauses and losses as JSON.
 
-usage: load.py [--seconds S] [--lockstep PATH] EPISODE --repeat N [other flags of `lockstep run`]
+Other flags go to `lockstep run`, as in: farm_load.py EPISODE --repeat N
 
 The farm is the one that LOCKSTEP_SERVER and LOCKSTEP_TOKEN name. Break it as you like meanwhile: the exit code is 1
 unless every episode passed, each with one verdict. With --seconds the batch is cancelled after that long.
 """
 
-import argparse
 import collections
 import json
 import subprocess
@@ -17,6 +16,8 @@ import threading
 import time
 from collections.abc import Iterable
 from typing import Any
+
+from harness import flags
 
 BUCKET_SECONDS = 5
 DAY_SECONDS = 86_400
@@ -29,9 +30,9 @@ def spread(values: Iterable[float]) -> dict[str, float]:
 
 
 class Batch:
-    def __init__(self, lockstep: str, flags: list[str]) -> None:
+    def __init__(self, lockstep: str, run_flags: list[str]) -> None:
         self.lockstep = lockstep
-        self.name = subprocess.check_output([lockstep, "run", "--detach", *flags], text=True).strip()
+        self.name = subprocess.check_output([lockstep, "run", "--detach", *run_flags], text=True).strip()
         self.submitted = time.monotonic()
         self.ended = threading.Event()
         # Episodes leave the queue in order, so this is when each one was first started, to a quarter of a second.
@@ -89,11 +90,10 @@ def summarize(batch: Batch, verdicts: list[tuple[float, Any]]) -> dict[str, Any]
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(usage=__doc__)
+    parser = flags(__doc__)
     parser.add_argument("--seconds", type=float, default=float("inf"))
-    parser.add_argument("--lockstep", default="lockstep")
-    options, flags = parser.parse_known_args()
-    batch = Batch(options.lockstep, flags)
+    options, run_flags = parser.parse_known_args()
+    batch = Batch(options.lockstep, run_flags)
     watcher = threading.Thread(target=batch.watch, args=(options.seconds,))
     watcher.start()
     try:

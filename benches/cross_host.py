@@ -11,19 +11,15 @@ import mmap
 import os
 import signal
 import statistics
-import subprocess
-import tempfile
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
-HERE = Path(__file__).resolve().parent
+from harness import Scratch, flags, member, scratch_for
+
 MEMBERS = 8
 SPREAD = 4
 # Each warp is followed by a flush this long, which makes a little over 20 warps a second.
@@ -35,53 +31,27 @@ CALM_SECONDS = 7
 TAIL_SLOTS, SLOT_WORDS = 512, 4
 
 
-@dataclass
-class Farm:
-    binary: str
-    folder: Path
-    env: dict[str, str]
-
-    def lockstep(self, *args: object) -> str:
-        command = [self.binary, *map(str, args)]
-        return subprocess.run(
-            command, cwd=self.folder, env=self.env, check=True, stdout=subprocess.PIPE
-        ).stdout.decode()
-
-    def hosts(self) -> list[Any]:
-        return [json.loads(line) for line in self.lockstep("hosts", "--json").splitlines()]
-
-    def write_ring(self, warps: int, paced: bool, calm: bool = False) -> None:
-        """Writes ring.toml, in which each wake-up is on another host than the one before."""
-        subprocess.run(["cc", "-O2", "-static", "-o", self.folder / "ring", HERE / "ring.c"], check=True)
-        command = ["/ring", "{index}", str(MEMBERS), str(warps // MEMBERS), *["flush"] * paced]
-        lines = ['limit = "3000d"', f"spread = {SPREAD}", "[[member]]", 'name = "m"', f"count = {MEMBERS}"]
-        lines += [f"command = {json.dumps(command)}", 'files = { "/ring" = "ring" }', "verdict = true"]
-        flushes = [(0, index, FLUSH_MS) for index in range(MEMBERS * paced)]
-        if calm:
-            last_second = (warps // MEMBERS + 1) * MEMBERS - 1
-            flushes += [(1, 0, 1000 * CALM_SECONDS), (MEMBERS + 1, 0, FLUSH_MS)]
-            flushes += [(last_second - 1, MEMBERS - 1, 1000 * CALM_SECONDS)]
-        for second, index, flush_ms in flushes:
-            lines += ["[[fault]]", f'at = "{second}s"', f'disk = {{ member = "m{index}", flush = "{flush_ms}ms" }}']
-        (self.folder / "ring.toml").write_text("\n".join(lines))
+def hosts(farm: Scratch) -> list[Any]:
+    return [json.loads(line) for line in farm.lockstep("hosts", "--json").splitlines()]
 
 
-@contextmanager
-def farm_of(binary: str, hosts: int) -> Iterator[Farm]:
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        up = subprocess.Popen([binary, "up", "--hosts", str(hosts), "--data", folder], stdout=subprocess.DEVNULL)
-        try:
-            while not (folder / "env").exists():
-                if up.poll() is not None:
-                    raise SystemExit("lockstep up ended")
-                time.sleep(0.05)
-            lines = (folder / "env").read_text().splitlines()
-            env = dict(line.removeprefix("export ").split("=", 1) for line in lines)
-            yield Farm(binary, folder, os.environ | env)
-        finally:
-            up.terminate()
-            up.wait()
+def write_ring(farm: Scratch, warps: int, paced: bool, calm: bool = False) -> None:
+    """Writes ring.toml, in which each wake-up is on another host than the one before."""
+    farm.compile("ring.c", "-static")
+    command = ["/ring", "{index}", str(MEMBERS), str(warps // MEMBERS), *["flush"] * paced]
+    lines = [
+        'limit = "3000d"',
+        f"spread = {SPREAD}",
+        member("m", command, {"/ring": "ring"}, count=MEMBERS, verdict=True),
+    ]
+    flushes = [(0, index, FLUSH_MS) for index in range(MEMBERS * paced)]
+    if calm:
+        last_second = (warps // MEMBERS + 1) * MEMBERS - 1
+        flushes += [(1, 0, 1000 * CALM_SECONDS), (MEMBERS + 1, 0, FLUSH_MS)]
+        flushes += [(last_second - 1, MEMBERS - 1, 1000 * CALM_SECONDS)]
+    for second, index, flush_ms in flushes:
+        lines += ["[[fault]]", f'at = "{second}s"', f'disk = {{ member = "m{index}", flush = "{flush_ms}ms" }}']
+    farm.write("\n".join(lines), "ring")
 
 
 def pooled_us(records: list[Any], share: float) -> float:
@@ -115,13 +85,13 @@ def stop_half_the_time(pid: int, done: threading.Event) -> None:
 
 
 def crowd(options: argparse.Namespace) -> None:
-    with farm_of(options.lockstep, options.hosts) as farm:
-        farm.write_ring(options.seconds * 1000 // FLUSH_MS, paced=True, calm=not options.with_boots)
-        victim, done, most_parts = farm.hosts()[0], threading.Event(), [0]
+    with scratch_for(options.lockstep) as scratch, scratch.farm(options.hosts) as (farm, _):
+        write_ring(farm, options.seconds * 1000 // FLUSH_MS, paced=True, calm=not options.with_boots)
+        victim, done, most_parts = hosts(farm)[0], threading.Event(), [0]
 
         def count_parts() -> None:
             while not done.wait(5):
-                most_parts.append(sum(host["clusters"] for host in farm.hosts()))
+                most_parts.append(sum(host["clusters"] for host in hosts(farm)))
 
         helpers = [threading.Thread(target=count_parts)]
         helpers += [threading.Thread(target=stop_half_the_time, args=(victim["pid"], done))] * options.stop_one
@@ -143,11 +113,11 @@ def crowd(options: argparse.Namespace) -> None:
 
 
 def outside(options: argparse.Namespace) -> None:
-    with farm_of(options.lockstep, SPREAD) as farm:
-        farm.write_ring(options.warps, paced=False)
+    with scratch_for(options.lockstep) as scratch, scratch.farm(SPREAD) as (farm, _):
+        write_ring(farm, options.warps, paced=False)
         cluster = farm.lockstep("start", "ring.toml", "--until", "1s").strip()
         tails = []
-        for path in farm.folder.glob(f"*/work/clusters/{cluster}/warps/tail"):
+        for path in farm.folder.glob(f"farm/*/work/clusters/{cluster}/warps/tail"):
             with path.open("rb") as file:
                 tails.append(memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).cast("Q"))
         first_seq = json.loads(farm.lockstep("status", cluster, "--json"))["warps"] + 1
@@ -170,8 +140,7 @@ def outside(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--lockstep", type=os.path.abspath, default=str(HERE / "../../target/release/lockstep"))
+    parser = flags(__doc__)
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("crowd")
     command.add_argument("--hosts", type=int, default=60)

@@ -1,29 +1,18 @@
 """Times forks through the HTTP API, from the request to the reply that the copy is running.
 
-Usage: LOCKSTEP_BINARY=target/release/lockstep .venv/bin/python benches/fork/run.py
+It uses the Python client, so run it with `.venv/bin/python`.
 """
 
-import argparse
 import os
-import re
 import statistics
 import time
-from collections.abc import Iterator
-from pathlib import Path
 
+from harness import GUESTS, REPOSITORY, descendants, flags, memory_kib
 from lockstep import Cluster, Farm
 from lockstep.connection import Connection
 
-HERE = Path(__file__).parent
 FILL_MEMORY = "import os, time\nhoard = b'x' * 10**9\nif not os.fork():\n os.closerange(0, 3); time.sleep(2e6)"
 FILL_DISK = "with open('/hoard', 'wb') as file:\n for _ in range(1000): file.write(b'x' * 10**6)"
-
-
-def descendants(pid: int) -> Iterator[int]:
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
-        for child in map(int, children.read_text().split()):
-            yield child
-            yield from descendants(child)
 
 
 def guest_mib(farm: Farm) -> float:
@@ -31,8 +20,7 @@ def guest_mib(farm: Farm) -> float:
     kib, memory_files = 0, {}
     for pid in (pid for host in farm.hosts() for pid in descendants(host.pid)):
         if os.readlink(f"/proc/{pid}/exe").startswith("/memfd:guest"):
-            text = Path(f"/proc/{pid}/smaps_rollup").read_text() + Path(f"/proc/{pid}/status").read_text()
-            kib += sum(map(int, re.findall(r"^(?:Pss_Anon|VmPTE): *\t? *(\d+)", text, re.MULTILINE)))
+            kib += memory_kib(pid, "Pss_Anon")
             file = os.stat(f"/proc/{pid}/fd/3")
             memory_files[file.st_ino] = file.st_blocks // 2
     return (kib + sum(memory_files.values())) / 1024
@@ -74,25 +62,27 @@ def run_many(farm: Farm, source: Cluster, count: int) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = flags(__doc__)
     parser.add_argument("cases", nargs="*", default=["one", "four", "many", "memory", "disk", "kubernetes"])
     parser.add_argument("--rounds", type=int, default=20)
     options = parser.parse_args()
+    os.environ["LOCKSTEP_BINARY"] = options.lockstep
     for case in options.cases:
         hosts = 4 if case == "four" else 1
         with Farm.local(hosts) as farm:
             if fill := {"memory": FILL_MEMORY, "disk": FILL_DISK}.get(case):
-                source = farm.start(HERE / "heavy.toml", until=1)
+                source = farm.start(GUESTS / "heavy.toml", until=1)
                 source.exec("heavy", ["python3", "-c", fill])
                 time_forks(f"1 GB of {case}", farm, source, min(options.rounds, 5))
             elif case == "many":
-                run_many(farm, farm.start(HERE / "etcd.toml", until=60), 100)
+                run_many(farm, farm.start(GUESTS / "etcd.toml", until=60), 100)
             elif case == "kubernetes":
-                source = farm.start(HERE / "../../examples/kubernetes/eviction.toml", until=100)
+                source = farm.start(REPOSITORY / "examples/kubernetes/eviction.toml", until=100)
                 time_forks("Kubernetes", farm, source, options.rounds)
             else:
-                source = farm.start(HERE / "etcd.toml", until=60, spread=hosts)
+                source = farm.start(GUESTS / "etcd.toml", until=60, spread=hosts)
                 time_forks(f"etcd on {case}", farm, source, options.rounds)
 
 
-main()
+if __name__ == "__main__":
+    main()

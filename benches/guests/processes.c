@@ -1,9 +1,5 @@
-// Times hand-offs, signals, threads and processes. Run it on one core of plain Linux and in a guest:
-//
-//     gcc -O2 -pthread benches/processes.c -o target/processes
-//     taskset -c 0 target/processes
-//     lockstep run benches/processes.toml --out out && cat out/processes/guest.stdout
-#include "../crates/cli/tests/guest/check.h"
+// Times hand-offs, signals, threads and processes.
+#include "../../crates/cli/tests/guest/check.h"
 #include <semaphore.h>
 #include <spawn.h>
 

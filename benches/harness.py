@@ -1,0 +1,98 @@
+"""What the benchmarks share: their flags, building guests' programs, running episodes and starting a farm."""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+GUESTS = REPOSITORY / "benches/guests"
+
+
+def flags(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    release = str(REPOSITORY / "target/release/lockstep")
+    parser.add_argument("--lockstep", type=os.path.abspath, default=release, help="default: the release build")
+    return parser
+
+
+def member(name: str, command: list[str], files: dict[str, str] | None = None, **more: Any) -> str:
+    """A `[[member]]` of an episode file."""
+    keys = {"name": name, "command": command, **more}
+    keys |= {f"files.{json.dumps(path)}": source for path, source in (files or {}).items()}
+    return "[[member]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+
+
+def use_one_core() -> int:
+    """Confines this process, and all that it starts, to the core that it returns."""
+    core = max(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, {core})
+    return core
+
+
+def descendants(pid: int) -> Iterator[int]:
+    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+        for child in map(int, children.read_text().split()):
+            yield child
+            yield from descendants(child)
+
+
+def memory_kib(pid: int, share: str = "Pss") -> int:
+    """A process's page tables, and its share of what it maps: of everything, or with `Pss_Anon` of anonymous pages."""
+    text = Path(f"/proc/{pid}/smaps_rollup").read_text() + Path(f"/proc/{pid}/status").read_text()
+    return sum(int(line.split()[1]) for line in text.splitlines() if line.startswith((f"{share}:", "VmPTE:")))
+
+
+@dataclass
+class Scratch:
+    """A temporary folder in which `lockstep` runs."""
+
+    binary: str
+    folder: Path
+    env: dict[str, str] = field(default_factory=lambda: os.environ | {"LOCKSTEP_SERVER": ""})
+
+    def lockstep(self, *args: object) -> str:
+        return subprocess.check_output([self.binary, *map(str, args)], cwd=self.folder, env=self.env, text=True)
+
+    def write(self, episode: str, name: str = "episode") -> str:
+        (self.folder / f"{name}.toml").write_text(episode)
+        return f"{name}.toml"
+
+    def run(self, episode: str, *args: object) -> Any:
+        """Runs an episode that must pass, and gives its report."""
+        return json.loads(self.lockstep("run", self.write(episode), "--json", *args))
+
+    def stdout(self, name: str) -> str:
+        """What a member printed in the last run."""
+        return (self.folder / f"out/episode/{name}.stdout").read_text()
+
+    def compile(self, source: str, *args: str) -> Path:
+        """Builds a C or Go file of `guests/` into this folder."""
+        program = self.folder / Path(source).stem
+        compiler = ["env", "CGO_ENABLED=0", "go", "build"] if source.endswith(".go") else ["cc", "-O2", "-pthread"]
+        subprocess.run([*compiler, *args, "-o", program, GUESTS / source], check=True)
+        return program
+
+    @contextmanager
+    def farm(self, hosts: int = 1) -> Iterator[tuple["Scratch", int]]:
+        """Starts a farm in `farm/`. Gives this folder with its commands pointed at the farm, and its process id."""
+        command = [self.binary, "up", "--json", "--hosts", str(hosts), "--data", str(self.folder / "farm")]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as up:
+            try:
+                ready = json.loads(next(iter(up.stdout or [])))
+                farm = {"LOCKSTEP_SERVER": ready["server"], "LOCKSTEP_TOKEN": ready["token"]}
+                yield replace(self, env=self.env | farm), up.pid
+            finally:
+                up.terminate()
+
+
+@contextmanager
+def scratch_for(binary: str) -> Iterator[Scratch]:
+    with tempfile.TemporaryDirectory() as folder:
+        yield Scratch(binary, Path(folder))
