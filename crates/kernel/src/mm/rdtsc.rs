@@ -129,9 +129,7 @@ impl Guard {
                     known == site || leads_to_rdtsc(known + known_len, site) == Some(true)
                 })
             {
-                overwrite_code(site, UD2, region.protection)?;
-                self.sites.insert(site, len);
-                self.rewritten.insert(site, len);
+                self.rewrite(site, len, region)?;
             } else if self.sites.contains_key(&site) || may_be_instruction(site, region.start) {
                 self.hidden_pages.insert(page_floor(site));
             }
@@ -139,13 +137,22 @@ impl Guard {
         self.hidden_pages.range(region.start..region.end).try_for_each(|&page| Ok(map::protect(page, PAGE, PROT_READ)?))
     }
 
+    fn rewrite(&mut self, site: usize, len: usize, region: &Region) -> Result<()> {
+        overwrite_code(site, UD2, region.protection)?;
+        self.sites.insert(site, len);
+        self.rewritten.insert(site, len);
+        Ok(())
+    }
+
     /// Lets a hidden page run, unless it has a site that may be either code or data.
     fn reveal(&mut self, page: usize, region: &Region) -> Option<()> {
+        if matches!(region.backing, Backing::Zero) {
+            return None;
+        }
         let candidates = find_candidates(page..region.end.min(page + PAGE + RDTSCP.len())).ok()?;
         for (site, len) in candidates.into_iter().filter(|(site, _)| page_floor(*site) == page) {
             if may_be_instruction(site, region.start) && leads_to_rdtsc(function_start(site, region)?, site)? {
-                overwrite_code(site, UD2, region.protection).ok()?;
-                self.sites.insert(site, len);
+                self.rewrite(site, len, region).ok()?;
             }
         }
         map::protect(page, PAGE, region.protection).ok()?;
