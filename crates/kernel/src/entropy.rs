@@ -30,11 +30,9 @@ pub fn random<T: FromBytes + IntoBytes>() -> T {
 /// Fills what is left of a program's buffer.
 pub fn write_to(to: &mut Writer) -> Result {
     let mut block = [0; 256];
-    let wanted = to.remaining();
-    while to.remaining() > 0 {
-        let block = &mut block[..to.remaining().min(256)];
+    to.generate(usize::MAX, |to, len| {
+        let block = &mut block[..len.min(256)];
         fill(block);
-        to.write(block)?;
-    }
-    Ok(wanted)
+        to.write(block)
+    })
 }

@@ -294,11 +294,20 @@ impl<'a> Writer<'a> {
 
     pub fn write_zeroes(&mut self, most: usize) -> Result {
         static ZEROES: [u8; PAGE] = [0; PAGE];
-        let total = most.min(self.remaining());
-        let mut left = total;
-        while left > 0 {
-            left -= self.write(&ZEROES[..left.min(PAGE)])?;
+        self.generate(most, |to, len| to.write(&ZEROES[..len]))
+    }
+
+    /// Has `fill` write up to `most` bytes, a given count of at most a page each time, so that all before a bad page count.
+    pub fn generate(&mut self, most: usize, mut fill: impl FnMut(&mut Self, usize) -> Result) -> Result {
+        let mut done = 0;
+        while done < most && self.remaining() > 0 {
+            let next = self.cursor.rest.last().map_or(0, |span| span.start);
+            match fill(self, (most - done).min(self.remaining()).min(PAGE - next % PAGE)) {
+                Ok(len) => done += len,
+                Err(error) if done == 0 => return Err(error),
+                Err(_) => break,
+            }
         }
-        Ok(total)
+        Ok(done)
     }
 }

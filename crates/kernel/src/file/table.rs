@@ -39,6 +39,16 @@ impl FdTable {
         Some(self.descriptor(fd)?.open).filter(|open| !open.has_flag(O_PATH)).ok_or(Errno::EBADF)
     }
 
+    /// Fails if no number is free. A call asks first if it would otherwise do something that cannot be undone.
+    pub fn require_room(&self) -> Result<()> {
+        self.first_free(0).map(drop)
+    }
+
+    fn first_free(&self, least: usize) -> Result {
+        let is_free = |fd: &usize| self.slots.borrow().get(*fd).is_none_or(Option::is_none);
+        (least.max(self.lowest_free.get())..self.limit.get()).find(is_free).ok_or(Errno::EMFILE)
+    }
+
     /// Gives a file the lowest free number.
     pub fn install(&self, open: Rc<OpenFile>, close_on_exec: bool) -> Result<i32> {
         self.install_from(0, open, close_on_exec)
@@ -46,8 +56,7 @@ impl FdTable {
 
     /// Gives a file the lowest free number that is at least `least`.
     pub fn install_from(&self, least: usize, open: Rc<OpenFile>, close_on_exec: bool) -> Result<i32> {
-        let is_free = |fd: &usize| self.slots.borrow().get(*fd).is_none_or(Option::is_none);
-        let fd = (least.max(self.lowest_free.get())..self.limit.get()).find(is_free).ok_or(Errno::EMFILE)?;
+        let fd = self.first_free(least)?;
         if least <= self.lowest_free.get() {
             self.lowest_free.set(fd + 1);
         }

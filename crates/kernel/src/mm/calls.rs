@@ -85,13 +85,17 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
         return Err(machine::unsupported("mremap with MREMAP_DONTUNMAP", Errno::EINVAL));
     }
     let (may_move, fixed) = (flags & MREMAP_MAYMOVE != 0, flags & MREMAP_FIXED != 0);
-    if flags & !(MREMAP_MAYMOVE | MREMAP_FIXED) != 0 || (fixed && !may_move) || new_len == 0 || old.is_empty() {
+    if flags & !(MREMAP_MAYMOVE | MREMAP_FIXED) != 0 || (fixed && !may_move) || new_len == 0 {
         return Err(Errno::EINVAL);
     }
     if fixed && pages(target, new_len).is_ok_and(|new| new.start < old.end && old.start < new.end) {
         return Err(Errno::EINVAL);
     }
     let whole = space.region_at(address).ok_or(Errno::EFAULT)?;
+    // With no length, it maps shared pages a second time.
+    if old.is_empty() && !whole.shared {
+        return Err(Errno::EINVAL);
+    }
     if whole.protection & PROT_EXEC != 0 {
         rdtsc::restore_trap(&space);
     }
@@ -116,8 +120,10 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
         return Err(Errno::ENOMEM);
     }
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
-    let start = space.place(placement, new_len)?.start;
-    move_pages(&old, start)?;
+    let start = space.place_in_exchange(placement, new_len, old.len())?.start;
+    if !old.is_empty() {
+        move_pages(&old, start)?;
+    }
     space.rdtsc.borrow_mut().note_departure(&old, Some(start));
     if new_len > old.len() {
         map_on_host(&tail_of(start))?;
@@ -158,8 +164,9 @@ fn brk(_: &Thread, wanted: usize) -> Result {
 }
 
 fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
-    let space = AddressSpace::current();
-    for part in space.covering(&pages(address, len)?)? {
+    let (space, range) = (AddressSpace::current(), pages(address, len)?);
+    // As on Linux, the parts that are mapped take the advice even if others are not.
+    for part in space.within(&range) {
         if part.protection & PROT_EXEC != 0 {
             rdtsc::restore_trap(&space);
         }
@@ -181,7 +188,7 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             _ => return Err(Errno::EINVAL),
         }
     }
-    Ok(())
+    space.covering(&range).map(drop)
 }
 
 fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {

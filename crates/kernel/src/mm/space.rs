@@ -160,11 +160,16 @@ impl AddressSpace {
     }
 
     pub(super) fn place(&self, placement: Placement, len: usize) -> Result<Range<usize>> {
+        self.place_in_exchange(placement, len, 0)
+    }
+
+    /// Finds room for `len` bytes, `moved` of which are mapped elsewhere now and count against the limit already.
+    pub(super) fn place_in_exchange(&self, placement: Placement, len: usize, moved: usize) -> Result<Range<usize>> {
         let regions = self.regions.borrow();
         let at = |start: usize| start..start.saturating_add(len);
         let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
         let start = match placement {
-            _ if regions.count() >= MAX_REGIONS || exceeds_limit(&regions, placement, len) => None,
+            _ if regions.count() >= MAX_REGIONS || exceeds_limit(&regions, placement, len, moved) => None,
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
             Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
             Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
@@ -228,9 +233,14 @@ impl AddressSpace {
         Ok(())
     }
 
+    /// The parts of a range that are mapped.
+    pub(super) fn within(&self, range: &Range<usize>) -> Vec<Region> {
+        if range.is_empty() { Vec::new() } else { self.regions.borrow().within(range) }
+    }
+
     /// The regions of a range, or `ENOMEM` if part of it is not mapped.
     pub(super) fn covering(&self, range: &Range<usize>) -> Result<Vec<Region>> {
-        let parts = if range.is_empty() { Vec::new() } else { self.regions.borrow().within(range) };
+        let parts = self.within(range);
         if parts.iter().map(Region::bytes).sum::<usize>() == range.len() { Ok(parts) } else { Err(Errno::ENOMEM) }
     }
 
@@ -247,14 +257,14 @@ impl AddressSpace {
 }
 
 /// Whether this many more bytes would pass the running process's `RLIMIT_AS`.
-fn exceeds_limit(regions: &Regions, placement: Placement, len: usize) -> bool {
+fn exceeds_limit(regions: &Regions, placement: Placement, len: usize, moved: usize) -> bool {
     let limit = crate::process::try_current().map_or(u64::MAX, |thread| thread.process.limit(RLIMIT_AS).soft);
     let bytes_outside = |range: Range<usize>| {
         let inside = |region: &Region| region.end.min(range.end).saturating_sub(region.start.max(range.start));
         regions.iter().map(|region| region.bytes() - inside(region)).sum::<usize>()
     };
     let replaced = if let Placement::Replace(start) = placement { start..start.saturating_add(len) } else { 0..0 };
-    limit != u64::MAX && bytes_outside(replaced).saturating_add(len) as u64 > limit
+    limit != u64::MAX && bytes_outside(replaced).saturating_add(len - moved) as u64 > limit
 }
 
 fn return_to_own_space() {

@@ -87,8 +87,7 @@ fn accept4(thread: &Thread, fd: i32, address: Addr, len: Ptr<i32>, flags: u32) -
     let (open, listener) = find(thread, fd)?;
     check_flags(flags)?;
     // A server that is out of descriptors must find the connection still queued when it tries again.
-    let files = thread.files();
-    files.close(files.install(open.clone(), true)?)?;
+    thread.files().require_room()?;
     let (socket, peer) = listener.accept(&open)?;
     if !address.is_null() {
         address::write(&peer, address, len)?;

@@ -51,7 +51,12 @@ const MAX_MEMFD_NAME_BYTES: usize = 249;
 fn openat(thread: &Thread, fd: i32, path: Addr, flags: u32, mode: u32) -> Result<i32> {
     let (walk, path) = (Walk::current(), path.read_path()?);
     let start = at::start(&walk, fd, &path)?;
-    thread.files().install(open::open(walk, &start, &path, flags & OPEN_FLAGS, mode)?, flags & O_CLOEXEC != 0)
+    install(thread, walk, &start, &path, flags & OPEN_FLAGS, mode)
+}
+
+fn install(thread: &Thread, walk: Walk, start: &Rc<Inode>, path: &[u8], flags: u32, mode: u32) -> Result<i32> {
+    thread.files().require_room()?;
+    thread.files().install(open::open(walk, start, path, flags, mode)?, flags & O_CLOEXEC != 0)
 }
 
 fn openat2(thread: &Thread, fd: i32, path: Addr, how: Ptr<[u64; 3]>, len: usize) -> Result<i32> {
@@ -71,7 +76,7 @@ fn openat2(thread: &Thread, fd: i32, path: Addr, how: Ptr<[u64; 3]>, len: usize)
     let (mut walk, path) = (Walk::current(), path.read_path()?);
     let start = if resolve & SCOPES != 0 { at::anchor(fd)? } else { at::start(&walk, fd, &path)? };
     walk.limit(resolve, &start);
-    thread.files().install(open::open(walk, &start, &path, flags, mode)?, flags & O_CLOEXEC != 0)
+    install(thread, walk, &start, &path, flags, mode)
 }
 
 /// Opens a new file that lives in memory and has no path.
