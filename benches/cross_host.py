@@ -93,16 +93,16 @@ def crowd(options: argparse.Namespace) -> None:
             while not done.wait(5):
                 most_parts.append(sum(host["clusters"] for host in hosts(farm)))
 
-        helpers = [threading.Thread(target=count_parts)]
-        helpers += [threading.Thread(target=stop_half_the_time, args=(victim["pid"], done))] * options.stop_one
-        for helper in helpers:
-            helper.start()
+        threads = [threading.Thread(target=count_parts)]
+        threads += [threading.Thread(target=stop_half_the_time, args=(victim["pid"], done))] * options.stop_one
+        for thread in threads:
+            thread.start()
         try:
             farm.lockstep("run", "ring.toml", "--repeat", options.clusters, "--jobs", options.clusters, "--out", "out")
         finally:
             done.set()
-            for helper in helpers:
-                helper.join()
+            for thread in threads:
+                thread.join()
         print(f"{max(most_parts) // SPREAD} clusters ran at once on {options.hosts} agents")
         groups: dict[str, list[Path]] = {}
         for report in (farm.folder / "out").glob("*/report.json"):

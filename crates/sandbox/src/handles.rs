@@ -4,6 +4,7 @@ use crate::{
     Doing, Member, MemoryFile, raw,
     wire::{self, Answer, ToInit, ToWarden, Tree},
 };
+use parking_lot::Mutex;
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     net::{self, RecvFlags, SendFlags, Shutdown},
@@ -19,7 +20,7 @@ use std::{
     },
     path::Path,
     process::{Child, Command, Stdio},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -62,10 +63,6 @@ pub struct Launch<'a> {
     pub cpu: Option<usize>,
 }
 
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl Sandbox {
     /// `kernel` is the static program that every member runs. The warden sets itself up in
     /// the background, so a host that refuses namespaces shows in [`family`](Self::family).
@@ -91,7 +88,7 @@ impl Sandbox {
     }
 
     fn ask(&self, request: &ToWarden, fds: &[BorrowedFd]) -> io::Result<OwnedFd> {
-        let mut warden = lock(&self.warden);
+        let mut warden = self.warden.lock();
         if warden.process.try_wait()?.is_some() {
             *warden = Warden::start()?;
         }
@@ -139,7 +136,7 @@ impl Family {
 
     fn tree(&self, folder: Option<&Path>, otherwise: Tree) -> io::Result<Arc<OwnedFd>> {
         let tree = folder.map(std::path::absolute).transpose()?.map_or(otherwise, |path| Tree::Folder(path.into()));
-        let mut trees = lock(&self.0.trees);
+        let mut trees = self.0.trees.lock();
         if let Some(open) = trees.get(&tree) {
             return Ok(open.clone());
         }
@@ -158,7 +155,7 @@ impl Family {
 
     /// One listing covers the whole family, so members that can bear it share one up to `max_age` old.
     pub(crate) fn processes_in(&self, group: Pid, max_age: Duration) -> io::Result<Vec<Pid>> {
-        let mut slot = lock(&self.0.census);
+        let mut slot = self.0.census.lock();
         let fresh = slot.take().filter(|(taken, census)| taken.elapsed() < max_age && census.contains_key(&group));
         let (_, census) = slot.insert(match fresh {
             Some(fresh) => fresh,

@@ -2,9 +2,9 @@
 
 use crate::{
     Doing, Family, MemoryFile, confine,
-    handles::lock,
     wire::{self, News, ToInit},
 };
+use parking_lot::{Mutex, MutexGuard};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -15,7 +15,6 @@ use rustix::{
 use std::{
     fs, io,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
-    sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
@@ -127,7 +126,7 @@ impl Member {
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
-        let mut known = lock(&self.known);
+        let mut known = self.known.lock();
         while known.death.is_none() {
             match wire::receive(&self.line, RecvFlags::DONTWAIT) {
                 Ok((News::Joined(count), enclosed)) => {
