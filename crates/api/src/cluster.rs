@@ -53,7 +53,7 @@ pub struct Cluster {
     pub name: String,
     pub state: ClusterState,
     /// In a list of clusters, this and the counts are as last reported, up to a second ago. For a cluster that has
-    /// failed they are the highest that the leading controller heard, which may be less than an earlier leader gave out.
+    /// failed they are only lower bounds, and may be 0: what an earlier leader heard is lost with its hosts.
     pub clock_ns: u64,
     pub limit_ns: u64,
     pub warps: u64,
