@@ -25,6 +25,11 @@ pub fn set_of(cores: &[usize]) -> CpuSet {
     set
 }
 
+/// The `nth` of `count` even shares of the cores. Shares overlap only if there are more of them than cores.
+pub fn share_of(cores: &[usize], nth: usize, count: usize) -> CpuSet {
+    set_of(&cores.iter().copied().skip(nth % count.min(cores.len())).step_by(count).collect::<Vec<_>>())
+}
+
 pub struct Seat {
     pub core: usize,
     /// How many parts had the core first.

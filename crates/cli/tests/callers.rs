@@ -7,7 +7,7 @@ use std::{
     io::{BufRead, BufReader, Read, Write},
     process::{Command, Stdio},
 };
-use support::{Farm, Running, eventually, members::*};
+use support::{Farm, Running, Scratch, eventually, members::*};
 
 /// Members that warp flat out, and for longer than any test.
 fn tickers(count: usize) -> String {
@@ -158,4 +158,15 @@ fn a_caller_can_drop_unflushed_writes_that_the_episode_never_planned_to() {
     farm.lockstep(&["fault", &id, "restart", "node", "lose_unsynced"]).ok();
     farm.lockstep(&["resume", &id, "--until", "15s"]).ok();
     assert_eq!(farm.lockstep(&["logs", &id, "node"]).ok(), "flushed");
+}
+
+#[test]
+fn a_command_right_after_the_start_finds_its_member_booted() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_LINK_DELAY_US", "30000");
+    let farm = Farm::up_in(scratch, 2);
+    for member in ["node0", "node1"] {
+        let id = farm.start(&tickers(2), &["--spread", "2"]);
+        assert_eq!(farm.lockstep(&["exec", &id, member, "--", "hostname"]).ok(), member);
+    }
 }

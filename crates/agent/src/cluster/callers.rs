@@ -184,6 +184,8 @@ impl Cluster {
     }
 
     pub(super) fn knock(&mut self, OpenRequest { member, to, answer }: OpenRequest) {
+        // Right after the start, a member that boots at once may not have been reached yet.
+        self.slot_of(member).into_iter().for_each(|slot| self.boot_if_due(slot));
         match self.admit(member, &to) {
             Ok(slot) => self.callers.entering.push(Entering::Channel { slot, to, answer }),
             Err(error) => drop(answer.send(Err(error))),

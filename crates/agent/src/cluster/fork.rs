@@ -85,8 +85,10 @@ impl Cluster {
             self.check_fault(&fault.action)?;
         }
         let mut copy_bytes = 0;
-        for Member { guest, .. } in &self.members {
-            copy_bytes += guest.memory.allocated_bytes()? + guest.processes.private_bytes()? / PRIVATE_SHARE;
+        for member in &self.members {
+            // The last measurement is at most a few milliseconds of running old.
+            let file_bytes = member.guest.memory.allocated_bytes()?;
+            copy_bytes += file_bytes + member.memory_bytes.saturating_sub(file_bytes) / PRIVATE_SHARE;
         }
         let (needed_bytes, free_bytes) =
             (copy_bytes.saturating_mul(specs.len() as u64), crate::memory::measure().free_bytes);
@@ -97,7 +99,7 @@ impl Cluster {
     }
 
     /// For each member, its copy for each of `copies`. The cluster stands still meanwhile, so members are copied side
-    /// by side, on whatever cores are free.
+    /// by side, each on cores of its own: left to the host, several end up waiting for one.
     fn copy_members(&self, copies: &[(Part, Desk, Self)]) -> Flow<Vec<io::Result<Vec<Member>>>> {
         let targets: Vec<_> =
             copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
@@ -119,7 +121,11 @@ impl Cluster {
         sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
         let copied = thread::scope(|scope| {
             let workers = self.members.iter().map(|member| {
-                let work = || member.guest.processes.roaming(&all_cores, home, || copy_member(member));
+                let own_cores = cores::share_of(&self.host.0.cores, member.record.index.into(), self.plan.names.len());
+                let work = move || {
+                    let _ = sched_setaffinity(None, &own_cores);
+                    member.guest.processes.roaming(&own_cores, home, || copy_member(member))
+                };
                 thread::Builder::new().name("fork".to_owned()).spawn_scoped(scope, work)
             });
             let join = |worker: io::Result<ScopedJoinHandle<_>>| match worker {

@@ -200,7 +200,15 @@ impl Cluster {
         Err(self.members[slot].lost("it did not power off"))
     }
 
-    pub(super) fn power_on(&mut self, slot: usize, at_ns: u64) {
+    pub(super) fn boot_if_due(&mut self, slot: usize) {
+        if let Power::Waiting { start_ns } = self.members[slot].power
+            && start_ns <= self.barrier.now_ns()
+        {
+            self.power_on(slot, start_ns);
+        }
+    }
+
+    fn power_on(&mut self, slot: usize, at_ns: u64) {
         let (episode, member) = (&self.plan.episode, &mut self.members[slot]);
         let index = member.record.index;
         let spec = &episode.members[usize::from(index)];

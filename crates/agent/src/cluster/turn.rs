@@ -220,10 +220,8 @@ impl Cluster {
             return false;
         }
         for slot in 0..self.members.len() {
-            match self.members[slot].power {
-                Power::Waiting { start_ns } if start_ns <= now_ns => self.power_on(slot, start_ns),
-                _ => self.members[slot].finish_flushes(now_ns),
-            }
+            self.boot_if_due(slot);
+            self.members[slot].finish_flushes(now_ns);
         }
         while let Some((due_ns, packet)) = self.network.release(now_ns) {
             self.forward(packet.from, packet.to, due_ns, &packet.bytes);
