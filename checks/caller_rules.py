@@ -114,6 +114,15 @@ def stops_are_exact(cluster: Cluster) -> Iterator[str]:
             paused_ns = reply["clock_ns"] if reply["state"] == "paused" else None
 
 
+def forks_are_all_or_none(cluster: Cluster) -> Iterator[str]:
+    """A session ends with its first error, so at most one fork is in doubt."""
+    listed = set(cluster.get("copies", []))
+    confirmed = {copy["id"] for _, copies in replies(cluster, "fork") for copy in copies}
+    in_doubt = sum(call["asked"]["count"] for call in cluster["calls"] if call["op"] == "fork" and "error" in call)
+    if not confirmed <= listed or len(listed - confirmed) not in (0, in_doubt):
+        yield f"its forks are {listed}, with {confirmed} confirmed and {in_doubt} in doubt"
+
+
 def disks_are_private(cluster: Cluster) -> Iterator[str]:
     """A disk has every write from before the fork and all its own, and none of a relative's."""
     for call, words in replies(cluster, "exec"):

@@ -31,6 +31,7 @@ CALLER_RULES = [
     caller_rules.end_is_final,
     caller_rules.offsets_agree,
     caller_rules.stops_are_exact,
+    caller_rules.forks_are_all_or_none,
     caller_rules.disks_are_private,
     caller_rules.goes_on_or_fails,
 ]

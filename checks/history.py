@@ -58,6 +58,8 @@ class Cluster(TypedDict):
     evidence: Evidence | None
     """None if it was reported failed, or if `stuck` says why not."""
     stuck: str | None
+    copies: NotRequired[list[str]]
+    """The clusters that the farm listed as its forks in the end."""
 
 
 class Batch(TypedDict):

@@ -53,7 +53,7 @@ class Handle:
     def advance(self, by_ns: int) -> Json:
         return self.call("resume", "POST", "/resume", {"until_ns": self.pause()["clock_ns"] + by_ns})
 
-    def finish(self) -> Cluster:
+    def finish(self) -> None:
         """Whatever failed before, the cluster must now either go on or be reported failed."""
 
         def attempt() -> None:
@@ -69,7 +69,6 @@ class Handle:
             persist(attempt)
         except Failed as error:
             self.entry["stuck"] = str(error)
-        return self.entry
 
 
 class Session:
@@ -99,11 +98,14 @@ class Session:
             for cluster in self.family:
                 self.execute(cluster)
         for cluster in self.family:
-            yield cluster.finish()
+            cluster.finish()
         # A request that got no answer may have made clusters too.
-        for listed in persist(lambda: self.client.call("GET", "/clusters")):
-            if listed["name"] == self.name:
-                self.client.delete(f"/clusters/{listed['id']}")
+        listed = [c for c in persist(lambda: self.client.call("GET", "/clusters")) if c["name"] == self.name]
+        for cluster in self.family:
+            cluster.entry["copies"] = [copy["id"] for copy in listed if copy.get("source") == cluster.id]
+            yield cluster.entry
+        for member in listed:
+            self.client.delete(f"/clusters/{member['id']}")
 
     def adopt(self, cluster: str) -> Handle:
         self.family.append(Handle(self.client, cluster, self.setup, self.calm))

@@ -138,6 +138,10 @@ def fork_at_another_time(record: Record) -> None:
     next(call for call in forks if call["asked"]["paused"])["reply"]["clock_ns"] -= 1
 
 
+def lost_fork(record: Record) -> None:
+    record.call("fork")[0]["copies"].pop()
+
+
 def write_of_a_sibling(record: Record) -> None:
     record.call("exec")[1].insert(1, "sibling-0")
 
@@ -180,6 +184,7 @@ PLANTS = [
     (warp_in_a_hold, "no_warp_in_hold"),
     (warp_in_a_flush, "no_warp_in_flush"),
     (fork_at_another_time, "stops_are_exact"),
+    (lost_fork, "forks_are_all_or_none"),
     (write_of_a_sibling, "disks_are_private"),
     (lost_verdict, "one_verdict_each"),
     (double_verdict, "one_verdict_each"),
