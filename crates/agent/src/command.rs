@@ -26,7 +26,9 @@ pub enum Command {
     Commit,
     /// Makes the warp log durable and the part's files current, and answers [`Reply::Status`].
     Status,
-    /// The same, but answers [`Reply::Record`] with the record so far.
+    /// The same, once this part has reached the stop of a [`Command::BeginFork`] that another part answered.
+    StatusAt { lease: u64 },
+    /// Like `Status`, but answers [`Reply::Record`] with the record so far.
     Record,
 }
 

@@ -70,6 +70,8 @@ pub struct Course {
     faults: VecDeque<Fault>,
     orders: VecDeque<Asked>,
     fates: Vec<Fate>,
+    /// The file did not plan its kill, so the guest that asked for it may yet ask for a restart.
+    killed_on_request: Vec<bool>,
     power_cycles: Vec<u32>,
 }
 
@@ -85,6 +87,7 @@ impl Course {
             faults: episode.faults.iter().cloned().collect(),
             orders: VecDeque::new(),
             fates: vec![Fate::Open; episode.members.len()],
+            killed_on_request: vec![false; episode.members.len()],
             power_cycles: vec![0; episode.members.len()],
         }
     }
@@ -140,7 +143,7 @@ impl Course {
             self.paused = true;
         }
         let action = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?.action;
-        self.note_fault(&action);
+        self.note_fault(&action, false);
         Some(action)
     }
 
@@ -164,7 +167,7 @@ impl Course {
                 self.paused = until_ns.is_some_and(|until_ns| until_ns <= now_ns);
                 self.until_ns = until_ns.filter(|_| !self.paused);
             }
-            Order::Fault(ref action) => self.note_fault(action),
+            Order::Fault(ref action) => self.note_fault(action, true),
             Order::Exited { member, power_cycles, code } => {
                 // A restart can overtake the news of an exit. A kill that overtakes it found the command already ended.
                 let fate = &mut self.fates[usize::from(member)];
@@ -182,9 +185,10 @@ impl Course {
         Some(asked)
     }
 
-    fn note_fault(&mut self, action: &Action) {
+    fn note_fault(&mut self, action: &Action, requested: bool) {
         let (Action::Kill { member, .. } | Action::Restart { member, .. }) = *action else { return };
         self.power_cycles[usize::from(member)] += 1;
+        self.killed_on_request[usize::from(member)] = requested;
         let fate = &mut self.fates[usize::from(member)];
         match (action, *fate) {
             (Action::Restart { .. }, _) => *fate = Fate::Open,
@@ -193,11 +197,12 @@ impl Course {
         }
     }
 
-    fn will_restart(&self, episode: &Episode, index: u16) -> bool {
+    fn may_restart(&self, episode: &Episode, index: u16) -> bool {
         // Until the fork, any branch may still restart it.
         let branches = episode.branches.iter().filter(|_| self.branch.is_none()).flat_map(|branch| &branch.faults);
         let mut faults = self.faults.iter().chain(branches);
-        faults.any(|fault| matches!(fault.action, Action::Restart { member, .. } if member == index))
+        (episode.guest_faults && self.killed_on_request[usize::from(index)])
+            || faults.any(|fault| matches!(fault.action, Action::Restart { member, .. } if member == index))
     }
 
     /// How the episode ends here, if it does.
@@ -206,7 +211,7 @@ impl Course {
         let judges = judges.map(|((index, member), fate)| (index, member.name.as_str(), *fate));
         let open = judges.clone().find(|&(index, _, fate)| match fate {
             Fate::Open => true,
-            Fate::Killed => self.will_restart(episode, index),
+            Fate::Killed => self.may_restart(episode, index),
             Fate::Exited(_) => false,
         });
         let decided = episode.has_verdict() && open.is_none();

@@ -137,6 +137,10 @@ pub enum Request {
         resume: bool,
     },
     Status,
+    /// The same, once the part has reached the stop that this lease keeps.
+    StatusAt {
+        lease: u64,
+    },
     Record,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
     Remove,

@@ -170,3 +170,13 @@ fn a_command_right_after_the_start_finds_its_member_booted() {
         assert_eq!(farm.lockstep(&["exec", &id, member, "--", "hostname"]).ok(), member);
     }
 }
+
+#[test]
+fn status_waits_for_a_host_that_hears_of_the_stop_late() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("LOCKSTEP_LINK_DELAY_US", "5000");
+    let farm = Farm::up_in(scratch, 3);
+    let id = farm.start(&tickers(3), &["--spread", "3"]);
+    let readings_ns: Vec<_> = (0..40).map(|_| farm.clock_ns(&id)).collect();
+    assert!(readings_ns.is_sorted());
+}

@@ -207,3 +207,15 @@ time.sleep(5)";
     scratch.run(&members, &[]).exits(0);
     assert_eq!(scratch.rows("episode", "driver", "asked")[0][..2], [0, 0], "it needs guest_faults");
 }
+
+#[test]
+fn a_guest_that_kills_the_verdict_member_can_restart_it() {
+    for (then, code) in [("echo 'restart = \"judge\"' > /run/lockstep/fault", 0), ("true", 1)] {
+        let script = format!("sleep 5; echo 'kill = \"judge\"' > /run/lockstep/fault; sleep 5; {then}");
+        let scratch = Scratch::new();
+        scratch
+            .run(&format!("guest_faults = true\n{}{}", member("driver", &["sh", "-c", &script]), judge(20)), &[])
+            .exits(code);
+        assert_eq!(scratch.report("episode")["outcome"], ["pass", "fail"][code as usize]);
+    }
+}

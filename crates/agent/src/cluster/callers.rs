@@ -24,6 +24,8 @@ pub(super) struct Callers {
     entering: Vec<Entering>,
     /// Those that wait for this part to reach the fork's stop.
     pub forks: Vec<ForkRequest>,
+    /// Those that wait for it to reach a stop, to have its status there.
+    early: Vec<(u64, Answer<Reply>)>,
     pub last_id: u64,
 }
 
@@ -144,7 +146,11 @@ impl Cluster {
                 self.callers.renew(lease, lease_ms).map(|()| Reply::Lease { lease, clock_ns })
             }
             Command::Release { lease } => self.release(lease).map(|()| Reply::At { clock_ns }),
-            Command::Status => Ok(Reply::Status(self.write_out().map(|()| self.status())?)),
+            Command::StatusAt { lease } if lease > self.course.last_pin() => {
+                self.callers.early.push((lease, answer));
+                return Ok(());
+            }
+            Command::Status | Command::StatusAt { .. } => Ok(Reply::Status(self.write_out().map(|()| self.status())?)),
             Command::Record => Ok(Reply::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
         };
         let _ = answer.send(reply);
@@ -229,6 +235,13 @@ impl Cluster {
                     Entering::Channel { slot, to, answer } => drop(answer.send(Ok(self.open_channel(slot, to).1))),
                 }
             }
+        }
+        let last_pin = self.course.last_pin();
+        if let Some(ready) =
+            self.callers.early.iter().position(|(lease, answer)| *lease <= last_pin || answer.is_closed())
+        {
+            let (_, answer) = self.callers.early.swap_remove(ready);
+            return self.obey(Command::Status, answer).map(|()| true);
         }
         Ok(enter | self.serve_forks()?)
     }

@@ -42,7 +42,9 @@ impl Cluster {
         while !desk.mailbox.removed.load(Ordering::Relaxed) {
             for request in desk.requests.try_iter() {
                 match request {
-                    Request::Command(Command::Status, answer) => drop(answer.send(Ok(Reply::Status(status.clone())))),
+                    Request::Command(Command::Status | Command::StatusAt { .. }, answer) => {
+                        drop(answer.send(Ok(Reply::Status(status.clone()))))
+                    }
                     Request::Command(Command::Record, answer) => drop(answer.send(Ok(Reply::Record(record.clone())))),
                     _ => {}
                 }

@@ -44,6 +44,7 @@ impl Service {
             Request::Renew { lease, lease_ms } => Command::Renew { lease, lease_ms },
             Request::Release { lease } => Command::Release { lease },
             Request::Status => Command::Status,
+            Request::StatusAt { lease } => Command::StatusAt { lease },
             Request::Record => Command::Record,
         };
         async move { run(&service.part(id)?.0, command).await }.boxed()

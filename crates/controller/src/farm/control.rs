@@ -193,10 +193,14 @@ impl Leader {
         };
         let mut stop = None;
         if parts > 1 {
-            stop = Some(self.call(id, 0, Request::Stop { lease_ms: STATUS_STOP_MS }).await?);
+            let Answer::Lease { lease, .. } = self.call(id, 0, Request::Stop { lease_ms: STATUS_STOP_MS }).await?
+            else {
+                return Err(unexpected());
+            };
+            stop = Some(lease);
         }
-        let statuses = self.ask_statuses(id, parts).await;
-        if let Some(Answer::Lease { lease, .. }) = stop {
+        let statuses = self.ask_statuses(id, parts, stop).await;
+        if let Some(lease) = stop {
             drop(self.call(id, 0, Request::Release { lease }));
         }
         Ok(self.farm().cluster(id)?.describe_at(id, &statuses?))
@@ -207,8 +211,10 @@ impl Leader {
         &self,
         id: ClusterId,
         parts: usize,
+        stop: Option<u64>,
     ) -> impl Future<Output = Result<Vec<PartStatus>>> + use<> {
-        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Request::Status)));
+        let request = stop.map_or(Request::Status, |lease| Request::StatusAt { lease });
+        let answers = try_join_all((0..parts).map(|part| self.call(id, part, request.clone())));
         async move {
             let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };
             let statuses: Vec<PartStatus> = answers.await?.into_iter().map(status).collect::<Result<_>>()?;

@@ -87,7 +87,7 @@ impl Leader {
         let fork = Request::Fork { lease, copies, lease_ms };
         let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
         let read_and_release = async {
-            let statuses = self.ask_statuses(source, parts).await;
+            let statuses = self.ask_statuses(source, parts, Some(lease)).await;
             // The source goes on by itself if this is lost.
             drop(self.call(source, 0, Request::Release { lease }));
             statuses
