@@ -61,15 +61,19 @@ pub fn read(folder: &Path) -> io::Result<Log> {
 
 pub(super) fn read_in_boot(folder: &Path, this_boot: &str) -> io::Result<Log> {
     // A warp moves from the guests' page to the tail to a segment. Reading in that order misses none.
-    let pages = read_page(&folder.join(LOANS_FILE)).and_then(|loans| Ok((loans, read_page(&folder.join(TAIL_FILE))?)));
+    let pages = read_page(&folder.join(LOANS_FILE)).and_then(|loans| {
+        // A writer can overtake one pass, which then has a gap. The next has all up to the newest that this one saw.
+        let newest_seq = read_page(&folder.join(TAIL_FILE))?.into_keys().next_back().unwrap_or(0);
+        Ok((loans, read_page(&folder.join(TAIL_FILE))?, newest_seq))
+    });
     let mut log = read_segments(folder, this_boot)?;
     match pages {
-        Ok((loans, tail)) if log.ending == Ending::Open => {
+        Ok((loans, tail, newest_seq)) if log.ending == Ending::Open => {
             // The tail was written by the agent, so it comes before what a guest claims.
             for page in [&tail, &loans] {
                 while page.get(&(log.end.seq + 1)).and_then(|&warp| log.push(warp)).is_some() {}
             }
-            if tail.last_key_value().is_some_and(|(&seq, _)| seq > log.end.seq) {
+            if newest_seq > log.end.seq {
                 log.ending = Ending::Lost;
             }
         }
