@@ -64,7 +64,10 @@ class Node:
 
     def start(self) -> None:
         with self.log.open("ab") as log:
-            self.process = subprocess.Popen([*self.inside, *self.command], stdout=log, stderr=log)
+            # In the recorder's session, a paused node would get SIGHUP when the shell that started the recorder ends.
+            self.process = subprocess.Popen(
+                [*self.inside, *self.command], stdout=log, stderr=log, start_new_session=True
+            )
 
     def kill(self) -> None:
         self.process.kill()

@@ -70,7 +70,8 @@ def measure(farm: Farm, client: Client) -> Resources:
             amounts["threads"][holder] = int(status["Threads"])
             amounts["mounts"][holder] = len((process / "mountinfo").read_text().splitlines())
             amounts["memory"][holder] = sum(int(status[key].split()[0]) * 1024 for key in ("RssAnon", "RssShmem"))
-    amounts["disk"]["objects"] = disk_bytes(farm.objects)
+    # Uploads, and the episodes of each submission, are kept for at least a day.
+    amounts["disk"]["objects"] = disk_bytes(farm.objects) - disk_bytes(farm.objects / "v1/files")
     if farm.etcds:
         command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--limit=1", "--write-out=json"]
         amounts["keys"] = {"etcd": json.loads(subprocess.check_output(command)).get("count", 0)}
