@@ -15,6 +15,11 @@ READER(never_run, "rdtsc")
 READER(never_run_ordered, "rdtscp")
 READER(run_in_a_child, "rdtsc")
 
+// Decoding from further back takes its first instruction for the operand of a `mov`.
+long after_data(void);
+__asm__(".text; .balign 4096; .fill 200, 1, 0x90; .byte 0xb8\n"
+        "after_data: .cfi_startproc; rdtsc; shl $32, %rdx; or %rdx, %rax; ret; .cfi_endproc; .balign 4096");
+
 static const char READS[] = "\x90\x0f\x31\x48\xc1\xe2\x20\x48\x09\xd0\xc3";
 // `mov eax, 0x310f; ret`, with the same two bytes in the same place.
 static const char ONLY_LOOKS_ALIKE[] = "\xb8\x0f\x31\0\0\xc3\0\0\0\0\0";
@@ -46,6 +51,11 @@ static void linked_code(void) {
     SHOWS_CLUSTER_TIME(never_run);
     get_busy();
     SHOWS_CLUSTER_TIME(never_run_ordered);
+}
+
+static void a_function_that_follows_data(void) {
+    get_busy();
+    SHOWS_CLUSTER_TIME(after_data);
 }
 
 static void a_library_loaded_later(void) {
@@ -108,7 +118,8 @@ static void a_mapped_file_that_moves(void) {
 int main(void) {
     void (*const cases[])(void) = {
         linked_code, a_library_loaded_later, generated_code_that_moves, code_that_its_owner_copies,
-        other_code_in_the_same_place, another_library_in_the_same_place, a_mapped_file_that_moves};
+        other_code_in_the_same_place, another_library_in_the_same_place, a_mapped_file_that_moves,
+        a_function_that_follows_data};
     int failures = 0;
     sleep(86400);
     for (size_t i = 0; i < sizeof cases / sizeof *cases; i++)

@@ -130,7 +130,7 @@ impl Guard {
                 })
             {
                 self.rewrite(site, len, region)?;
-            } else if self.sites.contains_key(&site) || may_be_instruction(site, region.start) {
+            } else if self.sites.contains_key(&site) || may_be_instruction(site, region) {
                 self.hidden_pages.insert(page_floor(site));
             }
         }
@@ -151,7 +151,7 @@ impl Guard {
         }
         let candidates = find_candidates(page..region.end.min(page + PAGE + RDTSCP.len())).ok()?;
         for (site, len) in candidates.into_iter().filter(|(site, _)| page_floor(*site) == page) {
-            if may_be_instruction(site, region.start) && leads_to_rdtsc(function_start(site, region)?, site)? {
+            if may_be_instruction(site, region) && leads_to_rdtsc(function_start(site, region)?, site)? {
                 self.rewrite(site, len, region).ok()?;
             }
         }
@@ -191,9 +191,14 @@ fn find_candidates(code: Range<usize>) -> Result<Vec<(usize, usize)>> {
 }
 
 /// False only if some run-up decodes, and each that does finds the bytes inside another instruction.
-fn may_be_instruction(site: usize, code_start: usize) -> bool {
+fn may_be_instruction(site: usize, region: &Region) -> bool {
+    // A run-up through the data before a function may not have fallen into step yet.
+    let near_start = function_start(site, region).filter(|start| site - start <= RUN_UP_BYTES[0]);
+    if let Some(verdict) = near_start.and_then(|start| leads_to_rdtsc(start, site)) {
+        return verdict;
+    }
     let verdict = |run_up: &usize| {
-        let first = site.saturating_sub(*run_up).max(code_start);
+        let first = site.saturating_sub(*run_up).max(region.start);
         let starts = first..=site.min(first + MAX_INSTRUCTION_BYTES);
         starts.filter_map(|start| leads_to_rdtsc(start, site)).reduce(|one, other| one || other)
     };
