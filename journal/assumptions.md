@@ -8,7 +8,7 @@ again from outside, for wrong answers, wrong clocks, lost data, hangs and kernel
 | code | against | how |
 |---|---|---|
 | platform; the kernel's scheduler, memory, traps and turns | the x86-64 ABI and Linux | read whole; each suspicion became a C program |
-| processes, signals, futexes, files, descriptors, System V objects, sockets, TCP | Linux 7.3 on the same machine | read; 29 probes run on both and compared |
+| processes, signals, futexes, files, descriptors, System V objects, sockets, TCP, UDP, netlink | Linux 7.3 on the same machine | read; 29 probes run on both and compared |
 | every system call | overflow checks and panics | `random_calls.c`, over 60,000 rounds of up to 1,200 calls |
 | sandbox | what each allowed host call can reach | read; the probe of `confinement.rs` |
 | images | the layer rules of the OCI image specification | read |
@@ -16,7 +16,8 @@ again from outside, for wrong answers, wrong clocks, lost data, hangs and kernel
 | files and results | the source of `object_store` 0.14.3 | read |
 | the warp log | what a crash, a full disk or a failed flush leaves | read; nothing found |
 
-Not read: netlink, UDP and ICMP, the machine's files in `/proc`, the scheduling calls, the barrier and the controller's placement.
+Not read: the machine's files in `/proc`, the network stack's port and connection tables, the barrier, most of the agent, and the
+controller apart from its store, objects and retention.
 
 ## What was wrong
 
@@ -41,6 +42,7 @@ The first two groups were each reproduced before they were fixed, apart from tho
 | A call does all of its work or none. | Linux's `madvise` acts on both sides of a hole, and its reads count what came before a bad page. | `system_limits.c` |
 | `mremap` needs room for both copies, and a length. | Wrong `ENOMEM` under `RLIMIT_AS`; no second mapping of shared pages. | `system_limits.c` |
 | A file offset plus a length fits in 64 bits. | It wrapped. | `memory_maps.c` |
+| A netlink request is short and its address is 4 or 16 bytes.* | Attributes were searched by recursion, and a prefix length wrapped. | `io_chains.c` |
 | Mappings are small enough to walk. | `getrusage` took 2.0 s with a sanitizer's 16 TiB. The whole episode now takes 0.07 s. | none: it is speed |
 
 These were found by reading alone:

@@ -1,5 +1,6 @@
 // Things that set off one another without end must not use up the kernel's stack.
 #include "check.h"
+#include <linux/rtnetlink.h>
 #include <poll.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -31,7 +32,19 @@ static void a_signalfd_that_asks_for_signals_sets_off_no_storm(void) {
     raise(SIGRTMIN);
 }
 
+static void a_route_request_with_thousands_of_attributes_is_answered(void) {
+    static struct { struct nlmsghdr header; struct rtmsg route; struct rtattr empty[20000], last; char address[32]; } request;
+    request.header = (struct nlmsghdr){sizeof request, RTM_GETROUTE, NLM_F_REQUEST};
+    request.route.rtm_family = AF_INET;
+    for (int i = 0; i < 20000; i++) request.empty[i].rta_len = sizeof(struct rtattr);
+    request.last = (struct rtattr){RTA_LENGTH(sizeof request.address), RTA_DST};
+    int fd = OK(socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE));
+    EQ(write(fd, &request, sizeof request), sizeof request);
+    CHECK(read(fd, &request, sizeof request) > 0);
+}
+
 int main(void) {
     RUN(closing_a_socket_closes_all_those_inside_it);
     RUN(a_signalfd_that_asks_for_signals_sets_off_no_storm);
+    RUN(a_route_request_with_thousands_of_attributes_is_answered);
 }

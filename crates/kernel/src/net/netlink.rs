@@ -73,10 +73,15 @@ impl Body {
 
 /// The value of one of a request's attributes, which follow its fixed part.
 fn attribute(request: &[u8], fixed_bytes: usize, wanted: u32) -> Option<&[u8]> {
-    let rest = request.get(fixed_bytes..)?;
-    let [len, kind]: [u16; 2] = field(rest, 0).ok()?;
-    let value = rest.get(4..len.into())?;
-    if u32::from(kind) == wanted { Some(value) } else { attribute(rest, usize::from(len).next_multiple_of(4), wanted) }
+    let mut rest = request.get(fixed_bytes..)?;
+    loop {
+        let [len, kind]: [u16; 2] = field(rest, 0).ok()?;
+        let value = rest.get(4..len.into())?;
+        if u32::from(kind) == wanted {
+            return Some(value);
+        }
+        rest = rest.get(usize::from(len).next_multiple_of(4)..)?;
+    }
 }
 
 fn link(interface: &Interface) -> Body {
@@ -127,7 +132,7 @@ fn route_to(destination: &[u8]) -> Result<Body> {
     });
     let gateway =
         covering.max_by_key(|route| route.prefix).and_then(|route| route.gateway).filter(|_| !network.is_loopback());
-    Ok(route(&Route { network, prefix: 8 * destination.len() as u8, gateway }))
+    Ok(route(&Route { network, prefix: 8 * octets(network).len() as u8, gateway }))
 }
 
 fn answer(kind: u32, dump: bool, request: &[u8]) -> Result<Vec<Body>> {
