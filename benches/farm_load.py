@@ -62,7 +62,7 @@ class Batch:
 
 def summarize(batch: Batch, verdicts: list[tuple[float, Any]]) -> dict[str, Any]:
     status, reports = batch.status(), [report for _, report in verdicts]
-    numbers = [int(report["folder"].rpartition("-")[2]) for report in reports]
+    numbers = [int(report["folder"].rpartition("-")[2]) if status["repeat"] > 1 else 0 for report in reports]
     last = max((at for at, _ in verdicts), default=1.0)
     buckets = collections.Counter(int(at // BUCKET_SECONDS) for at, _ in verdicts)
     starts = batch.started + [last] * (max(numbers, default=0) + 1 - len(batch.started))
