@@ -1,6 +1,7 @@
 //! Host signals: how system calls, faults and timers reach the kernel.
 //!
-//! No signal is ever blocked, so a handler can leave by a jump, which is cheaper than `sigreturn`.
+//! A handler leaves by a jump, which is cheaper than `sigreturn`, so it blocks no signal. The timers' is the exception:
+//! on a machine that is slowed, it can ring faster than it is delivered, and its frames would overflow the stack.
 
 use crate::{
     cpu::{self, Fault, Registers, Trap},
@@ -47,17 +48,23 @@ struct Frame {
 #[cfg_attr(not(feature = "runtime"), expect(dead_code))]
 pub(crate) fn install() -> Result<()> {
     let stack = [layout::SIGNAL_STACK, 0, layout::STACK_BYTES];
-    let flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTART | SA_RESTORER;
-    let action = [on_signal as *const () as usize, flags as usize, restorer as *const () as usize, 0];
-    let none_blocked = 0_u64;
+    let flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART | SA_RESTORER;
     // SAFETY: the calls only read these arrays, and the stack is private memory kept for this use.
     unsafe {
         host::call(__NR_sigaltstack, [&raw const stack as usize])?;
         for signal in [SIGSYS, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, timer::SIGNAL] {
+            let flags = if signal == timer::SIGNAL { flags } else { flags | SA_NODEFER };
+            let action = [on_signal as *const () as usize, flags as usize, restorer as *const () as usize, 0];
             host::call(__NR_rt_sigaction, [signal as usize, &raw const action as usize, 0, 8])?;
         }
-        host::call(__NR_rt_sigprocmask, [SIG_SETMASK as usize, &raw const none_blocked as usize, 0, 8]).map(drop)
     }
+    unblock_all()
+}
+
+fn unblock_all() -> Result<()> {
+    let none_blocked = 0_u64;
+    // SAFETY: it only reads the mask.
+    unsafe { host::call(__NR_rt_sigprocmask, [SIG_SETMASK as usize, &raw const none_blocked as usize, 0, 8]) }.map(drop)
 }
 
 /// Makes every system call from outside the kernel's code raise SIGSYS.
@@ -95,7 +102,10 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
         Trap::Fault(Fault { signal, code, address: info.address, trap_number, error_code })
     };
     let trap = match signal {
-        timer::SIGNAL => Trap::Tick,
+        timer::SIGNAL => {
+            let _ = unblock_all();
+            Trap::Tick
+        }
         SIGSYS if info.code == SYS_USER_DISPATCH as i32 && info.arch == AUDIT_ARCH_X86_64 => Trap::DispatchedCall,
         SIGSYS => fault(SIGILL, ILL_ILLOPN as i32),
         _ => fault(signal, info.code),
