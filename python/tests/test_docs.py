@@ -21,9 +21,10 @@ def blocks(page: str, language: str, containing: str) -> list[str]:
     return wanted
 
 
-@pytest.mark.parametrize(
-    "episode", blocks("docs/episodes.md", "toml", "verdict = true"), ids=lambda text: text.split()[0]
-)
+EPISODES = [block for page in ["README.md", "docs/episodes.md"] for block in blocks(page, "toml", "verdict = true")]
+
+
+@pytest.mark.parametrize("episode", EPISODES, ids=lambda text: text.split()[0])
 def test_whole_episodes_pass(episode: str, tmp_path: Path) -> None:
     (tmp_path / "episode.toml").write_text(episode)
     subprocess.run(["lockstep", "run", "episode.toml"], cwd=tmp_path, check=True)
@@ -44,3 +45,10 @@ def test_the_pytest_example(pytester: pytest.Pytester) -> None:
 def test_the_plain_python_example() -> None:
     (script,) = blocks("docs/python.md", "python", "Farm.local()")
     assert subprocess.check_output([sys.executable, "-c", script], cwd=ROOT) == b"pass\n"
+
+
+def test_links_between_pages_lead_somewhere() -> None:
+    pages = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md"), *ROOT.glob("examples/*.md")]
+    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())]
+    assert links
+    assert [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
