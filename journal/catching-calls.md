@@ -12,8 +12,8 @@ etcd members make some three million calls in an episode.
 Both rows were measured at 5c6ab46, with patching switched off for the first: two runs each, all at once on separate cores
 of a loaded 32-vCPU Xeon VM. The leases episode showed no difference.
 
-**Choice.** Patch a site after its sixth signal, and keep signals for all that cannot be patched. A patch costs two `mprotect`
-calls and a copied page, which is about what six signals cost, so start-up code that calls once is left alone.
+**Choice.** Patch a site after its seventh signal, and keep signals for all that cannot be patched. A patch costs two `mprotect`
+calls and a copied page, which is about what those signals cost, so start-up code that calls once is left alone.
 
 **Which bytes to change.** `syscall` has two bytes and a jump needs five, so a neighbour must go. The danger is a thread
 that is blocked at the site, a signal frame that points at it, or a branch into the neighbour.

@@ -15,8 +15,8 @@ use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{Registers, direct_entry_address, map};
 
-/// A patch costs about as much as this many signals.
-const TRAPS_BEFORE_PATCH: u32 = 6;
+/// A patch costs about as much as this many signals. It is prime, so that sites which trap in turn each reach it.
+const TRAPS_BEFORE_PATCH: u8 = 7;
 const STUB_BYTES: usize = 32;
 /// Well inside the reach of a 32-bit jump.
 const REACH: usize = 1 << 30;
@@ -29,8 +29,8 @@ const HOP_OVER_INT3: [u8; 3] = [0xeb, 0x01, 0xcc];
 const ENTRY_AT: usize = 9;
 const ENTER_BYTES: usize = 20;
 
-/// Sites that trapped lately, and how often. A collision only delays a patch.
-static TRAPS: Global<[Cell<(usize, u32)>; 61]> = Global::new([const { Cell::new((0, 0)) }; 61]);
+/// How often sites have trapped, by a hash of their address. A collision only brings a patch forward.
+static TRAPS: Global<[Cell<u8>; 509]> = Global::new([const { Cell::new(0) }; 509]);
 
 /// For each last byte of an address, whether some `int3` was put at such an address. It spares most returns a look at the code.
 static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::new(false) }; 256]);
@@ -38,10 +38,9 @@ static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::
 /// Counts a call that came by signal, and patches its site if it is busy.
 pub(crate) fn note_dispatched_call(registers: &Registers) {
     let site = (registers.rip as usize).wrapping_sub(2);
-    let entry = &TRAPS[site % TRAPS.len()];
-    let count = if entry.get().0 == site { entry.get().1 + 1 } else { 1 };
-    entry.set((site, count % TRAPS_BEFORE_PATCH));
-    if count == TRAPS_BEFORE_PATCH {
+    let count = &TRAPS[site % TRAPS.len()];
+    count.set((count.get() + 1) % TRAPS_BEFORE_PATCH);
+    if count.get() == 0 {
         // A site that cannot be patched goes on working by signal.
         let _ = patch(&AddressSpace::current(), site, registers.rax);
     }
