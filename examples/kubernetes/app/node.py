@@ -16,7 +16,9 @@ def register() -> None:
     metadata = {"name": NAME, "labels": {"kubernetes.io/hostname": NAME}}
     status = {"capacity": room, "allocatable": room, "conditions": [ready]}
     call("POST", "/api/v1/nodes", {"metadata": metadata, "status": status})
-    call("POST", LEASES, {"metadata": {"name": NAME}, "spec": {"holderIdentity": NAME, "leaseDurationSeconds": 40}})
+    # A controller that first sees a lease with no renewTime takes no later one for newer.
+    lease = {"holderIdentity": NAME, "leaseDurationSeconds": 40, "renewTime": timestamp()}
+    call("POST", LEASES, {"metadata": {"name": NAME}, "spec": lease})
 
 
 def sync() -> None:
