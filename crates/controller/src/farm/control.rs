@@ -248,15 +248,20 @@ impl Leader {
     }
 
     pub async fn remove(self: &Arc<Self>, id: ClusterId) -> Result<()> {
-        let steerable = self.check_steerable(id).await;
+        // The store may not list a caller's cluster whose results a deposed leader wrote, or failed to delete.
+        let is_callers = match self.parts(id) {
+            None if self.farm().ended.contains_key(&id) => Ok(()),
+            None if self.objects().status(id).await?.batch.is_none() => Ok(()),
+            _ => self.check_steerable(id).await.map(drop),
+        };
         // It may end at any moment, so one look decides which way it goes.
         let removals: Option<Vec<_>> = {
             let farm = &mut *self.farm();
-            if farm.ended.remove(&id).is_some() {
+            if farm.ended.remove(&id).is_some() || (is_callers.is_ok() && !farm.clusters.contains_key(&id)) {
                 self.journal.write([Write::Delete(ended_key(id))]);
                 None
             } else {
-                steerable?;
+                is_callers?;
                 let links = farm.cluster(id)?.parts.iter().filter_map(|part| farm.link(&part.host).ok());
                 let removals = links.map(|link| link.call(id, Request::Remove)).collect();
                 self.discard(farm, id, Vec::new());
