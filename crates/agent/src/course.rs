@@ -33,6 +33,13 @@ pub enum Order {
         pin: u64,
     },
     Commit,
+    /// Lets a paused cluster run until this channel of the asking part has its `Leave`.
+    Visit {
+        channel: u64,
+    },
+    Leave {
+        channel: u64,
+    },
 }
 
 /// An order, and who waits for it.
@@ -63,6 +70,8 @@ pub struct Course {
     /// The branch that this copy runs.
     pub branch: Option<String>,
     until_ns: Option<u64>,
+    /// The parts' channels for which alone the cluster runs. A pause or a resume overrules them.
+    visitors: BTreeSet<(u16, u64)>,
     pins: BTreeSet<u64>,
     last_pin: u64,
     /// False for a copy whose fork may still be undone.
@@ -81,6 +90,7 @@ impl Course {
             paused: false,
             branch: None,
             until_ns,
+            visitors: BTreeSet::new(),
             pins: BTreeSet::new(),
             last_pin: PINS_FROM,
             committed: true,
@@ -97,6 +107,7 @@ impl Course {
         let mut copy = Self {
             paused: true,
             until_ns: None,
+            visitors: BTreeSet::new(),
             pins: BTreeSet::new(),
             committed: false,
             orders: VecDeque::new(),
@@ -108,6 +119,11 @@ impl Course {
             copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
         }
         copy
+    }
+
+    /// Whether a new channel must ask for a [`Order::Visit`] to be sure of being served.
+    pub fn runs_only_for_visitors(&self) -> bool {
+        self.paused || !self.visitors.is_empty()
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -159,8 +175,20 @@ impl Course {
         let pinned = self.is_pinned();
         let asked =
             self.orders.pop_front_if(|asked| !pinned || matches!(asked.order, Order::Pin | Order::Unpin { .. }))?;
+        if matches!(asked.order, Order::Pause | Order::Resume { .. }) {
+            self.visitors.clear();
+        }
         match asked.order {
             Order::Tick => {}
+            Order::Visit { channel } => {
+                if self.runs_only_for_visitors() {
+                    self.visitors.insert((asked.part, channel));
+                    self.paused = false;
+                }
+            }
+            Order::Leave { channel } => {
+                self.paused |= self.visitors.remove(&(asked.part, channel)) && self.visitors.is_empty();
+            }
             Order::Commit => self.committed = true,
             Order::Pause => (self.paused, self.until_ns) = (true, None),
             Order::Resume { until_ns } => {
@@ -281,6 +309,23 @@ mod tests {
         assert!(course.paused && outcome(&course, &episode, 20).is_none());
         let outcomes = episode.branches.iter().map(|branch| outcome(&course.fork(Some(branch)), &episode, 20));
         assert!(outcomes.eq([None, Some(Outcome::Fail)]));
+    }
+
+    #[test]
+    fn a_paused_cluster_runs_until_its_last_visitor_leaves_unless_a_caller_overrules_them() {
+        let visit = |channel| Order::Visit { channel };
+        let leave = |channel| Order::Leave { channel };
+        let mut course = Course::new(&episode(&[]), None);
+        let steps = [
+            [(visit(1), false), (leave(1), false), (Order::Pause, true)].as_slice(),
+            &[(visit(2), false), (visit(3), false), (leave(2), false), (leave(3), true)],
+            &[(visit(4), false), (Order::Pause, true), (visit(5), false), (leave(5), true), (leave(4), true)],
+            &[(visit(6), false), (Order::Resume { until_ns: None }, false), (leave(6), false)],
+        ];
+        for (order, paused) in steps.concat() {
+            stop(&mut course, 5, order.clone());
+            assert_eq!(course.paused, paused, "after {order:?}");
+        }
     }
 
     #[test]

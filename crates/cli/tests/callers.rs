@@ -180,3 +180,22 @@ fn status_waits_for_a_host_that_hears_of_the_stop_late() {
     let readings_ns: Vec<_> = (0..40).map(|_| farm.clock_ns(&id)).collect();
     assert!(readings_ns.is_sorted());
 }
+
+#[test]
+fn a_paused_cluster_runs_until_its_last_command_ends_however_it_ends() {
+    let farm = Farm::up(2);
+    let id = farm.start(&tickers(2), &["--spread", "2", "--until", "10s"]);
+    let before = warps(&farm, &id);
+    let linger = |member| first_line(farm.command(&["exec", &id, member, "--", "sh", "-c", "echo in; cat"])).0;
+    let finish = |mut caller: Running| {
+        drop(caller.0.stdin.take());
+        assert!(eventually("exec ends", || caller.0.try_wait().unwrap()).success());
+        farm.status(&id)["state"].clone()
+    };
+    let (first, second) = (linger("node0"), linger("node1"));
+    assert_eq!([finish(first), finish(second)], ["running", "paused"]);
+
+    linger("node1").signal(Signal::KILL);
+    eventually("it is paused again", || (farm.status(&id)["state"] == "paused").then_some(()));
+    assert_eq!(warps(&farm, &id), before);
+}

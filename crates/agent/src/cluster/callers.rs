@@ -9,7 +9,10 @@ use crate::{
 };
 use lockstep_device::{FromGuest, NEVER, ToGuest};
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 /// Leases and channels together, in one part.
 const MAX_CALLERS: usize = 4096;
@@ -20,6 +23,10 @@ const REQUESTS_PER_ROUND: usize = 64;
 pub(super) struct Callers {
     leases: BTreeMap<u64, Lease>,
     pub channels: BTreeMap<u64, Channel>,
+    /// The channels that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
+    pub visitors: BTreeSet<u64>,
+    /// Visitors that have ended, and have yet to say so.
+    leavers: Vec<(u64, Farewell)>,
     /// Those that wait for the barrier to grant a hold.
     entering: Vec<Entering>,
     /// Those that wait for this part to reach the fork's stop.
@@ -27,6 +34,15 @@ pub(super) struct Callers {
     /// Those that wait for it to reach a stop, to have its status there.
     early: Vec<(u64, Answer<Reply>)>,
     pub last_id: u64,
+}
+
+/// Tells a caller how its channel ended, when this is dropped.
+pub(super) struct Farewell(Channel, Result<i32, String>);
+
+impl Drop for Farewell {
+    fn drop(&mut self) {
+        self.0.close(self.1.clone());
+    }
 }
 
 struct Lease {
@@ -54,7 +70,8 @@ fn crowded<T>() -> Result<T, Error> {
 
 impl Callers {
     pub fn want_hold(&self) -> bool {
-        !self.entering.is_empty() || !self.channels.is_empty() || self.leases.values().any(|lease| !lease.pins)
+        !(self.entering.is_empty() && self.channels.is_empty() && self.visitors.is_empty())
+            || self.leases.values().any(|lease| !lease.pins)
     }
 
     pub fn expiry_real_ns(&self) -> u64 {
@@ -92,19 +109,21 @@ impl Callers {
             FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
             FromGuest::ChannelFile { path, .. } => channel.file(path),
             FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,
-            FromGuest::Closed { result, .. } => {
-                channel.close(result.map_err(str::to_owned));
-                self.channels.remove(&id);
-            }
+            FromGuest::Closed { result, .. } => self.close(id, result.map_err(str::to_owned)),
             _ => {}
         }
         Ok(())
     }
 
     pub fn close_channels_of(&mut self, slot: usize, why: &str) {
-        for (_, channel) in self.channels.extract_if(.., |_, channel| channel.slot == slot) {
-            channel.close(Err(why.to_owned()));
-        }
+        let ids: Vec<_> = self.channels.iter().filter(|(_, channel)| channel.slot == slot).map(|(id, _)| *id).collect();
+        ids.into_iter().for_each(|id| self.close(id, Err(why.to_owned())));
+    }
+
+    /// A visitor's caller hears last, so that it finds the cluster paused again.
+    fn close(&mut self, id: u64, result: Result<i32, String>) {
+        let farewell = self.channels.remove(&id).map(|channel| (id, Farewell(channel, result)));
+        self.leavers.extend(farewell.filter(|_| self.visitors.contains(&id)));
     }
 }
 
@@ -216,7 +235,7 @@ impl Cluster {
             // A client's connection waits, as it would for a stopped machine.
             (_, ChannelTarget::Connect { .. }) => Ok(slot),
             (MemberState::Frozen, _) => refused(format!("{name} is frozen: thaw it first")),
-            _ if self.course.paused => refused("the cluster is paused: resume it first"),
+            _ if self.course.paused && !self.plan.steered => refused("its batch has paused the cluster, to fork it"),
             _ => Ok(slot),
         }
     }
@@ -232,9 +251,20 @@ impl Cluster {
                     Entering::Hold { lease_ms, answer } => {
                         self.callers.lease(None, lease_ms, self.barrier.now_ns(), answer)
                     }
-                    Entering::Channel { slot, to, answer } => drop(answer.send(Ok(self.open_channel(slot, to).1))),
+                    Entering::Channel { slot, to, answer } => {
+                        let (channel, ends) = self.open_channel(slot, to);
+                        if self.plan.steered && self.course.runs_only_for_visitors() {
+                            self.callers.visitors.insert(channel);
+                            self.ask(Order::Visit { channel }, None);
+                        }
+                        let _ = answer.send(Ok(ends));
+                    }
                 }
             }
+        }
+        if let Some((channel, farewell)) = self.callers.leavers.pop() {
+            self.ask(Order::Leave { channel }, Some(Waiter::Leaver { channel, farewell }));
+            return Ok(true);
         }
         let last_pin = self.course.last_pin();
         if let Some(ready) =
@@ -269,7 +299,7 @@ impl Cluster {
                 ToGuest::Credit { channel: id, bytes }
             }
             ChannelAct::Close => {
-                self.callers.channels.remove(&id);
+                self.callers.close(id, Err("its caller closed it".to_owned()));
                 ToGuest::Close { channel: id }
             }
         };

@@ -73,6 +73,7 @@ impl Cluster {
         // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
         let _ = self.send_messages();
         let now_ns = self.barrier.now_ns();
+        self.note_missed_fork(now_ns);
         for slot in 0..self.members.len() {
             if matches!(self.members[slot].power, Power::Waiting { .. }) {
                 continue;
@@ -89,6 +90,17 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Every branch gets the verdict of a prefix that ends early, and would seem to have survived its faults.
+    fn note_missed_fork(&mut self, now_ns: u64) {
+        let episode = &self.plan.episode;
+        let missed = episode.fork_at_ns.is_some() && self.course.branch.is_none() && !self.plan.steered;
+        let judge = episode.members.iter().position(|member| member.verdict).filter(|_| missed);
+        if let Some(slot) = judge.and_then(|index| self.slot_of(index as u16)) {
+            let text = "the episode ended before `fork_at`, so no branch's faults happened";
+            add_notice(&mut self.members[slot].record, now_ns, text);
+        }
     }
 
     fn collect(&mut self, slot: usize, path: &str, results: &mut Results) -> Flow<Result<(), String>> {

@@ -1,6 +1,6 @@
 //! Asking the whole cluster to stop for an order, and carrying out orders and faults there.
 
-use super::{Cluster, Flow, entropy, member::Power};
+use super::{Cluster, Flow, callers::Farewell, entropy, member::Power};
 use crate::{
     Reply, State,
     course::{Asked, Ending, Order},
@@ -30,6 +30,7 @@ pub(super) enum Waiter {
     Caller(Answer<Reply>),
     Forker { lease_ms: u64, answer: Answer<Reply> },
     Opener(OpenRequest),
+    Leaver { channel: u64, farewell: Farewell },
     Guest { slot: usize, id: u64 },
 }
 
@@ -134,6 +135,10 @@ impl Cluster {
                 self.callers.lease(Some(self.course.last_pin()), lease_ms, clock_ns, answer);
             }
             Waiter::Opener(open) => self.knock(open),
+            Waiter::Leaver { channel, farewell } => {
+                self.callers.visitors.remove(&channel);
+                drop(farewell);
+            }
             Waiter::Guest { slot, id } => {
                 self.members[slot].inbox.push(clock_ns, &ToGuest::FaultAnswered { id, accepted: true });
             }

@@ -13,28 +13,38 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID 'kill = \"etcd0\"'";
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
+///
+/// No name or value can hold a quote, a brace, a comma or a space, so it does not matter which of those the shell left.
 pub fn to_line(arguments: &[String]) -> String {
-    let typed = arguments.join(" ");
-    if typed.contains(['"', '\'', '[', '{']) {
-        return typed;
-    }
-    let mut words = typed.split([' ', '=']).filter(|word| !word.is_empty());
-    let action = words.next().unwrap_or_default();
-    let words: Vec<_> = words.collect();
-    match (action, words.as_slice()) {
-        ("partition", sides) => {
-            let sides = sides.iter().map(|side| Vec::from_iter(side.split(',')));
-            format!("partition = {}", Value::from_iter(sides))
-        }
-        ("link" | "disk", settings) => format!("{action} = {{ {} }}", pairs(settings)),
-        (_, [member, rest @ ..]) if !rest.is_empty() => format!("{}, {}", pairs(&[action, member]), pairs(rest)),
-        (_, rest) => pairs(&[&[action], rest].concat()),
-    }
+    let typed = arguments.join(" ").replace(['"', '\'', '{', '}', '='], " ");
+    let (action, rest) = typed.trim().split_once(' ').unwrap_or((typed.trim(), ""));
+    let (given, needed): (_, &[&str]) = match action {
+        "partition" => return format!("partition = {}", Value::from_iter(sides(rest))),
+        "heal" => return pairs(&words(&typed)),
+        "link" => (words(rest), &["from", "to", "latency"]),
+        "disk" => (words(rest), &["member", "flush"]),
+        _ if rest.is_empty() => return format!("{action} = \"\""),
+        _ => return pairs(&words(&typed)),
+    };
+    // Values that come before any key go in this order.
+    let unnamed = given.iter().take_while(|word| !needed.contains(word) && **word != "loss").count().min(needed.len());
+    let named = needed.iter().interleave_shortest(&given[..unnamed]).take(2 * unnamed).chain(&given[unnamed..]);
+    format!("{action} = {{ {} }}", pairs(&named.copied().collect_vec()))
+}
+
+fn words(text: &str) -> Vec<&str> {
+    text.split(|letter: char| letter.is_whitespace() || ",[".contains(letter)).filter(|word| !word.is_empty()).collect()
+}
+
+/// Brackets, bars or slashes part a partition's sides. With none of those, spaces do.
+fn sides(text: &str) -> impl Iterator<Item = Vec<&str>> {
+    let marks: &[char] = if text.contains([']', '|', '/']) { &[']', '|', '/'] } else { &[' '] };
+    text.split(marks).map(words).filter(|side| !side.is_empty())
 }
 
 /// Keys and values in turn. A last key with no value is a switch.
 fn pairs(words: &[&str]) -> String {
-    let pair = |pair: &[&str]| match (pair[0], pair.get(1).unwrap_or(&"true").trim_end_matches(',')) {
+    let pair = |pair: &[&str]| match (pair[0], *pair.get(1).unwrap_or(&"true")) {
         (key @ ("heal" | "loss" | "lose_unsynced"), value) => format!("{key} = {value}"),
         (key, value) => format!("{key} = {}", Value::from(value)),
     };
@@ -55,6 +65,16 @@ mod tests {
             ("kill = \"a\"", "kill = 'a'"),
             ("restart b lose_unsynced", "restart = 'b', lose_unsynced = true"),
             ("kill=b, lose_unsynced=true", "kill = 'b', lose_unsynced = true"),
+            ("kill \"a\"", "kill = 'a'"),
+            ("kill = 'b' lose_unsynced = true", "kill = 'b', lose_unsynced = true"),
+            ("partition = [['a', 'b'], ['c']]", "partition = [['a', 'b'], ['c']]"),
+            ("partition=[[a,b],[c]]", "partition = [['a', 'b'], ['c']]"),
+            ("partition a b | c", "partition = [['a', 'b'], ['c']]"),
+            ("link = { from = 'a', to = 'b', loss = 1 }", "link = { from = 'a', to = 'b', loss = 1 }"),
+            ("link={to=b,from=a}", "link = { from = 'a', to = 'b' }"),
+            ("link a b loss=0.5", "link = { from = 'a', to = 'b', loss = 0.5 }"),
+            ("link a b 1s", "link = { from = 'a', to = 'b', latency = '1s' }"),
+            ("disk c flush=1s", "disk = { member = 'c', flush = '1s' }"),
             ("heal", "heal = true"),
             ("heal = true", "heal = true"),
             ("partition a,b c", "partition = [['a', 'b'], ['c']]"),

@@ -1,16 +1,13 @@
 //! `lockstep exec`, and the relay between local streams and a channel into a member.
 
-use super::{Target, hold};
+use super::Target;
 use crate::{
     exit::{Exit, Result},
     interrupt::Interrupt,
     print::Printer,
 };
 use futures_util::{SinkExt, StreamExt, TryStreamExt};
-use lockstep_api::{
-    Client, ClusterState,
-    socket::{Frame, FrameSink, FrameStream},
-};
+use lockstep_api::socket::{Frame, FrameSink, FrameStream};
 use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
 
@@ -28,23 +25,11 @@ pub struct Exec {
 
 impl Exec {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let (client, id) = (self.target.client()?, self.target.id);
-        if client.status(id).await?.state != ClusterState::Paused {
-            return self.run_command(&client, printer).await;
-        }
-        // The channel's own hold would begin too late and end too soon: an idle cluster passes hours in between.
-        let briefly_resumed = async {
-            let mut interrupt = Interrupt::catch()?;
-            client.resume(id, None).await?;
-            let ran = interrupt.or(self.run_command(&client, printer)).await;
-            let paused = client.pause(id).await;
-            ran.and_then(|exit| Ok(paused.map(|_| exit)?))
-        };
-        Ok(hold::during(&client, id, briefly_resumed).await?.0)
+        Interrupt::catch()?.or(self.run_command(printer)).await
     }
 
-    async fn run_command(&self, client: &Client, printer: Printer) -> Result<Exit> {
-        let channel = client.exec(self.target.id, &self.member, &self.command).await?;
+    async fn run_command(&self, printer: Printer) -> Result<Exit> {
+        let channel = self.target.client()?.exec(self.target.id, &self.member, &self.command).await?;
         if !printer.json {
             return relay(channel, io::stdin(), io::stdout(), io::stderr()).await;
         }

@@ -43,11 +43,7 @@ impl Hold {
 }
 
 /// Does the work under a hold, and gives the cluster time that the hold covered. Losing the hold drops the work.
-pub async fn during<T>(
-    client: &Client,
-    id: ClusterId,
-    work: impl Future<Output = Result<T>>,
-) -> Result<(T, Range<u64>)> {
+async fn during<T>(client: &Client, id: ClusterId, work: impl Future<Output = Result<T>>) -> Result<(T, Range<u64>)> {
     let hold = client.hold(id, LEASE_MS).await?;
     let done = tokio::select! {
         done = work => done,

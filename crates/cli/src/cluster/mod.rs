@@ -73,6 +73,8 @@ pub enum Command {
     /// Run a command on this machine, while no warp may happen in a cluster
     Hold(hold::Hold),
     /// Open a local port that leads to a member's, and print its address
+    ///
+    /// A paused cluster runs on the stock clock while a connection is open, and is then paused again.
     Forward(forward::Forward),
     /// Put a fault in force now
     #[command(after_help = action::EXAMPLES)]
@@ -82,6 +84,9 @@ pub enum Command {
         /// The action, in words or as in an episode file
         #[arg(required = true, help_heading = None)]
         action: Vec<String>,
+        /// With kill or restart, drop the writes that were not flushed
+        #[arg(long, help_heading = None)]
+        lose_unsynced: bool,
     },
     /// Show a cluster, or list them all
     Status {
@@ -129,7 +134,8 @@ impl Command {
             Self::Exec(exec) => return exec.run(printer).await,
             Self::Hold(hold) => return hold.run(printer).await,
             Self::Forward(forward) => forward.run(printer).await?,
-            Self::Fault { target, action } => {
+            Self::Fault { target, mut action, lose_unsynced } => {
+                action.extend(lose_unsynced.then(|| "lose_unsynced".to_owned()));
                 let reading = target.client()?.fault(target.id, &action::to_line(&action)).await?;
                 printer.value(&reading, || format!("in force at {}", print::nanoseconds(reading.clock_ns)))?;
             }
