@@ -317,10 +317,10 @@ mod tests {
         let leave = |channel| Order::Leave { channel };
         let mut course = Course::new(&episode(&[]), None);
         let steps = [
-            [(visit(1), false), (leave(1), false), (Order::Pause, true)].as_slice(),
-            &[(visit(2), false), (visit(3), false), (leave(2), false), (leave(3), true)],
-            &[(visit(4), false), (Order::Pause, true), (visit(5), false), (leave(5), true), (leave(4), true)],
-            &[(visit(6), false), (Order::Resume { until_ns: None }, false), (leave(6), false)],
+            vec![(visit(1), false), (leave(1), false), (Order::Pause, true)],
+            vec![(visit(2), false), (visit(3), false), (leave(2), false), (leave(3), true)],
+            vec![(visit(4), false), (Order::Pause, true), (visit(5), false), (leave(5), true), (leave(4), true)],
+            vec![(visit(6), false), (Order::Resume { until_ns: None }, false), (leave(6), false)],
         ];
         for (order, paused) in steps.concat() {
             stop(&mut course, 5, order.clone());

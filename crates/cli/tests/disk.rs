@@ -291,3 +291,11 @@ fn a_queued_episode_whose_disk_tracks_nothing_refuses_a_power_loss() {
     assert!(refusal.code != Some(0) && refusal.stderr.contains("runs cluster"), "{refusal:?}");
     assert_eq!(farm.status(&id)["state"], "running");
 }
+
+#[test]
+fn only_root_can_become_another_user() {
+    let scratch = Scratch::new();
+    let script = "su nobody -s /bin/sh -c 'id -un'; runuser -u nobody -- sh -c 'su -c id || echo refused'";
+    scratch.write("script.sh", script).run(MEMBER, &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "nobody\nrefused\n");
+}

@@ -206,3 +206,21 @@ fn the_doctor_finds_this_machine_fit() {
     let findings = Scratch::new().lockstep(&["doctor", "--json"]).json_lines();
     assert!(findings.iter().any(|finding| finding["check"] == "a trial episode" && finding["ok"] == true));
 }
+
+#[test]
+fn a_caller_that_ignores_its_children_gets_a_verdict() {
+    let scratch = Scratch::new();
+    scratch.write("episode.toml", script("true"));
+    let mut run = std::process::Command::new("env");
+    run.args(["-u", "LOCKSTEP_SERVER", "--ignore-signal=CHLD", support::BINARY, "run", "episode.toml"]);
+    assert!(run.current_dir(scratch.path("")).output().unwrap().status.success());
+}
+
+#[test]
+fn branches_say_so_when_the_episode_ended_before_its_fork() {
+    let scratch = Scratch::new();
+    for (seconds, said) in [(1, true), (3, false)] {
+        let episode = format!("fork_at = '2s'\n{}\n[[branch]]\nname = 'late'", script(&format!("sleep {seconds}")));
+        assert_eq!(scratch.run(&episode, &[]).ok().contains("ended before `fork_at`"), said);
+    }
+}

@@ -136,3 +136,10 @@ fn one_line_faults_are_checked_like_a_files() {
         assert!(read(bad).is_err(), "{bad}");
     }
 }
+
+#[test]
+fn a_one_line_partition_takes_a_tables_name() {
+    let members = ["client", "db0", "db1", "db7"].map(String::from);
+    let action = parse_fault("partition = [['db'], ['client']]", &members);
+    assert_eq!(action, Ok(Action::Partition { sides: vec![vec![1, 2], vec![0]] }));
+}

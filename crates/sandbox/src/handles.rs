@@ -70,6 +70,8 @@ impl Sandbox {
         // Each member takes a few of the agent's descriptors, and the usual soft limit is only 1,024.
         let hard = process::getrlimit(Resource::Nofile).maximum;
         process::setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard })?;
+        // An ignored SIGCHLD is inherited through exec, and would keep the agent and the warden from their children's fates.
+        crate::raw::reap_automatically(false);
         let warden = Warden::start()?;
         let mut image = File::from(fs::memfd_create("guest", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         image.write_all(kernel)?;

@@ -23,7 +23,7 @@ pub fn parse_fault(line: &str, members: &[String]) -> Result<Action, FaultError>
         if table.at.is_some() {
             return Err(Problem::new(None, "this fault happens at once", "remove `at`"));
         }
-        Names { members: members.to_vec(), groups: Vec::new() }.action(&table)
+        Names::of_members(members).action(&table)
     };
     read().map_err(|Problem { message, help, .. }| FaultError(format!("{message}; {help}")))
 }
@@ -44,6 +44,17 @@ impl Names {
             names.members.extend(members.iter().map(|member| member.name.clone()));
         }
         names
+    }
+
+    /// The file is not at hand, but a table with a `count` shows in its members' names.
+    fn of_members(members: &[String]) -> Self {
+        let group = |(first, name): (u16, &String)| {
+            let stem = name.strip_suffix('0')?;
+            let numbered =
+                (0..).zip(&members[first.into()..]).take_while(|(nth, name)| **name == format!("{stem}{nth}"));
+            Some((stem.to_owned(), first..first + numbered.count() as u16))
+        };
+        Self { members: members.to_vec(), groups: (0..).zip(members).filter_map(group).collect() }
     }
 
     /// Resolves a list of faults, none of which may come before `from_ns`, and puts it in time order.

@@ -33,6 +33,8 @@ const ETC_DEFAULTS: &[(&str, &str)] = &[
     ("passwd", "root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n"),
     ("group", "root:x:0:\nnogroup:x:65534:\n"),
 ];
+/// For a base without PAM's settings, so that root can use `su` and `runuser`.
+const PAM_RULES: &str = "auth required pam_rootok.so\naccount required pam_permit.so\nsession required pam_permit.so\n";
 const NAME_SERVICES: &str =
     "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nservices: files\nprotocols: files\n";
 
@@ -161,6 +163,9 @@ fn format_disk(boot: &Boot) {
     let etc = make_folders(b"etc", 0o755);
     for (name, text) in ETC_DEFAULTS.iter().filter(|(name, _)| lacks(&etc, name)) {
         write_file(&etc, name, text);
+    }
+    if lacks(&etc, "pam.d") && lacks(&etc, "pam.conf") {
+        write_file(&make_folders(b"etc/pam.d", 0o755), "other", PAM_RULES);
     }
     write_file(&etc, "hosts", &hosts(boot));
     write_file(&etc, "hostname", &format!("{}\n", boot.members[usize::from(boot.index)]));

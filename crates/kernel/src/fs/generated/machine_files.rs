@@ -50,6 +50,7 @@ pub const PROC: Table = Table(&[
     ),
     ("uptime", Made(uptime)),
     ("version", Made(|| format!("Linux version {} (lockstep)\n", system::RELEASE))),
+    ("vmstat", Fixed("pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n")),
 ]);
 
 const CPU_INFO: &str = "processor\t: 0\nvendor_id\t: Lockstep\nmodel name\t: Lockstep guest CPU\ncpu MHz\t\t: 1000.000\n\
