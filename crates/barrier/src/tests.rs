@@ -108,6 +108,8 @@ struct Relay {
     /// Timers that were served past their very reading.
     late: u64,
     stalled: Option<usize>,
+    /// Each timer sends a packet to the next host.
+    talks: bool,
 }
 
 impl Relay {
@@ -121,7 +123,7 @@ impl Relay {
     fn new(hosts: usize, mode: Mode) -> Self {
         let locals = (1..=hosts as u64).map(|turn| sleeping_until(turn * Self::GAP_NS)).collect();
         let (wire, sent, barriers) = Default::default();
-        let mut relay = Self { barriers, locals, real_ns: 0, wire, sent, late: 0, stalled: None };
+        let mut relay = Self { barriers, locals, real_ns: 0, wire, sent, late: 0, stalled: None, talks: false };
         relay.barriers = (0..hosts).map(|host| barrier(host, hosts, mode, relay.clock(host))).collect();
         relay
     }
@@ -131,8 +133,10 @@ impl Relay {
             self.real_ns += TICK_NS;
             for (due_ns, from, to, message) in std::mem::take(&mut self.wire) {
                 if due_ns <= self.real_ns && self.stalled != Some(to) {
-                    let real_ns = self.clock(to);
-                    self.barriers[to].receive(real_ns, from, message)?;
+                    let (real_ns, before_ns) = (self.clock(to), self.barriers[to].now_ns());
+                    let received = self.barriers[to].receive(real_ns, from, message);
+                    assert!(self.barriers[to].now_ns() >= before_ns, "a message turned the clock back");
+                    received?;
                 } else {
                     self.wire.push_back((due_ns, from, to, message));
                 }
@@ -146,9 +150,11 @@ impl Relay {
     fn step(&mut self, host: usize) {
         let (real_ns, hosts) = (self.clock(host), self.barriers.len() as u64);
         let (barrier, local) = (&mut self.barriers[host], &mut self.locals[host]);
+        let before_ns = barrier.now_ns();
         barrier.step(real_ns, *local);
+        assert!(barrier.now_ns() >= before_ns, "a step turned the clock back");
         events(barrier);
-        barrier.wake_at_real_ns();
+        let _ = (barrier.wake_at_real_ns(), barrier.grant(NEVER));
         while let Some((to, message)) = barrier.next_message() {
             self.sent += 1;
             self.wire.push_back((self.real_ns + HOP_NS, host, to, message));
@@ -159,6 +165,10 @@ impl Relay {
             let end = Yield { now_ns, offset_ns, host_woke_ns: real_ns, host_yielded_ns: real_ns, ..Yield::default() };
             barrier.end_turn(&grant, &end, |_| None).unwrap();
             local.deadline_ns += hosts * Self::GAP_NS;
+            if self.talks {
+                let packet = Packet { from: 0, to: 1, sent_ns: now_ns, bytes: vec![7] };
+                barrier.send_packet((host + 1) % hosts as usize, packet);
+            }
         }
     }
 
@@ -172,7 +182,7 @@ fn a_warp_to_another_host_takes_one_message_and_is_timed_across_clocks() {
     let mut relay = Relay::new(2, Mode::Jump);
     relay.run_for(100 * MS).unwrap();
     let warps = relay.latest().seq;
-    assert!(warps > 900 && relay.sent <= warps + 5, "{warps} warps, {} messages", relay.sent);
+    assert!(warps > 950 && relay.sent <= warps + 5, "{warps} warps, {} messages", relay.sent);
     assert_eq!(relay.late, 0);
     let pauses = &relay.barriers[1].stats().cross_host_pauses;
     assert!((HOP_NS..HOP_NS * 5 / 4).contains(&pauses.quantile_ns(0.01)) && pauses.quantile_ns(0.99) < HOP_NS * 5 / 4);
@@ -210,14 +220,15 @@ fn a_stalled_host_stops_time_just_past_its_timer() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 10_000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     /// Damages live traffic: single bytes are changed, and numbers swapped for the largest.
     #[test]
     fn no_message_makes_a_host_panic_or_turns_its_clock_back(
-        damage in prop::collection::vec((0..24usize, any::<prop::sample::Index>(), any::<Option<u8>>()), 1..4),
+        damage in prop::collection::vec((0..24usize, any::<prop::sample::Index>(), any::<Option<u8>>()), 1..8),
+        talks: bool,
     ) {
-        let mut relay = Relay::new(3, Mode::Slack { late_ns: MS });
+        let mut relay = Relay { talks, ..Relay::new(3, Mode::Slack { late_ns: MS }) };
         relay.barriers[2].ask_stop(4 * Relay::GAP_NS, b"stop".into());
         for moment in 0..24 {
             for ((_, place, byte), (.., message)) in damage.iter().filter(|(at, ..)| *at == moment).zip(&mut relay.wire) {
@@ -226,11 +237,9 @@ proptest! {
                 bytes.splice(place..=place, byte.map_or_else(largest, |byte| vec![byte]));
                 *message = postcard::from_bytes(&bytes).unwrap_or_else(|_| message.clone());
             }
-            let before: Vec<_> = relay.barriers.iter().map(Barrier::now_ns).collect();
             if relay.run_for(HOP_NS).is_err() {
                 break;
             }
-            prop_assert!(relay.barriers.iter().zip(before).all(|(barrier, before_ns)| barrier.now_ns() >= before_ns));
         }
     }
 }

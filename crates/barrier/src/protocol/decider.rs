@@ -3,7 +3,7 @@
 use super::{Outcome, Protocol};
 use crate::{
     Decline, Mode, Warp,
-    message::{Call, Round, Stance},
+    message::{Call, Round, Stance, Stop},
 };
 use lockstep_device::NEVER;
 
@@ -58,6 +58,8 @@ impl Protocol {
         self.schedule.version = self.schedule.version.wrapping_add(1);
         let due = self.schedule.stops.partition_point(|stop| stop.at_ns <= now_ns);
         for stop in self.schedule.stops.drain(..due).collect::<Vec<_>>() {
+            // Only a peer's damaged limit or schedule can have put it earlier, and even then no clock goes back.
+            let stop = Stop { at_ns: now_ns, ..stop };
             self.other_hosts().for_each(|host| self.call(host, Call::Stopped(stop.clone())));
             self.arrive(stop);
         }
