@@ -1,6 +1,9 @@
 //! One member's host processes and device. Nothing that they write is trusted.
 
-use lockstep_device::{Device, Grant, Mapped, Phase, Yield, decode, encode};
+use lockstep_device::{
+    Device, Grant, Mapped, Phase, Yield, decode, encode,
+    relay::{Note, Relay},
+};
 use lockstep_sandbox::{Family, Launch, Member as Processes, MemoryFile};
 use std::{
     io,
@@ -23,7 +26,11 @@ pub struct Guest {
     device: Mapped<Device>,
     /// As of its last turn. Zero until it has had one.
     process_count: u32,
+    /// The relay's bell at which it waits, if it does.
+    pub seat: Option<u16>,
     terms: Vec<u8>,
+    /// Its latest notes, and how many bytes of them have been read.
+    notes: (Vec<u8>, usize),
 }
 
 impl Guest {
@@ -37,50 +44,84 @@ impl Guest {
         let memory = MemoryFile::new()?;
         let device = Mapped::new(&memory)?;
         let processes = family.launch(Launch { memory: &memory, warp_page, base, files, cpu: Some(core) })?;
-        Ok(Self { processes, memory, device, process_count: 0, terms: Vec::new() })
+        Ok(Self {
+            processes,
+            memory,
+            device,
+            process_count: 0,
+            seat: None,
+            terms: Vec::new(),
+            notes: Default::default(),
+        })
     }
 
     pub fn has_run(&self) -> bool {
         self.process_count > 0
     }
 
-    /// Runs one turn, and leaves the guest's messages in `outbox`. The error says what the guest did wrong.
-    pub fn turn(
-        &mut self,
-        grant: &Grant,
-        inbox: &[u8],
-        outbox: &mut Vec<u8>,
-        cancelled: &AtomicBool,
-    ) -> Result<Yield, String> {
+    /// Lays out what its next turn starts with.
+    pub fn offer(&mut self, grant: &Grant, inbox: &[u8]) {
         if !inbox.is_empty() {
             self.device.inbox.put(inbox);
         }
         self.terms.clear();
         encode(grant, &mut self.terms);
         self.device.terms.put(&self.terms);
-        if self.enter(Phase::Guest, cancelled)? != Phase::Agent {
-            return Err(garbled());
-        }
-        self.device.outbox.take(outbox).map_err(|_| garbled())?;
-        self.device.terms.take(&mut self.terms).map_err(|_| garbled())?;
-        let end: Yield = decode(&mut &self.terms[..]).map_err(|_| garbled())?;
-        self.process_count = end.processes.max(1);
-        Ok(end)
     }
 
-    /// Hands the guest a phase, and waits for the one that it answers with.
-    fn enter(&self, phase: Phase, cancelled: &AtomicBool) -> Result<Phase, String> {
-        self.device.pass(phase);
+    /// Gives it the turn, and waits until that comes back, from it or from the end of a relay.
+    /// The error says what the guest did wrong.
+    pub fn run(&self, grant: &Grant, relay: &Relay, cancelled: impl Fn() -> bool) -> Result<(), String> {
+        (self.enter(Phase::Guest, relay, grant.relays, cancelled)? == Phase::Agent).then_some(()).ok_or_else(garbled)
+    }
+
+    /// Its oldest unread note.
+    pub fn next_note(&mut self) -> Result<Option<Note>, String> {
+        let (bytes, read) = &mut self.notes;
+        if *read == bytes.len() {
+            self.device.notes.take(bytes).map_err(|_| garbled())?;
+            *read = 0;
+        }
+        let mut rest = &bytes[*read..];
+        let note = (!rest.is_empty()).then(|| decode(&mut rest)).transpose().map_err(|_| garbled())?;
+        *read = bytes.len() - rest.len();
+        Ok(note)
+    }
+
+    /// Its account of the turn that it gave back. Its messages are left in `outbox`.
+    pub fn take_back(&mut self, outbox: &mut Vec<u8>) -> Result<Yield, String> {
+        self.device.outbox.take(outbox).map_err(|_| garbled())?;
+        self.device.terms.take(&mut self.terms).map_err(|_| garbled())?;
+        decode(&mut &self.terms[..]).map_err(|_| garbled())
+    }
+
+    /// Takes in how a turn left it.
+    pub fn ended(&mut self, grant: &Grant, end: &Yield) {
+        (self.process_count, self.seat) = (end.processes.max(1), grant.seat.filter(|_| end.seated));
+    }
+
+    /// Hands the guest a phase, and waits for the one that it answers with. With `by_bell`, the agent's must ring too.
+    fn enter(&self, phase: Phase, relay: &Relay, by_bell: bool, cancelled: impl Fn() -> bool) -> Result<Phase, String> {
+        let rings = relay.agent.rings();
+        self.device.set(phase);
+        match self.seat {
+            Some(seat) => relay.members[usize::from(seat)].ring(),
+            None => self.device.nudge(),
+        }
         for _ in 0..MAX_CHECKS {
-            self.device.wait(phase, Some(CHECK_EVERY));
+            if by_bell {
+                relay.agent.wait(rings, Some(CHECK_EVERY));
+            } else {
+                self.device.wait(phase, Some(CHECK_EVERY));
+            }
             let answer = self.device.phase().map_err(|_| garbled())?;
-            if answer != phase {
+            if answer != phase && (!by_bell || relay.agent.rings() != rings) {
                 return Ok(answer);
             }
             if let Some(reason) = self.processes.death() {
                 return Err(reason);
             }
-            if cancelled.load(Ordering::Relaxed) {
+            if cancelled() {
                 return Err("it was removed".to_owned());
             }
         }
@@ -88,18 +129,25 @@ impl Guest {
     }
 
     /// Copies a parked guest that has had a turn. The outer error means that this guest itself is lost.
-    pub fn fork(&self, warp_page: BorrowedFd, core: usize, cancelled: &AtomicBool) -> Result<io::Result<Self>, String> {
+    pub fn fork(
+        &self,
+        warp_page: BorrowedFd,
+        core: usize,
+        relay: &Relay,
+        cancelled: &AtomicBool,
+    ) -> Result<io::Result<Self>, String> {
         let prepare = || {
             let memory = self.memory.copy()?;
             let device = Mapped::new(&memory)?;
             let processes = self.processes.fork(&memory, warp_page, Some(core))?;
-            io::Result::Ok(Self { processes, memory, device, process_count: self.process_count, terms: Vec::new() })
+            let (terms, notes) = Default::default();
+            io::Result::Ok(Self { processes, memory, device, terms, notes, ..*self })
         };
         let copy = match prepare() {
             Ok(copy) => copy,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Fork, cancelled)? {
+        match self.enter(Phase::Fork, relay, false, || cancelled.load(Ordering::Relaxed))? {
             Phase::Agent => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
             Phase::ForkFailed => Ok(Err(io::Error::other("the host refused to start more processes"))),
             Phase::Guest | Phase::Fork => Err(garbled()),

@@ -42,6 +42,11 @@ impl Inbox {
         }
     }
 
+    /// Whether one turn takes all that waits.
+    pub fn is_last_batch(&self) -> bool {
+        self.full.is_empty()
+    }
+
     pub fn discard_packets(&mut self) {
         let Self { full, open, due_ns } = std::mem::take(self);
         for mut bytes in full.iter().chain([&open]).map(Vec::as_slice) {

@@ -168,6 +168,7 @@ impl Barrier {
             least_gap_ns: self.protocol.tuning.least_gap_ns,
             next_seq: seq.saturating_add(1),
             offset_ns,
+            ..Grant::default()
         }
     }
 

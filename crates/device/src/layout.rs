@@ -3,7 +3,7 @@
 /// The member's memory file: a sparse memfd of [`MEMORY_FILE_BYTES`], sealed against shrinking.
 /// Apart from its processes' private memory, it holds the whole state of the member.
 pub const MEMORY_FD: i32 = 3;
-/// The cluster's [`WarpPage`](crate::WarpPage) on this host, a real file.
+/// The cluster's [`ClusterPage`](crate::ClusterPage) on this host, a real file.
 pub const WARP_PAGE_FD: i32 = 4;
 /// A `SOCK_SEQPACKET` Unix socket to the agent, used only to fork.
 ///

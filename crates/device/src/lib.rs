@@ -12,6 +12,7 @@ pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
+pub mod relay;
 mod shared;
 mod turn;
 mod warp_page;
@@ -19,6 +20,7 @@ mod warp_page;
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
+pub use relay::ClusterPage;
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{CREEP_NS, Grant, NEVER, Yield};
 pub use warp_page::{WarpPage, WarpRecord};

@@ -1,6 +1,6 @@
 //! The agent's view of memory that it shares with a guest.
 
-use crate::{Device, WarpPage};
+use crate::{ClusterPage, Device, WarpPage};
 use core::{ops::Deref, ptr::NonNull};
 use rustix::{
     fd::AsFd,
@@ -18,6 +18,8 @@ pub unsafe trait SharedLayout: Sync {}
 unsafe impl SharedLayout for Device {}
 // SAFETY: it is made of atomics.
 unsafe impl SharedLayout for WarpPage {}
+// SAFETY: it is made of atomics and of a byte array in an `UnsafeCell`.
+unsafe impl SharedLayout for ClusterPage {}
 
 /// The start of a file, mapped shared.
 pub struct Mapped<T: SharedLayout>(NonNull<T>);

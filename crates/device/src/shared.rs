@@ -45,6 +45,18 @@ impl<const BYTES: usize> Mailbox<BYTES> {
         self.len.store(u32::try_from(contents.len()).unwrap_or(u32::MAX), Ordering::Release);
     }
 
+    /// Adds to the contents, and returns whether that fitted.
+    pub fn append(&self, more: &[u8]) -> bool {
+        let len = self.len.load(Ordering::Relaxed) as usize;
+        let fits = len + more.len() <= BYTES;
+        if fits {
+            // SAFETY: as in `put`.
+            unsafe { self.bytes.get().cast::<u8>().add(len).copy_from_nonoverlapping(more.as_ptr(), more.len()) };
+            self.len.store(u32::try_from(len + more.len()).unwrap_or(u32::MAX), Ordering::Release);
+        }
+        fits
+    }
+
     /// Copies the contents over `into`, and empties the mailbox.
     pub fn take(&self, into: &mut Vec<u8>) -> Result<(), Malformed> {
         into.clear();
@@ -70,6 +82,8 @@ pub struct Device {
     phase: AtomicU32,
     /// An encoded `Grant` on the way in, and an encoded `Yield` on the way out.
     pub terms: Mailbox<188>,
+    /// Encoded relay `Note`s, since the agent last looked.
+    pub notes: Mailbox<3068>,
     /// Encoded `ToGuest` messages.
     pub inbox: Mailbox<MAILBOX_BYTES>,
     /// Encoded `FromGuest` messages.
@@ -90,12 +104,17 @@ impl Device {
 
     /// Enters a phase and wakes the other side.
     pub fn pass(&self, phase: Phase) {
-        self.phase.store(phase as u32, Ordering::Release);
+        self.set(phase);
         self.nudge();
     }
 
+    /// Enters a phase and wakes nobody.
+    pub fn set(&self, phase: Phase) {
+        self.phase.store(phase as u32, Ordering::Release);
+    }
+
     /// Ends the other side's [`wait`](Self::wait) without changing the phase.
-    fn nudge(&self) {
+    pub fn nudge(&self) {
         let _ = futex::wake(&self.phase, futex::Flags::empty(), i32::MAX.unsigned_abs());
     }
 

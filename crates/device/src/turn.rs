@@ -32,10 +32,18 @@ pub struct Grant {
     pub slack_ns: u64,
     /// The guest waits out a gap shorter than this in place of warping.
     pub least_gap_ns: u64,
-    /// The `seq` of the next warp. Loaned warps fill the warp page from slot 0.
+    /// The `seq` of the next warp. Loaned warps fill the warp page from `first_slot`.
     pub next_seq: u64,
     /// The sum of all warps so far.
     pub offset_ns: u64,
+    /// The member's place in the relay. After this turn it waits at that bell.
+    pub seat: Option<u16>,
+    /// The turn may be handed on, and goes back by the agent's bell.
+    pub relays: bool,
+    /// The first slot of the warp page that this turn may fill.
+    pub first_slot: u32,
+    /// The host's time at which the member that handed this turn on went idle.
+    pub idle_since_host_ns: Option<u64>,
 }
 
 /// How a turn ended.
@@ -61,4 +69,6 @@ pub struct Yield {
     pub host_yielded_ns: u64,
     /// How many host processes the member has.
     pub processes: u32,
+    /// It waits at its seat's bell.
+    pub seated: bool,
 }

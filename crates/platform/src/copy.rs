@@ -13,7 +13,7 @@ use linux_raw_sys::general::{
     SIGCHLD,
 };
 use lockstep_device::{
-    Device, WarpPage,
+    ClusterPage, Device,
     layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD},
 };
 use rustix::{
@@ -85,7 +85,7 @@ pub(crate) unsafe fn map_shared_regions() -> Result<()> {
         (statics.start, statics.len(), MEMORY_FD, ARENA_OFFSET),
         (layout::HEAP, layout::HEAP_BYTES, MEMORY_FD, layout::HEAP_OFFSET),
         (layout::DEVICE, size_of::<Device>(), MEMORY_FD, 0),
-        (layout::WARP_PAGE, size_of::<WarpPage>(), WARP_PAGE_FD, 0),
+        (layout::WARP_PAGE, size_of::<ClusterPage>(), WARP_PAGE_FD, 0),
     ];
     let (access, flags) = ((PROT_READ | PROT_WRITE) as usize, (MAP_SHARED | MAP_FIXED | MAP_NORESERVE) as usize);
     for (address, bytes, fd, offset) in regions {

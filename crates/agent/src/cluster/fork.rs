@@ -104,10 +104,12 @@ impl Cluster {
         let targets: Vec<_> =
             copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
         let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
+        let relay = &self.page.relay;
         let copy_member = |member: &Member| {
             let mut made = Vec::new();
             for (warp_page, core, folder) in &targets {
-                let guest = member.guest.fork(warp_page.as_fd(), *core, cancelled).map_err(|why| member.lost(why))?;
+                let guest =
+                    member.guest.fork(warp_page.as_fd(), *core, relay, cancelled).map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, member.console.fork(folder)?))) {
                     Ok((guest, console)) => {
                         made.push(Member { guest, console, forked: true, model: member.model.clone() })
@@ -149,7 +151,7 @@ impl Cluster {
     fn copy_without_members(&self, spec: &CopySpec) -> io::Result<(Part, Desk, Self)> {
         let position = self.barrier.position();
         let (part, desk) = Part::new(State::Paused { clock_ns: position.now_ns })?;
-        let (log, loans) = create_log(&self.host, &spec.folder, position)?;
+        let (log, page) = create_log(&self.host, &spec.folder, position)?;
         let mut callers = Callers::default();
         callers.last_id = self.callers.last_id;
         let mut copy = Self {
@@ -161,7 +163,7 @@ impl Cluster {
             peers: self.plan.connect(&self.host, &spec.cluster)?,
             vigil: Default::default(),
             log,
-            loans,
+            page,
             course: self.course.fork(spec.branch.as_ref()),
             network: self.network.fork(entropy()),
             members: Vec::new(),

@@ -3,7 +3,7 @@
 use crate::{
     MemberState, capture::Console, course::Ending, files::FileTree, guest::Guest, inbox::Inbox, schedule::Demand,
 };
-use lockstep_device::{NEVER, ToGuest};
+use lockstep_device::{Grant, NEVER, ToGuest, Yield};
 use lockstep_record::MemberRecord;
 use std::{
     collections::VecDeque,
@@ -88,6 +88,13 @@ impl Model {
 }
 
 impl Member {
+    pub fn ended_turn(&mut self, grant: &Grant, end: &Yield) {
+        self.guest.ended(grant, end);
+        self.busy_since_ns = (!end.idle).then_some(end.now_ns);
+        self.booting &= !end.idle;
+        self.deadlines_ns = [end.deadline_ns, end.slack_deadline_ns];
+    }
+
     pub fn state(&self) -> MemberState {
         match self.power {
             Power::Waiting { .. } => MemberState::Waiting,

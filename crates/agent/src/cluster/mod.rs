@@ -8,6 +8,7 @@ mod crash;
 mod ending;
 mod fork;
 mod member;
+mod relay;
 mod report;
 mod start;
 mod stops;
@@ -26,7 +27,7 @@ use crate::{
     warp_log::WarpLog,
 };
 use lockstep_barrier::{Barrier, Event, Local};
-use lockstep_device::{Mapped, NEVER, WarpPage};
+use lockstep_device::{ClusterPage, Mapped, NEVER};
 use lockstep_episode::{Episode, Warp};
 use lockstep_record::{Outcome, Record};
 use member::Member;
@@ -75,7 +76,7 @@ pub(crate) struct Cluster {
     peers: Peers,
     vigil: Vigil,
     log: WarpLog,
-    loans: Mapped<WarpPage>,
+    page: Mapped<ClusterPage>,
     course: Course,
     network: Network,
     /// Only this part's. An index into it is a slot.

@@ -19,7 +19,7 @@ use crate::{
     warp_log::WarpLog,
 };
 use lockstep_barrier::{Barrier, Config, Mode, Position};
-use lockstep_device::{Mapped, WarpPage};
+use lockstep_device::{ClusterPage, Mapped};
 use lockstep_episode::Warp;
 use lockstep_record::Record;
 use std::{io, num::NonZero, os::fd::AsFd, path::Path, sync::Arc};
@@ -63,10 +63,10 @@ impl Plan {
 }
 
 /// Makes a part's folder, and in it the warp log, with the page where guests write their own warps.
-pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Result<(WarpLog, Mapped<WarpPage>)> {
+pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Result<(WarpLog, Mapped<ClusterPage>)> {
     let log = WarpLog::create(&folder.join(WARPS_FOLDER), start, host.0.flush_before_resume)?;
-    let loans = Mapped::new(log.page_file())?;
-    Ok((log, loans))
+    let page = Mapped::new(log.page_file())?;
+    Ok((log, page))
 }
 
 impl Cluster {
@@ -80,7 +80,7 @@ impl Cluster {
         let plan = Arc::new(Plan { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered });
         let episode = &plan.episode;
         let peers = plan.connect(&host, &cluster)?;
-        let (log, loans) = create_log(&host, &folder, Position::default())?;
+        let (log, page) = create_log(&host, &folder, Position::default())?;
         let family = host.0.sandbox.family()?;
         let seat = Seat::take(&host.0.cores);
 
@@ -112,7 +112,7 @@ impl Cluster {
             peers,
             vigil: Default::default(),
             log,
-            loans,
+            page,
         })
     }
 

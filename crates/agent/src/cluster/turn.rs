@@ -12,10 +12,10 @@ use crate::{
     testimony::{self, add_notice},
 };
 use lockstep_barrier::{Packet, Position};
-use lockstep_device::{FromGuest, Grant, ToGuest, Yield, encode};
+use lockstep_device::{FromGuest, Grant, ToGuest, Yield, encode, relay};
 use lockstep_episode::{Warp, units::format_size};
 use lockstep_record::{EventKind, output::Stream};
-use std::mem;
+use std::{mem, sync::atomic::Ordering};
 
 /// No kernel has more threads waiting for its disk.
 const MAX_FLUSHES: usize = 1 << 16;
@@ -28,6 +28,10 @@ pub(super) struct Turns {
     /// Mailbox contents, kept so that no turn allocates.
     inbox: Vec<u8>,
     outbox: Vec<u8>,
+    /// The relay's course, out of the guests' reach.
+    pub course: relay::Course,
+    /// The slots that have run since the agent last gave a turn.
+    ran: Vec<usize>,
 }
 
 impl Cluster {
@@ -39,6 +43,7 @@ impl Cluster {
         let may_hold = self.plan.episode.warp != Warp::Off;
         let Some(turn) = schedule::choose(demands, now_ns, self.own_deadline_ns(), may_hold) else { return Ok(false) };
         let mut grant = self.barrier.grant(turn.lend_until_ns);
+        let barrier_limit_ns = grant.limit_ns;
         grant.limit_ns = grant.limit_ns.min(turn.limit_ns);
         if self.members[turn.slot].booting {
             match schedule::own_limit_ns(
@@ -51,12 +56,38 @@ impl Cluster {
             }
         }
         (grant.grace_ns, grant.packet_lag_ns) = (turn.grace_ns, turn.packet_lag_ns);
+        grant.seat = self.relay_seat(turn.slot);
+        grant.relays = self.open_relay(turn.slot, &grant, barrier_limit_ns);
 
-        let woken_by_warp = self.members[turn.slot].deadlines_ns[0] == floor_ns + 1;
-        let end = self.exchange(turn.slot, &grant)?;
+        let (mut slot, mut ran_ns) = (turn.slot, 0_u64);
+        let member = &mut self.members[slot];
+        member.record.warps += u64::from(member.deadlines_ns[0] == floor_ns + 1);
+        self.hand_over(slot, &grant)?;
         self.crash_point("resume");
-        let member = &mut self.members[turn.slot];
-        self.barrier.end_turn(&grant, &end, |slot| self.loans.read(slot)).map_err(|lie| member.lost(lie))?;
+        let end = loop {
+            let (end, next) = match self.follow_hop(slot, &grant)? {
+                Some((end, to, next)) => (end, Some((to, next))),
+                None => (self.take_back(slot, &grant)?, None),
+            };
+            self.account(slot, &grant, &end)?;
+            ran_ns = ran_ns.saturating_add(end.host_yielded_ns.saturating_sub(end.host_woke_ns));
+            let Some(next) = next else { break end };
+            (slot, grant) = next;
+        };
+        self.hear(slot, grant.start_ns, end.now_ns, true)?;
+        let took_ns = self.note_waiting(real_ns, ran_ns);
+        while let Some(slot) = self.turns.ran.pop() {
+            self.after_turn(slot, took_ns)?;
+        }
+        Ok(true)
+    }
+
+    /// Checks a turn against its grant, and adds it to the record.
+    fn account(&mut self, slot: usize, grant: &Grant, end: &Yield) -> Flow {
+        let member = &mut self.members[slot];
+        member.ended_turn(grant, end);
+        let read_slot = |nth| self.page.warps.read(grant.first_slot as usize + nth);
+        self.barrier.end_turn(grant, end, read_slot).map_err(|lie| member.lost(lie))?;
         if self.turns.progress.is_stalled(end.now_ns) {
             return Err(member.lost("its kernel keeps the clock from moving"));
         }
@@ -65,19 +96,25 @@ impl Cluster {
         let record = &mut member.record;
         record.turns += 1;
         record.busy_ns += busy_ns;
-        record.warps += u64::from(end.warps) + u64::from(woken_by_warp);
+        record.warps += u64::from(end.warps);
         record.offset_ns = end.offset_ns;
         self.record.timeline.add_busy(record.index.into(), end.now_ns, busy_ns);
-        self.hear(turn.slot, grant.start_ns, end.now_ns, true)?;
-        self.after_turn(turn.slot, real_ns, &end)?;
-        Ok(true)
+        if !self.turns.ran.contains(&slot) {
+            self.turns.ran.push(slot);
+        }
+        Ok(())
     }
 
     /// A turn outside the barrier's time, in which the kernel handles its inbox and no program runs.
     pub(super) fn still_turn(&mut self, slot: usize) -> Flow {
         let Position { now_ns, seq, offset_ns } = self.barrier.position();
         let grant = Grant { start_ns: now_ns, next_seq: seq + 1, offset_ns, ..self.barrier.grant(0) };
-        let end = self.exchange(slot, &Grant { limit_ns: now_ns, ..grant })?;
+        let grant = Grant { limit_ns: now_ns, seat: self.relay_seat(slot), ..grant };
+        self.hand_over(slot, &grant)?;
+        // The grant allows no hop, so this only finds a turn that the agent never gave.
+        self.follow_hop(slot, &grant)?;
+        let end = self.take_back(slot, &grant)?;
+        self.members[slot].ended_turn(&grant, &end);
         if (end.now_ns, end.warps, end.offset_ns) != (now_ns, 0, offset_ns) {
             return Err(self.members[slot].lost("its clock moved while the cluster stood still"));
         }
@@ -85,22 +122,29 @@ impl Cluster {
         self.hear(slot, now_ns, now_ns, false)
     }
 
-    fn exchange(&mut self, slot: usize, grant: &Grant) -> Flow<Yield> {
-        let (member, Turns { inbox, outbox, .. }) = (&mut self.members[slot], &mut self.turns);
+    fn hand_over(&mut self, slot: usize, grant: &Grant) -> Flow {
+        let (member, inbox) = (&mut self.members[slot], &mut self.turns.inbox);
         inbox.clear();
         if mem::take(&mut member.forked) {
             encode(&ToGuest::Forked { entropy: entropy(), branch: self.course.branch.as_deref() }, inbox);
         }
         member.inbox.take(inbox);
-        let end = member.guest.turn(grant, inbox, outbox, &self.mailbox.removed).map_err(|why| member.lost(why))?;
+        member.guest.offer(grant, inbox);
+        // In a relay, the turn can be lost with any member.
+        let member = &self.members[slot];
+        let cancelled = || self.mailbox.removed.load(Ordering::Relaxed) || self.first_death().is_some();
+        let ran = member.guest.run(grant, &self.page.relay, cancelled);
+        ran.map_err(|why| self.first_death().unwrap_or_else(|| member.lost(why)))
+    }
+
+    fn take_back(&mut self, slot: usize, grant: &Grant) -> Flow<Yield> {
+        let member = &mut self.members[slot];
+        let end = member.guest.take_back(&mut self.turns.outbox).map_err(|why| member.lost(why))?;
         // A kernel that has panicked cannot account for its turn, and its last words say more than that would.
         if end.processes == 0 {
             self.hear(slot, grant.start_ns, grant.start_ns, false)?;
             return Err(self.members[slot].lost(garbled()));
         }
-        member.busy_since_ns = (!end.idle).then_some(end.now_ns);
-        member.booting &= !end.idle;
-        member.deadlines_ns = [end.deadline_ns, end.slack_deadline_ns];
         Ok(end)
     }
 

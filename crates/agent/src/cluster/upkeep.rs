@@ -5,7 +5,7 @@ use crate::{
     cores::{self, Seat},
     course::Ending,
 };
-use lockstep_device::{NEVER, ToGuest, Yield};
+use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::units::format_size;
 use std::{io, sync::atomic::Ordering};
 
@@ -63,8 +63,7 @@ impl Cluster {
         if real_ns >= self.upkeep.commit_by_real_ns {
             return Err(Ending::failure("the fork that made it was not completed"));
         }
-        if let Some(ending) = self.members.iter().find_map(|member| Some(member.lost(member.guest.processes.death()?)))
-        {
+        if let Some(ending) = self.first_death() {
             return Err(ending);
         }
         let check = real_ns / SPOT_CHECK_NS;
@@ -78,6 +77,10 @@ impl Cluster {
             self.move_to_seat()?;
         }
         Ok(())
+    }
+
+    pub(super) fn first_death(&self) -> Option<Ending> {
+        self.members.iter().find_map(|member| Some(member.lost(member.guest.processes.death()?)))
     }
 
     fn update_gauges(&mut self) {
@@ -106,13 +109,16 @@ impl Cluster {
         Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[seat.core]))?)
     }
 
-    /// `began_real_ns` is from just before the turn.
-    pub(super) fn after_turn(&mut self, slot: usize, began_real_ns: u64, end: &Yield) -> Flow {
-        // By the agent's own clock, so that a guest cannot put off being measured.
+    /// Returns the real time since just before a turn, for `ran_ns` of which the guests say that they ran.
+    pub(super) fn note_waiting(&mut self, began_real_ns: u64, ran_ns: u64) -> u64 {
         let took_ns = real_ns() - began_real_ns;
-        let handoffs_ns = took_ns.saturating_sub(end.host_yielded_ns.saturating_sub(end.host_woke_ns));
-        let waited_ns = if handoffs_ns > SLOW_HANDOFF_NS { handoffs_ns } else { 0 };
-        self.upkeep.waited_ns += waited_ns;
+        let handoffs_ns = took_ns.saturating_sub(ran_ns);
+        self.upkeep.waited_ns += if handoffs_ns > SLOW_HANDOFF_NS { handoffs_ns } else { 0 };
+        took_ns
+    }
+
+    /// `took_ns` is by the agent's own clock, and covers a whole relay, so that no guest can put off being measured.
+    pub(super) fn after_turn(&mut self, slot: usize, took_ns: u64) -> Flow {
         self.members[slot].unmeasured_ns += took_ns;
         if self.members[slot].unmeasured_ns >= MEASURE_AFTER_NS {
             self.members[slot].unmeasured_ns = 0;

@@ -15,7 +15,7 @@ mod tests;
 pub use reader::{Ending, Log, read};
 
 use lockstep_barrier::{Position, Warp};
-use lockstep_device::{Mapped, WarpPage, WarpRecord};
+use lockstep_device::{ClusterPage, Mapped, WarpPage, WarpRecord};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{FallocateFlags, fallocate};
 use segments::{Limits, Segments};
@@ -97,13 +97,14 @@ impl WarpLog {
 
     fn create_within(folder: &Path, start: Position, flush_before_resume: bool, limits: Limits) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let create_page = |name| -> io::Result<File> {
+        let create_page = |name, bytes: usize| -> io::Result<File> {
             let file = File::options().read(true).write(true).create_new(true).open(folder.join(name))?;
             // A store to a hole in a mapped file would raise SIGBUS on a full disk.
-            fallocate(&file, FallocateFlags::empty(), 0, size_of::<WarpPage>() as u64)?;
+            fallocate(&file, FallocateFlags::empty(), 0, bytes as u64)?;
             Ok(file)
         };
-        let (tail, loans) = (Mapped::new(create_page(TAIL_FILE)?)?, create_page(LOANS_FILE)?);
+        let tail = Mapped::new(create_page(TAIL_FILE, size_of::<WarpPage>())?)?;
+        let loans = create_page(LOANS_FILE, size_of::<ClusterPage>())?;
         let segments = Mutex::new(Segments::create(folder, start, limits)?);
         Ok(Self {
             flusher: Flusher(Arc::new(Shared { tail, segments, flushing: Mutex::default() })),
@@ -116,7 +117,7 @@ impl WarpLog {
         })
     }
 
-    /// The [`WarpPage`] to share with the cluster's guests.
+    /// The [`ClusterPage`] to share with the cluster's guests.
     pub fn page_file(&self) -> &File {
         &self.loans
     }

@@ -50,6 +50,10 @@ pub(super) fn has_in_flight() -> bool {
     OUTBOX.in_flight.get()
 }
 
+pub(super) fn is_empty() -> bool {
+    OUTBOX.open.borrow().is_empty() && OUTBOX.full.borrow().is_empty()
+}
+
 pub(super) fn is_full() -> bool {
     OUTBOX.open.borrow().len() > HIGH_WATER_BYTES || !OUTBOX.full.borrow().is_empty()
 }

@@ -7,10 +7,10 @@ use crate::{
     process,
     sched::{self, TaskKind, clock, timer},
 };
-use lockstep_device::{Grant, ToGuest, WarpPage, WarpRecord, Yield, decode, encode};
+use lockstep_device::{Grant, Phase, ToGuest, WarpPage, WarpRecord, Yield, decode, encode, relay::Note};
 use lockstep_platform::{
     Space, host_now_ns,
-    turn::{device, park, wait_for_first, warp_page},
+    turn::{Next, cluster_page, device, park, wait_for_first},
 };
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
@@ -22,8 +22,7 @@ pub fn run() -> ! {
     let mut reported_host_ns = host_now_ns();
     wait_for_first();
     loop {
-        device().terms.take(&mut buffer).expect("the agent's grant fits");
-        let grant: Grant = decode(&mut &buffer[..]).expect("the agent's grant is well formed");
+        let grant = take_grant(&mut buffer);
         clock::begin_turn(&grant);
         outbox::begin_turn(grant.packet_lag_ns);
         let mut turn = Turn { grant, warps: 0, skipped_ns: 0, idle_ns: 0, host_woke_ns: clock::recent_host_ns() };
@@ -39,11 +38,44 @@ pub fn run() -> ! {
             reported_host_ns = clock::recent_host_ns();
             power::report_wakeups();
         }
-        buffer.clear();
-        encode(&turn.end(), &mut buffer);
-        device().terms.put(&buffer);
-        park();
+        let silent = outbox::is_empty();
+        park(grant.seat, pass_on(&grant, turn.end(), silent, &mut buffer));
     }
+}
+
+/// The terms of this turn, from the agent or from the member that handed it on.
+fn take_grant(buffer: &mut Vec<u8>) -> Grant {
+    let from_agent = device().phase() == Ok(Phase::Guest);
+    if from_agent { &device().terms } else { &cluster_page().relay.grant }.take(buffer).expect("a grant fits");
+    let grant = decode(&mut &buffer[..]).expect("a grant is well formed");
+    if !from_agent {
+        note(&Note::Took(grant), buffer);
+    }
+    grant
+}
+
+/// Accounts for the turn, and says who has the next.
+fn pass_on(grant: &Grant, end: Yield, silent: bool, buffer: &mut Vec<u8>) -> Next {
+    let relay = &cluster_page().relay;
+    // Ending the turn may itself have sent an acknowledgement.
+    let may_hand_on = silent && !outbox::has_in_flight();
+    if may_hand_on && let Some(next @ Grant { seat: Some(seat), .. }) = relay.course.next(grant, &end) {
+        note(&Note::HandedOn(end), buffer);
+        buffer.clear();
+        encode(&next, buffer);
+        relay.grant.put(buffer);
+        return Next::Member(seat);
+    }
+    buffer.clear();
+    encode(&end, buffer);
+    device().terms.put(buffer);
+    if grant.relays { Next::AgentByBell } else { Next::Agent }
+}
+
+fn note(note: &Note, buffer: &mut Vec<u8>) {
+    buffer.clear();
+    encode(note, buffer);
+    assert!(device().notes.append(buffer), "a relay is too short to fill the notes");
 }
 
 fn receive(message: ToGuest) {
@@ -102,18 +134,21 @@ impl Turn {
     /// With nothing runnable, gets to the earliest timer on the agent's loan. Returns false if the loan does not allow it.
     fn reach_next_timer(&mut self) -> bool {
         let Grant { loan_until_ns, limit_ns, slack_ns, least_gap_ns, next_seq, .. } = self.grant;
-        let (from_ns, idle_host_ns) = (clock::recent(), clock::recent_host_ns());
+        let idle_host_ns = self.grant.idle_since_host_ns.take().filter(|_| clock::recent() == self.grant.start_ns);
+        let (from_ns, idle_host_ns) = (clock::recent(), idle_host_ns.unwrap_or(clock::recent_host_ns()));
+        let slot = (self.grant.first_slot + self.warps) as usize;
         let target_ns = timer::latest_within(slack_ns);
         let lent = target_ns < loan_until_ns.min(limit_ns) && !outbox::has_in_flight() && clock::lease_is_left();
-        if !lent || self.warps as usize == WarpPage::SLOTS {
+        if !lent || slot == WarpPage::SLOTS {
             return false;
         }
         let to_ns = target_ns.saturating_sub(1);
         if to_ns > from_ns + least_gap_ns {
             let host_ns = host_now_ns();
             let seq = next_seq + u64::from(self.warps);
-            warp_page()
-                .write(self.warps as usize, WarpRecord { seq, from_ns, to_ns, pause_ns: host_ns - idle_host_ns });
+            cluster_page()
+                .warps
+                .write(slot, WarpRecord { seq, from_ns, to_ns, pause_ns: host_ns.saturating_sub(idle_host_ns) });
             self.warps += 1;
             self.skipped_ns += to_ns - from_ns;
             clock::warp(to_ns, host_ns);
@@ -141,6 +176,7 @@ impl Turn {
             host_woke_ns: self.host_woke_ns,
             host_yielded_ns: clock::recent_host_ns(),
             processes: Space::count(),
+            seated: self.grant.seat.is_some(),
         }
     }
 }
