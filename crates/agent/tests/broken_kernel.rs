@@ -1,7 +1,7 @@
 //! A guest kernel that lies or writes garbage gets its own cluster reported failed, and the agent goes on.
 
 use lockstep_agent::{Host, HostConfig, Part, PartSpec, State};
-use lockstep_device::{Device, FromGuest, NEVER, Stream, Yield, encode};
+use lockstep_device::{Device, FromGuest, Grant, NEVER, Stream, Yield, encode, relay::Note};
 use lockstep_episode::{Action, Episode, GuestFile, Member, Source};
 use lockstep_record::{Outcome, Record};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -39,12 +39,16 @@ struct Cage {
 
 impl Cage {
     fn new() -> Self {
+        Self::with_outbox_at(offset_of!(Device, outbox))
+    }
+
+    /// The parrot writes its messages to the mailbox at this offset in its device.
+    fn with_outbox_at(offset: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let parrot = folder.path().join("parrot");
         let mut gcc = Command::new("gcc");
         gcc.args(["-static", "-nostdlib", "-O1", "-fno-stack-protector", "tests/parrot.c", "-o"]).arg(&parrot);
-        gcc.arg(format!("-DTERMS={}", offset_of!(Device, terms)))
-            .arg(format!("-DOUTBOX={}", offset_of!(Device, outbox)));
+        gcc.arg(format!("-DTERMS={}", offset_of!(Device, terms))).arg(format!("-DOUTBOX={offset}"));
         assert!(gcc.status().unwrap().success());
         let config = HostConfig { scratch: folder.path().join("scratch"), flush_before_resume: false, network: None };
         Self { host: Host::with_kernel(config, &fs::read(parrot).unwrap()).unwrap(), folder }
@@ -167,4 +171,17 @@ async fn a_disk_that_tracks_nothing_is_never_told_to_lose_writes() {
     let refusal = part.command(lockstep_agent::Command::Fault(Action::Kill { member: 0, lose_unsynced: true })).await;
     assert!(refusal.unwrap_err().to_string().contains("does not track unflushed writes"));
     part.remove().await;
+}
+
+#[tokio::test]
+async fn a_hop_that_the_agent_did_not_allow_fails_the_cluster() {
+    let cage = Cage::with_outbox_at(offset_of!(Device, notes));
+    for note in [Note::Took(Grant::default()), Note::HandedOn(honest())] {
+        let mut notes = Vec::new();
+        encode(&note, &mut notes);
+        let script = [&script(honest(), &[])[..TERMS_END], &(notes.len() as u32).to_le_bytes(), &notes].concat();
+        let record = cage.run(&script).await;
+        assert_eq!(record.outcome, Some(Outcome::ClusterFailed));
+        assert!(record.reason.as_ref().unwrap().contains("relay"), "{record:?}");
+    }
 }
