@@ -36,8 +36,9 @@ until the longer series were in. It came back with three faults of the trial men
 - The agent watched only the first member for death, and would have waited two minutes for any other.
 - Members that handed on were measured for memory by the running time that they claimed. Each is now charged the whole relay.
 
-As kept, it took etcd from 12.34 to 10.51 s (9 runs each, -15%). Sentinel (1.79 and 1.84 s, 6 runs) and leases (358 and 355 ms, 30 runs)
-did not move on this machine.
+As kept (7e8d5f5), it took etcd from 12.34 to 10.51 s (9 runs each, -15%). Sentinel (1.79 and 1.84 s, 6 runs) and leases (358 and 355 ms, 30 runs)
+did not move on this machine. In one run each, etcd's pause at p99 went from 10.2 to 9.2 µs, and the share of idle time skipped from
+99.4 to 99.99%. The second is no gain in itself: the clock stands still during a hop, where it ran on during the agent's steps.
 
 Four in five turns no longer pass through the agent. The switches into guests remain, and each lands in a process whose pages have gone cold.
 
