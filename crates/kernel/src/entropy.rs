@@ -9,7 +9,7 @@ use rand_chacha::{
 static GENERATOR: Global<RefCell<Option<ChaCha12Rng>>> = Global::new(RefCell::new(None));
 
 /// Earlier seeds still count, since a boot that was ordered just before a fork has the same one in every copy.
-pub(crate) fn seed(mut seed: [u8; 32]) {
+pub fn seed(mut seed: [u8; 32]) {
     if let Some(earlier) = GENERATOR.borrow_mut().as_mut() {
         seed.iter_mut().for_each(|byte| *byte ^= earlier.next_u32() as u8);
     }

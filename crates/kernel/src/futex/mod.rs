@@ -3,8 +3,8 @@
 mod owned;
 mod table;
 
-pub(crate) use owned::leave_space;
-pub(crate) use table::FutexState;
+pub use owned::leave_space;
+pub use table::FutexState;
 
 use crate::{
     machine,

@@ -2,14 +2,14 @@
 
 mod calls;
 mod extent;
-pub(crate) mod patch;
-pub(crate) mod rdtsc;
+pub mod patch;
+pub mod rdtsc;
 mod region;
 mod space;
 
 pub use extent::Extent;
 pub use region::{Backing, Region};
-pub(crate) use space::remap_after_fork;
+pub use space::remap_after_fork;
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, follow_copy_up};
 
 use crate::prelude::*;

@@ -36,7 +36,7 @@ static TRAPS: Global<[Cell<u8>; 509]> = Global::new([const { Cell::new(0) }; 509
 static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::new(false) }; 256]);
 
 /// Counts a call that came by signal, and patches its site if it is busy.
-pub(crate) fn note_dispatched_call(registers: &Registers) {
+pub fn note_dispatched_call(registers: &Registers) {
     let site = (registers.rip as usize).wrapping_sub(2);
     let count = &TRAPS[site % TRAPS.len()];
     count.set((count.get() + 1) % TRAPS_BEFORE_PATCH);
@@ -136,7 +136,7 @@ impl AddressSpace {
 
 /// If `address` is the `int3` of a patched site, where the instruction that stood there is now.
 #[inline]
-pub(crate) fn displaced_instruction(address: u64) -> Option<u64> {
+pub fn displaced_instruction(address: u64) -> Option<u64> {
     if !MAY_BE_DISPLACED[address as usize % 256].get() {
         return None;
     }

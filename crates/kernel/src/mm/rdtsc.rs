@@ -49,7 +49,7 @@ pub(super) struct Guard {
 }
 
 /// If a fault at `rip` stands for `rdtsc` or `rdtscp`, the length of that instruction.
-pub(crate) fn trapped_length(fault: &Fault, rip: usize) -> Option<usize> {
+pub fn trapped_length(fault: &Fault, rip: usize) -> Option<usize> {
     let space = AddressSpace::current();
     let mut guard = space.rdtsc.borrow_mut();
     if fault.signal == SIGILL && starts_with(rip, UD2) {
@@ -64,7 +64,7 @@ pub(crate) fn trapped_length(fault: &Fault, rip: usize) -> Option<usize> {
 }
 
 /// If a fault was on a page that the search hid, makes it run again.
-pub(crate) fn recover(fault: &Fault) -> bool {
+pub fn recover(fault: &Fault) -> bool {
     let space = AddressSpace::current();
     let page = page_floor(fault.address as usize);
     let hidden = fault.signal == SIGSEGV && space.rdtsc.borrow().hidden_pages.contains(&page);
@@ -88,7 +88,7 @@ pub(super) fn restore_trap(space: &AddressSpace) {
 }
 
 /// Counts calls by the running thread, and lifts the trap when that has come to pay.
-pub(crate) fn note_calls(count: usize) {
+pub fn note_calls(count: usize) {
     let space = AddressSpace::current();
     let mut guard = space.rdtsc.borrow_mut();
     guard.calls += count;

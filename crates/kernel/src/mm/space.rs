@@ -131,7 +131,7 @@ impl AddressSpace {
     }
 
     #[inline]
-    pub(crate) fn enter(&self) {
+    pub fn enter(&self) {
         self.host.enter();
     }
 
@@ -320,7 +320,7 @@ pub fn follow_copy_up(copy: &Rc<Extent>, original: &Rc<BaseFile>) -> Result<()> 
 }
 
 /// In a new copy of the member, points shared mappings at its own memory file in place of its source's.
-pub(crate) fn remap_after_fork() {
+pub fn remap_after_fork() {
     for space in SPACES.borrow().iter().filter_map(Weak::upgrade) {
         for region in space.regions.borrow().iter().filter(|region| region.shared_extent().is_some()) {
             space.enter();

@@ -20,7 +20,7 @@ pub(super) struct Attachment {
 
 impl Thread {
     /// Keeps it off the CPU while its process is stopped or another is attached to it.
-    pub(crate) fn update_hold(&self) {
+    pub fn update_hold(&self) {
         self.task.set_held(!self.is_ending() && (self.is_attached.get() || self.process.state() == State::Stopped));
     }
 }

@@ -23,14 +23,14 @@ mod usage;
 mod wait;
 
 pub use credentials::{Credentials, Ids};
-pub(crate) use exit::{kill, notify_parent};
+pub use exit::{kill, notify_parent};
 pub use groups::{in_group, is_orphaned};
 pub use launch::{Launch, kill_all, kill_session, launch, power_off};
 pub use loader::Program;
 pub use model::{INIT_PID, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
 pub use notices::kill_largest;
-pub(crate) use notices::report_crash;
-pub(crate) use pidfd::process_to_signal;
+pub use notices::report_crash;
+pub use pidfd::process_to_signal;
 pub use usage::{CpuClock, TICK_NS, cpu_clock_ns};
 
 use crate::prelude::*;

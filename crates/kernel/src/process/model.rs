@@ -74,11 +74,11 @@ pub struct Process {
     pub started_ns: u64,
     pub signals: ProcessSignals,
     pub options: Options,
-    pub(crate) state: Cell<State>,
+    pub state: Cell<State>,
     /// The latest change, until the parent has waited for it.
-    pub(crate) unreported: Cell<Option<Status>>,
+    pub unreported: Cell<Option<Status>>,
     /// Those that have not ended, oldest first.
-    pub(crate) threads: RefCell<Vec<Rc<Thread>>>,
+    pub threads: RefCell<Vec<Rc<Thread>>>,
     pub(super) parent: RefCell<Weak<Process>>,
     pub(super) children: RefCell<Vec<Rc<Process>>>,
     pub(super) group: Cell<u32>,
@@ -177,9 +177,9 @@ pub struct Thread {
     pub task: Rc<Task>,
     pub signals: ThreadSignals,
     pub scheduling: Cell<Scheduling>,
-    pub(crate) futex: FutexState,
+    pub futex: FutexState,
     /// Borrowed while the program runs.
-    pub(crate) context: RefCell<UserContext>,
+    pub context: RefCell<UserContext>,
     /// It will not return to its program.
     pub(super) ending: Cell<bool>,
     pub(super) is_attached: Cell<bool>,

@@ -126,16 +126,16 @@ pub(super) fn begin_slice(end_ns: u64) {
 
 /// Whether the running task should give way.
 #[inline]
-pub(crate) fn must_reschedule() -> bool {
+pub fn must_reschedule() -> bool {
     CLOCK.must_reschedule.get()
 }
 
-pub(crate) fn request_reschedule() {
+pub fn request_reschedule() {
     CLOCK.must_reschedule.set(true);
 }
 
 /// The host's time at which the running task must give way.
-pub(crate) fn reschedule_at_host_ns() -> u64 {
+pub fn reschedule_at_host_ns() -> u64 {
     let attention_ns = CLOCK.attention_ns.get();
     let due_ns =
         if attention_ns < hold_ns() { attention_ns } else { CLOCK.limit_ns.get().saturating_add(CLOCK.grace_ns.get()) };
@@ -143,11 +143,11 @@ pub(crate) fn reschedule_at_host_ns() -> u64 {
 }
 
 /// The host's time at the latest reading.
-pub(crate) fn recent_host_ns() -> u64 {
+pub fn recent_host_ns() -> u64 {
     CLOCK.last_host_ns.get()
 }
 
-pub(crate) fn begin_turn(grant: &Grant) {
+pub fn begin_turn(grant: &Grant) {
     let host_ns = host_now_ns();
     CLOCK.last_host_ns.set(host_ns);
     CLOCK.last_ns.set(grant.start_ns.max(recent()));
@@ -158,16 +158,16 @@ pub(crate) fn begin_turn(grant: &Grant) {
 }
 
 /// Whether the latest reading was at the limit, so that no program may run.
-pub(crate) fn at_limit() -> bool {
+pub fn at_limit() -> bool {
     recent() >= CLOCK.limit_ns.get()
 }
 
 /// Whether the clock will reach this time in this turn, if left to run.
-pub(crate) fn will_reach(time_ns: u64) -> bool {
+pub fn will_reach(time_ns: u64) -> bool {
     time_ns < hold_ns()
 }
 
-pub(crate) fn lower_limit(limit_ns: u64) {
+pub fn lower_limit(limit_ns: u64) {
     if limit_ns < CLOCK.granted_limit_ns.get() {
         CLOCK.granted_limit_ns.set(limit_ns);
         update_limit();
@@ -175,18 +175,18 @@ pub(crate) fn lower_limit(limit_ns: u64) {
 }
 
 /// Sets the clock forward to `to_ns`, as of the host's time `host_ns`.
-pub(crate) fn warp(to_ns: u64, host_ns: u64) {
+pub fn warp(to_ns: u64, host_ns: u64) {
     CLOCK.last_ns.set(to_ns);
     CLOCK.last_host_ns.set(host_ns);
     anchor(to_ns, host_ns);
 }
 
 /// Whether the host's time at the latest reading was within the lease.
-pub(crate) fn lease_is_left() -> bool {
+pub fn lease_is_left() -> bool {
     recent_host_ns() < CLOCK.lease_end_host_ns.get()
 }
 
-pub(crate) fn boot(epoch_ns: u64) {
+pub fn boot(epoch_ns: u64) {
     CLOCK.boot_ns.set(recent());
     CLOCK.epoch_ns.set(epoch_ns);
 }

@@ -10,6 +10,6 @@ pub use task::{
     SLICE_NS, TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, current, preempt_point, spawn,
     try_current, yield_now,
 };
-pub(crate) use task::{accounts, has_runnable, is_computing, run_next};
+pub use task::{accounts, has_runnable, is_computing, run_next};
 pub use timer::Timer;
 pub use wait::{Events, Subscription, WaitQueue, Watcher};

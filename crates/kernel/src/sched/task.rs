@@ -115,7 +115,7 @@ fn account_named(name: &str) -> Rc<Account> {
     accounts.entry(name.to_owned()).or_default().clone()
 }
 
-pub(crate) fn accounts() -> core::cell::Ref<'static, BTreeMap<String, Rc<Account>>> {
+pub fn accounts() -> core::cell::Ref<'static, BTreeMap<String, Rc<Account>>> {
     SCHEDULER.accounts.borrow()
 }
 
@@ -182,7 +182,7 @@ impl Task {
         drop(old);
     }
 
-    pub(crate) fn enter_space(&self) {
+    pub fn enter_space(&self) {
         if let Some(space) = &*self.space.borrow() {
             space.enter();
         }
@@ -261,17 +261,17 @@ pub fn preempt_point() {
 
 /// Whether the running task has lately computed for long, so that it may well make no call before it must give way.
 #[inline]
-pub(crate) fn is_computing() -> bool {
+pub fn is_computing() -> bool {
     SCHEDULER.current_computes.get()
 }
 
-pub(crate) fn has_runnable(kind: TaskKind) -> bool {
+pub fn has_runnable(kind: TaskKind) -> bool {
     !SCHEDULER.runnable[kind as usize].borrow().is_empty()
 }
 
 /// Runs the first task of a kind until it gives way, then reads the clock and fires what is due.
 /// Returns false if none is runnable.
-pub(crate) fn run_next(kind: TaskKind) -> bool {
+pub fn run_next(kind: TaskKind) -> bool {
     let Some(task) = SCHEDULER.runnable[kind as usize].borrow_mut().pop_front() else { return false };
     if task.is_held() {
         task.state.set(State::Held);

@@ -58,12 +58,12 @@ fn note_earliest(armed: &BTreeMap<(u64, u64), Callback>) {
 
 /// The earliest deadline, or [`NEVER`].
 #[inline]
-pub(crate) fn earliest() -> u64 {
+pub fn earliest() -> u64 {
     EARLIEST.get()
 }
 
 /// The latest deadline that is at most `slack_ns` after the earliest.
-pub(crate) fn latest_within(slack_ns: u64) -> u64 {
+pub fn latest_within(slack_ns: u64) -> u64 {
     if slack_ns == 0 {
         return earliest();
     }
@@ -72,7 +72,7 @@ pub(crate) fn latest_within(slack_ns: u64) -> u64 {
 }
 
 /// Runs the callbacks of all timers that are due at the latest reading.
-pub(crate) fn fire_due() {
+pub fn fire_due() {
     while earliest() <= clock::recent() {
         let due = ARMED.borrow_mut().pop_first();
         note_earliest(&ARMED.borrow());

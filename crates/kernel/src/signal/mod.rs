@@ -15,14 +15,14 @@ mod state;
 mod timers;
 
 pub use calls::with_mask;
-pub(crate) use deliver::{deliver, raise_fault};
-pub(crate) use frame::FRAME_BYTES;
+pub use deliver::{deliver, raise_fault};
+pub use frame::FRAME_BYTES;
 pub use info::Info;
-pub(crate) use send::retarget;
+pub use send::retarget;
 pub use send::{raise, send, send_from_kernel, send_to_group};
 pub use set::{LAST_SIGNAL, SignalName, SignalSet};
 pub use state::{ProcessSignals, ThreadSignals};
-pub(crate) use timers::watch_cpu_limit;
+pub use timers::watch_cpu_limit;
 
 use crate::prelude::*;
 

@@ -119,7 +119,7 @@ impl ProcessSignals {
         self.pending.set()
     }
 
-    pub(crate) fn for_child(&self, shares_actions: bool) -> Self {
+    pub fn for_child(&self, shares_actions: bool) -> Self {
         let actions = self.actions.borrow().clone();
         Self {
             actions: RefCell::new(if shares_actions { actions } else { Rc::new((*actions).clone()) }),
@@ -128,31 +128,31 @@ impl ProcessSignals {
     }
 
     /// Only ignored signals stay as they are.
-    pub(crate) fn reset_handlers(&self) {
+    pub fn reset_handlers(&self) {
         for action in &Rc::make_mut(&mut self.actions.borrow_mut()).0 {
             action.update(|old| Action { handler: (old.handler == IGNORE).into(), ..Action::default() });
         }
     }
 
-    pub(crate) fn reset_for_exec(&self) {
+    pub fn reset_for_exec(&self) {
         self.reset_handlers();
         self.timers.posix.take();
         self.pending.discard(|info| info.timer().is_some());
     }
 
-    pub(crate) fn stop_timers(&self) {
+    pub fn stop_timers(&self) {
         self.timers.posix.take();
         self.timers.intervals.take();
         self.timers.cpu_limits.take();
     }
 
     /// Whether to send this signal for a child that ended, or that stopped or continued.
-    pub(crate) fn hears_of_child(&self, signal: u32, ended: bool) -> bool {
+    pub fn hears_of_child(&self, signal: u32, ended: bool) -> bool {
         let action = self.action(SIGCHLD);
         signal != SIGCHLD || (action.handler != IGNORE && (ended || !action.has(SA_NOCLDSTOP)))
     }
 
-    pub(crate) fn leaves_no_zombies(&self) -> bool {
+    pub fn leaves_no_zombies(&self) -> bool {
         self.action(SIGCHLD).handler == IGNORE || self.action(SIGCHLD).has(SA_NOCLDWAIT)
     }
 }
@@ -178,18 +178,18 @@ impl ThreadSignals {
         self.pending.set()
     }
 
-    pub(crate) fn last_fault(&self) -> Option<Fault> {
+    pub fn last_fault(&self) -> Option<Fault> {
         self.last_fault.get()
     }
 
-    pub(crate) fn inherit(&self, parent: &Self, keeps_alt_stack: bool) {
+    pub fn inherit(&self, parent: &Self, keeps_alt_stack: bool) {
         self.blocked.set(parent.blocked());
         if keeps_alt_stack {
             self.alt_stack.set(parent.alt_stack.get());
         }
     }
 
-    pub(crate) fn reset_for_exec(&self) {
+    pub fn reset_for_exec(&self) {
         self.alt_stack.take();
         self.pending.discard(|info| info.timer().is_some());
     }

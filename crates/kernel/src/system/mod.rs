@@ -4,7 +4,7 @@ mod identity;
 mod options;
 mod scheduling;
 
-pub(crate) use identity::power_off;
+pub use identity::power_off;
 pub use identity::{RELEASE, host_name};
 pub use options::Options;
 pub use scheduling::Scheduling;

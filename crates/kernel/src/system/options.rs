@@ -31,7 +31,7 @@ pub struct Options {
 }
 
 impl Options {
-    pub(crate) fn for_child(&self) -> Self {
+    pub fn for_child(&self) -> Self {
         Self { is_subreaper: Cell::new(false), parent_death_signal: Cell::new(0), ..self.clone() }
     }
 }

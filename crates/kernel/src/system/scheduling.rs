@@ -39,7 +39,7 @@ pub struct Scheduling {
 }
 
 impl Scheduling {
-    pub(crate) fn for_child(self) -> Self {
+    pub fn for_child(self) -> Self {
         if self.policy & SCHED_RESET_ON_FORK == 0 { self } else { Self { nice: self.nice.max(0), ..Self::default() } }
     }
 }

@@ -82,7 +82,7 @@ fn clock_getres(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
 
 /// The calls that need nothing but the clock, so that they can run outside any trap.
 #[inline]
-pub(crate) fn read_clock(number: u32, first: usize, second: usize) -> Result {
+pub fn read_clock(number: u32, first: usize, second: usize) -> Result {
     match (number, Clock::from_id(first as i32)) {
         (__NR_clock_gettime, Some(clock)) => Ptr::new(second).write(&Timespec::from_ns(clock.now_ns())).map(|()| 0),
         (__NR_gettimeofday, _) => gettimeofday(Ptr::new(first), Ptr::new(second)).map(|()| 0),

@@ -6,7 +6,7 @@ mod timerfd;
 mod units;
 
 pub use clocks::Clock;
-pub(crate) use clocks::read_clock;
+pub use clocks::read_clock;
 pub use sleep::deadline_after;
 pub use units::{Itimerspec, SECOND_NS, Timespec, Timeval};
 
