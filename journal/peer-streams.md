@@ -40,3 +40,13 @@ the docs: a part shares its core with whatever else is placed there, and a storm
 The decider tells every host of the last stop, and a host that hears first could close its streams before another has heard. So a
 part says goodbye, and only an end without one is a failure. It also waits for the peer to read that far, since closing a socket
 with unread input resets it and can drop what is still unsent.
+
+## A core that another program keeps busy
+
+A part's thread is scheduled as batch work, so a message that wakes it waits out the time slice of whatever has its core. With a
+spinning shell on each of four cores, a spread episode of 490 warps took 7.3 and 8.1 s, against 0.13 s with all 32 cores to choose
+from. On one host it hardly slowed.
+
+Going back to the normal policy for the length of each sleep cut that to 1.1 and 2.3 s. But where a cluster's own agents shared
+cores, it was slower: the Sentinel episode on four agents went from 4.9 to 6.1 s on one core, and from 5.3 to 8.7 s on two. These
+are single runs on a loaded machine. A farm's cores are its own, so the change was not kept.

@@ -48,6 +48,16 @@ impl Link {
         Lost { host: self.host.clone(), cause }
     }
 
+    /// Takes the peer's stream if it has just come, and returns whether it has.
+    fn claim(&mut self, network: &Network) -> bool {
+        if self.stream.is_some() || self.departed {
+            return false;
+        }
+        self.stream = network.claim(&self.route.reversed());
+        self.greeted = self.stream.is_some();
+        self.greeted
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         while let Some((_, len)) = self.held.pop_front_if(|(due, _)| *due <= Instant::now()) {
             self.held_bytes -= len;
@@ -164,15 +174,8 @@ impl Peers {
             bell.silence()
         });
         for link in &mut self.links {
-            let readable = if link.stream.is_some() {
-                stirred.next() == Some(true)
-            } else if rang && !link.departed {
-                link.stream = network.claim(&link.route.reversed());
-                link.greeted = link.stream.is_some();
-                link.greeted
-            } else {
-                false
-            };
+            let readable =
+                if link.stream.is_some() { stirred.next() == Some(true) } else { rang && link.claim(network) };
             if readable {
                 link.read(network, &mut deliver).map_err(|cause| link.lost(cause))?;
             }
@@ -195,11 +198,11 @@ impl Peers {
 
     /// Ends the streams after an agreed stop, so that peers get every message and see no fault.
     ///
-    /// It blocks until each peer has read that far. Closing sooner could reset a stream with data still unsent.
+    /// It blocks until each peer has read that far. Closing sooner could reset a stream with data still unsent. It waits
+    /// for peers that have yet to dial too, since a fork's copy can end before any has been heard from.
     pub fn close(mut self) {
         let Some(network) = self.network.take() else { return };
-        self.bell = None;
-        self.links.retain(|link| link.stream.is_some());
+        self.links.retain(|link| !link.departed);
         for link in &mut self.links {
             link.held.clear();
             link.held_bytes = 0;
@@ -207,7 +210,9 @@ impl Peers {
         }
         let give_up = Instant::now() + LINGER;
         loop {
+            self.bell.iter().for_each(|bell| _ = bell.silence());
             self.links.retain_mut(|link| {
+                link.claim(&network);
                 link.flush().and_then(|()| link.read(&network, |_, _| ())).is_ok() && !link.departed
             });
             let left = give_up.checked_duration_since(Instant::now()).and_then(|left| Timespec::try_from(left).ok());

@@ -56,6 +56,16 @@ fn receive(peers: &mut Peers, count: usize) -> Result<Vec<Message>, Lost> {
 }
 
 #[test]
+fn a_part_that_ends_before_it_has_heard_from_a_peer_still_tells_it() {
+    let ([mut listener, mut dialler], message) = (pair(settings(), settings()), messages().swap_remove(0));
+    listener.send(1, &message);
+    thread::scope(|scope| {
+        scope.spawn(|| listener.close());
+        assert!(receive(&mut dialler, 1).unwrap() == [message]);
+    });
+}
+
+#[test]
 fn messages_cross_in_order_and_a_close_loses_none() {
     let delayed = Settings { max_delay: Duration::from_millis(5), ..settings() };
     for settings in [settings(), Settings { always_tls: true, ..settings() }, delayed] {
