@@ -109,6 +109,8 @@ impl Course {
             until_ns: None,
             visitors: BTreeSet::new(),
             pins: BTreeSet::new(),
+            // Other pins come and go during a fork, so the parts may have counted different numbers of them by now.
+            last_pin: PINS_FROM,
             committed: false,
             orders: VecDeque::new(),
             ..self.clone()
@@ -326,6 +328,16 @@ mod tests {
             stop(&mut course, 5, order.clone());
             assert_eq!(course.paused, paused, "after {order:?}");
         }
+    }
+
+    #[test]
+    fn parts_that_fork_before_and_after_another_pin_make_the_same_copy() {
+        let mut course = Course::new(&episode(&[]), None);
+        let copies = [Order::Pin, Order::Pin, Order::Pause].map(|order| {
+            stop(&mut course, 5, order);
+            format!("{:?}", course.fork(None))
+        });
+        assert!(copies.iter().all(|copy| *copy == copies[0]), "{copies:#?}");
     }
 
     #[test]
