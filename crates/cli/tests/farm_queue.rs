@@ -87,6 +87,20 @@ fn a_file_is_stored_once_and_cached_and_results_go_when_they_are_old() {
 }
 
 #[test]
+fn old_results_that_nothing_names_are_deleted_and_those_of_a_running_batch_are_not() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data", "--retention", "1s"]), nodes.agent("a", 2));
+    nodes.write("long.toml", napper("long", 3000.0, 0));
+    nodes.submit("batch", &napper("short", 0.0, 0), &["long.toml"]);
+    eventually("one has passed", || (nodes.batch("batch")["passed"] == 1).then_some(()));
+    let kept = files_under(&nodes, "data/objects/v1/results");
+    let stray = "data/objects/v1/results/00000000000000aa/output-0";
+    nodes.write(stray, "left by a deposed leader");
+    eventually("the stray has gone", || (!nodes.path(stray).exists()).then_some(()));
+    assert!(kept > 0 && files_under(&nodes, "data/objects/v1/results") == kept);
+}
+
+#[test]
 fn an_agent_that_lacks_the_program_says_so_before_the_episode_starts() {
     let farm = Farm::up(2);
     let episode = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['no-such-program']";

@@ -19,7 +19,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 use tokio_util::io::ReaderStream;
 
 #[derive(Clone)]
@@ -192,6 +192,15 @@ impl Objects {
 
     pub(crate) async fn record(&self, cluster: ClusterId) -> Result<Record> {
         self.latest(cluster, "record").await
+    }
+
+    /// The clusters that have a result from before a date.
+    pub(crate) async fn results_before(&self, before_s: u64) -> Result<HashSet<ClusterId>> {
+        let cluster_of = |object: ObjectMeta| {
+            let id = object.location.parts().nth(2).and_then(|id| id.as_ref().parse::<ClusterId>().ok());
+            std::future::ready(Ok(id.filter(|_| date_s(&object) < before_s)))
+        };
+        self.0.list(Some(&Path::from("v1/results"))).try_filter_map(cluster_of).try_collect().await.map_err(failed)
     }
 
     pub(crate) async fn delete_results(&self, cluster: ClusterId) -> Result<()> {

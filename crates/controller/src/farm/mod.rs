@@ -95,6 +95,7 @@ impl Leader {
             never = self.keep_scheduling() => Ok(never),
             never = self.keep_watching_leases() => Ok(never),
             never = self.keep_sweeping() => Ok(never),
+            never = self.keep_deleting_strays() => Ok(never),
             never = self.keep_compacting() => Ok(never),
         }
     }

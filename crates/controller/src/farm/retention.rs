@@ -17,6 +17,7 @@ const SWEEP_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from
 const LEAST_FILE_AGE: Duration = Duration::from_secs(86_400);
 /// As long as Kubernetes keeps, since other users of the same etcd may be watching it.
 const HISTORY_KEPT: Duration = Duration::from_secs(300);
+const MAX_STRAY_GAP: Duration = Duration::from_secs(86_400);
 const FILES_AT_ONCE: usize = 64;
 
 fn ago(age: Duration) -> u64 {
@@ -45,6 +46,38 @@ impl Leader {
             }
             tokio::time::sleep(HISTORY_KEPT).await;
         }
+    }
+
+    /// A leader that loses its term can leave results that no key names. Finding them lists every object, so it is rare.
+    pub(super) async fn keep_deleting_strays(&self) -> Infallible {
+        let retention = self.controller.config.retention;
+        loop {
+            tokio::time::sleep((retention / 4).clamp(SWEEP_GAPS.0, MAX_STRAY_GAP)).await;
+            if let Err(error) = self.delete_strays(retention).await {
+                tracing::warn!(%error, "cannot delete stray results");
+            }
+        }
+    }
+
+    async fn delete_strays(&self, retention: Duration) -> Result<()> {
+        let mut strays = self.objects().results_before(ago(retention)).await?;
+        let batches: Vec<_> = {
+            let farm = self.farm();
+            strays.retain(|id| !farm.clusters.contains_key(id) && !farm.ended.contains_key(id));
+            farm.batches.keys().cloned().collect()
+        };
+        if strays.is_empty() {
+            return Ok(());
+        }
+        // A commit shows that this still leads, so that none of them is a later leader's, and lands queued verdicts.
+        self.journal.write([Write::put("swept".to_owned(), &ago(Duration::ZERO))]);
+        self.journal.durable().await?;
+        for batch in batches {
+            for (_, verdict) in self.store().all::<VerdictRecord>(&verdict_folder(&batch)).await? {
+                strays.remove(&verdict.cluster);
+            }
+        }
+        stream::iter(strays).map(|id| self.objects().delete_results(id)).buffer_unordered(16).try_collect().await
     }
 
     async fn sweep_once(self: &Arc<Self>, retention: Duration) -> Result<()> {
