@@ -117,7 +117,7 @@ def outside(options: argparse.Namespace) -> None:
         write_ring(farm, options.warps, paced=False)
         cluster = farm.lockstep("start", "ring.toml", "--until", "1s").strip()
         tails = []
-        for path in farm.folder.glob(f"farm/*/work/clusters/{cluster}/warps/tail"):
+        for path in farm.folder.glob(f"farm/*/*/clusters/{cluster}/warps/tail"):
             with path.open("rb") as file:
                 tails.append(memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).cast("Q"))
         first_seq = json.loads(farm.lockstep("status", cluster, "--json"))["warps"] + 1

@@ -1,6 +1,8 @@
 //! Lets Linux judge the guest kernel. Each C program in `guest/` is a test:
 //! it must pass on this machine and in a guest, and print the same on both.
 
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "end_to_end/support/mod.rs"]
 mod support;
 
 use libtest_mimic::{Arguments, Trial};

@@ -1,8 +1,6 @@
 //! A farm put together node by node, as on real machines, so that a test can break any one of them.
 
-#![allow(dead_code, reason = "each test binary uses its own part")]
-
-use crate::support::{Running, Scratch, eventually};
+use super::{Running, Scratch, eventually};
 use serde_json::Value;
 use std::{
     collections::BTreeSet,
@@ -38,7 +36,8 @@ impl Nodes {
         let [_, a, b, c] = std::process::id().to_be_bytes();
         static TESTS: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(1);
         let test = TESTS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        let mut nodes = Self { scratch: Scratch::new(), address: Ipv4Addr::new(127, a.wrapping_add(test * 7), b, c) };
+        let mut nodes =
+            Self { scratch: Scratch::new(), address: Ipv4Addr::new(127, a.wrapping_add(test.wrapping_mul(7)), b, c) };
         let urls: Vec<_> =
             (0..controllers).map(|index| format!("http://{}", nodes.controller_address(index))).collect();
         nodes.scratch.set_env("LOCKSTEP_SERVER", &urls.join(","));
@@ -76,7 +75,7 @@ impl Nodes {
 
     /// How many warps an agent's log of a cluster has. It needs no controller.
     pub fn logged_warps(&self, agent: &str, cluster: &str) -> u64 {
-        let folder = self.path(&format!("{agent}/work/clusters/{cluster}/{}", lockstep_agent::WARPS_FOLDER));
+        let folder = self.parts_folder(agent).join(cluster).join(lockstep_agent::WARPS_FOLDER);
         lockstep_agent::warp_log::read(&folder).unwrap().end.seq
     }
 

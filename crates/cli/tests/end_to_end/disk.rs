@@ -1,9 +1,7 @@
 //! What a member's disk holds, and what survives a power-off or a fork.
 
-mod support;
-
+use crate::support::{Farm, Scratch, eventually};
 use std::os::unix::fs::PermissionsExt;
-use support::{Farm, Scratch, eventually};
 
 /// A verdict member that runs `script.sh`. The keys that follow it are its own.
 const MEMBER: &str = r#"

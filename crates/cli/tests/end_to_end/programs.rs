@@ -1,10 +1,8 @@
 //! Whole programs in guests: Go's runtime, shells and the JVM, and what a user is told when one dies.
 
-mod support;
-
+use crate::support::{Scratch, members::verdict_member, programs::program_episode, repository};
 use serde_json::json;
 use std::process::Command;
-use support::{Scratch, members::verdict_member, programs::program_episode, repository};
 
 fn episode(command: &[&str], more: &str) -> String {
     verdict_member("app", command) + more

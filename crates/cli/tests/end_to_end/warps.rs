@@ -1,7 +1,6 @@
 //! The barrier's promises, seen from guests on several hosts while their agents are delayed, stopped and killed.
 
-mod support;
-
+use crate::support::{FOUR_HOSTS, Farm, Scratch, eventually, members::SECOND_NS, repository};
 use lockstep_agent::{
     WARPS_FOLDER,
     warp_log::{self, Ending},
@@ -9,7 +8,6 @@ use lockstep_agent::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{fs, path::Path, time::Duration};
-use support::{FOUR_HOSTS, Farm, Scratch, eventually, members::SECOND_NS, repository};
 
 /// An episode whose members all run one of the scripts in `warps/`, with their index as its first argument.
 fn episode(script: &str, members: usize, arguments: &str) -> String {
@@ -130,7 +128,7 @@ fn crash_at(seq: u64, step: &str) {
     let status = farm.status(&id);
     let kept = ["m0", "m1", "m2"].map(|member| {
         let host = status["members"][member]["host"].as_str().unwrap();
-        let (folder, kept) = (farm.path(&format!("farm/{host}/work/clusters/{id}")), farm.path(member));
+        let (folder, kept) = (farm.parts_folder(&format!("farm/{host}")).join(&id), farm.path(member));
         link_files(&folder, &kept);
         link_files(&folder.join(WARPS_FOLDER), &kept.join(WARPS_FOLDER));
         (member, kept)
@@ -173,7 +171,7 @@ fn no_output_or_status_leaves_before_the_warps_behind_it_are_flushed() {
     let slow_disk = "[[fault]]\nat = '0s'\ndisk = { member = 'm1', flush = '20ms' }";
     let id = farm.start(&(episode("ring.py", 2, "2 100000 flush") + slow_disk), &["--spread", "2", "--until", "4s"]);
     let host = farm.status(&id)["members"]["m0"]["host"].as_str().unwrap().to_owned();
-    let segment = farm.path(&format!("farm/{host}/work/clusters/{id}/{WARPS_FOLDER}/segment-00000000"));
+    let segment = farm.parts_folder(&format!("farm/{host}")).join(&id).join(WARPS_FOLDER).join("segment-00000000");
     let after_power_loss = || {
         farm.write("survivor/segment-00000000", fs::read(&segment).unwrap());
         warp_log::read(&farm.path("survivor")).unwrap()

@@ -1,10 +1,8 @@
 //! The episodes in `examples/`, which check themselves. Kubernetes has its own file.
 
-mod support;
-
+use crate::support::{FOUR_HOSTS, Finished, Scratch, repository};
 use serde_json::json;
 use std::process::Command;
-use support::{FOUR_HOSTS, Finished, Scratch, repository};
 
 impl Scratch {
     /// Runs `examples/FOLDER/FILE.toml`, with results in `out/`.

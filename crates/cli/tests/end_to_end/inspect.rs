@@ -1,9 +1,7 @@
 //! `logs`, `explain` and `--pcap`. The Python tests open the timeline in a browser.
 
-mod support;
-
+use crate::support::{Scratch, TWO_HOSTS};
 use std::process::Command;
-use support::{Scratch, TWO_HOSTS};
 
 #[test]
 fn logs_merge_members_in_cluster_time() {

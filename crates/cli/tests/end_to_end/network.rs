@@ -1,8 +1,6 @@
 //! The network between members.
 
-mod support;
-
-use support::{Scratch, members::member, repository};
+use crate::support::{Scratch, members::member, repository};
 
 /// An episode whose two members each run a script of `network/`.
 fn episode(settings: &str, server: &[&str], client: &[&str]) -> String {

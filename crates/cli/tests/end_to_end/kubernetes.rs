@@ -1,8 +1,6 @@
 //! The Kubernetes examples, whose drivers check each step against Kubernetes' default timers.
 
-mod support;
-
-use support::{FOUR_HOSTS, Scratch, repository};
+use crate::support::{FOUR_HOSTS, Scratch, repository};
 
 /// Runs an example with these branches, forked once its pods run, or as it is if there are none.
 fn check(example: &str, branches: &[&str], flags: &[&str]) {

@@ -1,11 +1,9 @@
 //! Forks of whole clusters, on one host and on several.
 
-mod support;
-
+use crate::support::{Farm, Running, Scratch, eventually, members::*, processes, repository};
 use itertools::Itertools;
 use rustix::process::Signal;
 use std::{process::Stdio, time::Duration};
-use support::{Farm, Running, Scratch, eventually, members::*, processes, repository};
 
 const DAY_NS: u64 = 86_400 * SECOND_NS;
 
@@ -281,7 +279,7 @@ fn members_that_restart_in_a_pause_draw_different_random_bytes_in_each_copy() {
 fn forks_at_any_moment_of_a_churning_member_finish_its_work() {
     let farm = Farm::up(1);
     farm.compile("programs/churn.c", &[]);
-    let source = farm.start(&support::programs::program_episode("1h", &[]), &["--until", "1us"]);
+    let source = farm.start(&crate::support::programs::program_episode("1h", &[]), &["--until", "1us"]);
     let mut copies = Vec::new();
     for step in 1..=20 {
         farm.lockstep(&["resume", &source, "--until", &format!("{}us", step * step * 137)]).ok();

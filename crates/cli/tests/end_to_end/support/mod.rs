@@ -1,8 +1,7 @@
 //! Drives the real `lockstep` binary from end-to-end tests.
 
-#![allow(dead_code, reason = "each test binary uses its own part")]
-
 pub mod members;
+pub mod nodes;
 pub mod processes;
 pub mod programs;
 
@@ -64,6 +63,11 @@ impl Scratch {
         fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
         fs::write(self.path(name), contents).unwrap();
         self
+    }
+
+    /// Where the agent with this data folder keeps its parts of clusters, each under the cluster's id.
+    pub fn parts_folder(&self, agent_data: &str) -> PathBuf {
+        self.path(agent_data).join("work/clusters")
     }
 
     #[track_caller]

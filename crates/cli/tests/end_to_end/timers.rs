@@ -1,8 +1,8 @@
 //! Clocks and timers across warps. The programs check their own readings.
 
-mod support;
-
-use support::{Scratch, TWO_HOSTS, members::verdict_member, processes::crowd_one_core, programs::program_episode};
+use crate::support::{
+    Scratch, TWO_HOSTS, members::verdict_member, processes::crowd_one_core, programs::program_episode,
+};
 
 const LIMIT: &str = "365d";
 /// Linux lets a sleep end this late by default, before the time that it takes to wake a CPU.

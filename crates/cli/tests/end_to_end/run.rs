@@ -1,10 +1,8 @@
 //! `lockstep run`: its flags, reports, exit codes and summary.
 
-mod support;
-
+use crate::support::{Running, Scratch, eventually, processes::descendants};
 use rustix::process::Signal;
 use std::{fs, process::Command};
-use support::{Running, Scratch, eventually, processes::descendants};
 
 /// An episode whose one member runs this script.
 fn script(text: &str) -> String {
@@ -195,7 +193,9 @@ fn a_terminal_shows_progress() {
     scratch.write("episode.toml", script("sleep 3"));
     let on_terminal = "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
     let mut python = Command::new("python3");
-    python.args(["-c", on_terminal, support::BINARY, "run", "episode.toml", "--warp", "off"]).env("TERM", "xterm");
+    python
+        .args(["-c", on_terminal, crate::support::BINARY, "run", "episode.toml", "--warp", "off"])
+        .env("TERM", "xterm");
     let shown = python.current_dir(scratch.path("")).env_remove("LOCKSTEP_SERVER").output().unwrap();
     let text = String::from_utf8_lossy(&shown.stdout);
     assert!(shown.status.success() && text.contains("0/1 episode at "), "{text}");
@@ -212,7 +212,7 @@ fn a_caller_that_ignores_its_children_gets_a_verdict() {
     let scratch = Scratch::new();
     scratch.write("episode.toml", script("true"));
     let mut run = std::process::Command::new("env");
-    run.args(["-u", "LOCKSTEP_SERVER", "--ignore-signal=CHLD", support::BINARY, "run", "episode.toml"]);
+    run.args(["-u", "LOCKSTEP_SERVER", "--ignore-signal=CHLD", crate::support::BINARY, "run", "episode.toml"]);
     assert!(run.current_dir(scratch.path("")).output().unwrap().status.success());
 }
 

@@ -1,10 +1,8 @@
 //! Members that run on an image. `crates/oci/tests` has the archive formats one by one.
 
-mod support;
-
+use crate::support::{Scratch, TWO_HOSTS};
 use serde_json::json;
 use std::{fs, os::unix::fs::symlink, process::Command};
-use support::{Scratch, TWO_HOSTS};
 
 /// Runs a shell script in the scratch folder, and gives what it printed.
 fn shell(scratch: &Scratch, script: &str) -> String {

@@ -1,16 +1,13 @@
 //! The queue, placement, files and retention, on a farm in which nothing breaks.
 
-mod nodes;
-mod support;
-
-use nodes::{Nodes, TOKEN, kill, napper, spawn};
-use support::{Farm, Scratch, eventually};
+use crate::support::nodes::{Nodes, TOKEN, kill, napper, spawn};
+use crate::support::{Farm, Scratch, eventually};
 
 const SPINNER: &str =
     "limit = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'while :; do :; done']";
 
-fn files_under(nodes: &Nodes, folder: &str) -> usize {
-    walkdir::WalkDir::new(nodes.path(folder)).into_iter().flatten().filter(|entry| entry.file_type().is_file()).count()
+fn files_under(folder: std::path::PathBuf) -> usize {
+    walkdir::WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file()).count()
 }
 
 #[test]
@@ -34,7 +31,7 @@ fn a_queue_of_40_000_outlives_its_controller_and_does_not_starve_a_small_batch()
     assert!(clash.stderr.contains("another batch has the id large"), "{}", clash.stderr);
     nodes.lockstep(&["cancel", "large"]).ok();
     nodes.await_host("a", "clusters", 0);
-    eventually("the agent has deleted its parts", || (files_under(&nodes, "a/work/clusters") == 0).then_some(()));
+    eventually("the agent has deleted its parts", || (files_under(nodes.parts_folder("a")) == 0).then_some(()));
 }
 
 #[test]
@@ -76,12 +73,18 @@ fn a_file_is_stored_once_and_cached_and_results_go_when_they_are_old() {
         assert_eq!(nodes.stdout("episode", "m1"), "uploaded");
     }
     // One upload, and the two submissions.
-    assert_eq!((files_under(&nodes, "data/objects/v1/files"), files_under(&nodes, "a/work/cache")), (3, 2));
+    assert_eq!(
+        (
+            files_under(nodes.path("data/objects/v1/files")),
+            files_under(nodes.parts_folder("a").with_file_name("cache"))
+        ),
+        (3, 2)
+    );
 
     let id = nodes.start(&napper("started", 0.0, 0));
     nodes.lockstep(&["wait", &id]).ok();
     assert!(nodes.lockstep(&["logs", &id]).ok().contains("woke"));
-    eventually("the results have gone", || (files_under(&nodes, "data/objects/v1/results") == 0).then_some(()));
+    eventually("the results have gone", || (files_under(nodes.path("data/objects/v1/results")) == 0).then_some(()));
     nodes.lockstep(&["status", &id]).exits(2);
     eventually("the batches have gone", || nodes.lockstep(&["batches", "--json"]).ok().is_empty().then_some(()));
 }
@@ -93,11 +96,11 @@ fn old_results_that_nothing_names_are_deleted_and_those_of_a_running_batch_are_n
     nodes.write("long.toml", napper("long", 3000.0, 0));
     nodes.submit("batch", &napper("short", 0.0, 0), &["long.toml"]);
     eventually("one has passed", || (nodes.batch("batch")["passed"] == 1).then_some(()));
-    let kept = files_under(&nodes, "data/objects/v1/results");
+    let kept = files_under(nodes.path("data/objects/v1/results"));
     let stray = "data/objects/v1/results/00000000000000aa/output-0";
     nodes.write(stray, "left by a deposed leader");
     eventually("the stray has gone", || (!nodes.path(stray).exists()).then_some(()));
-    assert!(kept > 0 && files_under(&nodes, "data/objects/v1/results") == kept);
+    assert!(kept > 0 && files_under(nodes.path("data/objects/v1/results")) == kept);
 }
 
 #[test]

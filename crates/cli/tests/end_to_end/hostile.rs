@@ -1,10 +1,8 @@
 //! A guest that misbehaves can end its own episode, and nothing more.
 //! `crates/sandbox/tests` has the host calls one by one.
 
-mod support;
-
+use crate::support::{Scratch, programs::program_episode};
 use serde_json::Value;
-use support::{Scratch, programs::program_episode};
 
 /// Computes and sleeps by turns, and checks its own clock.
 const BYSTANDER: &str = r#"

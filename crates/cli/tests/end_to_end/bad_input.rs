@@ -1,8 +1,6 @@
 //! Bad input ends a command with exit code 2 before anything starts.
 
-mod support;
-
-use support::Scratch;
+use crate::support::Scratch;
 
 const GOOD: &str = "[[member]]\nname = 'a'\ncommand = ['true']\nverdict = true\n";
 

@@ -1,10 +1,8 @@
 //! Every fault action, as members see it, on one host and on several.
 
-mod support;
-
+use crate::support::{Scratch, members::*};
 use lockstep_record::EventKind;
 use std::ops::Range;
-use support::{Scratch, members::*};
 
 /// How long a member may take to get from one line of its script to the next, on a loaded host.
 const MARGIN_NS: u64 = 40 * MILLISECOND_NS;

@@ -1,13 +1,11 @@
 //! The commands that need a farm, as a script would use them.
 
-mod support;
-
+use crate::support::{Farm, Running, eventually, members::SECOND_NS};
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpStream},
     process::Stdio,
 };
-use support::{Farm, Running, eventually, members::SECOND_NS};
 
 /// It keeps the stock clock, so that it does not reach its limit between two commands.
 const ECHO: &str = r#"
@@ -97,7 +95,7 @@ fn hold_passes_on_the_exit_code_unless_the_hold_is_lost() {
     let id = start_echo(&farm);
     farm.lockstep(&["hold", &id, "--", "sh", "-c", "exit 5"]).exits(5);
     farm.lockstep(&["hold", &id, "--", "no-such-program"]).exits(2);
-    farm.lockstep(&["hold", &id, "--", support::BINARY, "rm", &id]).exits(3);
+    farm.lockstep(&["hold", &id, "--", crate::support::BINARY, "rm", &id]).exits(3);
 }
 
 #[test]

@@ -1,13 +1,10 @@
 //! A fault in the farm may cost time, but never changes a verdict or loses an accepted episode.
 
-mod nodes;
-mod support;
-
-use nodes::{Nodes, SPREAD_TICKERS, kill, napper, spawn};
+use crate::support::nodes::{Nodes, SPREAD_TICKERS, kill, napper, spawn};
+use crate::support::{BINARY, eventually};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::time::Duration;
-use support::{BINARY, eventually};
 
 fn count(reports: &[Value], name: &str, outcome: &str) -> usize {
     reports.iter().filter(|report| report["name"] == name && report["outcome"] == outcome).count()
@@ -28,10 +25,10 @@ fn a_killed_agents_episodes_run_again_and_its_old_disk_counts_for_nothing() {
         (&nodes.status(&started)["state"], &nodes.host("a").unwrap()["state"]),
         (&"failed".into(), &"lost".into())
     );
-    assert!(nodes.path(&format!("a/work/clusters/{started}")).exists());
+    assert!(nodes.parts_folder("a").join(&started).exists());
 
     let _agent = nodes.agent("a", 4);
-    assert!(!nodes.path(&format!("a/work/clusters/{started}")).exists());
+    assert!(!nodes.parts_folder("a").join(&started).exists());
     let reports = nodes.collect("batch", 0);
     assert_eq!(count(&reports, "batch", "pass"), 3);
     for report in reports {
@@ -63,9 +60,7 @@ fn a_paused_host_stops_its_clusters_time_and_is_fenced() {
 
     paused.signal(Signal::CONT);
     nodes.await_host("paused", "state", "up");
-    eventually("it holds nothing", || {
-        nodes.path("paused/work/clusters").read_dir().unwrap().next().is_none().then_some(())
-    });
+    eventually("it holds nothing", || nodes.parts_folder("paused").read_dir().unwrap().next().is_none().then_some(()));
     assert_eq!(nodes.collect("batch", 0), [report]);
     assert_eq!(nodes.status(&spread)["state"], "failed");
 }

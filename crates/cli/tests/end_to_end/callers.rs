@@ -1,13 +1,11 @@
 //! Outside callers: holds, `exec` and `forward`.
 
-mod support;
-
+use crate::support::{Farm, Running, Scratch, eventually, members::*};
 use rustix::process::Signal;
 use std::{
     io::{BufRead, BufReader, Read, Write},
     process::{Command, Stdio},
 };
-use support::{Farm, Running, Scratch, eventually, members::*};
 
 /// Members that warp flat out, and for longer than any test.
 fn tickers(count: usize) -> String {

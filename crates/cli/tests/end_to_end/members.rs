@@ -1,7 +1,6 @@
 //! Members as machines: their clocks, their limits, and what is recorded of them.
 
-mod support;
-
+use crate::support::{Farm, Scratch, eventually, members::*, processes::crowd_one_core, repository};
 use itertools::Itertools;
 use pcap_file::pcap::PcapReader;
 use std::{
@@ -9,7 +8,6 @@ use std::{
     process::Command,
     time::{Duration, Instant},
 };
-use support::{Farm, Scratch, eventually, members::*, processes::crowd_one_core, repository};
 
 fn verdict(command: &[&str]) -> String {
     verdict_member("only", command)

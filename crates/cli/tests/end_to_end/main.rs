@@ -1,0 +1,24 @@
+//! Tests that drive the real `lockstep` binary. They are one program, so that they are linked once.
+//! What their guests run is in the folders beside this one.
+
+mod support;
+
+mod bad_input;
+mod callers;
+mod commands;
+mod disk;
+mod examples;
+mod farm_failures;
+mod farm_queue;
+mod faults;
+mod fork;
+mod hostile;
+mod images;
+mod inspect;
+mod kubernetes;
+mod members;
+mod network;
+mod programs;
+mod run;
+mod timers;
+mod warps;
