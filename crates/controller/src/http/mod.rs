@@ -3,6 +3,8 @@
 mod agents;
 mod batches;
 mod clusters;
+mod files;
+mod hosts;
 mod listener;
 mod output;
 mod proxy;
@@ -81,7 +83,12 @@ fn api() -> OpenApiRouter {
     let mut description = Description::openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
-    OpenApiRouter::with_openapi(description).merge(batches::routes()).merge(clusters::routes()).merge(output::routes())
+    OpenApiRouter::with_openapi(description)
+        .merge(files::routes())
+        .merge(batches::routes())
+        .merge(hosts::routes())
+        .merge(clusters::routes())
+        .merge(output::routes())
 }
 
 /// The API's OpenAPI description, in JSON.

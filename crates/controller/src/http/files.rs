@@ -1,0 +1,50 @@
+//! Uploaded files, folders and images.
+
+use super::{Failure, Leading, Reply, body_stream, streamed};
+use axum::{Extension, Json, body::Body, extract::Path, response::Response};
+use lockstep_api::{ErrorKind, Result, upload};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(get_file, put_file)).routes(routes!(has_file))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct FilePath {
+    /// The BLAKE3 hash of the file.
+    #[param(pattern = "^[0-9a-f]{64}$")]
+    digest: String,
+}
+
+impl FilePath {
+    fn digest(&self) -> Result<&str> {
+        let digest = Some(self.digest.as_str()).filter(|digest| upload::is_digest(digest));
+        digest.ok_or_else(|| ErrorKind::BadInput.because("a digest is 64 lower-case hex digits"))
+    }
+}
+
+/// Store a file, folder or image
+///
+/// The body is a tar archive whose one top entry is named `v1`.
+#[utoipa::path(put, path = "/v1/files/{digest}", params(FilePath),
+    request_body(content_type = "application/x-tar"), responses((status = 200, description = "It is stored"), Failure))]
+async fn put_file(Extension(leader): Leading, Path(path): Path<FilePath>, body: Body) -> Reply<()> {
+    Ok(leader.objects().put_file(path.digest()?, body_stream(body)).await?)
+}
+
+/// Fetch a stored file
+#[utoipa::path(get, path = "/v1/files/{digest}", params(FilePath),
+    responses((status = 200, content_type = "application/x-tar"), Failure))]
+async fn get_file(Extension(leader): Leading, Path(path): Path<FilePath>) -> Reply<Response> {
+    Ok(streamed("application/x-tar", leader.objects().file(path.digest()?).await?))
+}
+
+/// Whether a file is stored already, and is not about to expire
+#[utoipa::path(get, path = "/v1/files/{digest}/present", params(FilePath),
+    responses((status = 200, body = bool, content_type = "application/json"), Failure))]
+async fn has_file(Extension(leader): Leading, Path(path): Path<FilePath>) -> Reply<Json<bool>> {
+    Ok(Json(leader.has_lasting_file(path.digest()?).await?))
+}
