@@ -38,3 +38,8 @@ pub fn is_name(text: &str) -> bool {
 pub fn random_name() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
+
+/// The name that a variant without fields has in the API.
+pub fn word(variant: impl serde::Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
+}

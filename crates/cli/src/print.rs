@@ -37,11 +37,6 @@ pub fn table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
     String::from_utf8_lossy(&aligned.into_inner().expect("it writes to memory")).into_owned()
 }
 
-/// The name that a variant has in JSON.
-pub fn word(variant: impl Serialize) -> String {
-    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(str::to_owned)).unwrap_or_default()
-}
-
 /// A length of time, to about three figures.
 pub fn seconds(seconds: f64) -> String {
     let whole = seconds.round() as u64;

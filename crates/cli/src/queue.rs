@@ -3,9 +3,9 @@
 use crate::{
     connection::Connection,
     exit::{Exit, Result},
-    print::{Printer, word},
+    print::Printer,
 };
-use lockstep_api::{Batch, Host};
+use lockstep_api::{Batch, Host, word};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -1,6 +1,6 @@
 //! Prometheus metrics. Only the leader's move, so sum them over a farm's controllers.
 
-use lockstep_api::{HostState, Record};
+use lockstep_api::{HostState, Record, word};
 use lockstep_record::Histogram;
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -36,15 +36,10 @@ pub struct Gauges {
     pub hosts: Vec<HostState>,
 }
 
-/// The name that a unit variant has in the API.
-fn label(value: impl serde::Serialize) -> String {
-    serde_json::json!(value).as_str().unwrap_or_default().to_owned()
-}
-
 impl Metrics {
     /// Counts a cluster that has ended for good.
     pub fn count(&self, record: &Record) {
-        self.episodes.get_or_create(&[("outcome", label(record.outcome))]).inc();
+        self.episodes.get_or_create(&[("outcome", word(record.outcome))]).inc();
         for (reason, count) in serde_json::json!(record.declined).as_object().into_iter().flatten() {
             self.declines.get_or_create(&[("reason", reason.clone())]).inc_by(count.as_u64().unwrap_or(0));
         }
@@ -65,7 +60,7 @@ impl Metrics {
         let hosts = Labelled::<Gauge>::default();
         for state in [HostState::Up, HostState::Draining, HostState::Silent, HostState::Lost] {
             let count = now.hosts.iter().filter(|host| **host == state).count();
-            hosts.get_or_create(&[("state", label(state))]).set(count as i64);
+            hosts.get_or_create(&[("state", word(state))]).set(count as i64);
         }
         let mut all = Registry::with_prefix("lockstep");
         all.register("leader", "Whether this controller leads", gauge(now.leading.into()));

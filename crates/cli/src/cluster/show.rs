@@ -2,11 +2,11 @@
 
 use crate::{
     exit::Result,
-    print::{Printer, harmless, nanoseconds, table, word},
+    print::{Printer, harmless, nanoseconds, table},
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
-use lockstep_api::{Client, Cluster, ClusterId, pipe::write_json_line};
+use lockstep_api::{Client, Cluster, ClusterId, pipe::write_json_line, word};
 use std::io::{self, BufWriter, Write};
 
 /// Such as `paused at 1m00s`, or `fail at 3.00s: driver exited with 1`.

@@ -39,7 +39,7 @@ fn events(number: usize, Picture { name, record, lines }: &Picture) -> Vec<Value
     }
     for event in &record.events {
         // All go on the cluster's own track, where log lines do not bury them.
-        events.push(instant(&crate::print::word(event.kind), event.at_ns, None, &event.text));
+        events.push(instant(&lockstep_api::word(event.kind), event.at_ns, None, &event.text));
     }
     events.extend(lines.iter().map(|KeptLine(at_ns, member, text)| instant("log", *at_ns, Some(*member), text)));
     events

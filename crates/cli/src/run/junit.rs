@@ -1,8 +1,7 @@
 //! The JUnit XML report that CI systems read.
 
 use super::summary::Finished;
-use crate::print::word;
-use lockstep_api::Outcome;
+use lockstep_api::{Outcome, word};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 use std::{
     error::Error,

@@ -3,11 +3,11 @@
 use super::ResultFolder;
 use crate::{
     exit::{Exit, Result},
-    print::{Printer, harmless, nanoseconds, seconds, shell_word, stamp, word},
+    print::{Printer, harmless, nanoseconds, seconds, shell_word, stamp},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, Notice, Outcome, Report, Verdict};
+use lockstep_api::{ClusterId, Notice, Outcome, Report, Verdict, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
 use std::{
