@@ -45,7 +45,10 @@ def descendants(pid: int) -> Iterator[int]:
 
 def memory_kib(pid: int, share: str = "Pss") -> int:
     """A process's page tables, and its share of what it maps: of everything, or with `Pss_Anon` of anonymous pages."""
-    text = Path(f"/proc/{pid}/smaps_rollup").read_text() + Path(f"/proc/{pid}/status").read_text()
+    try:
+        text = Path(f"/proc/{pid}/smaps_rollup").read_text() + Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):  # It has just ended.
+        return 0
     return sum(int(line.split()[1]) for line in text.splitlines() if line.startswith((f"{share}:", "VmPTE:")))
 
 
