@@ -116,11 +116,11 @@ def stops_are_exact(cluster: Cluster) -> Iterator[str]:
 
 
 def forks_are_all_or_none(cluster: Cluster) -> Iterator[str]:
-    """A session ends with its first error, so at most one fork is in doubt."""
+    """A session ends with its first error, so only forks that were under way then are in doubt."""
     listed = set(cluster.get("copies", []))
     confirmed = {copy["id"] for _, copies in replies(cluster, "fork") for copy in copies}
-    in_doubt = sum(call["asked"]["count"] for call in cluster["calls"] if call["op"] == "fork" and "error" in call)
-    if not confirmed <= listed or len(listed - confirmed) not in (0, in_doubt):
+    in_doubt = [call["asked"]["count"] for call in cluster["calls"] if call["op"] == "fork" and "error" in call]
+    if not confirmed <= listed or len(listed - confirmed) not in (0, *in_doubt, sum(in_doubt)):
         yield f"its forks are {listed}, with {confirmed} confirmed and {in_doubt} in doubt"
 
 

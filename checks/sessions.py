@@ -6,6 +6,7 @@ import select
 import socket
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from batches import fetch_evidence, fetch_lines, fetch_warps
 from client import REPLY_SECONDS, Client, Failed, persist
@@ -87,7 +88,7 @@ class Session:
     def run(self) -> Iterator[Cluster]:
         actions: list[Callable[[Handle], None]]
         actions = [self.step, self.hold, self.abandon_a_hold, self.execute, self.forward, self.read_output]
-        actions += [self.fork_paused, self.fork_running, self.hold, self.execute]
+        actions += [self.fork_paused, self.fork_running, self.crowd, self.hold, self.execute]
         with contextlib.suppress(Failed):
             self.adopt(self.client.command("start", str(self.path), "--until", "3s").strip())
             for action in self.draw.sample(actions, len(actions)):
@@ -108,8 +109,9 @@ class Session:
             self.client.delete(f"/clusters/{member['id']}")
 
     def adopt(self, cluster: str) -> Handle:
-        self.family.append(Handle(self.client, cluster, self.setup, self.calm))
-        return self.family[-1]
+        handle = Handle(self.client, cluster, self.setup, self.calm)
+        self.family.append(handle)
+        return handle
 
     def linger(self, most_seconds: float = 0.05) -> None:
         time.sleep(self.draw.uniform(0, most_seconds))
@@ -176,13 +178,13 @@ class Session:
         cluster.pause()
 
     def fork(self, source: Handle, paused: bool) -> list[Handle]:
-        count = self.draw.randint(1, 2)
+        asked = {"count": self.draw.randint(1, 2), "paused": paused}
+        began_ns = time.monotonic_ns()
         copies = []
-        for reply in source.call("fork", "POST", "/forks", {"count": count, "paused": paused}):
+        for reply in source.call("fork", "POST", "/forks", asked):
             copy = self.adopt(reply["id"])
             copy.marks = source.marks.copy()
-            birth = source.entry["calls"][-1].copy()
-            birth["op"], birth["reply"] = "born", reply
+            birth = Call(op="born", began_ns=began_ns, ended_ns=time.monotonic_ns(), asked=asked, reply=reply)
             copy.entry["calls"].append(birth)
             copies.append(copy)
         return copies
@@ -192,6 +194,17 @@ class Session:
         self.step(self.draw.choice(relatives))
         for cluster in relatives:
             cluster.status()
+
+    def crowd(self, source: Handle) -> None:
+        """Several callers at once. The source is paused, so their answers must agree in whatever order they came."""
+        with ThreadPoolExecutor() as pool:
+            forks = [pool.submit(self.fork, source, paused=True) for _ in range(2)]
+            statuses = [pool.submit(source.status) for _ in range(2)]
+        for status in statuses:
+            status.result()
+        for fork in forks:
+            for copy in fork.result():
+                copy.status()
 
     def fork_running(self, source: Handle) -> None:
         source.resume()
