@@ -21,5 +21,8 @@ Offered 1,500 requests a second for 15 s, on a loaded 32-vCPU Xeon VM:
 spins beside sleepers still sees the stock rate. Under overload cluster time now runs slower than real time, and each member seems to have
 a CPU of its own. That costs wall time and never a verdict. In `off` mode the clock may not be held, so there the others wait.
 
+**What it costs.** At 1,000 requests a second, seven members on one core take 44.5 s in jump mode and 37.4 s in `off`, where the aim was never to be
+5% slower. Late members batch their work, and punctual ones do not. Letting timers be late under overload would close the gap and break a promise, so it stays.
+
 **Wrong guess.** A longer first burst was expected to help. It changed nothing: what matters is how a member gets out of the state, not how
 rarely it gets in.

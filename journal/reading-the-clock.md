@@ -42,3 +42,10 @@ The one undisturbed run without slack took 12.0 s, against 10.3 and 11.1 s.
 
 **Wrong guess.** Fewer sleeps were expected to mean far fewer hand-offs between members. They barely moved. A sleep whose timer is the
 cluster's next costs no hand-off anyway, and each member has about 70 separate wake-ups a second whatever its monitor does.
+
+## Bursts with no calls
+
+A thread that makes no calls is stopped by a CPU-time timer, which is free while the guest sleeps but only as fine as the host's 4 ms tick. Meanwhile
+the clock stands at the end of its 1 ms lease. An exact alarm was set only after such a tick, and dropped at the next idle spell. So every burst
+lost time: loops that take 2.4, 4.8 and 9.6 ms on Linux read as 1.2, 2.7 and 7.6 ms. A thread that has once run long now keeps the exact alarm
+for its next 16 sleeps (f1a6160), and those loops read 2.8, 5.9 and 11.7 ms beside Linux's 2.4, 5.1 and 10.1. A thread's first such burst can still read short.
