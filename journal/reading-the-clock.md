@@ -14,7 +14,7 @@ Both were measured at 5c6ab46, with lifting switched off for the first: two runs
 loaded 32-vCPU Xeon VM. Sentinel and leases gained nothing that could be measured. They make too few calls to repay the search.
 
 Two more options were dropped on paper. Asking the host only every few readings, and counting up in between, gives a wrong
-length to any computation that is timed by two readings. A time page that a helper keeps fresh burns a core.
+length to any computation that is timed by two readings. A time page that another thread keeps fresh burns a core.
 
 **How the trap is lifted safely.** The bytes of `rdtsc` turn up by chance inside other instructions (39 times in glibc), and in
 tables that OpenSSL keeps in its code, so they cannot simply be overwritten. Only a site that has trapped, or that decodes
