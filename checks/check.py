@@ -77,6 +77,9 @@ class Checker:
             self._apply(farm_rules.no_leak, f"round {len(self.resources) - 1}", entry, self.resources[0])
         elif entry["kind"] == "crash":
             self._apply(farm_rules.no_crash, entry["node"], entry)
+        elif entry["kind"] == "reread":
+            self.seen["questions to a controller as it woke"] += 1
+            self._apply(farm_rules.no_old_answer, entry["node"], entry)
         elif entry["kind"] == "reference":
             self.references |= entry["outcomes"]
         else:

@@ -70,8 +70,8 @@ class Client:
     def call(self, method: str, path: str, body: Json = None) -> Json:
         return json.loads(self._request(method, path, body) or "null")
 
-    def lines(self, path: str) -> list[Json]:
-        return [json.loads(line) for line in self._request("GET", path, None).splitlines() if line]
+    def lines(self, path: str, connection: http.client.HTTPConnection | None = None) -> list[Json]:
+        return [json.loads(line) for line in self._request("GET", path, None, connection).splitlines() if line]
 
     def delete(self, path: str) -> None:
         def attempt() -> None:
@@ -83,9 +83,11 @@ class Client:
 
         persist(attempt)
 
-    def _request(self, method: str, path: str, body: Json) -> bytes:
+    def _request(
+        self, method: str, path: str, body: Json, connection: http.client.HTTPConnection | None = None
+    ) -> bytes:
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
-        connection = self._connect()
+        connection = connection or self.connect()
         try:
             connection.request(method, "/v1" + path, None if body is None else json.dumps(body), headers)
             response = connection.getresponse()
@@ -98,7 +100,7 @@ class Client:
             raise Failed(f"{response.status}: {data.decode()}")
         return data
 
-    def _connect(self) -> http.client.HTTPConnection:
+    def connect(self) -> http.client.HTTPConnection:
         for server in random.sample(self.servers, len(self.servers)):
             url = urlsplit(server)
             connection = http.client.HTTPConnection(url.netloc)

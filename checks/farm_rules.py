@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
-from history import Batch, Crash, Resources
+from history import Batch, Crash, Reread, Resources
 
 MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 4}
@@ -47,6 +47,13 @@ def same_as_stock_clock(outcomes: Counter[tuple[str, str]], references: dict[str
     for (name, outcome), count in outcomes.items():
         if outcome != references.get(name):
             yield f'{name} was {outcome} {count} times, and {references.get(name)} with warp = "off"'
+
+
+def no_old_answer(reread: Reread) -> Iterator[str]:
+    after = reread["after"]
+    declined = isinstance(after, str) and after.startswith(("503", "no answer"))
+    if not declined and after != reread["before"]:
+        yield f"on waking it answered {reread['path']} with {after}"
 
 
 def no_leak(now: Resources, first: Resources) -> Iterator[str]:

@@ -100,6 +100,17 @@ class Crash(TypedDict):
     text: str
 
 
+class Reread(TypedDict):
+    """What a controller said on waking, and what the others had said while it was paused."""
+
+    kind: Literal["reread"]
+    node: str
+    path: str
+    before: Json
+    after: Json
+    """The reply, or the text of an error."""
+
+
 class Resources(TypedDict):
     """What the farm holds once all work has been removed."""
 
@@ -109,7 +120,7 @@ class Resources(TypedDict):
     strays: list[str]
 
 
-Entry = Cluster | Batch | Reference | Fault | Crash | Resources
+Entry = Cluster | Batch | Reference | Fault | Crash | Reread | Resources
 
 
 class Writer:

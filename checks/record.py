@@ -17,6 +17,7 @@ import resources
 from batches import close_batch, run_batch, run_reference
 from check import Checker
 from client import Client, Failed, persist
+from deposed import ask_deposed_leader
 from episodes import Episode, Episodes
 from farm import Farm, enter_namespaces
 from faults import Faults
@@ -111,6 +112,11 @@ class Recorder:
         shutil.rmtree(source.folder)
         time.sleep(0.1)
 
+    def depose(self, farm: Farm) -> None:
+        name, source = self.new_work()
+        for entry in ask_deposed_leader(farm, self.client, name, source.with_verdicts()[0]):
+            self.emit(entry)
+
     def round(self, seconds: float, faults: Faults | None, calm: bool = False) -> None:
         end = time.monotonic() + seconds
 
@@ -156,6 +162,8 @@ class Recorder:
                     faults.revive(node)
                 self.thread(lambda: self.measure(farm)).join()
             print(time.strftime("%T"), f"round {number} of {self.options.rounds} is over", flush=True)
+        if farm and len(farm.controllers) > 1:
+            self.thread(lambda: self.depose(farm)).join()
         for thread in references:
             thread.join()
         for crash in resources.panics(farm) if farm else []:

@@ -70,4 +70,5 @@ freed memory that the allocator keeps. A host with more cores has more arenas.
   same way. Nodes now get sessions of their own.
 - **One caller for each cluster was too polite.** A hang after overlapping forks was found by hand, and not here. Forks and
   statuses now overlap, though a short run on the faulty build still did not hit it.
-- **Random faults seldom hit a window of milliseconds.** The deposed leader showed once in over two hours of faults.
+- **Random faults seldom hit a window of milliseconds.** The deposed leader showed once in over two hours of faults. It now has a
+  step of its own.
