@@ -31,12 +31,12 @@ warp in a hold or a flush, or a lost, double or wrong verdict. Every fault was i
 | A fork whose source lost its host got 404. | 4 times in an hour | fixed in 990e357 |
 | A fork of a running cluster got 503 on a healthy farm with slow links. | twice in one calm round | not seen since 99cdbb6 |
 | `rm` of a cluster that ended during a change of leader got 409 for ever. | once | fixed in 752a851 |
-| A leader that was paused and replaced answers from its old memory as it wakes: 404 for a finished batch, and empty lists. | once by chance, and every time when aimed at | **open** |
+| A leader that was paused and replaced answers from its old memory as it wakes: 404 for a finished batch, and empty lists. | once by chance, and every time when aimed at | fixed: a leader answers only within the lease of its last commit |
 | Results that a leader stored just before it lost its store were never deleted. | 47 folders in 20 minutes | since 2a9cf31 they go after `--retention` |
 | A failed cluster's clock reads lower than before, or 0. | after most changes of leader | documented as a lower bound |
 | Submitted episodes outlive their batch. | 0.6 MB a minute | documented: they go after `--retention`, and at least a day |
 | Keys stay in etcd after all work is removed. | 1 to 3 in a run | open |
-| An idle node's memory does not come back. | see below | open |
+| An idle node's memory does not come back. | see below | nodes now use at most four arenas; not soaked for an hour since |
 
 For the two that are now documented, the rules were changed to follow the manual.
 

@@ -2,14 +2,15 @@
 //!
 //! The store's head names the leader and counts its commits, and every commit is a compare-and-swap on it. So a deposed
 //! leader can write nothing, a delayed or repeated request cannot land out of order, and the store always holds a prefix
-//! of what the leader decided. Clocks only decide when a takeover is tried, never whether it is safe.
+//! of what the leader decided. Clocks decide when a takeover is tried, and for how long a leader may answer from its memory,
+//! but never whether a write is safe.
 
 use crate::store::{Store, Write};
 use lockstep_api::{ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -77,10 +78,12 @@ pub async fn campaign(
         if rival.is_none() {
             let term = old.map_or(1, |old| old.term + 1);
             let head = Head { format: FORMAT, leader: url.to_owned(), term, process, commits: 0 };
+            let (renewed, last_renewal) = watch::channel(Instant::now());
             match swap(store, seen.as_deref(), &head, &[]).await {
                 Ok(()) => {
                     let (sender, changes) = mpsc::unbounded_channel();
-                    return Ok((Journal { term, changes: sender }, Writer { head, changes }));
+                    let last_renewal = store.is_shared().then_some(last_renewal);
+                    return Ok((Journal { term, changes: sender, last_renewal }, Writer { head, changes, renewed }));
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => tracing::info!(%error, "did not take the lead"),
                 Err(error) => return Err(error),
@@ -115,11 +118,22 @@ enum Change {
 pub struct Journal {
     term: u64,
     changes: mpsc::UnboundedSender<Change>,
+    /// When the last commit that landed was begun. Without a shared store there is no rival, and no need of it.
+    last_renewal: Option<watch::Receiver<Instant>>,
 }
 
 impl Journal {
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.
+    pub async fn still_leads(&self) -> Result<()> {
+        if let Some(mut last_renewal) = self.last_renewal.clone() {
+            let renewed = last_renewal.wait_for(|began| began.elapsed() < LEASE - RENEWAL).await;
+            renewed.map_err(|_| ErrorKind::Unavailable.because("the controller no longer leads"))?;
+        }
+        Ok(())
     }
 
     /// Queues a few writes, which land together or not at all.
@@ -139,6 +153,7 @@ impl Journal {
 pub struct Writer {
     head: Head,
     changes: mpsc::UnboundedReceiver<Change>,
+    renewed: watch::Sender<Instant>,
 }
 
 impl Writer {
@@ -166,9 +181,10 @@ impl Writer {
                 }
             }
             if !group.is_empty() || committed.elapsed() >= renewal {
-                let old = self.head.to_bytes();
+                let (old, began) = (self.head.to_bytes(), Instant::now());
                 self.head.commits += 1;
                 swap(store, Some(&old), &self.head, &group).await?;
+                self.renewed.send_replace(began);
                 committed = Instant::now();
             }
             for done in barriers {

@@ -48,7 +48,7 @@ struct Farm {
 
 pub struct Leader {
     controller: Arc<Controller>,
-    journal: Journal,
+    pub journal: Journal,
     farm: Mutex<Farm>,
     /// Told whenever there may be new work, or new room.
     replan: Notify,

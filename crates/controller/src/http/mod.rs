@@ -142,6 +142,7 @@ async fn lead_or_follow(
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
         Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, request, roles).await?),
         Role::Leading(leader) => {
+            leader.journal.still_leads().await?;
             request.extensions_mut().insert(leader.clone());
             Ok(leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?)
         }
