@@ -72,6 +72,7 @@ impl ClientCommand {
 }
 
 fn main() -> ExitCode {
+    lockstep_sandbox::limit_allocator_arenas();
     let Cli { json, command } = Cli::parse();
     let printer = Printer { json };
     let result = match command {

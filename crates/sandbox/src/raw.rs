@@ -70,6 +70,12 @@ pub fn ended_child() -> Option<Pid> {
     }
 }
 
+/// Caps glibc's arenas. By default it makes eight a core, and each keeps a few megabytes that its threads have freed.
+pub fn limit_allocator_arenas() {
+    // SAFETY: it sets one number inside the allocator, under the allocator's own lock.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, 4) };
+}
+
 /// Stops this thread from preempting the one that wakes it.
 pub fn schedule_as_batch() -> io::Result<()> {
     let priority = libc::sched_param { sched_priority: 0 };
