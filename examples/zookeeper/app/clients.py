@@ -5,9 +5,10 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from kazoo.client import KazooClient  # type: ignore[import-not-found]
+from kazoo.handlers.threading import SequentialThreadingHandler  # type: ignore[import-not-found]
 from kazoo.retry import KazooRetry  # type: ignore[import-not-found]
 
 SERVERS = ["zk0", "zk1", "zk2"]
@@ -16,9 +17,18 @@ TICK_SECONDS = 2
 T = TypeVar("T")
 
 
+class Handler(SequentialThreadingHandler):  # type: ignore[misc]
+    """Kazoo waits a whole session for a silent server to accept, so dialling a dead one can cost it the session."""
+
+    def create_connection(self, *args: Any, **options: Any) -> Any:
+        return super().create_connection(*args, **options | {"timeout": TICK_SECONDS})
+
+
 def connect(servers: list[str]) -> KazooClient:
     retry = KazooRetry(max_tries=-1, max_delay=1)
-    client = KazooClient(",".join(servers), timeout=SESSION_SECONDS, connection_retry=retry, command_retry=retry)
+    client = KazooClient(
+        ",".join(servers), timeout=SESSION_SECONDS, handler=Handler(), connection_retry=retry, command_retry=retry
+    )
     client.start(timeout=120)
     return client
 
