@@ -52,6 +52,7 @@ one for the recorder. They carried two farms at once, one on the embedded store 
 | a soak of 18 minutes, with one malloc arena | ee2aa36 | | | | | none |
 | real machines, 5 minutes, before the fixes | | 12 power losses, 7 pauses, 9 partitions | 2,590 | 263 | 1.1 million | 659, all of the kinds of status above |
 | real machines, 5 minutes | fedb616 | the same | 4,193 | 375 | 1.8 million | none |
+| 8 minutes, with the deposed leader mended and four arenas | e7f00ac | 144 | 3,346 | | | none |
 
 In the soaks and on real machines, every verdict equalled that of `warp = "off"`. In the hour's soak, 1,042 attempts were lost and
 run again, and 16,516 episodes failed or timed out as they should. Of 12.7 million timers and 9.8 million packets, the latest in
