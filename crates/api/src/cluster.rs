@@ -53,7 +53,7 @@ pub struct Cluster {
     pub name: String,
     pub state: ClusterState,
     /// In a list of clusters, this and the counts are as last reported, up to a second ago. For a cluster that has
-    /// failed they are only lower bounds, and may be 0: what an earlier leader heard is lost with its hosts.
+    /// failed they are the highest that were heard of. For a caller's, they are never lower than in an earlier reply.
     pub clock_ns: u64,
     pub limit_ns: u64,
     pub warps: u64,

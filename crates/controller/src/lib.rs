@@ -50,13 +50,18 @@ struct Controller {
     peers: Client,
 }
 
+impl Controller {
+    fn new(config: Config) -> Result<Arc<Self>> {
+        let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
+        Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers }))
+    }
+}
+
 /// Serves the API until the future is dropped. A listener that is not on loopback speaks only TLS.
 pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
-    let peers = Client::new(&config.url, &config.token)?;
-    let role = watch::Sender::new(Role::Waiting);
-    let controller = Arc::new(Controller { config, role, metrics: Metrics::default(), peers });
+    let controller = Controller::new(config)?;
     tokio::select! {
         result = http::serve(listener, controller.clone()) => result,
         result = take_terms(&controller) => result,

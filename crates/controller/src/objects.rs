@@ -19,11 +19,22 @@ use object_store::{
     prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    io,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 use tokio_util::io::ReaderStream;
 
 #[derive(Clone)]
-pub struct Objects(Arc<dyn ObjectStore>);
+pub struct Objects {
+    store: Arc<dyn ObjectStore>,
+    /// In a folder, a write that was cut short leaves a file that the library does not list.
+    folder: Option<PathBuf>,
+}
 
 fn failed(error: object_store::Error) -> Error {
     let missing = matches!(error, object_store::Error::NotFound { .. });
@@ -52,7 +63,7 @@ impl Objects {
     pub fn in_folder(folder: &std::path::Path, flush: bool) -> Result<Self> {
         std::fs::create_dir_all(folder)?;
         let store = LocalFileSystem::new_with_prefix(folder).map_err(failed)?;
-        Ok(Self(Arc::new(store.with_automatic_cleanup(true).with_fsync(flush))))
+        Ok(Self { store: Arc::new(store.with_fsync(flush)), folder: Some(folder.to_owned()) })
     }
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
@@ -67,11 +78,12 @@ impl Objects {
             .into_iter()
             .fold(builder, |builder, (key, time)| builder.with_config(AmazonS3ConfigKey::Client(key), time))
             .build();
-        Ok(Self(Arc::new(PrefixStore::new(store.map_err(|error| ErrorKind::BadInput.because(error))?, prefix))))
+        let store = store.map_err(|error| ErrorKind::BadInput.because(error))?;
+        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), folder: None })
     }
 
     async fn read(&self, path: &Path) -> Result<ByteStream> {
-        let object = self.0.get(path).await.map_err(failed)?;
+        let object = self.store.get(path).await.map_err(failed)?;
         Ok(match object.payload {
             // The library's own stream hands each 8 KiB of a file to another thread, and manages only 120 MB/s.
             GetResultPayload::File(file, _) => {
@@ -82,18 +94,18 @@ impl Objects {
     }
 
     async fn read_json<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
-        let bytes = self.0.get(path).await.map_err(failed)?.bytes().await.map_err(failed)?;
+        let bytes = self.store.get(path).await.map_err(failed)?.bytes().await.map_err(failed)?;
         Ok(serde_json::from_slice(&bytes)?)
     }
 
     async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
-        self.0.put(path, bytes.into()).await.map(drop).map_err(failed)
+        self.store.put(path, bytes.into()).await.map(drop).map_err(failed)
     }
 
     /// The object appears only if the whole body arrives.
     async fn write(&self, path: Path, mut body: ByteStream) -> Result<()> {
         use tokio::io::AsyncWriteExt;
-        let mut writer = BufWriter::new(self.0.clone(), path).with_max_concurrency(4);
+        let mut writer = BufWriter::new(self.store.clone(), path).with_max_concurrency(4);
         let copied = async {
             while let Some(chunk) = body.try_next().await? {
                 writer.put(chunk).await.map_err(failed)?;
@@ -108,11 +120,11 @@ impl Objects {
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        self.0.list(Some(folder)).try_collect().await.map_err(failed)
+        self.store.list(Some(folder)).try_collect().await.map_err(failed)
     }
 
     async fn delete(&self, objects: Vec<ObjectMeta>) -> Result<()> {
-        let mut deleted = self.0.delete_stream(stream::iter(objects).map(|object| Ok(object.location)).boxed());
+        let mut deleted = self.store.delete_stream(stream::iter(objects).map(|object| Ok(object.location)).boxed());
         while let Some(result) = deleted.next().await {
             found(result.map_err(failed))?;
         }
@@ -124,7 +136,7 @@ impl Objects {
 impl Objects {
     /// The date at which a file was stored, if it is there.
     pub(crate) async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
-        let file = found(self.0.head(&file(digest)).await.map_err(failed))?;
+        let file = found(self.store.head(&file(digest)).await.map_err(failed))?;
         Ok(file.as_ref().map(date_s))
     }
 
@@ -154,8 +166,23 @@ impl Objects {
         Ok(old.filter_map(|file| file.location.filename().map(str::to_owned)).collect())
     }
 
+    /// Deletes what a controller was still writing when it was killed, before a date. The library names it `<digest>#<n>`.
+    pub(crate) async fn delete_unfinished_files(&self, before_s: u64) -> Result<()> {
+        let Some(folder) = self.folder.as_ref().map(|folder| folder.join("v1/files")) else { return Ok(()) };
+        let delete = async {
+            let mut files = tokio::fs::read_dir(folder).await?;
+            while let Some(file) = files.next_entry().await? {
+                if file.file_name().as_bytes().contains(&b'#') && file.metadata().await?.mtime() < before_s as i64 {
+                    tokio::fs::remove_file(file.path()).await?;
+                }
+            }
+            Ok(())
+        };
+        unless_gone(delete.await)
+    }
+
     pub(crate) async fn delete_file(&self, digest: &str) -> Result<()> {
-        found(self.0.delete(&file(digest)).await.map_err(failed)).map(drop)
+        found(self.store.delete(&file(digest)).await.map_err(failed)).map(drop)
     }
 }
 
@@ -200,11 +227,14 @@ impl Objects {
             let id = object.location.parts().nth(2).and_then(|id| id.as_ref().parse::<ClusterId>().ok());
             std::future::ready(Ok(id.filter(|_| date_s(&object) < before_s)))
         };
-        self.0.list(Some(&Path::from("v1/results"))).try_filter_map(cluster_of).try_collect().await.map_err(failed)
+        self.store.list(Some(&Path::from("v1/results"))).try_filter_map(cluster_of).try_collect().await.map_err(failed)
     }
 
     pub(crate) async fn delete_results(&self, cluster: ClusterId) -> Result<()> {
-        self.delete(self.list(&results(cluster)).await?).await
+        match &self.folder {
+            Some(folder) => unless_gone(tokio::fs::remove_dir_all(folder.join(results(cluster).as_ref())).await),
+            None => self.delete(self.list(&results(cluster)).await?).await,
+        }
     }
 
     /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
@@ -218,6 +248,13 @@ impl Objects {
         let mut numbers: Vec<u64> = self.list(&results(cluster)).await?.into_iter().filter_map(number).collect();
         numbers.sort_unstable();
         Ok(numbers)
+    }
+}
+
+fn unless_gone(deleted: io::Result<()>) -> Result<()> {
+    match deleted {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(ErrorKind::Unavailable.because(error)),
+        _ => Ok(()),
     }
 }
 

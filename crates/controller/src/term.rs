@@ -173,7 +173,10 @@ impl Writer {
             while let Some(change) = next.take().or_else(|| self.changes.try_recv().ok()) {
                 match change {
                     Change::Barrier(done) => barriers.push(done),
-                    Change::Writes(writes) if fits(&group, &writes) => group.extend(writes),
+                    Change::Writes(writes) if fits(&group, &writes) => {
+                        group.retain(|earlier| !writes.iter().any(|write| write.replaces(earlier)));
+                        group.extend(writes);
+                    }
                     change => {
                         next = Some(change);
                         break;
@@ -181,10 +184,7 @@ impl Writer {
                 }
             }
             if !group.is_empty() || committed.elapsed() >= renewal {
-                let (old, began) = (self.head.to_bytes(), Instant::now());
-                self.head.commits += 1;
-                swap(store, Some(&old), &self.head, &group).await?;
-                self.renewed.send_replace(began);
+                self.commit(store, &group).await?;
                 committed = Instant::now();
             }
             for done in barriers {
@@ -192,10 +192,34 @@ impl Writer {
             }
         }
     }
+
+    async fn commit(&mut self, store: &Store, writes: &[Write]) -> Result<()> {
+        let (old, began) = (self.head.to_bytes(), Instant::now());
+        self.head.commits += 1;
+        swap(store, Some(&old), &self.head, writes).await?;
+        self.renewed.send_replace(began);
+        Ok(())
+    }
+
+    /// Commits this many changes, one at a time, and returns when there is another.
+    #[cfg(test)]
+    pub async fn run_for(mut self, store: &Store, mut commits: usize) {
+        loop {
+            match self.changes.recv().await.unwrap() {
+                Change::Barrier(done) => drop(done.send(())),
+                Change::Writes(_) if commits == 0 => return,
+                Change::Writes(writes) => {
+                    commits -= 1;
+                    self.commit(store, &writes).await.unwrap();
+                }
+            }
+        }
+    }
 }
 
 fn fits(group: &[Write], more: &[Write]) -> bool {
-    let overlaps = || more.iter().any(|write| group.iter().any(|other| write.overlaps(other)));
+    let clashes = |write: &Write| group.iter().any(|earlier| write.overlaps(earlier) && !write.replaces(earlier));
+    let overlaps = || more.iter().any(clashes);
     group.is_empty() || (group.len() + more.len() <= MAX_WRITES && !overlaps())
 }
 
@@ -218,6 +242,21 @@ mod tests {
         assert_eq!(old_writer.run(&store).await.unwrap_err().message, "another controller leads");
         assert!(durable.await.is_err());
         assert_eq!(store.all::<String>("verdict/").await.unwrap(), [("0".to_owned(), "pass".to_owned())]);
+    }
+
+    #[tokio::test]
+    async fn writes_to_one_key_share_a_commit_and_the_last_wins() {
+        let store = Store::in_memory();
+        let (journal, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
+        (0..500).for_each(|value| journal.write([Write::put("a/kept".to_owned(), &value)]));
+        journal.write([Write::put("a/brief".to_owned(), &0)]);
+        journal.write([Write::Delete("a/brief".to_owned())]);
+        tokio::select! {
+            Err(error) = writer.run(&store) => panic!("{error}"),
+            durable = journal.durable() => durable.unwrap(),
+        }
+        assert_eq!(store.all::<u32>("a/").await.unwrap(), [("kept".to_owned(), 499)]);
+        assert_eq!(serde_json::from_slice::<Head>(&store.head().await.unwrap().unwrap()).unwrap().commits, 1);
     }
 
     #[tokio::test]

@@ -159,6 +159,27 @@ fn no_status_goes_back_when_a_cluster_is_forked_or_its_hosts_stall_or_die() {
 }
 
 #[test]
+fn a_cluster_that_is_lost_together_with_its_controller_reads_no_lower_than_a_caller_was_told() {
+    let nodes = Nodes::new(1);
+    let mut controller = nodes.controller(0, &["--data", "data"]);
+    let mut agents = [nodes.agent("a", 4), nodes.agent("b", 4)];
+    let id = nodes.start(SPREAD_TICKERS);
+    eventually("it warps", || nodes.status(&id)["warps"].as_u64().filter(|warps| *warps > 10));
+    let copy = nodes.lockstep(&["fork", &id, "--paused", "--json"]).json();
+    let paused = nodes.lockstep(&["pause", &id, "--json"]).json();
+    kill(&mut controller);
+    agents.iter_mut().for_each(kill);
+
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let _agents = [nodes.agent("a", 4), nodes.agent("b", 4)];
+    for told in [paused, copy] {
+        let failed = nodes.status(told["id"].as_str().unwrap());
+        assert_eq!(failed["state"], "failed");
+        assert!(["clock_ns", "warps"].iter().all(|key| failed[key] == told[key]), "{failed} {told}");
+    }
+}
+
+#[test]
 fn a_second_agent_cannot_take_a_living_ones_name_or_folder() {
     let nodes = Nodes::new(1);
     let (_controller, first) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));

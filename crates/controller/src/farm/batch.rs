@@ -82,6 +82,13 @@ impl Batch {
         self.record.submitted_at_ns
     }
 
+    /// Gives the writes that record its end.
+    fn end(&mut self, id: &str, state: BatchState) -> [Write; 2] {
+        (self.queue, self.record.state, self.record.ended_at_s) = (None, state, Some(super::date().as_secs()));
+        self.progress.send_replace(());
+        [Write::put(key(id), &self.record), Write::DeleteUnder(loss_folder(id))]
+    }
+
     fn describe(&self, id: &str) -> api::Batch {
         let count = |outcome| self.record.outcomes.get(&outcome).copied().unwrap_or(0);
         api::Batch {
@@ -173,12 +180,11 @@ impl Leader {
             Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
         }
         self.replan.notify_one();
-        self.batch(id).await
+        self.batch(id)
     }
 
-    pub async fn batch(&self, id: &str) -> Result<api::Batch> {
-        let batch = self.farm().batch(id)?.describe(id);
-        self.journal.durable().await.map(|()| batch)
+    pub fn batch(&self, id: &str) -> Result<api::Batch> {
+        Ok(self.farm().batch(id)?.describe(id))
     }
 
     /// Oldest first.
@@ -189,35 +195,36 @@ impl Leader {
         batches.into_iter().map(|(id, batch)| batch.describe(id)).collect()
     }
 
-    pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<api::Batch> {
-        self.end_batch(&mut self.farm(), id, BatchState::Cancelled, Vec::new());
-        self.batch(id).await
+    pub fn cancel(self: &Arc<Self>, id: &str) -> Result<api::Batch> {
+        let farm = &mut *self.farm();
+        self.discard_clusters(farm, id, None);
+        if let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) {
+            self.journal.write(batch.end(id, BatchState::Cancelled));
+        }
+        Ok(farm.batch(id)?.describe(id))
     }
 
-    pub async fn remove_batch(self: &Arc<Self>, id: &str) -> Result<()> {
-        self.cancel(id).await?;
+    pub fn remove_batch(self: &Arc<Self>, id: &str) -> Result<()> {
+        self.cancel(id)?;
         if let Some(batch) = self.farm().batches.get_mut(id) {
             batch.record.removed = true;
             self.journal.write([Write::put(key(id), &batch.record)]);
         }
         self.sweep.notify_one();
-        self.journal.durable().await
+        Ok(())
     }
 
-    fn end_batch(self: &Arc<Self>, farm: &mut Farm, id: &str, state: BatchState, mut writes: Vec<Write>) {
-        let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else { return };
-        (batch.queue, batch.record.state, batch.record.ended_at_s) = (None, state, Some(super::date().as_secs()));
-        writes.extend([Write::put(key(id), &batch.record), Write::DeleteUnder(loss_folder(id))]);
-        self.journal.write(writes);
-        batch.progress.send_replace(());
+    /// This comes before a batch's end, so that the store never holds a cluster of a batch that has ended.
+    fn discard_clusters(self: &Arc<Self>, farm: &mut Farm, id: &str, except: Option<ClusterId>) {
         let is_its = |origin: &Origin| matches!(origin, Origin::Batch { batch, .. } if batch == id);
-        let left = farm.clusters.iter().filter(|(_, cluster)| is_its(&cluster.origin));
+        let left = farm.clusters.iter().filter(|(other, cluster)| is_its(&cluster.origin) && Some(**other) != except);
         for cluster in left.map(|(cluster, _)| *cluster).collect::<Vec<_>>() {
             self.discard(farm, cluster, Vec::new());
         }
     }
 
-    /// Keeps a cluster's verdict and retires the cluster, in one commit. A prefix's goes to each branch still queued.
+    /// Keeps a cluster's verdict and retires the cluster, in one commit. A prefix's goes to each branch still queued, in
+    /// as many commits. It retires in the first, or a later leader could discard the results that a verdict points to.
     pub(super) fn keep_verdict(
         self: &Arc<Self>,
         farm: &mut Farm,
@@ -236,23 +243,21 @@ impl Leader {
             slots =
                 queue.pending.extract_if(branches, |_| true).map(|slot| (slot, Some(slot.name(&episode)))).collect();
         }
-        let mut writes = Vec::new();
+        let mut commits = Vec::new();
         for (slot, name) in slots {
-            self.journal.write(std::mem::take(&mut writes));
             let verdict = VerdictRecord { slot, outcome, cluster, term: self.journal.term(), name };
-            writes.push(Write::put(verdict_folder(id) + &verdict_name(seq), &verdict));
+            commits.push(vec![Write::put(verdict_folder(id) + &verdict_name(seq), &verdict)]);
             *batch.record.outcomes.entry(outcome).or_default() += 1;
             seq += 1;
         }
         batch.progress.send_replace(());
-        if seq < batch.record.slots {
-            return self.retire(farm, cluster, writes);
+        let Some(last) = commits.last_mut() else { return self.discard(farm, cluster, Vec::new()) };
+        if seq == batch.record.slots {
+            last.extend(batch.end(id, BatchState::Finished));
+            self.discard_clusters(farm, id, Some(cluster));
         }
-        // The batch ends in the commit that keeps its last verdict. A later leader drops this cluster's record.
-        let last = farm.clusters.remove(&cluster);
-        self.end_batch(farm, id, BatchState::Finished, writes);
-        farm.clusters.extend(last.map(|last| (cluster, last)));
-        self.retire(farm, cluster, Vec::new());
+        self.retire(farm, cluster, commits.remove(0));
+        commits.into_iter().for_each(|writes| self.journal.write(writes));
     }
 
     /// Returns once a batch has the verdict with this number, or never will.

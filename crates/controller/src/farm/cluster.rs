@@ -7,6 +7,10 @@ use super::{
     queue::Slot,
 };
 use crate::store::Write;
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, MemberStatus, Record, Result,
     link::{Answer, PartLoad, PartMember, PartState, PartStatus, ToAgent, part_of},
@@ -14,7 +18,7 @@ use lockstep_api::{
 use lockstep_episode::{Episode, member_address};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, sync::Arc};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 const FOLDER: &str = "cluster/";
 const ENDED_FOLDER: &str = "ended/";
@@ -23,7 +27,7 @@ pub fn unknown_cluster(id: ClusterId) -> Error {
     ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
 }
 
-pub fn key(id: ClusterId) -> String {
+fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")
 }
 
@@ -48,6 +52,8 @@ struct ClusterRecord {
     origin: Origin,
     hosts: Vec<String>,
     source: Option<ClusterId>,
+    #[serde(default)]
+    reached: Reached,
 }
 
 /// Why an attempt gave no verdict.
@@ -96,7 +102,7 @@ impl Part {
 }
 
 /// The furthest that a cluster has been heard to get. It is all that is known if its hosts are lost.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reached {
     pub clock_ns: u64,
     pub warps: u64,
@@ -139,6 +145,12 @@ pub struct Cluster {
     /// What it is charged until it has been measured.
     pub expected: Demand,
     pub reached: Reached,
+    /// What its record says that it has reached.
+    saved: Reached,
+    /// Ready once the store knows of it.
+    recorded: Shared<BoxFuture<'static, Result<()>>>,
+    /// The writes of its results that are under way.
+    pub storing: TaskTracker,
     pub loss: Option<Loss>,
     /// It is a prefix, and branches are being forked from it.
     pub forking: bool,
@@ -160,11 +172,36 @@ impl Cluster {
             parts,
             expected,
             reached: Reached::default(),
+            saved: Reached::default(),
+            recorded: std::future::ready(Ok(())).boxed().shared(),
+            storing: TaskTracker::new(),
             loss: None,
             forking: false,
             closing: false,
             gone,
         }
+    }
+
+    fn save(&mut self, id: ClusterId) -> [Write; 1] {
+        self.saved = self.reached;
+        let (origin, hosts) = (self.origin.clone(), self.hosts());
+        [Write::put(key(id), &ClusterRecord { origin, hosts, source: self.source, reached: self.reached })]
+    }
+
+    /// Wraps a write of its results, so that it begins once the store knows of the cluster and ends before any deletion.
+    pub fn store_results<F>(&self, write: F) -> impl Future<Output = Result<()>> + use<F>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let recorded = self.recorded.clone();
+        self.storing.track_future(async {
+            recorded.await?;
+            write.await
+        })
+    }
+
+    pub fn forked_from(self, source: ClusterId) -> Self {
+        Self { source: Some(source), ..self }
     }
 
     pub fn hosts(&self) -> Vec<String> {
@@ -255,7 +292,7 @@ impl Leader {
             farm.ended.insert(id.parse()?, ended_at_s);
         }
         let mut episodes: HashMap<String, Arc<Episode>> = HashMap::new();
-        for (id, ClusterRecord { origin, hosts, source }) in self.store().all(FOLDER).await? {
+        for (id, ClusterRecord { origin, hosts, source, reached }) in self.store().all(FOLDER).await? {
             let id = id.parse()?;
             let episode = match &origin {
                 Origin::Caller { episode: digest } if episodes.contains_key(digest) => Some(episodes[digest].clone()),
@@ -270,7 +307,8 @@ impl Leader {
                 continue;
             };
             let expected = first_guess(&episode);
-            farm.clusters.insert(id, Cluster { source, ..Cluster::new(origin, episode, hosts, expected) });
+            let cluster = Cluster::new(origin, episode, hosts, expected);
+            farm.clusters.insert(id, Cluster { source, reached, saved: reached, ..cluster });
         }
         // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
         // out again, or it comes back and says what it holds.
@@ -280,44 +318,33 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, cluster: Cluster) {
-        let record = ClusterRecord { origin: cluster.origin.clone(), hosts: cluster.hosts(), source: cluster.source };
-        self.journal.write([Write::put(key(id), &record)]);
+    pub(super) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, mut cluster: Cluster) {
+        self.journal.write(cluster.save(id));
+        cluster.recorded = self.journal.durable().boxed().shared();
         farm.clusters.insert(id, cluster);
     }
 
-    /// Takes a cluster out of the farm, along with these writes. Its agents keep an ended part until they are durable.
+    /// Notes a reading that a caller may be told. A caller's cluster is not run again, so if it fails, even under a later
+    /// leader, its report must not read lower.
+    pub(super) fn note_reading(&self, id: ClusterId, cluster: &mut Cluster, reading: Reached) {
+        cluster.reached.raise(reading);
+        if matches!(cluster.origin, Origin::Caller { .. }) && cluster.reached != cluster.saved {
+            self.journal.write(cluster.save(id));
+        }
+    }
+
+    /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended part until they are durable.
     pub(super) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
-        let Some(cluster) = farm.clusters.remove(&id) else { return };
-        cluster.gone.cancel();
         writes.push(Write::Delete(key(id)));
         self.journal.write(writes);
+        let Some(cluster) = farm.clusters.remove(&id) else { return };
+        cluster.gone.cancel();
         self.replan.notify_one();
         let (leader, durable) = (self.clone(), self.journal.durable());
         self.spawn(async move {
             if durable.await.is_ok() {
                 let farm = leader.farm();
                 cluster.parts.iter().for_each(|part| farm.tell(&part.host, ToAgent::Remove(id)));
-            }
-        });
-    }
-
-    /// The same, for a cluster whose output nobody will ask for.
-    pub(super) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, writes: Vec<Write>) {
-        self.retire(farm, id, writes);
-        self.delete_output(id);
-    }
-
-    pub(super) fn delete_output(&self, id: ClusterId) {
-        let (objects, durable) = (self.objects().clone(), self.journal.durable());
-        self.spawn(async move {
-            if let Err(error) = async {
-                durable.await?;
-                objects.delete_results(id).await
-            }
-            .await
-            {
-                tracing::warn!(cluster = %id, %error, "cannot delete a cluster's output");
             }
         });
     }

@@ -2,11 +2,10 @@
 
 use super::{
     Leader,
-    cluster::{Cluster, Origin, Standing, ended_key},
+    cluster::{Cluster, Origin, Standing},
     placement::{Demand, Refusal},
     schedule::too_few_hosts,
 };
-use crate::store::Write;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, Hold, Reading, Record, Result, StartRequest,
@@ -24,6 +23,10 @@ const MAX_HOLD_LEASE_MS: u32 = 600_000;
 
 pub fn unexpected() -> Error {
     ErrorKind::Internal.because("an agent gave the wrong kind of answer")
+}
+
+fn of_a_batch(id: ClusterId, batch: &str) -> Error {
+    ErrorKind::Conflict.because(format!("batch {batch} runs cluster {id} and owns its results"))
 }
 
 fn reading(answer: Answer) -> Result<Reading> {
@@ -71,25 +74,12 @@ impl Leader {
         Ok(members.into_iter().map(|(name, _)| name).collect())
     }
 
-    /// Refuses the output of a part that has been fenced.
-    pub fn check_part(&self, id: ClusterId, part: u16) -> Result<()> {
-        let counts = self.farm().cluster(id)?.parts.get(usize::from(part)).is_some_and(|part| !part.is_over());
-        counts.then_some(()).ok_or_else(|| ErrorKind::Conflict.because(format!("part {part} of {id} is over")))
-    }
-
-    /// Whether a cluster has left the farm with no report.
-    pub async fn was_discarded(&self, id: ClusterId) -> bool {
-        self.parts(id).is_none()
-            && self.journal.durable().await.is_ok()
-            && self.objects().status(id).await.is_err_and(|error| error.kind == ErrorKind::NotFound)
-    }
-
     /// A batch's verdicts must follow from its files alone.
     pub(super) async fn check_steerable(&self, id: ClusterId) -> Result<Arc<Episode>> {
         let (episode, _) = self.live(id).await?;
         match &self.farm().cluster(id)?.origin {
             Origin::Caller { .. } => Ok(episode),
-            Origin::Batch { batch, .. } => Err(ErrorKind::Conflict.because(format!("batch {batch} runs cluster {id}"))),
+            Origin::Batch { batch, .. } => Err(of_a_batch(id, batch)),
         }
     }
 
@@ -138,7 +128,6 @@ impl Leader {
         // A caller that gets an error, or has gone, never learns the id.
         let unclaimed = scopeguard::guard((), |()| self.discard(&mut self.farm(), id, Vec::new()));
         self.launch(id, until_ns, true).await.map_err(|(_, error)| error)?;
-        self.journal.durable().await?;
         let status = if until_ns.is_some() { self.settle(id).await? } else { self.status(id).await? };
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)
@@ -160,7 +149,6 @@ impl Leader {
         if let Ok(gone) = gone {
             gone.cancelled().await;
         }
-        self.journal.durable().await?;
         self.objects().status(id).await
     }
 
@@ -236,8 +224,11 @@ impl Leader {
 
     pub async fn clusters(&self) -> Result<Vec<api::Cluster>> {
         let (mut clusters, ended): (Vec<_>, Vec<_>) = {
-            let farm = self.farm();
-            let live = farm.clusters.iter().map(|(id, cluster)| cluster.describe(*id, &[]));
+            let farm = &mut *self.farm();
+            let live = farm.clusters.iter_mut().map(|(id, cluster)| {
+                self.note_reading(*id, cluster, cluster.reached);
+                cluster.describe(*id, &[])
+            });
             (live.collect(), farm.ended.keys().copied().collect())
         };
         let ended = stream::iter(ended).map(|id| self.objects().status(id)).buffer_unordered(16);
@@ -248,33 +239,27 @@ impl Leader {
     }
 
     pub async fn remove(self: &Arc<Self>, id: ClusterId) -> Result<()> {
-        // The store may not list a caller's cluster whose results a deposed leader wrote, or failed to delete.
-        let is_callers = match self.parts(id) {
-            None if self.farm().ended.contains_key(&id) => Ok(()),
-            None if self.objects().status(id).await?.batch.is_none() => Ok(()),
-            _ => self.check_steerable(id).await.map(drop),
+        let live = self.farm().clusters.get(&id).map(|cluster| cluster.describe(id, &[]));
+        let batch = match live {
+            Some(status) => status.batch,
+            None if self.farm().ended.contains_key(&id) => None,
+            // The store does not list a caller's cluster whose report a deposed leader wrote after it was removed.
+            None => self.objects().status(id).await?.batch,
         };
-        // It may end at any moment, so one look decides which way it goes.
-        let removals: Option<Vec<_>> = {
+        if let Some(batch) = batch {
+            return Err(of_a_batch(id, &batch));
+        }
+        let removals: Vec<_> = {
             let farm = &mut *self.farm();
-            if farm.ended.remove(&id).is_some() || (is_callers.is_ok() && !farm.clusters.contains_key(&id)) {
-                self.journal.write([Write::Delete(ended_key(id))]);
-                None
-            } else {
-                is_callers?;
-                let links = farm.cluster(id)?.parts.iter().filter_map(|part| farm.link(&part.host).ok());
-                let removals = links.map(|link| link.call(id, Request::Remove)).collect();
-                self.discard(farm, id, Vec::new());
-                Some(removals)
-            }
-        };
-        let Some(removals) = removals else {
-            self.journal.durable().await?;
-            return self.objects().delete_results(id).await;
+            let parts = farm.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
+            let links = parts.filter_map(|part| farm.link(&part.host).ok());
+            let removals = links.map(|link| link.call(id, Request::Remove)).collect();
+            self.discard(farm, id, Vec::new());
+            removals
         };
         // A host that does not answer is told when it is next heard from.
         let _ = tokio::time::timeout(REMOVAL_PATIENCE, futures_util::future::join_all(removals)).await;
-        self.journal.durable().await
+        Ok(())
     }
 
     pub async fn pause(&self, id: ClusterId) -> Result<api::Cluster> {

@@ -5,11 +5,13 @@ use super::{
     cluster::{Cluster, Loss, Origin, Reached, Standing, ended_key},
 };
 use crate::store::Write;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
-    self as api, ClusterId, ClusterState, MemberState, Outcome, Record, Report,
-    link::{PartMember, PartState, ToAgent},
+    self as api, ByteStream, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
+    link::{PartMember, PartState, ToAgent, Upload},
 };
 use std::{sync::Arc, time::Duration};
+use tokio_util::sync::CancellationToken;
 
 const STORE_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -72,20 +74,41 @@ impl Leader {
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
         status.report = Some(Report { bad_input, ..Report::new(status.name.clone(), &record, hosts, retries) });
-        self.spawn(self.clone().close(status, record));
+        let (leader, cluster) = (self.clone(), &farm.clusters[&id]);
+        let closing = cluster.store_results(leader.close(status, record, cluster.gone.clone()));
+        self.spawn(closing.map(drop));
+    }
+
+    /// Stores what a part hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
+    pub async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload, body: ByteStream) -> Result<()> {
+        let is_over = move || ErrorKind::Conflict.because(format!("part {part} of {id} is over"));
+        let storing = {
+            let farm = self.farm();
+            let cluster = farm.cluster(id)?;
+            cluster.parts.get(usize::from(part)).filter(|part| !part.is_over()).ok_or_else(is_over)?;
+            let (objects, gone) = (self.objects().clone(), cluster.gone.clone());
+            let body = stream::try_unfold((body, gone), move |(mut body, gone)| async move {
+                let chunk = gone.run_until_cancelled(body.try_next()).await.ok_or_else(is_over)??;
+                Ok(chunk.map(|chunk| (chunk, (body, gone))))
+            });
+            cluster.store_results(async move { objects.put_upload(id, kind, part, body.boxed()).await })
+        };
+        tokio::spawn(storing).await.map_err(|error| ErrorKind::Internal.because(error))?
     }
 
     /// Stores how a cluster ended, and only then the verdict that points to it.
-    async fn close(self: Arc<Self>, status: api::Cluster, record: Record) {
+    async fn close(self: Arc<Self>, status: api::Cluster, record: Record, gone: CancellationToken) -> Result<()> {
         let (id, outcome) = (status.id, record.outcome.unwrap_or(Outcome::ClusterFailed));
         while let Err(error) = self.objects().put_ending(&status, &record, self.journal.term()).await {
             tracing::warn!(cluster = %id, %error, "cannot store a report");
-            tokio::time::sleep(STORE_RETRY_GAP).await;
+            if gone.run_until_cancelled(tokio::time::sleep(STORE_RETRY_GAP)).await.is_none() {
+                return Err(error);
+            }
         }
         tracing::debug!(cluster = %id, name = status.name, ?outcome, "cluster ended");
         let farm = &mut *self.farm();
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
-            None => return self.delete_output(id),
+            None => return Ok(()),
             Some(Origin::Batch { batch, slot }) => self.keep_verdict(farm, &batch, slot, id, outcome),
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = super::date().as_secs();
@@ -94,6 +117,7 @@ impl Leader {
             }
         }
         self.controller.metrics.count(&record);
+        Ok(())
     }
 }
 

@@ -49,11 +49,9 @@ impl Leader {
             let source = farm.cluster(id)?;
             let expected = Demand { cores: if paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
             let cluster = Cluster::new(source.origin.clone(), source.episode.clone(), source.hosts(), expected);
-            self.add_cluster(farm, *copy, Cluster { source: Some(id), ..cluster });
+            self.add_cluster(farm, *copy, cluster.forked_from(id));
         }
-        let durable = self.journal.durable();
         let statuses = self.copy(id, copies, !paused).await?;
-        durable.await?;
         let (farm, state) = (self.farm(), if paused { ClusterState::Paused } else { ClusterState::Running });
         let source = farm.cluster(id)?.describe_at(id, &statuses);
         Ok(copies.iter().map(|copy| api::Cluster { id: *copy, state, source: Some(id), ..source.clone() }).collect())
@@ -84,6 +82,9 @@ impl Leader {
         let Answer::Lease { lease, clock_ns } = self.call(source, 0, Request::Stop { lease_ms }).await? else {
             return Err(unexpected());
         };
+        // This is all that they will have reached if the source was paused, and it is stored while they are being made.
+        let known = self.farm().cluster(source)?.reached;
+        self.note_start(ids, known);
         let fork = Request::Fork { lease, copies, lease_ms };
         let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
         let read_and_release = async {
@@ -98,10 +99,14 @@ impl Leader {
         };
         let (committed, statuses) = tokio::join!(commit, read_and_release);
         let statuses = committed.and(statuses)?;
-        for copy in ids {
-            let reached = Reached { clock_ns, warps: statuses[0].warps, offset_ns: statuses[0].offset_ns };
-            self.farm().clusters.entry(*copy).and_modify(|copy| copy.reached.raise(reached));
-        }
+        self.note_start(ids, Reached { clock_ns, warps: statuses[0].warps, offset_ns: statuses[0].offset_ns });
         Ok(statuses)
+    }
+
+    fn note_start(&self, copies: &[ClusterId], reading: Reached) {
+        let mut farm = self.farm();
+        for id in copies {
+            farm.clusters.entry(*id).and_modify(|copy| self.note_reading(*id, copy, reading));
+        }
     }
 }

@@ -172,9 +172,9 @@ impl Leader {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Load(load) => self.take_load(farm, name, load),
             ToController::Changed { cluster, state } => self.part_changed(farm, name, cluster, state),
-            ToController::Answer { call, cluster, answer } => {
-                if let (Some(cluster), Ok(answer)) = (farm.clusters.get_mut(&cluster), &answer) {
-                    cluster.reached.raise(answer.into());
+            ToController::Answer { call, cluster: id, answer } => {
+                if let (Some(cluster), Ok(answer)) = (farm.clusters.get_mut(&id), &answer) {
+                    self.note_reading(id, cluster, answer.into());
                 }
                 link.answer(call, answer);
             }
@@ -282,13 +282,12 @@ impl Leader {
         farm.hosts.iter().map(describe).collect()
     }
 
-    pub async fn drain(&self, name: &str, drain: bool) -> Result<api::Host> {
+    pub fn drain(&self, name: &str, drain: bool) -> Result<api::Host> {
         if let Some(host) = self.farm().hosts.get_mut(name) {
             host.record.draining = drain;
             self.journal.write(host.save());
         }
         self.replan.notify_one();
-        self.journal.durable().await?;
         let host = self.hosts().into_iter().find(|host| host.name == name);
         host.ok_or_else(|| ErrorKind::NotFound.because(format!("no host is named {name:?}")))
     }

@@ -2,12 +2,13 @@
 //!
 //! All state is behind one lock, which is never held across a wait. A change is made in memory and queued for the store
 //! in one step. Agents act on it at once, since a later leader removes whatever the store does not know of. Callers are
-//! told only once it is durable.
+//! told only once it is durable: every reply waits for the changes that were queued before it.
 
 mod batch;
 mod cluster;
 mod control;
 mod demands;
+mod discard;
 mod ending;
 mod fork;
 mod host;
@@ -16,6 +17,8 @@ mod placement;
 mod queue;
 mod retention;
 mod schedule;
+#[cfg(test)]
+mod tests;
 
 pub use cluster::unknown_cluster;
 pub use link::Link;
@@ -34,7 +37,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::{Notify, RwLock, oneshot};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 #[derive(Default)]
 struct Farm {
@@ -43,6 +46,8 @@ struct Farm {
     clusters: HashMap<ClusterId, Cluster>,
     /// Callers' clusters that have ended, with the date, until they are removed.
     ended: HashMap<ClusterId, u64>,
+    /// Clusters whose results are still to be deleted, with the writes that must end first.
+    discarded: HashMap<ClusterId, TaskTracker>,
     demands: demands::Demands,
 }
 
@@ -52,8 +57,10 @@ pub struct Leader {
     farm: Mutex<Farm>,
     /// Told whenever there may be new work, or new room.
     replan: Notify,
-    /// Told when there are results to delete.
+    /// Told when a batch is removed.
     sweep: Notify,
+    /// Told when a cluster is discarded.
+    discarding: Notify,
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
     accepting: RwLock<()>,
     /// Told when an agent connects.
@@ -71,13 +78,14 @@ fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
-        let (replan, sweep, accepting, joined, streams, deposed) = Default::default();
+        let (replan, sweep, discarding, accepting, joined, streams, deposed) = Default::default();
         let leader = Arc::new(Self {
             controller,
             journal,
             farm: Mutex::default(),
             replan,
             sweep,
+            discarding,
             accepting,
             joined,
             streams,
@@ -86,6 +94,7 @@ impl Leader {
         let mut farm =
             Farm { hosts: leader.load_hosts().await?, batches: leader.load_batches().await?, ..Farm::default() };
         leader.load_clusters(&mut farm).await?;
+        leader.load_discarded(&mut farm).await?;
         *leader.farm() = farm;
         Ok(leader)
     }
@@ -95,6 +104,7 @@ impl Leader {
             never = self.keep_scheduling() => Ok(never),
             never = self.keep_watching_leases() => Ok(never),
             never = self.keep_sweeping() => Ok(never),
+            never = self.keep_deleting_discarded() => Ok(never),
             never = self.keep_deleting_strays() => Ok(never),
             never = self.keep_compacting() => Ok(never),
         }

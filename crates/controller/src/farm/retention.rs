@@ -8,7 +8,7 @@ use super::{
 };
 use crate::store::Write;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::Result;
 use lockstep_episode::{Episode, Source};
 use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
@@ -18,6 +18,7 @@ const LEAST_FILE_AGE: Duration = Duration::from_secs(86_400);
 /// As long as Kubernetes keeps, since other users of the same etcd may be watching it.
 const HISTORY_KEPT: Duration = Duration::from_secs(300);
 const MAX_STRAY_GAP: Duration = Duration::from_secs(86_400);
+const RETRY_GAP: Duration = Duration::from_secs(10);
 const FILES_AT_ONCE: usize = 64;
 
 fn ago(age: Duration) -> u64 {
@@ -28,11 +29,12 @@ impl Leader {
     pub(super) async fn keep_sweeping(self: &Arc<Self>) -> Infallible {
         let retention = self.controller.config.retention;
         loop {
-            let _ =
-                tokio::time::timeout((retention / 4).clamp(SWEEP_GAPS.0, SWEEP_GAPS.1), self.sweep.notified()).await;
-            if let Err(error) = self.sweep_once(retention).await {
+            while let Err(error) = self.sweep_once(retention).await {
                 tracing::warn!(%error, "cannot delete old results");
+                tokio::time::sleep(RETRY_GAP).await;
             }
+            let gap = (retention / 4).clamp(SWEEP_GAPS.0, SWEEP_GAPS.1);
+            let _ = tokio::time::timeout(gap, self.sweep.notified()).await;
         }
     }
 
@@ -48,7 +50,8 @@ impl Leader {
         }
     }
 
-    /// A leader that loses its term can leave results that no key names. Finding them lists every object, so it is rare.
+    /// A write that a paused leader had begun can land after its successor has deleted the rest, and no key names it.
+    /// Finding such results lists every object, so it is rare.
     pub(super) async fn keep_deleting_strays(&self) -> Infallible {
         let retention = self.controller.config.retention;
         loop {
@@ -95,12 +98,13 @@ impl Leader {
             let clusters = farm.ended.iter().filter(|(_, date_s)| is_old(Some(**date_s)));
             (batches.map(|(id, _)| id.clone()).collect(), clusters.map(|(id, _)| *id).collect())
         };
+        for id in clusters {
+            self.discard(&mut self.farm(), id, Vec::new());
+        }
         for id in batches {
             self.delete_batch(&id).await?;
         }
-        for id in clusters {
-            self.remove(id).await?;
-        }
+        self.objects().delete_unfinished_files(ago(self.file_life())).await?;
         self.delete_files(ago(self.file_life())).await
     }
 
@@ -132,10 +136,9 @@ impl Leader {
 
     /// The verdicts go last, since they are the list of what to delete if this is cut short.
     async fn delete_batch(self: &Arc<Self>, id: &str) -> Result<()> {
-        match self.remove_batch(id).await {
-            Err(error) if error.kind == ErrorKind::NotFound => self.journal.durable().await?,
-            marked => marked?,
-        }
+        // It is not found if a caller has removed it already.
+        let _ = self.remove_batch(id);
+        self.journal.durable().await?;
         let verdicts = self.store().all::<VerdictRecord>(&verdict_folder(id)).await?;
         let deletions = stream::iter(verdicts).map(|(_, verdict)| self.objects().delete_results(verdict.cluster));
         deletions.buffer_unordered(16).try_collect::<()>().await?;

@@ -164,7 +164,7 @@ impl Leader {
         })?;
         let (id, origin) = (ClusterId::random(), Origin::Batch { batch: batch.to_owned(), slot });
         let copy = Cluster::new(origin, queue.claim(slot, id), hosts, farm.demands.expected(queue.episode(slot)));
-        self.add_cluster(farm, id, Cluster { source: Some(source), ..copy });
+        self.add_cluster(farm, id, copy.forked_from(source));
         Some((source, id))
     }
 

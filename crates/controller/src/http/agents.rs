@@ -83,11 +83,5 @@ async fn hand_in(
     Path((id, part, kind)): Path<(ClusterId, u16, Upload)>,
     body: Body,
 ) -> Reply<()> {
-    leader.check_part(id, part)?;
-    leader.objects().put_upload(id, kind, part, body_stream(body)).await?;
-    // Its cluster may have been discarded meanwhile, and nobody else would delete this.
-    if leader.was_discarded(id).await {
-        leader.objects().delete_results(id).await?;
-    }
-    Ok(())
+    Ok(leader.hand_in(id, part, kind, body_stream(body)).await?)
 }

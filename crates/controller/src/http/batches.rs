@@ -51,21 +51,21 @@ async fn submit_batch(
 /// A batch's progress
 #[utoipa::path(get, path = "/v1/batches/{id}", params(BatchPath), responses((status = 200, body = Batch), Failure))]
 async fn get_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
-    Ok(Json(leader.batch(&path.id).await?))
+    Ok(Json(leader.batch(&path.id)?))
 }
 
 /// Cancel a batch and delete its results
 #[utoipa::path(delete, path = "/v1/batches/{id}", params(BatchPath),
     responses((status = 200, description = "It is gone"), Failure))]
 async fn remove_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<()> {
-    Ok(leader.remove_batch(&path.id).await?)
+    Ok(leader.remove_batch(&path.id)?)
 }
 
 /// Stop a batch, and keep its verdicts so far
 #[utoipa::path(post, path = "/v1/batches/{id}/cancel", params(BatchPath),
     responses((status = 200, body = Batch), Failure))]
 async fn cancel_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
-    Ok(Json(leader.cancel(&path.id).await?))
+    Ok(Json(leader.cancel(&path.id)?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -87,7 +87,7 @@ async fn list_verdicts(
     Path(path): Path<BatchPath>,
     Query(query): Query<VerdictQuery>,
 ) -> Reply<Response> {
-    leader.batch(&path.id).await?;
+    leader.batch(&path.id)?;
     let lines = stream::try_unfold((leader, path.id, query.from), move |(leader, id, from)| async move {
         if query.follow {
             let news = leader.deposed.run_until_cancelled(leader.await_verdict(&id, from));

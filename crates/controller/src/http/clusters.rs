@@ -1,6 +1,7 @@
 //! Starting and steering clusters.
 
 use super::{Failure, Leading, Reply};
+use crate::farm::{Leader, unknown_cluster};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
@@ -11,6 +12,7 @@ use lockstep_api::{
     StartRequest,
 };
 use serde::Deserialize;
+use std::sync::Arc;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -28,7 +30,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(renew_hold, release_hold))
 }
 
-/// The cluster in a request's path.
+/// The cluster in a request's path, unless it has been removed.
 #[derive(IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
 pub struct Id(#[param(value_type = String, pattern = "^[0-9a-f]{16}$")] pub ClusterId);
@@ -42,7 +44,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Id {
             id: String,
         }
         let path = Path::<Named>::from_request_parts(parts, state).await;
-        Ok(Self(path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.id.parse()?))
+        let id = path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.id.parse()?;
+        if parts.extensions.get::<Arc<Leader>>().is_some_and(|leader| leader.is_discarded(id)) {
+            Err(unknown_cluster(id))?;
+        }
+        Ok(Self(id))
     }
 }
 

@@ -38,5 +38,5 @@ async fn drain_host(
     Path(name): Path<String>,
     Json(request): Json<DrainRequest>,
 ) -> Reply<Json<Host>> {
-    Ok(Json(leader.drain(&name, request.drain).await?))
+    Ok(Json(leader.drain(&name, request.drain)?))
 }

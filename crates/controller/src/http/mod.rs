@@ -98,6 +98,7 @@ pub fn openapi() -> String {
 
 pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result<()> {
     let router = Router::from(api())
+        .route_layer(middleware::from_fn(once_durable))
         .merge(agents::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .route("/metrics", get(metrics).with_state(controller.clone()))
@@ -147,6 +148,13 @@ async fn lead_or_follow(
             Ok(leader.deposed.run_until_cancelled(next.run(request)).await.ok_or_else(leader_changed)?)
         }
     }
+}
+
+/// Holds a reply back until all that it may have shown is in the store, so that no later leader can take it back.
+async fn once_durable(Extension(leader): Leading, request: Request, next: Next) -> Reply<Response> {
+    let response = next.run(request).await;
+    leader.journal.durable().await?;
+    Ok(response)
 }
 
 /// Gives the framework's own refusals, such as a body that does not parse, the same form as ours.

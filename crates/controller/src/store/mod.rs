@@ -39,6 +39,11 @@ impl Write {
         this.starts_with(other) || other.starts_with(this)
     }
 
+    /// Whether an earlier write can be left out of a transaction that has this one.
+    pub fn replaces(&self, earlier: &Self) -> bool {
+        self.key() == earlier.key()
+    }
+
     fn key(&self) -> &str {
         let (Self::Put(key, _) | Self::Delete(key) | Self::DeleteUnder(key)) = self;
         key

@@ -1,0 +1,71 @@
+//! Deletes the results that nobody will ask for.
+//!
+//! A key in the store names a cluster from before its first result is written until after its last is deleted: first
+//! its placement, and then its verdict, its `ended/` key or its `discarded/` key. So whatever a leader leaves undone,
+//! the next one finds.
+
+use super::{Farm, Leader, cluster::ended_key};
+use crate::store::Write;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{ClusterId, Result};
+use std::{collections::hash_map::Entry, convert::Infallible, sync::Arc, time::Duration};
+use tokio_util::task::TaskTracker;
+
+const FOLDER: &str = "discarded/";
+const RETRY_GAP: Duration = Duration::from_secs(1);
+
+fn key(id: ClusterId) -> String {
+    format!("{FOLDER}{id}")
+}
+
+impl Leader {
+    pub(super) async fn load_discarded(&self, farm: &mut Farm) -> Result<()> {
+        for (id, ()) in self.store().all(FOLDER).await? {
+            farm.discarded.insert(id.parse()?, TaskTracker::new());
+        }
+        Ok(())
+    }
+
+    /// Takes a cluster out of the farm along with these writes, whether or not it has ended, and deletes its results.
+    pub(super) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
+        if let Entry::Vacant(entry) = farm.discarded.entry(id) {
+            entry.insert(farm.clusters.get(&id).map(|cluster| cluster.storing.clone()).unwrap_or_default());
+            writes.push(Write::put(key(id), &()));
+        }
+        writes.extend(farm.ended.remove(&id).map(|_| Write::Delete(ended_key(id))));
+        self.retire(farm, id, writes);
+        self.discarding.notify_one();
+    }
+
+    /// Such a cluster is gone, though its results may not be yet.
+    pub fn is_discarded(&self, id: ClusterId) -> bool {
+        self.farm().discarded.contains_key(&id)
+    }
+
+    pub(super) async fn keep_deleting_discarded(&self) -> Infallible {
+        loop {
+            match self.delete_discarded().await {
+                Ok(()) => self.discarding.notified().await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot delete a cluster's output");
+                    tokio::time::sleep(RETRY_GAP).await;
+                }
+            }
+        }
+    }
+
+    async fn delete_discarded(&self) -> Result<()> {
+        let discarded = self.farm().discarded.clone();
+        self.journal.durable().await?;
+        let delete = async |(id, storing): (ClusterId, TaskTracker)| {
+            storing.close();
+            storing.wait().await;
+            self.objects().delete_results(id).await?;
+            let mut farm = self.farm();
+            farm.discarded.remove(&id);
+            self.journal.write([Write::Delete(key(id))]);
+            Ok(())
+        };
+        stream::iter(discarded).map(delete).buffer_unordered(16).try_collect().await
+    }
+}

@@ -1,0 +1,194 @@
+//! Stops a leader after each of its writes in turn, and has its successor finish.
+
+use super::{
+    Leader,
+    cluster::{Cluster, Loss, Origin, Reached, Standing},
+    placement::Demand,
+    queue::Slot,
+};
+use crate::{Config, Controller, Objects, Store, term};
+use futures_util::{StreamExt, stream};
+use lockstep_api::{
+    ClusterId, Outcome, Record, Submission,
+    link::{PartState, Upload},
+};
+use lockstep_episode::{Episode, Programs};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+const BATCH: &str = "batch";
+const HOST: &str = "host";
+const BRANCHES: &str = "fork_at = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['true']\n\
+                        [[branch]]\nname = 'x'\n[[branch]]\nname = 'y'\n[[branch]]\nname = 'z'";
+
+fn episode() -> Episode {
+    lockstep_episode::parse(BRANCHES, "e.toml".as_ref(), Programs::OnTheFarm).unwrap()
+}
+
+/// Waits for what the leader does in the background.
+async fn until(leader: &Leader, done: impl Fn(&super::Farm) -> bool) {
+    while !done(&leader.farm()) {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    leader.journal.durable().await.unwrap();
+}
+
+struct Stores {
+    controller: Arc<Controller>,
+    folder: tempfile::TempDir,
+}
+
+impl Stores {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, objects) = (Store::in_memory(), Objects::in_folder(folder.path(), false).unwrap());
+        let (token, url, retention) = ("token".to_owned(), "http://127.0.0.1:1".to_owned(), Duration::MAX);
+        let config = Config { store, objects, token, url, retention, shares_files: false };
+        Self { controller: Controller::new(config).unwrap(), folder }
+    }
+
+    /// Does the work in a new term, which ends early if it has more than this many writes to make.
+    async fn term<T>(&self, writes: usize, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> Option<T> {
+        let store = &self.controller.config.store;
+        let (journal, writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
+        let leader = Leader::load(self.controller.clone(), journal).await.unwrap();
+        let _deposed = leader.deposed.clone().drop_guard();
+        tokio::select! {
+            () = writer.run_for(store, writes) => None,
+            never = leader.keep_deleting_discarded() => match never {},
+            done = work(&leader) => Some(done),
+        }
+    }
+
+    fn results(&self) -> BTreeSet<ClusterId> {
+        let folders = self.folder.path().join("v1/results").read_dir().into_iter().flatten();
+        folders.map(|folder| folder.unwrap().file_name().to_str().unwrap().parse().unwrap()).collect()
+    }
+
+    /// For each point at which the work can be cut short, checks a successor to which every host is lost.
+    async fn cut_everywhere(work: impl AsyncFn(&Arc<Leader>), check: impl AsyncFn(&Self, &Arc<Leader>)) {
+        for writes in 0.. {
+            let stores = Self::new();
+            let whole = stores.term(writes, &work).await.is_some();
+            let finish = async |leader: &Arc<Leader>| {
+                let ids: Vec<_> = leader.farm().clusters.keys().copied().collect();
+                ids.into_iter().for_each(|id| lose(leader, id));
+                until(leader, |farm| farm.clusters.is_empty() && farm.discarded.is_empty()).await;
+                check(&stores, leader).await;
+            };
+            stores.term(usize::MAX, finish).await.unwrap();
+            if whole {
+                return assert!(writes > 1);
+            }
+        }
+    }
+}
+
+fn lose(leader: &Arc<Leader>, id: ClusterId) {
+    let farm = &mut *leader.farm();
+    farm.clusters.get_mut(&id).unwrap().parts[0].standing = Standing::Lost;
+    leader.fail(farm, id, Loss::of_host("its host was lost".to_owned()));
+}
+
+/// Adds a cluster, which hands in its output.
+async fn add(leader: &Leader, id: ClusterId, origin: Origin) {
+    let cluster = Cluster::new(origin, Arc::new(episode()), vec![HOST.to_owned()], Demand::default());
+    leader.add_cluster(&mut leader.farm(), id, cluster);
+    leader.hand_in(id, 0, Upload::Output, stream::iter([Ok("output".into())]).boxed()).await.unwrap();
+}
+
+async fn add_prefix(leader: &Leader) -> ClusterId {
+    let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false };
+    leader.submit(BATCH, submission).await.unwrap();
+    let (id, slot) = (ClusterId::random(), Slot { job: 0, branch: None });
+    leader.farm().queue_mut(BATCH).unwrap().claim(slot, id);
+    add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
+    id
+}
+
+async fn add_callers(leader: &Leader) -> ClusterId {
+    let id = ClusterId::random();
+    add(leader, id, Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap() }).await;
+    id
+}
+
+async fn end(leader: &Arc<Leader>, id: ClusterId) {
+    let record = Record { outcome: Some(Outcome::Fail), ..Record::default() };
+    leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record)));
+    until(leader, |farm| farm.clusters.is_empty()).await;
+}
+
+/// Every verdict and every ended cluster has its report, and no other results are left.
+async fn results_are_just_those_named(stores: &Stores, leader: &Arc<Leader>) {
+    let mut named: BTreeSet<_> = leader.clusters().await.unwrap().iter().map(|cluster| cluster.id).collect();
+    assert_eq!(named, leader.farm().ended.keys().copied().collect());
+    if leader.batch(BATCH).is_ok() {
+        named.extend(leader.verdicts(BATCH, 0).await.unwrap().iter().map(|verdict| verdict.cluster));
+    }
+    assert_eq!(stores.results(), named);
+}
+
+#[tokio::test]
+async fn the_verdicts_of_a_prefix_that_ended_early_keep_their_report() {
+    let work = async |leader: &Arc<Leader>| end(leader, add_prefix(leader).await).await;
+    Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn a_cancelled_batch_leaves_no_output_of_its_running_clusters() {
+    let work = async |leader: &Arc<Leader>| {
+        add_prefix(leader).await;
+        leader.cancel(BATCH).unwrap();
+        until(leader, |farm| farm.discarded.is_empty()).await;
+    };
+    Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_discarded_after_it_has_ended_leaves_nothing() {
+    let work = async |leader: &Arc<Leader>| {
+        let id = add_callers(leader).await;
+        end(leader, id).await;
+        leader.discard(&mut leader.farm(), id, Vec::new());
+        until(leader, |farm| farm.discarded.is_empty()).await;
+        assert!(leader.farm().ended.is_empty());
+    };
+    Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_fails_under_a_later_leader_reads_no_lower_than_it_was_listed() {
+    let (stores, clock_ns) = (Stores::new(), 54_000_000_000);
+    let list = async |leader: &Arc<Leader>| {
+        let id = add_callers(leader).await;
+        leader.farm().clusters.get_mut(&id).unwrap().reached.raise(Reached { clock_ns, warps: 7, offset_ns: 9 });
+        leader.clusters().await.unwrap();
+        leader.journal.durable().await.unwrap();
+        id
+    };
+    let id = stores.term(usize::MAX, list).await.unwrap();
+    let fail = async |leader: &Arc<Leader>| {
+        lose(leader, id);
+        leader.wait(id).await.unwrap()
+    };
+    let failed = stores.term(usize::MAX, fail).await.unwrap();
+    assert_eq!((failed.clock_ns, failed.warps, failed.members["m"].offset_ns), (clock_ns, 7, 9));
+}
+
+#[tokio::test]
+async fn what_a_killed_controller_was_writing_is_deleted_too() {
+    let stores = Stores::new();
+    let (objects, id) = (&stores.controller.config.objects, ClusterId::random());
+    let digest = objects.put_value(&"whole").await.unwrap();
+    let unfinished = [format!("v1/files/{digest}#1"), format!("v1/results/{id}/output-0#1")];
+    let unfinished = unfinished.map(|path| stores.folder.path().join(path));
+    for path in &unfinished {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, "half").unwrap();
+    }
+    objects.delete_unfinished_files(1).await.unwrap();
+    assert!(unfinished[0].exists(), "it may still be being written");
+    objects.delete_unfinished_files(super::date().as_secs() + 2).await.unwrap();
+    objects.delete_results(id).await.unwrap();
+    assert!(!unfinished[0].exists() && stores.results().is_empty());
+    assert_eq!(objects.value::<String>(&digest).await.unwrap(), "whole");
+}
