@@ -62,7 +62,9 @@ fn a_paused_host_stops_its_clusters_time_and_is_fenced() {
     nodes.await_host("paused", "state", "up");
     eventually("it holds nothing", || nodes.parts_folder("paused").read_dir().unwrap().next().is_none().then_some(()));
     assert_eq!(nodes.collect("batch", 0), [report]);
-    assert_eq!(nodes.status(&spread)["state"], "failed");
+    let failed = nodes.status(&spread);
+    assert_eq!(failed["state"], "failed");
+    assert_eq!(failed["members"]["m0"]["offset_ns"], failed["members"]["m1"]["offset_ns"]);
 }
 
 #[test]

@@ -4,7 +4,10 @@
 //! its placement, and then its verdict, its `ended/` key or its `discarded/` key. So whatever a leader leaves undone,
 //! the next one finds.
 
-use super::{Farm, Leader, cluster::ended_key};
+use super::{
+    Farm, Leader,
+    cluster::{ended_key, unknown_cluster},
+};
 use crate::store::Write;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ClusterId, Result};
@@ -37,9 +40,23 @@ impl Leader {
         self.discarding.notify_one();
     }
 
-    /// Such a cluster is gone, though its results may not be yet.
-    pub fn is_discarded(&self, id: ClusterId) -> bool {
-        self.farm().discarded.contains_key(&id)
+    /// A cluster is gone as soon as it or its batch is removed, though deleting the results takes a while.
+    pub async fn check_not_removed(&self, id: ClusterId) -> Result<()> {
+        let removed_batches: Vec<_> = {
+            let farm = self.farm();
+            if farm.discarded.contains_key(&id) {
+                return Err(unknown_cluster(id));
+            } else if farm.clusters.contains_key(&id) || farm.ended.contains_key(&id) {
+                return Ok(());
+            }
+            farm.batches.iter().filter(|(_, batch)| batch.record.removed).map(|(id, _)| id.clone()).collect()
+        };
+        if !removed_batches.is_empty()
+            && self.objects().status(id).await?.batch.is_some_and(|batch| removed_batches.contains(&batch))
+        {
+            return Err(unknown_cluster(id));
+        }
+        Ok(())
     }
 
     pub(super) async fn keep_deleting_discarded(&self) -> Infallible {

@@ -131,8 +131,9 @@ impl Farm {
 fn final_status(cluster: &Cluster, id: ClusterId, record: &Record) -> api::Cluster {
     let member = |index| {
         let known = record.members.iter().find(|member| member.index == index);
-        let (offset_ns, exit_code) =
-            known.map_or((record.skipped_ns, None), |known| (known.offset_ns, known.exit_code));
+        // The members of a cluster that failed had no last turn in which to read the latest warps.
+        let offset_ns = known.filter(|_| !is_failed(record)).map_or(record.skipped_ns, |known| known.offset_ns);
+        let exit_code = known.and_then(|known| known.exit_code);
         PartMember { index, state: MemberState::Off, offset_ns, exit_code }
     };
     let members: Vec<_> = (0..cluster.episode.members.len() as u16).map(member).collect();

@@ -9,7 +9,7 @@ use super::{
 use crate::{Config, Controller, Objects, Store, term};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    ClusterId, Outcome, Record, Submission,
+    ClusterId, ErrorKind, Outcome, Record, Submission,
     link::{PartState, Upload},
 };
 use lockstep_episode::{Episode, Programs};
@@ -153,6 +153,20 @@ async fn a_cluster_that_is_discarded_after_it_has_ended_leaves_nothing() {
         assert!(leader.farm().ended.is_empty());
     };
     Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn the_clusters_of_a_removed_batch_are_unknown_before_their_results_are_deleted() {
+    let stores = Stores::new();
+    let work = async |leader: &Arc<Leader>| {
+        let id = add_prefix(leader).await;
+        end(leader, id).await;
+        leader.check_not_removed(id).await.unwrap();
+        leader.remove_batch(BATCH).unwrap();
+        assert_eq!(leader.check_not_removed(id).await.unwrap_err().kind, ErrorKind::NotFound);
+        assert_eq!(stores.results(), [id].into());
+    };
+    stores.term(usize::MAX, work).await.unwrap();
 }
 
 #[tokio::test]

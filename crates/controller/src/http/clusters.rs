@@ -1,7 +1,6 @@
 //! Starting and steering clusters.
 
 use super::{Failure, Leading, Reply};
-use crate::farm::{Leader, unknown_cluster};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
@@ -12,7 +11,6 @@ use lockstep_api::{
     StartRequest,
 };
 use serde::Deserialize;
-use std::sync::Arc;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -45,9 +43,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Id {
         }
         let path = Path::<Named>::from_request_parts(parts, state).await;
         let id = path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.id.parse()?;
-        if parts.extensions.get::<Arc<Leader>>().is_some_and(|leader| leader.is_discarded(id)) {
-            Err(unknown_cluster(id))?;
-        }
+        let leading = Leading::from_request_parts(parts, state).await;
+        leading.map_err(|rejection| ErrorKind::Internal.because(rejection))?.check_not_removed(id).await?;
         Ok(Self(id))
     }
 }
