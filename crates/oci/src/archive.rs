@@ -22,15 +22,20 @@ struct Parts {
     layers: Vec<String>,
 }
 
-/// Builds the image in the new folder `root`, with the help of the new folder `scratch`.
-pub fn unpack(archive: File, scratch: &Path, root: &Path) -> io::Result<Config> {
+/// Takes an archive's files out into the new folder `scratch`.
+pub fn extract(archive: File, scratch: &Path) -> io::Result<Tree> {
     fs::create_dir(scratch)?;
-    fs::create_dir(root)?;
-    let (mut contents, mut image) = (Tree::new(scratch), Tree::new(root));
-    contents.lay(decompressed(archive)?).map_err(about("it is damaged, or not a tar archive"))?;
+    let mut contents = Tree::new(scratch);
+    contents.lay(decompressed(archive)?).map_err(about("it is damaged, or not a tar archive (plain, gzip or zstd)"))?;
+    Ok(contents)
+}
 
-    let parts = parts(&contents)?;
-    let config: ImageConfiguration = json(&contents, &parts.config)?;
+/// Builds the image in the new folder `root`, from an archive's files.
+pub fn unpack(contents: &Tree, root: &Path) -> io::Result<Config> {
+    fs::create_dir(root)?;
+    let mut image = Tree::new(root);
+    let parts = parts(contents)?;
+    let config: ImageConfiguration = json(contents, &parts.config)?;
     if (config.os(), config.architecture()) != (&Os::Linux, &Arch::Amd64) {
         return Err(invalid(format!("it is for {}/{}, not linux/amd64", config.os(), config.architecture())));
     }
@@ -39,9 +44,14 @@ pub fn unpack(archive: File, scratch: &Path, root: &Path) -> io::Result<Config> 
         return Err(invalid(format!("it has {} layers and digests for {}", parts.layers.len(), digests.len())));
     }
     for (number, (path, digest)) in (1..).zip(parts.layers.iter().zip(digests)) {
-        lay_checked(&mut image, &contents, path, digest).map_err(about(format_args!("layer {number}")))?;
+        lay_checked(&mut image, contents, path, digest).map_err(about(format_args!("layer {number}")))?;
     }
-    Ok(config.config().clone().unwrap_or_default())
+    let settings = config.config().clone().unwrap_or_default();
+    // Container runtimes make these, so builders need not. One that cannot be made matters only to a program that uses it.
+    for folder in settings.volumes().iter().flatten().chain(settings.working_dir()) {
+        let _ = image.make_folders(folder.as_ref());
+    }
+    Ok(settings)
 }
 
 fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str) -> io::Result<()> {
@@ -88,7 +98,7 @@ fn only<T>(images: Vec<T>) -> io::Result<T> {
     Ok(image)
 }
 
-fn open(contents: &Tree, path: &str) -> io::Result<File> {
+pub fn open(contents: &Tree, path: &str) -> io::Result<File> {
     contents.find(path.as_ref()).and_then(File::open).map_err(about(path))
 }
 

@@ -1,6 +1,6 @@
 //! The folder in which a host keeps unpacked images.
 
-use crate::archive;
+use crate::{archive, tree::Tree};
 use oci_spec::image::Config;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -19,9 +19,14 @@ struct Receipt {
     settings: Config,
 }
 
-/// The root folder and settings of an archive, which is unpacked if this is the first time.
-pub fn unpacked(archive: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
-    let file = File::open(archive)?;
+/// The root folder and settings of an archive or an OCI layout, which is unpacked if this is the first time.
+pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
+    let layout = image.is_dir().then(|| Tree::new(image));
+    // A layout's index names all the rest by digest.
+    let file = match &layout {
+        Some(layout) => archive::open(layout, "index.json")?,
+        None => File::open(image)?,
+    };
     // Hashing the contents would take longer than most episodes.
     let stat = file.metadata()?;
     // Reproducible builds give every archive the same time of modification, but nobody can set the time of change.
@@ -41,7 +46,8 @@ pub fn unpacked(archive: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
         crate::tree::remove(&leftover?.path())?;
     }
     let work = tempfile::tempdir_in(&entry)?;
-    let settings = archive::unpack(file, &work.path().join("archive"), &work.path().join("root"))?;
+    let contents = layout.map_or_else(|| archive::extract(file, &work.path().join("archive")), Ok)?;
+    let settings = archive::unpack(&contents, &work.path().join("root"))?;
     fs::rename(work.path().join("root"), &root)?;
     let receipt = Receipt { boot_id, settings };
     fs::write(receipt_path, serde_json::to_vec(&receipt)?)?;

@@ -15,11 +15,11 @@ pub const MAX_IMAGE_ENTRIES: u64 = 2_000_000;
 
 /// Gets a member with a local image ready to boot, and leaves any other as it is.
 ///
-/// An archive is unpacked under `cache`, once, however many threads and processes ask. Its settings are laid
+/// An archive or an OCI layout is unpacked under `cache`, once, however many threads and processes ask. Its settings are laid
 /// under the member's own. An error of kind [`InvalidData`](io::ErrorKind::InvalidData) is the image's fault.
 pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
     let Some(Source::Local(mut root)) = member.image.clone() else { return Ok(()) };
-    if !root.is_dir() {
+    if !root.is_dir() || root.join("oci-layout").is_file() {
         let (unpacked, settings) = cache::unpacked(&root, cache).map_err(|error| {
             io::Error::new(blame(&error), format!("the image of {} cannot be used: {error}", member.name))
         })?;

@@ -22,6 +22,8 @@ use tar::{Entry, EntryType};
 const MAX_LINKS: u32 = 40;
 const WHITEOUT: &[u8] = b".wh.";
 const OPAQUE: &[u8] = b".wh..wh..opq";
+/// The tar crate has no other way to tell this error from the rest.
+const MISSING_PADDING: &str = "unexpected EOF during skip";
 
 pub struct Tree {
     root: PathBuf,
@@ -41,12 +43,17 @@ impl Tree {
         self.walk(self.root.clone(), path, false, &mut 0)
     }
 
+    pub fn make_folders(&self, path: &Path) -> io::Result<()> {
+        self.walk(self.root.clone(), path, true, &mut 0).map(drop)
+    }
+
     fn walk(&self, mut at: PathBuf, path: &Path, make_folders: bool, links: &mut u32) -> io::Result<PathBuf> {
         for component in path.components() {
             match component {
                 Component::RootDir | Component::Prefix(_) => at.clone_from(&self.root),
                 Component::CurDir => {}
-                Component::ParentDir if at == self.root => return Err(leads_outside()),
+                // As on Linux, the root is its own parent.
+                Component::ParentDir if at == self.root => {}
                 Component::ParentDir => drop(at.pop()),
                 Component::Normal(name) => {
                     let next = at.join(name);
@@ -85,7 +92,11 @@ impl Tree {
     pub fn lay(&mut self, layer: impl Read) -> io::Result<()> {
         self.fresh.clear();
         for entry in tar::Archive::new(layer).entries()? {
-            let mut entry = entry?;
+            let mut entry = match entry {
+                // `umoci insert` does not pad its last file, and container runtimes accept that.
+                Err(error) if error.to_string() == MISSING_PADDING => break,
+                entry => entry?,
+            };
             self.entries += 1;
             self.bytes = self.bytes.saturating_add(entry.size());
             if self.entries > MAX_IMAGE_ENTRIES || self.bytes > MAX_IMAGE_BYTES {

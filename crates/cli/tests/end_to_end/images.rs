@@ -1,15 +1,8 @@
 //! Members that run on an image. `crates/oci/tests` has the archive formats one by one.
 
-use crate::support::{Scratch, TWO_HOSTS};
+use crate::support::{Farm, Scratch, TWO_HOSTS};
 use serde_json::json;
-use std::{fs, os::unix::fs::symlink, process::Command};
-
-/// Runs a shell script in the scratch folder, and gives what it printed.
-fn shell(scratch: &Scratch, script: &str) -> String {
-    let output = Command::new("sh").args(["-ec", script]).current_dir(scratch.path("")).output().unwrap();
-    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
+use std::{fs, os::unix::fs::symlink};
 
 /// A folder `root` with a static shell, and `image.tar`, which has that folder and another as its layers.
 fn with_images() -> Scratch {
@@ -21,7 +14,7 @@ fn with_images() -> Scratch {
     for applet in ["sh", "ls", "cat"] {
         symlink("/bin/busybox", scratch.path("root/usr/bin").join(applet)).unwrap();
     }
-    let sums = shell(&scratch, "for l in root upper; do tar -cf $l.tar -C $l .; sha256sum $l.tar; gzip $l.tar; done");
+    let sums = scratch.shell("for l in root upper; do tar -cf $l.tar -C $l .; sha256sum $l.tar; gzip $l.tar; done");
     let digests: Vec<_> = sums.lines().map(|line| format!("sha256:{}", &line[..64])).collect();
     let settings = json!({"Entrypoint": ["sh", "-c"], "Cmd": ["echo $A $B $PWD $(ls) $(cat greeting)"],
         "Env": ["A=image", "B=image"], "WorkingDir": "/srv"});
@@ -29,7 +22,7 @@ fn with_images() -> Scratch {
     let config = json!({"architecture": "amd64", "os": "linux", "config": settings, "rootfs": rootfs});
     let manifest = json!([{"Config": "config.json", "Layers": ["root.tar.gz", "upper.tar.gz"]}]);
     scratch.write("config.json", config.to_string()).write("manifest.json", manifest.to_string());
-    shell(&scratch, "tar -cf image.tar manifest.json config.json root.tar.gz upper.tar.gz");
+    scratch.shell("tar -cf image.tar manifest.json config.json root.tar.gz upper.tar.gz");
     scratch
 }
 
@@ -59,9 +52,38 @@ fn an_archive_gives_the_files_command_and_environment_on_every_host() {
 }
 
 #[test]
+fn images_from_umoci_and_skopeo_run_in_every_form() {
+    let scratch = with_images();
+    scratch.write("root/srv/hidden/lower", "").write("inserted/upper", "unpadded");
+    scratch.shell(
+        "umoci init --layout layout
+         umoci new --image layout:box
+         edit() { umoci unpack --rootless --image layout:box $1; (cd $1/rootfs; eval $2); umoci repack --image layout:box $1; }
+         edit first 'cp -a ../../root/. . && ln srv/greeting srv/twin && ln -s ../../../bin/busybox srv/sh'
+         edit second 'rm srv/old srv/greeting'
+         umoci insert --rootless --image layout:box --opaque inserted /srv/hidden
+         umoci config --image layout:box --config.volume /data/volume --config.workingdir /work \
+             --config.cmd /srv/sh --config.cmd -c --config.cmd 'echo $PWD /data/* /srv/* /srv/*/* $(cat /srv/twin /srv/*/*)'
+         skopeo --tmpdir . copy oci:layout:box oci-archive:gzip.tar
+         skopeo --tmpdir . copy --dest-compress-format zstd oci:layout:box oci-archive:zstd.tar
+         skopeo --tmpdir . copy oci:layout:box docker-archive:docker.tar:box:1",
+    );
+    let forms = [("layout", "layout"), ("gzip", "gzip.tar"), ("zstd", "zstd.tar"), ("docker", "docker.tar")];
+    let members =
+        forms.map(|(name, image)| format!("[[member]]\nname = '{name}'\nimage = '{image}'\nverdict = true\n"));
+    // This farm is sent its files, where a temporary one reads them in place.
+    let farm = Farm::up_in(scratch, 1);
+    farm.run(&members.concat(), &[]).exits(0);
+    for (name, _) in forms {
+        let expected = "/work /data/volume /srv/hidden /srv/sh /srv/twin /srv/hidden/upper lowerunpadded\n";
+        assert_eq!(farm.stdout("episode", name), expected, "{name}");
+    }
+}
+
+#[test]
 fn an_image_that_cannot_be_used_is_bad_input() {
     let scratch = with_images();
-    shell(&scratch, "head -c 20000 image.tar > short.tar; tar -cPf escaping.tar --transform 's|^|../|' config.json");
+    scratch.shell("head -c 20000 image.tar > short.tar; tar -cPf escaping.tar --transform 's|^|../|' config.json");
     for (keys, complaint) in [
         ("image = 'short.tar'", "damaged"),
         ("image = 'escaping.tar'", "leads outside the image"),

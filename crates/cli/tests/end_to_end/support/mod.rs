@@ -97,6 +97,14 @@ impl Scratch {
         Finished { args: args.join(" "), code: output.status.code(), stdout, stderr }
     }
 
+    /// Runs a shell script in the folder, and gives what it printed.
+    #[track_caller]
+    pub fn shell(&self, script: &str) -> String {
+        let output = Command::new("sh").args(["-ec", script]).current_dir(self.path("")).output().unwrap();
+        assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     /// Writes the episode to `episode.toml` and runs it, with results in `out/`. Unless it names itself, its name
     /// is `episode`.
     pub fn run(&self, episode: &str, flags: &[&str]) -> Finished {
