@@ -22,6 +22,7 @@ use lockstep_api::{
 };
 use parking_lot::Mutex;
 use parts::Held;
+use rustix::fs::{StatVfsMountFlags, statvfs};
 use std::{
     collections::HashMap,
     fs::{self, File},
@@ -91,17 +92,22 @@ impl Service {
         let lock = fs::create_dir_all(&data).and_then(|()| File::create(data.join("lock")));
         let lock = lock.map_err(|error| unusable(error.to_string()))?;
         lock.try_lock().map_err(|_| unusable("another agent has it".to_owned()))?;
+        // Guests' programs are mapped from here, so each episode that brings one would fail as if by its own fault.
+        if statvfs(&data).map_err(std::io::Error::from)?.f_flag.contains(StatVfsMountFlags::NOEXEC) {
+            let why = "it is mounted noexec; choose another folder with --data, or with TMPDIR for a temporary farm";
+            return Err(unusable(why.to_owned()));
+        }
         let work = data.canonicalize()?.join("work");
         if work.exists() {
             files::remove_tree(&work)?;
         }
 
-        let listen = listen.map_or_else(|| address_towards(&client), Ok)?;
+        let listen = listen.map_or_else(|| own_address(&client), Ok)?;
         let refused = |error| ErrorKind::BadInput.because(format!("cannot listen on {listen}: {error}"));
         let listener = TcpListener::bind(listen).map_err(refused)?;
         let mut address = listener.local_addr()?;
         if address.ip().is_unspecified() {
-            address.set_ip(address_towards(&client)?.ip());
+            address.set_ip(own_address(&client)?.ip());
         }
         let agent = load::describe(name, address, cores)?;
         let settings =
@@ -132,15 +138,23 @@ impl Service {
     }
 }
 
-/// Asks the routing table, and sends nothing.
-fn address_towards(client: &Client) -> Result<SocketAddr> {
-    let find = || -> std::io::Result<_> {
-        let controller = *client.server().socket_addrs(|| None)?.first().ok_or(std::io::ErrorKind::NotFound)?;
-        let socket = UdpSocket::bind(if controller.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
-        socket.connect(controller)?;
-        Ok(SocketAddr::new(socket.local_addr()?.ip(), 0))
+/// This machine's address on the way to the first controller that has a route. A dead one may have lost its name too.
+fn own_address(client: &Client) -> Result<SocketAddr> {
+    let towards = |index: usize| {
+        let server = &client.servers()[index];
+        server.socket_addrs(|| None).and_then(address_towards).map_err(|error| format!("no route to {server}: {error}"))
     };
-    find().map_err(|error| ErrorKind::Unavailable.because(format!("no route to {}: {error}", client.server())))
+    (1..client.servers().len())
+        .fold(towards(0), |found, next| found.or_else(|_| towards(next)))
+        .map_err(|why| ErrorKind::Unavailable.because(why))
+}
+
+/// Asks the routing table, and sends nothing.
+fn address_towards(addresses: Vec<SocketAddr>) -> std::io::Result<SocketAddr> {
+    let controller = *addresses.first().ok_or(std::io::ErrorKind::NotFound)?;
+    let socket = UdpSocket::bind(if controller.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    socket.connect(controller)?;
+    Ok(SocketAddr::new(socket.local_addr()?.ip(), 0))
 }
 
 impl From<crate::Error> for Error {

@@ -75,6 +75,11 @@ impl Client {
         Self { shares_files: true, ..self }
     }
 
+    /// Every controller, of which there is at least one.
+    pub fn servers(&self) -> &[Url] {
+        &self.servers
+    }
+
     /// The controller that requests go to now.
     pub fn server(&self) -> &Url {
         &self.servers[self.failures.load(Ordering::Relaxed) % self.servers.len()]

@@ -22,7 +22,7 @@ pub struct Agent {
     /// Its name in the farm [default: the machine's]
     #[arg(long, env = "LOCKSTEP_NAME")]
     name: Option<String>,
-    /// Where other agents reach it [default: a free port on the address that leads to the first controller]
+    /// Where other agents reach it [default: a free port on the address that leads to a controller]
     #[arg(long, env = "LOCKSTEP_AGENT_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// How many cores its clusters may keep busy [default: all that it may run on]

@@ -42,7 +42,7 @@ pub struct Controller {
     /// The certificate authority of an etcd that speaks TLS
     #[arg(long, env = "LOCKSTEP_ETCD_CA", value_name = "PEM")]
     etcd_ca: Option<PathBuf>,
-    /// A client certificate and its key, for etcd
+    /// One file with a client certificate and its key, for etcd
     #[arg(long, env = "LOCKSTEP_ETCD_IDENTITY", value_name = "PEM")]
     etcd_identity: Option<PathBuf>,
     /// Where files and results go: a folder that every controller sees, or s3://BUCKET/PREFIX

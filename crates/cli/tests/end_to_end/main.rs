@@ -10,6 +10,7 @@ mod disk;
 mod examples;
 mod farm_failures;
 mod farm_queue;
+mod farm_setup;
 mod faults;
 mod fork;
 mod hostile;

@@ -3,7 +3,7 @@
 use super::{HEAD, Write, under};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{Error, ErrorKind, Result};
-use reqwest::{Certificate, Identity, Url};
+use reqwest::{Certificate, Identity, StatusCode, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{
@@ -14,6 +14,7 @@ use std::{
 
 /// Short enough to try another member within a leader's lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+const NO_GATEWAY: &str = "its JSON gateway is off; set `enable-grpc-gateway: true` in its configuration file";
 
 /// For `https` endpoints, in PEM.
 #[derive(Default)]
@@ -54,19 +55,26 @@ struct TransactionAnswer {
 
 impl Etcd {
     pub fn new(endpoints: &[String], prefix: &str, tls: EtcdTls) -> Result<Self> {
-        let parse = |text: &String| {
-            let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-            url.ok_or_else(|| ErrorKind::BadInput.because(format!("{text:?} is not a URL such as http://etcd1:2379")))
+        let wants_tls = tls.authority.is_some() || tls.identity.is_some();
+        let parse = |text: &String| match Url::parse(text) {
+            Ok(url) if url.scheme() == "http" && wants_tls => {
+                Err(ErrorKind::BadInput.because(format!("certificates were given for etcd, but {text} is not https")))
+            }
+            Ok(url) if matches!(url.scheme(), "http" | "https") => Ok(url),
+            _ => Err(ErrorKind::BadInput.because(format!("{text:?} is not a URL such as http://etcd1:2379"))),
         };
+        let endpoints = endpoints.iter().map(parse).collect::<Result<_>>()?;
         let _ = lockstep_api::tls::provider().install_default();
         let mut http = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
         if let Some(pem) = tls.authority {
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+            let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+            let why = "the file for etcd's authority has no certificate in PEM";
+            http = http.tls_certs_only(certificates.ok_or_else(|| ErrorKind::BadInput.because(why))?);
         }
         if let Some(pem) = tls.identity {
-            http = http.identity(Identity::from_pem(&pem)?);
+            let why = "the file for the identity shown to etcd needs both a certificate and its key, in PEM";
+            http = http.identity(Identity::from_pem(&pem).map_err(|_| ErrorKind::BadInput.because(why))?);
         }
-        let endpoints = endpoints.iter().map(parse).collect::<Result<_>>()?;
         let prefix = format!("{}/", prefix.trim_end_matches('/'));
         Ok(Self { http: http.build()?, endpoints, current: AtomicUsize::new(0), prefix })
     }
@@ -85,9 +93,10 @@ impl Etcd {
             self.current.store(index, Ordering::Relaxed);
             let attempt = async {
                 let response = self.http.post(url).json(request).send().await?;
-                match response.status().is_success() {
-                    true => Ok::<_, Error>(response.json().await?),
-                    false => Err(ErrorKind::Unavailable.because(response.text().await?)),
+                match response.status() {
+                    StatusCode::OK => Ok::<_, Error>(response.json().await?),
+                    StatusCode::NOT_FOUND => Err(ErrorKind::Unavailable.because(NO_GATEWAY)),
+                    _ => Err(ErrorKind::Unavailable.because(response.text().await?.trim_end())),
                 }
             };
             match attempt.await {

@@ -1,0 +1,86 @@
+//! A farm's nodes in the surroundings that real machines give them.
+
+use crate::support::{
+    BINARY, Scratch, eventually,
+    nodes::{Nodes, napper, spawn},
+};
+use std::process::Stdio;
+
+#[test]
+fn a_controller_uses_etcd_over_tls_with_and_without_a_client_certificate() {
+    for client_auth in [false, true] {
+        let nodes = Nodes::new(1);
+        let address = nodes.address;
+        nodes.shell(&format!(
+            "make() {{ name=$1; shift; openssl req -x509 -newkey ed25519 -nodes -subj /CN=$name \
+                 -keyout $name.key -out $name.crt \"$@\"; }}
+             make ca; make other
+             signed='-CA ca.crt -CAkey ca.key -addext basicConstraints=CA:FALSE'
+             make etcd $signed -addext subjectAltName=IP:{address}
+             make client $signed -addext extendedKeyUsage=clientAuth
+             cat client.crt client.key > client.pem"
+        ));
+        let (url, peer_url) = (format!("https://{address}:2379"), format!("http://{address}:2380"));
+        let mut etcd = nodes.other_command("etcd", &["--cert-file", "etcd.crt", "--key-file", "etcd.key"]);
+        etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer_url]);
+        let store = ["--etcd", &url, "--objects", "objects"];
+        let (mut right, mut wrong) = (vec!["--etcd-ca", "ca.crt"], (["--etcd-ca", "other.crt"], "UnknownIssuer"));
+        if client_auth {
+            etcd.args(["--client-cert-auth", "--trusted-ca-file", "ca.crt"]);
+            right.extend(["--etcd-identity", "client.pem"]);
+            wrong = (["--etcd-ca", "ca.crt"], "received fatal alert");
+        }
+        etcd.stderr(Stdio::null());
+        let _etcd = spawn(etcd);
+
+        let listen = format!("{address}:0");
+        let mut refused = nodes.command(&[&["controller", "--listen", &listen], &store[..], &wrong.0].concat());
+        refused.stderr(std::fs::File::create(nodes.path("refused.log")).unwrap());
+        let _refused = spawn(refused);
+        eventually("it says what is wrong", || nodes.read("refused.log").contains(wrong.1).then_some(()));
+
+        let (_controller, _agent) = (nodes.controller(0, &[&store[..], &right].concat()), nodes.agent("a", 1));
+        nodes.run(&napper("episode", 0.0, 0), &[]).exits(0);
+        assert!(!nodes.read("refused.log").contains("leading"));
+    }
+}
+
+#[test]
+fn certificates_for_etcd_that_would_do_nothing_are_refused() {
+    let nodes = Nodes::new(1);
+    nodes.write("empty.pem", "");
+    let listen = format!("{}:0", nodes.address);
+    for (scheme, flag, cause) in [
+        ("http", "--etcd-ca", "is not https"),
+        ("https", "--etcd-ca", "has no certificate"),
+        ("https", "--etcd-identity", "both a certificate and its key"),
+    ] {
+        let url = format!("{scheme}://{}:2379", nodes.address);
+        let args = ["controller", "--listen", &listen, "--objects", "objects", "--etcd", &url, flag, "empty.pem"];
+        let refused = nodes.lockstep(&args).exits(2);
+        assert!(refused.stderr.contains(cause), "{refused:?}");
+    }
+}
+
+#[test]
+fn an_agent_joins_though_its_first_controller_has_no_address() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    // The name is too long for DNS, so no server is asked.
+    let servers = format!("https://{}.invalid:7480,http://{}:7480", "x".repeat(70), nodes.address);
+    let _agent = spawn(nodes.command(&["agent", "--name", "a", "--data", "a", "--server", &servers]));
+    nodes.await_host("a", "state", "up");
+}
+
+#[test]
+fn a_folder_that_is_mounted_noexec_is_refused_and_gives_no_verdict() {
+    let scratch = Scratch::new();
+    scratch.write(
+        "episode.toml",
+        "[[member]]\nname = 'm'\ncommand = ['/a']\nfiles = { '/a' = '/bin/true' }\nverdict = true",
+    );
+    let run = format!("mount -t tmpfs -o noexec none tmp && TMPDIR=$PWD/tmp \"{BINARY}\" run episode.toml");
+    let printed =
+        scratch.shell(&format!("mkdir tmp; env -u LOCKSTEP_SERVER unshare -rm sh -c '{run}' 2>&1 || echo $?"));
+    assert!(printed.contains("it is mounted noexec") && printed.ends_with("\n3\n"), "{printed}");
+}
