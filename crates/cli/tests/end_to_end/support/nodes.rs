@@ -7,6 +7,7 @@ use std::{
     io::{Read, Write},
     net::{Ipv4Addr, TcpStream},
     process::{Command, Stdio},
+    time::Duration,
 };
 
 pub const TOKEN: &str = "a-token-that-is-long-enough-for-tls";
@@ -84,6 +85,8 @@ impl Nodes {
         http(
             &self.controller_address(controller),
             &format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"),
+            // A controller that leaves a request unanswered must not get a second try.
+            None,
         )
     }
 
@@ -170,11 +173,13 @@ impl Nodes {
         for (name, value) in keys.into_iter().chain([("AWS_ENDPOINT", endpoint.as_str()), ("AWS_ALLOW_HTTP", "true")]) {
             self.scratch.set_env(name, value);
         }
+        // While it starts, this server can take a connection and sit on it for minutes.
+        let patience = Some(Duration::from_secs(10));
         let make_bucket = "POST /buckets/farm/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n";
         eventually("the bucket is made", || {
-            http(&format!("{address}:{}", base + 1), make_bucket).filter(|answer| answer.contains("201"))
+            http(&format!("{address}:{}", base + 1), make_bucket, patience).filter(|answer| answer.contains("201"))
         });
-        eventually("S3 answers", || http(&format!("{address}:{base}"), "GET / HTTP/1.0\r\n\r\n"));
+        eventually("S3 answers", || http(&format!("{address}:{base}"), "GET / HTTP/1.0\r\n\r\n", patience));
         server
     }
 }
@@ -204,10 +209,9 @@ pub fn kill(process: &mut Running) {
     process.0.wait().unwrap();
 }
 
-fn http(address: &str, request: &str) -> Option<String> {
+fn http(address: &str, request: &str, patience: Option<Duration>) -> Option<String> {
     let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, String::new());
-    // A server that is still starting can take a connection and sit on it for minutes.
-    stream.set_read_timeout(Some(std::time::Duration::from_secs(10))).ok()?;
+    stream.set_read_timeout(patience).ok()?;
     stream.write_all(request.as_bytes()).ok()?;
     stream.read_to_string(&mut answer).ok().map(|_| answer)
 }
