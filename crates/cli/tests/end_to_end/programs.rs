@@ -27,6 +27,22 @@ fn a_static_go_program_gets_threads_signals_preemption_and_cluster_time() {
 }
 
 #[test]
+fn nodes_timers_and_http_run_on_cluster_time() {
+    let scratch = Scratch::new();
+    let script = "
+        const started = performance.now(), minutes = () => Math.round((performance.now() - started) / 60e3);
+        const server = require('http').createServer((_, reply) => setTimeout(() => reply.end('late'), 120e3));
+        server.listen(80, () => setTimeout(async () => {
+            console.log(minutes(), await (await fetch('http://app/')).text(), minutes());
+            await fetch('http://app/', { signal: AbortSignal.timeout(60e3) }).catch(() => console.log(minutes()));
+            process.exit();
+        }, 600e3));";
+    scratch.run(&episode(&["node", "-e", script], ""), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "app"), "10 late 12\n13\n");
+    assert!(scratch.skipped_seconds("episode") > 720.0);
+}
+
+#[test]
 fn warps_resume_once_spinners_sleep_or_stop_however_the_program_is_linked() {
     for linking in ["-pie", "-no-pie", "-static", "-static-pie", "-Wl,-z,max-page-size=0x200000"] {
         let scratch = Scratch::new();
