@@ -73,6 +73,7 @@ def test_a_member_is_drawn_as_off_from_its_kill(page: Page) -> None:
 def test_the_trace_has_faults_lines_and_skipped_time(results: Path) -> None:
     subprocess.run(["lockstep", "timeline", "--perfetto", "out"], cwd=results, check=True)
     events = json.loads((results / "timeline.json").read_text())["traceEvents"]
+    assert all(event.keys() >= {"ph", "name", "ts", "pid"} for event in events)
     names = {event["pid"]: event["args"]["name"] for event in events if event["name"] == "process_name"}
     assert [(names[event["pid"]], event["ts"]) for event in events if event.get("cat") == "fault"] == [
         ("<i>page.killed", 50e6)

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 pub fn trace(pictures: &[Picture]) -> Value {
     let events = (1..).zip(pictures).flat_map(|(number, picture)| events(number, picture));
-    json!({ "displayTimeUnit": "ms", "traceEvents": Vec::from_iter(events) })
+    json!({ "traceEvents": Vec::from_iter(events) })
 }
 
 fn micros(ns: u64) -> f64 {
@@ -17,7 +17,7 @@ fn events(number: usize, Picture { name, record, lines }: &Picture) -> Vec<Value
     // Thread ids must differ between processes. The process's own id is the thread of the whole cluster.
     let pid = number * 1000;
     let tid = |member: Option<usize>| pid + member.map_or(0, |member| member + 1);
-    let label = |kind, member, name| json!({ "ph": "M", "name": kind, "pid": pid, "tid": tid(member), "args": { "name": name } });
+    let label = |kind, member, name| json!({ "ph": "M", "name": kind, "ts": 0, "pid": pid, "tid": tid(member), "args": { "name": name } });
     let instant = |category: &str, at_ns, member, text: &str| json!({ "ph": "i", "s": "t", "cat": category, "name": text, "ts": micros(at_ns), "pid": pid, "tid": tid(member) });
     let bucket_ns = record.timeline.bucket_ns;
     let counter = |name: String, series: &[u64]| {
