@@ -20,6 +20,13 @@ impl Printer {
         Ok(writeln!(io::stdout(), "{line}")?)
     }
 
+    /// Tells a person why the command is taking its time.
+    pub fn waiting(self, reason: impl Display) {
+        if !self.json {
+            let _ = writeln!(io::stderr(), "waiting: {reason}");
+        }
+    }
+
     /// Prints a line of JSON for each item, or a table with tabs between the cells of `header` and of each `row`.
     pub fn rows<T: Serialize>(self, items: &[T], header: &str, row: impl Fn(&T) -> String) -> Result<()> {
         if self.json {

@@ -143,7 +143,11 @@ impl Command {
             Self::Status { id: None, farm } => show::list(printer, &farm.client()?.clusters().await?)?,
             Self::Warps(target) => show::warps(&target.client()?, target.id).await?,
             Self::Wait(target) => {
-                let cluster = target.client()?.wait(target.id).await?;
+                let client = target.client()?;
+                if client.status(target.id).await.is_ok_and(|cluster| cluster.state == ClusterState::Paused) {
+                    printer.waiting(format_args!("it is paused until `lockstep resume {}`", target.id));
+                }
+                let cluster = client.wait(target.id).await?;
                 let report = cluster.report.as_ref().ok_or_else(|| Exit::SERVICE.because("the farm gave no report"))?;
                 printer.value(report, || show::headline(&cluster))?;
                 return Ok(report.outcome.into());

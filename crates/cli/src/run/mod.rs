@@ -127,6 +127,7 @@ impl Run {
         match interrupt.or(self.submit_and_collect(&client, &id, &episodes, printer)).await {
             Err(failure) if failure.exit == Exit::INTERRUPTED && self.batch.is_none() => {
                 // Nobody knows this batch's name, so nobody could collect it. A second Ctrl-C does not wait.
+                printer.waiting(format_args!("cancelling batch {id}; interrupt again to leave it"));
                 interrupt.or(async { Ok(client.cancel(&id).await.ok()) }).await?;
                 Err(failure)
             }

@@ -79,6 +79,10 @@ impl Finished {
     pub fn details(&self) -> String {
         let report = &self.report;
         let mut lines = Vec::from_iter(report.reason.iter().flat_map(|reason| reason.lines()).map(str::to_owned));
+        if report.bad_input {
+            // It never started, so there is no more to tell.
+            return lines.iter().map(|line| harmless(line)).join("\n");
+        }
         lines.extend(report.retries.iter().map(|reason| format!("an earlier attempt was lost: {reason}")));
         let notices = report.notices.iter().take(NOTICES_SHOWN);
         lines.extend(
