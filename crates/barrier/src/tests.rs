@@ -20,15 +20,9 @@ fn sleeping_until(deadline_ns: u64) -> Local {
     Local { deadline_ns, ..Local::default() }
 }
 
-const BUSY: Local = Local {
-    busy: true,
-    deadline_ns: NEVER,
-    slack_deadline_ns: 0,
-    flushing: false,
-    held: false,
-    log_full: false,
-    paused: false,
-};
+fn busy() -> Local {
+    Local { busy: true, ..Local::default() }
+}
 
 fn events(barrier: &mut Barrier) -> Vec<Event> {
     std::iter::from_fn(|| barrier.next_event()).collect()
@@ -63,8 +57,8 @@ fn each_obstacle_declines_once_a_spell_and_time_runs_at_the_stock_rate() {
 #[test]
 fn a_stall_and_a_pause_stay_off_the_clock() {
     let mut barrier = barrier(0, 1, Mode::Off, 0);
-    barrier.step(0, BUSY);
-    barrier.step(5 * SECOND, BUSY);
+    barrier.step(0, busy());
+    barrier.step(5 * SECOND, busy());
     assert_eq!(barrier.now_ns(), STALL_NS);
     barrier.ask_stop(0, b"pause".into());
     barrier.step(5 * SECOND, Local::default());
@@ -80,8 +74,8 @@ fn a_guest_that_oversteps_its_grant_is_caught() {
     let turn = |records: &[(u64, u64, u64)], now_ns, offset_ns| {
         let mut barrier = barrier(0, 1, Mode::Jump, 0);
         barrier.ask_stop(9000, Vec::new());
-        barrier.step(0, BUSY);
-        barrier.step(100, BUSY);
+        barrier.step(0, busy());
+        barrier.step(100, busy());
         let end = Yield { now_ns, offset_ns, warps: records.len() as u32, ..Yield::default() };
         let slot =
             |slot| records.get(slot).map(|&(seq, from_ns, to_ns)| WarpRecord { seq, from_ns, to_ns, pause_ns: 0 });

@@ -1,5 +1,5 @@
 // Reading the clocks, and timerfds. With an argument, the sleeps between readings last that many seconds.
-#include "check.h"
+#include "cycles.h"
 #include <poll.h>
 #include <sched.h>
 #include <stdatomic.h>
@@ -60,24 +60,9 @@ static void no_reading_is_below_an_earlier_one(void) {
     for (int i = 0; i < 4; i++) EQ(pthread_join(threads[i], NULL), 0);
 }
 
-// The narrowest of a few tries, since a busy host may pause us between the two readings.
-static void stamp(double *ns, double *cycles) {
-    for (long long narrowest = SECOND, i = 0; i < 20; i++) {
-        long long before = now_ns(CLOCK_MONOTONIC), counted = __rdtsc(), width = now_ns(CLOCK_MONOTONIC) - before;
-        if (width < narrowest) narrowest = width, *ns = before, *cycles = counted;
-    }
-}
+static unsigned long long counter(void) { return __rdtsc(); }
 
-static void cycles_pass_at_one_rate(void) {
-    double ns[3], cycles[3];
-    stamp(&ns[0], &cycles[0]);
-    while (now_ns(CLOCK_MONOTONIC) < ns[0] + 20 * MS) {}
-    stamp(&ns[1], &cycles[1]);
-    sleep_ms(pause_ms);
-    stamp(&ns[2], &cycles[2]);
-    double ratio = (cycles[1] - cycles[0]) / (ns[1] - ns[0]) / ((cycles[2] - cycles[1]) / (ns[2] - ns[1]));
-    CHECK(ratio > 0.99 && ratio < 1.01);
-}
+static void cycles_pass_at_one_rate(void) { check_one_rate(counter, pause_ms); }
 
 static void a_timerfd_counts_its_periods(void) {
     uint64_t count;

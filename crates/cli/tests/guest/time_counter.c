@@ -1,5 +1,5 @@
 // The time-stamp counter keeps to the guest's clock in a process that makes so many calls that its code is searched.
-#include "check.h"
+#include "cycles.h"
 
 // Two pages, each with a function that is run before any `rdtsc` is. One also has a table that looks like that instruction.
 __asm__(".text\n.balign 4096\n"
@@ -17,25 +17,10 @@ static void make_calls(void) {
     for (int i = 0; i < 100000; i++) now_ns(CLOCK_MONOTONIC);
 }
 
-// The narrowest of a few tries, since a busy host may pause us between the two readings.
-static void stamp(double *ns, double *cycles) {
-    for (long long narrowest = SECOND, i = 0; i < 20; i++) {
-        long long before = now_ns(CLOCK_MONOTONIC), counted = counter(), width = now_ns(CLOCK_MONOTONIC) - before;
-        if (width < narrowest) narrowest = width, *ns = before, *cycles = counted;
-    }
-}
-
 static void code_that_had_never_run_counts_a_sleep(void) {
-    double ns[3], cycles[3];
     make_calls();
     beside_code();
-    stamp(&ns[0], &cycles[0]);
-    while (now_ns(CLOCK_MONOTONIC) < ns[0] + 20 * MS) {}
-    stamp(&ns[1], &cycles[1]);
-    sleep_ms(200);
-    stamp(&ns[2], &cycles[2]);
-    double ratio = (cycles[1] - cycles[0]) / (ns[1] - ns[0]) / ((cycles[2] - cycles[1]) / (ns[2] - ns[1]));
-    CHECK(ratio > 0.99 && ratio < 1.01);
+    check_one_rate(counter, 200);
 }
 
 static void a_table_among_code_is_left_alone(void) {
