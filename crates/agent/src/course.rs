@@ -79,7 +79,7 @@ pub struct Course {
     faults: VecDeque<Fault>,
     orders: VecDeque<Asked>,
     fates: Vec<Fate>,
-    /// The file did not plan its kill, so the guest that asked for it may yet ask for a restart.
+    /// The file did not plan its kill, so the guest or caller that asked for it may yet ask for a restart.
     killed_on_request: Vec<bool>,
     power_cycles: Vec<u32>,
 }
@@ -231,7 +231,9 @@ impl Course {
         // Until the fork, any branch may still restart it.
         let branches = episode.branches.iter().filter(|_| self.branch.is_none()).flat_map(|branch| &branch.faults);
         let mut faults = self.faults.iter().chain(branches);
-        (episode.guest_faults && self.killed_on_request[usize::from(index)])
+        // A caller has its say again while the cluster is paused, or on its way to a pause.
+        let awaits_caller = self.runs_only_for_visitors() || self.until_ns.is_some();
+        ((episode.guest_faults || awaits_caller) && self.killed_on_request[usize::from(index)])
             || faults.any(|fault| matches!(fault.action, Action::Restart { member, .. } if member == index))
     }
 

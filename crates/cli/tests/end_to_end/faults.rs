@@ -1,6 +1,6 @@
 //! Every fault action, as members see it, on one host and on several.
 
-use crate::support::{Scratch, members::*};
+use crate::support::{Farm, Scratch, members::*};
 use lockstep_record::EventKind;
 use std::ops::Range;
 
@@ -177,6 +177,27 @@ fn a_killed_verdict_member_fails_the_episode_unless_it_is_restarted() {
     assert_eq!(scratch.record("episode").clock_ns, 10 * SECOND_NS);
     scratch.run(&(judge(20) + &faults(&[(10, "kill = 'judge'"), (15, "restart = 'judge'")])), &[]).exits(0);
     assert!(scratch.record("episode").clock_ns >= 35 * SECOND_NS);
+}
+
+#[test]
+fn a_caller_that_kills_the_verdict_member_can_restart_it_until_the_cluster_runs_free() {
+    let farm = Farm::up(2);
+    let episode = judge(20) + &member("other", &["sleep", "1d"]);
+    for spread in ["1", "2"] {
+        let id = farm.start(&episode, &["--spread", spread, "--until", "10s"]);
+        farm.lockstep(&["fault", &id, "kill = 'judge'"]).ok();
+        farm.lockstep(&["exec", &id, "other", "--", "true"]).ok();
+        farm.lockstep(&["resume", &id, "--until", "15s"]).ok();
+        let left_off = farm.fork(&id, &["--paused"]).remove(0);
+        assert_eq!(farm.status(&id)["state"], "paused");
+
+        farm.lockstep(&["fault", &id, "restart = 'judge'"]).ok();
+        for (id, code, seconds) in [(&id, 0, 35), (&left_off, 1, 15)] {
+            farm.lockstep(&["resume", id]).ok();
+            farm.lockstep(&["wait", id]).exits(code);
+            assert_eq!(farm.clock_ns(id) / SECOND_NS, seconds);
+        }
+    }
 }
 
 #[test]
