@@ -118,9 +118,7 @@ impl From<io::Error> for Ending {
 impl Cluster {
     /// One round of the loop. On one host, a round that gives a turn makes no system call but the turn's own.
     fn advance(&mut self, desk: &Desk) -> Flow {
-        if self.mailbox.removed.load(Ordering::Relaxed) {
-            return Err(Ending::failure("the cluster was removed"));
-        }
+        self.removal().map_or(Ok(()), Err)?;
         self.receive_messages()?;
         self.crash_point("receive");
         let real_ns = real_ns();
@@ -151,6 +149,11 @@ impl Cluster {
             self.mailbox.sleep(self.peers.poll_fds(), Some(left));
         }
         Ok(())
+    }
+
+    /// It blames no member, since a part is also removed when another has lost one.
+    fn removal(&self) -> Option<Ending> {
+        self.mailbox.removed.load(Ordering::Relaxed).then(|| Ending::failure("the cluster was removed"))
     }
 
     /// What the barrier needs to know of this part's members.

@@ -15,7 +15,7 @@ use lockstep_barrier::{Packet, Position};
 use lockstep_device::{FromGuest, Grant, ToGuest, Yield, encode, relay};
 use lockstep_episode::{Warp, units::format_size};
 use lockstep_record::{EventKind, output::Stream};
-use std::{mem, sync::atomic::Ordering};
+use std::mem;
 
 /// No kernel has more threads waiting for its disk.
 const MAX_FLUSHES: usize = 1 << 16;
@@ -131,10 +131,9 @@ impl Cluster {
         member.inbox.take(inbox);
         member.guest.offer(grant, inbox);
         // In a relay, the turn can be lost with any member.
-        let member = &self.members[slot];
-        let cancelled = || self.mailbox.removed.load(Ordering::Relaxed) || self.first_death().is_some();
-        let ran = member.guest.run(grant, &self.page.relay, cancelled);
-        ran.map_err(|why| self.first_death().unwrap_or_else(|| member.lost(why)))
+        let (member, interruption) = (&self.members[slot], || self.first_death().or_else(|| self.removal()));
+        let ran = member.guest.run(grant, &self.page.relay, || interruption().is_some());
+        ran.map_err(|why| interruption().unwrap_or_else(|| member.lost(why)))
     }
 
     fn take_back(&mut self, slot: usize, grant: &Grant) -> Flow<Yield> {
