@@ -4,7 +4,7 @@ use lockstep_episode::{GuestFile, Source};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
-    fs::{self, File, FileTimes, Permissions},
+    fs::{self, File, Permissions},
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -61,7 +61,6 @@ impl FileTree {
         let mut files: Vec<_> = files.iter().collect();
         // What is laid inside another entry's folder comes after it, and wins.
         files.sort_by_key(|file| file.path.len());
-        let mut folders = Vec::new();
         for file in files {
             let source = local(&file.source)?;
             let failed = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", source.display()));
@@ -69,10 +68,9 @@ impl FileTree {
             let target = self.root().join(file.path.trim_start_matches('/'));
             let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| *path != self.0.path()).collect();
             parents.into_iter().rev().try_for_each(make_folder)?;
-            copy_tree(&source, &target, &mut folders).map_err(failed)?;
+            copy_tree(&source, &target).map_err(failed)?;
         }
-        // Last and innermost first, since a folder's own mode may forbid filling it.
-        folders.into_iter().rev().try_for_each(|(path, mode)| fs::set_permissions(path, mode))
+        Ok(())
     }
 }
 
@@ -83,41 +81,30 @@ fn clear(path: &Path) -> io::Result<()> {
 
 fn make_folder(path: &Path) -> io::Result<()> {
     clear(path)?;
-    fs::create_dir_all(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o755))
+    // One that an earlier entry made keeps its mode.
+    if path.is_dir() { Ok(()) } else { fs::create_dir(path).and_then(|()| lockstep_modes::set(path, 0o755)) }
 }
 
-fn copy_tree(source: &Path, target: &Path, folders: &mut Vec<(PathBuf, Permissions)>) -> io::Result<()> {
+fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
     for entry in WalkDir::new(source) {
         let entry = entry?;
         let below = entry.path().components().skip(source.components().count());
         let (path, metadata) = (target.components().chain(below).collect::<PathBuf>(), entry.metadata()?);
         clear(&path)?;
         if metadata.is_dir() {
-            make_folder(&path)?;
-            folders.push((path, metadata.permissions()));
+            fs::create_dir_all(&path)?;
         } else if metadata.is_symlink() {
-            std::os::unix::fs::symlink(fs::read_link(entry.path())?, path)?;
+            std::os::unix::fs::symlink(fs::read_link(entry.path())?, &path)?;
         } else if metadata.is_file() {
-            fs::copy(entry.path(), &path)?;
-            File::open(path)?.set_times(FileTimes::new().set_modified(metadata.modified()?))?;
+            let mut copy = File::create_new(&path)?;
+            io::copy(&mut File::open(entry.path())?, &mut copy)?;
+            copy.set_modified(metadata.modified()?)?;
+        } else {
+            continue;
         }
+        lockstep_modes::set(&path, lockstep_modes::get(entry.path())?)?;
     }
     Ok(())
-}
-
-/// Removes a tree whose folders may be read-only, as uploaded ones can be.
-pub fn remove_tree(folder: &Path) -> io::Result<()> {
-    for entry in WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_dir()) {
-        fs::set_permissions(entry.path(), Permissions::from_mode(0o700))?;
-    }
-    fs::remove_dir_all(folder)
-}
-
-impl Drop for FileTree {
-    fn drop(&mut self) {
-        let _ = remove_tree(self.0.path());
-    }
 }
 
 #[cfg(test)]
@@ -131,14 +118,16 @@ mod tests {
         fs::create_dir(&folder).unwrap();
         std::os::unix::fs::symlink(outside.path(), folder.join("link")).unwrap();
         fs::write(&script, "text").unwrap();
-        fs::set_permissions(&script, Permissions::from_mode(0o750)).unwrap();
+        fs::set_permissions(&script, Permissions::from_mode(0o4750)).unwrap();
         let files = [("/app/link/run", script), ("/app", folder)]
             .map(|(path, source)| GuestFile { path: path.to_owned(), source: Source::Local(source) });
 
         let trees = FileTrees::new(scratch.path().to_owned());
         let tree = trees.get(&files).unwrap();
         assert!(Arc::ptr_eq(&tree, &trees.get(&files).unwrap()));
-        assert_eq!(tree.root().join("app/link/run").metadata().unwrap().permissions().mode() & 0o777, 0o750);
+        let copy = tree.root().join("app/link/run");
+        assert_eq!(copy.metadata().unwrap().permissions().mode() & 0o6777, 0o750);
+        assert_eq!(lockstep_modes::get(&copy).unwrap(), 0o4750);
         drop(tree);
         assert_eq!([outside, scratch].map(|folder| fs::read_dir(&folder).unwrap().count()), [0, 0]);
     }

@@ -79,10 +79,17 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
 /// Unpacks an upload into an empty folder. [`content`] then gives the file or folder that was packed.
 pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
     let mut archive = tar::Archive::new(archive);
-    archive.set_preserve_permissions(true);
-    // Set-id bits mean nothing to a guest, which is root, and would be a danger to the host.
-    archive.set_mask(0o6000);
-    archive.unpack(folder)?;
+    // Each entry starts out open to its owner alone, and never set-id.
+    archive.set_mask(0o7077);
+    for entry in archive.entries()? {
+        let mut entry = entry?;
+        let (name, mode) = (entry.path()?.into_owned(), entry.header().mode()?);
+        if !name.starts_with(ROOT) || !entry.unpack_in(folder)? {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name:?} is outside {ROOT}")));
+        }
+        // With a final slash, a name would lead through a link.
+        lockstep_modes::set(&folder.join(name.components().collect::<PathBuf>()), mode)?;
+    }
     // A link here would be followed on the host.
     match content(folder).symlink_metadata() {
         Ok(top) if !top.is_symlink() => Ok(()),

@@ -7,12 +7,9 @@ use crate::{MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, invalid};
 use std::{
     collections::HashSet,
     ffi::OsStr,
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io::{self, Read},
-    os::unix::{
-        ffi::OsStrExt,
-        fs::{PermissionsExt, symlink},
-    },
+    os::unix::{ffi::OsStrExt, fs::symlink},
     path::{Component, Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
@@ -132,8 +129,7 @@ impl Tree {
                 if io::copy(entry, &mut file)? != entry.size() {
                     return Err(invalid("it is cut short".to_owned()));
                 }
-                // Set-id bits would be a danger to the host. A guest is root, and may read anything.
-                file.set_permissions(Permissions::from_mode(mode & 0o777 | 0o400))?;
+                lockstep_modes::set(&place, mode)?;
                 let age = Duration::from_secs(entry.header().mtime()?);
                 file.set_modified(UNIX_EPOCH.checked_add(age).unwrap_or(UNIX_EPOCH))?;
             }
@@ -166,10 +162,9 @@ fn is_folder(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|found| found.is_dir())
 }
 
-/// The owner keeps every right, for later layers and for removal.
 fn make_folder(path: &Path, mode: u32) -> io::Result<()> {
     fs::create_dir_all(path)?;
-    fs::set_permissions(path, Permissions::from_mode(mode & 0o1777 | 0o700))
+    lockstep_modes::set(path, mode)
 }
 
 /// Removes whatever is at a path, if anything, without following it.

@@ -158,7 +158,8 @@ fn layers_whiteouts_and_settings_apply_in_every_format() {
             assert_eq!(read(path), None, "{path}");
         }
         let program = root.join("usr/bin/serve").metadata().unwrap();
-        assert_eq!((program.mode() & 0o7777, program.mtime()), (0o511, 1000));
+        assert_eq!((program.mode() & 0o6777, program.mtime()), (0o511, 1000));
+        assert_eq!(lockstep_modes::get(&root.join("usr/bin/serve")).unwrap(), 0o4511);
         assert_eq!(host.prepare(&["old"]).unwrap().0.command, ["old"]);
         assert_eq!(host.refusal(&["absent"]), "the image of web has no program `absent`");
     }

@@ -11,7 +11,7 @@ use crate::{
 use alloc::{ffi::CString, vec::Vec};
 use core::{cell::Cell, ffi::CStr, mem::MaybeUninit};
 use linux_raw_sys::general::{__NR_close, __NR_pread64};
-use lockstep_device::layout::{BASE_FD, FILES_FD};
+use lockstep_device::layout::{BASE_FD, FILES_FD, MODE_ATTRIBUTE};
 use rustix::{
     fd::{BorrowedFd, IntoRawFd, OwnedFd},
     fs::{self, AtFlags, Mode, OFlags, RawDir},
@@ -37,8 +37,15 @@ impl Layer {
         fs::openat(self.root(), path, OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty())
     }
 
+    /// The mode is the one that guests see, which may have bits that the host's file must not.
     pub fn stat(self, path: &CStr) -> Result<Stat> {
-        fs::statat(self.root(), path, AtFlags::SYMLINK_NOFOLLOW)
+        let (mut stat, mut mode) = (fs::statat(self.root(), path, AtFlags::SYMLINK_NOFOLLOW)?, [0; 2]);
+        if stat.st_mode & Mode::SVTX.bits() != 0
+            && self.open(path).and_then(|file| fs::fgetxattr(file, MODE_ATTRIBUTE, &mut mode)) == Ok(2)
+        {
+            stat.st_mode = stat.st_mode & !0o7777 | u32::from(u16::from_le_bytes(mode)) & 0o7777;
+        }
+        Ok(stat)
     }
 
     pub fn read_link(self, path: &CStr) -> Result<Vec<u8>> {

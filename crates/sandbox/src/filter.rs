@@ -66,6 +66,7 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_openat, vec![lacks(2, O_ACCMODE | O_CREAT | O_TRUNC | (O_TMPFILE & !O_DIRECTORY))]),
         // The files that a guest can write carry the host's date in their time stamps.
         (SYS_newfstatat, vec![lacks(3, AT_EMPTY_PATH)]),
+        (SYS_fgetxattr, vec![is_own_descriptor(0)]),
         (SYS_close, vec![is_own_descriptor(0)]),
         (SYS_pwrite64, vec![is(0, MEMORY_FD)]),
         (SYS_fallocate, vec![is(0, MEMORY_FD)]),

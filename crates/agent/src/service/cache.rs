@@ -1,6 +1,5 @@
 //! Uploaded files and images, fetched once and kept while there is room.
 
-use crate::files::remove_tree;
 use lockstep_api::{Client, ErrorKind, Result, upload};
 use parking_lot::Mutex;
 use std::{
@@ -84,7 +83,7 @@ impl Cache {
             fs::create_dir_all(&folder)?;
             // The digest is checked at the very end, past the last entry.
             let unpacked = upload::unpack(&mut archive, &folder).and_then(|()| io::copy(&mut archive, &mut io::sink()));
-            unpacked.map(|_| tree_bytes(&folder)).inspect_err(|_| drop(remove_tree(&folder)))
+            unpacked.map(|_| tree_bytes(&folder)).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
         });
         let bytes = unpacked.await?.map_err(|error| {
             let error = upload::unpack_error(&error);
@@ -106,7 +105,7 @@ impl Cache {
             && let Some((entry, _)) = unused.pop().and_then(|(_, digest)| entries.remove(&digest))
         {
             total -= entry.bytes.load(Relaxed);
-            tokio::task::spawn_blocking(move || remove_tree(&entry.folder));
+            tokio::task::spawn_blocking(move || fs::remove_dir_all(&entry.folder));
         }
     }
 }

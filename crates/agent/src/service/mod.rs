@@ -12,7 +12,7 @@ mod parts;
 mod streams;
 
 use crate::{
-    Host, HostConfig, files,
+    Host, HostConfig,
     peer::{self, Network},
 };
 use cache::Cache;
@@ -99,7 +99,7 @@ impl Service {
         }
         let work = data.canonicalize()?.join("work");
         if work.exists() {
-            files::remove_tree(&work)?;
+            fs::remove_dir_all(&work)?;
         }
 
         let listen = listen.map_or_else(|| own_address(&client), Ok)?;

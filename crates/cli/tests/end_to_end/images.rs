@@ -1,6 +1,6 @@
 //! Members that run on an image. `crates/oci/tests` has the archive formats one by one.
 
-use crate::support::{Farm, Scratch, TWO_HOSTS};
+use crate::support::{Farm, Scratch, TWO_HOSTS, members::verdict_member};
 use serde_json::json;
 use std::{fs, os::unix::fs::symlink};
 
@@ -14,7 +14,12 @@ fn with_images() -> Scratch {
     for applet in ["sh", "ls", "cat"] {
         symlink("/bin/busybox", scratch.path("root/usr/bin").join(applet)).unwrap();
     }
-    let sums = scratch.shell("for l in root upper; do tar -cf $l.tar -C $l .; sha256sum $l.tar; gzip $l.tar; done");
+    pack_image(&scratch);
+    scratch
+}
+
+fn pack_image(scratch: &Scratch) {
+    let sums = scratch.shell("for l in root upper; do tar -cf $l.tar -C $l .; sha256sum $l.tar; gzip -f $l.tar; done");
     let digests: Vec<_> = sums.lines().map(|line| format!("sha256:{}", &line[..64])).collect();
     let settings = json!({"Entrypoint": ["sh", "-c"], "Cmd": ["echo $A $B $PWD $(ls) $(cat greeting)"],
         "Env": ["A=image", "B=image"], "WorkingDir": "/srv"});
@@ -23,7 +28,6 @@ fn with_images() -> Scratch {
     let manifest = json!([{"Config": "config.json", "Layers": ["root.tar.gz", "upper.tar.gz"]}]);
     scratch.write("config.json", config.to_string()).write("manifest.json", manifest.to_string());
     scratch.shell("tar -cf image.tar manifest.json config.json root.tar.gz upper.tar.gz");
-    scratch
 }
 
 #[test]
@@ -93,4 +97,39 @@ fn an_image_that_cannot_be_used_is_bad_input() {
         let run = scratch.run(&format!("[[member]]\nname = 'box'\nverdict = true\n{keys}"), &[]).exits(2);
         assert!(run.stderr.contains(complaint), "{run:?}");
     }
+}
+
+#[test]
+fn a_guest_sees_every_mode_bit_of_its_files_and_image_and_the_host_gets_no_set_id_file() {
+    let scratch = with_images();
+    // Each is named after its mode. The upper layer makes `1777` a plain sticky folder again.
+    let make = "mkdir root/modes; cd root/modes; mkdir 2775 0555 1777; touch 4755 6711 1644 0444 0640 2775/2555
+        chmod 2555 2775/2555; for mode in *; do chmod 0$mode $mode; done
+        chmod 3777 1777; mkdir -pm 1777 ../../upper/modes/1777";
+    scratch.shell(make);
+    pack_image(&scratch);
+    scratch.shell("chmod 01777 root/modes/1777");
+    let look = "cd /modes; for name in * */* /4755; do echo $(busybox stat -c %04a $name) ${name##*/}; done";
+    let members = [
+        ("files", "files.'/modes' = 'root/modes'\nfiles.'/bin/busybox' = '/bin/busybox'"),
+        ("folder", "image = 'root'"),
+        ("archive", "image = 'image.tar'"),
+    ];
+    let episode = members.map(|(name, keys)| {
+        format!("{}{keys}\nfiles.'/4755' = 'root/modes/4755'\n", verdict_member(name, &["sh", "-c", look]))
+    });
+    let check = |run: &Scratch| {
+        run.run(&episode.concat(), &[]).exits(0);
+        let modes = ["0444", "0555", "0640", "1644", "1777", "2775", "4755", "6711", "2555", "4755"];
+        for (member, _) in members {
+            let expected = modes.map(|mode| format!("{mode} {mode}\n")).concat();
+            assert_eq!(run.stdout("episode", member), expected, "in {member}");
+        }
+    };
+    // A temporary farm reads them in place, and any other has them uploaded.
+    check(&scratch);
+    let farm = Farm::up_in(scratch, 1);
+    check(&farm);
+    farm.start(&episode.concat(), &["--until", "1us"]);
+    assert_eq!(farm.shell("find farm -name 6711 | wc -l; find farm -perm /6000"), "4\n");
 }
