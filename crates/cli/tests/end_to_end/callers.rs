@@ -55,6 +55,7 @@ fn no_warp_falls_inside_a_hold() {
             assert!(holds.iter().all(|hold| to_ns <= hold.start || from_ns >= hold.end), "{from_ns}..{to_ns}");
         }
         farm.lockstep(&["fault", &id, "kill", "judge"]).ok();
+        farm.lockstep(&["resume", &id]).ok();
         let report = farm.lockstep(&["wait", &id, "--json"]).exits(1).stdout;
         assert!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["declined"]["hold"].as_u64() > Some(0));
     }

@@ -44,6 +44,7 @@ fn a_cluster_is_stepped_forked_broken_and_removed() {
     assert!(farm.lockstep(&["fault", spared, "kill", "b"]).exits(2).stderr.contains("no member `b`"));
     farm.lockstep(&["resume", spared]).ok();
     assert_eq!(farm.lockstep(&["wait", spared, "--json"]).json()["outcome"], "pass");
+    farm.lockstep(&["resume", killed]).ok();
     farm.lockstep(&["wait", killed]).exits(1);
 
     let warps = farm.status(&id)["warps"].clone();
