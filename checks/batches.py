@@ -1,8 +1,11 @@
 """The load on the queue: submits a batch, reads its verdicts again and again, and fetches what its guests printed."""
 
 import hashlib
+import io
 import json
+import math
 import subprocess
+import tarfile
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -10,7 +13,8 @@ from pathlib import Path
 
 from client import PATIENCE_SECONDS, Client, Failed, persist
 from episodes import Episode
-from history import Batch, Cluster, Entry, Evidence, Json, Reference
+from history import Batch, Cluster, Evidence, Json, Reference
+from removals import Removals
 
 
 def fetch_lines(client: Client, cluster: str) -> list[tuple[int, str, str]]:
@@ -35,54 +39,90 @@ def fetch_evidence(client: Client, cluster: str) -> Evidence:
     )
 
 
-def run_batch(client: Client, name: str, episodes: list[Episode], repeat: int, calm: bool) -> Iterator[Entry]:
-    """Gives the batch last. It stays on the farm, through more faults, until `close_batch`."""
-    files = [str(episode.path) for episode in episodes]
+def digest_output(client: Client, cluster: str) -> str:
+    digest = hashlib.sha256(client.get(f"/clusters/{cluster}/logs").strip())
+    with tarfile.open(fileobj=io.BytesIO(client.get(f"/clusters/{cluster}/output")), ignore_zeros=True) as archive:
+        files = [(entry.name, file.read()) for entry in archive if (file := archive.extractfile(entry))]
+    for _, contents in sorted(files):
+        digest.update(contents)
+    return digest.hexdigest()
 
-    def submit() -> None:
-        client.command("run", *files, "--repeat", str(repeat), "--batch", name, "--detach", "--keep-warps")
 
-    def read_verdicts() -> None:
-        batch["readings"].append(client.lines(f"/batches/{name}/verdicts"))
+class Submission:
+    """Once the farm has accepted it, it must never say that it lacks the batch or a verdict's output."""
 
-    persist(submit)
-    expected = {name: outcome for episode in episodes for name, outcome in episode.outcomes.items()}
-    batch = Batch(kind="batch", id=name, repeat=repeat, expected=expected, readings=[], outputs=[], stuck=None)
-    try:
+    def __init__(self, client: Client, name: str, episodes: list[Episode], repeat: int) -> None:
+        self.client = client
+        self.episodes = episodes
+        self.path = f"/batches/{name}"
+        expected = {name: outcome for episode in episodes for name, outcome in episode.outcomes.items()}
+        self.entry = Batch(
+            kind="batch",
+            id=name,
+            repeat=repeat,
+            expected=expected,
+            readings=[],
+            outputs={},
+            states=[],
+            cancelled_at=None,
+            stuck=None,
+        )
+        self.submit()
+
+    def submit(self) -> None:
+        files = [str(episode.path) for episode in self.episodes]
+        flags = ["--repeat", str(self.entry["repeat"]), "--batch", self.entry["id"], "--detach", "--keep-warps"]
+        persist(lambda: self.client.command("run", *files, *flags))
+
+    def read(self, all_output: bool = False) -> list[Json]:
+        """Reads its state, its verdicts, and the output of those that are new."""
+        self.entry["states"].append(persist(lambda: self.client.call("GET", self.path), refusals=False)["state"])
+        verdicts = persist(lambda: self.client.lines(f"{self.path}/verdicts"), refusals=False)
+        self.entry["readings"].append(verdicts)
+        for cluster in {verdict["cluster"] for verdict in verdicts}:
+            if all_output or cluster not in self.entry["outputs"]:
+                digest = persist(partial(digest_output, self.client, cluster), refusals=False)
+                self.entry["outputs"].setdefault(cluster, []).append(digest)
+        return verdicts
+
+    def follow(self, until_verdicts: float, gap_seconds: float) -> None:
+        readings = self.entry["readings"]
         deadline = time.monotonic() + PATIENCE_SECONDS
-        while (progress := persist(lambda: client.call("GET", f"/batches/{name}")))["state"] == "running":
-            persist(read_verdicts)
-            if len(batch["readings"]) < 2 or batch["readings"][-1] != batch["readings"][-2]:
+        while len(self.read()) < until_verdicts and self.entry["states"][-1] == "running":
+            if len(readings) < 2 or readings[-1] != readings[-2]:
                 deadline = time.monotonic() + PATIENCE_SECONDS
             else:
-                batch["readings"].pop()
+                readings.pop()
             if time.monotonic() > deadline:
-                raise Failed(f"it makes no progress: {progress}")
-            time.sleep(0.4)
-        read_again(client, batch)
-        persist(submit)
-        for verdict in batch["readings"][-1]:
-            yield from _traced(client, episodes[verdict["episode"]], verdict, calm)
-    except Failed as error:
-        batch["stuck"] = str(error)
-    yield batch
+                raise Failed(f"it makes no progress: {self.client.call('GET', self.path)}")
+            time.sleep(gap_seconds)
 
+    def run(self, calm: bool, cancel_after: int | None = None) -> Iterator[Cluster]:
+        """Runs it to its end, or cancels it after some verdicts. It then stays on the farm until `close`."""
+        try:
+            if cancel_after is None:
+                self.follow(math.inf, 0.4)
+            else:
+                self.follow(cancel_after, 0.02)
+                persist(lambda: self.client.call("POST", f"{self.path}/cancel"), refusals=False)
+                self.entry["cancelled_at"] = len(self.entry["readings"])
+                self.entry["states"].append("told to cancel")
+            verdicts = self.read()
+            self.submit()
+            for verdict in verdicts:
+                yield from _traced(self.client, self.episodes[verdict["episode"]], verdict, calm)
+        except Failed as error:
+            self.entry["stuck"] = str(error)
 
-def read_again(client: Client, batch: Batch) -> None:
-    """What was once given out must be there whenever it is asked for again."""
-    batch["readings"].append(persist(lambda: client.lines(f"/batches/{batch['id']}/verdicts")))
-    for verdict in batch["readings"][-1][-1:]:
-        lines = persist(partial(fetch_lines, client, verdict["cluster"]))
-        batch["outputs"].append(hashlib.sha256(json.dumps(lines).encode()).hexdigest())
-
-
-def close_batch(client: Client, batch: Batch) -> Batch:
-    try:
-        read_again(client, batch)
-    except Failed as error:
-        batch["stuck"] = str(error)
-    client.delete(f"/batches/{batch['id']}")
-    return batch
+    def close(self, removals: Removals) -> Batch:
+        """What was once given out must be there whenever it is asked for again, until it is removed."""
+        try:
+            self.read(all_output=True)
+        except Failed as error:
+            self.entry["stuck"] = str(error)
+        outputs = [f"/clusters/{cluster}/logs" for cluster in self.entry["outputs"]]
+        removals.remove(self.path, f"{self.path}/verdicts", *outputs[-1:])
+        return self.entry
 
 
 def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iterator[Cluster]:
@@ -91,7 +131,7 @@ def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iter
         return
     setup = episode.setup.copy()
     setup["lossless"] &= not report["name"].endswith(".cut")
-    evidence = persist(lambda: fetch_evidence(client, verdict["cluster"]))
+    evidence = persist(lambda: fetch_evidence(client, verdict["cluster"]), refusals=False)
     yield Cluster(
         kind="cluster", id=verdict["cluster"], calm=calm, setup=setup, calls=[], evidence=evidence, stuck=None
     )

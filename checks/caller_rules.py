@@ -24,15 +24,22 @@ def offsets(status: Json) -> set[int]:
 
 
 def status_rises(cluster: Cluster) -> Iterator[str]:
-    """No controller gives an older answer than another has given. A failed cluster's clock is only a lower bound."""
-    last_ns, last_op = 0, ""
-    for call, reply in replies(cluster, *STATUS_OPS, "hold", "keep", "release", "fork"):
-        if call["op"] in STATUS_OPS and reply["state"] == "failed":
-            return
-        clock_ns = (reply[0] if call["op"] == "fork" else reply)["clock_ns"]
-        if clock_ns < last_ns:
-            yield f"{last_op} read {last_ns}, and then {call['op']} read {clock_ns}"
-        last_ns, last_op = clock_ns, call["op"]
+    """No controller gives an older answer than another has given, even about a cluster that has failed."""
+    highest: dict[str, tuple[int, str]] = {}
+    for call, reply in replies(cluster, *STATUS_OPS, "listed", "hold", "keep", "release", "fork"):
+        op = call["op"]
+        figures = {"clock": (reply[0] if op == "fork" else reply)["clock_ns"]}
+        if op in STATUS_OPS or op == "listed":
+            figures["warps"] = reply["warps"]
+            figures |= {f"offset of {name}": member["offset_ns"] for name, member in reply["members"].items()}
+            op = f"{op} ({reply['state']})"
+        may_be_old = call["op"] == "listed" and reply["state"] != "failed"
+        for what, amount in figures.items():
+            before, earlier_op = highest.get(what, (0, ""))
+            if amount >= before:
+                highest[what] = amount, op
+            elif not may_be_old:
+                yield f"{earlier_op} gave the {what} as {before}, and then {op} as {amount}"
 
 
 def end_is_final(cluster: Cluster) -> Iterator[str]:

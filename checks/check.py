@@ -41,10 +41,16 @@ CALLER_AND_LOG_RULES = [
     caller_rules.no_warp_in_hold,
     caller_rules.declines_are_counted,
 ]
-BATCH_RULES = [farm_rules.one_verdict_each, farm_rules.verdicts_stay, farm_rules.verdicts_are_right]
+BATCH_RULES = [
+    farm_rules.one_verdict_each,
+    farm_rules.verdicts_stay,
+    farm_rules.verdicts_are_right,
+    farm_rules.batch_end_is_final,
+]
 
 MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "verdicts: pass", "verdicts: fail", "verdicts: timeout"]
 MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "logs")]
+MUST_BE_SEEN += ["batches told to cancel", "removed batches", "removed clusters"]
 """A record without one of these would pass some rule for lack of evidence."""
 
 
@@ -72,6 +78,9 @@ class Checker:
             self._judge_cluster(entry)
         elif entry["kind"] == "batch":
             self._judge_batch(entry)
+        elif entry["kind"] == "removal":
+            self.seen[f"removed {entry['path'].split('/')[1]}"] += 1
+            self._apply(farm_rules.stays_removed, entry["path"], entry)
         elif entry["kind"] == "resources":
             self.resources.append(entry)
             self._apply(farm_rules.no_leak, f"round {len(self.resources) - 1}", entry, self.resources[0])
@@ -133,6 +142,7 @@ class Checker:
             self._note_worst("ns at most from a packet being due to its guest's next reading", max(packets, default=0))
 
     def _judge_batch(self, batch: Batch) -> None:
+        self.seen["batches told to cancel"] += batch["cancelled_at"] is not None
         for rule in BATCH_RULES:
             self._apply(rule, batch["id"], batch)
         for verdict in batch["readings"][-1] if batch["readings"] else []:

@@ -26,14 +26,18 @@ class Failed(Exception):
     """A request was refused, or got no answer and may or may not have taken effect."""
 
 
-def persist(attempt: Callable[[], T]) -> T:
-    """Repeats a request that is safe to repeat."""
+class Refused(Failed):
+    """The farm has no such thing, or a node failed to do it. Unlike a 503, that is an answer."""
+
+
+def persist(attempt: Callable[[], T], refusals: bool = True) -> T:
+    """Repeats a request that is safe to repeat. Without `refusals`, only while it gets no answer."""
     deadline = time.monotonic() + PATIENCE_SECONDS
     while True:
         try:
             return attempt()
-        except Failed:
-            if time.monotonic() > deadline:
+        except Failed as error:
+            if time.monotonic() > deadline or (isinstance(error, Refused) and not refusals):
                 raise
             time.sleep(0.3)
 
@@ -70,6 +74,9 @@ class Client:
     def call(self, method: str, path: str, body: Json = None) -> Json:
         return json.loads(self._request(method, path, body) or "null")
 
+    def get(self, path: str) -> bytes:
+        return self._request("GET", path, None)
+
     def lines(self, path: str, connection: http.client.HTTPConnection | None = None) -> list[Json]:
         return [json.loads(line) for line in self._request("GET", path, None, connection).splitlines() if line]
 
@@ -97,7 +104,7 @@ class Client:
         finally:
             connection.close()
         if response.status >= 300:
-            raise Failed(f"{response.status}: {data.decode()}")
+            raise (Refused if response.status in (404, 500) else Failed)(f"{response.status}: {data.decode()}")
         return data
 
     def connect(self) -> http.client.HTTPConnection:

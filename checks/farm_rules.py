@@ -2,12 +2,12 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import dropwhile, pairwise
 
-from history import Batch, Crash, Reread, Resources
+from history import Batch, Crash, Removal, Reread, Resources
 
 MIB = 1 << 20
-ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 4}
+ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
 """Over the idle farm's first measurement. It is for pools and caches, so it does not grow with the length of a run."""
 
 
@@ -17,7 +17,7 @@ def one_verdict_each(batch: Batch) -> Iterator[str]:
     verdicts = batch["readings"][-1] if batch["readings"] else []
     got = Counter((verdict["report"]["name"], verdict["repeat"]) for verdict in verdicts)
     wanted = Counter((name, repeat) for name in batch["expected"] for repeat in range(batch["repeat"]))
-    if got != wanted:
+    if got - wanted or (wanted - got and batch["cancelled_at"] is None):
         yield f"missing {list(wanted - got)}, surplus {list(got - wanted)}"
     if [verdict["seq"] for verdict in verdicts] != list(range(len(verdicts))):
         yield f"the verdicts are numbered {[verdict['seq'] for verdict in verdicts]}"
@@ -28,8 +28,26 @@ def verdicts_stay(batch: Batch) -> Iterator[str]:
         if later[: len(earlier)] != earlier:
             before, after = ([(v["seq"], v["cluster"]) for v in verdicts] for verdicts in (earlier, later))
             yield f"the verdicts were {before}, and then {after}"
-    if len(set(batch["outputs"])) > 1:
-        yield "the output of its last verdict has changed"
+    for cluster, digests in batch["outputs"].items():
+        if len(set(digests)) > 1:
+            yield f"the output of {cluster} has changed"
+
+
+def batch_end_is_final(batch: Batch) -> Iterator[str]:
+    """A batch that has finished or was cancelled stays so, and submitting it again runs nothing."""
+    states = list(dropwhile(lambda state: state == "running", batch["states"]))
+    if len(set(states) - {"told to cancel"}) > 1 or "running" in states:
+        yield f"its states were {states}"
+    if batch["cancelled_at"] is not None:
+        counts = [len(verdicts) for verdicts in batch["readings"][batch["cancelled_at"] :]]
+        if len(set(counts)) > 1:
+            yield f"after it was cancelled, it had {counts} verdicts"
+
+
+def stays_removed(removal: Removal) -> Iterator[str]:
+    for path, answers in removal["answers"].items():
+        if set(answers) != {"404"}:
+            yield f"{path} got {answers}"
 
 
 def verdicts_are_right(batch: Batch) -> Iterator[str]:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NotRequired, TypedDict
 
-VERSION = 1
+VERSION = 2
 
 Json = Any
 """A reply of the product, as it came."""
@@ -71,10 +71,23 @@ class Batch(TypedDict):
     expected: dict[str, str | None]
     """The outcome of each episode by name, or None where only the run with `warp = "off"` can say."""
     readings: list[list[Json]]
-    """Its verdicts as read time after time, through any controller. The last is at the end of the round."""
-    outputs: list[str]
-    """Digests of the output of its last verdict, when that was new and at the end of the round."""
+    """Its verdicts as read time after time, through any controller. The last is just before it is removed."""
+    outputs: dict[str, list[str]]
+    """Digests of each verdict's lines and files, when it was new and at the end, by its cluster."""
+    states: list[str]
+    """As read time after time."""
+    cancelled_at: int | None
+    """How many readings came before it was cancelled."""
     stuck: str | None
+
+
+class Removal(TypedDict):
+    """A cluster or batch whose removal was confirmed."""
+
+    kind: Literal["removal"]
+    path: str
+    answers: dict[str, list[str]]
+    """What was said of it and of its parts afterwards, by path: an error's status, or the start of a reply."""
 
 
 class Reference(TypedDict):
@@ -120,7 +133,7 @@ class Resources(TypedDict):
     strays: list[str]
 
 
-Entry = Cluster | Batch | Reference | Fault | Crash | Reread | Resources
+Entry = Cluster | Batch | Removal | Reference | Fault | Crash | Reread | Resources
 
 
 class Writer:

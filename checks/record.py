@@ -10,19 +10,24 @@ import shutil
 import threading
 import time
 import traceback
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
 import resources
-from batches import close_batch, run_batch, run_reference
+from batches import Submission, run_reference
 from check import Checker
 from client import Client, Failed, persist
 from deposed import ask_deposed_leader
 from episodes import Episode, Episodes
 from farm import Farm, enter_namespaces
 from faults import Faults
-from history import Batch, Crash, Entry, Writer
-from sessions import Session
+from history import Crash, Entry, Writer
+from removals import Removals
+from sessions import Handle, Session
+
+KEEP_SECONDS = 20
+"""How long a cancelled batch or a failed cluster stays, so that it meets more faults before it is read again."""
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -54,7 +59,10 @@ class Recorder:
         self.checker = Checker()
         self.prefix = f"check-{secrets.token_hex(3)}"
         self.numbers = itertools.count()
-        self.open_batches: list[Batch] = []
+        self.open_batches: list[Submission] = []
+        self.removals = Removals(client)
+        self.waiting: deque[tuple[float, Submission | Handle]] = deque()
+        """Cancelled batches and failed clusters, each with the time at which to close it."""
         self.extras = [self.load(path) for path in options.episode]
 
     def load(self, path: Path) -> Episode:
@@ -98,19 +106,42 @@ class Recorder:
         episodes = source.with_verdicts()
         if self.extras and source.draw.random() < 0.15:
             episodes.append(source.draw.choice(self.extras))
-        for entry in run_batch(self.client, name, episodes, 1 if calm else source.draw.randint(1, 2), calm):
-            if entry["kind"] == "batch":
-                self.open_batches.append(entry)
-            else:
-                self.emit(entry)
+        batch = Submission(self.client, name, episodes, 1 if calm else source.draw.randint(1, 2))
+        self.open_batches.append(batch)
+        for entry in batch.run(calm):
+            self.emit(entry)
         shutil.rmtree(source.folder)
+
+    def cancel(self, calm: bool) -> None:
+        """Cancels a batch part way, and removes another in mid-run without cancelling it first."""
+        name, source = self.new_work()
+        episodes = source.draw.sample(source.with_verdicts(), 4)
+        batch = Submission(self.client, name, episodes, 2)
+        for entry in batch.run(calm, cancel_after=source.draw.randrange(5)):
+            self.emit(entry)
+        self.waiting.append((time.monotonic() + KEEP_SECONDS, batch))
+        doomed = Submission(self.client, f"{name}-doomed", episodes, 2)
+        time.sleep(source.draw.uniform(0, 1))
+        self.removals.remove(doomed.path)
+        shutil.rmtree(source.folder)
+        time.sleep(source.draw.uniform(0, 2))
 
     def session(self, calm: bool) -> None:
         name, source = self.new_work()
-        for entry in Session(self.client, name, source.long_lived(name, 24 if calm else 1), calm, source.draw).run():
-            self.emit(entry)
+        session = Session(self.client, name, source.long_lived(name, 24 if calm else 1), calm, source.draw)
+        for cluster in session.run(self.removals):
+            if cluster.entry["evidence"]:
+                self.emit(cluster.close(self.removals))
+            else:
+                self.waiting.append((time.monotonic() + KEEP_SECONDS, cluster))
         shutil.rmtree(source.folder)
         time.sleep(0.1)
+
+    def watch(self) -> None:
+        while self.waiting and self.waiting[0][0] < time.monotonic():
+            self.emit(self.waiting.popleft()[1].close(self.removals))
+        self.removals.watch()
+        time.sleep(0.3)
 
     def depose(self, farm: Farm) -> None:
         name, source = self.new_work()
@@ -125,12 +156,17 @@ class Recorder:
 
         threads = [self.thread(lambda: self.batch(calm), again) for _ in range(self.options.batches)]
         threads += [self.thread(lambda: self.session(calm), again) for _ in range(self.options.sessions)]
+        threads += [self.thread(lambda: self.cancel(calm), again), self.thread(self.watch, again)]
         if faults:
             threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
         for thread in threads:
             thread.join()
         while self.open_batches:
-            self.emit(close_batch(self.client, self.open_batches.pop()))
+            self.emit(self.open_batches.pop().close(self.removals))
+        while self.waiting:
+            self.emit(self.waiting.pop()[1].close(self.removals))
+        for removal in self.removals.close():
+            self.emit(removal)
         # A request that was held up by a fault may have made a cluster after its session ended.
         for cluster in persist(lambda: self.client.call("GET", "/clusters")):
             if cluster["name"].startswith(self.prefix):

@@ -1,7 +1,6 @@
 """Measures what a farm on this machine holds when it has no work."""
 
 import contextlib
-import json
 import os
 import subprocess
 import time
@@ -45,7 +44,14 @@ def strays(farm: Farm, client: Client) -> list[str]:
     found += [f"host {host}" for host in hosts if host["clusters"] or host["state"] != "up"]
     for kind in "clusters", "batches":
         found += [f"{kind}: {item['id']} {item['state']}" for item in persist(lambda: client.call("GET", f"/{kind}"))]  # noqa: B023
-    return found
+    return found + stray_results(farm)
+
+
+def stray_results(farm: Farm) -> list[str]:
+    """Only uploads and submitted episodes may stay in the object store."""
+    folders = sorted(path for path in farm.objects.glob("v1/*/*") if path.parent.name != "files")
+    names = [str(folder.relative_to(farm.objects)) for folder in folders]
+    return [f"{len(names)} folders of results are left, such as {names[:5]}"] if names else []
 
 
 def settle(farm: Farm, client: Client, first: Resources | None) -> Resources:
@@ -73,8 +79,8 @@ def measure(farm: Farm, client: Client) -> Resources:
     # Uploads, and the episodes of each submission, are kept for at least a day.
     amounts["disk"]["objects"] = disk_bytes(farm.objects) - disk_bytes(farm.objects / "v1/files")
     if farm.etcds:
-        command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--limit=1", "--write-out=json"]
-        amounts["keys"] = {"etcd": json.loads(subprocess.check_output(command)).get("count", 0)}
+        command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--keys-only"]
+        amounts["keys"] = dict.fromkeys(subprocess.check_output(command, text=True).split(), 1)
     return Resources(kind="resources", amounts=amounts, strays=found)
 
 

@@ -5,13 +5,14 @@ import random
 import select
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from batches import fetch_evidence, fetch_lines, fetch_warps
-from client import REPLY_SECONDS, Client, Failed, persist
+from client import REPLY_SECONDS, Client, Failed, Refused, persist
 from episodes import PROBES, Episode
 from history import Call, Cluster, Json, Setup
+from removals import Removals
 
 SECOND = 10**9
 CLOCK_PORT = 7001
@@ -54,6 +55,13 @@ class Handle:
     def advance(self, by_ns: int) -> Json:
         return self.call("resume", "POST", "/resume", {"until_ns": self.pause()["clock_ns"] + by_ns})
 
+    def close(self, removals: Removals) -> Cluster:
+        """Asks once more, perhaps of another leader, and removes it."""
+        with contextlib.suppress(Refused):
+            persist(self.status, refusals=False)
+        removals.remove(f"/clusters/{self.id}", f"/clusters/{self.id}/logs")
+        return self.entry
+
     def finish(self) -> None:
         """Whatever failed before, the cluster must now either go on or be reported failed."""
 
@@ -85,7 +93,8 @@ class Session:
         self.draw = draw
         self.family: list[Handle] = []
 
-    def run(self) -> Iterator[Cluster]:
+    def run(self, removals: Removals) -> list[Handle]:
+        """Gives its clusters, which are still to be closed."""
         actions: list[Callable[[Handle], None]]
         actions = [self.step, self.hold, self.abandon_a_hold, self.execute, self.forward, self.read_output]
         actions += [self.fork_paused, self.fork_running, self.crowd, self.hold, self.execute]
@@ -101,12 +110,16 @@ class Session:
         for cluster in self.family:
             cluster.finish()
         # A request that got no answer may have made clusters too.
-        listed = [c for c in persist(lambda: self.client.call("GET", "/clusters")) if c["name"] == self.name]
+        began_ns = time.monotonic_ns()
+        listed = {c["id"]: c for c in persist(lambda: self.client.call("GET", "/clusters")) if c["name"] == self.name}
         for cluster in self.family:
-            cluster.entry["copies"] = [copy["id"] for copy in listed if copy.get("source") == cluster.id]
-            yield cluster.entry
-        for member in listed:
-            self.client.delete(f"/clusters/{member['id']}")
+            cluster.entry["copies"] = [copy["id"] for copy in listed.values() if copy.get("source") == cluster.id]
+            if reply := listed.get(cluster.id):
+                call = Call(op="listed", began_ns=began_ns, ended_ns=time.monotonic_ns(), asked={}, reply=reply)
+                cluster.entry["calls"].append(call)
+        for unknown in listed.keys() - {cluster.id for cluster in self.family}:
+            removals.remove(f"/clusters/{unknown}")
+        return self.family
 
     def adopt(self, cluster: str) -> Handle:
         handle = Handle(self.client, cluster, self.setup, self.calm)

@@ -45,7 +45,17 @@ class Record:
         return (entry for entry in self.entries if entry["kind"] == "cluster")
 
     def batch(self) -> Batch:
-        return next(entry for entry in self.entries if entry["kind"] == "batch")
+        return next(e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is None)
+
+    def cancelled_batch(self) -> Batch:
+        return next(e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is not None)
+
+    def failed_status(self) -> Json:
+        """A last reply that reports a cluster failed, so far with the figures of the one before."""
+        calls = self.call("hold")[0]["calls"]
+        calls.append(copy.deepcopy(calls[-1]))
+        calls[-1]["reply"]["state"] = "failed"
+        return calls[-1]["reply"]
 
     def resources(self) -> Resources:
         """A second measurement, so far equal to the first."""
@@ -164,6 +174,40 @@ def failure_that_passes(record: Record) -> None:
     next(v for v in record.batch()["readings"][-1] if v["report"]["name"] == "cut")["report"]["outcome"] = "pass"
 
 
+def failed_cluster_with_an_old_clock(record: Record) -> None:
+    record.failed_status()["clock_ns"] -= 1
+
+
+def failed_cluster_with_fewer_warps(record: Record) -> None:
+    record.failed_status()["warps"] -= 1
+
+
+def failed_cluster_with_an_old_offset(record: Record) -> None:
+    record.failed_status()["members"]["probe2"]["offset_ns"] -= 1
+
+
+def changed_output(record: Record) -> None:
+    next(iter(record.batch()["outputs"].values()))[-1] = "another"
+
+
+def cancelled_batch_that_runs_again(record: Record) -> None:
+    record.cancelled_batch()["states"][-1] = "running"
+
+
+def verdict_after_cancelling(record: Record) -> None:
+    verdicts = record.cancelled_batch()["readings"][-1]
+    verdicts.append(record.batch()["readings"][-1][0] | {"seq": len(verdicts)})
+
+
+def return_of_the_removed(record: Record) -> None:
+    removal = next(entry for entry in record.entries if entry["kind"] == "removal")
+    removal["answers"][removal["path"]][-1] = '{"state": "failed"}'
+
+
+def leaked_key(record: Record) -> None:
+    record.resources()["amounts"]["keys"]["/lockstep/left"] = 1
+
+
 def leaked_descriptors(record: Record) -> None:
     record.resources()["amounts"]["descriptors"]["agent0"] += 25
 
@@ -191,6 +235,14 @@ PLANTS = [
     (replaced_verdict, "verdicts_stay"),
     (failure_that_passes, "verdicts_are_right"),
     (failure_that_passes, "same_as_stock_clock"),
+    (failed_cluster_with_an_old_clock, "status_rises"),
+    (failed_cluster_with_fewer_warps, "status_rises"),
+    (failed_cluster_with_an_old_offset, "status_rises"),
+    (changed_output, "verdicts_stay"),
+    (cancelled_batch_that_runs_again, "batch_end_is_final"),
+    (verdict_after_cancelling, "batch_end_is_final"),
+    (return_of_the_removed, "stays_removed"),
+    (leaked_key, "no_leak"),
     (leaked_descriptors, "no_leak"),
     (no_load, "coverage"),
 ]
