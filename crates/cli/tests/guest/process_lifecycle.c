@@ -1,8 +1,9 @@
 // fork, clone, exit, wait, groups, sessions and pidfds.
-#include "check.h"
+#include "files.h"
 #include <linux/sched.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -167,6 +168,17 @@ static void descriptors_close_before_the_parent_hears(void) {
     }
 }
 
+static void what_proc_calls_a_zombie_holds_no_lock_and_can_be_reaped(void) {
+    int ready[2], lock = OK(open("lock", O_RDWR | O_CREAT, 0600));
+    OK(pipe(ready));
+    pid_t child = CHILD(OK(flock(OK(open("lock", O_RDWR)), LOCK_EX)); EQ(write(ready[1], "x", 1), 1); pause());
+    EQ(read(ready[0], &(char){0}, 1), 1);
+    OK(kill(child, SIGKILL));
+    while (!strstr(get(PATH("/proc/%d/status", child)), "zombie")) {}
+    OK(flock(lock, LOCK_EX | LOCK_NB));
+    EQ(waitpid(child, NULL, WNOHANG), child);
+}
+
 int main(void) {
     RUN(fork_copies_memory);
     RUN(wait_options);
@@ -179,4 +191,5 @@ int main(void) {
     RUN(raw_clones);
     RUN(pidfds);
     RUN(descriptors_close_before_the_parent_hears);
+    RUN(what_proc_calls_a_zombie_holds_no_lock_and_can_be_reaped);
 }

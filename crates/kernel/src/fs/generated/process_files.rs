@@ -87,9 +87,11 @@ fn memory_of(thread: &Thread, part: fn(&Program) -> &Range<usize>) -> Vec<u8> {
 }
 
 fn state(thread: &Thread) -> &'static str {
+    // One that has only been told to end still holds its files and locks.
+    let has_ended = thread.process.threads.borrow().iter().all(|other| other.tid() != thread.tid());
     match thread.process.state() {
-        State::Zombie | State::Reaped => "Z (zombie)",
-        _ if thread.is_ending() => "Z (zombie)",
+        _ if has_ended => "Z (zombie)",
+        _ if thread.is_ending() => "R (running)",
         State::Stopped => "T (stopped)",
         _ if thread.task.is_blocked() => "S (sleeping)",
         _ => "R (running)",
