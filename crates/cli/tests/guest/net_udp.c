@@ -80,6 +80,13 @@ static void control_messages(void) {
     EQ(*CMSG_DATA(second), 9);
 }
 
+static void after_a_shutdown_only_a_read_that_would_block_gives_zero(void) {
+    int receiver = connected(SOCK_DGRAM, name_of(fresh()));
+    OK(shutdown(receiver, SHUT_RD));
+    FAILS(recv(receiver, buffer, 1, MSG_DONTWAIT), EAGAIN);
+    EQ(recv(receiver, buffer, 1, 0), 0);
+}
+
 int main(void) {
     for (int v6 = 0; v6 < 2; v6++) {
         loopback = v6 ? "::1" : "127.0.0.1";
@@ -89,4 +96,5 @@ int main(void) {
         RUN(several_at_once);
     }
     RUN(control_messages);
+    RUN(after_a_shutdown_only_a_read_that_would_block_gives_zero);
 }

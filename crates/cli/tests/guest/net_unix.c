@@ -151,6 +151,30 @@ static void credentials(void) {
     CHECK(control->cmsg_type == SCM_CREDENTIALS && sent.pid == sender && sent.uid == getuid());
 }
 
+static void shutdowns(void) {
+    int ends[2], lone = OK(socket(AF_UNIX, SOCK_DGRAM, 0)), listener = listening(SOCK_STREAM, named("shut"));
+    OK(shutdown(lone, SHUT_RDWR));
+    FAILS(recv(lone, buffer, 1, MSG_DONTWAIT), EAGAIN);
+    EQ(recv(lone, buffer, 1, 0), 0);
+    FAILS(write(lone, "x", 1), EPIPE);
+
+    OK(shutdown(listener, SHUT_RD));
+    FAILS(accept(listener, NULL, NULL), EINVAL);
+    OK(fcntl(listener, F_SETFL, O_NONBLOCK));
+    FAILS(accept(listener, NULL, NULL), EAGAIN);
+
+    // A peer that closed with packets unread is reported once, before anything else.
+    for (int sending = 0; sending < 2; sending++) {
+        OK(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends));
+        WRITES(ends[0], "unread");
+        WRITES(ends[1], "last");
+        OK(close(ends[1]));
+        FAILS(sending ? send(ends[0], "x", 1, MSG_NOSIGNAL) : read(ends[0], buffer, 9), ECONNRESET);
+        READS(ends[0], "last");
+        EQ(read(ends[0], buffer, 9), 0);
+    }
+}
+
 int main(void) {
     RUN(paths);
     RUN(abstract_names);
@@ -159,4 +183,5 @@ int main(void) {
     RUN(datagrams);
     RUN(rights);
     RUN(credentials);
+    RUN(shutdowns);
 }

@@ -45,6 +45,13 @@ pub struct Incoming {
     pub control: Control,
 }
 
+impl Incoming {
+    /// What a datagram socket gives once reading is shut down. That only ends a wait, since more may yet come.
+    pub fn after_shutdown(flags: u32) -> Result<Self> {
+        if flags & MSG_DONTWAIT == 0 { Ok(Self::default()) } else { Err(Errno::EAGAIN) }
+    }
+}
+
 /// The part of a socket that its family sees.
 pub struct Common {
     pub kind: Kind,
@@ -156,7 +163,12 @@ impl SocketFile {
     }
 
     pub fn accept(&self, open: &OpenFile) -> Result<(Rc<Self>, Address)> {
-        self.retry(Events::IN, self.deadline_ns(open, 0, Events::IN), || self.family.accept())
+        let deadline_ns = self.deadline_ns(open, 0, Events::IN);
+        match self.retry(Events::IN, deadline_ns, || self.family.accept()) {
+            // A Unix listener that is shut down only ends a wait.
+            Err(Errno::EINVAL) if deadline_ns == 0 && self.family.is_listening() => Err(Errno::EAGAIN),
+            result => result,
+        }
     }
 
     pub fn send(&self, open: &OpenFile, mut message: Outgoing, data: &mut Reader) -> Result {
@@ -198,6 +210,7 @@ impl SocketFile {
             return Err(if stream { Errno::EINVAL } else { Errno::EOPNOTSUPP });
         }
         let (deadline_ns, before) = (self.deadline_ns(open, flags, Events::IN), data.done());
+        let flags = if deadline_ns == 0 { flags | MSG_DONTWAIT } else { flags };
         let next = |data: &mut Writer| self.retry(Events::IN, deadline_ns, || self.family.receive(flags, data));
         let mut message = next(data)?;
         if !stream {

@@ -56,7 +56,7 @@ impl Inet {
 
     pub(super) fn receive_datagram(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
         let Some(datagram) = self.stack().receive_datagram(self.id, flags & MSG_PEEK != 0)? else {
-            return Ok(Incoming::default());
+            return Incoming::after_shutdown(flags);
         };
         data.write(&datagram.data)?;
         Ok(Incoming { len: datagram.data.len(), from: self.encode(datagram.from), control: self.describe(&datagram) })

@@ -233,6 +233,11 @@ impl Family for Unix {
         if !stream && data.remaining() > buffer_bytes - 32 {
             return Err(Errno::EMSGSIZE);
         }
+        match self.kind() {
+            SOCK_SEQPACKET if let Some(error) = self.error.take() => return Err(error),
+            SOCK_DGRAM if self.write_shut.get() => return Err(Errno::EPIPE),
+            _ => {}
+        }
         let receiver = self.receiver(&message.to)?;
         self.check_welcome(&receiver)?;
         if self.write_shut.get() || receiver.read_shut.get() {
@@ -260,6 +265,8 @@ impl Family for Unix {
         let mut message = match (self.kind(), self.peer()) {
             (SOCK_STREAM, None) => return Err(Errno::EINVAL),
             (SOCK_SEQPACKET, None) => return Err(Errno::ENOTCONN),
+            (SOCK_SEQPACKET, _) if let Some(error) = self.error.take() => return Err(error),
+            (SOCK_DGRAM, _) if incoming.is_empty() && self.read_shut.get() => return Incoming::after_shutdown(flags),
             _ if incoming.is_empty() => {
                 let nothing = if self.read_shut.get() { Ok(Incoming::default()) } else { Err(Errno::EAGAIN) };
                 return self.error.take().map_or(nothing, Err);
