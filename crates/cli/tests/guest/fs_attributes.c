@@ -109,10 +109,27 @@ static void permissions(void) {
     FAILS(mknod("device", S_IFCHR | 0600, 0x103), EPERM);
 }
 
+static void what_others_own(void) {
+    if (geteuid() != 0) return;
+    CHECK(!mkdir("others", 0755) && !chdir("others") && !mkdir("sticky", 0) && !mkdir("closed", 0700));
+    put("set-user", "x"), put("set-group", "x");
+    CHECK(!chmod("sticky", 01777) && !chmod("set-user", 04755) && !chmod("set-group", 02666) && !mkfifo("fifo", 0600));
+    CHECK(!setgroups(0, NULL) && !setgid(1234) && !setuid(1234));
+    FAILS(chown("set-user", -1, -1), EPERM);
+    EQ(status("set-user").st_mode & 07777, 04755);
+    put("set-group", "y");
+    EQ(status("set-group").st_mode & 07777, 0666);
+    FAILS(setxattr("sticky", "user.key", "v", 1, 0), EPERM);
+    FAILS(rmdir("closed/."), EACCES);
+    FAILS(rename("missing", "closed/name"), EACCES);
+    FAILS(truncate("fifo", 0), EINVAL);
+}
+
 int main(void) {
     umask(022);
     RUN(times);
     RUN(descriptions);
     RUN(extended_attributes);
     RUN_APART(permissions);
+    RUN_APART(what_others_own);
 }

@@ -68,6 +68,12 @@ impl Credentials {
         if inode.attributes().uid == self.uid || self.can(CAP_FOWNER) { Ok(()) } else { Err(Errno::EPERM) }
     }
 
+    /// The set-id bits that a file loses when this identity changes its contents or its owner.
+    pub fn bits_to_drop(&self, Attributes { mode, gid, .. }: Attributes) -> u32 {
+        let keeps_group = mode & S_IXGRP == 0 && (self.in_group(gid) || self.can(CAP_FSETID));
+        mode & if keeps_group { S_ISUID } else { S_ISUID | S_ISGID }
+    }
+
     /// Fails unless names may be added to this folder.
     pub fn require_writable(&self, folder: &Inode) -> Result<()> {
         if folder.attributes().links == 0 || folder.directory()?.is_generated() {

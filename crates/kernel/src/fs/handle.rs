@@ -49,7 +49,7 @@ pub fn size_limit(needed: u64) -> Result<u64> {
 pub fn note_modified(inode: &Rc<Inode>) {
     inode.touch();
     if inode.attributes().mode & (S_ISUID | S_ISGID) != 0 && !Credentials::effective().can(CAP_FSETID) {
-        inode.edit(|attributes| attributes.drop_privileges());
+        inode.edit(|attributes| attributes.mode &= !Credentials::effective().bits_to_drop(*attributes));
     }
     inotify::event(inode, IN_MODIFY);
 }

@@ -77,6 +77,9 @@ impl Walk {
     pub fn last(&mut self, start: &Rc<Inode>, path: &[u8]) -> Result<Last> {
         let (folder, name, slash) = self.approach(start, path)?;
         folder.directory()?;
+        if !name.is_empty() {
+            self.who.require(&folder, access::EXECUTE)?;
+        }
         Ok(Last { folder, name: name.into(), slash })
     }
 

@@ -65,12 +65,14 @@ fn set_owner(inode: &Rc<Inode>, uid: u32, gid: u32) -> Result<()> {
     if !(user_allowed && group_allowed || who.can(CAP_CHOWN)) {
         return Err(Errno::EPERM);
     }
+    let dropped = if inode.is_directory() { 0 } else { who.bits_to_drop(before) };
+    if dropped != 0 {
+        who.require_owner(inode)?;
+    }
     change(inode, IN_ATTRIB, |attributes| {
         attributes.uid = if uid == UNCHANGED { before.uid } else { uid };
         attributes.gid = if gid == UNCHANGED { before.gid } else { gid };
-        if !inode.is_directory() {
-            attributes.drop_privileges();
-        }
+        attributes.mode &= !dropped;
     })
 }
 

@@ -46,6 +46,7 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
     if inode.is_directory() {
         return Err(Errno::EISDIR);
     }
+    inode.regular().ok_or(Errno::EINVAL)?;
     Credentials::effective().require(&inode, WRITE)?;
     resize(&inode, size)
 }

@@ -44,8 +44,10 @@ fn checked_name(inode: &Inode, name: Addr, right: u32) -> Result<Vec<u8>> {
     };
     let (who, refusal) = (Credentials::effective(), if right == WRITE { Errno::EPERM } else { Errno::ENODATA });
     let space = name.split_inclusive(|&byte| byte == b'.').next().ok_or(Errno::ERANGE)?;
+    let is_sticky_folder = inode.is_directory() && inode.attributes().mode & S_ISVTX != 0;
     match space {
         _ if matches!(inode.volume, Volume::Proc | Volume::Sys | Volume::Terminals) => return Err(Errno::EOPNOTSUPP),
+        b"user." if right == WRITE && is_sticky_folder && who.require_owner(inode).is_err() => return Err(refusal),
         b"user." if matches!(inode.kind(), S_IFREG | S_IFDIR) => who.require(inode, right)?,
         b"security." if right == READ => {}
         b"security." | b"trusted." if who.can(CAP_SYS_ADMIN) => {}

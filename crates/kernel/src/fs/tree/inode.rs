@@ -9,7 +9,7 @@ use crate::{
     time::Clock,
 };
 use core::cell::OnceCell;
-use linux_raw_sys::general::{S_IFMT, S_ISGID, S_ISUID, S_IXGRP};
+use linux_raw_sys::general::S_IFMT;
 
 /// One component of a path.
 pub type Name = Rc<[u8]>;
@@ -50,11 +50,6 @@ impl Attributes {
     /// Those of a nameless inode that root owns.
     pub fn new(mode: u32, time_ns: i128) -> Self {
         Self { mode, uid: 0, gid: 0, links: 0, accessed_ns: time_ns, modified_ns: time_ns, changed_ns: time_ns }
-    }
-
-    /// Clears the bits that would run a changed program as its owner or group.
-    pub fn drop_privileges(&mut self) {
-        self.mode &= !(S_ISUID | if self.mode & S_IXGRP != 0 { S_ISGID } else { 0 });
     }
 }
 
