@@ -120,3 +120,42 @@ pub fn unpack_error(error: &io::Error) -> crate::Error {
     let download = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref().cloned());
     download.unwrap_or_else(|| crate::Error::with_causes(ErrorKind::Internal, error))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+    use tar::EntryType::{Directory, Regular, Symlink};
+
+    #[test]
+    fn no_name_changes_a_mode_outside_the_folder() {
+        let outside = tempfile::tempdir().unwrap();
+        let file = outside.path().join("file");
+        fs::write(&file, "").unwrap();
+        let modes = || [outside.path(), &file].map(|path| path.metadata().unwrap().mode());
+        let before = modes();
+        let up = format!("v1/../../{}/file", outside.path().file_name().unwrap().display());
+        for (kind, name) in [
+            (Symlink, "v1/link"),
+            (Directory, "v1/link/"),
+            (Directory, "v1/link/."),
+            (Regular, "v1/link/file"),
+            (Regular, &up),
+            (Regular, file.to_str().unwrap()),
+        ] {
+            let mut archive = tar::Builder::new(Vec::new());
+            for (kind, name) in [(Symlink, "v1/link"), (kind, name)] {
+                let mut header = tar::Header::new_gnu();
+                header.as_old_mut().name[..name.len()].copy_from_slice(name.as_bytes());
+                header.set_link_name(outside.path()).unwrap();
+                header.set_entry_type(kind);
+                header.set_mode(0o777);
+                header.set_size(0);
+                header.set_cksum();
+                archive.append(&header, io::empty()).unwrap();
+            }
+            let _ = unpack(&archive.into_inner().unwrap()[..], tempfile::tempdir().unwrap().path());
+            assert_eq!(modes(), before, "after {name}");
+        }
+    }
+}
