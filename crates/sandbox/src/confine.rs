@@ -59,7 +59,7 @@ pub fn init(as_root: bool, empty: BorrowedFd) -> io::Result<()> {
 /// The last step before the seccomp filter and the exec.
 pub fn guest(cpu: Option<usize>) -> io::Result<()> {
     SigSet::empty().thread_set_mask()?;
-    raw::schedule_as_batch()?;
+    raw::set_preempting(false)?;
     if let Some(cpu) = cpu {
         pin(None, cpu).doing(format_args!("moving to CPU {cpu}"))?;
     }

@@ -76,11 +76,29 @@ pub fn limit_allocator_arenas() {
     unsafe { libc::mallopt(libc::M_ARENA_MAX, 4) };
 }
 
-/// Stops this thread from preempting the one that wakes it.
-pub fn schedule_as_batch() -> io::Result<()> {
+/// Says whether this thread, on being woken, may take its core from the thread that has it.
+pub fn set_preempting(preempts: bool) -> io::Result<()> {
+    let policy = if preempts { libc::SCHED_OTHER } else { libc::SCHED_BATCH };
     let priority = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call only reads `priority`, which outlives it.
-    check(unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &raw const priority) }).map(drop)
+    check(unsafe { libc::sched_setscheduler(0, policy, &raw const priority) }).map(drop)
+}
+
+/// Asks for the shortest time slice. This thread then gets its core sooner, but no larger a share of it.
+/// Linux before 6.12 ignores the request.
+pub fn shorten_time_slice() -> io::Result<()> {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None)?,
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads `size` bytes of `attributes`, which outlives it.
+    check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
 }
 
 /// Sets `MOUNT_ATTR_*` flags on a whole tree. With `owners`, file owners are seen through that user namespace.

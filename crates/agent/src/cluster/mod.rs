@@ -54,6 +54,10 @@ struct Plan {
 }
 
 impl Plan {
+    fn is_spread(&self) -> bool {
+        self.hosts.len() > 1
+    }
+
     /// Whether a fault could drop this member's unflushed writes. Being ready for that costs memory.
     fn may_lose_unsynced(&self, member: u16) -> bool {
         self.steered || self.episode.may_lose_unsynced(member)
@@ -146,7 +150,7 @@ impl Cluster {
         if self.vigil.stay_awake(real_ns) {
             std::thread::yield_now();
         } else if left >= LEAST_SLEEP {
-            self.mailbox.sleep(self.peers.poll_fds(), Some(left));
+            self.sleep(left)?;
         }
         Ok(())
     }
@@ -154,6 +158,14 @@ impl Cluster {
     /// It blames no member, since a part is also removed when another has lost one.
     fn removal(&self) -> Option<Ending> {
         self.mailbox.removed.load(Ordering::Relaxed).then(|| Ending::failure("the cluster was removed"))
+    }
+
+    /// The whole cluster waits for a part that a peer has woken, so it does not wait for whoever has its core meanwhile.
+    fn sleep(&self, most: Duration) -> io::Result<()> {
+        let set_preempting = |on| if self.plan.is_spread() { lockstep_sandbox::set_preempting(on) } else { Ok(()) };
+        set_preempting(true)?;
+        self.mailbox.sleep(self.peers.poll_fds(), Some(most));
+        set_preempting(false)
     }
 
     /// What the barrier needs to know of this part's members.

@@ -121,7 +121,10 @@ impl Cluster {
         // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
         rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
         // A guest wakes this thread just before it sleeps, and preempting it there would cost a third switch.
-        lockstep_sandbox::schedule_as_batch()?;
+        lockstep_sandbox::set_preempting(false)?;
+        if self.plan.is_spread() {
+            lockstep_sandbox::shorten_time_slice()?;
+        }
         self.set_running(!self.course.paused)?;
         self.ask_next_tick();
         loop {

@@ -10,8 +10,10 @@ use std::ops::RangeInclusive;
 const WATCH_NS: u64 = 500_000;
 /// A round of the loop takes about a microsecond, so one that took this long lost the core.
 const DISPLACED_NS: u64 = 100_000;
-/// How long a part sleeps through its waits after losing the core. It doubles while that keeps happening.
+/// How long a part sleeps through its waits after losing the core. It doubles until staying awake pays again.
 const REST_NS: RangeInclusive<u64> = 10_000_000..=2_000_000_000;
+/// Losing the core costs about as much as this many messages gain by finding the part awake.
+const CATCHES_PER_LOSS: u32 = 50;
 /// After this many long waits in a row, it no longer expects a short one.
 const MOST_HOPE: u8 = 4;
 
@@ -21,6 +23,8 @@ pub struct Vigil {
     /// When it last chose to stay awake, in this wait.
     looked_real_ns: Option<u64>,
     hope: u8,
+    /// How many messages have found it awake since it last lost the core.
+    catches: u32,
     rest_ns: u64,
     rest_until_real_ns: u64,
 }
@@ -37,7 +41,8 @@ impl Vigil {
 
     /// A message has come.
     pub fn rewarded(&mut self, real_ns: u64) {
-        self.check_core(real_ns);
+        let caught = self.check_core(real_ns);
+        self.catches = self.catches.saturating_add(caught.into());
         if let Some(since_ns) = self.waiting_since_real_ns.take() {
             self.hope = if real_ns - since_ns < WATCH_NS { MOST_HOPE } else { self.hope.saturating_sub(1) };
         }
@@ -48,12 +53,16 @@ impl Vigil {
         (self.waiting_since_real_ns, self.looked_real_ns) = (None, None);
     }
 
-    fn check_core(&mut self, real_ns: u64) {
-        if self.looked_real_ns.take().is_some_and(|looked_ns| real_ns - looked_ns > DISPLACED_NS) {
-            let again = real_ns < self.rest_until_real_ns + REST_NS.start();
-            self.rest_ns = if again { 2 * self.rest_ns } else { 0 }.clamp(*REST_NS.start(), *REST_NS.end());
+    /// Returns whether the part has been awake, and has had its core, since it last looked.
+    fn check_core(&mut self, real_ns: u64) -> bool {
+        let Some(looked_ns) = self.looked_real_ns.take() else { return false };
+        let displaced = real_ns - looked_ns > DISPLACED_NS;
+        if displaced {
+            let paid = std::mem::take(&mut self.catches) >= CATCHES_PER_LOSS;
+            self.rest_ns = if paid { 0 } else { 2 * self.rest_ns }.clamp(*REST_NS.start(), *REST_NS.end());
             self.rest_until_real_ns = real_ns + self.rest_ns;
         }
+        !displaced
     }
 }
 
@@ -85,5 +94,20 @@ mod tests {
         let (mut vigil, mut real_ns) = (Vigil::default(), 0);
         let tries = (0..200_000).filter(|_| wait(&mut vigil, &mut real_ns, 50_000, 4_000_000) > 0).count();
         assert!((1..20).contains(&tries), "{tries}");
+    }
+
+    #[test]
+    fn a_shared_core_is_worth_staying_awake_on_only_if_messages_come_thick() {
+        // Ten seconds of short waits at some rate, with the core lost in one try out of some.
+        let share_awake = |gap_ns: u64, one_in: u64| {
+            let (mut vigil, mut real_ns, mut tries, waits) = (Vigil::default(), 0, 0, 10_000_000_000 / gap_ns);
+            for _ in 0..waits {
+                real_ns += gap_ns;
+                let round_ns = if tries % one_in == one_in - 1 { 1_000_000 } else { 10_000 };
+                tries += u64::from(wait(&mut vigil, &mut real_ns, 50_000, round_ns) > 0);
+            }
+            100 * tries / waits
+        };
+        assert!(share_awake(20_000_000, 3) < 10 && share_awake(100_000, 1000) > 85);
     }
 }
