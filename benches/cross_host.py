@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Measures the pauses of warps that cross hosts, on a farm of agent processes on this machine.
+"""Measures the pauses of warps that cross hosts, by default on a farm of agent processes on this machine.
 
 crowd:   many clusters of 8 at spread 4, each paced by slow flushes, optionally with one agent stopped half the time.
 outside: one cluster that only sleeps. It times the warps as they appear in the logs, to check the reported pauses.
+shared:  the profile at spread 4, with as many parts to a core as on a full farm; and a ring beside spinning programs.
+hops:    rings whose pauses all take one hop, or all two. It uses the farm that LOCKSTEP_SERVER names, if any.
 """
 
 import argparse
@@ -11,6 +13,7 @@ import mmap
 import os
 import signal
 import statistics
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -18,7 +21,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
-from harness import Scratch, flags, member, scratch_for
+from harness import REPOSITORY, Scratch, flags, member, scratch_for
 
 MEMBERS = 8
 SPREAD = 4
@@ -35,10 +38,10 @@ def hosts(farm: Scratch) -> list[Any]:
     return [json.loads(line) for line in farm.lockstep("hosts", "--json").splitlines()]
 
 
-def write_ring(farm: Scratch, warps: int, paced: bool, calm: bool = False) -> None:
+def write_ring(farm: Scratch, warps: int, paced: bool, calm: bool = False, tells: bool = False) -> None:
     """Writes ring.toml, in which each wake-up is on another host than the one before."""
     farm.compile("ring.c", "-static")
-    command = ["/ring", "{index}", str(MEMBERS), str(warps // MEMBERS), *["flush"] * paced]
+    command = ["/ring", "{index}", str(MEMBERS), str(warps // MEMBERS), *["flush"] * paced, *["tell"] * tells]
     lines = [
         'limit = "3000d"',
         f"spread = {SPREAD}",
@@ -139,6 +142,36 @@ def outside(options: argparse.Namespace) -> None:
         print("reported pauses, in us: " + ", ".join(f"{name} {value:.0f}" for name, value in reported.items()))
 
 
+def run_spread(scratch: Scratch, title: str, episode: object, clusters: int) -> None:
+    hosts = [] if scratch.env["LOCKSTEP_SERVER"] else ["--hosts", SPREAD]
+    at_once = ["--repeat", clusters, "--jobs", clusters]
+    scratch.lockstep("run", episode, "--spread", SPREAD, *hosts, *at_once, "--out", title)
+    summarize(title, [report.parent for report in (scratch.folder / title).glob("*/report.json")], 0)
+
+
+def shared(options: argparse.Namespace) -> None:
+    cores = sorted(os.sched_getaffinity(0))[-8:]
+    os.sched_setaffinity(0, cores)
+    with scratch_for(options.lockstep) as scratch:
+        run_spread(scratch, "the profile", REPOSITORY / "examples/profile/profile.toml", clusters=5)
+        write_ring(scratch, 4000, paced=False)
+        spinners = [subprocess.Popen(["taskset", "-c", str(core), "sha256sum", "/dev/zero"]) for core in cores]
+        try:
+            run_spread(scratch, "a ring beside spinners", "ring.toml", clusters=1)
+        finally:
+            for spinner in spinners:
+                spinner.kill()
+                spinner.wait()
+
+
+def hops(options: argparse.Namespace) -> None:
+    with scratch_for(options.lockstep) as scratch:
+        scratch.env["LOCKSTEP_SERVER"] = os.environ.get("LOCKSTEP_SERVER", "")
+        for title, tells in ("one hop", False), ("two hops", True):
+            write_ring(scratch, options.warps, paced=False, tells=tells)
+            run_spread(scratch, title, "ring.toml", options.clusters)
+
+
 def main() -> None:
     parser = flags(__doc__)
     commands = parser.add_subparsers(required=True)
@@ -152,6 +185,11 @@ def main() -> None:
     command = commands.add_parser("outside")
     command.add_argument("--warps", type=int, default=40_000)
     command.set_defaults(run=outside)
+    commands.add_parser("shared").set_defaults(run=shared)
+    command = commands.add_parser("hops")
+    command.add_argument("--warps", type=int, default=8000)
+    command.add_argument("--clusters", type=int, default=1)
+    command.set_defaults(run=hops)
     options = parser.parse_args()
     options.run(options)
 
