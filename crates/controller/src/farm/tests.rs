@@ -6,7 +6,7 @@ use super::{
     placement::Demand,
     queue::Slot,
 };
-use crate::{Config, Controller, Objects, Store, term};
+use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
     ClusterId, ErrorKind, Outcome, Record, Submission,
@@ -186,6 +186,20 @@ async fn a_cluster_that_fails_under_a_later_leader_reads_no_lower_than_it_was_li
     };
     let failed = stores.term(usize::MAX, fail).await.unwrap();
     assert_eq!((failed.clock_ns, failed.warps, failed.members["m"].offset_ns), (clock_ns, 7, 9));
+}
+
+#[tokio::test]
+async fn a_placement_that_has_no_reading_still_loads() {
+    let (stores, id) = (Stores::new(), ClusterId::random());
+    let store = async |leader: &Arc<Leader>| {
+        let episode = leader.objects().put_value(&episode()).await.unwrap();
+        let record = serde_json::json!({"origin": {"Caller": {"episode": episode}}, "hosts": [HOST], "source": null});
+        leader.journal.write([Write::put(format!("cluster/{id}"), &record)]);
+        leader.journal.durable().await.unwrap();
+    };
+    stores.term(usize::MAX, store).await.unwrap();
+    let listed = stores.term(usize::MAX, async |leader| leader.clusters().await.unwrap()).await.unwrap();
+    assert_eq!((listed[0].id, listed[0].members["m"].host.as_str()), (id, HOST));
 }
 
 #[tokio::test]
