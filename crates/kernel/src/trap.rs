@@ -1,11 +1,11 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{patch, rdtsc},
+    mm::{AddressSpace, patch, rdtsc},
     prelude::*,
     sched::{self, clock},
 };
-use linux_raw_sys::general::SIGTRAP;
+use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, SIGBUS, SIGTRAP};
 use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
 
 /// A thread that makes calls, but none that reads the clock, has it read this often.
@@ -62,7 +62,12 @@ pub fn run(context: &mut UserContext) -> Event {
             context.registers().rip -= 1;
             Event::Interrupted
         }
-        Trap::Fault(fault) => Event::Fault(fault),
+        Trap::Fault(fault) => {
+            if fault.signal == SIGBUS && (BUS_ADRERR..=BUS_MCEERR_AR).contains(&(fault.code as u32)) {
+                AddressSpace::current().note_missing_page(fault.address as usize);
+            }
+            Event::Fault(fault)
+        }
     }
 }
 

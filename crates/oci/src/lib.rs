@@ -41,8 +41,11 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
 /// An error is the image's unless it says that the host ran out of something, or failed.
 fn blame(error: &io::Error) -> io::ErrorKind {
     use io::ErrorKind::*;
+    const EIO: i32 = 5;
     match error.kind() {
         kind @ (StorageFull | QuotaExceeded | OutOfMemory | ReadOnlyFilesystem | PermissionDenied) => kind,
+        // EIO and EMFILE share a kind that has no public name.
+        kind if kind == io::Error::from_raw_os_error(EIO).kind() => kind,
         _ => InvalidData,
     }
 }

@@ -4,8 +4,9 @@
 //! The kernel resolves symbolic links itself, and none is followed at the end of a path.
 
 use crate::{
-    Global,
-    host::{self, Result, fixed_fd, private},
+    Global, HostError,
+    host::{self, BAD_ARGUMENTS, Result, fixed_fd, host_failed, only_errors, private},
+    layout::PAGE,
     user::Sink,
 };
 use alloc::{ffi::CString, vec::Vec};
@@ -18,6 +19,10 @@ use rustix::{
 };
 
 pub use rustix::fs::{FileType, Stat};
+
+/// What a tree that is whole can answer to a path.
+const OF_THE_PATH: &[HostError] =
+    &[HostError::NOENT, HostError::NOTDIR, HostError::NAMETOOLONG, HostError::ACCESS, HostError::PERM];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Layer {
@@ -33,14 +38,25 @@ impl Layer {
         fixed_fd(if self == Layer::Base { BASE_FD } else { FILES_FD })
     }
 
+    /// Opens a file or folder that has been seen, so it must still be there.
     fn open(self, path: &CStr) -> Result<OwnedFd> {
-        fs::openat(self.root(), path, OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty())
+        let file = fs::openat(self.root(), path, OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty());
+        only_errors(file, &[HostError::ACCESS, HostError::PERM], format_args!("open {path:?}"))
+    }
+
+    fn stat_on_host(self, path: &CStr) -> Result<Stat> {
+        only_errors(
+            fs::statat(self.root(), path, AtFlags::SYMLINK_NOFOLLOW),
+            OF_THE_PATH,
+            format_args!("find {path:?}"),
+        )
     }
 
     /// The mode is the one that guests see, which may have bits that the host's file must not.
     pub fn stat(self, path: &CStr) -> Result<Stat> {
-        let (mut stat, mut mode) = (fs::statat(self.root(), path, AtFlags::SYMLINK_NOFOLLOW)?, [0; 2]);
+        let (mut stat, mut mode) = (self.stat_on_host(path)?, [0; 2]);
         if stat.st_mode & Mode::SVTX.bits() != 0
+            && matches!(FileType::from_raw_mode(stat.st_mode), FileType::RegularFile | FileType::Directory)
             && self.open(path).and_then(|file| fs::fgetxattr(file, MODE_ATTRIBUTE, &mut mode)) == Ok(2)
         {
             stat.st_mode = stat.st_mode & !0o7777 | u32::from(u16::from_le_bytes(mode)) & 0o7777;
@@ -49,7 +65,8 @@ impl Layer {
     }
 
     pub fn read_link(self, path: &CStr) -> Result<Vec<u8>> {
-        fs::readlinkat(self.root(), path, Vec::new()).map(CString::into_bytes)
+        let target = fs::readlinkat(self.root(), path, Vec::new());
+        only_errors(target.map(CString::into_bytes), &[], format_args!("read {path:?}"))
     }
 
     /// Calls `each` with every name in a folder but `.` and `..`, its type, which may be unknown, and its inode number.
@@ -57,7 +74,7 @@ impl Layer {
         let mut buffer = [MaybeUninit::uninit(); 8192];
         let mut entries = RawDir::new(self.open(path)?, &mut buffer);
         while let Some(entry) = entries.next() {
-            let entry = entry?;
+            let entry = only_errors(entry, &[], format_args!("list {path:?}"))?;
             let name = entry.file_name().to_bytes();
             if name != b"." && name != b".." {
                 each(name, entry.file_type(), entry.ino());
@@ -72,6 +89,8 @@ pub struct BaseFile {
     layer: Layer,
     path: CString,
     id: u64,
+    size: u64,
+    modified: (i64, u64),
 }
 
 /// The few base files that a host process keeps open: an id, or zero, and a descriptor.
@@ -79,16 +98,37 @@ pub(crate) type OpenFiles = [Cell<(u64, i32)>; 8];
 
 impl BaseFile {
     /// Does not touch the host.
-    pub fn new(layer: Layer, path: CString) -> Self {
+    pub fn new(layer: Layer, path: CString, stat: &Stat) -> Self {
         static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
         LAST_ID.set(LAST_ID.get() + 1);
-        Self { layer, path, id: LAST_ID.get() }
+        Self {
+            layer,
+            path,
+            id: LAST_ID.get(),
+            size: stat.st_size as u64,
+            modified: (stat.st_mtime, stat.st_mtime_nsec),
+        }
     }
 
     pub fn read(&self, offset: u64, to: Sink) -> Result<usize> {
         let (address, len) = to.into_raw()?;
         // SAFETY: a sink may be written.
-        unsafe { host::call(__NR_pread64, [self.host_fd()? as usize, address, len, offset as usize]) }
+        let read = unsafe { host::call(__NR_pread64, [self.host_fd()? as usize, address, len, offset as usize]) };
+        if read == Ok(0) && len > 0 && offset < self.size {
+            self.lost();
+        }
+        only_errors(read, BAD_ARGUMENTS, format_args!("read {:?}", self.path))
+    }
+
+    /// Takes note that a mapped page could not be read, which is a program's own fault only past the file's end.
+    pub fn note_unreadable_page(&self, offset: u64) {
+        if offset < self.size.next_multiple_of(PAGE as u64) {
+            self.lost();
+        }
+    }
+
+    fn lost(&self) -> ! {
+        host_failed(format_args!("read {:?} as it was when the guest first saw it", self.path))
     }
 
     /// A descriptor that is good until the next call of this function.
@@ -97,6 +137,13 @@ impl BaseFile {
         let entry = &open_files[self.id as usize % open_files.len()];
         if entry.get().0 != self.id {
             replace(entry, (self.id, self.layer.open(&self.path)?.into_raw_fd()));
+            // An upgrade of the host would otherwise give the new file's bytes, at the old one's length.
+            let now = self.layer.stat_on_host(&self.path);
+            if !now
+                .is_ok_and(|now| (now.st_size as u64, (now.st_mtime, now.st_mtime_nsec)) == (self.size, self.modified))
+            {
+                self.lost();
+            }
         }
         Ok(entry.get().1)
     }

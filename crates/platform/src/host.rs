@@ -1,7 +1,7 @@
 //! Raw calls to the host, and the state that each host process keeps for itself.
 
 use crate::layout;
-use core::{arch::asm, cell::Cell};
+use core::{arch::asm, cell::Cell, fmt::Arguments};
 use linux_raw_sys::general::__NR_exit_group;
 use rustix::fd::BorrowedFd;
 
@@ -33,6 +33,25 @@ pub(crate) fn exit(code: usize) -> ! {
         let _ = unsafe { call(__NR_exit_group, [code]) };
     }
 }
+
+/// Fails the cluster, for a fault of the host. A program that heard of one would make it the episode's verdict.
+#[cold]
+pub fn host_failed(what: Arguments) -> ! {
+    let _ = rustix::io::write(fixed_fd(2), alloc::format!("the host could not {what}").as_bytes());
+    exit(1)
+}
+
+/// Passes on only the errors that any host would give. Another is this host's own, and fails the cluster.
+#[inline]
+pub(crate) fn only_errors<T>(result: Result<T>, usual: &[HostError], what: Arguments) -> Result<T> {
+    match result {
+        Err(error) if !usual.contains(&error) => host_failed(format_args!("{what}: {error}")),
+        result => result,
+    }
+}
+
+/// What a program's own arguments can cause.
+pub(crate) const BAD_ARGUMENTS: &[HostError] = &[HostError::FAULT, HostError::INVAL, HostError::OVERFLOW];
 
 /// One of the descriptors that `lockstep_device::layout` names.
 pub(crate) fn fixed_fd(number: i32) -> BorrowedFd<'static> {

@@ -35,7 +35,7 @@ mod vdso;
 
 pub use cpu::{EXTENDED_STATE_BYTES, Fault, Registers, Trap, UserContext, direct_entry_address, extended_features};
 pub use global::Global;
-pub use host::HostError;
+pub use host::{HostError, host_failed};
 pub use host_clock::{host_now_ns, trap_rdtsc};
 pub use space::Space;
 pub use vdso::vdso_address;

@@ -1,8 +1,10 @@
 //! Changing the current space's mappings. The kernel picks every address, in the guest's half.
+//!
+//! It also keeps within its own limits, and changes only what is mapped. So a refusal is the host's fault.
 
 use crate::{
     base::BaseFile,
-    host::{self, Result},
+    host::{self, BAD_ARGUMENTS, Result, only_errors},
     store,
     user::{Sink, check_range},
 };
@@ -26,7 +28,8 @@ pub enum Pages<'a> {
 fn on_range(number: u32, address: usize, len: usize, rest: [usize; 4]) -> Result<()> {
     check_range(address, len)?;
     // SAFETY: no reference points into the guest's half.
-    unsafe { host::call(number, [address, len, rest[0], rest[1], rest[2], rest[3]]) }.map(drop)
+    let changed = unsafe { host::call(number, [address, len, rest[0], rest[1], rest[2], rest[3]]) };
+    only_errors(changed.map(drop), BAD_ARGUMENTS, format_args!("change a mapping"))
 }
 
 /// Maps pages, in place of whatever was there.

@@ -32,7 +32,6 @@ static SLOTS: [AtomicU32; MAX_PROCESSES] = {
 /// Where the kernel goes on, in whichever process next has the baton.
 static RESUME_AT: AtomicUsize = AtomicUsize::new(0);
 static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
-static FORK_RESULT: Global<Cell<Result<()>>> = Global::new(Cell::new(Ok(())));
 
 /// A host process. Guest memory is always that of the space last entered. Dropping it ends the process.
 pub struct Space {
@@ -95,14 +94,14 @@ fn fork_current() -> Result<Space> {
                 private().slot.set(slot);
                 wait_for_baton();
             }
-            outcome => FORK_RESULT.set(outcome.map(drop)),
+            Ok(copy::Side::Parent) => {}
+            Err(error) => host::host_failed(format_args!("start a process: {error}")),
         }
     }
 
     let slot = SLOTS.iter().position(|slot| slot.load(Ordering::Acquire) == FREE).ok_or(HostError::AGAIN)?;
     SLOTS[slot].store(LIVE, Ordering::Release);
     on_home_stack(fork, slot);
-    FORK_RESULT.get().inspect_err(|_| SLOTS[slot].store(FREE, Ordering::Release))?;
     COUNT.set(COUNT.get() + 1);
     Ok(Space { slot })
 }

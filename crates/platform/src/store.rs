@@ -2,7 +2,7 @@
 
 use crate::{
     HostError,
-    host::{self, Result, fixed_fd},
+    host::{self, BAD_ARGUMENTS, Result, fixed_fd, only_errors},
     user::{Sink, Source},
 };
 use linux_raw_sys::general::{__NR_pread64, __NR_pwrite64};
@@ -20,13 +20,17 @@ pub(crate) fn file_offset(offset: u64, len: usize) -> Result<u64> {
 pub fn read(offset: u64, to: Sink) -> Result<usize> {
     let (address, len) = to.into_raw()?;
     // SAFETY: a sink may be written.
-    unsafe { host::call(__NR_pread64, [MEMORY_FD as usize, address, len, file_offset(offset, len)? as usize]) }
+    let read =
+        unsafe { host::call(__NR_pread64, [MEMORY_FD as usize, address, len, file_offset(offset, len)? as usize]) };
+    only_errors(read, BAD_ARGUMENTS, format_args!("read its disk from memory"))
 }
 
 pub fn write(offset: u64, from: Source) -> Result<usize> {
     let (address, len) = from.into_raw()?;
     // SAFETY: it writes inside the store, to which no reference points.
-    unsafe { host::call(__NR_pwrite64, [MEMORY_FD as usize, address, len, file_offset(offset, len)? as usize]) }
+    let written =
+        unsafe { host::call(__NR_pwrite64, [MEMORY_FD as usize, address, len, file_offset(offset, len)? as usize]) };
+    only_errors(written, BAD_ARGUMENTS, format_args!("find memory for its disk"))
 }
 
 /// Zeroes a range and frees its memory.

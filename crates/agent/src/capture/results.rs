@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, ErrorKind, Write},
     path::{Component, Path, PathBuf},
 };
 
@@ -16,34 +16,44 @@ pub struct Results {
     bytes: usize,
 }
 
+fn refusal(why: impl Into<String>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, why.into())
+}
+
 impl Results {
+    /// Whether an error comes of the guest's names or sizes. Any other is the host's, and another host may do better.
+    pub fn is_guests_doing(error: &io::Error) -> bool {
+        use ErrorKind::*;
+        matches!(error.kind(), InvalidInput | InvalidFilename | NotADirectory | IsADirectory | AlreadyExists)
+    }
+
     pub fn new(folder: PathBuf) -> Self {
         Self { folder, open: None, files: 0, bytes: 0 }
     }
 
     /// Only plain files and folders are ever made, so a path of plain names cannot lead outside.
-    pub fn begin(&mut self, guest_path: &str) -> Result<(), String> {
+    pub fn begin(&mut self, guest_path: &str) -> io::Result<()> {
         self.open = None;
         self.files += 1;
         if self.files > MAX_FILES {
-            return Err(format!("there are over {MAX_FILES} files"));
+            return Err(refusal(format!("there are over {MAX_FILES} files")));
         }
         let relative = Path::new(guest_path.trim_start_matches('/'));
         if relative.file_name().is_none() || !relative.components().all(|part| matches!(part, Component::Normal(_))) {
-            return Err(format!("{guest_path:?} is not a plain path"));
+            return Err(refusal(format!("{guest_path:?} is not a plain path")));
         }
         let path = self.folder.join(relative);
         let made = fs::create_dir_all(path.parent().unwrap_or(&self.folder)).and_then(|()| File::create(&path));
-        self.open = Some(made.map_err(|error| format!("{guest_path:?}: {error}"))?);
+        self.open = Some(made.map_err(|error| io::Error::new(error.kind(), format!("{guest_path:?}: {error}")))?);
         Ok(())
     }
 
-    pub fn write(&mut self, bytes: &[u8]) -> Result<(), String> {
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.bytes += bytes.len();
         if self.bytes > MAX_BYTES {
-            return Err(format!("they are over {} MiB", MAX_BYTES >> 20));
+            return Err(refusal(format!("they are over {} MiB", MAX_BYTES >> 20)));
         }
-        self.open.as_mut().ok_or("the guest named no file")?.write_all(bytes).map_err(|error| error.to_string())
+        self.open.as_mut().ok_or_else(|| refusal("the guest named no file"))?.write_all(bytes)
     }
 }
 

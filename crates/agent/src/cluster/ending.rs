@@ -122,8 +122,9 @@ impl Cluster {
                 }
             };
             silent_turns = 0;
-            if stored.is_err() {
-                break stored;
+            match stored {
+                Err(error) if Results::is_guests_doing(&error) => break Err(error.to_string()),
+                stored => stored?,
             }
         };
         self.act_on_channel(id, ChannelAct::Close);

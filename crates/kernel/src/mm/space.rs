@@ -7,6 +7,7 @@ use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE, RL
 use lockstep_platform::{
     Space,
     base::BaseFile,
+    host_failed,
     layout::GUEST_END,
     map::{self, Pages},
 };
@@ -18,6 +19,8 @@ pub(super) const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1
 const LOWEST_ADDRESS: usize = 0x1_0000;
 /// A little under the host's default limit, which also counts the kernel's own mappings.
 const MAX_REGIONS: usize = 65_000;
+/// Cutting one in two is refused a little later, so that a call that has begun can finish.
+const MAX_CUT_REGIONS: usize = MAX_REGIONS + 8;
 
 static SPACES: Global<RefCell<Vec<Weak<AddressSpace>>>> = Global::new(RefCell::new(Vec::new()));
 
@@ -226,11 +229,32 @@ impl AddressSpace {
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
         if !range.is_empty() {
+            self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
             self.rdtsc.borrow_mut().note_departure(&range, None);
             let _removed = self.regions.borrow_mut().remove(&range);
         }
         Ok(())
+    }
+
+    /// Refuses to cut the region at `address` if there are too many, before the host would.
+    fn check_cut(&self, address: usize, is_cut: impl Fn(&Region) -> bool) -> Result<()> {
+        let regions = self.regions.borrow();
+        if regions.count() >= MAX_CUT_REGIONS && regions.at(address).is_some_and(is_cut) {
+            Err(Errno::ENOMEM)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes note that the host had no page for an address, and fails the cluster unless it is past a file's end.
+    pub fn note_missing_page(&self, address: usize) {
+        match self.region_at(address) {
+            Some(Region { backing: Backing::Base(file), start, offset, .. }) => {
+                file.note_unreadable_page(offset + (address - start) as u64);
+            }
+            _ => host_failed(format_args!("find memory for a page")),
+        }
     }
 
     /// The parts of a range that are mapped.
@@ -248,6 +272,9 @@ impl AddressSpace {
         let parts = self.covering(&range)?;
         if protection & PROT_WRITE != 0 && parts.iter().any(|part| !part.may_write) {
             return Err(Errno::EACCES);
+        }
+        for end in [range.start, range.end] {
+            self.check_cut(end, |region| region.start < end && region.protection != protection)?;
         }
         parts.iter().try_for_each(|part| note_sharing(part, protection))?;
         map::protect(range.start, range.len(), protection)?;

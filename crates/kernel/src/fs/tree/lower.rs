@@ -37,7 +37,7 @@ impl Lower {
         let body = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Body::Directory(Directory::over(self)),
             FileType::RegularFile => {
-                Body::Regular(Regular::over(BaseFile::new(self.layer, self.path), stat.st_size as u64, volume))
+                Body::Regular(Regular::over(BaseFile::new(self.layer, self.path, &stat), stat.st_size as u64, volume))
             }
             FileType::Symlink => Body::Symlink(self.layer.read_link(&self.path).ok()?.into()),
             FileType::Fifo => Body::Fifo(Default::default()),
