@@ -72,15 +72,20 @@ impl Leader {
         if strays.is_empty() {
             return Ok(());
         }
-        // A commit shows that this still leads, so that none of them is a later leader's, and lands queued verdicts.
-        self.journal.write([Write::put("swept".to_owned(), &ago(Duration::ZERO))]);
-        self.journal.durable().await?;
+        // This also lands queued verdicts.
+        self.prove_lead().await?;
         for batch in batches {
             for (_, verdict) in self.store().all::<VerdictRecord>(&verdict_folder(&batch)).await? {
                 strays.remove(&verdict.cluster);
             }
         }
         stream::iter(strays).map(|id| self.objects().delete_results(id)).buffer_unordered(16).try_collect().await
+    }
+
+    /// A commit shows that this still leads, so that nothing that it has read so far is a later leader's.
+    async fn prove_lead(&self) -> Result<()> {
+        self.journal.write([Write::put("swept".to_owned(), &ago(Duration::ZERO))]);
+        self.journal.durable().await
     }
 
     async fn sweep_once(self: &Arc<Self>, retention: Duration) -> Result<()> {
@@ -135,11 +140,13 @@ impl Leader {
     }
 
     /// The verdicts go last, since they are the list of what to delete if this is cut short.
-    async fn delete_batch(self: &Arc<Self>, id: &str) -> Result<()> {
+    pub(super) async fn delete_batch(self: &Arc<Self>, id: &str) -> Result<()> {
         // It is not found if a caller has removed it already.
         let _ = self.remove_batch(id);
         self.journal.durable().await?;
         let verdicts = self.store().all::<VerdictRecord>(&verdict_folder(id)).await?;
+        // A later leader may have given the name to a new batch.
+        self.prove_lead().await?;
         let deletions = stream::iter(verdicts).map(|(_, verdict)| self.objects().delete_results(verdict.cluster));
         deletions.buffer_unordered(16).try_collect::<()>().await?;
         let mut farm = self.farm();

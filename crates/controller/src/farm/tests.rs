@@ -170,6 +170,28 @@ async fn the_clusters_of_a_removed_batch_are_unknown_before_their_results_are_de
 }
 
 #[tokio::test]
+async fn a_deposed_leader_does_not_delete_a_later_batch_of_the_same_name() {
+    let stores = Stores::new();
+    let remove = async |leader: &Arc<Leader>| {
+        end(leader, add_prefix(leader).await).await;
+        leader.remove_batch(BATCH).unwrap();
+        leader.journal.durable().await.unwrap();
+    };
+    stores.term(usize::MAX, remove).await.unwrap();
+    let run_again = async |leader: &Arc<Leader>| {
+        leader.delete_batch(BATCH).await.unwrap();
+        end(leader, add_prefix(leader).await).await;
+    };
+    let wake_late = async |paused: &Arc<Leader>| {
+        stores.term(usize::MAX, run_again).await.unwrap();
+        paused.delete_batch(BATCH).await
+    };
+    stores.term(0, wake_late).await;
+    assert_eq!(stores.results().len(), 1);
+    stores.term(usize::MAX, async |leader| results_are_just_those_named(&stores, leader).await).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_cluster_that_fails_under_a_later_leader_reads_no_lower_than_it_was_listed() {
     let (stores, clock_ns) = (Stores::new(), 54_000_000_000);
     let list = async |leader: &Arc<Leader>| {
