@@ -109,7 +109,9 @@ impl Collection<'_> {
         match output.and(record) {
             Ok(record) => folder.write_record(name, record)?,
             // Its files went with its host, or it never had one.
-            Err(error) if error.kind == ErrorKind::NotFound && verdict.report.outcome != Outcome::Pass => return Ok(()),
+            Err(error) if error.kind == ErrorKind::NotFound && verdict.report.outcome == Outcome::ClusterFailed => {
+                return Ok(());
+            }
             Err(error) => return Err(Failure::writing(folder.path())(error)),
         }
         capture::join_parts(folder.path()).map_err(Failure::writing(folder.path()))?;
@@ -120,11 +122,20 @@ impl Collection<'_> {
     }
 
     async fn download_warps(&self, verdict: &Verdict, path: &Path) -> Result<()> {
-        let mut file = BufWriter::new(File::create(path).map_err(Failure::writing(path))?);
-        let mut warps = self.client.warps(verdict.cluster).await?;
-        while let Some(warp) = warps.try_next().await? {
-            write_json_line(&mut file, &warp).map_err(Failure::writing(path))?;
+        let download = || async {
+            let mut warps = self.client.warps(verdict.cluster).await?;
+            let mut file = BufWriter::new(File::create(path)?);
+            while let Some(warp) = warps.try_next().await? {
+                write_json_line(&mut file, &warp)?;
+            }
+            Ok(file.flush()?)
+        };
+        match self.client.patiently(download).await {
+            // Its log went with its host, or it never started.
+            Err(error) if error.kind == ErrorKind::NotFound && verdict.report.outcome == Outcome::ClusterFailed => {
+                Ok(())
+            }
+            saved => saved.map_err(Failure::writing(path)),
         }
-        file.flush().map_err(Failure::writing(path))
     }
 }
