@@ -13,6 +13,7 @@ mod farm_queue;
 mod farm_setup;
 mod faults;
 mod fork;
+mod host_faults;
 mod host_signals;
 mod hostile;
 mod images;

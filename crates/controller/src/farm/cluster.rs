@@ -64,18 +64,25 @@ pub struct Loss {
     pub of_host: bool,
     /// A host refused to start the episode as it is written.
     pub bad_input: bool,
+    /// Where the attempt ran.
+    #[serde(default)]
+    pub hosts: Vec<String>,
 }
 
 impl Loss {
     pub fn of_host(reason: String) -> Self {
-        Self { reason, of_host: true, bad_input: false }
+        Self { of_host: true, ..Self::own(reason) }
+    }
+
+    pub fn own(reason: String) -> Self {
+        Self { reason, of_host: false, bad_input: false, hosts: Vec::new() }
     }
 }
 
 impl From<Error> for Loss {
     fn from(error: Error) -> Self {
         let Error { kind, message: reason } = error;
-        Self { reason, of_host: kind == ErrorKind::Unavailable, bad_input: kind == ErrorKind::BadInput }
+        Self { of_host: kind == ErrorKind::Unavailable, bad_input: kind == ErrorKind::BadInput, ..Self::own(reason) }
     }
 }
 
@@ -154,6 +161,8 @@ pub struct Cluster {
     pub loss: Option<Loss>,
     /// It is a prefix, and branches are being forked from it.
     pub forking: bool,
+    /// It is a prefix whose branches keep failing on its hosts, so it is to be run again on others.
+    pub shunned: bool,
     /// Its ending is being stored.
     pub closing: bool,
     /// Cancelled when the cluster leaves the farm's state.
@@ -177,6 +186,7 @@ impl Cluster {
             storing: TaskTracker::new(),
             loss: None,
             forking: false,
+            shunned: false,
             closing: false,
             gone,
         }

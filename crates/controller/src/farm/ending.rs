@@ -50,10 +50,7 @@ impl Leader {
         cluster.closing = true;
         let mut record = Record::merge(records(cluster).cloned());
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
-        let loss = cluster
-            .loss
-            .clone()
-            .or_else(|| own_failure().map(|reason| Loss { reason, of_host: false, bad_input: false }));
+        let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::own));
         if let Some(loss) = &loss {
             (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
             cluster.reached.raise((&record).into());
@@ -64,11 +61,16 @@ impl Leader {
         let mut status = final_status(cluster, id, &record);
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
+            let (loss, source) = (loss.map(|loss| Loss { hosts: cluster.hosts(), ..loss }), cluster.source);
+            let is_own = loss.as_ref().is_some_and(|loss| !loss.of_host);
             let Some(queue) = farm.queue_mut(&batch) else { return self.discard(farm, id, Vec::new()) };
             retries = queue.retries(slot);
             if let Some(write) = loss.and_then(|loss| queue.requeue(&batch, slot, loss)) {
                 tracing::warn!(cluster = %id, batch, reason = record.reason, "attempt lost");
                 self.controller.metrics.retries.inc();
+                if let Some(prefix) = source.filter(|_| is_own && !queue.suspects(slot.job).is_empty()) {
+                    farm.clusters.entry(prefix).and_modify(|prefix| prefix.shunned = true);
+                }
                 return self.discard(farm, id, vec![write]);
             }
         }

@@ -14,6 +14,8 @@ use std::{
 
 /// An episode that fails by itself this often, with all its hosts alive, always will.
 const MAX_OWN_FAILURES: usize = 4;
+/// After this many, the hosts may be to blame. Not sooner, since the queue waits for room on another.
+const SUSPECT_AFTER: usize = 2;
 /// An episode that loses a host this often is probably what kills them.
 const MAX_ATTEMPTS: usize = 30;
 
@@ -44,7 +46,7 @@ pub struct Queue {
     pub pending: BTreeSet<Slot>,
     /// By job.
     pub prefixes: BTreeMap<u32, ClusterId>,
-    pub losses: HashMap<Slot, Vec<Loss>>,
+    pub losses: BTreeMap<Slot, Vec<Loss>>,
     hopeless: HashSet<Slot>,
     /// For each of the episodes, the hosts that have said that they cannot run it.
     pub unfit: HashMap<usize, HashSet<String>>,
@@ -69,7 +71,7 @@ impl Queue {
             keep_warps,
             since: Instant::now(),
             prefixes: BTreeMap::new(),
-            losses: HashMap::new(),
+            losses: BTreeMap::new(),
             hopeless: HashSet::new(),
             unfit: HashMap::new(),
             waiting_for: None,
@@ -110,6 +112,13 @@ impl Queue {
     pub fn retries(&self, slot: Slot) -> Vec<String> {
         let slots = slot.branch.map(|_| Slot { branch: None, ..slot }).into_iter().chain([slot]);
         slots.filter_map(|slot| self.losses.get(&slot)).flatten().map(|loss| loss.reason.clone()).collect()
+    }
+
+    /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.
+    pub fn suspects(&self, job: u32) -> HashSet<&str> {
+        let own = self.losses.range(Slot::all_of(job)).map(|(_, losses)| losses.iter().filter(|loss| !loss.of_host));
+        let repeated = own.filter(|losses| losses.clone().count() >= SUSPECT_AFTER);
+        repeated.flatten().flat_map(|loss| &loss.hosts).map(String::as_str).collect()
     }
 
     /// Puts a slot back and gives the write that records why, unless it has had its last attempt.

@@ -142,8 +142,8 @@ impl Leader {
         let mut spent = Vec::new();
         for queue in farm.batches.values_mut().filter_map(|batch| batch.queue.as_mut()) {
             let is_spent = |job: &u32, prefix: &mut ClusterId| {
-                let idle = farm.clusters.get(prefix).is_some_and(|prefix| !prefix.forking);
-                idle && queue.pending.range(Slot::all_of(*job)).next().is_none()
+                let idle = farm.clusters.get(prefix).filter(|prefix| !prefix.forking);
+                idle.is_some_and(|prefix| prefix.shunned || queue.pending.range(Slot::all_of(*job)).next().is_none())
             };
             spent.extend(queue.prefixes.extract_if(.., is_spent).map(|(_, prefix)| prefix));
         }
@@ -174,8 +174,13 @@ impl Leader {
         let (episode, index) = (queue.episode(slot).clone(), queue.index(slot));
         let (demand, size_bytes) = (farm.demands.expected(&episode), farm.demands.size_bytes(&episode));
         let is_fit = |host: &str| queue.unfit.get(&index).is_none_or(|unfit| !unfit.contains(host));
+        let suspects = queue.suspects(slot.job);
+        let hosts = match plan.place(&episode, demand, size_bytes, |host| is_fit(host) && !suspects.contains(host)) {
+            Err(Refusal::TooFewHosts) => plan.place(&episode, demand, size_bytes, is_fit),
+            hosts => hosts,
+        };
         // If no fit host is left, an unfit one's refusal becomes the verdict.
-        let (hosts, last_resort) = match plan.place(&episode, demand, size_bytes, is_fit) {
+        let (hosts, last_resort) = match hosts {
             Err(Refusal::TooFewHosts) => (plan.place(&episode, demand, size_bytes, |_| true), true),
             hosts => (hosts, false),
         };

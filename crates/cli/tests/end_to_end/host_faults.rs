@@ -1,0 +1,153 @@
+//! A host that runs short, or loses a file, fails its cluster. No program hears of it, so it cannot become a verdict.
+
+use crate::support::{
+    BINARY, Farm, Running, Scratch,
+    members::verdict_member,
+    nodes::{Nodes, spawn},
+    processes::guests_under,
+};
+use std::fs;
+
+/// Waits past the fork and the pause, and then maps 64 GiB that it never touches.
+const MAPS_MUCH: &str =
+    "import mmap, time; time.sleep(2); mmap.mmap(-1, 64 << 30, flags=mmap.MAP_PRIVATE | 0x4000); print('mapped')";
+
+/// Harms the host between two steps of a Python program, which must pass without the harm.
+fn fails_its_cluster(before: &str, after: &str, harm: &str, cause: &str) {
+    let farm = Farm::up(1);
+    farm.write("data", vec![b'x'; 1 << 20]);
+    let program = format!("import mmap, os, time\n{before}\ntime.sleep(200)\n{after}");
+    let episode = verdict_member("m", &["python3", "-c", &program]) + "files = { '/data/file' = 'data' }";
+    farm.run(&episode, &[]).exits(0);
+
+    let id = farm.start(&episode, &["--until", "100s"]);
+    let guests: Vec<_> = guests_under(&farm.up).iter().map(i32::to_string).collect();
+    // Only a guest's own user may lower its limits without a capability.
+    let limit = format!(
+        "limit() {{ for pid in {}; do [ $(id -u) = 0 ] && as='setpriv --reuid 65534 --regid 65534 --clear-groups'; \
+         $as prlimit --pid $pid $1 || [ ! -e /proc/$pid ]; done; }}",
+        guests.join(" ")
+    );
+    farm.shell(&format!("{limit}; folder=$(find farm -path '*/root/data'); {harm}"));
+    // It may have ended by the time that this answers.
+    farm.lockstep(&["resume", &id]);
+    let failed = farm.lockstep(&["wait", &id, "--json"]).exits(3);
+    assert!(failed.stdout.contains(cause), "{failed:?}");
+}
+
+#[test]
+fn out_of_processes() {
+    fails_its_cluster("", "os.fork()", "limit --nproc=1", "start a process");
+}
+
+#[test]
+fn out_of_address_space() {
+    fails_its_cluster("", "mmap.mmap(-1, 1 << 30)", "limit --as=1", "change a mapping");
+}
+
+#[test]
+fn out_of_descriptors_for_a_file() {
+    fails_its_cluster("", "open('/data/file').read()", "limit --nofile=3", "/data/file");
+}
+
+#[test]
+fn out_of_descriptors_for_a_folder() {
+    fails_its_cluster("", "assert os.listdir('/data')", "limit --nofile=3", "/data");
+}
+
+#[test]
+fn a_base_file_that_has_gone() {
+    fails_its_cluster("os.stat('/data/file')", "open('/data/file').read()", "rm $folder/file", "/data/file");
+}
+
+#[test]
+fn a_base_file_that_has_been_replaced() {
+    let (read, replace) = ("assert 'y' not in open('/data/file').read()", "yes | head -c 2000000 > $folder/file");
+    fails_its_cluster("os.stat('/data/file')", read, replace, "/data/file");
+}
+
+#[test]
+fn a_base_file_that_is_cut_short_while_it_is_read() {
+    let (open, read) = ("file = open('/data/file'); file.read(1)", "assert len(file.read()) == (1 << 20) - 1");
+    fails_its_cluster(open, read, "truncate -s 50000 $folder/file", "/data/file");
+}
+
+#[test]
+fn a_mapped_page_that_cannot_be_read() {
+    let map = "pages = mmap.mmap(os.open('/data/file', os.O_RDONLY), 0, prot=mmap.PROT_READ)";
+    fails_its_cluster(map, "pages[900000]", "truncate -s 50000 $folder/file", "/data/file");
+}
+
+#[test]
+fn what_a_program_brings_on_itself_is_still_its_own_to_handle() {
+    let program = "
+import ctypes, errno, mmap, os, signal
+libc, size = ctypes.CDLL(None, use_errno=True), ctypes.c_size_t
+libc.mmap.restype = size
+def pages(count, flags, fd):
+    return libc.mmap(None, size(count * 4096), mmap.PROT_READ, mmap.MAP_PRIVATE | flags, fd, size(0))
+for cut in (lambda at: libc.mprotect(size(at), size(4096), 0), lambda at: libc.munmap(size(at), size(4096))):
+    start = pages(200_000, mmap.MAP_ANONYMOUS, -1)
+    assert any(cut(start + page * 4096) for page in range(1, 200_000, 2)) and ctypes.get_errno() == errno.ENOMEM
+    assert libc.munmap(size(start), size(200_000 * 4096)) == 0
+if not os.fork():
+    ctypes.string_at(pages(100_000, 0, os.open('/etc/ld.so.cache', os.O_RDONLY)) + 99_999 * 4096, 1)
+assert os.wait()[1] & 127 == signal.SIGBUS";
+    Scratch::new().run(&verdict_member("m", &["python3", "-c", program]), &[]).exits(0);
+}
+
+#[test]
+fn results_that_do_not_fit_on_the_hosts_disk() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
+                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
+    let _small = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
+    nodes.await_host("small", "state", "up");
+    let episode = verdict_member("m", &["sh", "-c", "head -c 64000000 /dev/zero > /big"]) + "results = ['/big']";
+    let failed = nodes.lockstep(&["wait", &nodes.start(&episode), "--json"]).exits(3);
+    assert!(failed.stdout.contains("No space left"), "{failed:?}");
+}
+
+/// A farm in which the host that comes first, and so gets the work, lets no process map over 32 GiB.
+fn with_a_sick_host() -> (Nodes, [Running; 3]) {
+    let nodes = Nodes::new(1);
+    let controller = nodes.controller(0, &["--data", "data"]);
+    let limit = format!("--data={}", 32_u64 << 30);
+    let sick = spawn(nodes.other_command("prlimit", &[&limit, BINARY, "agent", "--name", "a", "--data", "a"]));
+    nodes.await_host("a", "state", "up");
+    let well = spawn(nodes.command(&["agent", "--name", "b", "--data", "b"]));
+    nodes.await_host("b", "state", "up");
+    (nodes, [sick, well, controller])
+}
+
+#[test]
+fn a_sick_host_does_not_use_up_an_episodes_attempts() {
+    let (nodes, _running) = with_a_sick_host();
+    nodes.run(&verdict_member("m", &["python3", "-c", MAPS_MUCH]), &[]).exits(0);
+    let report = nodes.report("episode");
+    assert!(report["hosts"]["m"] == "b" && report["retries"][0].as_str().unwrap().contains("mapping"), "{report}");
+}
+
+#[test]
+fn branches_leave_a_prefix_that_is_on_a_sick_host() {
+    let (nodes, _running) = with_a_sick_host();
+    let member = verdict_member("m", &["python3", "-c", MAPS_MUCH]);
+    let episode = format!("fork_at = '1s'\n{member}[[branch]]\nname = 'x'\n[[branch]]\nname = 'y'");
+    // One at a time, so that the prefix is still needed when the first branch fails.
+    nodes.submit("batch", &episode, &["--jobs", "1"]);
+    let reports = nodes.collect("batch", 0);
+    assert!(reports.len() == 2 && reports.iter().all(|report| report["hosts"]["m"] == "b"), "{reports:?}");
+    assert!(reports.iter().any(|report| report["retries"].to_string().contains("mapping")), "{reports:?}");
+}
+
+#[test]
+fn a_verdict_with_no_warp_log_does_not_keep_the_others_from_being_collected() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.write("missing.toml", verdict_member("m", &["/no/such/program"]));
+    nodes.write("fine.toml", "warp = 'off'\n".to_owned() + &verdict_member("m", &["sleep", "1"]));
+    nodes.lockstep(&["run", "missing.toml", "fine.toml", "--jobs", "1", "--keep-warps"]).exits(2);
+    assert_eq!([&nodes.report("missing")["outcome"], &nodes.report("fine")["outcome"]], ["cluster-failed", "pass"]);
+    assert!(fs::exists(nodes.path("out/fine/warps.jsonl")).unwrap());
+}
