@@ -123,10 +123,11 @@ def stops_are_exact(cluster: Cluster) -> Iterator[str]:
 
 
 def forks_are_all_or_none(cluster: Cluster) -> Iterator[str]:
-    """A session ends with its first error, so only forks that were under way then are in doubt."""
+    """A session ends with its first error, so only forks that were under way then, or abandoned, are in doubt."""
     listed = set(cluster.get("copies", []))
     confirmed = {copy["id"] for _, copies in replies(cluster, "fork") for copy in copies}
     in_doubt = [call["asked"]["count"] for call in cluster["calls"] if call["op"] == "fork" and "error" in call]
+    in_doubt += [call["asked"]["count"] for call, _ in replies(cluster, "fork-abandoned")]
     if not confirmed <= listed or len(listed - confirmed) not in (0, *in_doubt, sum(in_doubt)):
         yield f"its forks are {listed}, with {confirmed} confirmed and {in_doubt} in doubt"
 

@@ -46,11 +46,12 @@ BATCH_RULES = [
     farm_rules.verdicts_stay,
     farm_rules.verdicts_are_right,
     farm_rules.batch_end_is_final,
+    farm_rules.collect_is_whole,
 ]
 
 MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "verdicts: pass", "verdicts: fail", "verdicts: timeout"]
 MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "logs")]
-MUST_BE_SEEN += ["batches told to cancel", "removed batches", "removed clusters"]
+MUST_BE_SEEN += ["batches collected", "batches told to cancel", "removed batches", "removed clusters"]
 """A record without one of these would pass some rule for lack of evidence."""
 
 
@@ -142,6 +143,7 @@ class Checker:
             self._note_worst("ns at most from a packet being due to its guest's next reading", max(packets, default=0))
 
     def _judge_batch(self, batch: Batch) -> None:
+        self.seen["batches collected"] += "collected" in batch
         self.seen["batches told to cancel"] += batch["cancelled_at"] is not None
         for rule in BATCH_RULES:
             self._apply(rule, batch["id"], batch)

@@ -1,5 +1,6 @@
 """Reaches a farm through its HTTP API and its command line, with nothing but the standard library."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -47,6 +48,7 @@ class Client:
         self.binary = binary
         self.servers = servers
         self.token = token
+        self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self.tls = ssl.create_default_context(cadata=self.command("controller", "--print-ca"))
 
     def spawn(self, *arguments: str) -> subprocess.Popen[str]:
@@ -60,14 +62,14 @@ class Client:
             text=True,
         )
 
-    def command(self, *arguments: str) -> str:
+    def command(self, *arguments: str, seconds: float = REPLY_SECONDS, codes: tuple[int, ...] = (0,)) -> str:
         with self.spawn(*arguments) as process:
             try:
-                output, errors = process.communicate(timeout=REPLY_SECONDS)
+                output, errors = process.communicate(timeout=seconds)
             except subprocess.TimeoutExpired:
                 process.kill()
                 raise Failed(f"no answer: lockstep {arguments[0]}") from None
-        if process.returncode != 0:
+        if process.returncode not in codes:
             raise Failed(f"exit {process.returncode}: {errors.strip()}")
         return output
 
@@ -79,6 +81,12 @@ class Client:
 
     def lines(self, path: str, connection: http.client.HTTPConnection | None = None) -> list[Json]:
         return [json.loads(line) for line in self._request("GET", path, None, connection).splitlines() if line]
+
+    def hang_up(self, path: str, body: Json, after_seconds: float) -> None:
+        """Posts, and leaves without reading the answer."""
+        with contextlib.closing(self.connect()) as connection, contextlib.suppress(OSError):
+            connection.request("POST", "/v1" + path, json.dumps(body), self.headers)
+            time.sleep(after_seconds)
 
     def delete(self, path: str) -> None:
         def attempt() -> None:
@@ -93,10 +101,9 @@ class Client:
     def _request(
         self, method: str, path: str, body: Json, connection: http.client.HTTPConnection | None = None
     ) -> bytes:
-        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         connection = connection or self.connect()
         try:
-            connection.request(method, "/v1" + path, None if body is None else json.dumps(body), headers)
+            connection.request(method, "/v1" + path, None if body is None else json.dumps(body), self.headers)
             response = connection.getresponse()
             data = response.read()
         except (OSError, http.client.HTTPException) as error:

@@ -44,6 +44,14 @@ def batch_end_is_final(batch: Batch) -> Iterator[str]:
             yield f"after it was cancelled, it had {counts} verdicts"
 
 
+def collect_is_whole(batch: Batch) -> Iterator[str]:
+    if "collected" in batch and batch["readings"]:
+        got = sorted((report["cluster"], report["outcome"]) for report in batch["collected"])
+        kept = sorted((verdict["cluster"], verdict["report"]["outcome"]) for verdict in batch["readings"][-1])
+        if got != kept:
+            yield f"collect printed {got}, and the farm has {kept}"
+
+
 def stays_removed(removal: Removal) -> Iterator[str]:
     for path, answers in removal["answers"].items():
         if set(answers) != {"404"}:

@@ -78,6 +78,8 @@ class Batch(TypedDict):
     """As read time after time."""
     cancelled_at: int | None
     """How many readings came before it was cancelled."""
+    collected: NotRequired[list[Json]]
+    """The reports that one `lockstep collect` printed, if one waited for it."""
     stuck: str | None
 
 

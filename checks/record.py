@@ -12,6 +12,7 @@ import time
 import traceback
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import resources
@@ -126,6 +127,14 @@ class Recorder:
         shutil.rmtree(source.folder)
         time.sleep(source.draw.uniform(0, 2))
 
+    def collect(self) -> None:
+        name, source = self.new_work()
+        batch = Submission(self.client, name, source.draw.sample(source.with_verdicts(), 3), 1)
+        batch.collect(source.folder / "out")
+        self.emit(batch.close(self.removals))
+        shutil.rmtree(source.folder)
+        time.sleep(source.draw.uniform(0, 2))
+
     def session(self, calm: bool) -> None:
         name, source = self.new_work()
         session = Session(self.client, name, source.long_lived(name, 24 if calm else 1), calm, source.draw)
@@ -156,15 +165,17 @@ class Recorder:
 
         threads = [self.thread(lambda: self.batch(calm), again) for _ in range(self.options.batches)]
         threads += [self.thread(lambda: self.session(calm), again) for _ in range(self.options.sessions)]
-        threads += [self.thread(lambda: self.cancel(calm), again), self.thread(self.watch, again)]
+        threads += [self.thread(job, again) for job in (lambda: self.cancel(calm), self.collect, self.watch)]
         if faults:
             threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
         for thread in threads:
             thread.join()
-        while self.open_batches:
-            self.emit(self.open_batches.pop().close(self.removals))
-        while self.waiting:
-            self.emit(self.waiting.pop()[1].close(self.removals))
+        left = self.open_batches + [work for _, work in self.waiting]
+        self.open_batches.clear()
+        self.waiting.clear()
+        with ThreadPoolExecutor(4) as pool:
+            for entry in pool.map(lambda work: work.close(self.removals), left):
+                self.emit(entry)
         for removal in self.removals.close():
             self.emit(removal)
         # A request that was held up by a fault may have made a cluster after its session ended.

@@ -107,6 +107,7 @@ class Session:
                 action(cluster)
             for cluster in self.family:
                 self.execute(cluster)
+            self.abandon_a_fork(self.draw.choice(self.family))
         for cluster in self.family:
             cluster.finish()
         # A request that got no answer may have made clusters too.
@@ -201,6 +202,12 @@ class Session:
             copy.entry["calls"].append(birth)
             copies.append(copy)
         return copies
+
+    def abandon_a_fork(self, source: Handle) -> None:
+        """The caller hangs up at about the time that the fork takes."""
+        asked = {"count": 3, "paused": True}
+        path = f"/clusters/{source.id}/forks"
+        source.record("fork-abandoned", asked, lambda: self.client.hang_up(path, asked, self.draw.uniform(0, 0.03)))
 
     def fork_paused(self, source: Handle) -> None:
         relatives = [source, *self.fork(source, paused=True)]

@@ -45,7 +45,8 @@ class Record:
         return (entry for entry in self.entries if entry["kind"] == "cluster")
 
     def batch(self) -> Batch:
-        return next(e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is None)
+        batches = (e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is None)
+        return max(batches, key=lambda batch: len(batch["expected"]))
 
     def cancelled_batch(self) -> Batch:
         return next(e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is not None)
@@ -199,6 +200,14 @@ def verdict_after_cancelling(record: Record) -> None:
     verdicts.append(record.batch()["readings"][-1][0] | {"seq": len(verdicts)})
 
 
+def verdict_that_collect_missed(record: Record) -> None:
+    next(e for e in record.entries if e["kind"] == "batch" and "collected" in e)["collected"].pop()
+
+
+def part_of_an_abandoned_fork(record: Record) -> None:
+    record.call("fork-abandoned")[0]["copies"].append("another")
+
+
 def return_of_the_removed(record: Record) -> None:
     removal = next(entry for entry in record.entries if entry["kind"] == "removal")
     removal["answers"][removal["path"]][-1] = '{"state": "failed"}'
@@ -241,6 +250,8 @@ PLANTS = [
     (changed_output, "verdicts_stay"),
     (cancelled_batch_that_runs_again, "batch_end_is_final"),
     (verdict_after_cancelling, "batch_end_is_final"),
+    (verdict_that_collect_missed, "collect_is_whole"),
+    (part_of_an_abandoned_fork, "forks_are_all_or_none"),
     (return_of_the_removed, "stays_removed"),
     (leaked_key, "no_leak"),
     (leaked_descriptors, "no_leak"),
