@@ -1,7 +1,7 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{AddressSpace, patch, rdtsc},
+    mm::{note_missing_page, patch, rdtsc},
     prelude::*,
     sched::{self, clock},
 };
@@ -64,7 +64,7 @@ pub fn run(context: &mut UserContext) -> Event {
         }
         Trap::Fault(fault) => {
             if fault.signal == SIGBUS && (BUS_ADRERR..=BUS_MCEERR_AR).contains(&(fault.code as u32)) {
-                AddressSpace::current().note_missing_page(fault.address as usize);
+                note_missing_page(fault.address as usize);
             }
             Event::Fault(fault)
         }

@@ -1,8 +1,8 @@
 //! The running thread's memory. Every access copies, and a bad address gives `EFAULT`.
 
-use crate::prelude::*;
+use crate::{mm::note_missing_page, prelude::*};
 use core::{marker::PhantomData, ops::Range};
-use lockstep_platform::user::copy;
+use lockstep_platform::user::take_missing_page;
 use smallvec::{SmallVec, smallvec};
 
 pub use lockstep_platform::user::{Sink, Source};
@@ -12,6 +12,12 @@ const PATH_MAX: usize = 4096;
 pub const MAX_VECTORS: usize = 1024;
 /// The most that one call moves, as on Linux.
 pub const MAX_TRANSFER: usize = 0x7fff_f000;
+
+#[inline]
+fn copy(from: Source, to: Sink) -> Result {
+    Ok(lockstep_platform::user::copy(from, to)
+        .inspect_err(|_| take_missing_page().into_iter().for_each(note_missing_page))?)
+}
 
 /// The address of a `T` in a program.
 #[repr(transparent)]
@@ -182,6 +188,8 @@ impl Cursor {
             }
             let offered = span.len().min(most - moved);
             let taken = match step(span.start..span.start + offered, moved) {
+                // The host's own copies give this for a page that it cannot read too. One of ours tells which it was.
+                Err(Errno::EFAULT) if moved == 0 => return Addr::new(span.start).read().and(Err(Errno::EFAULT)),
                 Err(error) if moved == 0 => return Err(error),
                 taken => taken.unwrap_or(0),
             };
@@ -236,7 +244,7 @@ impl<'a> Reader<'a> {
 
     /// Takes as many bytes as are left and fit.
     pub fn read(&mut self, into: &mut [u8]) -> Result {
-        self.drain_with(into.len(), |source, moved| Ok(copy(source, Sink::Kernel(&mut into[moved..]))?))
+        self.drain_with(into.len(), |source, moved| copy(source, Sink::Kernel(&mut into[moved..])))
     }
 
     pub fn read_vec(&mut self, most: usize) -> Result<Vec<u8>> {
@@ -289,7 +297,7 @@ impl<'a> Writer<'a> {
 
     /// Writes as many bytes as fit.
     pub fn write(&mut self, bytes: &[u8]) -> Result {
-        self.fill_with(bytes.len(), |sink, moved| Ok(copy(Source::Kernel(&bytes[moved..]), sink)?))
+        self.fill_with(bytes.len(), |sink, moved| copy(Source::Kernel(&bytes[moved..]), sink))
     }
 
     pub fn write_zeroes(&mut self, most: usize) -> Result {

@@ -74,3 +74,16 @@ fn invalid(message: String) -> io::Error {
 fn about(what: impl std::fmt::Display) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{what}: {error}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failing_disk_or_a_want_of_descriptors_is_not_blamed_on_the_image() {
+        let is_images =
+            |errno| blame(&about("a layer")(io::Error::from_raw_os_error(errno))) == io::ErrorKind::InvalidData;
+        // EIO, ENFILE and EMFILE, and then ENOENT, ENOTDIR and ELOOP.
+        assert_eq!([5, 23, 24, 2, 20, 40].map(is_images), [false, false, false, true, true, true]);
+    }
+}

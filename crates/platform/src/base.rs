@@ -57,11 +57,16 @@ impl Layer {
         let (mut stat, mut mode) = (self.stat_on_host(path)?, [0; 2]);
         if stat.st_mode & Mode::SVTX.bits() != 0
             && matches!(FileType::from_raw_mode(stat.st_mode), FileType::RegularFile | FileType::Directory)
-            && self.open(path).and_then(|file| fs::fgetxattr(file, MODE_ATTRIBUTE, &mut mode)) == Ok(2)
+            && self.read_mode(path, &mut mode) == Ok(2)
         {
             stat.st_mode = stat.st_mode & !0o7777 | u32::from(u16::from_le_bytes(mode)) & 0o7777;
         }
         Ok(stat)
+    }
+
+    fn read_mode(self, path: &CStr, mode: &mut [u8; 2]) -> Result<usize> {
+        let unmarked = [HostError::NODATA, HostError::NOTSUP, HostError::RANGE, HostError::ACCESS, HostError::PERM];
+        only_errors(fs::fgetxattr(self.open(path)?, MODE_ATTRIBUTE, mode), &unmarked, format_args!("read {path:?}"))
     }
 
     pub fn read_link(self, path: &CStr) -> Result<Vec<u8>> {

@@ -66,6 +66,8 @@ pub(crate) struct Private {
     pub alarm_timer: Cell<i32>,
     /// `rdtsc` does not trap.
     pub has_counter: Cell<bool>,
+    /// Where the host had no page for a copy, or zero.
+    pub missing_page: Cell<usize>,
     pub open_files: crate::base::OpenFiles,
 }
 

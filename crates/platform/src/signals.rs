@@ -87,6 +87,9 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
             return;
         }
         if let Some(recovery) = user::recovery_for(at) {
+            if signal == SIGBUS {
+                host::private().missing_page.set(info.address as usize);
+            }
             frame.registers.rip = recovery as u64;
             return;
         }

@@ -57,6 +57,10 @@ impl Space {
         enter(self.slot);
     }
 
+    pub fn is_entered(&self) -> bool {
+        private().slot.get() == self.slot
+    }
+
     /// How many host processes the member has.
     pub fn count() -> u32 {
         COUNT.get()
@@ -65,7 +69,7 @@ impl Space {
 
 impl Drop for Space {
     fn drop(&mut self) {
-        if private().slot.get() == self.slot {
+        if self.is_entered() {
             enter(MONITOR);
         }
         COUNT.set(COUNT.get() - 1);

@@ -1,6 +1,10 @@
 //! Copying to and from the current space's memory. A bad address is an error, not a crash.
 
-use crate::{HostError, host::Result, layout};
+use crate::{
+    HostError,
+    host::{Result, private},
+    layout,
+};
 use core::arch::naked_asm;
 
 /// Where bytes are to go.
@@ -47,6 +51,11 @@ pub fn copy(from: Source, to: Sink) -> Result<usize> {
     let len = available.min(room);
     // SAFETY: each side is a borrowed slice or lies in the guest's half, and a fault there is recovered.
     if unsafe { copy_or_fault(to, from, len) } { Ok(len) } else { Err(HostError::FAULT) }
+}
+
+/// If a copy has just failed at an address that is mapped, but for which the host had no page, that address.
+pub fn take_missing_page() -> Option<usize> {
+    Some(private().missing_page.take()).filter(|&address| address != 0)
 }
 
 /// Where to go on after a fault at `at`, if it was in a copy.

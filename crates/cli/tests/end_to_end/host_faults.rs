@@ -6,7 +6,13 @@ use crate::support::{
     nodes::{Nodes, spawn},
     processes::guests_under,
 };
-use std::fs;
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
 
 /// Waits past the fork and the pause, and then maps 64 GiB that it never touches.
 const MAPS_MUCH: &str =
@@ -75,7 +81,13 @@ fn a_base_file_that_is_cut_short_while_it_is_read() {
 #[test]
 fn a_mapped_page_that_cannot_be_read() {
     let map = "pages = mmap.mmap(os.open('/data/file', os.O_RDONLY), 0, prot=mmap.PROT_READ)";
-    fails_its_cluster(map, "pages[900000]", "truncate -s 50000 $folder/file", "/data/file");
+    // By the program, by the guest kernel, and by the host's.
+    for read in
+        ["pages[900000]", "os.write(os.pipe()[1], page)", "os.write(os.open('/copy', os.O_CREAT | os.O_WRONLY), page)"]
+    {
+        let read = format!("page = memoryview(pages)[900000:900100]; {read}");
+        fails_its_cluster(map, &read, "truncate -s 50000 $folder/file", "/data/file");
+    }
 }
 
 #[test]
@@ -90,8 +102,10 @@ for cut in (lambda at: libc.mprotect(size(at), size(4096), 0), lambda at: libc.m
     start = pages(200_000, mmap.MAP_ANONYMOUS, -1)
     assert any(cut(start + page * 4096) for page in range(1, 200_000, 2)) and ctypes.get_errno() == errno.ENOMEM
     assert libc.munmap(size(start), size(200_000 * 4096)) == 0
+past_the_end = pages(100_000, 0, os.open('/bin/sh', os.O_RDONLY)) + 99_999 * 4096
+assert libc.write(1, size(past_the_end), 1) == -1 and ctypes.get_errno() == errno.EFAULT
 if not os.fork():
-    ctypes.string_at(pages(100_000, 0, os.open('/etc/ld.so.cache', os.O_RDONLY)) + 99_999 * 4096, 1)
+    ctypes.string_at(past_the_end, 1)
 assert os.wait()[1] & 127 == signal.SIGBUS";
     Scratch::new().run(&verdict_member("m", &["python3", "-c", program]), &[]).exits(0);
 }
@@ -150,4 +164,35 @@ fn a_verdict_with_no_warp_log_does_not_keep_the_others_from_being_collected() {
     nodes.lockstep(&["run", "missing.toml", "fine.toml", "--jobs", "1", "--keep-warps"]).exits(2);
     assert_eq!([&nodes.report("missing")["outcome"], &nodes.report("fine")["outcome"]], ["cluster-failed", "pass"]);
     assert!(fs::exists(nodes.path("out/fine/warps.jsonl")).unwrap());
+}
+
+#[test]
+fn a_warp_log_whose_download_is_cut_is_fetched_again() {
+    static HAS_CUT: AtomicBool = AtomicBool::new(false);
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    let (proxy, controller) = (TcpListener::bind((nodes.address, 0)).unwrap(), (nodes.address, 7480));
+    let server = format!("http://{}", proxy.local_addr().unwrap());
+    let pass_on = |mut from: TcpStream, mut to: TcpStream| {
+        let mut bytes = [0; 4096];
+        while let Ok(len @ 1..) = from.read(&mut bytes) {
+            to.write_all(&bytes[..len])?;
+            if String::from_utf8_lossy(&bytes[..len]).contains("from_ns") && !HAS_CUT.swap(true, Ordering::Relaxed) {
+                break;
+            }
+        }
+        to.shutdown(Shutdown::Both)
+    };
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let (caller, farm) = (proxy.accept()?.0, TcpStream::connect(controller)?);
+            for (from, to) in [(caller.try_clone()?, farm.try_clone()?), (farm, caller)] {
+                thread::spawn(move || pass_on(from, to));
+            }
+        }
+    });
+    let ticker = verdict_member("m", &["python3", "-c", "import time\nfor _ in range(500): time.sleep(1)"]);
+    nodes.run(&ticker, &["--keep-warps", "--server", &server]).exits(0);
+    assert!(HAS_CUT.load(Ordering::Relaxed));
+    assert_eq!(nodes.report("episode")["warps"], nodes.read("out/episode/warps.jsonl").lines().count());
 }

@@ -9,8 +9,8 @@ mod space;
 
 pub use extent::Extent;
 pub use region::{Backing, Region};
-pub use space::remap_after_fork;
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, follow_copy_up};
+pub use space::{note_missing_page, remap_after_fork};
 
 use crate::prelude::*;
 

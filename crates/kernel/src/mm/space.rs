@@ -247,16 +247,6 @@ impl AddressSpace {
         }
     }
 
-    /// Takes note that the host had no page for an address, and fails the cluster unless it is past a file's end.
-    pub fn note_missing_page(&self, address: usize) {
-        match self.region_at(address) {
-            Some(Region { backing: Backing::Base(file), start, offset, .. }) => {
-                file.note_unreadable_page(offset + (address - start) as u64);
-            }
-            _ => host_failed(format_args!("find memory for a page")),
-        }
-    }
-
     /// The parts of a range that are mapped.
     pub(super) fn within(&self, range: &Range<usize>) -> Vec<Region> {
         if range.is_empty() { Vec::new() } else { self.regions.borrow().within(range) }
@@ -353,5 +343,17 @@ pub fn remap_after_fork() {
             space.enter();
             map_on_host(region).expect("a copy can map what its source mapped");
         }
+    }
+}
+
+/// Takes note that the host had no page for an address in view, and fails the cluster unless it is past a file's end.
+#[cold]
+pub fn note_missing_page(address: usize) {
+    let in_view = SPACES.borrow().iter().filter_map(Weak::upgrade).find(|space| space.host.is_entered());
+    match in_view.and_then(|space| space.region_at(address)) {
+        Some(Region { backing: Backing::Base(file), start, offset, .. }) => {
+            file.note_unreadable_page(offset + (address - start) as u64);
+        }
+        _ => host_failed(format_args!("find memory for a page")),
     }
 }
