@@ -1,7 +1,7 @@
 //! A host that runs short, or loses a file, fails its cluster. No program hears of it, so it cannot become a verdict.
 
 use crate::support::{
-    BINARY, Farm, Running, Scratch,
+    BINARY, Farm, Running, Scratch, eventually,
     members::verdict_member,
     nodes::{Nodes, spawn},
     processes::guests_under,
@@ -141,6 +141,24 @@ fn a_sick_host_does_not_use_up_an_episodes_attempts() {
     nodes.run(&verdict_member("m", &["python3", "-c", MAPS_MUCH]), &[]).exits(0);
     let report = nodes.report("episode");
     assert!(report["hosts"]["m"] == "b" && report["retries"][0].as_str().unwrap().contains("mapping"), "{report}");
+}
+
+#[test]
+fn nor_does_an_agent_that_dies_of_each_cluster_and_starts_again() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent("b", 1));
+    let args = ["--fsize=1000000000", "--core=0", BINARY, "agent", "--name", "a", "--data", "a"];
+    let start = || spawn(nodes.other_command("prlimit", &args));
+    let mut sick = start();
+    nodes.await_host("a", "state", "up");
+    nodes.submit("batch", &verdict_member("m", &["true"]), &[]);
+    eventually("it has a verdict", || {
+        if sick.0.try_wait().unwrap().is_some() {
+            sick = start();
+        }
+        (nodes.batch("batch")["state"] == "finished").then_some(())
+    });
+    assert!(nodes.collect("batch", 0)[0]["attempts"].as_u64().unwrap() > 1);
 }
 
 #[test]

@@ -18,6 +18,8 @@ const MAX_OWN_FAILURES: usize = 4;
 const SUSPECT_AFTER: usize = 2;
 /// An episode that loses a host this often is probably what kills them.
 const MAX_ATTEMPTS: usize = 30;
+/// After this many, it may be an agent that keeps dying and starting again.
+const SUSPECT_ANY_AFTER: usize = 10;
 
 /// One episode of a batch. Jobs count through the submission's episodes, repeat by repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +57,10 @@ pub struct Queue {
 
 pub fn loss_folder(id: &str) -> String {
     format!("loss/{id}/")
+}
+
+fn own_failures(losses: &[Loss]) -> usize {
+    losses.iter().filter(|loss| !loss.of_host).count()
 }
 
 impl Queue {
@@ -116,8 +122,9 @@ impl Queue {
 
     /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.
     pub fn suspects(&self, job: u32) -> HashSet<&str> {
-        let own = self.losses.range(Slot::all_of(job)).map(|(_, losses)| losses.iter().filter(|loss| !loss.of_host));
-        let repeated = own.filter(|losses| losses.clone().count() >= SUSPECT_AFTER);
+        let repeated = self.losses.range(Slot::all_of(job)).map(|(_, losses)| losses);
+        let repeated =
+            repeated.filter(|losses| own_failures(losses) >= SUSPECT_AFTER || losses.len() >= SUSPECT_ANY_AFTER);
         repeated.flatten().flat_map(|loss| &loss.hosts).map(String::as_str).collect()
     }
 
@@ -126,8 +133,7 @@ impl Queue {
         loss.reason.truncate(loss.reason.floor_char_boundary(400));
         let losses = self.losses.entry(slot).or_default();
         losses.push(loss);
-        let own_failures = losses.iter().filter(|loss| !loss.of_host).count();
-        if losses.len() >= MAX_ATTEMPTS || own_failures >= MAX_OWN_FAILURES || self.hopeless.contains(&slot) {
+        if losses.len() >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.contains(&slot) {
             return None;
         }
         let name = format!("{}.{}", slot.job, slot.branch.map_or(0, |branch| branch + 1));
