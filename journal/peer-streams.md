@@ -41,12 +41,29 @@ The decider tells every host of the last stop, and a host that hears first could
 part says goodbye, and only an end without one is a failure. It also waits for the peer to read that far, since closing a socket
 with unread input resets it and can drop what is still unsent.
 
-## A core that another program keeps busy
+## A core that is shared
 
-A part's thread is scheduled as batch work, so a message that wakes it waits out the time slice of whatever has its core. With a
-spinning shell on each of four cores, a spread episode of 490 warps took 7.3 and 8.1 s, against 0.13 s with all 32 cores to choose
-from. On one host it hardly slowed.
+A part's thread is scheduled as batch work, so that a guest which wakes it is not preempted just before it sleeps. But then a message that wakes it
+waits out the time slice of whatever has its core. With a spinning shell on each core, a spread episode ran 30 to 40 times slower.
 
-Going back to the normal policy for the length of each sleep cut that to 1.1 and 2.3 s. But where a cluster's own agents shared
-cores, it was slower: the Sentinel episode on four agents went from 4.9 to 6.1 s on one core, and from 5.3 to 8.7 s on two. These
-are single runs on a loaded machine. A farm's cores are its own, so the change was not kept.
+We first tried going back to the normal policy for the length of each sleep, saw it slow a cluster whose own agents shared cores, and dropped it:
+"a farm's cores are its own". That was wrong. At `spread = 4`, 300 clusters are 1,200 parts on 480 cores, and the program in the way is another
+cluster's guest. Five spread profiles on 8 cores, with no network at all, had a p99 of 3.7 ms.
+
+Single runs on a 32-vCPU Xeon VM with other work on its other cores. The ring makes 800 warps beside four spinners, and the profile ran for 20 s.
+
+| | the ring | the profile's p99 | Sentinel, four agents on 1 core | on 4 cores |
+|---|---|---|---|---|
+| batch throughout | 3.17 s | 3.7 ms | 3.63 s | 1.99 s |
+| normal while asleep | 0.13 s | 3.7 ms | 3.86 s | 2.02 s |
+| batch throughout, with a slice of 100 µs | 3.18 s | 1.7 ms | 3.66 s | 2.04 s |
+| both | 0.12 s | 1.2 ms; 1.7 ms in two longer runs | 4.07 s | 2.18 s |
+| normal and a short slice only while asleep, and never waiting awake | 0.12 s | 1.2 ms | 3.96 s | 4.64 s |
+| **both, and waiting awake only while it pays** (two runs) | 0.09, 0.10 s | 1.2, 1.2 ms | 4.03, 3.89 s | 2.16, 2.14 s |
+
+A short slice for the guests too changed nothing. Waiting awake mattered because a thread that yields is not asleep, and so cannot preempt. Its rest had
+doubled only if it lost the core again within 10 ms, which a cluster with 20 bursts a second never does. It now doubles unless 50 messages found it awake in between.
+What is left is probably the neighbour's turn, which lasts up to 1 ms.
+
+The price is 3 to 19% where a cluster's own agents share one or two cores, which only a test does. On 60 real machines with a round trip of 3 ms
+we could see no gain: the spread profile ran at 2.19 and 2.18 times real time against 2.23 before, and its p99 was 6.8 and 7.3 ms against 5.8.

@@ -16,7 +16,7 @@ up. The preemption alarm repeats every 200 µs, and no signal was blocked in the
 from outside, delivering one signal can take longer than that, so frames piled up before the handler ever ran.
 
 The alarm's signal is now blocked in its own handler, at the cost of one host call for each preemption. The same run then
-had no retry in 2,884 episodes, and 2.77 million a day. No test covers it, since we cannot slow a VM on demand.
+had no retry in 2,884 episodes, and 2.77 million a day. A test now covers it.
 
 The lesson is to alert on `lockstep_retries_total`, not only on outcomes.
 
@@ -32,4 +32,11 @@ to 6 s failed 3 runs of 3; giving the lease a time from the start passed 3 of 3 
 
 A round trip between these VMs takes 1.3 ms under load, so no protocol could keep a cross-host pause under 1 ms at p99.
 The profile still ran at 2.66 times real time when spread, against 3.29 on one host. On the six-machine farm, whose round
-trip was near 3 ms, a 30 s version ran at 2.45. That is why a cluster is spread only when it asks to be or does not fit.
+trip was near 3 ms, a 30 s version ran at 2.45. On a second set of 60, at 3.0 ms, a 60 s version ran at 2.2. That is why a cluster is spread only when it asks to be or does not fit.
+
+To see whether the protocol adds anything, we needed pauses of one hop and of two apart. Counting hops in every message would have changed the
+protocol for the sake of one figure. So there are two rings: in one, each pause is the token's trip alone, and in the other, the hosts that go idle last
+must first vote. With a random delay of up to 2 ms put into every link, their medians were 1.3 and 2.6 ms, which shows that they are what they claim.
+
+We expected the relay to lift the etcd figure past 3 million a day. The second set of machines gave 2.04 million, since each episode took 21 s there.
+The same build took 10.9 s on the Xeon where 11.0 s had been measured before, so it is those machines, and the target stays unproved.
