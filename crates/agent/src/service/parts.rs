@@ -8,7 +8,10 @@ use lockstep_api::{
 };
 use lockstep_episode::{Branch, Episode, Programs, Source};
 use std::{io, path::Path, sync::Arc, time::Duration};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::{
+    sync::{CancellationToken, DropGuard},
+    task::{TaskTracker, task_tracker::TaskTrackerToken},
+};
 
 const FIRST_UPLOAD_PATIENCE: Duration = Duration::from_secs(60);
 const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
@@ -32,13 +35,16 @@ pub struct Held {
     pub part: Option<Part>,
     pub family: Arc<Family>,
     pub meter: Meter,
+    /// The streams that are reading its files.
+    readers: TaskTracker,
     /// Stops the task that follows it.
     _following: Option<DropGuard>,
 }
 
 impl Held {
     fn new(family: Arc<Family>) -> Self {
-        Self { state: PartState::Preparing, spec: None, part: None, family, meter: Meter::default(), _following: None }
+        let (spec, part, meter, readers, _following) = Default::default();
+        Self { state: PartState::Preparing, spec, part, family, meter, readers, _following }
     }
 }
 
@@ -166,6 +172,11 @@ impl Service {
         state.parts.get(&id).and_then(|held| Some((held.part.clone()?, held.family.clone()))).ok_or_else(ended)
     }
 
+    /// Keeps a part's files for as long as the token lives, even if the part is removed.
+    pub(super) fn keep_files(&self, id: ClusterId) -> Result<TaskTrackerToken> {
+        self.state.lock().parts.get(&id).map(|held| held.readers.token()).ok_or_else(ended)
+    }
+
     fn adopt(self: &Arc<Self>, state: &mut State, id: ClusterId, part: Part) {
         let Some(held) = state.parts.get_mut(&id) else { return };
         let (removed, states) = (CancellationToken::new(), part.state());
@@ -245,13 +256,15 @@ impl Service {
         }
     }
 
-    /// Forgets a part at once. The future ends its guests and deletes its folder.
+    /// Forgets a part at once. The future ends its guests and deletes its folder once nobody is reading it.
     pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
         let (held, folder) = (self.state.lock().parts.remove(&id), self.folder(id));
-        let launched = held.and_then(|held| Some((held.part?, held.family)));
+        let launched = held.and_then(|held| Some((held.part?, held.family, held.readers)));
         async move {
-            if let Some((part, _files)) = launched {
+            if let Some((part, _files, readers)) = launched {
                 part.remove().await;
+                readers.close();
+                readers.wait().await;
                 remove_folder(folder).await;
             }
         }

@@ -34,6 +34,7 @@ impl Service {
             Target::Exec { member, command } => channel(part.open(member, ChannelTarget::Exec { command }).await?),
             Target::Port { member, port } => channel(part.open(member, ChannelTarget::Connect { port }).await?),
             files => {
+                let kept = self.keep_files(id)?;
                 // A part that has been aborted takes no commands, and its files are complete.
                 let _ = part.command(Command::Status).await;
                 let bytes = match files {
@@ -48,7 +49,11 @@ impl Service {
                     _ => output(folder),
                 };
                 let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
-                (None, frames.chain(stream::iter([Frame::Exit(0)])).boxed())
+                let end = stream::once(async move {
+                    drop(kept);
+                    Frame::Exit(0)
+                });
+                (None, frames.chain(end).boxed())
             }
         };
         let (mut sink, from_caller) =

@@ -2,6 +2,11 @@
 
 use crate::support::nodes::{Nodes, TOKEN, kill, napper, spawn};
 use crate::support::{Farm, Scratch, eventually};
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
 
 const SPINNER: &str =
     "limit = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sh', '-c', 'while :; do :; done']";
@@ -101,6 +106,31 @@ fn old_results_that_nothing_names_are_deleted_and_those_of_a_running_batch_are_n
     nodes.write(stray, "left by a deposed leader");
     eventually("the stray has gone", || (!nodes.path(stray).exists()).then_some(()));
     assert!(kept > 0 && files_under(nodes.path("data/objects/v1/results")) == kept);
+}
+
+#[test]
+fn a_slow_download_is_whole_though_its_cluster_ends_meanwhile() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    // Each member's output is more than the buffers on the way hold.
+    nodes.write(
+        "large.toml",
+        "[[member]]\nname = 'm'\ncount = 2\nverdict = true\n\
+         command = ['sh', '-c', 'head -c 40000000 /dev/zero | tr \"\\\\0\" @; sleep 2m']",
+    );
+    let id = nodes.lockstep(&["start", "large.toml", "--until", "1m"]).ok();
+    let mut download = TcpStream::connect(nodes.controller_address(0)).unwrap();
+    write!(download, "GET /v1/clusters/{id}/output HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n").unwrap();
+    let mut bytes = vec![0; 100];
+    download.read_exact(&mut bytes).unwrap();
+
+    nodes.lockstep(&["resume", &id]).ok();
+    nodes.lockstep(&["wait", &id]).ok();
+    // Time for the agent to delete the files, if it is going to.
+    std::thread::sleep(Duration::from_millis(500));
+    download.read_to_end(&mut bytes).unwrap();
+    assert!(bytes.iter().filter(|byte| **byte == b'@').count() >= 80_000_000, "only {} bytes came", bytes.len());
+    eventually("the files have gone", || (!nodes.parts_folder("a").join(&id).exists()).then_some(()));
 }
 
 #[test]

@@ -130,7 +130,11 @@ impl Leader {
             let delete = async |digest: &String| {
                 // It may have been stored again since it was listed.
                 match self.objects().file_date_s(digest).await? {
-                    Some(date_s) if date_s < before_s => self.objects().delete_file(digest).await,
+                    Some(date_s) if date_s < before_s => {
+                        // A later leader's caller may have stored it again while this one was paused.
+                        self.journal.still_leads().await?;
+                        self.objects().delete_file(digest).await
+                    }
                     _ => Ok(()),
                 }
             };

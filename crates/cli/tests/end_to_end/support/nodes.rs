@@ -46,7 +46,7 @@ impl Nodes {
         nodes
     }
 
-    fn controller_address(&self, index: usize) -> String {
+    pub fn controller_address(&self, index: usize) -> String {
         format!("{}:{}", self.address, FIRST_CONTROLLER_PORT + index)
     }
 
