@@ -65,5 +65,9 @@ A short slice for the guests too changed nothing. Waiting awake mattered because
 doubled only if it lost the core again within 10 ms, which a cluster with 20 bursts a second never does. It now doubles unless 50 messages found it awake in between.
 What is left is probably the neighbour's turn, which lasts up to 1 ms.
 
-The price is 3 to 19% where a cluster's own agents share one or two cores, which only a test does. On 60 real machines with a round trip of 3 ms
+In three alternating runs of `benches/cross_host.py shared`, the profiles' p90 went from 2.1 ms to 0.11 ms and their p99 from 3.4, 3.4 and 3.9 ms to 1.2 ms
+each time. The ring went from 250 warps a second to 6,900 and more.
+
+The price is 3 to 19% where a cluster's own agents share one or two cores, which only a test does. The crowd of 300 paced clusters also pays: in alternating runs on an
+idle VM its p99 went from 426, 426 and 524 µs (71b3aed) to 590, 524 and 1,704 µs (e42ae69), the last while the VM was short of its host's cores. On 60 real machines with a round trip of 3 ms
 we could see no gain: the spread profile ran at 2.19 and 2.18 times real time against 2.23 before, and its p99 was 6.8 and 7.3 ms against 5.8.
