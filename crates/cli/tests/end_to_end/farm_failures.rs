@@ -197,11 +197,7 @@ fn a_second_agent_cannot_take_a_living_ones_name_or_folder() {
 fn a_host_whose_disk_fills_fails_its_cluster_cleanly_and_the_episode_passes_elsewhere() {
     let nodes = Nodes::new(1);
     let _controller = nodes.controller(0, &["--data", "data"]);
-    // A small disk of its own, in namespaces that need no root. The agent then runs as an ordinary user in them.
-    let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
-                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
-    let _small = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
-    nodes.await_host("small", "state", "up");
+    let _small = nodes.agent_on_a_small_disk();
 
     let flood = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['head', '-c', '64000000', '/dev/zero']";
     let started = nodes.start(flood);

@@ -114,10 +114,7 @@ assert os.wait()[1] & 127 == signal.SIGBUS";
 fn results_that_do_not_fit_on_the_hosts_disk() {
     let nodes = Nodes::new(1);
     let _controller = nodes.controller(0, &["--data", "data"]);
-    let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
-                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
-    let _small = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
-    nodes.await_host("small", "state", "up");
+    let _small = nodes.agent_on_a_small_disk();
     let episode = verdict_member("m", &["sh", "-c", "head -c 64000000 /dev/zero > /big"]) + "results = ['/big']";
     let failed = nodes.lockstep(&["wait", &nodes.start(&episode), "--json"]).exits(3);
     assert!(failed.stdout.contains("No space left"), "{failed:?}");

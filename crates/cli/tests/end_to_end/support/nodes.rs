@@ -1,6 +1,6 @@
 //! A farm put together node by node, as on real machines, so that a test can break any one of them.
 
-use super::{Running, Scratch, eventually};
+use super::{BINARY, Running, Scratch, eventually};
 use serde_json::Value;
 use std::{
     collections::BTreeSet,
@@ -61,6 +61,15 @@ impl Nodes {
     pub fn agent(&self, name: &str, cores: usize) -> Running {
         let running = spawn(self.command(&["agent", "--name", name, "--data", name, "--cores", &cores.to_string()]));
         eventually("the agent has joined", || self.host(name).filter(|host| host["pid"] == running.0.id()));
+        running
+    }
+
+    /// The agent `small`, with a disk of 48 MiB in namespaces that need no root. It runs as an ordinary user in them.
+    pub fn agent_on_a_small_disk(&self) -> Running {
+        let script = "mkdir small && mount -t tmpfs -o size=48m none small && \
+                  exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name small --data small";
+        let running = spawn(self.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
+        self.await_host("small", "state", "up");
         running
     }
 
