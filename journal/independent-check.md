@@ -32,13 +32,25 @@ warp in a hold or a flush, or a lost, double or wrong verdict. Every fault was i
 | A fork of a running cluster got 503 on a healthy farm with slow links. | twice in one calm round | not seen since 99cdbb6 |
 | `rm` of a cluster that ended during a change of leader got 409 for ever. | once | fixed in 752a851 |
 | A leader that was paused and replaced answers from its old memory as it wakes: 404 for a finished batch, and empty lists. | once by chance, and every time when aimed at | fixed: a leader answers only within the lease of its last commit |
-| Results that a leader stored just before it lost its store were never deleted. | 47 folders in 20 minutes | since 2a9cf31 they go after `--retention` |
-| A failed cluster's clock reads lower than before, or 0. | after most changes of leader | documented as a lower bound |
+| Results that a leader stored just before it lost its store were never deleted. | 47 folders in 20 minutes | fixed in 2f919c5: the next leader deletes them |
+| A failed cluster's clock reads lower than before, or 0. | after most changes of leader | fixed in 2f919c5: a reading is stored before it is given out |
+| A failed cluster's members on the lost host have a lower offset than before. | most failed clusters | fixed in ccaeac3 |
+| A removed batch's output can be read until it is deleted. | 34 of 127 batches on S3 | fixed in ccaeac3 |
 | Submitted episodes outlive their batch. | 0.6 MB a minute | documented: they go after `--retention`, and at least a day |
-| Keys stay in etcd after all work is removed. | 1 to 3 in a run | open |
-| An idle node's memory does not come back. | see below | nodes now use at most four arenas; not soaked for an hour since |
+| Keys stay in etcd after all work is removed. | 1 to 3 in a run | fixed in 2f919c5 |
+| An idle node's memory does not come back. | see below | within its allowance since e7f00ac, which caps the arenas at four |
+| If a controller that keeps results in a folder loses power during a removal, the output stays and can be read again. | once in 17 power losses, and twice in 19 when aimed at | **open** in e42ae69 |
 
-For the two that are now documented, the rules were changed to follow the manual.
+For submitted episodes the rule follows the manual. For a while it also excused a failed cluster's clock, and allowed four keys
+and 16 MiB of results. Those allowances are gone.
+
+**The open fault** loses nothing and changes no verdict, but breaks "a removed cluster or batch stays removed". The batch itself
+stayed 404, while its cluster's status and logs answered, and its folder was still there after further restarts. Killing a
+controller has not shown it, so we guess that a deletion is recorded as done before it is flushed. To aim at it, 24 callers ran and
+removed one-line episodes on the embedded store while its power was cut every 6 s. Of 1,675 removals, one batch's and one `rm`'s came undone.
+
+**Deleting from S3 is slow.** No rule bounds it, but on real machines about 7 verdicts' results went each second, from SeaweedFS
+on two cores. The last went 111 s after the last removal.
 
 ## The runs
 
@@ -54,7 +66,7 @@ one for the recorder. They carried two farms at once, one on the embedded store 
 | real machines, 5 minutes | fedb616 | the same | 4,193 | 375 | 1.8 million | none |
 | 8 minutes, with the deposed leader mended and four arenas | e7f00ac | 144 | 3,346 | | | none |
 
-In the soaks and on real machines, every verdict equalled that of `warp = "off"`. In the hour's soak, 1,042 attempts were lost and
+In the soaks and on real machines, every verdict equalled that of `warp = "off"`. In that hour's soak, 1,042 attempts were lost and
 run again, and 16,516 episodes failed or timed out as they should. Of 12.7 million timers and 9.8 million packets, the latest in
 jump mode came 12.2 ms and 14.6 ms after it was due. Processes, descriptors and mounts did not grow.
 
@@ -62,6 +74,23 @@ jump mode came 12.2 ms and 14.6 ms after it was due. Processes, descriptors and 
 3.5. The controller went from 5.5 to 80 MiB. That is past the allowance of 64 MiB. The agent's was spread evenly over some 30 of
 glibc's arenas. With `MALLOC_ARENA_MAX=1` the agent settled at 11 MiB and the controller moved between 12 and 22 MiB, so it is
 freed memory that the allocator keeps. A host with more cores has more arenas.
+
+## The runs with stricter rules
+
+These added cancelling, removal under faults, and reading every verdict's output twice. From eec3e27 they also had `collect` and
+abandoned forks. One machine is 10 cores of the same VM, often shared by two runs. The real machines were eight 2-core VMs and a
+6-core one for the recorder, with an MTU of 1,500. They carried both farms again, and the S3 server was paused too. The four
+example episodes run only on one machine.
+
+| run | commit | faults | verdicts | forks | warps checked | violations |
+|---|---|---|---|---|---|---|
+| a soak of 9 minutes | 71b3aed | 133 | 3,284 | 518 | 1.4 million | 596 of failed clusters' figures, 1 removed batch's output, 7 of leaks (24 folders, 2 keys) |
+| real machines, 5 minutes | 71b3aed | 7 power losses, 11 pauses, 10 partitions | 3,343 | | 1.8 million | 409 of failed clusters' figures, 34 removed batches' output |
+| real machines, 5 minutes | ccaeac3 | 7 power losses, 7 pauses, 13 partitions | 2,686 | 581 | 1.4 million | none |
+| a soak of 24 minutes | ccaeac3 | 388 | 10,118 | 1,870 | 5.0 million | none |
+| a soak of 33 minutes | eec3e27 | 636 | 22,700 | 1,859 | 6.6 million | none |
+| 17 minutes, three controllers, longer faults | eec3e27 | 306 | 10,067 | 551 | 2.8 million | none |
+| real machines, 9 minutes | e42ae69 | 17 power losses, 15 pauses, 14 partitions | 6,590 | 943 | 2.3 million | 1 removed batch's output: the open fault |
 
 ## Where the check itself was wrong
 
@@ -71,5 +100,7 @@ freed memory that the allocator keeps. A host with more cores has more arenas.
   same way. Nodes now get sessions of their own.
 - **One caller for each cluster was too polite.** A hang after overlapping forks was found by hand, and not here. Forks and
   statuses now overlap, though a short run on the faulty build still did not hit it.
+- **Retrying hid answers.** Reads of a batch were tried again after any error, so a passing 404 went unseen. And batches were
+  removed only once the faults had stopped, and never asked for again.
 - **Random faults seldom hit a window of milliseconds.** The deposed leader showed once in over two hours of faults. It now has a
   step of its own.
