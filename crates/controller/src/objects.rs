@@ -29,11 +29,14 @@ use std::{
 };
 use tokio_util::io::ReaderStream;
 
+const DELETIONS_AT_ONCE: usize = 16;
+
 #[derive(Clone)]
 pub struct Objects {
     store: Arc<dyn ObjectStore>,
     /// In a folder, a write that was cut short leaves a file that the library does not list.
     folder: Option<PathBuf>,
+    flush: bool,
 }
 
 fn failed(error: object_store::Error) -> Error {
@@ -63,7 +66,7 @@ impl Objects {
     pub fn in_folder(folder: &std::path::Path, flush: bool) -> Result<Self> {
         std::fs::create_dir_all(folder)?;
         let store = LocalFileSystem::new_with_prefix(folder).map_err(failed)?;
-        Ok(Self { store: Arc::new(store.with_fsync(flush)), folder: Some(folder.to_owned()) })
+        Ok(Self { store: Arc::new(store.with_fsync(flush)), folder: Some(folder.to_owned()), flush })
     }
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
@@ -79,7 +82,7 @@ impl Objects {
             .fold(builder, |builder, (key, time)| builder.with_config(AmazonS3ConfigKey::Client(key), time))
             .build();
         let store = store.map_err(|error| ErrorKind::BadInput.because(error))?;
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), folder: None })
+        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), folder: None, flush: false })
     }
 
     async fn read(&self, path: &Path) -> Result<ByteStream> {
@@ -230,11 +233,16 @@ impl Objects {
         self.store.list(Some(&Path::from("v1/results"))).try_filter_map(cluster_of).try_collect().await.map_err(failed)
     }
 
-    pub(crate) async fn delete_results(&self, cluster: ClusterId) -> Result<()> {
-        match &self.folder {
+    /// They stay deleted through a power loss, so the keys that name them can go next.
+    pub(crate) async fn delete_results(&self, clusters: Vec<ClusterId>) -> Result<()> {
+        let to_flush = self.folder.as_ref().filter(|_| self.flush && !clusters.is_empty());
+        let delete = async |cluster| match &self.folder {
             Some(folder) => unless_gone(tokio::fs::remove_dir_all(folder.join(results(cluster).as_ref())).await),
             None => self.delete(self.list(&results(cluster)).await?).await,
-        }
+        };
+        stream::iter(clusters).map(delete).buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await?;
+        let Some(folder) = to_flush else { return Ok(()) };
+        unless_gone(async { tokio::fs::File::open(folder.join("v1/results")).await?.sync_all().await }.await)
     }
 
     /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.

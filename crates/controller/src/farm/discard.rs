@@ -9,7 +9,6 @@ use super::{
     cluster::{ended_key, unknown_cluster},
 };
 use crate::store::Write;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ClusterId, Result};
 use std::{collections::hash_map::Entry, convert::Infallible, sync::Arc, time::Duration};
 use tokio_util::task::TaskTracker;
@@ -74,15 +73,16 @@ impl Leader {
     async fn delete_discarded(&self) -> Result<()> {
         let discarded = self.farm().discarded.clone();
         self.journal.durable().await?;
-        let delete = async |(id, storing): (ClusterId, TaskTracker)| {
+        for storing in discarded.values() {
             storing.close();
             storing.wait().await;
-            self.objects().delete_results(id).await?;
-            let mut farm = self.farm();
+        }
+        self.objects().delete_results(discarded.keys().copied().collect()).await?;
+        let mut farm = self.farm();
+        for id in discarded.into_keys() {
             farm.discarded.remove(&id);
             self.journal.write([Write::Delete(key(id))]);
-            Ok(())
-        };
-        stream::iter(discarded).map(delete).buffer_unordered(16).try_collect().await
+        }
+        Ok(())
     }
 }

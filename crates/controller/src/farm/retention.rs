@@ -7,7 +7,7 @@ use super::{
     host,
 };
 use crate::store::Write;
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::future::try_join_all;
 use lockstep_api::Result;
 use lockstep_episode::{Episode, Source};
 use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
@@ -79,7 +79,7 @@ impl Leader {
                 strays.remove(&verdict.cluster);
             }
         }
-        stream::iter(strays).map(|id| self.objects().delete_results(id)).buffer_unordered(16).try_collect().await
+        self.objects().delete_results(strays.into_iter().collect()).await
     }
 
     /// A commit shows that this still leads, so that nothing that it has read so far is a later leader's.
@@ -151,8 +151,7 @@ impl Leader {
         let verdicts = self.store().all::<VerdictRecord>(&verdict_folder(id)).await?;
         // A later leader may have given the name to a new batch.
         self.prove_lead().await?;
-        let deletions = stream::iter(verdicts).map(|(_, verdict)| self.objects().delete_results(verdict.cluster));
-        deletions.buffer_unordered(16).try_collect::<()>().await?;
+        self.objects().delete_results(verdicts.into_iter().map(|(_, verdict)| verdict.cluster).collect()).await?;
         let mut farm = self.farm();
         farm.batches.remove(id);
         self.journal.write([Write::DeleteUnder(verdict_folder(id)), Write::Delete(batch::key(id))]);

@@ -238,7 +238,7 @@ async fn what_a_killed_controller_was_writing_is_deleted_too() {
     objects.delete_unfinished_files(1).await.unwrap();
     assert!(unfinished[0].exists(), "it may still be being written");
     objects.delete_unfinished_files(super::date().as_secs() + 2).await.unwrap();
-    objects.delete_results(id).await.unwrap();
+    objects.delete_results(vec![id]).await.unwrap();
     assert!(!unfinished[0].exists() && stores.results().is_empty());
     assert_eq!(objects.value::<String>(&digest).await.unwrap(), "whole");
 }
