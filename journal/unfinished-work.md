@@ -26,6 +26,9 @@ These were weighed on paper, and only the last was built.
 
 A write that a paused leader had begun can still land at any later time. No key can wait for that, so the slow sweep by age stays.
 
+The first version did not flush a deletion in a folder. We saw that, and guessed that the store's own flush would carry it. On real machines
+that lost power, 2 of 1,675 removed clusters and batches came back with no key to name them. The folder is now flushed before the keys go.
+
 ## A lost verdict that no fault run had hit
 
 Writing that rule down showed a place where it did not hold. A prefix that ends before its fork gives one verdict to each branch, in

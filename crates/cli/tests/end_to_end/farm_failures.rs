@@ -181,6 +181,27 @@ fn a_cluster_that_is_lost_together_with_its_controller_reads_no_lower_than_a_cal
     }
 }
 
+/// A test cannot cut the power, so it watches the order of the calls.
+#[test]
+fn a_deletion_is_flushed_before_the_store_forgets_the_results() {
+    let nodes = Nodes::new(1);
+    let listen = nodes.controller_address(0);
+    let trace = ["-D", "-f", "-y", "-e", "trace=fsync,fdatasync,unlinkat", "-o", "calls"];
+    let controller = [BINARY, "controller", "--data", "data", "--listen", &listen];
+    let _controller = spawn(nodes.other_command("strace", &[&trace[..], &controller].concat()));
+    nodes.leader(&[0]);
+    let _agent = nodes.agent("a", 1);
+    let id = nodes.start(&napper("brief", 0.0, 0));
+    nodes.lockstep(&["wait", &id]).ok();
+    nodes.lockstep(&["rm", &id]).ok();
+    let flushes = eventually("the store has forgotten it", || {
+        let calls = nodes.read("calls");
+        let (_, after) = calls.split_once(&format!("{id}\", AT_REMOVEDIR"))?;
+        after.split_once("store.redb>").map(|(between, _)| between.to_owned())
+    });
+    assert!(flushes.lines().any(|call| call.contains("fsync(") && call.contains("/v1/results>")), "{flushes}");
+}
+
 #[test]
 fn a_second_agent_cannot_take_a_living_ones_name_or_folder() {
     let nodes = Nodes::new(1);
