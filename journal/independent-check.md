@@ -39,15 +39,15 @@ warp in a hold or a flush, or a lost, double or wrong verdict. Every fault was i
 | Submitted episodes outlive their batch. | 0.6 MB a minute | documented: they go after `--retention`, and at least a day |
 | Keys stay in etcd after all work is removed. | 1 to 3 in a run | fixed in 2f919c5 |
 | An idle node's memory does not come back. | see below | within its allowance since e7f00ac, which caps the arenas at four |
-| If a controller that keeps results in a folder loses power during a removal, the output stays and can be read again. | once in 17 power losses, and twice in 19 when aimed at | **open** in e42ae69 |
+| If a controller that keeps results in a folder loses power during a removal, the output stays and can be read again. | once in 17 power losses, and twice in 19 when aimed at | fixed in b53b839 |
 
 For submitted episodes the rule follows the manual. For a while it also excused a failed cluster's clock, and allowed four keys
 and 16 MiB of results. Those allowances are gone.
 
-**The open fault** loses nothing and changes no verdict, but breaks "a removed cluster or batch stays removed". The batch itself
-stayed 404, while its cluster's status and logs answered, and its folder was still there after further restarts. Killing a
-controller has not shown it, so we guess that a deletion is recorded as done before it is flushed. To aim at it, 24 callers ran and
-removed one-line episodes on the embedded store while its power was cut every 6 s. Of 1,675 removals, one batch's and one `rm`'s came undone.
+**The removal that came undone** showed only on real machines, since a killed process keeps its page cache. The batch itself stayed
+404, while its cluster's status and logs answered. The store had forgotten the results before their deletion was flushed. To aim at
+it, 24 callers ran and removed one-line episodes on the embedded store while its power was cut every 6 s. On e42ae69, 2 of 1,675
+removals came undone in 19 power losses. On b53b839, none of 3,302 did in 44, where the old rate would give about four.
 
 **Deleting from S3 is slow.** No rule bounds it, but on real machines about 7 verdicts' results went each second, from SeaweedFS
 on two cores. The last went 111 s after the last removal.
@@ -90,7 +90,26 @@ example episodes run only on one machine.
 | a soak of 24 minutes | ccaeac3 | 388 | 10,118 | 1,870 | 5.0 million | none |
 | a soak of 33 minutes | eec3e27 | 636 | 22,700 | 1,859 | 6.6 million | none |
 | 17 minutes, three controllers, longer faults | eec3e27 | 306 | 10,067 | 551 | 2.8 million | none |
-| real machines, 9 minutes | e42ae69 | 17 power losses, 15 pauses, 14 partitions | 6,590 | 943 | 2.3 million | 1 removed batch's output: the open fault |
+| real machines, 9 minutes | e42ae69 | 17 power losses, 15 pauses, 14 partitions | 6,590 | 943 | 2.3 million | 1 removed batch's output, after a power loss |
+| **the soak, 68 minutes** | e42ae69 | 1,350 | 54,318 | 4,235 | 16.3 million | none |
+| 55 minutes on the embedded store, on 7 cores | e42ae69 | 1,053 | 30,234 | 2,645 | 8.7 million | none |
+| real machines, 9 minutes | b53b839 | the same as on e42ae69 | 4,902 | 883 | 1.8 million | none |
+| a soak of 28 minutes, on 7 cores | b53b839 | 557 | 17,461 | 1,389 | 5.1 million | none |
+
+The hour's soak was not repeated on b53b839, which differs from e42ae69 in flushing deletions. In that hour, 1,167 attempts were
+lost and run again, 23,843 episodes failed or timed out as they should, and every verdict equalled that of `warp = "off"`. Of 20.4
+million timers and 15.6 million packets, the latest in jump mode came 9.6 ms and 12.6 ms after it was due. The idle farm held:
+
+| after round | 0 | 1 | 3 | 6 | 9 | 12 |
+|---|---|---|---|---|---|---|
+| descriptors, all nodes | 146 | 117 | 118 | 115 | 117 | 117 |
+| threads, all nodes | 49 | 72 | 72 | 80 | 62 | 65 |
+| memory of the agent that was never killed, MiB | 3.4 | 11.1 | 19.2 | 21.4 | 21.4 | 20.1 |
+| memory of the controller that was never killed, MiB | 4.7 | 22.5 | 23.2 | 26.2 | 25.5 | 25.8 |
+| disk, all nodes and the object store, KiB | 380 | 552 | 692 | 788 | 1,128 | 1,244 |
+
+No round left a process, a mount, a key or a result. The disk's growth is the size of the object store's two directories themselves.
+It leaves out 81 MiB of uploads and submitted episodes, which stay for at least a day.
 
 ## Where the check itself was wrong
 
