@@ -1,5 +1,5 @@
 //! A guest that misbehaves can end its own episode, and nothing more.
-//! `crates/sandbox/tests` has the host calls one by one.
+//! `crates/host/sandbox/tests` has the host calls one by one.
 
 use crate::support::{Scratch, programs::program_episode};
 use serde_json::Value;

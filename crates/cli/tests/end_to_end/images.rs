@@ -1,4 +1,4 @@
-//! Members that run on an image. `crates/oci/tests` has the archive formats one by one.
+//! Members that run on an image. `crates/host/oci/tests` has the archive formats one by one.
 
 use crate::support::{Farm, Scratch, TWO_HOSTS, members::verdict_member};
 use serde_json::json;

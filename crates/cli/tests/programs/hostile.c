@@ -2,7 +2,7 @@
 #include "../guest/check.h"
 #include <sys/socket.h>
 
-// As in crates/platform/src/layout.rs.
+// As in crates/guest/platform/src/layout.rs.
 #define KERNEL_CODE ((char *)0x7ef000000000)
 #define DEVICE (KERNEL_CODE + (16 << 20) + (512 << 10))
 #define DEVICE_BYTES (2 << 20)

@@ -5,7 +5,7 @@ pub const PAGE: usize = 4096;
 /// Programs may map anything below this address.
 pub const GUEST_END: usize = 0x7eef_ffff_f000;
 
-/// Where the image is linked. `crates/image/link.ld` repeats it, and so do the tests `damage.py` and `hostile.c`.
+/// Where the image is linked. `crates/guest/kernel-image/link.ld` repeats it, and so do the tests `damage.py` and `hostile.c`.
 /// Sanitizers claim most lower addresses, and accept mappings only from 0x7e80_0000_0000 up.
 pub(crate) const IMAGE: usize = 0x7ef0_0000_0000;
 /// The only kernel memory that is private to a host process: `Private` and two stacks.

@@ -13,14 +13,21 @@ fn main() {
         return;
     }
 
-    for source in ["src", "../device", "../elf", "../kernel", "../netstack", "../platform", "../../Cargo.toml"] {
+    for source in ["src", "../device", "../elf", "../kernel", "../netstack", "../platform", "../../../Cargo.toml"] {
         println!("cargo::rerun-if-changed={source}");
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
     let target = out.ancestors().nth(4).expect("OUT_DIR is inside the target folder").join("kernel");
     let profile = if env::var("PROFILE").as_deref() == Ok("release") { "guest" } else { "guest-dev" };
     let status = Command::new(env::var_os("CARGO").expect("Cargo sets it"))
-        .args(["build", "--package=lockstep-image", "--bin=lockstep-guest", "--features=link", "--profile", profile])
+        .args([
+            "build",
+            "--package=lockstep-kernel-image",
+            "--bin=lockstep-guest",
+            "--features=link",
+            "--profile",
+            profile,
+        ])
         .arg("--target-dir")
         .arg(&target)
         // Flags such as `target-cpu=native` would let the kernel use registers that it does not save.

@@ -26,7 +26,7 @@ pub(crate) struct Shared {
 
 impl Host {
     pub fn new(config: HostConfig) -> io::Result<Self> {
-        Self::with_kernel(config, lockstep_image::KERNEL)
+        Self::with_kernel(config, lockstep_kernel_image::KERNEL)
     }
 
     /// Runs another program in place of the guest kernel, to test how the agent takes a broken one.
