@@ -1,5 +1,6 @@
 // A guest rewrites busy call sites. Nothing that a program can see may change when it does.
 #include "check.h"
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <ucontext.h>
 
@@ -71,24 +72,47 @@ static void a_gap_that_a_program_makes_stays_its_own(void) {
     EQ(own_id(), getpid());
 }
 
-static void ignore(int signal) {}
+enum { TRAP = 0x100, DIRECTION = 0x400, NESTED_TASK = 0x4000, ALIGNMENT_CHECK = 0x40000 };
 
-static void no_flag_harms_a_call(void) {
-    enum { TRAP = 0x100, DIRECTION = 0x400, NESTED_TASK = 0x4000, ALIGNMENT_CHECK = 0x40000 };
-    const long flags[] = {TRAP, DIRECTION, NESTED_TASK, ALIGNMENT_CHECK};
-    signal(SIGTRAP, ignore);
+// Calls `function(a, b, 0, d)` with more flags set, and stores the flags that it returned with.
+long with_flags(long a, const void *b, long flags, long d, void *function, long *flags_after);
+__asm__(".intel_syntax noprefix\n"
+        "with_flags: push r9; pushf; pushf; pushf; or [rsp], rdx; xor edx, edx; popf; call r8\n"
+        "    pushf; pop rcx; popf; pop r9; pop r9; mov [r9], rcx; ret\n"
+        "count_down: dec rdi; jnz count_down; ret\n"
+        "bare_handler: ret\n"
+        ".att_syntax\n");
+void count_down(long), bare_handler(int);
+
+static void flags_outlast_a_call_and_do_it_no_harm(void) {
+    const long flags[] = {ALIGNMENT_CHECK, NESTED_TASK, DIRECTION, TRAP};
+    void *read_clock = dlsym(dlopen("linux-vdso.so.1", RTLD_NOW | RTLD_NOLOAD), "__vdso_clock_gettime");
+    signal(SIGTRAP, bare_handler);
     for (int round = 0; round < ENOUGH_TO_PATCH; round++) {
-        long result;
-        __asm__ volatile("sub $128, %%rsp; pushf; pushf; or %1, (%%rsp); popf; mov $21, %%eax; syscall; popf; add $128, %%rsp"
-                         : "=&a"(result) : "d"(flags[3 - round % 4]), "D"(&"/./no/such/file"[round % 3]), "S"(0) : "rcx", "r11", "memory");
-        EQ(result, -ENOENT);
+        long flag = flags[round % 4], kept = flag & ~NESTED_TASK, after;
+        EQ(with_flags((long)&"/./no/such/file"[round % 3], NULL, flag, SYS_access, compared, &after), 1000);
+        EQ(after & kept, kept);
+        EQ(with_flags(0, NULL, flag, 0, loaded, &after), getpid());
+        EQ(after & kept, kept);
+        struct timespec now = {};
+        // A single step through Linux's own vDSO may outlast a tick, and then it starts again for ever.
+        if (flag == TRAP) continue;
+        EQ(with_flags(CLOCK_REALTIME, &now, flag, 0, read_clock, &after), 0);
+        CHECK(now.tv_sec > 0 && (after & kept) == kept);
     }
+}
+
+static void flags_outlast_a_preemption(void) {
+    long after;
+    with_flags(100000000, NULL, ALIGNMENT_CHECK | DIRECTION, 0, count_down, &after);
+    EQ(after & (ALIGNMENT_CHECK | DIRECTION), ALIGNMENT_CHECK | DIRECTION);
 }
 
 int main(void) {
     RUN(every_way_in_still_works);
     RUN(registers_survive);
-    RUN(no_flag_harms_a_call);
+    RUN(flags_outlast_a_call_and_do_it_no_harm);
+    RUN(flags_outlast_a_preemption);
     RUN(a_gap_that_a_program_makes_stays_its_own);
     RUN(a_call_restarts_at_its_own_address);
 }

@@ -5,13 +5,15 @@ use crate::{
     prelude::*,
     sched::{self, clock},
 };
-use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, SIGBUS, SIGTRAP};
+use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, SIGBUS};
 use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
 
 /// A thread that makes calls, but none that reads the clock, has it read this often.
 const CALLS_PER_READING: u32 = 32;
 /// The time-stamp counter's rate. It counts `CLOCK_MONOTONIC`.
 const CYCLES_PER_NS: u64 = 1;
+/// The CPU's exception for `int3`. A single step raises the same signal.
+const BREAKPOINT_TRAP: u64 = 3;
 
 static CALLS_SINCE_READING: Global<Cell<u32>> = Global::new(Cell::new(0));
 static QUICK_CALLS: Global<Cell<usize>> = Global::new(Cell::new(0));
@@ -58,7 +60,7 @@ pub fn run(context: &mut UserContext) -> Event {
         Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) || rdtsc::recover(&fault) => {
             Event::Interrupted
         }
-        Trap::Fault(fault) if fault.signal == SIGTRAP && is_at_patch(context.registers()) => {
+        Trap::Fault(fault) if fault.trap_number == BREAKPOINT_TRAP && is_at_patch(context.registers()) => {
             context.registers().rip -= 1;
             Event::Interrupted
         }

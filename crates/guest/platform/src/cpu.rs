@@ -19,12 +19,13 @@ pub(crate) const EXTENDED_MASK: u32 = 0x8_00e7;
 const XMM_AT: usize = 160;
 const MXCSR_AT: usize = 24;
 const HEADER_AT: usize = 512;
-/// Carry, parity, adjust, zero, sign, trap, direction, overflow and ID.
-const USER_FLAGS: u64 = 0x20_0dd5;
+/// Carry, parity, adjust, zero, sign, trap, direction, overflow, alignment check and ID.
+const USER_FLAGS: u64 = 0x24_0dd5;
 pub(crate) const FIXED_FLAGS: u64 = 0x202;
-pub(crate) const TRAP_FLAG: u64 = 0x100;
-/// Direction, nested task and alignment check. A program can set them, and the kernel cannot run under them.
-const HARMFUL_FLAGS: u64 = 0x4_4400;
+const TRAP_FLAG: u64 = 0x100;
+/// Trap, direction, nested task and alignment check. A program can set them, and compiled code cannot run under them,
+/// so each way into the kernel clears them first.
+pub(crate) const HARMFUL_FLAGS: u64 = 0x4_4500;
 
 /// The integer registers, in the order of Linux's `sigcontext`.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]

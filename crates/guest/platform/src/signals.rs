@@ -54,7 +54,7 @@ pub(crate) fn install() -> Result<()> {
         host::call(__NR_sigaltstack, [&raw const stack as usize])?;
         for signal in [SIGSYS, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, timer::SIGNAL] {
             let flags = if signal == timer::SIGNAL { flags } else { flags | SA_NODEFER };
-            let action = [on_signal as *const () as usize, flags as usize, restorer as *const () as usize, 0];
+            let action = [signal_entry as *const () as usize, flags as usize, restorer as *const () as usize, 0];
             host::call(__NR_rt_sigaction, [signal as usize, &raw const action as usize, 0, 8])?;
         }
     }
@@ -75,15 +75,16 @@ pub(crate) fn arm_dispatch() -> Result<()> {
     unsafe { host::call(__NR_prctl, request) }.map(drop)
 }
 
+/// The host starts a handler with the program's alignment-check and nested-task flags.
+#[unsafe(naked)]
+unsafe extern "C" fn signal_entry() {
+    naked_asm!("push {}", "popfq", "jmp {}", const cpu::FIXED_FLAGS, sym on_signal)
+}
+
 extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     let at = frame.registers.rip as usize;
     if layout::text().contains(&at) {
         if signal == timer::SIGNAL {
-            return;
-        }
-        // A program that steps through its own code cannot step through the kernel's.
-        if signal == SIGTRAP && frame.registers.rflags & cpu::TRAP_FLAG != 0 {
-            frame.registers.rflags &= !cpu::TRAP_FLAG;
             return;
         }
         if let Some(recovery) = user::recovery_for(at) {
@@ -111,6 +112,11 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
         }
         SIGSYS if info.code == SYS_USER_DISPATCH as i32 && info.arch == AUDIT_ARCH_X86_64 => Trap::DispatchedCall,
         SIGSYS => fault(SIGILL, ILL_ILLOPN as i32),
+        // A program that is single-stepping has come to the kernel's door, and goes on stepping after its call.
+        SIGTRAP if at as u64 == cpu::direct_entry_address() => {
+            (frame.registers.rip, frame.registers.r11) = (frame.registers.rcx, frame.registers.rflags);
+            Trap::DirectCall
+        }
         _ => fault(signal, info.code),
     };
     let state = cpu::LOADED.get();
@@ -119,8 +125,7 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     unsafe {
         (*state).registers = frame.registers;
         (*state).trap = trap;
-        asm!("push {}", "popfq", "xrstor64 [rdi]", "jmp {}", const cpu::FIXED_FLAGS, sym cpu::leave_program,
-            in("rdi") frame.extended_state,
+        asm!("xrstor64 [rdi]", "jmp {}", sym cpu::leave_program, in("rdi") frame.extended_state,
             in("eax") cpu::EXTENDED_MASK, in("edx") 0, in("r11") state, options(noreturn));
     }
 }

@@ -49,7 +49,7 @@ lockstep_vdso:
     .long .Lname_\name - .Lstrings
     .byte 0x12, 0
     .short 1
-    .quad .Lcode_\name - lockstep_vdso, 48
+    .quad .Lcode_\name - lockstep_vdso, 64
     .endr
 .Lstrings:
     .byte 0
@@ -60,14 +60,15 @@ lockstep_vdso:
     .endr
 .Lstrings_end:
     .macro vdso_call name, number
-    .balign 32
+    .balign 64
 .Lcode_\name:
+    pushfq; pop rax; test eax, {harmful}; jnz 3f
     push rdi; push rsi; push rax
     mov rdx, rsi; mov rsi, rdi; mov edi, \number
     call lockstep_kernel_quick_call
     pop rsi; pop rsi; pop rdi
     test rax, rax; jns 2f
-    mov eax, \number
+3:  mov eax, \number
     lea rcx, [rip + 2f]
     jmp {entry}
 2:  ret
@@ -80,6 +81,7 @@ lockstep_vdso:
     .popsection
     "#,
     entry = sym crate::cpu::direct_entry,
+    harmful = const crate::cpu::HARMFUL_FLAGS,
     clock_gettime = const __NR_clock_gettime,
     gettimeofday = const __NR_gettimeofday,
     time = const __NR_time,
