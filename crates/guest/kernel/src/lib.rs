@@ -20,6 +20,7 @@ mod ipc;
 mod machine;
 mod mm;
 mod net;
+mod ns;
 mod process;
 mod sched;
 mod signal;

@@ -4,14 +4,10 @@ mod registry;
 mod semaphores;
 mod shared_memory;
 
-pub use semaphores::process_exited;
+pub use registry::Registry;
+pub use semaphores::{Set, process_exited};
+pub use shared_memory::Segment;
 
 use crate::prelude::*;
 
 pub const CALLS: &[&[Call]] = &[semaphores::CALLS, shared_memory::CALLS];
-
-/// These objects outlive processes, but not the machine.
-pub fn power_off() {
-    semaphores::SETS.clear();
-    shared_memory::SEGMENTS.clear();
-}

@@ -77,11 +77,13 @@ impl<T> Object<T> {
     }
 }
 
-impl<T> Registry<T> {
-    pub const fn new() -> Self {
-        Self { objects: RefCell::new(BTreeMap::new()), next_id: Cell::new(0) }
+impl<T> Default for Registry<T> {
+    fn default() -> Self {
+        Self { objects: RefCell::default(), next_id: Cell::new(0) }
     }
+}
 
+impl<T> Registry<T> {
     /// The id of the object with this key if it `fits`, or of one from `make` if the flags allow.
     pub fn open(
         &self,
@@ -120,10 +122,5 @@ impl<T> Registry<T> {
 
     pub fn retain(&self, keep: impl Fn(&Object<T>) -> bool) {
         self.objects.borrow_mut().retain(|_, object| keep(object));
-    }
-
-    pub fn clear(&self) {
-        self.objects.take();
-        self.next_id.set(0);
     }
 }

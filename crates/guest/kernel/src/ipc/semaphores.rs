@@ -3,6 +3,7 @@
 use super::registry::*;
 use crate::{
     machine,
+    ns::IpcNamespace,
     prelude::*,
     sched::{Events, WaitQueue},
     time::{self, Timespec},
@@ -55,8 +56,6 @@ pub struct Set {
     operated_at: Cell<u64>,
 }
 
-pub static SETS: Global<Registry<Set>> = Global::new(Registry::new());
-
 impl Set {
     fn len(&self) -> usize {
         self.semaphores.borrow().len()
@@ -98,8 +97,8 @@ impl Set {
 }
 
 /// Applies the adjustments that a process asked for with `SEM_UNDO`.
-pub fn process_exited(pid: u32) {
-    for set in SETS.all() {
+pub fn process_exited(namespace: &IpcNamespace, pid: u32) {
+    for set in namespace.semaphores.all() {
         for semaphore in set.body.semaphores.borrow_mut().iter_mut() {
             if let Some(undo) = semaphore.undo.remove(&pid) {
                 (semaphore.value, semaphore.last_pid) = (semaphore.value.saturating_add(undo).clamp(0, MAX_VALUE), pid);
@@ -109,13 +108,13 @@ pub fn process_exited(pid: u32) {
     }
 }
 
-fn semget(_: &Thread, key: i32, len: i32, flags: u32) -> Result<i32> {
+fn semget(thread: &Thread, key: i32, len: i32, flags: u32) -> Result<i32> {
     let len = usize::try_from(len).ok().filter(|&len| len <= MAX_SET_LEN).ok_or(Errno::EINVAL)?;
     let make = || match len {
         0 => Err(Errno::EINVAL),
         _ => Ok(Set { semaphores: RefCell::new(vec![Semaphore::default(); len]), ..Set::default() }),
     };
-    SETS.open(key, flags, |set| len <= set.len(), make)
+    thread.namespaces().ipc.semaphores.open(key, flags, |set| len <= set.len(), make)
 }
 
 fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, timeout: Ptr<Timespec>) -> Result<()> {
@@ -125,7 +124,7 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
         _ => return Err(Errno::E2BIG),
     };
     let deadline_ns = time::deadline_after(timeout.read_timeout_ns()?);
-    let object = SETS.get(id)?;
+    let object = thread.namespaces().ipc.semaphores.get(id)?;
     let set = &object.body;
     if operations.iter().any(|operation| usize::from(operation.index) >= set.len()) {
         return Err(Errno::EFBIG);
@@ -172,7 +171,7 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
     if !matches!(command, IPC_RMID | IPC_SET | IPC_STAT | GETPID..=SETALL) {
         return Err(machine::unsupported(&format!("semctl command {command}"), Errno::EINVAL));
     }
-    let (object, index, pid) = (SETS.get(id)?, index as usize, thread.process.pid);
+    let (object, index, pid) = (thread.namespaces().ipc.semaphores.get(id)?, index as usize, thread.process.pid);
     let set = &object.body;
     if matches!(command, IPC_STAT | GETPID..=GETZCNT) {
         object.require(READ)?;
@@ -207,7 +206,7 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
             object.require_owner()?;
             set.removed.set(true);
             set.changed.notify(Events::IN);
-            SETS.retain(|other| !other.body.removed.get());
+            thread.namespaces().ipc.semaphores.retain(|other| !other.body.removed.get());
         }
     }
     Ok(0)

@@ -5,6 +5,7 @@ use crate::{
     file::OpenFile,
     fs, machine,
     mm::{AddressSpace, Extent, Mapping, Placement, Region, page_ceil, page_floor},
+    ns::IpcNamespace,
     prelude::*,
 };
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
@@ -31,8 +32,6 @@ pub struct Segment {
     detached_at: Cell<u64>,
 }
 
-pub static SEGMENTS: Global<Registry<Segment>> = Global::new(Registry::new());
-
 /// Linux's `shmid64_ds`.
 #[derive(IntoBytes, Immutable)]
 #[repr(C)]
@@ -57,9 +56,10 @@ impl Segment {
 }
 
 /// The segments, without those that were removed and are no longer attached.
-fn segments() -> &'static Registry<Segment> {
-    SEGMENTS.retain(|segment| segment.permissions.get().mode & SHM_DEST == 0 || segment.body.attachments() > 0);
-    &SEGMENTS
+fn segments(namespace: &IpcNamespace) -> &Registry<Segment> {
+    let is_in_use = |it: &Object<Segment>| it.permissions.get().mode & SHM_DEST == 0 || it.body.attachments() > 0;
+    namespace.segments.retain(is_in_use);
+    &namespace.segments
 }
 
 fn shmget(thread: &Thread, key: i32, size: usize, flags: u32) -> Result<i32> {
@@ -74,11 +74,11 @@ fn shmget(thread: &Thread, key: i32, size: usize, flags: u32) -> Result<i32> {
         let (creator_pid, last_pid) = (thread.process.pid, Cell::new(0));
         Ok(Segment { file, size, creator_pid, last_pid, attached_at: Cell::new(0), detached_at: Cell::new(0) })
     };
-    segments().open(key, flags, |segment| size <= segment.size, make)
+    segments(&thread.namespaces().ipc).open(key, flags, |segment| size <= segment.size, make)
 }
 
 fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
-    let (object, has) = (segments().get(id)?, |flag: u32| flags & flag != 0);
+    let (object, has) = (segments(&thread.namespaces().ipc).get(id)?, |flag: u32| flags & flag != 0);
     object.require(if has(SHM_RDONLY) { READ } else { READ | WRITE })?;
     let placement = match page_floor(address) {
         start if start != address && !has(SHM_RND) => return Err(Errno::EINVAL),
@@ -103,7 +103,8 @@ fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
 fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     let space = AddressSpace::current();
     let first = space.region_at(address).filter(|region| region.start == address && region.offset == 0);
-    let object = first.and_then(|first| SEGMENTS.all().into_iter().find(|object| object.body.backs(&first)));
+    let object = first
+        .and_then(|first| thread.namespaces().ipc.segments.all().into_iter().find(|object| object.body.backs(&first)));
     let segment = &object.as_ref().ok_or(Errno::EINVAL)?.body;
     let whole = address..address + page_ceil(segment.size);
     for region in space.regions().into_iter().filter(|region| whole.contains(&region.start) && segment.backs(region)) {
@@ -111,15 +112,15 @@ fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     }
     segment.last_pid.set(thread.process.pid);
     segment.detached_at.set(date());
-    segments();
+    segments(&thread.namespaces().ipc);
     Ok(())
 }
 
-fn shmctl(_: &Thread, id: i32, command: u32, argument: Addr) -> Result<()> {
+fn shmctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result<()> {
     if !matches!(command, IPC_STAT | IPC_SET | IPC_RMID | SHM_LOCK | SHM_UNLOCK) {
         return Err(machine::unsupported(&format!("shmctl command {command}"), Errno::EINVAL));
     }
-    let object = segments().get(id)?;
+    let object = segments(&thread.namespaces().ipc).get(id)?;
     let segment = &object.body;
     match command {
         IPC_STAT => {
@@ -139,7 +140,7 @@ fn shmctl(_: &Thread, id: i32, command: u32, argument: Addr) -> Result<()> {
             let mut permissions = object.permissions.get();
             (permissions.key, permissions.mode) = (IPC_PRIVATE, permissions.mode | SHM_DEST);
             object.permissions.set(permissions);
-            segments();
+            segments(&thread.namespaces().ipc);
             Ok(())
         }
         // Nothing is ever swapped out.

@@ -2,7 +2,7 @@
 
 use super::{channel, console, outbox, requests};
 use crate::{
-    entropy, fs, ipc, net,
+    entropy, fs, net, ns,
     prelude::*,
     process::{self, Launch},
     sched::{self, TaskKind, clock},
@@ -58,7 +58,7 @@ pub(super) fn switch_on(boot: Boot) {
     BOOT.replace(Some(Rc::new(boot)));
     POWER.set(Power::On);
     fs::power_on();
-    net::power_on();
+    ns::power_on();
     let on_exit = Box::new(|code| {
         if is_on() {
             POWER.set(Power::Exited(code));
@@ -74,6 +74,7 @@ pub(super) fn switch_off(lose_unsynced: bool) {
         // The network goes first, so that closing sockets tells the peers nothing.
         net::power_off();
         end_all_processes();
+        ns::power_off();
         report_wakeups();
     }
     if BOOT.borrow().is_some() {
@@ -87,8 +88,6 @@ fn end_all_processes() {
     process::kill_all();
     requests::abandon_all();
     while sched::run_next(TaskKind::Service) || sched::run_next(TaskKind::Thread) {}
-    process::power_off();
-    ipc::power_off();
 }
 
 /// Moves a member whose command has exited toward power-off. Called between tasks.

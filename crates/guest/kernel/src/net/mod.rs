@@ -13,8 +13,9 @@ mod proc_files;
 mod socket;
 mod unix;
 
-pub use network::{flush, is_drained, power_off, power_on, receive};
+pub use network::{Network, flush, is_drained, power_off, receive};
 pub use proc_files::PROC_FILES;
+pub use unix::Names as UnixNames;
 
 use crate::{file::OpenFile, prelude::*};
 use core::net::SocketAddr;

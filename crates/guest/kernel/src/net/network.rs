@@ -1,8 +1,9 @@
 //! The member's network stack, tied to the agent, the timers and the sockets' waiters.
 
 use crate::{
-    entropy, machine,
+    entropy, machine, ns,
     prelude::*,
+    process,
     sched::{Events, NEVER, Timer, WaitQueue, clock},
 };
 use lockstep_netstack::{Error, SocketId, Stack};
@@ -18,7 +19,6 @@ pub struct Network {
     on: Cell<bool>,
 }
 
-static NETWORK: Global<RefCell<Option<Rc<Network>>>> = Global::new(RefCell::new(None));
 /// The stack was used since the last flush.
 static USED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -28,11 +28,31 @@ impl From<Error> for Errno {
     }
 }
 
+/// The running thread's.
 pub fn current() -> Result<Rc<Network>> {
-    NETWORK.borrow().clone().ok_or(Errno::ENETDOWN)
+    let own = process::try_current().map(|thread| thread.namespaces().net.network.clone());
+    own.or_else(linked).filter(|network| network.on.get()).ok_or(Errno::ENETDOWN)
+}
+
+/// The one that has the member's link, while that is on.
+fn linked() -> Option<Rc<Network>> {
+    Some(ns::try_initial()?.net.network.clone()).filter(|network| network.on.get())
 }
 
 impl Network {
+    /// An empty stack on the member's link.
+    pub fn of_machine() -> Rc<Self> {
+        let boot = machine::boot();
+        let timer = Timer::new(|| {
+            if let Some(network) = linked() {
+                network.timer_ns.set(NEVER);
+                network.with(|stack| stack.run_timers(clock::recent()));
+            }
+        });
+        let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
+        Rc::new(Self { stack, held: RefCell::default(), timer, timer_ns: Cell::new(NEVER), on: Cell::new(true) })
+    }
+
     /// Runs a call on the stack, and then sends its packets and wakes its waiters.
     pub fn with<T>(&self, call: impl FnOnce(&mut Stack) -> T) -> T {
         let mut stack = self.stack.borrow_mut();
@@ -79,23 +99,9 @@ impl Network {
     }
 }
 
-/// Starts an empty network stack.
-pub fn power_on() {
-    let boot = machine::boot();
-    let timer = Timer::new(|| {
-        if let Ok(network) = current() {
-            network.timer_ns.set(NEVER);
-            network.with(|stack| stack.run_timers(clock::recent()));
-        }
-    });
-    let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
-    let network = Network { stack, held: RefCell::default(), timer, timer_ns: Cell::new(NEVER), on: Cell::new(true) };
-    NETWORK.replace(Some(Rc::new(network)));
-}
-
 /// From here on nothing is sent and no timer is armed. The sockets are closed afterwards.
 pub fn power_off() {
-    if let Some(network) = NETWORK.take() {
+    if let Some(network) = linked() {
         network.on.set(false);
         network.set_timer(NEVER);
     }
@@ -104,7 +110,7 @@ pub fn power_off() {
 
 /// Takes an IP packet from the agent. It is called outside any task.
 pub fn receive(packet: &[u8]) {
-    if let Ok(network) = current() {
+    if let Some(network) = linked() {
         network.with(|stack| stack.receive_packet(clock::recent(), packet));
     }
 }
@@ -113,7 +119,7 @@ pub fn receive(packet: &[u8]) {
 #[inline]
 pub fn flush() {
     if USED.get()
-        && let Ok(network) = current()
+        && let Some(network) = linked()
     {
         network.with(|stack| stack.flush(clock::recent()));
         network.set_timer(network.stack.borrow().deadline_ns().unwrap_or(NEVER));
@@ -124,5 +130,5 @@ pub fn flush() {
 /// Whether all that closed sockets sent has been delivered, or given up.
 pub fn is_drained() -> bool {
     flush();
-    current().ok().is_none_or(|network| network.stack.borrow().all_delivered())
+    linked().is_none_or(|network| network.stack.borrow().all_delivered())
 }

@@ -98,7 +98,7 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
         return Err(Errno::EAGAIN);
     }
     let inheritance = inherit(thread, &request)?;
-    let tid = model::new_id();
+    let tid = thread.namespaces().pid.new_id();
     let process = if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, tid, &request)? };
     let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
     let child = Thread::spawn(tid, process, inheritance, move |_| _ = told.write_optional(&tid));
@@ -144,6 +144,7 @@ fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
         files: if request.has(CLONE_FILES) { thread.files() } else { thread.files().duplicate() },
         fs: if request.has(CLONE_FS) { thread.fs() } else { Rc::new(fs::Context::clone(&thread.fs())) },
         credentials: thread.credentials(),
+        namespaces: thread.namespaces(),
         name: thread.name(),
     })
 }

@@ -3,7 +3,7 @@
 use super::{Process, State, Status, groups, model};
 use crate::{
     file::FdTable,
-    futex, io,
+    futex, io, ipc,
     prelude::*,
     sched::Events,
     signal::{self, Info},
@@ -64,6 +64,7 @@ pub(super) fn end_thread(thread: &Thread) {
     if let State::Dying(status) = process.state()
         && process.threads.borrow().is_empty()
     {
+        ipc::process_exited(&thread.namespaces().ipc, process.pid);
         end_process(process, status);
     }
     process.endings.notify(Events::IN);
@@ -89,7 +90,6 @@ fn end_process(process: &Rc<Process>, status: Status) {
     if process.session() == process.pid {
         io::pty::session_ended(process.pid);
     }
-    crate::ipc::process_exited(process.pid);
     groups::hang_up_orphans(process, &children);
     notify_parent(process, status);
     if let Some(on_exit) = process.on_exit.take() {

@@ -3,13 +3,12 @@
 use super::{
     Credentials, Process, Status, all, exec, kill,
     loader::Invocation,
-    model::{self, ExitHook, Inheritance},
+    model::{ExitHook, Inheritance},
 };
 use crate::{
     file::{FdTable, OpenFile},
-    fs, machine,
+    fs, machine, ns,
     prelude::*,
-    system,
 };
 use linux_raw_sys::general::{AT_FDCWD, RLIMIT_NOFILE, SIGKILL};
 use lockstep_platform::UserContext;
@@ -30,7 +29,8 @@ pub struct Launch {
 /// Starts a command and returns its process id. It may be called outside any task.
 pub fn launch(launch: Launch) -> u32 {
     let Launch { command, stdin, stdout, stderr, on_exit } = launch;
-    let pid = model::new_id();
+    let namespaces = ns::initial();
+    let pid = namespaces.pid.new_id();
     let process = Rc::new(Process { on_exit: Cell::new(Some(on_exit)), ..Process::new(pid) });
     let inheritance = Inheritance {
         context: UserContext::new(0, 0),
@@ -38,6 +38,7 @@ pub fn launch(launch: Launch) -> u32 {
         files: FdTable::new(process.limit(RLIMIT_NOFILE).soft as usize),
         fs: Rc::new(fs::Context::initial()),
         credentials: Rc::new(Credentials::root()),
+        namespaces,
         name: b"boot".to_vec(),
     };
     Thread::spawn(pid, process, inheritance, move |thread| {
@@ -105,10 +106,4 @@ pub fn kill_session(leader: u32) {
 /// Kills every process. Each thread ends once it has been run, without returning to its program.
 pub fn kill_all() {
     all().iter().for_each(|process| kill(process, Status::Killed(SIGKILL)));
-}
-
-/// Forgets what is left after [`kill_all`].
-pub fn power_off() {
-    model::clear_tables();
-    system::power_off();
 }

@@ -22,12 +22,13 @@ mod trace;
 mod usage;
 mod wait;
 
+pub use crate::ns::INIT_PID;
 pub use credentials::{Credentials, Ids};
 pub use exit::{kill, notify_parent};
 pub use groups::{in_group, is_orphaned};
-pub use launch::{Launch, kill_all, kill_session, launch, power_off};
+pub use launch::{Launch, kill_all, kill_session, launch};
 pub use loader::Program;
-pub use model::{INIT_PID, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
+pub use model::{Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
 pub use notices::kill_largest;
 pub use notices::report_crash;
 pub use pidfd::process_to_signal;

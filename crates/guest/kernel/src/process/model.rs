@@ -6,6 +6,7 @@ use crate::{
     fs,
     futex::FutexState,
     mm::AddressSpace,
+    ns::{self, INIT_PID, Namespaces},
     prelude::*,
     sched::{self, Task, TaskKind, WaitQueue, clock},
     signal::{ProcessSignals, ThreadSignals},
@@ -14,16 +15,9 @@ use crate::{
 use linux_raw_sys::general::*;
 use lockstep_platform::UserContext;
 
-/// The parent of every process that has no other.
-pub const INIT_PID: u32 = 1;
-const PID_LIMIT: u32 = 1 << 22;
 /// Past this many threads and zombies, `clone` gives `EAGAIN`.
 pub(super) const MAX_THREADS: usize = 16_384;
 const MAX_NAME_BYTES: usize = 15;
-
-/// Live threads, and the first thread of each process until the process is reaped.
-static THREADS: Global<RefCell<BTreeMap<u32, Rc<Thread>>>> = Global::new(RefCell::new(BTreeMap::new()));
-static LAST_ID: Global<Cell<u32>> = Global::new(Cell::new(INIT_PID));
 
 /// A change that a parent can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +163,7 @@ pub(super) struct Inheritance {
     pub files: Rc<FdTable>,
     pub fs: Rc<fs::Context>,
     pub credentials: Rc<Credentials>,
+    pub namespaces: Rc<Namespaces>,
     pub name: Vec<u8>,
 }
 
@@ -189,6 +184,7 @@ pub struct Thread {
     pub(super) files: RefCell<Rc<FdTable>>,
     pub(super) fs: RefCell<Rc<fs::Context>>,
     pub(super) credentials: RefCell<Rc<Credentials>>,
+    pub(super) namespaces: RefCell<Rc<Namespaces>>,
     name: RefCell<Vec<u8>>,
     this: Weak<Thread>,
 }
@@ -224,6 +220,7 @@ impl Thread {
                 files: from.files.into(),
                 fs: from.fs.into(),
                 credentials: from.credentials.into(),
+                namespaces: from.namespaces.into(),
                 name: RefCell::default(),
                 this: this.clone(),
             }
@@ -234,7 +231,7 @@ impl Thread {
         if let number @ 2.. = thread.process.threads.borrow().len() {
             thread.task.set_name(&alloc::format!("{} thread {number}", String::from_utf8_lossy(&from.name)));
         }
-        THREADS.borrow_mut().insert(tid, thread.clone());
+        ns::initial().pid.threads.borrow_mut().insert(tid, thread.clone());
         thread
     }
 
@@ -273,6 +270,10 @@ impl Thread {
         self.credentials.borrow().clone()
     }
 
+    pub fn namespaces(&self) -> Rc<Namespaces> {
+        self.namespaces.borrow().clone()
+    }
+
     /// Its `comm`.
     pub fn name(&self) -> Vec<u8> {
         self.name.borrow().clone()
@@ -292,7 +293,7 @@ impl Thread {
     /// Takes the leader's place, as a thread that execs does.
     pub(super) fn become_leader(&self) {
         release_id(self.tid.replace(self.process.pid));
-        let _old_leader = THREADS.borrow_mut().insert(self.tid(), self.to_rc());
+        let _old_leader = ns::initial().pid.threads.borrow_mut().insert(self.tid(), self.to_rc());
     }
 }
 
@@ -306,7 +307,7 @@ pub fn current() -> Rc<Thread> {
 }
 
 pub fn find_thread(tid: u32) -> Option<Rc<Thread>> {
-    THREADS.borrow().get(&tid).cloned()
+    ns::try_initial()?.pid.threads.borrow().get(&tid).cloned()
 }
 
 pub fn find(pid: u32) -> Option<Rc<Process>> {
@@ -315,25 +316,26 @@ pub fn find(pid: u32) -> Option<Rc<Process>> {
 
 /// Every process, zombies too, in order of id.
 pub fn all() -> Vec<Rc<Process>> {
-    let threads = THREADS.borrow();
+    let Some(initial) = ns::try_initial() else { return Vec::new() };
+    let threads = initial.pid.threads.borrow();
     threads.values().filter(|thread| thread.tid() == thread.process.pid).map(|leader| leader.process.clone()).collect()
 }
 
 pub fn thread_count() -> usize {
-    THREADS.borrow().len()
-}
-
-pub(super) fn new_id() -> u32 {
-    let unused = (LAST_ID.get() + 1..PID_LIMIT).chain(INIT_PID + 1..).find(|&id| find_thread(id).is_none());
-    LAST_ID.set(unused.expect("there are fewer threads than ids"));
-    LAST_ID.get()
+    ns::initial().pid.threads.borrow().len()
 }
 
 pub(super) fn release_id(tid: u32) {
-    let _released = THREADS.borrow_mut().remove(&tid);
+    let _released = ns::initial().pid.threads.borrow_mut().remove(&tid);
 }
 
-pub(super) fn clear_tables() {
-    drop(THREADS.take());
-    LAST_ID.set(INIT_PID);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_words_are_those_of_wait4() {
+        let statuses = [Status::Exited(3), Status::Killed(SIGKILL), Status::Stopped(SIGTSTP), Status::Continued];
+        assert_eq!(statuses.map(Status::word), [0x300, 9, 0x147f, 0xffff]);
+    }
 }

@@ -1,7 +1,7 @@
 //! The machine's names, size and randomness.
 
 use crate::{
-    entropy, fs, machine,
+    entropy, fs, machine, ns,
     prelude::*,
     process,
     time::{Clock, SECOND_NS},
@@ -10,8 +10,8 @@ use linux_raw_sys::general::{CAP_SYS_ADMIN, GRND_INSECURE, GRND_NONBLOCK, GRND_R
 
 pub const CALLS: &[Call] = calls![
     __NR_uname => uname,
-    __NR_sethostname => |thread: &Thread, name, len| rename(thread, &HOST_NAME, name, len),
-    __NR_setdomainname => |thread: &Thread, name, len| rename(thread, &DOMAIN_NAME, name, len),
+    __NR_sethostname => |thread: &Thread, name, len| rename(thread, &thread.namespaces().uts.host_name, name, len),
+    __NR_setdomainname => |thread: &Thread, name, len| rename(thread, &thread.namespaces().uts.domain_name, name, len),
     __NR_sysinfo => sysinfo,
     __NR_getrandom => getrandom,
 ];
@@ -21,36 +21,23 @@ pub const RELEASE: &str = "6.1.0-lockstep";
 const VERSION: &str = "#1 SMP";
 const MAX_NAME_BYTES: usize = 64;
 
-/// Holds what a program has set since boot.
-type Name = RefCell<Option<Vec<u8>>>;
-static HOST_NAME: Global<Name> = Global::new(RefCell::new(None));
-static DOMAIN_NAME: Global<Name> = Global::new(RefCell::new(None));
-
 pub fn host_name() -> Vec<u8> {
-    let boot = machine::boot();
-    HOST_NAME.borrow().clone().unwrap_or_else(|| boot.members[usize::from(boot.index)].clone().into_bytes())
+    ns::current().uts.host_name.borrow().clone()
 }
 
-fn domain_name() -> Vec<u8> {
-    DOMAIN_NAME.borrow().clone().unwrap_or_else(|| b"(none)".to_vec())
-}
-
-pub fn power_off() {
-    HOST_NAME.take();
-    DOMAIN_NAME.take();
-}
-
-fn rename(thread: &Thread, which: &Name, name: Addr, len: usize) -> Result<()> {
+fn rename(thread: &Thread, which: &RefCell<Vec<u8>>, name: Addr, len: usize) -> Result<()> {
     thread.credentials().require(CAP_SYS_ADMIN)?;
     if len > MAX_NAME_BYTES {
         return Err(Errno::EINVAL);
     }
-    which.replace(Some(name.read_vec(len)?));
+    which.replace(name.read_vec(len)?);
     Ok(())
 }
 
-fn uname(_: &Thread, to: Ptr<[[u8; MAX_NAME_BYTES + 1]; 6]>) -> Result<()> {
-    let names: [&[u8]; 6] = [b"Linux", &host_name(), RELEASE.as_bytes(), VERSION.as_bytes(), b"x86_64", &domain_name()];
+fn uname(thread: &Thread, to: Ptr<[[u8; MAX_NAME_BYTES + 1]; 6]>) -> Result<()> {
+    let uts = &thread.namespaces().uts;
+    let (host, domain) = (uts.host_name.borrow().clone(), uts.domain_name.borrow().clone());
+    let names: [&[u8]; 6] = [b"Linux", &host, RELEASE.as_bytes(), VERSION.as_bytes(), b"x86_64", &domain];
     let pad =
         |name: &[u8]| core::array::from_fn(|at| name.get(at).filter(|_| at < MAX_NAME_BYTES).map_or(0, |byte| *byte));
     to.write(&names.map(pad))

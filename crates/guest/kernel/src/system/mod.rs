@@ -4,7 +4,6 @@ mod identity;
 mod options;
 mod scheduling;
 
-pub use identity::power_off;
 pub use identity::{RELEASE, host_name};
 pub use options::Options;
 pub use scheduling::Scheduling;

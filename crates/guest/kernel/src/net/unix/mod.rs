@@ -3,7 +3,7 @@
 mod names;
 mod queue;
 
-pub use names::power_off;
+pub use names::{Names, power_off};
 
 use super::{
     address::{self, Address},
@@ -11,7 +11,11 @@ use super::{
     options::Settings,
     socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
 };
-use crate::{prelude::*, sched::Events};
+use crate::{
+    ns::{self, NetNamespace},
+    prelude::*,
+    sched::Events,
+};
 use core::{any::Any, fmt::Write};
 use linux_raw_sys::net::*;
 use queue::{Message, Queue};
@@ -31,6 +35,7 @@ enum Role {
 pub struct Unix {
     this: Weak<Unix>,
     common: Rc<Common>,
+    namespace: Rc<NetNamespace>,
     name: Rc<RefCell<Vec<u8>>>,
     key: RefCell<Option<names::Key>>,
     role: RefCell<Role>,
@@ -67,7 +72,7 @@ pub fn pair(first: &SocketFile, second: &SocketFile) -> Result<()> {
 /// `/proc/net/unix`, which lists the sockets that have names.
 pub fn table() -> String {
     let mut text = String::from("Num       RefCount Protocol Flags    Type St Inode Path\n");
-    for socket in names::all() {
+    for socket in names::all(&ns::current().net) {
         let name = String::from_utf8_lossy(&socket.name.borrow()).trim_end_matches('\0').replace('\0', "@");
         let (flags, kind, inode) = (u32::from(socket.is_listening()) << 16, socket.kind(), socket.common.inode);
         let _ = writeln!(text, "{:016}: 00000002 00000000 {flags:08X} {kind:04X} 01 {inode:5} {name}", 0);
@@ -80,8 +85,21 @@ impl Unix {
         let (name, key, role, incoming, waiting, peer_credentials, read_shut, write_shut, error) = Default::default();
         let common = Common::new(kind, settings);
         Rc::new_cyclic(|this| {
-            let this = this.clone();
-            Self { this, common, name, key, role, incoming, waiting, peer_credentials, read_shut, write_shut, error }
+            let (this, namespace) = (this.clone(), ns::current().net.clone());
+            Self {
+                this,
+                common,
+                namespace,
+                name,
+                key,
+                role,
+                incoming,
+                waiting,
+                peer_credentials,
+                read_shut,
+                write_shut,
+                error,
+            }
         })
     }
 
@@ -148,7 +166,7 @@ impl Unix {
 
     fn receiver(&self, to: &[u8]) -> Result<Rc<Self>> {
         match (self.peer(), self.kind()) {
-            (_, SOCK_DGRAM) if !to.is_empty() => names::find(to, SOCK_DGRAM),
+            (_, SOCK_DGRAM) if !to.is_empty() => names::find(self, to),
             (Some(_), SOCK_STREAM) if !to.is_empty() => Err(Errno::EISCONN),
             (None, SOCK_STREAM) if !to.is_empty() => Err(Errno::EOPNOTSUPP),
             (None, _) => Err(Errno::ENOTCONN),
@@ -163,7 +181,7 @@ impl Unix {
 
 impl Drop for Unix {
     fn drop(&mut self) {
-        self.key.take().inspect(|key| names::release(key, &self.this));
+        self.key.take().inspect(|key| names::release(key, self));
         self.wake_waiting();
         if let Some(Some(peer)) = self.peer().filter(|_| self.kind() != SOCK_DGRAM) {
             if !self.incoming.borrow().is_empty() {
@@ -194,7 +212,7 @@ impl Family for Unix {
             self.role.take();
             return Ok(());
         }
-        let other = names::find(address, self.kind())?;
+        let other = names::find(self, address)?;
         if self.kind() == SOCK_DGRAM {
             return self.check_welcome(&other).map(|()| self.join(&other, None));
         }

@@ -1,7 +1,7 @@
 //! The names of Unix sockets: paths on the disk, and abstract ones.
 
 use super::Unix;
-use crate::{entropy, fs, net::address, prelude::*};
+use crate::{entropy, fs, net::address, ns::NetNamespace, prelude::*};
 use linux_raw_sys::net::AF_UNIX;
 
 /// The size of `sockaddr_un`.
@@ -14,7 +14,16 @@ pub enum Key {
     Abstract(u32, Vec<u8>),
 }
 
-static BOUND: Global<RefCell<BTreeMap<Key, Weak<Unix>>>> = Global::new(RefCell::new(BTreeMap::new()));
+pub type Names = RefCell<BTreeMap<Key, Weak<Unix>>>;
+
+/// The sockets that paths lead to. Abstract names belong to a network namespace.
+static PATHS: Global<Names> = Global::new(RefCell::new(BTreeMap::new()));
+
+impl Key {
+    fn table<'a>(&self, namespace: &'a NetNamespace) -> &'a Names {
+        if matches!(self, Self::Inode(_)) { &PATHS } else { &namespace.abstract_names }
+    }
+}
 
 /// The name in an address: a path with its NUL, or a NUL and an abstract name. It may be empty.
 pub fn parse(address: &[u8]) -> Result<Vec<u8>> {
@@ -39,36 +48,41 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
         [0, ..] => Key::Abstract(socket.kind(), name.clone()),
         [path @ .., _] => Key::Inode(fs::bind_socket(path)?.number),
     };
-    if BOUND.borrow().contains_key(&key) {
+    let mut bound = key.table(&socket.namespace).borrow_mut();
+    if bound.contains_key(&key) {
         return Err(Errno::EADDRINUSE);
     }
-    BOUND.borrow_mut().insert(key.clone(), socket.this.clone());
+    bound.insert(key.clone(), socket.this.clone());
     Ok(key)
 }
 
-pub fn release(key: &Key, socket: &Weak<Unix>) {
-    let mut bound = BOUND.borrow_mut();
-    if bound.get(key).is_some_and(|holder| holder.ptr_eq(socket)) {
+pub fn release(key: &Key, socket: &Unix) {
+    let mut bound = key.table(&socket.namespace).borrow_mut();
+    if bound.get(key).is_some_and(|holder| holder.ptr_eq(&socket.this)) {
         bound.remove(key);
     }
 }
 
-/// The socket of this kind that an address names.
-pub fn find(address: &[u8], kind: u32) -> Result<Rc<Unix>> {
+/// The socket of its own kind that an address names for `seeker`.
+pub fn find(seeker: &Unix, address: &[u8]) -> Result<Rc<Unix>> {
+    let kind = seeker.kind();
     let key = match &parse(address)?[..] {
         [] => return Err(Errno::EINVAL),
         name @ [0, ..] => Key::Abstract(kind, name.to_vec()),
         [path @ .., _] => Key::Inode(fs::find_socket(path)?.number),
     };
-    let socket = BOUND.borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
+    let socket = key.table(&seeker.namespace).borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
     if socket.kind() == kind { Ok(socket) } else { Err(Errno::EPROTOTYPE) }
 }
 
-pub fn all() -> Vec<Rc<Unix>> {
-    BOUND.borrow().values().filter_map(Weak::upgrade).collect()
+/// The namespace's sockets that have names.
+pub fn all(namespace: &Rc<NetNamespace>) -> Vec<Rc<Unix>> {
+    let (paths, others) = (PATHS.borrow(), namespace.abstract_names.borrow());
+    let sockets = paths.values().chain(others.values()).filter_map(Weak::upgrade);
+    sockets.filter(|socket| Rc::ptr_eq(&socket.namespace, namespace)).collect()
 }
 
 /// Sockets that were sent to each other in a ring are never closed, and must not keep their names.
 pub fn power_off() {
-    BOUND.take();
+    PATHS.take();
 }

@@ -1,0 +1,10 @@
+//! IPC namespaces.
+
+use crate::ipc::{Registry, Segment, Set};
+
+/// System V objects outlive processes, but not their namespace.
+#[derive(Default)]
+pub struct IpcNamespace {
+    pub segments: Registry<Segment>,
+    pub semaphores: Registry<Set>,
+}

@@ -1,0 +1,56 @@
+//! Namespaces: the views of the machine that a thread holds, and hands to its children.
+//!
+//! Each boot starts with one of every kind, the [`initial`] set. What a namespace holds belongs to its family of
+//! calls, and goes when the last thread or file that refers to it does.
+
+mod ipc;
+mod net;
+mod pid;
+mod uts;
+
+pub use ipc::IpcNamespace;
+pub use net::NetNamespace;
+pub use pid::{INIT_PID, PidNamespace};
+pub use uts::UtsNamespace;
+
+use crate::{machine, prelude::*, process};
+
+/// One namespace of each kind. Threads share a set until one of them changes a member, which copies it.
+#[derive(Clone)]
+pub struct Namespaces {
+    pub ipc: Rc<IpcNamespace>,
+    pub net: Rc<NetNamespace>,
+    /// Where the thread's children are born.
+    pub pid: Rc<PidNamespace>,
+    pub uts: Rc<UtsNamespace>,
+}
+
+static INITIAL: Global<RefCell<Option<Rc<Namespaces>>>> = Global::new(RefCell::new(None));
+
+/// The machine's own set, while it is on.
+pub fn try_initial() -> Option<Rc<Namespaces>> {
+    INITIAL.borrow().clone()
+}
+
+pub fn initial() -> Rc<Namespaces> {
+    try_initial().expect("the member is on")
+}
+
+/// The running thread's set. The machine's own tasks use the initial one.
+pub fn current() -> Rc<Namespaces> {
+    process::try_current().map_or_else(initial, |thread| thread.namespaces())
+}
+
+pub fn power_on() {
+    let boot = machine::boot();
+    let uts = Rc::new(UtsNamespace::new(boot.members[usize::from(boot.index)].as_bytes()));
+    let net = Rc::new(NetNamespace::of_machine());
+    INITIAL.replace(Some(Rc::new(Namespaces { ipc: Rc::default(), net, pid: Rc::default(), uts })));
+}
+
+/// Comes after every process has ended.
+pub fn power_off() {
+    if let Some(initial) = INITIAL.take() {
+        initial.pid.clear();
+    }
+}
