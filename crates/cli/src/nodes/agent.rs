@@ -4,7 +4,7 @@ use crate::{
     exit::{Exit, Result},
     print::Printer,
 };
-use lockstep_agent::service::{Config, Service};
+use lockstep_agent::node::{Config, Node};
 use lockstep_episode::units::parse_size;
 use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
@@ -51,7 +51,7 @@ impl Agent {
         // A supervised agent is started as /proc/self/exe, which would be its name in `top`.
         let _ = rustix::thread::set_name(c"lockstep");
         super::allow_many_descriptors()?;
-        let service = Service::new(Config {
+        let node = Node::new(Config {
             servers: self.server,
             token: self.token,
             name: self.name.unwrap_or_else(super::machine_name),
@@ -67,7 +67,7 @@ impl Agent {
         runtime.thread_keep_alive(Duration::from_secs(1));
         super::serve(runtime, async {
             tokio::select! {
-                Err(refusal) = service.run() => Err(refusal.into()),
+                Err(refusal) = node.run() => Err(refusal.into()),
                 closed = super::parent_gone(), if self.supervised => {
                     self.temporary.inspect(|folder| drop(std::fs::remove_dir_all(folder)));
                     Ok(closed?)

@@ -1,7 +1,7 @@
 //! Chooses a core for each running part, together with the other agents on the machine.
 //!
-//! A part claims a seat on its core by binding an abstract socket name, which the host frees however the agent ends.
-//! Every core's first seat is taken before any second one. Claims guide placement only, so nothing else rests on them.
+//! A part claims its core by binding an abstract socket name, which the host frees however the agent ends.
+//! Every core's first claim is taken before any second one. Claims guide placement only, so nothing else rests on them.
 
 use rustix::{
     fd::OwnedFd,
@@ -11,7 +11,7 @@ use rustix::{
 use std::io;
 
 /// Past this many parts on every core, it no longer matters where one more goes.
-const SEATS_PER_CORE: usize = 16;
+const CLAIMS_PER_CORE: usize = 16;
 
 /// The cores that the agent may use.
 pub fn allowed() -> io::Result<Vec<usize>> {
@@ -30,37 +30,37 @@ pub fn share_of(cores: &[usize], nth: usize, count: usize) -> CpuSet {
     set_of(&cores.iter().copied().skip(nth % count.min(cores.len())).step_by(count).collect::<Vec<_>>())
 }
 
-pub struct Seat {
+pub struct CoreClaim {
     pub core: usize,
     /// How many parts had the core first.
     row: usize,
-    _claim: Option<OwnedFd>,
+    _socket: Option<OwnedFd>,
     /// Each core's idle ticks at the last look, if this core was contended then.
     idle_ticks: Vec<(usize, u64)>,
 }
 
-impl Seat {
-    /// Takes the best free seat. Among equals it prefers the thread's present core, which the host chose as quiet.
+impl CoreClaim {
+    /// Takes the best free claim. Among equals it prefers the thread's present core, which the host chose as quiet.
     pub fn take(cores: &[usize]) -> Self {
         let here = thread::sched_getcpu();
         let (below, from_here) = cores.split_at(cores.partition_point(|core| *core < here));
         let cores = [from_here, below].concat();
-        let standing = || Self { core: cores[0], row: SEATS_PER_CORE, _claim: None, idle_ticks: Vec::new() };
-        Self::first_free(&cores, SEATS_PER_CORE).unwrap_or_else(standing)
+        let standing = || Self { core: cores[0], row: CLAIMS_PER_CORE, _socket: None, idle_ticks: Vec::new() };
+        Self::first_free(&cores, CLAIMS_PER_CORE).unwrap_or_else(standing)
     }
 
     fn first_free(cores: &[usize], rows: usize) -> Option<Self> {
         // A stream socket that never listens: nobody can connect or send to it.
         let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
-        let mut seats = (0..rows).flat_map(|row| cores.iter().map(move |core| (row, *core)));
-        let (row, core) = seats.find(|(row, core)| {
+        let mut claims = (0..rows).flat_map(|row| cores.iter().map(move |core| (row, *core)));
+        let (row, core) = claims.find(|(row, core)| {
             let name = SocketAddrUnix::new_abstract_name(format!("lockstep/core/{core}/{row}").as_bytes());
             name.and_then(|name| net::bind(&socket, &name)).is_ok()
         })?;
-        Some(Self { core, row, _claim: Some(socket), idle_ticks: Vec::new() })
+        Some(Self { core, row, _socket: Some(socket), idle_ticks: Vec::new() })
     }
 
-    /// Moves to a better seat if the part has been kept waiting for its core, and says whether the core changed.
+    /// Moves to a better claim if the part has been kept waiting for its core, and says whether the core changed.
     pub fn rebalance(&mut self, cores: &[usize], contended: bool) -> bool {
         let before = std::mem::take(&mut self.idle_ticks);
         if !contended {
@@ -70,7 +70,7 @@ impl Seat {
             self.idle_ticks = idle_ticks(&std::fs::read_to_string("/proc/stat").ok()?);
             Self::first_free(&quiet_cores(&before, &self.idle_ticks, cores, self.core), self.row + 1)
         });
-        better.is_some_and(|seat| std::mem::replace(self, seat).core != self.core)
+        better.is_some_and(|claim| std::mem::replace(self, claim).core != self.core)
     }
 }
 
@@ -101,7 +101,7 @@ mod tests {
     fn parts_spread_evenly_and_a_crowded_one_takes_a_freed_core() {
         // Core numbers that no real part, and no other run of this test, competes for.
         let cores = [0, 1].map(|nth| (1 << 32) + 2 * std::process::id() as usize + nth);
-        let [first, second, mut third] = [(); 3].map(|()| Seat::take(&cores));
+        let [first, second, mut third] = [(); 3].map(|()| CoreClaim::take(&cores));
         assert_eq!([first.core, second.core, third.core], [cores[0], cores[1], cores[0]]);
         assert!(!third.rebalance(&cores, true));
         drop(second);

@@ -27,7 +27,7 @@ pub struct Guest {
     /// As of its last turn. Zero until it has had one.
     process_count: u32,
     /// The relay's bell at which it waits, if it does.
-    pub seat: Option<u16>,
+    pub relay_index: Option<u16>,
     terms: Vec<u8>,
     /// Its latest notes, and how many bytes of them have been read.
     notes: (Vec<u8>, usize),
@@ -49,7 +49,7 @@ impl Guest {
             memory,
             device,
             process_count: 0,
-            seat: None,
+            relay_index: None,
             terms: Vec::new(),
             notes: Default::default(),
         })
@@ -97,15 +97,15 @@ impl Guest {
 
     /// Takes in how a turn left it.
     pub fn ended(&mut self, grant: &Grant, end: &Yield) {
-        (self.process_count, self.seat) = (end.processes.max(1), grant.seat.filter(|_| end.seated));
+        (self.process_count, self.relay_index) = (end.processes.max(1), grant.seat.filter(|_| end.seated));
     }
 
     /// Hands the guest a phase, and waits for the one that it answers with. With `by_bell`, the agent's must ring too.
     fn enter(&self, phase: Phase, relay: &Relay, by_bell: bool, cancelled: impl Fn() -> bool) -> Result<Phase, String> {
         let rings = relay.agent.rings();
         self.device.set(phase);
-        match self.seat {
-            Some(seat) => relay.members[usize::from(seat)].ring(),
+        match self.relay_index {
+            Some(index) => relay.members[usize::from(index)].ring(),
             None => self.device.nudge(),
         }
         for _ in 0..MAX_CHECKS {

@@ -1,6 +1,11 @@
 //! What all the parts on one agent share.
 
-use crate::{Error, Part, PartSpec, State, cluster, cores, files::FileTrees, peer::Network};
+use crate::{
+    Error, Part, PartSpec, State, cores,
+    files::FileTrees,
+    part::{self, PartRunner},
+    peer::Network,
+};
 use lockstep_sandbox::Sandbox;
 use std::{io, path::PathBuf, sync::Arc};
 
@@ -44,10 +49,10 @@ impl Host {
     /// Starts a part's thread and returns at once. A part that cannot boot ends as failed.
     pub fn start(&self, spec: PartSpec) -> Result<Part, Error> {
         check(&spec).map_err(Error::Refused)?;
-        let (part, desk) = Part::new(State::Running)?;
+        let (handle, endpoint) = Part::new(State::Running)?;
         let host = self.clone();
-        cluster::spawn(desk, move |mailbox| cluster::Cluster::boot(host, spec, mailbox))?;
-        Ok(part)
+        part::spawn(endpoint, move |mailbox| PartRunner::boot(host, spec, mailbox))?;
+        Ok(handle)
     }
 }
 

@@ -2,29 +2,22 @@
 //!
 //! A [`Host`] starts a [`Part`]: one thread that takes turns with the guests of one cluster. From the outside in:
 //!
-//! - [`service`] is the farm's node. It steers parts through `host`, `part`, `command` and `channel`.
-//! - `cluster` is a part's thread.
-//! - `course`, `schedule`, `network`, `inbox` and `testimony` are that thread's rules. They do no I/O.
+//! - [`node`] is the farm's node. It steers parts through `host`, `part`, `command` and `channel`.
+//! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
 //! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `cores` and `memory` are its ways to the host.
 
 mod bell;
 mod capture;
 mod channel;
-mod cluster;
 mod command;
 mod cores;
-mod course;
 mod files;
 mod guest;
 mod host;
-mod inbox;
 mod memory;
-mod network;
+pub mod node;
 mod part;
 mod peer;
-mod schedule;
-pub mod service;
-mod testimony;
 pub mod warp_log;
 
 pub use channel::{ChannelInput, ChannelOutput};

@@ -9,11 +9,11 @@ mod frame;
 mod greeting;
 mod network;
 mod peers;
+mod spin_wait;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod vigil;
 
 pub use network::{Network, Settings};
 pub use peers::Peers;
-pub use vigil::Vigil;
+pub use spin_wait::SpinWait;

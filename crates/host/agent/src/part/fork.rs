@@ -1,20 +1,19 @@
 //! Copying a part that stands still.
 
 use super::{
-    Cluster, Flow,
+    Flow, PartRunner, Slot,
     callers::{Callers, expiry_after},
     entropy,
-    member::Member,
+    handle::{ForkRequest, PartEndpoint},
     start::{create_log, spawn},
     upkeep::Upkeep,
+    world::Member,
 };
 use crate::{
     CopySpec, Error, Part, State,
-    cores::{self, Seat},
-    part::{Desk, ForkRequest},
+    cores::{self, CoreClaim},
 };
 use lockstep_device::ToGuest;
-use lockstep_record::EventKind;
 use rustix::thread::sched_setaffinity;
 use std::{
     io,
@@ -25,13 +24,14 @@ use std::{
 /// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
 const PRIVATE_SHARE: u64 = 8;
 
-impl Cluster {
+impl PartRunner {
     /// Serves the forks whose stop this part has reached, and returns whether there were any.
     pub(super) fn serve_forks(&mut self) -> Flow<bool> {
-        let ready = |fork: &ForkRequest| fork.lease <= self.course.last_pin() || fork.answer.is_closed();
+        let ready = |fork: &ForkRequest| fork.lease <= self.world.control.last_fork_stop() || fork.answer.is_closed();
         let Some(position) = self.callers.forks.iter().position(ready) else { return Ok(false) };
         let ForkRequest { lease, copies, lease_ms, answer } = self.callers.forks.remove(position);
-        let parts = if self.course.has_pin(lease) { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
+        let parts =
+            if self.world.control.has_fork_stop(lease) { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
         // If the caller is gone, dropping the copies removes them.
         let _ = answer.send(parts);
         Ok(true)
@@ -42,29 +42,26 @@ impl Cluster {
         if let Err(error) = self.check_fork(&specs) {
             return Ok(Err(error));
         }
-        for slot in 0..self.members.len() {
-            if !self.members[slot].guest.has_run() {
+        for slot in 0..self.world.members.len() {
+            if !self.slots[slot].guest.has_run() {
                 self.first_turn(slot)?;
             }
         }
         let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
-        let mut copies = match specs.iter().map(|spec| self.copy_without_members(spec)).collect::<io::Result<Vec<_>>>()
-        {
+        let mut copies = match specs.iter().map(|spec| self.copy_without_guests(spec)).collect::<io::Result<Vec<_>>>() {
             Ok(copies) => copies,
             Err(error) => return failed(error),
         };
         for copied in self.copy_members(&copies)? {
             match copied {
-                Ok(members) => {
-                    copies.iter_mut().zip(members).for_each(|((.., copy), member)| copy.members.push(member))
-                }
+                Ok(slots) => copies.iter_mut().zip(slots).for_each(|((.., copy), slot)| copy.slots.push(slot)),
                 Err(error) => return failed(error),
             }
         }
         copies.iter_mut().for_each(|(.., copy)| self.hand_down_requests(copy));
-        let start = |(part, desk, mut copy): (Part, Desk, Self)| {
+        let start = |(part, endpoint, mut copy): (Part, PartEndpoint, Self)| {
             copy.upkeep.commit_by_real_ns = expiry_after(lease_ms);
-            spawn(desk, |_| Ok(copy))?;
+            spawn(endpoint, |_| Ok(copy))?;
             Ok(part)
         };
         Ok(copies.into_iter().map(start).collect())
@@ -72,23 +69,23 @@ impl Cluster {
 
     /// A kernel can copy itself only once it has started up. What waits for the member is kept for later.
     fn first_turn(&mut self, slot: usize) -> Flow {
-        let member = &mut self.members[slot];
-        let kept = (std::mem::take(&mut member.inbox), member.busy_since_ns, member.booting);
+        let member = &mut self.world.members[slot];
+        let kept = (std::mem::take(&mut member.inbox), member.activity);
         self.still_turn(slot)?;
-        let member = &mut self.members[slot].model;
-        (member.inbox, member.busy_since_ns, member.booting) = kept;
+        let member = &mut self.world.members[slot];
+        (member.inbox, member.activity) = kept;
         Ok(())
     }
 
     fn check_fork(&self, specs: &[CopySpec]) -> Result<(), Error> {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
-            self.check_fault(&fault.action)?;
+            self.world.check_fault(&fault.action)?;
         }
         let mut copy_bytes = 0;
-        for member in &self.members {
+        for slot in &self.slots {
             // The last measurement is at most a few milliseconds of running old.
-            let file_bytes = member.guest.memory.allocated_bytes()?;
-            copy_bytes += file_bytes + member.memory_bytes.saturating_sub(file_bytes) / PRIVATE_SHARE;
+            let file_bytes = slot.guest.memory.allocated_bytes()?;
+            copy_bytes += file_bytes + slot.memory.bytes.saturating_sub(file_bytes) / PRIVATE_SHARE;
         }
         let (needed_bytes, free_bytes) =
             (copy_bytes.saturating_mul(specs.len() as u64), crate::memory::measure().free_bytes);
@@ -100,19 +97,19 @@ impl Cluster {
 
     /// For each member, its copy for each of `copies`. The cluster stands still meanwhile, so members are copied side
     /// by side, each on cores of its own: left to the host, several end up waiting for one.
-    fn copy_members(&self, copies: &[(Part, Desk, Self)]) -> Flow<Vec<io::Result<Vec<Member>>>> {
+    fn copy_members(&self, copies: &[(Part, PartEndpoint, Self)]) -> Flow<Vec<io::Result<Vec<Slot>>>> {
         let targets: Vec<_> =
             copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
         let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
         let relay = &self.page.relay;
-        let copy_member = |member: &Member| {
+        let copy_member = |member: &Member, slot: &Slot| {
             let mut made = Vec::new();
             for (warp_page, core, folder) in &targets {
                 let guest =
-                    member.guest.fork(warp_page.as_fd(), *core, relay, cancelled).map_err(|why| member.lost(why))?;
-                match guest.and_then(|guest| Ok((guest, member.console.fork(folder)?))) {
+                    slot.guest.fork(warp_page.as_fd(), *core, relay, cancelled).map_err(|why| member.lost(why))?;
+                match guest.and_then(|guest| Ok((guest, slot.console.fork(folder)?))) {
                     Ok((guest, console)) => {
-                        made.push(Member { guest, console, forked: true, model: member.model.clone() })
+                        made.push(Slot { guest, console, memory: slot.memory, files: slot.files.clone() })
                     }
                     Err(error) => return Ok(Err(error)),
                 }
@@ -122,11 +119,12 @@ impl Cluster {
         // New threads inherit it.
         sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
         let copied = thread::scope(|scope| {
-            let workers = self.members.iter().map(|member| {
-                let own_cores = cores::share_of(&self.host.0.cores, member.record.index.into(), self.plan.names.len());
+            let workers = self.world.members.iter().zip(&self.slots).map(|(member, slot)| {
+                let own_cores =
+                    cores::share_of(&self.host.0.cores, member.record.index.into(), self.world.plan.names.len());
                 let work = move || {
                     let _ = sched_setaffinity(None, &own_cores);
-                    member.guest.processes.roaming(&own_cores, home, || copy_member(member))
+                    slot.guest.processes.roaming(&own_cores, home, || copy_member(member, slot))
                 };
                 thread::Builder::new().name("fork".to_owned()).spawn_scoped(scope, work)
             });
@@ -143,41 +141,35 @@ impl Cluster {
     fn hand_down_requests(&self, copy: &mut Self) {
         // Callers stay with the source, so to the copy they have hung up.
         for (id, channel) in &self.callers.channels {
-            copy.members[channel.slot].inbox.push(self.barrier.now_ns(), &ToGuest::Close { channel: *id });
+            copy.world.members[channel.slot].inbox.push(self.barrier.now_ns(), &ToGuest::Close { channel: *id });
         }
-        self.stops.of_guests().for_each(|(order, waiter)| copy.ask(order, waiter));
+        self.stops.of_guests().for_each(|(reason, waiter)| copy.ask(reason, waiter));
     }
 
-    fn copy_without_members(&self, spec: &CopySpec) -> io::Result<(Part, Desk, Self)> {
+    fn copy_without_guests(&self, spec: &CopySpec) -> io::Result<(Part, PartEndpoint, Self)> {
         let position = self.barrier.position();
-        let (part, desk) = Part::new(State::Paused { clock_ns: position.now_ns })?;
+        let (part, endpoint) = Part::new(State::Paused { clock_ns: position.now_ns })?;
         let (log, page) = create_log(&self.host, &spec.folder, position)?;
         let mut callers = Callers::default();
         callers.last_id = self.callers.last_id;
-        let mut copy = Self {
+        let copy = Self {
             host: self.host.clone(),
-            plan: self.plan.clone(),
             folder: spec.folder.clone(),
-            mailbox: desk.mailbox.clone(),
-            barrier: self.plan.barrier(&self.host, position),
-            peers: self.plan.connect(&self.host, &spec.cluster)?,
-            vigil: Default::default(),
+            mailbox: endpoint.mailbox.clone(),
+            barrier: self.world.plan.barrier(&self.host, position),
+            peers: self.world.plan.connect(&self.host, &spec.cluster)?,
+            spin_wait: Default::default(),
             log,
             page,
-            course: self.course.fork(spec.branch.as_ref()),
-            network: self.network.fork(entropy()),
-            members: Vec::new(),
+            world: self.world.fork(spec.branch.as_ref(), entropy(), position.now_ns),
+            slots: Vec::new(),
             pcap: self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?,
             record: self.cluster_record(),
             turns: Default::default(),
             stops: Default::default(),
             callers,
-            upkeep: Upkeep::new(Seat::take(&self.host.0.cores)),
+            upkeep: Upkeep::new(CoreClaim::take(&self.host.0.cores)),
         };
-        if self.plan.part == 0 {
-            let text = spec.branch.as_ref().map_or("forked".to_owned(), |branch| format!("forked for {}", branch.name));
-            copy.add_event(position.now_ns, EventKind::Fork, None, text);
-        }
-        Ok((part, desk, copy))
+        Ok((part, endpoint, copy))
     }
 }

@@ -1,27 +1,19 @@
 //! What a part says about itself.
 
-use super::Cluster;
+use super::PartRunner;
 use crate::{MemberStatus, Status};
-use lockstep_record::{Event, EventKind, Record};
+use lockstep_record::Record;
 
-const MAX_EVENTS: usize = 30_000;
-
-impl Cluster {
-    pub(super) fn add_event(&mut self, at_ns: u64, kind: EventKind, member: Option<u16>, text: String) {
-        if self.record.events.len() < MAX_EVENTS {
-            self.record.events.push(Event { at_ns, kind, member, text });
-        }
-    }
-
+impl PartRunner {
     pub(super) fn status(&self) -> Status {
         let position = self.barrier.position();
-        let members = self.members.iter().map(|member| MemberStatus {
+        let members = self.world.members.iter().zip(&self.slots).map(|(member, slot)| MemberStatus {
             index: member.record.index,
             name: member.record.name.clone(),
             state: member.state(),
             exit_code: member.record.exit_code,
             offset_ns: position.offset_ns,
-            memory_bytes: member.memory_bytes,
+            memory_bytes: slot.memory.bytes,
         });
         Status {
             clock_ns: position.now_ns,
@@ -31,7 +23,7 @@ impl Cluster {
         }
     }
 
-    /// The record so far, without the members' own.
+    /// The record so far, without what the world has recorded.
     pub(super) fn cluster_record(&self) -> Record {
         let (mut record, position, stats) = (self.record.clone(), self.barrier.position(), self.barrier.stats());
         (record.clock_ns, record.warps, record.skipped_ns) = (position.now_ns, position.seq, position.offset_ns);
@@ -44,6 +36,10 @@ impl Cluster {
     }
 
     pub(super) fn snapshot(&self) -> Record {
-        Record { members: self.members.iter().map(|member| member.record.clone()).collect(), ..self.cluster_record() }
+        Record {
+            events: self.world.events.clone(),
+            members: self.world.members.iter().map(|member| member.record.clone()).collect(),
+            ..self.cluster_record()
+        }
     }
 }

@@ -4,11 +4,9 @@ use lockstep_device::{
     FromGuest, decode,
     layout::{MAX_CHUNK_BYTES, MAX_PACKET_BYTES},
 };
-use lockstep_record::{MemberRecord, Notice};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 const MAX_TEXT_BYTES: usize = 4096;
-const MAX_NOTICES: usize = 100;
 /// Past this many names of calls or threads, the rest are counted together.
 const MAX_NAMES: usize = 200;
 const OTHER_NAMES: &str = "(others)";
@@ -39,12 +37,6 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         *at_ns = (*at_ns).min(*turn_ns.end()).max(*turn_ns.start());
     }
     (length <= most).then_some(message)
-}
-
-pub fn add_notice(record: &mut MemberRecord, at_ns: u64, text: &str) {
-    if record.notices.len() < MAX_NOTICES {
-        record.notices.push(Notice { at_ns, text: text.to_owned() });
-    }
 }
 
 /// The entry for a name that a guest chose.
@@ -84,13 +76,12 @@ mod tests {
     }
 
     #[test]
-    fn endless_names_and_notices_take_bounded_room_and_lose_no_count() {
-        let mut record = MemberRecord::default();
+    fn endless_names_take_bounded_room_and_lose_no_count() {
+        let mut record = lockstep_record::MemberRecord::default();
         for nth in 0..1000 {
             *entry(&mut record.unsupported, &nth.to_string()) += 1;
-            add_notice(&mut record, nth, "again");
         }
-        assert_eq!((record.unsupported.len(), record.notices.len()), (MAX_NAMES + 1, MAX_NOTICES));
+        assert_eq!(record.unsupported.len(), MAX_NAMES + 1);
         assert_eq!(record.unsupported.values().sum::<u64>(), 1000);
     }
 }

@@ -1,11 +1,16 @@
 //! Outside callers: their commands, leases and channels.
 
-use super::{Cluster, Flow, real_ns, stops::Waiter, turn::stream_of};
+use super::{
+    Flow, PartRunner,
+    handle::{Answer, ChannelAct, ForkRequest, OpenRequest, PartEndpoint, Request},
+    outbox::stream_of,
+    real_ns,
+    stops::Waiter,
+    world::StopReason,
+};
 use crate::{
     ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState, Reply,
     channel::{Channel, Overdrawn},
-    course::Order,
-    part::{Answer, ChannelAct, Desk, ForkRequest, OpenRequest, Request},
 };
 use lockstep_device::{FromGuest, NEVER, ToGuest};
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
@@ -47,7 +52,7 @@ impl Drop for Farewell {
 
 struct Lease {
     /// It keeps the cluster still for a fork. Otherwise it is a hold.
-    pins: bool,
+    is_fork_stop: bool,
     expiry_real_ns: u64,
 }
 
@@ -71,19 +76,20 @@ fn crowded<T>() -> Result<T, Error> {
 impl Callers {
     pub fn want_hold(&self) -> bool {
         !(self.entering.is_empty() && self.channels.is_empty() && self.visitors.is_empty())
-            || self.leases.values().any(|lease| !lease.pins)
+            || self.leases.values().any(|lease| !lease.is_fork_stop)
     }
 
     pub fn expiry_real_ns(&self) -> u64 {
         self.leases.values().map(|lease| lease.expiry_real_ns).fold(NEVER, u64::min)
     }
 
-    /// Grants a lease on this pin, or else on a hold.
-    pub fn lease(&mut self, pin: Option<u64>, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
+    /// Grants a lease on this fork stop, or else on a hold.
+    pub fn lease(&mut self, fork_stop: Option<u64>, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
         self.last_id += 1;
-        let (lease, pins) = (pin.unwrap_or(self.last_id), pin.is_some());
+        let (lease, is_fork_stop) = (fork_stop.unwrap_or(self.last_id), fork_stop.is_some());
         let heard = answer.send(Ok(Reply::Lease { lease, clock_ns })).is_ok();
-        self.leases.insert(lease, Lease { pins, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
+        self.leases
+            .insert(lease, Lease { is_fork_stop, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
     }
 
     fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
@@ -127,18 +133,18 @@ impl Callers {
     }
 }
 
-impl Cluster {
+impl PartRunner {
     /// Returns whether there were any, since more may then be waiting.
-    pub(super) fn take_requests(&mut self, desk: &Desk) -> Flow<bool> {
+    pub(super) fn take_requests(&mut self, endpoint: &PartEndpoint) -> Flow<bool> {
         let mut any = false;
-        for request in desk.requests.try_iter().take(REQUESTS_PER_ROUND) {
+        for request in endpoint.requests.try_iter().take(REQUESTS_PER_ROUND) {
             any = true;
             match request {
                 Request::Command(command, answer) => self.obey(command, answer)?,
                 Request::Fork(fork) => self.callers.forks.push(fork),
-                Request::Open(open) if self.plan.part == 0 => self.knock(open),
+                Request::Open(open) if self.world.plan.part == 0 => self.knock(open),
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
-                Request::Open(open) => self.ask(Order::Tick, Some(Waiter::Opener(open))),
+                Request::Open(open) => self.ask(StopReason::Tick, Some(Waiter::Opener(open))),
                 Request::Channel { channel, act } => self.act_on_channel(channel, act),
             }
         }
@@ -148,12 +154,16 @@ impl Cluster {
     fn obey(&mut self, command: Command, answer: Answer<Reply>) -> Flow {
         let clock_ns = self.barrier.now_ns();
         let reply = match command {
-            Command::Pause => return self.order(Order::Pause, Waiter::Caller(answer)),
-            Command::Resume { until_ns } => return self.order(Order::Resume { until_ns }, Waiter::Caller(answer)),
-            Command::Commit => return self.order(Order::Commit, Waiter::Caller(answer)),
-            Command::BeginFork { lease_ms } => return self.order(Order::Pin, Waiter::Forker { lease_ms, answer }),
-            Command::Fault(action) => match self.check_fault(&action) {
-                Ok(()) => return self.order(Order::Fault(action), Waiter::Caller(answer)),
+            Command::Pause => return self.stop_for(StopReason::Pause, Waiter::Caller(answer)),
+            Command::Resume { until_ns } => {
+                return self.stop_for(StopReason::Resume { until_ns }, Waiter::Caller(answer));
+            }
+            Command::Commit => return self.stop_for(StopReason::Commit, Waiter::Caller(answer)),
+            Command::BeginFork { lease_ms } => {
+                return self.stop_for(StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
+            }
+            Command::Fault(action) => match self.world.check_fault(&action) {
+                Ok(()) => return self.stop_for(StopReason::Fault(action), Waiter::Caller(answer)),
                 Err(error) => Err(error),
             },
             Command::Hold { .. } if self.callers.is_crowded() => crowded(),
@@ -165,7 +175,7 @@ impl Cluster {
                 self.callers.renew(lease, lease_ms).map(|()| Reply::Lease { lease, clock_ns })
             }
             Command::Release { lease } => self.release(lease).map(|()| Reply::At { clock_ns }),
-            Command::StatusAt { lease } if lease > self.course.last_pin() => {
+            Command::StatusAt { lease } if lease > self.world.control.last_fork_stop() => {
                 self.callers.early.push((lease, answer));
                 return Ok(());
             }
@@ -176,28 +186,14 @@ impl Cluster {
         Ok(())
     }
 
-    fn order(&mut self, order: Order, waiter: Waiter) -> Flow {
-        self.ask(order, Some(waiter));
+    fn stop_for(&mut self, reason: StopReason, waiter: Waiter) -> Flow {
+        self.ask(reason, Some(waiter));
         Ok(())
     }
 
-    pub(super) fn check_fault(&self, action: &lockstep_episode::Action) -> Result<(), Error> {
-        use lockstep_episode::Action::{Kill, Restart};
-        action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))?;
-        match *action {
-            Kill { member, lose_unsynced: true } | Restart { member, lose_unsynced: true }
-                if !self.plan.may_lose_unsynced(member) =>
-            {
-                let fix = "set `guest_faults = true` in the episode, so that every disk does";
-                Err(Error::Refused(format!("this member's disk does not track unflushed writes; {fix}")))
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn release(&mut self, lease: u64) -> Result<(), Error> {
-        if self.callers.leases.remove(&lease).ok_or(Error::LeaseLost)?.pins {
-            self.ask(Order::Unpin { pin: lease }, None);
+        if self.callers.leases.remove(&lease).ok_or(Error::LeaseLost)?.is_fork_stop {
+            self.ask(StopReason::EndForkStop { id: lease }, None);
         }
         Ok(())
     }
@@ -210,7 +206,7 @@ impl Cluster {
 
     pub(super) fn knock(&mut self, OpenRequest { member, to, answer }: OpenRequest) {
         // Right after the start, a member that boots at once may not have been reached yet.
-        self.slot_of(member).into_iter().for_each(|slot| self.boot_if_due(slot));
+        self.world.slot_of(member).into_iter().for_each(|slot| self.world.boot_if_due(slot, self.barrier.now_ns()));
         match self.admit(member, &to) {
             Ok(slot) => self.callers.entering.push(Entering::Channel { slot, to, answer }),
             Err(error) => drop(answer.send(Err(error))),
@@ -218,14 +214,14 @@ impl Cluster {
     }
 
     fn admit(&self, member: u16, to: &ChannelTarget) -> Result<usize, Error> {
-        let Some(slot) = self.slot_of(member) else { return refused("the member is not on this host") };
-        let name = &self.members[slot].record.name;
+        let Some(slot) = self.world.slot_of(member) else { return refused("the member is not on this host") };
+        let name = &self.world.members[slot].record.name;
         let text_bytes = match to {
             ChannelTarget::Exec { command } => command.iter().map(|word| word.len() + 1).sum(),
             ChannelTarget::Connect { .. } => 0,
             ChannelTarget::ReadFiles { path } => path.len(),
         };
-        match (self.members[slot].state(), to) {
+        match (self.world.members[slot].state(), to) {
             _ if text_bytes > MAX_COMMAND_BYTES => refused(format!("the command is over {MAX_COMMAND_BYTES} bytes")),
             _ if self.callers.is_crowded() => crowded(),
             (MemberState::Waiting, _) => refused(format!("{name} has not started yet")),
@@ -235,7 +231,9 @@ impl Cluster {
             // A client's connection waits, as it would for a stopped machine.
             (_, ChannelTarget::Connect { .. }) => Ok(slot),
             (MemberState::Frozen, _) => refused(format!("{name} is frozen: thaw it first")),
-            _ if self.course.paused && !self.plan.steered => refused("its batch has paused the cluster, to fork it"),
+            _ if self.world.control.paused && !self.world.plan.steered => {
+                refused("its batch has paused the cluster, to fork it")
+            }
             _ => Ok(slot),
         }
     }
@@ -253,9 +251,9 @@ impl Cluster {
                     }
                     Entering::Channel { slot, to, answer } => {
                         let (channel, ends) = self.open_channel(slot, to);
-                        if self.plan.steered && self.course.runs_only_for_visitors() {
+                        if self.world.plan.steered && self.world.control.runs_only_for_visitors() {
                             self.callers.visitors.insert(channel);
-                            self.ask(Order::Visit { channel }, None);
+                            self.ask(StopReason::Visit { channel }, None);
                         }
                         let _ = answer.send(Ok(ends));
                     }
@@ -263,12 +261,12 @@ impl Cluster {
             }
         }
         if let Some((channel, farewell)) = self.callers.leavers.pop() {
-            self.ask(Order::Leave { channel }, Some(Waiter::Leaver { channel, farewell }));
+            self.ask(StopReason::Leave { channel }, Some(Waiter::Leaver { channel, farewell }));
             return Ok(true);
         }
-        let last_pin = self.course.last_pin();
+        let last_fork_stop = self.world.control.last_fork_stop();
         if let Some(ready) =
-            self.callers.early.iter().position(|(lease, answer)| *lease <= last_pin || answer.is_closed())
+            self.callers.early.iter().position(|(lease, answer)| *lease <= last_fork_stop || answer.is_closed())
         {
             let (_, answer) = self.callers.early.swap_remove(ready);
             return self.obey(Command::Status, answer).map(|()| true);
@@ -281,13 +279,13 @@ impl Cluster {
         let id = self.callers.last_id;
         let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
         self.callers.channels.insert(id, channel);
-        self.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::Open { channel: id, to });
+        self.world.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::Open { channel: id, to });
         (id, (input, output))
     }
 
     pub(super) fn act_on_channel(&mut self, id: u64, act: ChannelAct) {
         let Some(channel) = self.callers.channels.get_mut(&id) else { return };
-        let inbox = &mut self.members[channel.slot].inbox;
+        let inbox = &mut self.world.members[channel.slot].inbox;
         let message = match &act {
             ChannelAct::Input(bytes) => {
                 channel.input_bytes += bytes.len() as u32;

@@ -147,7 +147,7 @@ impl Mailbox {
 }
 
 /// The thread's end of a [`Part`].
-pub(crate) struct Desk {
+pub(crate) struct PartEndpoint {
     pub mailbox: Arc<Mailbox>,
     pub requests: mpsc::Receiver<Request>,
     pub state: watch::Sender<State>,
@@ -169,12 +169,15 @@ pub struct Part {
 }
 
 impl Part {
-    pub(crate) fn new(state: State) -> io::Result<(Self, Desk)> {
+    pub(crate) fn new(state: State) -> io::Result<(Self, PartEndpoint)> {
         let (sender, requests) = mpsc::channel();
         let bell = Bell::new()?;
         let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges: Gauges::default() });
         let (state, watcher) = watch::channel(state);
-        Ok((Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher }, Desk { mailbox, requests, state }))
+        Ok((
+            Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher },
+            PartEndpoint { mailbox, requests, state },
+        ))
     }
 
     async fn ask<T>(&self, request: impl FnOnce(Answer<T>) -> Request) -> Result<T, Error> {

@@ -3,7 +3,7 @@
 //! Having no link is not enough, since warps must go on while every controller is down. A host is cut off when no other
 //! agent's machine answers either. No verdict depends on telling the two apart: the controllers fence a silent host.
 
-use super::Service;
+use super::Node;
 use crate::{Command, Part, Reply};
 use futures_util::future::{join_all, select_ok};
 use lockstep_api::{ClusterId, link::HEARTBEAT};
@@ -21,7 +21,7 @@ async fn answers(witness: SocketAddr) -> io::Result<()> {
     }
 }
 
-impl Service {
+impl Node {
     pub(super) async fn stop_while_cut_off(&self) -> Infallible {
         let mut stops: HashMap<ClusterId, (Part, u64)> = HashMap::new();
         loop {

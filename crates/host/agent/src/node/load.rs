@@ -1,6 +1,6 @@
 //! Measures the machine and its parts, for the controller's placement.
 
-use super::{Service, State};
+use super::{Node, State};
 use crate::Gauges;
 use lockstep_api::link::{Agent, Load, PartLoad};
 use rustix::process::{Resource, getrlimit};
@@ -70,7 +70,7 @@ pub fn describe(name: String, address: SocketAddr, cores: Option<usize>) -> io::
     })
 }
 
-impl Service {
+impl Node {
     /// A disk that cannot be measured counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
         let parts = state.parts.iter_mut();

@@ -1,6 +1,6 @@
 //! Answers the controller's requests.
 
-use super::{Service, parts::ended};
+use super::{Node, parts::ended};
 use crate::{Command, MemberState, MemberStatus, Part, Reply, State};
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use lockstep_api::{
@@ -9,24 +9,24 @@ use lockstep_api::{
 };
 use std::sync::Arc;
 
-impl Service {
+impl Node {
     /// Whatever changes the set of parts does so before this returns, and so in the order of the link.
     pub(super) fn call(self: &Arc<Self>, id: ClusterId, request: Request) -> BoxFuture<'static, Result<Answer>> {
-        let (service, done) = (self.clone(), |()| Answer::Done);
+        let (node, done) = (self.clone(), |()| Answer::Done);
         let command = match request {
             Request::Prepare(order) => return self.prepare(id, *order).map_ok(done).boxed(),
             Request::Launch => return std::future::ready(self.launch(id).map(done)).boxed(),
             Request::Remove => return self.remove(id).map(done).map(Ok).boxed(),
             Request::Fork { lease, copies, lease_ms } => {
-                return async move { service.fork(id, lease, copies, lease_ms).await.map(done) }.boxed();
+                return async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed();
             }
             Request::Open { stream, target } => {
-                return async move { service.open(id, stream, target).await.map(done) }.boxed();
+                return async move { node.open(id, stream, target).await.map(done) }.boxed();
             }
-            Request::Settle => return async move { settle(&service.part(id)?.0).await.map(done) }.boxed(),
+            Request::Settle => return async move { settle(&node.part(id)?.0).await.map(done) }.boxed(),
             Request::Commit { resume } => {
                 return async move {
-                    let (part, _) = service.part(id)?;
+                    let (part, _) = node.part(id)?;
                     let committed = run(&part, Command::Commit).await?;
                     if resume {
                         // It fails only if the copy has ended, as a branch may at once. That is reported as any end is.
@@ -47,7 +47,7 @@ impl Service {
             Request::StatusAt { lease } => Command::StatusAt { lease },
             Request::Record => Command::Record,
         };
-        async move { run(&service.part(id)?.0, command).await }.boxed()
+        async move { run(&node.part(id)?.0, command).await }.boxed()
     }
 }
 

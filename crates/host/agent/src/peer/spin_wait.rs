@@ -18,7 +18,7 @@ const CATCHES_PER_LOSS: u32 = 50;
 const MOST_HOPE: u8 = 4;
 
 #[derive(Default)]
-pub struct Vigil {
+pub struct SpinWait {
     waiting_since_real_ns: Option<u64>,
     /// When it last chose to stay awake, in this wait.
     looked_real_ns: Option<u64>,
@@ -29,7 +29,7 @@ pub struct Vigil {
     rest_until_real_ns: u64,
 }
 
-impl Vigil {
+impl SpinWait {
     /// The part has nothing to do. Returns whether it should look again at once, in place of sleeping.
     pub fn stay_awake(&mut self, real_ns: u64) -> bool {
         self.check_core(real_ns);
@@ -71,28 +71,28 @@ mod tests {
     use super::*;
 
     /// Waits for a message that comes after `wait_ns`, looking every `round_ns`. Returns the time spent awake.
-    fn wait(vigil: &mut Vigil, real_ns: &mut u64, wait_ns: u64, round_ns: u64) -> u64 {
+    fn wait(spin_wait: &mut SpinWait, real_ns: &mut u64, wait_ns: u64, round_ns: u64) -> u64 {
         let mut awake_ns = 0;
-        while awake_ns < wait_ns && vigil.stay_awake(*real_ns + awake_ns) {
+        while awake_ns < wait_ns && spin_wait.stay_awake(*real_ns + awake_ns) {
             awake_ns += round_ns;
         }
         *real_ns += wait_ns.max(awake_ns);
-        vigil.rewarded(*real_ns);
+        spin_wait.rewarded(*real_ns);
         awake_ns
     }
 
     #[test]
     fn it_stays_awake_only_while_waits_are_short() {
-        let (mut vigil, mut real_ns) = (Vigil::default(), 0);
+        let (mut spin_wait, mut real_ns) = (SpinWait::default(), 0);
         let awake_us = [50, 50, 900, 900, 900, 900, 900, 50, 50]
-            .map(|wait_us| wait(&mut vigil, &mut real_ns, wait_us * 1000, 1000) / 1000);
+            .map(|wait_us| wait(&mut spin_wait, &mut real_ns, wait_us * 1000, 1000) / 1000);
         assert_eq!(awake_us, [0, 50, 500, 500, 500, 500, 0, 0, 50]);
     }
 
     #[test]
     fn it_seldom_tries_a_core_that_another_program_keeps_taking() {
-        let (mut vigil, mut real_ns) = (Vigil::default(), 0);
-        let tries = (0..200_000).filter(|_| wait(&mut vigil, &mut real_ns, 50_000, 4_000_000) > 0).count();
+        let (mut spin_wait, mut real_ns) = (SpinWait::default(), 0);
+        let tries = (0..200_000).filter(|_| wait(&mut spin_wait, &mut real_ns, 50_000, 4_000_000) > 0).count();
         assert!((1..20).contains(&tries), "{tries}");
     }
 
@@ -100,11 +100,11 @@ mod tests {
     fn a_shared_core_is_worth_staying_awake_on_only_if_messages_come_thick() {
         // Ten seconds of short waits at some rate, with the core lost in one try out of some.
         let share_awake = |gap_ns: u64, one_in: u64| {
-            let (mut vigil, mut real_ns, mut tries, waits) = (Vigil::default(), 0, 0, 10_000_000_000 / gap_ns);
+            let (mut spin_wait, mut real_ns, mut tries, waits) = (SpinWait::default(), 0, 0, 10_000_000_000 / gap_ns);
             for _ in 0..waits {
                 real_ns += gap_ns;
                 let round_ns = if tries % one_in == one_in - 1 { 1_000_000 } else { 10_000 };
-                tries += u64::from(wait(&mut vigil, &mut real_ns, 50_000, round_ns) > 0);
+                tries += u64::from(wait(&mut spin_wait, &mut real_ns, 50_000, round_ns) > 0);
             }
             100 * tries / waits
         };

@@ -1,6 +1,6 @@
 //! The agent's end of its link to the controllers.
 
-use super::Service;
+use super::Node;
 use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ErrorKind, Result,
@@ -24,7 +24,7 @@ use tokio::{
 const EARLY_REPORT: Duration = Duration::from_millis(200);
 const MAX_REDIAL_GAP_MS: u64 = 400;
 
-impl Service {
+impl Node {
     /// Serves the farm. It returns only if the farm refuses the agent's token or version before ever taking it in.
     pub async fn run(self: Arc<Self>) -> Result<Infallible> {
         tokio::select! {

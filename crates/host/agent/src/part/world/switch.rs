@@ -24,7 +24,7 @@ pub struct Delayed {
 
 /// One host's view of the network. The sender's host decides each packet's fate.
 #[derive(Clone)]
-pub struct Network {
+pub struct Switch {
     usual: Link,
     links: BTreeMap<(u16, u16), Link>,
     /// Each member's side of the partition.
@@ -36,7 +36,7 @@ pub struct Network {
     dice: SmallRng,
 }
 
-impl Network {
+impl Switch {
     pub fn new(members: usize, latency_ns: u64, seed: [u8; 32]) -> Self {
         Self {
             usual: Link { latency_ns, loss: 0.0 },
@@ -49,9 +49,9 @@ impl Network {
         }
     }
 
-    /// A copy that loses different packets.
-    pub fn fork(&self, seed: [u8; 32]) -> Self {
-        Self { dice: SmallRng::from_seed(seed), ..self.clone() }
+    /// From here on it loses other packets than it would have.
+    pub fn reseed(&mut self, seed: [u8; 32]) {
+        self.dice = SmallRng::from_seed(seed);
     }
 
     pub fn set_link(&mut self, from: u16, to: u16, link: Link) {
@@ -107,35 +107,35 @@ impl Network {
 mod tests {
     use super::*;
 
-    fn network() -> Network {
-        Network::new(4, 5, [7; 32])
+    fn switch() -> Switch {
+        Switch::new(4, 5, [7; 32])
     }
 
     #[test]
     fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
-        let mut network = network();
-        network.set_link(0, 2, Link { latency_ns: 80, loss: 0.0 });
-        network.partition(&[vec![0, 1], vec![2]]);
-        let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| network.delay_ns(from, to));
+        let mut switch = switch();
+        switch.set_link(0, 2, Link { latency_ns: 80, loss: 0.0 });
+        switch.partition(&[vec![0, 1], vec![2]]);
+        let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| switch.delay_ns(from, to));
         assert_eq!(delays, [Some(5), None, None, Some(5), Some(5)]);
-        network.partition(&[]);
-        assert_eq!([network.delay_ns(0, 2), network.delay_ns(2, 0)], [Some(80), Some(5)]);
+        switch.partition(&[]);
+        assert_eq!([switch.delay_ns(0, 2), switch.delay_ns(2, 0)], [Some(80), Some(5)]);
     }
 
     #[test]
     fn a_lossy_link_loses_its_share() {
-        let mut network = network();
-        network.set_link(0, 1, Link { latency_ns: 0, loss: 0.25 });
-        let lost = (0..10_000).filter(|_| network.delay_ns(0, 1).is_none()).count();
+        let mut switch = switch();
+        switch.set_link(0, 1, Link { latency_ns: 0, loss: 0.25 });
+        let lost = (0..10_000).filter(|_| switch.delay_ns(0, 1).is_none()).count();
         assert!((2300..2700).contains(&lost), "{lost}");
     }
 
     #[test]
     fn one_members_flood_is_bounded_and_leaves_room_for_others() {
-        let mut network = network();
-        (0..1000).for_each(|_| network.hold(9, 0, 1, &[0; 60_000]));
-        network.hold(9, 2, 1, b"kept");
-        let released: Vec<_> = std::iter::from_fn(|| network.release(9)).collect();
+        let mut switch = switch();
+        (0..1000).for_each(|_| switch.hold(9, 0, 1, &[0; 60_000]));
+        switch.hold(9, 2, 1, b"kept");
+        let released: Vec<_> = std::iter::from_fn(|| switch.release(9)).collect();
         assert!(released.len() < 300);
         assert_eq!(released.last().unwrap().1.bytes, b"kept");
     }
@@ -143,13 +143,13 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn packets_leave_in_order_and_never_early(dues in proptest::collection::vec(0..20u64, 0..200)) {
-            let mut network = network();
-            dues.iter().enumerate().for_each(|(nth, due_ns)| network.hold(*due_ns, 0, 1, &[nth as u8]));
+            let mut switch = switch();
+            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(*due_ns, 0, 1, &[nth as u8]));
             let mut released = Vec::new();
-            while network.deadline_ns() != NEVER {
-                let now_ns = network.deadline_ns();
-                assert!(now_ns == 0 || network.release(now_ns - 1).is_none());
-                released.extend(network.release(now_ns).map(|(due_ns, packet)| (due_ns, packet.bytes[0])));
+            while switch.deadline_ns() != NEVER {
+                let now_ns = switch.deadline_ns();
+                assert!(now_ns == 0 || switch.release(now_ns - 1).is_none());
+                released.extend(switch.release(now_ns).map(|(due_ns, packet)| (due_ns, packet.bytes[0])));
             }
             assert!(released.is_sorted() && released.len() == dues.len());
         }

@@ -54,7 +54,7 @@ pub struct Config {
     pub link_delay: Duration,
 }
 
-pub struct Service {
+pub struct Node {
     client: Client,
     host: Host,
     agent: Agent,
@@ -80,7 +80,7 @@ struct State {
     witnesses: Vec<SocketAddr>,
 }
 
-impl Service {
+impl Node {
     /// Sets up the sandbox and the folder. It is cheapest before the process has threads or a large heap.
     pub fn new(config: Config) -> Result<Arc<Self>> {
         let Config { servers, token, name, data, listen, cores, cache_bytes, flush_before_resume, link_delay } = config;

@@ -1,20 +1,18 @@
 //! Setting a part up, and the life of its thread.
 
 use super::{
-    Cluster, Flow, Home, Plan, entropy,
-    member::{Member, Model},
+    Flow, PartRunner, Slot, entropy,
+    handle::{Mailbox, PartEndpoint},
     real_ns,
     upkeep::Upkeep,
+    world::{Ending, Member, Plan, World},
 };
 use crate::{
     Host, PartSpec, State, WARPS_FOLDER,
     capture::{Console, Pcap},
-    cores::{self, Seat},
-    course::{Course, Ending},
+    cores::{self, CoreClaim},
     files,
     guest::Guest,
-    network::Network,
-    part::{Desk, Mailbox},
     peer::Peers,
     warp_log::WarpLog,
 };
@@ -25,14 +23,17 @@ use lockstep_record::Record;
 use std::{io, num::NonZero, os::fd::AsFd, path::Path, sync::Arc};
 
 /// Starts the thread of a part, which `make` builds there.
-pub(crate) fn spawn(desk: Desk, make: impl FnOnce(Arc<Mailbox>) -> Flow<Cluster> + Send + 'static) -> io::Result<()> {
-    let life = move || match make(desk.mailbox.clone()) {
-        Ok(mut cluster) => {
-            let Err(ending) = cluster.run(&desk);
-            cluster.end(ending, &desk);
+pub(crate) fn spawn(
+    endpoint: PartEndpoint,
+    make: impl FnOnce(Arc<Mailbox>) -> Flow<PartRunner> + Send + 'static,
+) -> io::Result<()> {
+    let life = move || match make(endpoint.mailbox.clone()) {
+        Ok(mut runner) => {
+            let Err(ending) = runner.run(&endpoint);
+            runner.end(ending, &endpoint);
         }
         Err(Ending { outcome, reason, .. }) => {
-            desk.state.send_replace(State::Ended(Box::new(Record {
+            endpoint.state.send_replace(State::Ended(Box::new(Record {
                 outcome: Some(outcome),
                 reason,
                 ..Record::default()
@@ -69,66 +70,58 @@ pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Res
     Ok((log, page))
 }
 
-impl Cluster {
+impl PartRunner {
     pub(crate) fn boot(host: Host, spec: PartSpec, mailbox: Arc<Mailbox>) -> Flow<Self> {
         let PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder } = spec;
-        let home = |(index, on): (usize, &u16)| match *on == part {
-            true => Home::Here { slot: placement[..index].iter().filter(|on| **on == part).count() },
-            false => Home::On { part: usize::from(*on) },
-        };
-        let homes = placement.iter().enumerate().map(home).collect();
-        let plan = Arc::new(Plan { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered });
-        let episode = &plan.episode;
+        let world = World::new(Plan::new(episode, hosts, part, &placement, epoch_ns, steered), until_ns, entropy());
+        let (plan, episode) = (&world.plan, &world.plan.episode);
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;
         let family = host.0.sandbox.family()?;
-        let seat = Seat::take(&host.0.cores);
+        let claim = CoreClaim::take(&host.0.cores);
 
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
-        let launch = |(index, member): (u16, &lockstep_episode::Member)| {
+        let launch = |member: &Member| {
+            let member = &episode.members[usize::from(member.record.index)];
             let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
             let base = member.image.as_ref().map(files::local).transpose()?;
             let files = tree.as_ref().map(|tree| tree.root());
-            let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), seat.core)?;
-            let (console, model) = (Console::new(&folder, member), Model::new(index, member, tree));
-            Ok(Member { guest, console, forked: false, model })
+            let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), claim.core)?;
+            Ok(Slot { guest, console: Console::new(&folder, member), memory: Default::default(), files: tree })
         };
-        let here = (0..).zip(&episode.members).filter(|(index, _)| placement[usize::from(*index)] == part);
         Ok(Self {
-            members: here.map(launch).collect::<io::Result<_>>()?,
+            slots: world.members.iter().map(launch).collect::<io::Result<_>>()?,
             barrier: plan.barrier(&host, Position::default()),
-            course: Course::new(episode, until_ns),
-            network: Network::new(episode.members.len(), episode.latency_ns, entropy()),
             pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
             record: Record { epoch_ns, ..Record::default() },
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),
-            upkeep: Upkeep::new(seat),
+            upkeep: Upkeep::new(claim),
             host,
-            plan,
+            world,
             folder,
             mailbox,
             peers,
-            vigil: Default::default(),
+            spin_wait: Default::default(),
             log,
             page,
         })
     }
 
-    fn run(&mut self, desk: &Desk) -> Flow<std::convert::Infallible> {
+    fn run(&mut self, endpoint: &PartEndpoint) -> Flow<std::convert::Infallible> {
         rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.upkeep.core])).map_err(io::Error::from)?;
         // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
         rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
         // A guest wakes this thread just before it sleeps, and preempting it there would cost a third switch.
         lockstep_sandbox::set_preempting(false)?;
-        if self.plan.is_spread() {
+        if self.world.plan.is_spread() {
             lockstep_sandbox::shorten_time_slice()?;
         }
-        self.set_running(!self.course.paused)?;
+        self.set_running(!self.world.control.paused)?;
         self.ask_next_tick();
         loop {
-            self.advance(desk)?;
+            self.advance(endpoint)?;
         }
     }
 }

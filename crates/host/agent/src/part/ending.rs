@@ -1,14 +1,11 @@
 //! The end of a part: its results, its last files and its record.
 
-use super::{Cluster, Flow, member::Power};
-use crate::{
-    ChannelEvent, ChannelTarget, Command, Reply, State,
-    capture::Results,
-    course::Ending,
-    part::{ChannelAct, Desk, Request},
-    peer::Peers,
-    testimony::add_notice,
+use super::{
+    Flow, PartRunner,
+    handle::{ChannelAct, PartEndpoint, Request},
+    world::{Ending, Power},
 };
+use crate::{ChannelEvent, ChannelTarget, Command, Reply, State, capture::Results, peer::Peers};
 use lockstep_barrier::Event;
 use lockstep_record::Outcome;
 use std::sync::atomic::Ordering;
@@ -16,8 +13,8 @@ use std::sync::atomic::Ordering;
 /// A kernel that takes this many turns in a row to read files without a word is stuck.
 const MAX_SILENT_TURNS: u32 = 1000;
 
-impl Cluster {
-    pub(super) fn end(mut self, mut ending: Ending, desk: &Desk) {
+impl PartRunner {
+    pub(super) fn end(mut self, mut ending: Ending, endpoint: &PartEndpoint) {
         if ending.outcome != Outcome::ClusterFailed
             && let Err(failure) = self.wind_down()
         {
@@ -31,16 +28,16 @@ impl Cluster {
         }
         let _ = self.set_running(false);
         let (status, mut record) = (self.status(), Box::new(self.snapshot()));
-        record.culprit = ending.culprit.map(|index| self.plan.names[usize::from(index)].clone());
+        record.culprit = ending.culprit.map(|index| self.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.reason) = (Some(ending.outcome), ending.reason);
 
         // Dropping the streams without a goodbye is what tells peers of a failure.
         let peers = Some(self.into_peers()).filter(|_| ending.outcome != Outcome::ClusterFailed);
-        desk.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
-        desk.state.send_replace(State::Ended(record.clone()));
+        endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);
+        endpoint.state.send_replace(State::Ended(record.clone()));
         peers.into_iter().for_each(Peers::close);
-        while !desk.mailbox.removed.load(Ordering::Relaxed) {
-            for request in desk.requests.try_iter() {
+        while !endpoint.mailbox.removed.load(Ordering::Relaxed) {
+            for request in endpoint.requests.try_iter() {
                 match request {
                     Request::Command(Command::Status | Command::StatusAt { .. }, answer) => {
                         drop(answer.send(Ok(Reply::Status(status.clone()))))
@@ -49,7 +46,7 @@ impl Cluster {
                     _ => {}
                 }
             }
-            desk.mailbox.sleep([], None);
+            endpoint.mailbox.sleep([], None);
         }
     }
 
@@ -74,18 +71,19 @@ impl Cluster {
         let _ = self.send_messages();
         let now_ns = self.barrier.now_ns();
         self.note_missed_fork(now_ns);
-        for slot in 0..self.members.len() {
-            if matches!(self.members[slot].power, Power::Waiting { .. }) {
+        for slot in 0..self.world.members.len() {
+            if matches!(self.world.members[slot].power, Power::Waiting { .. }) {
                 continue;
             }
-            self.power_off(slot, false, now_ns)?;
-            let plan = self.plan.clone();
-            let spec = &plan.episode.members[usize::from(self.members[slot].record.index)];
+            self.world.members[slot].power_off(false, now_ns);
+            self.await_power_off(slot)?;
+            let plan = self.world.plan.clone();
+            let spec = &plan.episode.members[usize::from(self.world.members[slot].record.index)];
             let mut results = Results::new(self.folder.join("results").join(&spec.name));
             for path in &spec.results {
                 self.log.flush()?;
                 if let Err(why) = self.collect(slot, path, &mut results)? {
-                    add_notice(&mut self.members[slot].record, now_ns, &format!("{path} was not collected: {why}"));
+                    self.world.members[slot].add_notice(now_ns, &format!("{path} was not collected: {why}"));
                 }
             }
         }
@@ -94,12 +92,12 @@ impl Cluster {
 
     /// Every branch gets the verdict of a prefix that ends early, and would seem to have survived its faults.
     fn note_missed_fork(&mut self, now_ns: u64) {
-        let episode = &self.plan.episode;
-        let missed = episode.fork_at_ns.is_some() && self.course.branch.is_none() && !self.plan.steered;
+        let episode = &self.world.plan.episode;
+        let missed = episode.fork_at_ns.is_some() && self.world.branch.is_none() && !self.world.plan.steered;
         let judge = episode.members.iter().position(|member| member.verdict).filter(|_| missed);
-        if let Some(slot) = judge.and_then(|index| self.slot_of(index as u16)) {
+        if let Some(slot) = judge.and_then(|index| self.world.slot_of(index as u16)) {
             let text = "the episode ended before `fork_at`, so no branch's faults happened";
-            add_notice(&mut self.members[slot].record, now_ns, text);
+            self.world.members[slot].add_notice(now_ns, text);
         }
     }
 

@@ -1,10 +1,7 @@
 //! The chores that go by real time: watching guests' lives and memory, writing files out, and choosing a core.
 
-use super::{Cluster, Flow, real_ns};
-use crate::{
-    cores::{self, Seat},
-    course::Ending,
-};
+use super::{Flow, PartRunner, Slot, real_ns, world::Ending};
+use crate::cores::{self, CoreClaim};
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::units::format_size;
 use std::{io, sync::atomic::Ordering};
@@ -30,21 +27,32 @@ pub(super) struct Upkeep {
     pub unwritten_bytes: usize,
     pub core: usize,
     /// Given up while the cluster is paused.
-    seat: Option<Seat>,
+    claim: Option<CoreClaim>,
     running_since_real_ns: Option<u64>,
     waited_ns: u64,
     /// How many spans of `SPOT_CHECK_NS` the host's clock had counted at the last check.
     spot_check: u64,
 }
 
+/// What one member takes of the host's memory.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MemoryUse {
+    /// As last measured.
+    pub bytes: u64,
+    /// Real time that the member has run since then.
+    unmeasured_ns: u64,
+    /// Every measurement since then has found it far past its caps.
+    overrun_since_real_ns: Option<u64>,
+}
+
 impl Upkeep {
-    pub fn new(seat: Seat) -> Self {
+    pub fn new(claim: CoreClaim) -> Self {
         Self {
             due_real_ns: real_ns() + PERIOD_NS,
             commit_by_real_ns: NEVER,
             unwritten_bytes: 0,
-            core: seat.core,
-            seat: Some(seat),
+            core: claim.core,
+            claim: Some(claim),
             running_since_real_ns: None,
             waited_ns: 0,
             spot_check: real_ns() / SPOT_CHECK_NS,
@@ -57,7 +65,7 @@ impl Upkeep {
     }
 }
 
-impl Cluster {
+impl PartRunner {
     pub(super) fn keep_up(&mut self, real_ns: u64) -> Flow {
         self.upkeep.due_real_ns = real_ns + PERIOD_NS;
         if real_ns >= self.upkeep.commit_by_real_ns {
@@ -67,20 +75,24 @@ impl Cluster {
             return Err(ending);
         }
         let check = real_ns / SPOT_CHECK_NS;
-        if std::mem::replace(&mut self.upkeep.spot_check, check) != check && !self.members.is_empty() {
-            self.is_over_memory_cap(check as usize % self.members.len())?;
+        if std::mem::replace(&mut self.upkeep.spot_check, check) != check && !self.world.members.is_empty() {
+            self.is_over_memory_cap(check as usize % self.world.members.len())?;
         }
         self.update_gauges();
         let contended = std::mem::take(&mut self.upkeep.waited_ns) > PERIOD_NS / 10;
-        self.upkeep.seat.take_if(|_| self.course.paused);
-        if self.upkeep.seat.as_mut().is_some_and(|seat| seat.rebalance(&self.host.0.cores, contended)) {
-            self.move_to_seat()?;
+        self.upkeep.claim.take_if(|_| self.world.control.paused);
+        if self.upkeep.claim.as_mut().is_some_and(|claim| claim.rebalance(&self.host.0.cores, contended)) {
+            self.move_to_claimed_core()?;
         }
         Ok(())
     }
 
     pub(super) fn first_death(&self) -> Option<Ending> {
-        self.members.iter().find_map(|member| Some(member.lost(member.guest.processes.death()?)))
+        self.world
+            .members
+            .iter()
+            .zip(&self.slots)
+            .find_map(|(member, slot)| Some(member.lost(slot.guest.processes.death()?)))
     }
 
     fn update_gauges(&mut self) {
@@ -88,25 +100,27 @@ impl Cluster {
         gauges.clock_ns.store(position.now_ns, Ordering::Relaxed);
         gauges.warps.store(position.seq, Ordering::Relaxed);
         gauges.skipped_ns.store(position.offset_ns, Ordering::Relaxed);
-        gauges.memory_bytes.store(self.members.iter().map(|member| member.memory_bytes).sum(), Ordering::Relaxed);
+        gauges.memory_bytes.store(self.slots.iter().map(|slot| slot.memory.bytes).sum(), Ordering::Relaxed);
     }
 
     pub(super) fn set_running(&mut self, running: bool) -> io::Result<()> {
         self.record.wall_ns += self.upkeep.running_ns();
         self.upkeep.running_since_real_ns = running.then(real_ns);
         self.update_gauges();
-        if running && self.upkeep.seat.is_none() {
-            self.upkeep.seat = Some(Seat::take(&self.host.0.cores));
-            self.move_to_seat()?;
+        if running && self.upkeep.claim.is_none() {
+            self.upkeep.claim = Some(CoreClaim::take(&self.host.0.cores));
+            self.move_to_claimed_core()?;
         }
         Ok(())
     }
 
-    fn move_to_seat(&mut self) -> io::Result<()> {
-        let Some(seat) = self.upkeep.seat.as_ref().filter(|seat| seat.core != self.upkeep.core) else { return Ok(()) };
-        self.upkeep.core = seat.core;
-        self.members.iter().try_for_each(|member| member.guest.processes.pin(seat.core))?;
-        Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[seat.core]))?)
+    fn move_to_claimed_core(&mut self) -> io::Result<()> {
+        let Some(claim) = self.upkeep.claim.as_ref().filter(|claim| claim.core != self.upkeep.core) else {
+            return Ok(());
+        };
+        self.upkeep.core = claim.core;
+        self.slots.iter().try_for_each(|slot| slot.guest.processes.pin(claim.core))?;
+        Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[claim.core]))?)
     }
 
     /// Returns the real time since just before a turn, for `ran_ns` of which the guests say that they ran.
@@ -119,11 +133,11 @@ impl Cluster {
 
     /// `took_ns` is by the agent's own clock, and covers a whole relay, so that no guest can put off being measured.
     pub(super) fn after_turn(&mut self, slot: usize, took_ns: u64) -> Flow {
-        self.members[slot].unmeasured_ns += took_ns;
-        if self.members[slot].unmeasured_ns >= MEASURE_AFTER_NS {
-            self.members[slot].unmeasured_ns = 0;
+        self.slots[slot].memory.unmeasured_ns += took_ns;
+        if self.slots[slot].memory.unmeasured_ns >= MEASURE_AFTER_NS {
+            self.slots[slot].memory.unmeasured_ns = 0;
             if self.is_over_memory_cap(slot)? {
-                self.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::OutOfMemory);
+                self.world.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::OutOfMemory);
             }
         }
         Ok(())
@@ -131,34 +145,33 @@ impl Cluster {
 
     /// Measures a member. One that stays or grows far past its caps is lost.
     fn is_over_memory_cap(&mut self, slot: usize) -> Flow<bool> {
-        let member = &mut self.members[slot];
-        let spec = &self.plan.episode.members[usize::from(member.record.index)];
-        let (mut private_bytes, file_bytes) =
-            (member.guest.processes.private_bytes()?, member.guest.memory.allocated_bytes()?);
+        let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
+        let spec = &self.world.plan.episode.members[usize::from(member.record.index)];
+        let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.memory.allocated_bytes()?);
         if private_bytes > spec.memory_bytes {
             // The quick figure counts a page once for each process that shares it.
-            private_bytes = member.guest.processes.distinct_bytes()?;
+            private_bytes = guest.processes.distinct_bytes()?;
         }
-        let before_bytes = std::mem::replace(&mut member.memory_bytes, private_bytes + file_bytes);
+        let before_bytes = std::mem::replace(&mut memory.bytes, private_bytes + file_bytes);
         // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
         // Until a flush, a disk that can lose writes also holds the bytes that they replaced.
-        let disk_bytes = spec.disk_bytes * if self.plan.may_lose_unsynced(member.record.index) { 2 } else { 1 };
+        let disk_bytes = spec.disk_bytes * if self.world.plan.may_lose_unsynced(member.record.index) { 2 } else { 1 };
         let whole_cap_bytes = spec.memory_bytes + disk_bytes + KERNEL_ALLOWANCE_BYTES;
-        let is_far_past = member.memory_bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES;
-        let since_ns = member.overrun_since_real_ns.filter(|_| is_far_past);
-        member.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
-        let has_grown = member.memory_bytes > before_bytes + KERNEL_ALLOWANCE_BYTES;
+        let is_far_past = memory.bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES;
+        let since_ns = memory.overrun_since_real_ns.filter(|_| is_far_past);
+        memory.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
+        let has_grown = memory.bytes > before_bytes + KERNEL_ALLOWANCE_BYTES;
         if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
-            return Err(member.lost(format_args!("it took {}, far past its caps", format_size(member.memory_bytes))));
+            return Err(member.lost(format_args!("it took {}, far past its caps", format_size(memory.bytes))));
         }
-        Ok(private_bytes > spec.memory_bytes || member.memory_bytes > whole_cap_bytes)
+        Ok(private_bytes > spec.memory_bytes || memory.bytes > whole_cap_bytes)
     }
 
     /// Makes the part's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.
     pub(super) fn write_out(&mut self) -> io::Result<()> {
         self.log.flush()?;
         self.upkeep.unwritten_bytes = 0;
-        let consoles = self.members.iter_mut().flat_map(|member| &mut member.console.spools);
+        let consoles = self.slots.iter_mut().flat_map(|slot| &mut slot.console.spools);
         consoles.chain(self.pcap.as_mut().map(|pcap| &mut pcap.spool)).try_for_each(|spool| spool.flush())
     }
 

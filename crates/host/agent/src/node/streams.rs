@@ -1,6 +1,6 @@
 //! Streams for outside callers: commands, ports, logs, the warp log and a part's files.
 
-use super::Service;
+use super::Node;
 use crate::{ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Part, State, WARPS_FOLDER, warp_log};
 use futures_util::{
     SinkExt, StreamExt, TryStreamExt,
@@ -26,7 +26,7 @@ const FOLLOW_GAP: Duration = Duration::from_millis(20);
 /// A caller that has seen the end closes the socket. Closing it first could reset what is still on its way.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(60);
 
-impl Service {
+impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
     pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
         let ((part, family), folder) = (self.part(id)?, self.folder(id));

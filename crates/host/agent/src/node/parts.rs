@@ -1,6 +1,6 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
-use super::{Service, State, cache::Entry, load::Meter, streams};
+use super::{Node, State, cache::Entry, load::Meter, streams};
 use crate::{CopySpec, Part, PartSpec, PeerHost};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Outcome, Record, Result,
@@ -71,25 +71,25 @@ impl State {
     }
 }
 
-impl Service {
+impl Node {
     /// The part counts as held at once, so that whatever the controller says next finds it.
     pub(super) fn prepare(self: &Arc<Self>, id: ClusterId, order: Order) -> impl Future<Output = Result<()>> + use<> {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
-        let service = self.clone();
+        let node = self.clone();
         async move {
             let Order { mut episode, agents, part, epoch_ns, until_ns, keep_warps, steered } = order;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
-            let files = service
+            let files = node
                 .fetch_files(&mut episode, &here)
                 .await
-                .map_err(|error| error.kind.because(format!("on host {}, {error}", service.agent.name)))?;
+                .map_err(|error| error.kind.because(format!("on host {}, {error}", node.agent.name)))?;
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
             let peer = |Agent { name, incarnation, address, .. }| PeerHost { name, incarnation, address };
-            let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), service.folder(id));
-            let mut state = service.state.lock();
+            let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), node.folder(id));
+            let mut state = node.state.lock();
             let held = state.preparing(id)?;
             held.spec =
                 Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder });

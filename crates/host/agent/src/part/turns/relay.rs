@@ -1,38 +1,46 @@
 //! Letting members hand the turn on among themselves, and checking each hop when it comes back.
 
-use super::{Cluster, Flow};
-use crate::course::Ending;
+use crate::part::{Flow, PartRunner, world::Ending};
 use lockstep_device::{
     Grant, Yield,
     relay::{Note, SEATS},
 };
 
-impl Cluster {
+impl PartRunner {
     /// A member's place in the relay, if this part has one.
-    pub(super) fn relay_seat(&self, slot: usize) -> Option<u16> {
-        (2..=SEATS).contains(&self.members.len()).then_some(slot as u16)
+    pub(crate) fn relay_index(&self, slot: usize) -> Option<u16> {
+        (2..=SEATS).contains(&self.world.members.len()).then_some(slot as u16)
     }
 
-    /// Sets the relay's course, and returns whether the turn may be handed on. `limit_ns` is the barrier's own.
-    pub(super) fn open_relay(&self, slot: usize, grant: &Grant, limit_ns: u64) -> bool {
-        let first = &self.members[slot];
+    /// Sets the relay's route, and returns whether the turn may be handed on. `limit_ns` is the barrier's own.
+    pub(crate) fn open_relay(&self, slot: usize, grant: &Grant, limit_ns: u64) -> bool {
+        let first = &self.world.members[slot];
         // Each hop inherits these terms, so they must be those of a burst in jump mode.
-        if grant.grace_ns == 0 || grant.slack_ns > 0 || first.guest.seat.is_none() || !first.inbox.is_last_batch() {
+        if grant.grace_ns == 0
+            || grant.slack_ns > 0
+            || self.slots[slot].guest.relay_index.is_none()
+            || !first.inbox.is_last_batch()
+        {
             return false;
         }
-        let mut until_ns = self.barrier.grant(self.own_deadline_ns()).loan_until_ns;
-        for (_, member) in self.members.iter().enumerate().filter(|(other, _)| *other != slot) {
+        let mut until_ns = self.barrier.grant(self.world.own_deadline_ns()).loan_until_ns;
+        for (other, member) in self.world.members.iter().enumerate().filter(|(other, _)| *other != slot) {
             if member.has_work() {
                 return false;
             }
             // A copy must first be told that it is one.
-            if member.forked || member.guest.seat.is_none() {
+            if member.forked || self.slots[other].guest.relay_index.is_none() {
                 until_ns = until_ns.min(member.timers_ns()[0]);
             }
         }
         let opens = until_ns > grant.start_ns;
-        for course in [&self.turns.course, &self.page.relay.course].into_iter().filter(|_| opens) {
-            course.set(until_ns, limit_ns, grant.lease_ns, self.members.iter().map(|member| member.timers_ns()[0]));
+        for route in [&self.turns.route, &self.page.relay.course].into_iter().filter(|_| opens) {
+            route.set(
+                until_ns,
+                limit_ns,
+                grant.lease_ns,
+                self.world.members.iter().map(|member| member.timers_ns()[0]),
+            );
         }
         opens
     }
@@ -40,13 +48,13 @@ impl Cluster {
     /// If the member handed this turn on, its account of the turn, and the next member's slot and terms.
     ///
     /// Otherwise it has given the turn back. Either way it has taken no turn but those that the agent knows of.
-    pub(super) fn follow_hop(&mut self, slot: usize, grant: &Grant) -> Flow<Option<(Yield, usize, Grant)>> {
+    pub(crate) fn follow_hop(&mut self, slot: usize, grant: &Grant) -> Flow<Option<(Yield, usize, Grant)>> {
         let end = match self.next_note(slot)? {
             None => return Ok(None),
             Some(Note::HandedOn(end)) => end,
             Some(Note::Took(_)) => return Err(self.misled(slot)),
         };
-        let next = self.turns.course.next(grant, &end).and_then(|next| Some((usize::from(next.seat?), next)));
+        let next = self.turns.route.next(grant, &end).and_then(|next| Some((usize::from(next.seat?), next)));
         let (to, next) = next.ok_or_else(|| self.misled(slot))?;
         if self.next_note(to)? != Some(Note::Took(next)) {
             return Err(self.misled(to));
@@ -55,20 +63,20 @@ impl Cluster {
     }
 
     fn next_note(&mut self, slot: usize) -> Flow<Option<Note>> {
-        let member = &mut self.members[slot];
-        member.guest.next_note().map_err(|why| member.lost(why))
+        let member = &mut self.world.members[slot];
+        self.slots[slot].guest.next_note().map_err(|why| member.lost(why))
     }
 
     /// Any member can write the relay's page, so this blames none.
     fn misled(&self, slot: usize) -> Ending {
-        let name = &self.members[slot].record.name;
+        let name = &self.world.members[slot].record.name;
         Ending::failure(format_args!("a member broke the terms of the relay, at {name}'s turn"))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::schedule::{Demand, choose};
+    use crate::part::turns::schedule::{Demand, choose};
     use lockstep_device::{Grant, Yield, relay::Course};
     use proptest::prelude::*;
 

@@ -1,0 +1,87 @@
+//! The thread that runs one host's part of a cluster.
+//!
+//! It and its guests share one core and run in strict turns, so while it runs they are all parked. The episode's state
+//! and rules are the [`World`]. [`PartRunner`] joins that to guests, peers, the log and real time: each file here adds
+//! one such job, and `run` has the loop that calls them.
+
+mod callers;
+mod crash;
+mod ending;
+mod fork;
+mod handle;
+mod outbox;
+mod report;
+mod run;
+mod start;
+mod stops;
+mod turns;
+mod upkeep;
+mod world;
+
+pub(crate) use handle::{ChannelAct, Mailbox, Request};
+pub use handle::{CopySpec, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub(crate) use start::spawn;
+
+use crate::{
+    Host,
+    capture::{Console, Pcap},
+    files::FileTree,
+    guest::Guest,
+    peer::{Peers, SpinWait},
+    warp_log::WarpLog,
+};
+use lockstep_barrier::Barrier;
+use lockstep_device::{ClusterPage, Mapped};
+use lockstep_record::Record;
+use rustix::time::{ClockId, clock_gettime};
+use std::{io, path::PathBuf, sync::Arc};
+use world::{Ending, World};
+
+pub(crate) struct PartRunner {
+    world: World,
+    /// What runs each of the world's members, at the same index.
+    slots: Vec<Slot>,
+    host: Host,
+    folder: PathBuf,
+    mailbox: Arc<Mailbox>,
+    barrier: Barrier,
+    peers: Peers,
+    spin_wait: SpinWait,
+    log: WarpLog,
+    page: Mapped<ClusterPage>,
+    pcap: Option<Pcap>,
+    /// All but what the world has recorded, and what the barrier has counted since this part began.
+    record: Record,
+    turns: turns::Turns,
+    stops: stops::Stops,
+    callers: callers::Callers,
+    upkeep: upkeep::Upkeep,
+}
+
+/// What the host keeps for one member.
+struct Slot {
+    guest: Guest,
+    console: Console,
+    memory: upkeep::MemoryUse,
+    /// Keeps the member's `files` on disk.
+    files: Option<Arc<FileTree>>,
+}
+
+/// The host's `CLOCK_MONOTONIC`. Nothing here reads the host's date, so stepping it changes nothing.
+fn real_ns() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec.unsigned_abs() * 1_000_000_000 + now.tv_nsec.unsigned_abs()
+}
+
+fn entropy() -> [u8; 32] {
+    rand::random()
+}
+
+/// The loop's steps end it by returning how the cluster ended.
+type Flow<T = ()> = Result<T, Ending>;
+
+impl From<io::Error> for Ending {
+    fn from(error: io::Error) -> Self {
+        Self::failure(error)
+    }
+}

@@ -1,0 +1,159 @@
+//! Whether the cluster runs, is paused or stands still for a fork, and the requests that change that.
+
+use lockstep_episode::Action;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+
+/// A fork stop's number is also its lease's id, so they count from above every hold's.
+pub(super) const FORK_STOPS_FROM: u64 = 1 << 48;
+
+/// What a part can ask the whole cluster to stop for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StopReason {
+    /// Something on the schedule may be due, or a part wants to be sure that it has seen all earlier requests.
+    Tick,
+    Pause,
+    Resume {
+        until_ns: Option<u64>,
+    },
+    Fault(Action),
+    /// A verdict member's command ended, after this many kills and restarts.
+    Exited {
+        member: u16,
+        power_cycles: u32,
+        code: i32,
+    },
+    /// Keeps everything as it is, for a fork. Other requests wait until each `ForkStop` has had its `EndForkStop`.
+    ForkStop,
+    EndForkStop {
+        id: u64,
+    },
+    Commit,
+    /// Lets a paused cluster run until this channel of the asking part has its `Leave`.
+    Visit {
+        channel: u64,
+    },
+    Leave {
+        channel: u64,
+    },
+}
+
+/// A request for a stop, and who waits for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Asked {
+    pub part: u16,
+    pub ticket: u64,
+    pub reason: StopReason,
+}
+
+#[derive(Clone, Debug)]
+pub struct Control {
+    pub paused: bool,
+    until_ns: Option<u64>,
+    /// The parts' channels for which alone the cluster runs. A pause or a resume overrules them.
+    visitors: BTreeSet<(u16, u64)>,
+    fork_stops: BTreeSet<u64>,
+    last_fork_stop: u64,
+    /// False for a copy whose fork may still be undone.
+    committed: bool,
+    requests: VecDeque<Asked>,
+}
+
+impl Control {
+    pub(super) fn new(until_ns: Option<u64>) -> Self {
+        Self {
+            paused: false,
+            until_ns,
+            visitors: BTreeSet::new(),
+            fork_stops: BTreeSet::new(),
+            last_fork_stop: FORK_STOPS_FROM,
+            committed: true,
+            requests: VecDeque::new(),
+        }
+    }
+
+    /// A copy starts paused. Requests that waited for the fork stay with the source. Fork stops are counted afresh,
+    /// since others come and go during a fork, and the parts may have seen different numbers of them.
+    pub(super) fn of_copy() -> Self {
+        Self { paused: true, committed: false, ..Self::new(None) }
+    }
+
+    /// Where it will pause.
+    pub(super) fn until_ns(&self) -> Option<u64> {
+        self.until_ns
+    }
+
+    pub(super) fn pause_if_due(&mut self, now_ns: u64) {
+        self.paused |= self.until_ns.take_if(|until_ns| *until_ns <= now_ns).is_some();
+    }
+
+    /// A caller has its say again while the cluster is paused, or on its way to a pause.
+    pub(super) fn awaits_caller(&self) -> bool {
+        self.runs_only_for_visitors() || self.until_ns.is_some()
+    }
+
+    /// Whether a new channel must ask for a [`StopReason::Visit`] to be sure of being served.
+    pub fn runs_only_for_visitors(&self) -> bool {
+        self.paused || !self.visitors.is_empty()
+    }
+
+    pub fn is_stopped_for_fork(&self) -> bool {
+        !self.fork_stops.is_empty()
+    }
+
+    /// Fork stops are numbered alike on every part. A reading would not do, since a paused cluster can change at one reading.
+    pub fn last_fork_stop(&self) -> u64 {
+        self.last_fork_stop
+    }
+
+    pub fn has_fork_stop(&self, id: u64) -> bool {
+        self.fork_stops.contains(&id)
+    }
+
+    /// An ending waits for a fork that is under way, so that the fork is still all or none.
+    pub fn may_end(&self) -> bool {
+        self.committed && !self.is_stopped_for_fork()
+    }
+
+    pub fn submit(&mut self, asked: Asked) {
+        match asked.reason {
+            StopReason::ForkStop | StopReason::EndForkStop { .. } => self.requests.push_front(asked),
+            _ => self.requests.push_back(asked),
+        }
+    }
+
+    /// The next request that takes effect now.
+    pub(super) fn next_request(&mut self, now_ns: u64) -> Option<Asked> {
+        let forking = self.is_stopped_for_fork();
+        let asked = self.requests.pop_front_if(|asked| {
+            !forking || matches!(asked.reason, StopReason::ForkStop | StopReason::EndForkStop { .. })
+        })?;
+        if matches!(asked.reason, StopReason::Pause | StopReason::Resume { .. }) {
+            self.visitors.clear();
+        }
+        match asked.reason {
+            StopReason::Tick | StopReason::Fault(_) | StopReason::Exited { .. } => {}
+            StopReason::Visit { channel } => {
+                if self.runs_only_for_visitors() {
+                    self.visitors.insert((asked.part, channel));
+                    self.paused = false;
+                }
+            }
+            StopReason::Leave { channel } => {
+                self.paused |= self.visitors.remove(&(asked.part, channel)) && self.visitors.is_empty();
+            }
+            StopReason::Commit => self.committed = true,
+            StopReason::Pause => (self.paused, self.until_ns) = (true, None),
+            StopReason::Resume { until_ns } => {
+                self.paused = until_ns.is_some_and(|until_ns| until_ns <= now_ns);
+                self.until_ns = until_ns.filter(|_| !self.paused);
+            }
+            StopReason::ForkStop => {
+                self.last_fork_stop += 1;
+                self.fork_stops.insert(self.last_fork_stop);
+            }
+            StopReason::EndForkStop { id } => _ = self.fork_stops.remove(&id),
+        }
+        Some(asked)
+    }
+}

@@ -1,0 +1,179 @@
+//! This part's members: their power, their disks' flushes and what waits for them.
+
+use super::{Ending, StopReason, World};
+use crate::{
+    MemberState,
+    part::turns::{Activity, Inbox},
+};
+use lockstep_device::{Boot, NEVER, ToGuest};
+use lockstep_episode::DEFAULT_PATH;
+use lockstep_record::{EventKind, MemberRecord, Notice};
+use std::collections::VecDeque;
+
+const MAX_NOTICES: usize = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Power {
+    Waiting { start_ns: u64 },
+    On,
+    Off,
+}
+
+#[derive(Clone)]
+pub struct Member {
+    pub record: MemberRecord,
+    pub power: Power,
+    pub frozen: bool,
+    /// It is a fork's copy, and has not been told so yet. That waits for its first turn, whatever that is for.
+    pub forked: bool,
+    pub inbox: Inbox,
+    pub activity: Activity,
+    /// How long each flush takes.
+    pub flush_ns: u64,
+    /// Each slow flush's end and id, in order.
+    pub flushes: VecDeque<(u64, u64)>,
+}
+
+impl Member {
+    pub(super) fn new(index: u16, spec: &lockstep_episode::Member) -> Self {
+        Self {
+            record: MemberRecord { index, name: spec.name.clone(), ..MemberRecord::default() },
+            power: Power::Waiting { start_ns: spec.start_ns },
+            frozen: false,
+            forked: false,
+            inbox: Inbox::default(),
+            activity: Activity::default(),
+            flush_ns: 0,
+            flushes: VecDeque::new(),
+        }
+    }
+
+    pub fn state(&self) -> MemberState {
+        match self.power {
+            Power::Waiting { .. } => MemberState::Waiting,
+            Power::On if self.frozen => MemberState::Frozen,
+            Power::On => MemberState::Running,
+            Power::Off => MemberState::Off,
+        }
+    }
+
+    /// The next time that the agent has to act for it.
+    pub fn own_deadline_ns(&self) -> u64 {
+        match self.power {
+            Power::Waiting { start_ns } => start_ns,
+            _ => self.flushes.front().map_or(NEVER, |(end_ns, _)| *end_ns),
+        }
+    }
+
+    /// Flushes end in the order asked for, even if the disk has become faster since.
+    pub fn flush(&mut self, id: u64, now_ns: u64) {
+        self.record.flushes += 1;
+        let end_ns = self.flushes.back().map_or(0, |(end_ns, _)| *end_ns).max(now_ns + self.flush_ns);
+        self.flushes.push_back((end_ns, id));
+        self.finish_flushes(now_ns);
+    }
+
+    pub fn finish_flushes(&mut self, now_ns: u64) {
+        while let Some((end_ns, id)) = self.flushes.pop_front_if(|(end_ns, _)| *end_ns <= now_ns) {
+            self.inbox.push(end_ns, &ToGuest::Flushed { id });
+        }
+    }
+
+    /// Switches it off at once. Its kernel has yet to hear of that.
+    pub fn power_off(&mut self, lose_unsynced: bool, at_ns: u64) {
+        (self.power, self.frozen) = (Power::Off, false);
+        self.flushes.clear();
+        // What waited for a frozen member must not be answered now.
+        self.inbox.discard_packets();
+        self.inbox.push(at_ns, &ToGuest::PowerOff { lose_unsynced });
+    }
+
+    pub fn add_notice(&mut self, at_ns: u64, text: &str) {
+        if self.record.notices.len() < MAX_NOTICES {
+            self.record.notices.push(Notice { at_ns, text: text.to_owned() });
+        }
+    }
+
+    /// The cluster's failure, for something that this member's kernel did or that befell it.
+    pub fn lost(&self, why: impl std::fmt::Display) -> Ending {
+        let failure = Ending::failure(format_args!("{} was lost: {why}", self.record.name));
+        Ending { culprit: Some(self.record.index), ..failure }
+    }
+}
+
+impl World {
+    /// Hands a packet to a member, if that is on this part and on.
+    pub fn deliver(&mut self, to: u16, due_ns: u64, bytes: &[u8]) {
+        let member = self.slot_of(to).map(|slot| &mut self.members[slot]);
+        if let Some(member) = member.filter(|member| member.power == Power::On) {
+            member.inbox.push(due_ns, &ToGuest::Packet(bytes));
+        }
+    }
+
+    /// A member's command has ended. Returns what the whole cluster must stop to hear of, if anything.
+    pub fn exited(&mut self, slot: usize, code: i32, now_ns: u64) -> Option<StopReason> {
+        let record = &mut self.members[slot].record;
+        if record.exit_code.is_some() {
+            return None;
+        }
+        record.exit_code = Some(code);
+        let (member, text) = (record.index, format!("{} exited with {code}", record.name));
+        self.add_event(now_ns, EventKind::Exit, Some(member), text);
+        let power_cycles = self.fates[usize::from(member)].power_cycles;
+        self.plan.episode.members[usize::from(member)].verdict.then_some(StopReason::Exited {
+            member,
+            power_cycles,
+            code,
+        })
+    }
+
+    pub fn boot_if_due(&mut self, slot: usize, now_ns: u64) {
+        if let Power::Waiting { start_ns } = self.members[slot].power
+            && start_ns <= now_ns
+        {
+            self.power_on(slot, start_ns);
+        }
+    }
+
+    pub fn power_on(&mut self, slot: usize, at_ns: u64) {
+        let entropy = self.entropy();
+        let (episode, member) = (&self.plan.episode, &mut self.members[slot]);
+        let index = member.record.index;
+        let spec = &episode.members[usize::from(index)];
+        let mut env = spec.env.clone();
+        env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
+        env.entry("HOME".to_owned()).or_insert_with(|| "/root".to_owned());
+        let boot = Boot {
+            index,
+            members: self.plan.names.clone(),
+            command: spec.command.clone(),
+            env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
+            working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
+            epoch_ns: self.plan.epoch_ns,
+            entropy,
+            memory_bytes: spec.memory_bytes,
+            disk_bytes: spec.disk_bytes,
+            branch: self.branch.clone().unwrap_or_default(),
+            guest_faults: episode.guest_faults,
+            track_unsynced: self.plan.may_lose_unsynced(index),
+            strace: spec.strace,
+        };
+        member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
+        (member.power, member.record.exit_code) = (Power::On, None);
+        member.activity.boot(at_ns);
+        let text = format!("{} booted", spec.name);
+        self.add_event(at_ns, EventKind::Boot, Some(index), text);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_notices_take_bounded_room() {
+        let mut member = Member::new(0, &lockstep_episode::Member::new("noisy", ["true"]));
+        (0..1000).for_each(|nth| member.add_notice(nth, "again"));
+        assert_eq!(member.record.notices.len(), MAX_NOTICES);
+    }
+}

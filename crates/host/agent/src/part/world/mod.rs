@@ -1,0 +1,126 @@
+//! The episode's world: members, links, faults and the verdict. It does no I/O and reads no clock, and a fork clones it.
+//!
+//! A part's world has only that part's members and the packets that they sent. The rest changes only at the barrier's
+//! stops, which all parts see at the same readings and in the same order. So each part keeps its own copy of that, and
+//! none has to ask another.
+
+mod control;
+mod faults;
+mod members;
+mod plan;
+mod switch;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+pub use control::{Asked, StopReason};
+pub use faults::PowerLoss;
+pub use members::{Member, Power};
+pub use plan::{Home, Plan};
+pub use verdict::Ending;
+
+use control::Control;
+use lockstep_episode::{Branch, Fault};
+use lockstep_record::{Event, EventKind};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::{collections::VecDeque, sync::Arc};
+use switch::Switch;
+use verdict::Fate;
+
+const MAX_EVENTS: usize = 30_000;
+
+#[derive(Clone)]
+pub struct World {
+    pub plan: Arc<Plan>,
+    /// The branch that this copy runs.
+    pub branch: Option<String>,
+    /// Only this part's. An index into it is a slot.
+    pub members: Vec<Member>,
+    pub switch: Switch,
+    pub control: Control,
+    pub events: Vec<Event>,
+    /// Those still to come, in order.
+    faults: VecDeque<Fault>,
+    /// Of every member of the cluster.
+    fates: Vec<Fate>,
+    dice: StdRng,
+}
+
+impl World {
+    /// It pauses at `until_ns`.
+    pub fn new(plan: Plan, until_ns: Option<u64>, seed: [u8; 32]) -> Self {
+        let (episode, mut dice) = (&plan.episode, StdRng::from_seed(seed));
+        let members = (0..).zip(&episode.members).zip(&plan.homes);
+        let here = members.filter(|(_, home)| matches!(home, Home::Here { .. }));
+        Self {
+            branch: None,
+            members: here.map(|((index, spec), _)| Member::new(index, spec)).collect(),
+            switch: Switch::new(episode.members.len(), episode.latency_ns, dice.random()),
+            control: Control::new(until_ns),
+            events: Vec::new(),
+            faults: episode.faults.iter().cloned().collect(),
+            fates: vec![Fate::default(); episode.members.len()],
+            dice,
+            plan: Arc::new(plan),
+        }
+    }
+
+    /// A copy that starts paused, has luck of its own, and meets the branch's faults too.
+    pub fn fork(&self, branch: Option<&Branch>, seed: [u8; 32], now_ns: u64) -> Self {
+        let mut copy = Self { control: Control::of_copy(), dice: StdRng::from_seed(seed), ..self.clone() };
+        copy.switch.reseed(copy.dice.random());
+        copy.members.iter_mut().for_each(|member| member.forked = true);
+        if let Some(branch) = branch {
+            copy.branch = Some(branch.name.clone());
+            copy.faults.extend(branch.faults.iter().cloned());
+            copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
+        }
+        if self.plan.part == 0 {
+            let text = branch.map_or("forked".to_owned(), |branch| format!("forked for {}", branch.name));
+            copy.add_event(now_ns, EventKind::Fork, None, text);
+        }
+        copy
+    }
+
+    /// Random bytes for a guest's kernel.
+    pub fn entropy(&mut self) -> [u8; 32] {
+        self.dice.random()
+    }
+
+    pub fn slot_of(&self, member: u16) -> Option<usize> {
+        match self.plan.homes.get(usize::from(member))? {
+            Home::Here { slot } => Some(*slot),
+            Home::On { .. } => None,
+        }
+    }
+
+    /// The earliest of the agent's own timers: delayed packets, slow flushes and late starts. Slack never delays these.
+    pub fn own_deadline_ns(&self) -> u64 {
+        self.members.iter().map(Member::own_deadline_ns).fold(self.switch.deadline_ns(), u64::min)
+    }
+
+    /// The next reading at which the schedule needs a stop.
+    pub fn next_tick_ns(&self) -> u64 {
+        let next_fault_ns = self.faults.front().map(|fault| fault.at_ns);
+        next_fault_ns.into_iter().chain(self.control.until_ns()).fold(self.plan.episode.limit_ns, u64::min)
+    }
+
+    /// The next request that takes effect at this stop. If it is a fault, the caller applies it.
+    pub fn next_request(&mut self, now_ns: u64) -> Option<Asked> {
+        let asked = self.control.next_request(now_ns)?;
+        match asked.reason {
+            StopReason::Fault(ref action) => self.note_fault(action, true),
+            StopReason::Exited { member, power_cycles, code } => {
+                self.fates[usize::from(member)].exit(power_cycles, code)
+            }
+            _ => {}
+        }
+        Some(asked)
+    }
+
+    fn add_event(&mut self, at_ns: u64, kind: EventKind, member: Option<u16>, text: String) {
+        if self.events.len() < MAX_EVENTS {
+            self.events.push(Event { at_ns, kind, member, text });
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a part was asked to run, and where.
+
+use crate::PeerHost;
+use lockstep_episode::Episode;
+
+/// What never changes, and is the same in every copy.
+pub struct Plan {
+    pub episode: Episode,
+    pub names: Vec<String>,
+    pub hosts: Vec<PeerHost>,
+    pub part: u16,
+    pub homes: Vec<Home>,
+    pub epoch_ns: u64,
+    pub steered: bool,
+}
+
+impl Plan {
+    /// `placement` has each member's part.
+    pub fn new(
+        episode: Episode,
+        hosts: Vec<PeerHost>,
+        part: u16,
+        placement: &[u16],
+        epoch_ns: u64,
+        steered: bool,
+    ) -> Self {
+        let home = |(index, on): (usize, &u16)| match *on == part {
+            true => Home::Here { slot: placement[..index].iter().filter(|on| **on == part).count() },
+            false => Home::On { part: usize::from(*on) },
+        };
+        let homes = placement.iter().enumerate().map(home).collect();
+        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered }
+    }
+
+    pub fn is_spread(&self) -> bool {
+        self.hosts.len() > 1
+    }
+
+    /// Whether a fault could drop this member's unflushed writes. Being ready for that costs memory.
+    pub fn may_lose_unsynced(&self, member: u16) -> bool {
+        self.steered || self.episode.may_lose_unsynced(member)
+    }
+}
+
+/// Where a member runs.
+#[derive(Clone, Copy)]
+pub enum Home {
+    Here { slot: usize },
+    On { part: usize },
+}
