@@ -2,7 +2,7 @@
 
 use crate::exit::{Exit, Failure, Result};
 use itertools::Itertools;
-use lockstep_episode::{Episode, Programs, Warp, limits, units};
+use lockstep_episode::{Computing, Episode, Programs, Warp, limits, units};
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
@@ -12,6 +12,21 @@ use std::{
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "Changes to the episode")]
 pub struct Overrides {
+    /// The seed of all chance. Each repeat and branch derives its own
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The date at cluster time 0, such as 2027-01-05T12:00:00Z
+    #[arg(long, value_parser = units::parse_date)]
+    date: Option<u64>,
+    /// What computing costs in cluster time
+    #[arg(long, value_name = "COST")]
+    computing: Option<Cost>,
+    /// End an episode as incomplete once it has taken this much real time
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
+    real_limit: Option<u64>,
+    /// Give one of the file's variables this value. May be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value)]
+    set: Vec<(String, String)>,
     /// Place the members on exactly this many hosts
     #[arg(long, value_name = "N")]
     spread: Option<u16>,
@@ -42,12 +57,32 @@ enum WarpMode {
     Slack,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Cost {
+    /// The CPU time that it took
+    Charged,
+    /// Nothing, so the seed and the date name the run
+    Free,
+}
+
+fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned())).ok_or("write NAME=VALUE")
+}
+
 impl Overrides {
     pub fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
-        self.apply(lockstep_episode::load(path, programs)?).map_err(Failure::bad_path(path))
+        self.apply(lockstep_episode::load_with(path, programs, &self.set)?).map_err(Failure::bad_path(path))
     }
 
     fn apply(&self, mut episode: Episode) -> Result<Episode, String> {
+        episode.seed = self.seed.or(episode.seed);
+        episode.date_ns = self.date.or(episode.date_ns);
+        episode.real_limit_ns = self.real_limit.or(episode.real_limit_ns);
+        episode.computing = match self.computing {
+            None => episode.computing,
+            Some(Cost::Charged) => Computing::Charged,
+            Some(Cost::Free) => Computing::Free,
+        };
         if let Some(name) = &self.branch {
             let branch = episode.branches.iter().find(|branch| branch.name == *name);
             let branch = branch.ok_or_else(|| format!("it has no branch `{name}`; `lockstep check` lists them"))?;

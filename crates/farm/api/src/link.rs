@@ -112,7 +112,7 @@ pub enum Request {
     },
     /// Answers once the part is not running.
     Settle,
-    Fault(Action),
+    Fault(Vec<Action>),
     Hold {
         lease_ms: u64,
     },

@@ -5,25 +5,30 @@ use serde::{Deserialize, Serialize};
 /// An action at a cluster time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Fault {
     pub at_ns: u64,
     pub action: Action,
+    /// The episode can pass though it ended before this fault. The undoing of a drawn fault is optional.
+    #[serde(default)]
+    pub optional: bool,
 }
 
 /// What a fault does. Members are given by index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
-    /// Power off.
+    /// A power loss.
     Kill {
         member: u16,
-        lose_unsynced: bool,
+        /// Drop all writes that Linux has not yet written back, or keep them all. Without it, the seed chooses.
+        lose_unsynced: Option<bool>,
     },
-    /// Power off if on, then boot on the same disk.
+    /// A power loss if the member is on, then a boot on the same disk.
     Restart {
         member: u16,
-        lose_unsynced: bool,
+        lose_unsynced: Option<bool>,
     },
     Freeze {
         member: u16,
@@ -31,22 +36,126 @@ pub enum Action {
     Thaw {
         member: u16,
     },
-    /// Replaces any earlier partition. No member is on two sides, and members on none reach all.
+    /// Replaces any earlier partition. Members that share a side reach each other, and members on none reach all.
     Partition {
         sides: Vec<Vec<u16>>,
+        /// Lose only what a side sends to the sides after it.
+        #[serde(default)]
+        one_way: bool,
     },
     /// Ends the partition. Link settings stay.
     Heal,
-    /// Replaces one direction's conditions. `loss` is from 0 to 1.
+    /// Replaces one direction's conditions.
     Link {
         from: u16,
         to: u16,
         latency_ns: u64,
+        /// The share of packets that are dropped, from 0 to 1.
         loss: f64,
+        /// Each packet takes up to this much longer, so packets may pass each other.
+        #[serde(default)]
+        jitter_ns: u64,
+        /// The share of packets that arrive twice, from 0 to 1.
+        #[serde(default)]
+        duplicate: f64,
+        /// Without it, there is no limit.
+        #[serde(default)]
+        bits_per_second: Option<u64>,
     },
-    /// Each of the member's flushes takes this long.
+    /// Replaces the conditions of the member's disk.
     Disk {
         member: u16,
+        /// Each flush takes this long.
         flush_ns: u64,
+        /// Whatever needs more room gets `ENOSPC`.
+        #[serde(default)]
+        full: bool,
+        /// The share of writes and flushes that get `EIO`, from 0 to 1.
+        #[serde(default)]
+        fail: f64,
     },
+    /// Kills the member's processes. Its kernel stays up, so peers get resets and no write is lost.
+    Crash {
+        member: u16,
+    },
+    /// Kills the member's processes if it has any, and starts its command again.
+    Relaunch {
+        member: u16,
+    },
+    /// Steps the member's date forward. Steps add up.
+    Clock {
+        member: u16,
+        ahead_ns: u64,
+    },
+    /// Makes the member's CPU this many times slower than usual. 1 ends that.
+    Throttle {
+        member: u16,
+        by: f64,
+    },
+}
+
+impl Fault {
+    /// A fault that must happen for the episode to pass.
+    pub fn new(at_ns: u64, action: Action) -> Self {
+        Self { at_ns, action, optional: false }
+    }
+}
+
+impl Action {
+    /// A link with this latency, and nothing wrong with it.
+    pub fn sound_link(from: u16, to: u16, latency_ns: u64) -> Self {
+        Self::Link { from, to, latency_ns, loss: 0.0, jitter_ns: 0, duplicate: 0.0, bits_per_second: None }
+    }
+
+    /// The member that it acts on, unless it acts on the network.
+    pub fn member(&self) -> Option<u16> {
+        match *self {
+            Self::Kill { member, .. }
+            | Self::Restart { member, .. }
+            | Self::Freeze { member }
+            | Self::Thaw { member }
+            | Self::Disk { member, .. }
+            | Self::Crash { member }
+            | Self::Relaunch { member }
+            | Self::Clock { member, .. }
+            | Self::Throttle { member, .. } => Some(member),
+            Self::Partition { .. } | Self::Heal | Self::Link { .. } => None,
+        }
+    }
+
+    /// Every member that it names.
+    pub fn members(&self) -> Vec<u16> {
+        match self {
+            Self::Partition { sides, .. } => sides.concat(),
+            Self::Link { from, to, .. } => vec![*from, *to],
+            _ => Vec::from_iter(self.member()),
+        }
+    }
+
+    /// The action that ends this one, if it lasts. `latency_ns` is the episode's.
+    pub fn undoing(&self, latency_ns: u64) -> Option<Self> {
+        let undoing = match *self {
+            Self::Kill { member, .. } => Self::Restart { member, lose_unsynced: None },
+            Self::Crash { member } => Self::Relaunch { member },
+            Self::Freeze { member } => Self::Thaw { member },
+            Self::Partition { .. } => Self::Heal,
+            Self::Link { from, to, .. } => Self::sound_link(from, to, latency_ns),
+            Self::Disk { member, .. } => Self::Disk { member, flush_ns: 0, full: false, fail: 0.0 },
+            Self::Throttle { member, .. } => Self::Throttle { member, by: 1.0 },
+            Self::Restart { .. } | Self::Relaunch { .. } | Self::Thaw { .. } | Self::Heal | Self::Clock { .. } => {
+                return None;
+            }
+        };
+        (undoing != *self).then_some(undoing)
+    }
+
+    /// Whether this action ends an earlier one. `latency_ns` is the episode's.
+    pub fn undoes(&self, earlier: &Self, latency_ns: u64) -> bool {
+        match (self, earlier) {
+            (Self::Restart { member, .. }, Self::Kill { member: other, .. } | Self::Crash { member: other }) => {
+                member == other
+            }
+            _ => earlier.undoing(latency_ns).as_ref() == Some(self),
+        }
+    }
 }

@@ -7,11 +7,17 @@ mod fault;
 mod file;
 pub mod limits;
 mod model;
+mod seed;
 mod suggest;
 pub mod units;
+mod upgrade;
 mod validate;
 
 pub use fault::{Action, Fault};
-pub use file::{FaultError, FileError, Programs, json_schema, load, parse, parse_fault};
-pub use model::{Branch, DEFAULT_PATH, Episode, FORMAT_VERSION, GuestFile, Member, Source, Warp, member_address};
+pub use file::{FaultError, FileError, Programs, json_schema, load, load_with, parse, parse_fault};
+pub use model::{
+    Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, ForkPoint, GuestFile, Member, Source, Warp,
+    member_address,
+};
+pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
 pub use validate::Invalid;

@@ -18,6 +18,10 @@ pub const MAX_NAME_BYTES: usize = 120;
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 /// Every duration and cluster time: ten years, so that sums of a few cannot overflow.
 pub const MAX_DURATION_NS: u64 = 3650 * 86_400 * 1_000_000_000;
+/// The latest `date`, the start of 2200, so that a guest's date fits in 63 bits.
+pub const MAX_DATE_NS: u64 = 7_258_118_400 * 1_000_000_000;
+/// The most that a `throttle` slows a CPU.
+pub const MAX_THROTTLE: f64 = 1000.0;
 /// The least `memory`.
 pub const MIN_MEMORY_BYTES: u64 = 4 << 20;
 /// The most `memory`, `disk` or `output`.

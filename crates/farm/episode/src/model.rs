@@ -1,11 +1,11 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, limits};
+use crate::{Action, Fault, FaultError, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, net::Ipv4Addr, path::PathBuf};
 
-/// The value of [`Episode::version`] that this build writes and accepts.
-pub const FORMAT_VERSION: u32 = 1;
+/// The value of [`Episode::version`] that this build writes. Earlier ones are upgraded as they are read.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// A member's `PATH`, unless its image or its `env` sets one.
 pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -13,13 +13,25 @@ pub const DEFAULT_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bi
 /// A cluster and what happens to it. Check one that came from outside with [`Episode::validate`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Episode {
     pub version: u32,
     pub name: String,
     /// Reaching this cluster time ends the episode as a timeout.
     pub limit_ns: u64,
+    /// Taking this much real time ends the episode as incomplete.
+    #[serde(default)]
+    pub real_limit_ns: Option<u64>,
+    /// All chance comes from it. Without it, the farm draws one when it accepts the episode.
+    #[serde(default)]
+    pub seed: Option<u64>,
+    /// The date at cluster time 0, from the Unix epoch. Without it, when the farm accepts the episode.
+    #[serde(default)]
+    pub date_ns: Option<u64>,
+    #[serde(default)]
+    pub computing: Computing,
     pub warp: Warp,
-    /// The one-way delay between members, on links that no fault has changed.
+    /// The one-way delay between members, on links that no fault has changed. It is never below the base latency.
     pub latency_ns: u64,
     /// The exact number of hosts to use. Without it, the farm chooses.
     pub spread: Option<u16>,
@@ -31,15 +43,39 @@ pub struct Episode {
     pub members: Vec<Member>,
     /// In time order; equal times keep the file's order. Those after the fork happen in every branch.
     pub faults: Vec<Fault>,
-    /// Set exactly when there are branches.
+    /// When the branches are forked. Without it, each is forked just before its first fault.
     pub fork_at_ns: Option<u64>,
     pub branches: Vec<Branch>,
+    /// In time order. At each, the cluster becomes that branch as a copy would, though it is not copied.
+    #[serde(default)]
+    pub as_branch: Vec<ForkPoint>,
+}
+
+/// Where a run became a branch: from then on members read this name, and chance comes from its own seed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct ForkPoint {
+    pub at_ns: u64,
+    pub name: String,
+}
+
+/// What computing costs in cluster time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Computing {
+    /// The CPU time that it took.
+    #[default]
+    Charged,
+    /// Nothing, so the seed and the date name the run.
+    Free,
 }
 
 /// How idle time is skipped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Warp {
     /// The stock clock.
     Off,
@@ -53,6 +89,7 @@ pub enum Warp {
 /// One machine of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Member {
     /// Also its host name.
     pub name: String,
@@ -62,6 +99,9 @@ pub struct Member {
     pub env: BTreeMap<String, String>,
     /// Without it, the image's working folder or `/`.
     pub working_dir: Option<String>,
+    /// Who runs the command: `USER` or `USER:GROUP`, as names or numbers. Without it, the image's user or root.
+    #[serde(default)]
+    pub user: Option<String>,
     /// A root folder or an image archive. Without it, the host's system folders.
     pub image: Option<Source>,
     pub files: Vec<GuestFile>,
@@ -75,6 +115,9 @@ pub struct Member {
     pub start_ns: u64,
     /// The episode ends when all such members have exited, and passes if all exited 0.
     pub verdict: bool,
+    /// Otherwise its command's own non-zero exit or fatal signal fails the episode.
+    #[serde(default)]
+    pub may_crash: bool,
     /// Trace its system calls.
     pub strace: bool,
 }
@@ -82,6 +125,7 @@ pub struct Member {
 /// A file or folder that a member sees at `path`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct GuestFile {
     /// Absolute, with no `.` or `..` parts.
     pub path: String,
@@ -103,10 +147,14 @@ pub enum Source {
 /// One continuation of the cluster after the fork.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Branch {
     pub name: String,
     /// Its own faults, in time order and none before the fork.
     pub faults: Vec<Fault>,
+    /// Which boot it grows from, counted from 0.
+    #[serde(default)]
+    pub trunk: u16,
 }
 
 /// The address of the member at this index.
@@ -122,6 +170,7 @@ impl Member {
             command: command.into_iter().map(Into::into).collect(),
             env: BTreeMap::new(),
             working_dir: None,
+            user: None,
             image: None,
             files: Vec::new(),
             results: Vec::new(),
@@ -130,6 +179,7 @@ impl Member {
             output_bytes: limits::DEFAULT_OUTPUT_BYTES,
             start_ns: 0,
             verdict: false,
+            may_crash: false,
             strace: false,
         }
     }
@@ -142,6 +192,10 @@ impl Episode {
             version: FORMAT_VERSION,
             name: name.into(),
             limit_ns: limits::DEFAULT_LIMIT_NS,
+            real_limit_ns: None,
+            seed: None,
+            date_ns: None,
+            computing: Computing::Charged,
             warp: Warp::Jump,
             latency_ns: 0,
             spread: None,
@@ -151,7 +205,14 @@ impl Episode {
             faults: Vec::new(),
             fork_at_ns: None,
             branches: Vec::new(),
+            as_branch: Vec::new(),
         }
+    }
+
+    /// Gives it this seed and date, unless it has its own. The farm does so when it accepts an episode.
+    pub fn settle(&mut self, seed: u64, date_ns: u64) {
+        self.seed.get_or_insert(seed);
+        self.date_ns.get_or_insert(date_ns);
     }
 
     pub fn member_names(&self) -> Vec<String> {
@@ -167,8 +228,8 @@ impl Episode {
         self.members.iter().any(|member| member.verdict)
     }
 
-    /// Reads a one-line fault such as `kill = "etcd3"`.
-    pub fn parse_fault(&self, line: &str) -> Result<Action, FaultError> {
+    /// Reads a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.
+    pub fn parse_fault(&self, line: &str) -> Result<Vec<Action>, FaultError> {
         crate::parse_fault(line, &self.member_names())
     }
 
@@ -177,12 +238,26 @@ impl Episode {
         format!("{}.{}", self.name, branch.name)
     }
 
-    /// The episode that runs one branch from the start, with no fork.
+    /// When a branch is forked. Its faults at that time come after the fork.
+    pub fn fork_time_ns(&self, branch: &Branch) -> u64 {
+        self.fork_at_ns.or(branch.faults.first().map(|first| first.at_ns)).unwrap_or(0)
+    }
+
+    /// The episode that runs one branch from the start, with no copy made, to the verdict that the copy would give.
     pub fn only_branch(&self, branch: &Branch) -> Self {
         let mut faults = [self.faults.as_slice(), &branch.faults].concat();
         faults.sort_by_key(|fault| fault.at_ns);
-        let (name, members) = (self.branch_name(branch), self.members.clone());
-        Self { name, members, faults, fork_at_ns: None, branches: Vec::new(), ..*self }
+        let fork = ForkPoint { at_ns: self.fork_time_ns(branch), name: branch.name.clone() };
+        Self {
+            name: self.branch_name(branch),
+            seed: self.seed.map(|seed| trunk_seed(seed, branch.trunk)),
+            members: self.members.clone(),
+            faults,
+            fork_at_ns: None,
+            branches: Vec::new(),
+            as_branch: self.as_branch.iter().cloned().chain([fork]).collect(),
+            ..*self
+        }
     }
 
     /// Whether the episode itself may drop this member's unflushed writes. A guest can ask for any fault.
@@ -194,7 +269,7 @@ impl Episode {
     fn loses_unsynced(&self, index: u16) -> bool {
         self.faults.iter().chain(self.branches.iter().flat_map(|branch| &branch.faults)).any(|fault| {
             matches!(fault.action,
-                Action::Kill { member, lose_unsynced: true } | Action::Restart { member, lose_unsynced: true }
+                Action::Kill { member, lose_unsynced: None | Some(true) } | Action::Restart { member, lose_unsynced: None | Some(true) }
                 if member == index)
         })
     }

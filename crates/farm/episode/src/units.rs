@@ -1,6 +1,7 @@
-//! Durations and sizes as people write them.
+//! Durations, sizes, rates and dates as people write them.
 
-use crate::limits::{MAX_CAP_BYTES, MAX_DURATION_NS};
+use crate::limits::{MAX_CAP_BYTES, MAX_DATE_NS, MAX_DURATION_NS};
+use chrono::{DateTime, SecondsFormat};
 
 const SECOND: u64 = 1_000_000_000;
 const TIME_UNITS: [(&str, u64); 8] = [
@@ -24,8 +25,20 @@ const SIZE_UNITS: [(&str, u64); 9] = [
     ("MB", 1_000_000),
     ("kB", 1000),
 ];
+const BIT_UNITS: [(&str, u64); 10] = [
+    ("Gbit", 1_000_000_000),
+    ("Mbit", 1_000_000),
+    ("kbit", 1000),
+    ("bit", 1),
+    ("Gbps", 1_000_000_000),
+    ("Mbps", 1_000_000),
+    ("kbps", 1000),
+    ("gbit", 1_000_000_000),
+    ("mbit", 1_000_000),
+    ("Kbit", 1000),
+];
 
-/// A duration or size that cannot be read.
+/// A quantity that cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}; {help}")]
 pub struct UnitError {
@@ -49,6 +62,35 @@ pub fn parse_size(text: &str) -> Result<u64, UnitError> {
         error("not a size", "write a number and a unit (KiB, MiB, GiB, MB or GB), such as \"512MiB\"")
     })?;
     at_most(bytes, MAX_CAP_BYTES).ok_or_else(|| error("too large", "the largest size is 1TiB"))
+}
+
+/// Reads `10Mbit`, `10Mbit/s` or `1MiB/s` as bits a second.
+pub fn parse_rate(text: &str) -> Result<u64, UnitError> {
+    let amount = text.trim().trim_end_matches("/s");
+    let bits = sum_terms(amount, &BIT_UNITS).or_else(|| Some(sum_terms(amount, &SIZE_UNITS)?.saturating_mul(8)));
+    bits.and_then(|bits| at_most(bits, MAX_CAP_BYTES)).ok_or_else(|| UnitError {
+        message: format!("`{text}` is not a bandwidth"),
+        help: "write a number and a unit, such as \"10Mbit/s\" or \"1MiB/s\", up to 1000Gbit/s",
+    })
+}
+
+/// Reads `2027-01-05T12:00:00Z` as nanoseconds from the Unix epoch.
+pub fn parse_date(text: &str) -> Result<u64, UnitError> {
+    let error = |what, help| UnitError { message: format!("`{text}` is {what}"), help };
+    let date = DateTime::parse_from_rfc3339(text)
+        .map_err(|_| error("not a date", "write a day, a time and a zone, such as \"2027-01-05T12:00:00Z\""))?;
+    let ns = date.timestamp_nanos_opt().and_then(|ns| at_most(ns.try_into().ok()?, MAX_DATE_NS));
+    ns.ok_or_else(|| error("out of range", "use a date from 1970 to 2199"))
+}
+
+/// Writes a date exactly, in UTC.
+pub fn format_date(ns: u64) -> String {
+    DateTime::from_timestamp_nanos(ns.cast_signed()).to_rfc3339_opts(SecondsFormat::AutoSi, true)
+}
+
+/// Writes bits a second exactly.
+pub fn format_rate(bits_per_second: u64) -> String {
+    format_exact(bits_per_second, &BIT_UNITS) + "/s"
 }
 
 /// Writes a duration exactly, in the largest unit that divides it.

@@ -51,13 +51,26 @@ impl Episode {
             version == FORMAT_VERSION,
             "version",
             "the episode has format version {version}",
-            "this build reads version {FORMAT_VERSION}"
+            "this build reads versions up to {FORMAT_VERSION}"
         );
         check_name(&self.name)?;
         require!(members > 0, "member", "the episode has no members", "add a [[member]] with a name and a command");
         check_member_count(members)?;
         require!(self.limit_ns > 0, "limit", "the limit is zero", "give the cluster time that the episode may take");
         check_duration("limit", self.limit_ns)?;
+        require!(self.real_limit_ns != Some(0), "real_limit", "`real_limit` is zero", "give a time, or remove it");
+        check_duration("real_limit", self.real_limit_ns.unwrap_or(0))?;
+        require!(self.date_ns <= Some(MAX_DATE_NS), "date", "the date is too late", "use a date from 1970 to 2199");
+        require!(
+            self.as_branch.is_sorted_by_key(|fork| fork.at_ns) && self.as_branch.len() <= MAX_FAULTS,
+            "as_branch",
+            "`as_branch` is out of order, or too long",
+            "list at most {MAX_FAULTS}, by time"
+        );
+        for fork in &self.as_branch {
+            check_name(&fork.name)?;
+            self.check_within_limit("as_branch", fork.at_ns)?;
+        }
         check_duration("latency", self.latency_ns)?;
         if let Warp::Slack { slack_ns } = self.warp {
             check_duration("slack", slack_ns)?;
@@ -130,6 +143,15 @@ impl Episode {
             "the command and environment of `{name}` are over {MAX_COMMAND_BYTES} bytes",
             "pass the data in `files`"
         );
+        if let Some(user) = &member.user {
+            let plain = |part: &str| (1..=255).contains(&part.len()) && !part.contains(|c: char| c <= ' ' || c == ':');
+            require!(
+                user.splitn(2, ':').all(plain),
+                "user",
+                "{user:?} is not a user",
+                "write a name or a number, such as \"nobody\" or \"1000:1000\""
+            );
+        }
         member.working_dir.iter().filter(|path| *path != "/").try_for_each(|path| check_path("working_dir", path))?;
         member.results.iter().try_for_each(|path| check_path("results", path))?;
         member.files.iter().try_for_each(|file| check_path("files", &file.path))?;
@@ -162,7 +184,7 @@ impl Episode {
             let message = format!("a branch's fault at {at} comes before the fork at {fork}");
             return Err(Invalid::new("at", message, "move it later, or make it a top-level [[fault]]"));
         }
-        check_duration("at", fault.at_ns)?;
+        self.check_within_limit("at", fault.at_ns)?;
         fault.action.validate(self.members.len())
     }
 
@@ -176,42 +198,29 @@ impl Episode {
 impl Action {
     /// Checks the action for a cluster of this many members.
     pub fn validate(&self, members: usize) -> Result<(), Invalid> {
-        let named = match *self {
-            Self::Kill { member, .. }
-            | Self::Restart { member, .. }
-            | Self::Freeze { member }
-            | Self::Thaw { member } => {
-                vec![member]
-            }
-            Self::Heal => Vec::new(),
-            Self::Partition { ref sides } => {
-                require!(
-                    sides.len() >= 2 && sides.iter().all(|side| !side.is_empty()),
-                    "partition",
-                    "a partition needs two or more sides, none of them empty",
-                    "write partition = [[\"a\", \"b\"], [\"c\"]]; members on no side reach all"
-                );
-                let mut seen = HashSet::new();
-                require!(
-                    sides.iter().flatten().all(|member| seen.insert(member)),
-                    "partition",
-                    "a member is listed twice in the partition",
-                    "put each member on one side at most"
-                );
-                sides.concat()
-            }
-            Self::Link { from, to, latency_ns, loss } => {
+        match *self {
+            Self::Partition { ref sides, .. } => check_sides(sides)?,
+            Self::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
                 require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
-                require!((0.0..=1.0).contains(&loss), "link", "`loss` cannot be {loss}", "use 0 to 1: 0.05 is 5%");
-                check_duration("link", latency_ns)?;
-                vec![from, to]
+                require!(bits_per_second != Some(0), "link", "`bandwidth` is zero", "use loss = 1 to cut the link");
+                check_share("link", "loss", loss)?;
+                check_share("link", "duplicate", duplicate)?;
+                check_duration("link", latency_ns.max(jitter_ns))?;
             }
-            Self::Disk { member, flush_ns } => {
+            Self::Disk { flush_ns, fail, .. } => {
+                check_share("disk", "fail", fail)?;
                 check_duration("disk", flush_ns)?;
-                vec![member]
             }
-        };
-        for index in named {
+            Self::Clock { ahead_ns, .. } => check_duration("clock", ahead_ns)?,
+            Self::Throttle { by, .. } => require!(
+                (1.0..=MAX_THROTTLE).contains(&by),
+                "throttle",
+                "`by` cannot be {by}",
+                "use 1 to {MAX_THROTTLE}: 10 is ten times slower, and 1 is the usual speed"
+            ),
+            _ => {}
+        }
+        for index in self.members() {
             require!(
                 usize::from(index) < members,
                 "fault",
@@ -221,6 +230,35 @@ impl Action {
         }
         Ok(())
     }
+}
+
+fn check_sides(sides: &[Vec<u16>]) -> Result<(), Invalid> {
+    require!(
+        (2..=MAX_MEMBERS).contains(&sides.len()) && sides.iter().all(|side| !side.is_empty()),
+        "partition",
+        "a partition needs from 2 to {MAX_MEMBERS} sides, none of them empty",
+        "write partition = [[\"a\", \"b\"], [\"c\"]]; members on no side reach all"
+    );
+    let sets: Vec<HashSet<u16>> = sides.iter().map(|side| side.iter().copied().collect()).collect();
+    require!(
+        sides.iter().zip(&sets).all(|(side, set)| side.len() == set.len()),
+        "partition",
+        "a member is listed twice on one side",
+        "list it once; a table's name stands for all its members"
+    );
+    let everyone: HashSet<u16> = sides.concat().into_iter().collect();
+    require!(
+        !sets.contains(&everyone),
+        "partition",
+        "one side holds every member of the others, so the partition cuts nothing",
+        "members that share a side reach each other"
+    );
+    Ok(())
+}
+
+fn check_share(key: &'static str, name: &str, share: f64) -> Result<(), Invalid> {
+    require!((0.0..=1.0).contains(&share), key, "`{name}` cannot be {share}", "use 0 to 1: 0.05 is 5%");
+    Ok(())
 }
 
 pub(crate) fn check_member_count(count: usize) -> Result<(), Invalid> {

@@ -43,7 +43,7 @@ fn faults_are_in_time_order_and_ties_keep_the_files_order() {
 fn a_tables_name_stands_for_its_members_in_a_partition() {
     let rest = "[[member]]\nname = 'app'\ncommand = ['sh']\n[[fault]]\nat = '1s'\npartition = [['db'], ['app']]";
     let episode = read(&format!("{MEMBERS}{rest}")).unwrap();
-    assert_eq!(episode.faults[0].action, Action::Partition { sides: vec![vec![0, 1, 2], vec![3]] });
+    assert_eq!(episode.faults[0].action, Action::Partition { sides: vec![vec![0, 1, 2], vec![3]], one_way: false });
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("[[fault]]\nkill = 'db0'", 5, "no time", "at ="),
         ("[[fault]]\nat = '1s'", 5, "no action", "kill"),
         ("[[fault]]\nat = '1s'\nkill = 'db0'\nheal = true", 5, "several actions", "of its own"),
-        ("[[fault]]\nat = '1s'\npartition = [['db'], ['db1']]", 7, "twice", "one side"),
+        ("[[fault]]\nat = '1s'\npartition = [['db'], ['db1']]", 7, "cuts nothing", "share a side"),
         ("[[fault]]\nat = '1s'\nlink = { from = 'db0', to = 'db1', loss = 5 }", 7, "cannot be 5", "0.05 is 5%"),
         ("[[branch]]\nname = 'b'", 5, "no `fork_at`", "top of the file"),
         ("[[sweep]]\ncount = 20000", 6, "too many", "at most 10000"),
@@ -129,8 +129,14 @@ fn a_farm_may_have_programs_that_this_machine_lacks() {
 fn one_line_faults_are_checked_like_a_files() {
     let members = ["a".to_owned(), "b".to_owned()];
     let read = |line| parse_fault(line, &members).map_err(|error| error.to_string());
-    assert_eq!(read("kill = \"b\", lose_unsynced = true\n"), Ok(Action::Kill { member: 1, lose_unsynced: true }));
-    assert_eq!(read("disk = { member = 'a', flush = '1s' }"), Ok(Action::Disk { member: 0, flush_ns: SECOND }));
+    assert_eq!(
+        read("kill = \"b\", lose_unsynced = true\n"),
+        Ok(vec![Action::Kill { member: 1, lose_unsynced: Some(true) }])
+    );
+    assert_eq!(
+        read("disk = { member = 'a', flush = '1s' }"),
+        Ok(vec![Action::Disk { member: 0, flush_ns: SECOND, full: false, fail: 0.0 }])
+    );
     assert_eq!(read("kil = 'a'").unwrap_err(), "unknown key `kil`; did you mean `kill`?");
     for bad in ["", "kill = 'c'", "kill = 'a', at = '1s'", "kill = 'a'}, {", "freeze = 'a', lose_unsynced = true"] {
         assert!(read(bad).is_err(), "{bad}");
@@ -141,5 +147,5 @@ fn one_line_faults_are_checked_like_a_files() {
 fn a_one_line_partition_takes_a_tables_name() {
     let members = ["client", "db0", "db1", "db7"].map(String::from);
     let action = parse_fault("partition = [['db'], ['client']]", &members);
-    assert_eq!(action, Ok(Action::Partition { sides: vec![vec![1, 2], vec![0]] }));
+    assert_eq!(action, Ok(vec![Action::Partition { sides: vec![vec![1, 2], vec![0]], one_way: false }]));
 }

@@ -57,7 +57,7 @@ proptest! {
         prop_assert_eq!(&read(&alone.to_toml()).unwrap(), &alone);
         for fault in &alone.faults {
             let names = alone.member_names();
-            prop_assert_eq!(&parse_fault(&fault.action.to_line(&names), &names).unwrap(), &fault.action);
+            prop_assert_eq!(&parse_fault(&fault.action.to_line(&names), &names).unwrap(), std::slice::from_ref(&fault.action));
         }
     }
 
@@ -71,7 +71,7 @@ proptest! {
         let episode = sweep(members, 4, seed);
         for fault in episode.branches.iter().flat_map(|branch| &branch.faults) {
             prop_assert!(fault.action.validate(members.into()).is_ok());
-            if let Action::Partition { sides } = &fault.action {
+            if let Action::Partition { sides, .. } = &fault.action {
                 prop_assert!(sides[0].len() <= sides[1].len());
                 prop_assert_eq!(sides.concat().len(), usize::from(members));
             }

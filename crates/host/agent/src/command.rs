@@ -12,7 +12,7 @@ pub enum Command {
     /// Answers [`Reply::At`] once running. With `until_ns` it pauses there, or at once if that is past.
     Resume { until_ns: Option<u64> },
     /// Answers [`Reply::At`] once every part has stopped for the fault, so that no guest runs without it.
-    Fault(Action),
+    Fault(Vec<Action>),
     /// Answers [`Reply::Lease`] once no warp can begin. None does until the lease is released or runs out.
     Hold { lease_ms: u64 },
     /// Answers [`Reply::Lease`] once every part stands still at one reading, for [`Part::fork`](crate::Part::fork).

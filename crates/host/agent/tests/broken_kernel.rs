@@ -168,7 +168,8 @@ async fn memory_that_is_taken_outside_a_turn_counts() {
 async fn a_disk_that_tracks_nothing_is_never_told_to_lose_writes() {
     let cage = Cage::new();
     let part = cage.start(&script(honest(), &[]), true);
-    let refusal = part.command(lockstep_agent::Command::Fault(Action::Kill { member: 0, lose_unsynced: true })).await;
+    let refusal =
+        part.command(lockstep_agent::Command::Fault(vec![Action::Kill { member: 0, lose_unsynced: Some(true) }])).await;
     assert!(refusal.unwrap_err().to_string().contains("does not track unflushed writes"));
     part.remove().await;
 }

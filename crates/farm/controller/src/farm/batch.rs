@@ -11,6 +11,7 @@ use super::{
 use crate::store::Write;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{self as api, BatchState, ClusterId, ErrorKind, Outcome, Result, Submission, Verdict};
+use lockstep_episode::{Episode, derive_seed, repeat_seed};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -80,6 +81,13 @@ impl Batch {
 
     pub fn submitted_at_ns(&self) -> u64 {
         self.record.submitted_at_ns
+    }
+
+    /// Gives a slot's episode its seed and date. Both follow from the submission, so every attempt has the same.
+    pub fn settle(&self, id: &str, slot: Slot, episode: &mut Episode) {
+        let BatchRecord { submitted_at_ns, files, .. } = self.record;
+        episode.settle(derive_seed(submitted_at_ns, &format!("{id} {}", slot.job % files)), submitted_at_ns);
+        episode.seed = episode.seed.map(|seed| repeat_seed(seed, slot.job / files));
     }
 
     /// Gives the writes that record its end.

@@ -11,7 +11,7 @@ use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, Hold, Reading, Record, Result, StartRequest,
     link::{Answer, PartState, PartStatus, Request},
 };
-use lockstep_episode::{Episode, Source};
+use lockstep_episode::{Episode, Source, derive_seed};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Longer than a host's lease, by which time a cluster that cannot answer has failed.
@@ -113,6 +113,7 @@ impl Leader {
         let StartRequest { mut episode, until_ns } = request;
         let accepting = self.accepting.read().await;
         self.check_episodes(std::slice::from_mut(&mut episode)).await?;
+        episode.settle(derive_seed(rand::random(), "start"), super::date().as_nanos() as u64);
         let (id, origin) = (ClusterId::random(), Origin::Caller { episode: self.objects().put_value(&episode).await? });
         {
             let farm = &mut *self.farm();
@@ -277,7 +278,6 @@ impl Leader {
     pub async fn fault(&self, id: ClusterId, line: &str) -> Result<Reading> {
         let episode = self.check_steerable(id).await?;
         let action = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
-        action.validate(episode.members.len()).map_err(|invalid| ErrorKind::BadInput.because(invalid.message))?;
         reading(self.call(id, 0, Request::Fault(action)).await?)
     }
 

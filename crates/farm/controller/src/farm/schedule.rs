@@ -220,7 +220,11 @@ impl Leader {
             let farm = self.farm();
             let cluster = farm.cluster(id).map_err(|error| (String::new(), error))?;
             let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
-            let (episode, epoch_ns) = (Episode::clone(&cluster.episode), super::date().as_nanos() as u64);
+            let mut episode = Episode::clone(&cluster.episode);
+            if let Origin::Batch { batch, slot, .. } = &cluster.origin {
+                farm.batches[batch].settle(batch, *slot, &mut episode);
+            }
+            let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
             (cluster.hosts(), Order { episode, agents, part: 0, epoch_ns, until_ns, keep_warps, steered })
         };

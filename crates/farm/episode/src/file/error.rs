@@ -1,6 +1,6 @@
 //! What is wrong with a file, where, and the likely fix.
 
-use super::syntax::At;
+use super::values::At;
 use crate::{Invalid, suggest};
 use std::{
     fmt,
@@ -136,4 +136,17 @@ fn advise(message: &str) -> (String, String) {
 }
 
 /// Keys that end up inside the last table when they are added at the end of a file.
-const TOP_LEVEL_KEYS: [&str; 8] = ["limit", "warp", "slack", "latency", "spread", "guest_faults", "pcap", "fork_at"];
+const TOP_LEVEL_KEYS: [&str; 12] = [
+    "limit",
+    "real_limit",
+    "seed",
+    "date",
+    "computing",
+    "warp",
+    "slack",
+    "latency",
+    "spread",
+    "guest_faults",
+    "pcap",
+    "fork_at",
+];

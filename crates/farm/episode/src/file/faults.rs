@@ -3,27 +3,29 @@
 use super::{
     error::{Locate, Problem},
     members::Group,
-    syntax::{At, FaultTable},
+    syntax::{FaultTable, LinkTable},
+    values::{At, Duration},
 };
 use crate::{Action, Episode, Fault, Invalid, suggest, validate};
 use serde::Deserialize;
 
-const ACTIONS: &str = "kill, restart, freeze, thaw, partition, heal, link or disk";
+const ACTIONS: &str = "kill, restart, crash, relaunch, freeze, thaw, partition, heal, link, disk, clock or throttle";
 
 /// A one-line fault that cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct FaultError(String);
 
-/// Reads a one-line fault such as `kill = "etcd3"` or `kill = "a", lose_unsynced = true`.
-pub fn parse_fault(line: &str, members: &[String]) -> Result<Action, FaultError> {
+/// Reads a one-line fault such as `kill = "etcd3"` or `kill = "a", lose_unsynced = true`. A table's name gives an action
+/// for each of its members.
+pub fn parse_fault(line: &str, members: &[String]) -> Result<Vec<Action>, FaultError> {
     let read = || {
         let text = format!("{{{}}}", line.trim());
         let table = At::<FaultTable>::deserialize(toml::de::ValueDeserializer::parse(&text)?)?;
-        if table.at.is_some() {
-            return Err(Problem::new(None, "this fault happens at once", "remove `at`"));
+        if table.at.is_some() || table.optional {
+            return Err(Problem::new(None, "this fault happens at once", "remove `at` and `optional`"));
         }
-        Names::of_members(members).action(&table)
+        Names::of_members(members).actions(&table)
     };
     read().map_err(|Problem { message, help, .. }| FaultError(format!("{message}; {help}")))
 }
@@ -61,55 +63,78 @@ impl Names {
     pub fn faults(&self, episode: &Episode, tables: &[At<FaultTable>], from_ns: u64) -> Result<Vec<Fault>, Problem> {
         let mut faults = Vec::new();
         for table in tables {
-            validate::check_fault_count(faults.len() + 1).within(table)?;
             let untimed = || Invalid::new("at", "the fault has no time", "add a cluster time such as at = \"60s\"");
-            let fault = Fault { at_ns: table.at.ok_or_else(untimed).within(table)?.0, action: self.action(table)? };
-            episode.check_fault(&fault, from_ns).within(table)?;
-            faults.push(fault);
+            let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
+            for action in self.actions(table)? {
+                validate::check_fault_count(faults.len() + 1).within(table)?;
+                let fault = Fault { at_ns, action, optional: table.optional };
+                episode.check_fault(&fault, from_ns).within(table)?;
+                faults.push(fault);
+            }
         }
         faults.sort_by_key(|fault| fault.at_ns);
         Ok(faults)
     }
 
-    fn action(&self, table: &At<FaultTable>) -> Result<Action, Problem> {
+    /// A table's one action, for each member that it names.
+    fn actions(&self, table: &At<FaultTable>) -> Result<Vec<Action>, Problem> {
         let refuse = |key, message: &str, help: String| Err(Invalid::new(key, message, help)).within(table);
-        let lose_unsynced = table.lose_unsynced;
-        let mut actions = Vec::new();
-        if let Some(name) = &table.kill {
-            actions.push(Action::Kill { member: self.one(name)?, lose_unsynced });
-        }
-        if let Some(name) = &table.restart {
-            actions.push(Action::Restart { member: self.one(name)?, lose_unsynced });
-        }
-        if lose_unsynced && actions.is_empty() {
+        let FaultTable { lose_unsynced, one_way, .. } = **table;
+        if lose_unsynced == Some(true) && table.kill.is_none() && table.restart.is_none() {
             return refuse("lose_unsynced", "nothing powers off here", "use it with `kill` or `restart`".into());
         }
-        if let Some(name) = &table.freeze {
-            actions.push(Action::Freeze { member: self.one(name)? });
+        if one_way && table.partition.is_none() {
+            return refuse("one_way", "there is no partition here", "use it with `partition`".into());
         }
-        if let Some(name) = &table.thaw {
-            actions.push(Action::Thaw { member: self.one(name)? });
-        }
-        if let Some(sides) = &table.partition {
-            let sides = sides.iter().map(|side| self.many(side)).collect::<Result<_, _>>()?;
-            actions.push(Action::Partition { sides });
-        }
-        if table.heal == Some(true) {
-            actions.push(Action::Heal);
-        }
-        if let Some(link) = &table.link {
-            let (from, to) = (self.one(&link.from)?, self.one(&link.to)?);
-            let latency_ns = link.latency.map_or(0, |latency| latency.0);
-            actions.push(Action::Link { from, to, latency_ns, loss: link.loss });
-        }
-        if let Some(disk) = &table.disk {
-            actions.push(Action::Disk { member: self.one(&disk.member)?, flush_ns: disk.flush.0 });
-        }
-        match <[Action; 1]>::try_from(actions) {
-            Ok([action]) => action.validate(self.members.len()).map(|()| action).within(table),
+        let written = [
+            table.kill.as_ref().map(|name| self.each(name, |member| Action::Kill { member, lose_unsynced })),
+            table.restart.as_ref().map(|name| self.each(name, |member| Action::Restart { member, lose_unsynced })),
+            table.crash.as_ref().map(|name| self.each(name, |member| Action::Crash { member })),
+            table.relaunch.as_ref().map(|name| self.each(name, |member| Action::Relaunch { member })),
+            table.freeze.as_ref().map(|name| self.each(name, |member| Action::Freeze { member })),
+            table.thaw.as_ref().map(|name| self.each(name, |member| Action::Thaw { member })),
+            table.partition.as_ref().map(|sides| {
+                let sides = sides.iter().map(|side| self.many(side)).collect::<Result<_, _>>()?;
+                Ok(vec![Action::Partition { sides, one_way }])
+            }),
+            (table.heal == Some(true)).then(|| Ok(vec![Action::Heal])),
+            table.link.as_ref().map(|link| self.links(link)),
+            table.disk.as_ref().map(|disk| {
+                let (flush_ns, full, fail) = (or_zero(disk.flush), disk.full, disk.fail);
+                self.each(&disk.member, |member| Action::Disk { member, flush_ns, full, fail })
+            }),
+            (table.clock.as_ref())
+                .map(|clock| self.each(&clock.member, |member| Action::Clock { member, ahead_ns: clock.ahead.0 })),
+            (table.throttle.as_ref())
+                .map(|throttle| self.each(&throttle.member, |member| Action::Throttle { member, by: throttle.by })),
+        ];
+        match <[Vec<Action>; 1]>::try_from(written.into_iter().flatten().collect::<Result<Vec<_>, _>>()?) {
+            Ok([actions]) => {
+                actions.iter().try_for_each(|action| action.validate(self.members.len())).within(table)?;
+                Ok(actions)
+            }
             Err(none) if none.is_empty() => refuse("heal", "the fault has no action", format!("add one of {ACTIONS}")),
             Err(_) => refuse("fault", "the fault has several actions", "give each action a fault of its own".into()),
         }
+    }
+
+    fn each(&self, name: &At<String>, action: impl Fn(u16) -> Action) -> Result<Vec<Action>, Problem> {
+        Ok(self.many(std::slice::from_ref(name))?.into_iter().map(action).collect())
+    }
+
+    fn links(&self, link: &LinkTable) -> Result<Vec<Action>, Problem> {
+        let (latency_ns, jitter_ns) = (or_zero(link.latency), or_zero(link.jitter));
+        let (loss, duplicate, bits_per_second) = (link.loss, link.duplicate, link.bandwidth.map(|rate| rate.0));
+        let mut links = Vec::new();
+        for from in self.many(std::slice::from_ref(&link.from))? {
+            let one = |to| Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second };
+            links.extend(self.each(&link.to, one)?);
+        }
+        // A lone link from a member to itself is a mistake, and stays to be refused.
+        if links.len() > 1 {
+            links.retain(|link| !matches!(link, Action::Link { from, to, .. } if from == to));
+        }
+        Ok(links)
     }
 
     fn one(&self, name: &At<String>) -> Result<u16, Problem> {
@@ -131,4 +156,8 @@ impl Names {
         }
         Ok(members)
     }
+}
+
+fn or_zero(duration: Option<Duration>) -> u64 {
+    duration.map_or(0, |duration| duration.0)
 }

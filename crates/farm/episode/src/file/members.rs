@@ -2,7 +2,9 @@
 
 use super::{
     error::{Locate, Problem},
-    syntax::{At, EpisodeFile, MemberTable},
+    syntax::{EpisodeFile, MemberTable},
+    values::At,
+    vars::Vars,
 };
 use crate::{DEFAULT_PATH, GuestFile, Invalid, Member, Source, limits, member_address, suggest, units, validate};
 use std::{
@@ -17,7 +19,7 @@ pub struct Group<'a> {
     pub members: Vec<Member>,
 }
 
-pub fn expand<'a>(file: &'a EpisodeFile, folder: &Path) -> Result<Vec<Group<'a>>, Problem> {
+pub fn expand<'a>(file: &'a EpisodeFile, vars: &Vars, folder: &Path) -> Result<Vec<Group<'a>>, Problem> {
     let mut groups = Vec::new();
     let mut total = 0;
     for table in &file.member {
@@ -26,14 +28,12 @@ pub fn expand<'a>(file: &'a EpisodeFile, folder: &Path) -> Result<Vec<Group<'a>>
             return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);
         }
         validate::check_member_count(usize::from(total) + usize::from(count)).within(table)?;
-        let shared = shared_settings(table, file.image.as_ref(), folder)?;
+        let shared = shared_settings(table, file.image.as_ref(), vars, folder)?;
         let members = (0..count).map(|index| {
             let name = if table.count.is_some() { format!("{}{index}", table.name) } else { table.name.clone() };
-            let (index, address) = (index.to_string(), member_address(total + index).to_string());
-            let fill =
-                |text: &String| text.replace("{ip}", &address).replace("{index}", &index).replace("{name}", &name);
-            let command = table.command.iter().map(fill).collect();
-            let env = table.env.iter().map(|(key, value)| (key.clone(), fill(value))).collect();
+            let vars = vars.of_member(&name, index, member_address(total + index));
+            let command = table.command.iter().map(|word| vars.fill(word)).collect();
+            let env = table.env.iter().map(|(key, value)| (key.clone(), vars.fill(value))).collect();
             Member { name, command, env, ..shared.clone() }
         });
         groups.push(Group { table, members: members.collect() });
@@ -42,19 +42,25 @@ pub fn expand<'a>(file: &'a EpisodeFile, folder: &Path) -> Result<Vec<Group<'a>>
     Ok(groups)
 }
 
-fn shared_settings(table: &MemberTable, default_image: Option<&At<PathBuf>>, folder: &Path) -> Result<Member, Problem> {
+fn shared_settings(
+    table: &MemberTable,
+    default_image: Option<&At<PathBuf>>,
+    vars: &Vars,
+    folder: &Path,
+) -> Result<Member, Problem> {
     let tidy = |path: &String| if path.len() > 1 { path.trim_end_matches('/').to_owned() } else { path.clone() };
     let files = table.files.iter().map(|(path, written)| {
-        let source = existing(written, folder)?;
+        let source = existing(written, vars, folder)?;
         check_size(&source, written)?;
-        Ok(GuestFile { path: tidy(path), source: Source::Local(source) })
+        Ok(GuestFile { path: tidy(&vars.fill(path)), source: Source::Local(source) })
     });
-    let image = table.image.as_ref().or(default_image).map(|image| existing(image, folder)).transpose()?;
+    let image = table.image.as_ref().or(default_image).map(|image| existing(image, vars, folder)).transpose()?;
     Ok(Member {
         name: String::new(),
         command: Vec::new(),
         env: Default::default(),
         working_dir: table.working_dir.as_ref().map(tidy),
+        user: table.user.as_ref().map(|user| user.0.clone()),
         image: image.map(Source::Local),
         files: files.collect::<Result<_, Problem>>()?,
         results: table.results.iter().map(tidy).collect(),
@@ -63,13 +69,14 @@ fn shared_settings(table: &MemberTable, default_image: Option<&At<PathBuf>>, fol
         output_bytes: table.output.map_or(limits::DEFAULT_OUTPUT_BYTES, |size| size.0),
         start_ns: table.start.map_or(0, |start| start.0),
         verdict: table.verdict,
+        may_crash: table.may_crash,
         strace: table.strace,
     })
 }
 
 /// The real path of a file or folder that the episode names.
-fn existing(written: &At<PathBuf>, folder: &Path) -> Result<PathBuf, Problem> {
-    let path = folder.join(&**written);
+fn existing(written: &At<PathBuf>, vars: &Vars, folder: &Path) -> Result<PathBuf, Problem> {
+    let path = folder.join(vars.fill(&written.to_string_lossy()));
     let problem = |what: String, help| Problem::new(Some(written.span()), format!("{}: {what}", path.display()), help);
     let real = fs::canonicalize(&path).map_err(|error| {
         let help = similar_file(&path.file_name().unwrap_or_default().to_string_lossy(), path.parent());

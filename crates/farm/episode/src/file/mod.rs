@@ -5,20 +5,28 @@ mod faults;
 mod members;
 mod sweep;
 mod syntax;
+mod values;
+mod vars;
 mod write;
 
 pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
 pub use members::Programs;
 
-use crate::{Branch, Episode, Warp, limits, units, validate};
+use crate::{Branch, Episode, ForkPoint, Warp, limits, units, validate};
 use error::{Locate, Problem};
 use faults::Names;
 use std::{collections::HashSet, fs::File, io::Read, path::Path};
 use syntax::{EpisodeFile, WarpMode};
+use vars::Vars;
 
 /// Reads, resolves and checks an episode file, and the files that it names.
 pub fn load(path: &Path, programs: Programs) -> Result<Episode, FileError> {
+    load_with(path, programs, &[])
+}
+
+/// As [`load`], with these names and values laid over the file's `[vars]`.
+pub fn load_with(path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
     let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
     let mut bytes = Vec::new();
     File::open(path).and_then(|file| file.take(limits::MAX_EPISODE_FILE_BYTES + 1).read_to_end(&mut bytes)).map_err(
@@ -33,16 +41,20 @@ pub fn load(path: &Path, programs: Programs) -> Result<Episode, FileError> {
     }
     let text =
         String::from_utf8(bytes).map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))?;
-    parse(&text, path, programs)
+    parse_with(&text, path, programs, set)
 }
 
 /// As [`load`], for text that stands for the file at `path`.
 pub fn parse(text: &str, path: &Path, programs: Programs) -> Result<Episode, FileError> {
+    parse_with(text, path, programs, &[])
+}
+
+fn parse_with(text: &str, path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
     // A script in a multi-line string must not get a carriage return because of the editor that saved it.
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
     toml::from_str(&text)
         .map_err(Problem::from)
-        .and_then(|file| resolve(&file, path, programs))
+        .and_then(|file| resolve(&file, &Vars::of(&file, set, &text)?, path, programs))
         .map_err(|problem| problem.in_file(path, &text))
 }
 
@@ -51,15 +63,20 @@ pub fn json_schema() -> schemars::Schema {
     schemars::generate::SchemaSettings::draft07().into_generator().into_root_schema_for::<EpisodeFile>()
 }
 
-fn resolve(file: &EpisodeFile, path: &Path, programs: Programs) -> Result<Episode, Problem> {
+fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> Result<Episode, Problem> {
     let path = std::path::absolute(path).map_err(|error| Problem::new(None, error.to_string(), "check the path"))?;
     let folder = path.parent().unwrap_or(&path);
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let groups = members::expand(file, folder)?;
+    let groups = members::expand(file, vars, folder)?;
 
     let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
     episode.members = groups.iter().flat_map(|group| group.members.clone()).collect();
     episode.limit_ns = file.limit.map_or(limits::DEFAULT_LIMIT_NS, |limit| limit.0);
+    episode.real_limit_ns = file.real_limit.map(|limit| limit.0);
+    (episode.seed, episode.date_ns) = (file.seed, file.date.map(|date| date.0));
+    episode.computing = file.computing;
+    episode.as_branch =
+        file.as_branch.iter().map(|fork| ForkPoint { at_ns: fork.at.0, name: fork.name.clone() }).collect();
     episode.warp = warp(file)?;
     episode.latency_ns = file.latency.map_or(0, |latency| latency.0);
     episode.spread = file.spread;
@@ -103,7 +120,7 @@ fn branches(file: &EpisodeFile, episode: &Episode, names: &Names) -> Result<Vec<
     for written in &file.branch {
         validate::check_branch_name(&written.name, &mut taken).within(written)?;
         let faults = names.faults(episode, &written.fault, episode.fork_at_ns.unwrap_or(0))?;
-        branches.push(Branch { name: written.name.clone(), faults });
+        branches.push(Branch { name: written.name.clone(), faults, trunk: 0 });
     }
     for written in &file.sweep {
         validate::check_branch_count(branches.len() + usize::from(written.count)).within(written)?;

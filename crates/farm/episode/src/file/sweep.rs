@@ -6,7 +6,8 @@
 use super::{
     error::{Locate, Problem},
     faults::Names,
-    syntax::{At, Duration, SweepAction, SweepTable},
+    syntax::{SweepAction, SweepTable},
+    values::{At, Duration},
 };
 use crate::{Action, Branch, Episode, Fault, Invalid, units};
 use oorandom::Rand64;
@@ -25,7 +26,7 @@ struct Sweep<'a> {
     gap_ns: [u64; 2],
     lasting_ns: [u64; 2],
     delay_ns: u64,
-    lose_unsynced: bool,
+    lose_unsynced: Option<bool>,
 }
 
 pub fn draw(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<Vec<Branch>, Problem> {
@@ -51,6 +52,7 @@ pub fn draw(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<
     let branch = |number: u16| Branch {
         name: format!("{name}-{number}"),
         faults: sweep.faults(&mut Rand64::new_inc(table.seed.into(), number.into())),
+        trunk: 0,
     };
     Ok((0..table.count).map(branch).collect())
 }
@@ -89,46 +91,43 @@ impl Sweep<'_> {
         let mut at_ns = self.episode.fork_at_ns.unwrap_or(0);
         let mut faults = Vec::new();
         for _ in 0..self.faults {
-            let (action, undo) = self.action(random);
+            let action = self.action(random);
+            let undo = action.undoing(self.episode.latency_ns);
             at_ns += time_within(random, self.gap_ns);
-            faults.push(Fault { at_ns, action });
+            faults.push(Fault::new(at_ns, action));
             if let Some(action) = undo {
                 at_ns += time_within(random, self.lasting_ns);
-                faults.push(Fault { at_ns, action });
+                faults.push(Fault { at_ns, action, optional: true });
             }
         }
         faults
     }
 
-    /// An action, and the one that undoes it.
-    fn action(&self, random: &mut Rand64) -> (Action, Option<Action>) {
+    fn action(&self, random: &mut Rand64) -> Action {
         let mut rest = self.members.clone();
         let member = rest.remove(below(random, rest.len()));
         let lose_unsynced = self.lose_unsynced;
         match self.actions[below(random, self.actions.len())] {
-            SweepAction::Kill => {
-                (Action::Kill { member, lose_unsynced }, Some(Action::Restart { member, lose_unsynced: false }))
-            }
-            SweepAction::Restart => (Action::Restart { member, lose_unsynced }, None),
-            SweepAction::Freeze => (Action::Freeze { member }, Some(Action::Thaw { member })),
+            SweepAction::Kill => Action::Kill { member, lose_unsynced },
+            SweepAction::Restart => Action::Restart { member, lose_unsynced },
+            SweepAction::Freeze => Action::Freeze { member },
             SweepAction::Partition => {
                 let mut side = vec![member];
                 for _ in 0..below(random, self.members.len() / 2) {
                     side.push(rest.remove(below(random, rest.len())));
                 }
                 side.sort_unstable();
-                (Action::Partition { sides: vec![side, rest] }, Some(Action::Heal))
+                Action::Partition { sides: vec![side, rest], one_way: false }
             }
             SweepAction::Link => {
                 let (from, to, usual_ns) = (member, rest[below(random, rest.len())], self.episode.latency_ns);
                 let latency_ns = usual_ns + time_within(random, [0, self.delay_ns]);
                 let loss = random.rand_range(0..51) as f64 / 100.0;
-                let undo = Action::Link { from, to, latency_ns: usual_ns, loss: 0.0 };
-                (Action::Link { from, to, latency_ns, loss }, Some(undo))
+                Action::Link { from, to, latency_ns, loss, jitter_ns: 0, duplicate: 0.0, bits_per_second: None }
             }
             SweepAction::Disk => {
                 let flush_ns = time_within(random, [0, self.delay_ns]);
-                (Action::Disk { member, flush_ns }, Some(Action::Disk { member, flush_ns: 0 }))
+                Action::Disk { member, flush_ns, full: false, fail: 0.0 }
             }
         }
     }

@@ -1,9 +1,10 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
-use crate::units::{self, UnitError};
-use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::{Deserialize, Deserializer, de};
-use std::{borrow::Cow, collections::BTreeMap, ops::Range, path::PathBuf};
+use super::values::{At, Date, Duration, Rate, Size, Word};
+use crate::Computing;
+use schemars::JsonSchema;
+use serde::Deserialize;
+use std::{collections::BTreeMap, path::PathBuf};
 
 /// A cluster, and the faults that it must survive.
 #[derive(Deserialize, JsonSchema)]
@@ -14,12 +15,24 @@ pub struct EpisodeFile {
     pub name: Option<String>,
     /// The cluster time at which the episode ends as a timeout. Default: 1h.
     pub limit: Option<Duration>,
+    /// The most real time for one episode, which then ends as incomplete. Default: none.
+    pub real_limit: Option<Duration>,
+    /// All chance comes from it. Each repeat and branch derives its own. Default: drawn, and reported.
+    pub seed: Option<u64>,
+    /// The date at cluster time 0, such as "2027-01-05T12:00:00Z". Default: now.
+    pub date: Option<Date>,
+    /// What computing costs in cluster time.
+    #[serde(default)]
+    pub computing: Computing,
+    /// Values for {NAME} in commands, `env`, `files` and `image`. `--set NAME=VALUE` changes one.
+    #[serde(default)]
+    pub vars: BTreeMap<String, At<Word>>,
     /// How idle time is skipped.
     #[serde(default)]
     pub warp: WarpMode,
     /// With warp = "slack", the most that a timer may be late. Default: 1ms.
     pub slack: Option<Duration>,
-    /// The one-way delay between members. Default: none.
+    /// The one-way delay between members. It is never below the base latency, which is the default.
     pub latency: Option<Duration>,
     /// Place the members on exactly this many hosts.
     pub spread: Option<u16>,
@@ -33,6 +46,9 @@ pub struct EpisodeFile {
     pub pcap: bool,
     /// Run once to this cluster time, then fork the cluster for each branch.
     pub fork_at: Option<Duration>,
+    /// Become these branches at these times, with no copy made. Lockstep writes it when it spells out a branch.
+    #[serde(default)]
+    pub as_branch: Vec<ForkPointTable>,
     /// The cluster's machines, in address order.
     #[serde(default)]
     pub member: Vec<At<MemberTable>>,
@@ -45,6 +61,13 @@ pub struct EpisodeFile {
     /// Branches whose faults are drawn from a seed.
     #[serde(default)]
     pub sweep: Vec<At<SweepTable>>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ForkPointTable {
+    pub at: Duration,
+    pub name: String,
 }
 
 #[derive(Clone, Copy, Default, Deserialize, JsonSchema)]
@@ -75,6 +98,8 @@ pub struct MemberTable {
     pub env: BTreeMap<String, String>,
     /// Where the command starts. Default: the image's working folder, or /.
     pub working_dir: Option<String>,
+    /// Who runs the command: USER or USER:GROUP, as names or numbers. Default: the image's user, or root.
+    pub user: Option<Word>,
     /// A root folder, or an OCI or `docker save` archive. Default: the host's system folders.
     pub image: Option<At<PathBuf>>,
     /// Guest path = a file or folder, relative to this file or absolute.
@@ -94,12 +119,15 @@ pub struct MemberTable {
     /// The episode ends when all verdict members have exited, and passes if all exited 0.
     #[serde(default)]
     pub verdict: bool,
+    /// Otherwise its command's own non-zero exit or fatal signal fails the episode.
+    #[serde(default)]
+    pub may_crash: bool,
     /// Trace its system calls.
     #[serde(default)]
     pub strace: bool,
 }
 
-/// A time and exactly one action.
+/// A time and exactly one action. A table's name stands for all its members.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FaultTable {
@@ -110,21 +138,34 @@ pub struct FaultTable {
     pub kill: Option<At<String>>,
     /// Power this member off if it is on, and boot it again on the same disk.
     pub restart: Option<At<String>>,
+    /// Kill this member's processes. Its kernel stays up, so peers get resets and no write is lost.
+    pub crash: Option<At<String>>,
+    /// Kill this member's processes if it has any, and start its command again.
+    pub relaunch: Option<At<String>>,
     /// Stop this member, its network stack too. Its clock goes on.
     pub freeze: Option<At<String>>,
     /// Let a frozen member go on.
     pub thaw: Option<At<String>>,
-    /// Drop packets between these sides. Members on no side reach all.
+    /// Drop packets between these sides. Members on no side reach all, and one on two sides is a bridge.
     pub partition: Option<Vec<Vec<At<String>>>>,
+    /// With `partition`, lose only what a side sends to the sides after it.
+    #[serde(default)]
+    pub one_way: bool,
     /// End the partition. Link settings stay.
     pub heal: Option<bool>,
     /// Replace one direction's conditions.
     pub link: Option<LinkTable>,
-    /// Slow a member's flushes.
+    /// Replace the conditions of a member's disk.
     pub disk: Option<DiskTable>,
-    /// With `kill` or `restart`, drop the writes that were not flushed.
+    /// Step a member's date forward.
+    pub clock: Option<ClockTable>,
+    /// Slow a member's CPU.
+    pub throttle: Option<ThrottleTable>,
+    /// With `kill` or `restart`: drop all writes that are not yet written back, or keep all. Default: the seed chooses.
+    pub lose_unsynced: Option<bool>,
+    /// The episode can pass though it ended before this fault.
     #[serde(default)]
-    pub lose_unsynced: bool,
+    pub optional: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -138,14 +179,46 @@ pub struct LinkTable {
     #[serde(default)]
     #[schemars(range(min = 0, max = 1))]
     pub loss: f64,
+    /// Each packet takes up to this much longer, so packets may pass each other. Default: none.
+    pub jitter: Option<Duration>,
+    /// The share of packets that arrive twice, from 0 to 1.
+    #[serde(default)]
+    #[schemars(range(min = 0, max = 1))]
+    pub duplicate: f64,
+    /// Default: no limit.
+    pub bandwidth: Option<Rate>,
 }
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DiskTable {
     pub member: At<String>,
-    /// How long each flush takes.
-    pub flush: Duration,
+    /// How long each flush takes. Default: no time.
+    pub flush: Option<Duration>,
+    /// Whatever needs more room gets ENOSPC.
+    #[serde(default)]
+    pub full: bool,
+    /// The share of writes and flushes that get EIO, from 0 to 1.
+    #[serde(default)]
+    #[schemars(range(min = 0, max = 1))]
+    pub fail: f64,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClockTable {
+    pub member: At<String>,
+    /// How far its date steps. Steps add up.
+    pub ahead: Duration,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ThrottleTable {
+    pub member: At<String>,
+    /// Its CPU is this many times slower than usual. 1 ends that.
+    #[schemars(range(min = 1, max = 1000))]
+    pub by: f64,
 }
 
 /// One continuation of the cluster after `fork_at`.
@@ -181,9 +254,8 @@ pub struct SweepTable {
     pub lasting: Option<[Duration; 2]>,
     /// The most delay that `link` and `disk` faults add. Default: 500ms.
     pub delay: Option<Duration>,
-    /// Kills and restarts drop the writes that were not flushed.
-    #[serde(default)]
-    pub lose_unsynced: bool,
+    /// As in a fault, for kills and restarts.
+    pub lose_unsynced: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -202,72 +274,3 @@ pub enum SweepAction {
     /// Slow a member's flushes for a while.
     Disk,
 }
-
-/// A value with its place in the file.
-#[derive(Deserialize)]
-#[serde(transparent)]
-pub struct At<T>(toml::Spanned<T>);
-
-impl<T> At<T> {
-    pub fn span(&self) -> Range<usize> {
-        self.0.span()
-    }
-}
-
-impl<T> std::ops::Deref for At<T> {
-    type Target = T;
-    fn deref(&self) -> &T {
-        self.0.get_ref()
-    }
-}
-
-impl<T: JsonSchema> JsonSchema for At<T> {
-    fn inline_schema() -> bool {
-        true
-    }
-    fn schema_name() -> Cow<'static, str> {
-        T::schema_name()
-    }
-    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
-        generator.subschema_for::<T>()
-    }
-}
-
-/// Takes a string with a unit, and tells someone who wrote a bare number what is missing.
-struct Quantity(&'static str, fn(&str) -> Result<u64, UnitError>);
-
-impl de::Visitor<'_> for Quantity {
-    type Value = u64;
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "a number with a unit, in quotes, such as \"{}\"", self.0)
-    }
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
-        self.1(text).map_err(E::custom)
-    }
-}
-
-macro_rules! quantity {
-    ($name:ident, $parse:path, $example:literal, $units:literal) => {
-        #[derive(Clone, Copy)]
-        pub struct $name(pub u64);
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_str(Quantity($example, $parse)).map(Self)
-            }
-        }
-
-        impl JsonSchema for $name {
-            fn schema_name() -> Cow<'static, str> {
-                stringify!($name).into()
-            }
-            fn json_schema(_: &mut SchemaGenerator) -> Schema {
-                let pattern = concat!("^ *([0-9.]+ *(", $units, ") *)+$");
-                json_schema!({ "type": "string", "pattern": pattern, "examples": [$example] })
-            }
-        }
-    };
-}
-
-quantity!(Duration, units::parse_duration, "90s", "ns|us|µs|ms|s|m|h|d");
-quantity!(Size, units::parse_size, "512MiB", "B|KiB|MiB|GiB|TiB|kB|MB|GB|TB");

@@ -1,8 +1,8 @@
 //! Writes resolved episodes and faults back as text that reads to the same value.
 
 use crate::{
-    Action, Episode, Fault, Member, Source, Warp,
-    units::{format_duration, format_size},
+    Action, Computing, Episode, Fault, Member, Source, Warp,
+    units::{format_date, format_duration, format_rate, format_size},
 };
 use toml::Value;
 
@@ -42,6 +42,7 @@ impl Keys {
         self.set_if(!member.command.is_empty(), "command", member.command.clone());
         self.set_if(!member.env.is_empty(), "env", member.env.clone());
         self.set_some("working_dir", member.working_dir.clone());
+        self.set_some("user", member.user.clone());
         self.set_some("image", member.image.as_ref().map(location));
         let files: toml::Table = member.files.iter().map(|file| (file.path.clone(), location(&file.source))).collect();
         self.set_if(!files.is_empty(), "files", files);
@@ -51,6 +52,7 @@ impl Keys {
         self.set_if(member.output_bytes != default.output_bytes, "output", format_size(member.output_bytes));
         self.set_if(member.start_ns > 0, "start", format_duration(member.start_ns));
         self.set_if(member.verdict, "verdict", true);
+        self.set_if(member.may_crash, "may_crash", true);
         self.set_if(member.strace, "strace", true);
     }
 
@@ -59,6 +61,7 @@ impl Keys {
             self.begin(table);
             self.set("at", format_duration(fault.at_ns));
             self.action(&fault.action, members);
+            self.set_if(fault.optional, "optional", true);
         }
     }
 
@@ -67,23 +70,41 @@ impl Keys {
         match action {
             Action::Kill { member, lose_unsynced } | Action::Restart { member, lose_unsynced } => {
                 self.set(if matches!(action, Action::Kill { .. }) { "kill" } else { "restart" }, name(member));
-                self.set_if(*lose_unsynced, "lose_unsynced", true);
+                self.set_some("lose_unsynced", *lose_unsynced);
             }
             Action::Freeze { member } => self.set("freeze", name(member)),
             Action::Thaw { member } => self.set("thaw", name(member)),
-            Action::Partition { sides } => {
+            Action::Partition { sides, one_way } => {
                 self.set("partition", Vec::from_iter(sides.iter().map(|side| Vec::from_iter(side.iter().map(name)))));
+                self.set_if(*one_way, "one_way", true);
             }
             Action::Heal => self.set("heal", true),
-            Action::Link { from, to, latency_ns, loss } => self.set_table("link", |link| {
-                link.set("from", name(from));
-                link.set("to", name(to));
-                link.set("latency", format_duration(*latency_ns));
-                link.set("loss", *loss);
-            }),
-            Action::Disk { member, flush_ns } => self.set_table("disk", |disk| {
+            Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
+                self.set_table("link", |link| {
+                    link.set("from", name(from));
+                    link.set("to", name(to));
+                    link.set("latency", format_duration(*latency_ns));
+                    link.set("loss", *loss);
+                    link.set_if(*jitter_ns > 0, "jitter", format_duration(*jitter_ns));
+                    link.set_if(*duplicate > 0.0, "duplicate", *duplicate);
+                    link.set_some("bandwidth", bits_per_second.map(format_rate));
+                })
+            }
+            Action::Disk { member, flush_ns, full, fail } => self.set_table("disk", |disk| {
                 disk.set("member", name(member));
-                disk.set("flush", format_duration(*flush_ns));
+                disk.set_if(*flush_ns > 0 || (!full && *fail == 0.0), "flush", format_duration(*flush_ns));
+                disk.set_if(*full, "full", true);
+                disk.set_if(*fail > 0.0, "fail", *fail);
+            }),
+            Action::Crash { member } => self.set("crash", name(member)),
+            Action::Relaunch { member } => self.set("relaunch", name(member)),
+            Action::Clock { member, ahead_ns } => self.set_table("clock", |clock| {
+                clock.set("member", name(member));
+                clock.set("ahead", format_duration(*ahead_ns));
+            }),
+            Action::Throttle { member, by } => self.set_table("throttle", |throttle| {
+                throttle.set("member", name(member));
+                throttle.set("by", *by);
             }),
         }
     }
@@ -111,6 +132,10 @@ impl Episode {
         let (mut keys, names) = (Keys::default(), self.member_names());
         keys.set("name", self.name.as_str());
         keys.set("limit", format_duration(self.limit_ns));
+        keys.set_some("real_limit", self.real_limit_ns.map(format_duration));
+        keys.0.extend(self.seed.map(|seed| format!("seed = {seed}")));
+        keys.set_some("date", self.date_ns.map(format_date));
+        keys.set_if(self.computing == Computing::Free, "computing", "free");
         match self.warp {
             Warp::Jump => {}
             Warp::Off => keys.set("warp", "off"),
@@ -124,6 +149,11 @@ impl Episode {
         keys.set_if(self.guest_faults, "guest_faults", true);
         keys.set_if(self.pcap, "pcap", true);
         keys.set_some("fork_at", self.fork_at_ns.map(format_duration));
+        for fork in &self.as_branch {
+            keys.begin("as_branch");
+            keys.set("at", format_duration(fork.at_ns));
+            keys.set("name", fork.name.as_str());
+        }
         self.members.iter().for_each(|member| keys.member(member));
         keys.faults("fault", &self.faults, &names);
         for branch in &self.branches {

@@ -162,8 +162,8 @@ impl PartRunner {
             Command::BeginFork { lease_ms } => {
                 return self.stop_for(StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
-            Command::Fault(action) => match self.world.check_fault(&action) {
-                Ok(()) => return self.stop_for(StopReason::Fault(action), Waiter::Caller(answer)),
+            Command::Fault(actions) => match actions.iter().try_for_each(|action| self.world.check_fault(action)) {
+                Ok(()) => return self.stop_for(StopReason::Fault(actions), Waiter::Caller(answer)),
                 Err(error) => Err(error),
             },
             Command::Hold { .. } if self.callers.is_crowded() => crowded(),

@@ -16,7 +16,7 @@ pub enum StopReason {
     Resume {
         until_ns: Option<u64>,
     },
-    Fault(Action),
+    Fault(Vec<Action>),
     /// A verdict member's command ended, after this many kills and restarts.
     Exited {
         member: u16,

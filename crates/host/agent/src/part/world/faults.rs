@@ -15,7 +15,8 @@ impl World {
     pub fn check_fault(&self, action: &Action) -> Result<(), Error> {
         action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))?;
         match *action {
-            Action::Kill { member, lose_unsynced: true } | Action::Restart { member, lose_unsynced: true }
+            Action::Kill { member, lose_unsynced: Some(true) }
+            | Action::Restart { member, lose_unsynced: Some(true) }
                 if !self.plan.may_lose_unsynced(member) =>
             {
                 let fix = "set `guest_faults = true` in the episode, so that every disk does";
@@ -35,28 +36,22 @@ impl World {
 
     /// Every part applies every fault, as far as it concerns that part.
     pub fn apply(&mut self, action: &Action, at_ns: u64) -> Option<PowerLoss> {
-        let member = match *action {
-            Action::Kill { member, .. }
-            | Action::Restart { member, .. }
-            | Action::Freeze { member }
-            | Action::Thaw { member }
-            | Action::Disk { member, .. } => Some(member),
-            Action::Partition { .. } | Action::Heal | Action::Link { .. } => None,
-        };
+        let member = action.member();
         let slot = member.and_then(|member| self.slot_of(member));
         if slot.is_some() || (member.is_none() && self.plan.part == 0) {
             self.add_event(at_ns, EventKind::Fault, member, action.to_line(&self.plan.names));
         }
         match (action, slot) {
-            (Action::Partition { sides }, _) => self.switch.partition(sides),
+            (Action::Partition { sides, .. }, _) => self.switch.partition(sides),
             (Action::Heal, _) => self.switch.partition(&[]),
-            (&Action::Link { from, to, latency_ns, loss }, _) => {
+            (&Action::Link { from, to, latency_ns, loss, .. }, _) => {
                 self.switch.set_link(from, to, Link { latency_ns, loss });
             }
-            (_, None) => {}
+            (_, None)
+            | (Action::Crash { .. } | Action::Relaunch { .. } | Action::Clock { .. } | Action::Throttle { .. }, _) => {}
             (&Action::Kill { lose_unsynced, .. } | &Action::Restart { lose_unsynced, .. }, Some(slot)) => {
                 self.members[slot].record.exit_code.get_or_insert(KILLED_CODE);
-                self.members[slot].power_off(lose_unsynced, at_ns);
+                self.members[slot].power_off(lose_unsynced == Some(true), at_ns);
                 return Some(PowerLoss { slot, reboots: matches!(action, Action::Restart { .. }) });
             }
             (Action::Freeze { .. }, Some(slot)) => {

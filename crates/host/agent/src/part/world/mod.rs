@@ -109,7 +109,7 @@ impl World {
     pub fn next_request(&mut self, now_ns: u64) -> Option<Asked> {
         let asked = self.control.next_request(now_ns)?;
         match asked.reason {
-            StopReason::Fault(ref action) => self.note_fault(action, true),
+            StopReason::Fault(ref actions) => actions.iter().for_each(|action| self.note_fault(action, true)),
             StopReason::Exited { member, power_cycles, code } => {
                 self.fates[usize::from(member)].exit(power_cycles, code)
             }

@@ -2,11 +2,11 @@ use super::{control::FORK_STOPS_FROM, *};
 use lockstep_episode::{Action, Episode, Member};
 use lockstep_record::Outcome;
 
-const KILL: Action = Action::Kill { member: 0, lose_unsynced: false };
-const RESTART: Action = Action::Restart { member: 0, lose_unsynced: false };
+const KILL: Action = Action::Kill { member: 0, lose_unsynced: None };
+const RESTART: Action = Action::Restart { member: 0, lose_unsynced: None };
 
 fn episode(faults: &[(u64, Action)]) -> Episode {
-    let faults = faults.iter().cloned().map(|(at_ns, action)| Fault { at_ns, action }).collect();
+    let faults = faults.iter().cloned().map(|(at_ns, action)| Fault::new(at_ns, action)).collect();
     let judge = Member { verdict: true, ..Member::new("judge", ["true"]) };
     Episode { faults, limit_ns: 100, ..Episode::new("test", vec![judge]) }
 }
@@ -41,8 +41,8 @@ fn an_exit_that_a_restart_overtook_does_not_count() {
 #[test]
 fn a_member_killed_in_the_prefix_fails_only_the_branches_that_do_not_restart_it() {
     let mut episode = episode(&[(10, KILL)]);
-    let restart = vec![Fault { at_ns: 30, action: RESTART }];
-    episode.branches = [restart, Vec::new()].map(|faults| Branch { name: "b".to_owned(), faults }).into();
+    let restart = vec![Fault::new(30, RESTART)];
+    episode.branches = [restart, Vec::new()].map(|faults| Branch { name: "b".to_owned(), faults, trunk: 0 }).into();
     let mut world = world_of(&episode, Some(20));
     stop(&mut world, 20, StopReason::Tick);
     assert!(world.control.paused && outcome(&world, 20).is_none());
@@ -82,10 +82,11 @@ fn nothing_changes_while_any_fork_is_under_way() {
     let episode = episode(&[]);
     let mut world = world_of(&episode, None);
     let [first, second] = [1, 2].map(|nth| StopReason::EndForkStop { id: FORK_STOPS_FROM + nth });
-    for reason in [StopReason::ForkStop, StopReason::Fault(KILL), StopReason::ForkStop, StopReason::Pause, first] {
+    for reason in [StopReason::ForkStop, StopReason::Fault(vec![KILL]), StopReason::ForkStop, StopReason::Pause, first]
+    {
         stop(&mut world, 5, reason);
     }
     assert!(!world.control.paused && outcome(&world, 5).is_none());
     assert_eq!(stop(&mut world.fork(None, [1; 32], 5), 5, StopReason::Commit), [StopReason::Commit]);
-    assert_eq!(stop(&mut world, 5, second.clone()), [second, StopReason::Fault(KILL), StopReason::Pause]);
+    assert_eq!(stop(&mut world, 5, second.clone()), [second, StopReason::Fault(vec![KILL]), StopReason::Pause]);
 }

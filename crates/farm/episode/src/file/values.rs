@@ -1,0 +1,104 @@
+//! The kinds of value in an episode file.
+
+use crate::units::{self, UnitError};
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::{Deserialize, Deserializer, de};
+use std::{borrow::Cow, ops::Range};
+
+/// A value with its place in the file.
+#[derive(Deserialize)]
+#[serde(transparent)]
+pub struct At<T>(toml::Spanned<T>);
+
+impl<T> At<T> {
+    pub fn span(&self) -> Range<usize> {
+        self.0.span()
+    }
+}
+
+impl<T> std::ops::Deref for At<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        self.0.get_ref()
+    }
+}
+
+impl<T: JsonSchema> JsonSchema for At<T> {
+    fn inline_schema() -> bool {
+        true
+    }
+    fn schema_name() -> Cow<'static, str> {
+        T::schema_name()
+    }
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        generator.subschema_for::<T>()
+    }
+}
+
+/// Takes a string with a unit, and tells someone who wrote a bare number what is missing.
+struct Quantity(&'static str, fn(&str) -> Result<u64, UnitError>);
+
+impl de::Visitor<'_> for Quantity {
+    type Value = u64;
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "a number with a unit, in quotes, such as \"{}\"", self.0)
+    }
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
+        self.1(text).map_err(E::custom)
+    }
+}
+
+macro_rules! quantity {
+    ($name:ident, $parse:path, $example:literal, $units:literal) => {
+        #[derive(Clone, Copy)]
+        pub struct $name(pub u64);
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_str(Quantity($example, $parse)).map(Self)
+            }
+        }
+
+        impl JsonSchema for $name {
+            fn schema_name() -> Cow<'static, str> {
+                stringify!($name).into()
+            }
+            fn json_schema(_: &mut SchemaGenerator) -> Schema {
+                let pattern = concat!("^ *([0-9.]+ *(", $units, ") *)+$");
+                json_schema!({ "type": "string", "pattern": pattern, "examples": [$example] })
+            }
+        }
+    };
+}
+
+quantity!(Duration, units::parse_duration, "90s", "ns|us|µs|ms|s|m|h|d");
+quantity!(Size, units::parse_size, "512MiB", "B|KiB|MiB|GiB|TiB|kB|MB|GB|TB");
+quantity!(Rate, units::parse_rate, "10Mbit/s", "([kKMmGg]?bit|[kMG]bps|([KMGT]i|[kMGT])?B)(/s)?");
+
+/// Text, or a number, boolean or date that stands for its text.
+#[derive(JsonSchema)]
+#[schemars(extend("type" = ["string", "number", "boolean"]))]
+pub struct Word(pub String);
+
+impl<'de> Deserialize<'de> for Word {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match toml::Value::deserialize(deserializer)? {
+            toml::Value::String(text) => Ok(Self(text)),
+            toml::Value::Datetime(date) => Ok(Self(date.to_string())),
+            toml::Value::Array(_) | toml::Value::Table(_) => {
+                Err(de::Error::custom("expected one value; write text in quotes, or a number"))
+            }
+            other => Ok(Self(other.to_string())),
+        }
+    }
+}
+
+/// A day, a time and a zone, as in RFC 3339.
+#[derive(Clone, Copy, JsonSchema)]
+pub struct Date(#[schemars(with = "String")] pub u64);
+
+impl<'de> Deserialize<'de> for Date {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        units::parse_date(&Word::deserialize(deserializer)?.0).map(Self).map_err(de::Error::custom)
+    }
+}

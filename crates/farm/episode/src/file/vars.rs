@@ -1,0 +1,66 @@
+//! `{NAME}` in an episode file.
+
+use super::{error::Problem, syntax::EpisodeFile};
+use crate::suggest;
+use std::collections::BTreeMap;
+
+/// The names that each member fills in for itself.
+const MEMBERS_OWN: [&str; 3] = ["name", "index", "ip"];
+
+/// What names in braces stand for.
+#[derive(Clone)]
+pub struct Vars(BTreeMap<String, String>);
+
+impl Vars {
+    /// The file's `[vars]`, with `set` laid over them. `text` is the whole file.
+    pub fn of(file: &EpisodeFile, set: &[(String, String)], text: &str) -> Result<Self, Problem> {
+        let mut vars = BTreeMap::new();
+        for (name, value) in &file.vars {
+            check_name(name).map_err(|(message, help)| Problem::new(Some(value.span()), message, help))?;
+            vars.insert(name.clone(), value.0.clone());
+        }
+        for (name, value) in set {
+            check_name(name).map_err(|(message, help)| Problem::new(None, message, help))?;
+            if !vars.contains_key(name) && !text.contains(&format!("{{{name}}}")) {
+                let help = match vars.is_empty() {
+                    true => format!("add it to [vars], and write {{{name}}} where its value goes"),
+                    false => suggest::choose_from(name, vars.keys().map(String::as_str)),
+                };
+                return Err(Problem::new(None, format!("it has no variable `{name}` to set"), help));
+            }
+            vars.insert(name.clone(), value.clone());
+        }
+        Ok(Self(vars))
+    }
+
+    /// These and one member's own.
+    pub fn of_member(&self, name: &str, index: u16, address: std::net::Ipv4Addr) -> Self {
+        let own = [name.to_owned(), index.to_string(), address.to_string()];
+        Self(self.0.clone().into_iter().chain(MEMBERS_OWN.map(str::to_owned).into_iter().zip(own)).collect())
+    }
+
+    /// Replaces each known `{NAME}`, but not a shell's `${NAME}`. Values are not looked at again.
+    pub fn fill(&self, text: &str) -> String {
+        let mut pieces = text.split('{');
+        let mut before = pieces.next().unwrap_or_default();
+        let mut filled = before.to_owned();
+        for piece in pieces {
+            let known = piece.split_once('}').and_then(|(name, rest)| Some([self.0.get(name)?.as_str(), rest]));
+            filled.extend(known.filter(|_| !before.ends_with('$')).unwrap_or(["{", piece]));
+            before = piece;
+        }
+        filled
+    }
+}
+
+fn check_name(name: &str) -> Result<(), (String, &'static str)> {
+    if MEMBERS_OWN.contains(&name) {
+        return Err((format!("each member has its own {{{name}}}"), "give the variable another name"));
+    }
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_-".contains(c));
+    if !plain || !name.starts_with(|c: char| c.is_ascii_alphabetic() || c == '_') {
+        let help = "start with a letter, and use ASCII letters, digits, `-` and `_`";
+        return Err((format!("{name:?} cannot be the name of a variable"), help));
+    }
+    Ok(())
+}

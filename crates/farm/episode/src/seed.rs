@@ -1,0 +1,25 @@
+//! Seeds that come from other seeds.
+
+/// Seeds that Lockstep chooses stay below 2^53, since many readers of JSON round larger numbers.
+const BITS: u32 = 53;
+
+/// A seed for the purpose that `label` names. It is the same in every version, so that a seed keeps naming its run.
+pub fn derive_seed(seed: u64, label: &str) -> u64 {
+    let hash = blake3::Hasher::new().update(&seed.to_le_bytes()).update(label.as_bytes()).finalize();
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) >> (u64::BITS - BITS)
+}
+
+/// The seed with which a copy goes on after a fork. `seed` is the one that its source had by then.
+pub fn branch_seed(seed: u64, branch: &str) -> u64 {
+    derive_seed(seed, &format!("branch {branch}"))
+}
+
+/// The seed of a repeat. The first has the episode's own, so that `--seed` with any reported seed gives that run.
+pub fn repeat_seed(seed: u64, repeat: u32) -> u64 {
+    if repeat == 0 { seed } else { derive_seed(seed, &format!("repeat {repeat}")) }
+}
+
+/// The seed with which a trunk boots. The first has the episode's own.
+pub fn trunk_seed(seed: u64, trunk: u16) -> u64 {
+    if trunk == 0 { seed } else { derive_seed(seed, &format!("trunk {trunk}")) }
+}

@@ -1,0 +1,37 @@
+//! Reading episodes of earlier format versions, wherever they are stored.
+
+use crate::{Episode, FORMAT_VERSION};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+impl Serialize for Episode {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Episode {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut episode = Self::deserialize(deserializer)?;
+        if episode.version == 1 {
+            episode.upgrade_from_version_1();
+        }
+        Ok(episode)
+    }
+}
+
+impl Episode {
+    /// Version 1 let members crash, ignored faults past the limit, and did not mark the undoings of drawn faults.
+    fn upgrade_from_version_1(&mut self) {
+        self.version = FORMAT_VERSION;
+        for member in &mut self.members {
+            member.may_crash = !member.verdict;
+        }
+        self.faults.retain(|fault| fault.at_ns < self.limit_ns);
+        for faults in self.branches.iter_mut().map(|branch| &mut branch.faults) {
+            faults.retain(|fault| fault.at_ns < self.limit_ns);
+            for index in 1..faults.len() {
+                faults[index].optional = faults[index].action.undoes(&faults[index - 1].action, self.latency_ns);
+            }
+        }
+    }
+}
