@@ -34,9 +34,6 @@ pub struct Agent {
     /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm
     #[arg(long, env = "LOCKSTEP_FLUSH_BEFORE_RESUME", value_parser = clap::builder::FalseyValueParser::new())]
     flush_before_resume: bool,
-    /// Delay what it sends to other agents at random, by up to this many microseconds
-    #[arg(long, env = "LOCKSTEP_LINK_DELAY_US", default_value_t = 0, hide = true)]
-    link_delay_us: u64,
     /// End when standard input, a pipe from the parent, closes
     #[arg(long, hide = true)]
     supervised: bool,
@@ -60,7 +57,6 @@ impl Agent {
             cores: self.cores.map(NonZero::get),
             cache_bytes: self.cache,
             flush_before_resume: self.flush_before_resume,
-            link_delay: Duration::from_micros(self.link_delay_us),
         })?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         // A thousand agents on one machine cannot each keep idle threads.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// An agent reports its load at least this often, and the controller answers each report.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
@@ -103,45 +103,18 @@ pub enum PartState {
 pub enum Request {
     /// Fetches a new part's files and looks for its programs. [`ErrorKind::BadInput`] means that this host cannot
     /// run it, now or later.
-    Prepare(Box<Order>),
+    Prepare(Box<LaunchSpec>),
     /// Starts a part, once every part is prepared.
     Launch,
-    Pause,
-    Resume {
-        until_ns: Option<u64>,
-    },
+    Command(Command),
     /// Answers once the part is not running.
     Settle,
-    Fault(Vec<Action>),
-    Hold {
-        lease_ms: u64,
-    },
-    /// Keeps every part still at one reading, under a lease.
-    Stop {
-        lease_ms: u64,
-    },
-    Renew {
-        lease: u64,
-        lease_ms: u64,
-    },
-    Release {
-        lease: u64,
-    },
-    /// Copies a stopped part. A copy that is not committed within the lease ends.
+    /// Copies a part at the fork stop that this lease keeps. A copy that is not committed within the lease ends.
     Fork {
         lease: u64,
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     },
-    Commit {
-        resume: bool,
-    },
-    Status,
-    /// The same, once the part has reached the stop that this lease keeps.
-    StatusAt {
-        lease: u64,
-    },
-    Record,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
     Remove,
     /// Has the agent open a WebSocket under this number, and serve [`crate::socket::Frame`]s on it.
@@ -151,9 +124,45 @@ pub enum Request {
     },
 }
 
+/// What a running part can be asked to do.
+///
+/// `Pause`, `Resume`, `Fault`, `ForkStop` and `Commit` go to part 0, which leads the others through them in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Answers [`Answer::At`] once every part has stopped at that one reading.
+    Pause,
+    /// Answers [`Answer::At`] once running. With `until_ns` it pauses there, or at once if that is past.
+    Resume { until_ns: Option<u64> },
+    /// Answers [`Answer::At`] once every part has stopped for the fault, so that no guest runs without it.
+    Fault(Vec<Action>),
+    /// Answers [`Answer::Lease`] once no warp can begin. None does until the lease is released or runs out.
+    Hold { lease_ms: u64 },
+    /// Answers [`Answer::Lease`] once every part stands still at one reading, for [`Request::Fork`].
+    /// When the lease is released or runs out, the cluster goes on if it was running.
+    ForkStop { lease_ms: u64 },
+    /// Extends a lease, counting from now, and answers [`Answer::Lease`].
+    Renew { lease: u64, lease_ms: u64 },
+    /// Ends a lease, and answers [`Answer::At`] with the last reading that it covered.
+    Release { lease: u64 },
+    /// Keeps a fork's copy, on all its parts. Answers [`Answer::At`].
+    Commit { resume: bool },
+    /// Makes the warp log durable and the part's files current, and answers [`Answer::Status`].
+    Status,
+    /// The same, once this part has reached the stop of a [`Command::ForkStop`] that another part answered.
+    StatusAt { lease: u64 },
+    /// Like `Status`, but answers [`Answer::Record`] with the record so far.
+    Record,
+}
+
+impl From<Command> for Request {
+    fn from(command: Command) -> Self {
+        Self::Command(command)
+    }
+}
+
 /// All that an agent needs to run a part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Order {
+pub struct LaunchSpec {
     pub episode: Episode,
     /// Every part's agent.
     pub agents: Vec<Agent>,
@@ -203,7 +212,9 @@ pub struct PartStatus {
     pub paused: bool,
     pub clock_ns: u64,
     pub warps: u64,
+    /// The sum of all warps.
     pub offset_ns: u64,
+    /// Only this part's.
     pub members: Vec<PartMember>,
 }
 

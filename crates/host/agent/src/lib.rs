@@ -2,27 +2,32 @@
 //!
 //! A [`Host`] starts a [`Part`]: one thread that takes turns with the guests of one cluster. From the outside in:
 //!
-//! - [`node`] is the farm's node. It steers parts through `host`, `part`, `command` and `channel`.
+//! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
 //! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
 //! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `cores` and `memory` are its ways to the host.
 
 mod bell;
 mod capture;
 mod channel;
-mod command;
 mod cores;
 mod files;
 mod guest;
+mod hooks;
 mod host;
 mod memory;
 pub mod node;
 mod part;
 mod peer;
+mod state;
 pub mod warp_log;
 
 pub use channel::{ChannelInput, ChannelOutput};
-pub use command::{ChannelEvent, Command, Error, MemberState, MemberStatus, Reply, State, Status};
 pub use host::{Host, HostConfig};
+pub use lockstep_api::{
+    MemberState,
+    link::{Answer, Command},
+};
 pub use lockstep_device::Channel as ChannelTarget;
 pub use part::{CopySpec, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
 pub use peer::Network;
+pub use state::{ChannelEvent, Error, State};

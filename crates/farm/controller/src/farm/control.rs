@@ -9,7 +9,7 @@ use super::{
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, Hold, Reading, Record, Result, StartRequest,
-    link::{Answer, PartState, PartStatus, Request},
+    link::{Answer, Command, PartState, PartStatus, Request},
 };
 use lockstep_episode::{Episode, Source, derive_seed};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -43,10 +43,15 @@ fn hold_lease(lease_ms: u32) -> Result<u64> {
 
 impl Leader {
     /// Sends a request to one part at once.
-    pub fn call(&self, id: ClusterId, part: usize, request: Request) -> impl Future<Output = Result<Answer>> + use<> {
+    pub fn call<R: Into<Request>>(
+        &self,
+        id: ClusterId,
+        part: usize,
+        request: R,
+    ) -> impl Future<Output = Result<Answer>> + use<R> {
         let farm = self.farm();
         let link = farm.cluster(id).and_then(|cluster| farm.link(&cluster.parts[part].host));
-        let call = link.map(|link| link.call(id, request));
+        let call = link.map(|link| link.call(id, request.into()));
         async { call?.await }
     }
 
@@ -182,7 +187,7 @@ impl Leader {
         };
         let mut stop = None;
         if parts > 1 {
-            let Answer::Lease { lease, .. } = self.call(id, 0, Request::Stop { lease_ms: STATUS_STOP_MS }).await?
+            let Answer::Lease { lease, .. } = self.call(id, 0, Command::ForkStop { lease_ms: STATUS_STOP_MS }).await?
             else {
                 return Err(unexpected());
             };
@@ -190,7 +195,7 @@ impl Leader {
         }
         let statuses = self.ask_statuses(id, parts, stop).await;
         if let Some(lease) = stop {
-            drop(self.call(id, 0, Request::Release { lease }));
+            drop(self.call(id, 0, Command::Release { lease }));
         }
         Ok(self.farm().cluster(id)?.describe_at(id, &statuses?))
     }
@@ -202,7 +207,7 @@ impl Leader {
         parts: usize,
         stop: Option<u64>,
     ) -> impl Future<Output = Result<Vec<PartStatus>>> + use<> {
-        let request = stop.map_or(Request::Status, |lease| Request::StatusAt { lease });
+        let request = stop.map_or(Command::Status, |lease| Command::StatusAt { lease });
         let answers = try_join_all((0..parts).map(|part| self.call(id, part, request.clone())));
         async move {
             let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };
@@ -219,7 +224,7 @@ impl Leader {
             return self.objects().record(id).await;
         };
         let record = |answer| if let Answer::Record(record) = answer { Ok(*record) } else { Err(unexpected()) };
-        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Request::Record))).await?;
+        let answers = try_join_all((0..parts).map(|part| self.call(id, part, Command::Record))).await?;
         Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
     }
 
@@ -265,26 +270,26 @@ impl Leader {
 
     pub async fn pause(&self, id: ClusterId) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
-        self.call(id, 0, Request::Pause).await?;
+        self.call(id, 0, Command::Pause).await?;
         self.status(id).await
     }
 
     pub async fn resume(&self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
         self.check_steerable(id).await?;
-        self.call(id, 0, Request::Resume { until_ns }).await?;
+        self.call(id, 0, Command::Resume { until_ns }).await?;
         if until_ns.is_some() { self.settle(id).await } else { self.status(id).await }
     }
 
     pub async fn fault(&self, id: ClusterId, line: &str) -> Result<Reading> {
         let episode = self.check_steerable(id).await?;
         let action = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
-        reading(self.call(id, 0, Request::Fault(action)).await?)
+        reading(self.call(id, 0, Command::Fault(action)).await?)
     }
 
     pub async fn hold(&self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
         let lease_ms = hold_lease(lease_ms)?;
         self.live(id).await?;
-        match self.call(id, 0, Request::Hold { lease_ms }).await? {
+        match self.call(id, 0, Command::Hold { lease_ms }).await? {
             Answer::Lease { lease, clock_ns } => Ok(Hold { id: lease, clock_ns }),
             _ => Err(unexpected()),
         }
@@ -293,11 +298,11 @@ impl Leader {
     pub async fn renew(&self, id: ClusterId, lease: u64, lease_ms: u32) -> Result<Reading> {
         let lease_ms = hold_lease(lease_ms)?;
         self.live(id).await?;
-        reading(self.call(id, 0, Request::Renew { lease, lease_ms }).await?)
+        reading(self.call(id, 0, Command::Renew { lease, lease_ms }).await?)
     }
 
     pub async fn release(&self, id: ClusterId, lease: u64) -> Result<Reading> {
         self.live(id).await?;
-        reading(self.call(id, 0, Request::Release { lease }).await?)
+        reading(self.call(id, 0, Command::Release { lease }).await?)
     }
 }

@@ -12,7 +12,7 @@ use super::{
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, ErrorKind, ForkRequest, Result,
-    link::{Answer, PartStatus, Request},
+    link::{Answer, Command, PartStatus, Request},
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -79,7 +79,7 @@ impl Leader {
             let copies: Result<Vec<_>> = ids.iter().map(|id| Ok((*id, branch(farm.cluster(*id)?)))).collect();
             (farm.cluster(source)?.parts.len(), copies?)
         };
-        let Answer::Lease { lease, clock_ns } = self.call(source, 0, Request::Stop { lease_ms }).await? else {
+        let Answer::Lease { lease, clock_ns } = self.call(source, 0, Command::ForkStop { lease_ms }).await? else {
             return Err(unexpected());
         };
         // This is all that they will have reached if the source was paused, and it is stored while they are being made.
@@ -90,12 +90,12 @@ impl Leader {
         let read_and_release = async {
             let statuses = self.ask_statuses(source, parts, Some(lease)).await;
             // The source goes on by itself if this is lost.
-            drop(self.call(source, 0, Request::Release { lease }));
+            drop(self.call(source, 0, Command::Release { lease }));
             statuses
         };
         let commit = async {
             forked.into_iter().try_for_each(|answer| answer.map(drop))?;
-            try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Request::Commit { resume }))).await
+            try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Command::Commit { resume }))).await
         };
         let (committed, statuses) = tokio::join!(commit, read_and_release);
         let statuses = committed.and(statuses)?;

@@ -9,7 +9,7 @@ use super::{
 use futures_util::future::join_all;
 use lockstep_api::{
     ClusterId, Error, ErrorKind, HostState, Result,
-    link::{Order, Request},
+    link::{LaunchSpec, Request},
 };
 use lockstep_episode::Episode;
 use std::{
@@ -226,9 +226,9 @@ impl Leader {
             }
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
-            (cluster.hosts(), Order { episode, agents, part: 0, epoch_ns, until_ns, keep_warps, steered })
+            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keep_warps, steered })
         };
-        let prepare = |part: usize| Request::Prepare(Box::new(Order { part: part as u16, ..order.clone() }));
+        let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..order.clone() }));
         let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];
         for step in steps {
             let answers = join_all((0..hosts.len()).map(|part| self.call(id, part, step(part)))).await;

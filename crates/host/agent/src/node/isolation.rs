@@ -4,7 +4,7 @@
 //! agent's machine answers either. No verdict depends on telling the two apart: the controllers fence a silent host.
 
 use super::Node;
-use crate::{Command, Part, Reply};
+use crate::{Answer, Command, Part};
 use futures_util::future::{join_all, select_ok};
 use lockstep_api::{ClusterId, link::HEARTBEAT};
 use std::{collections::HashMap, convert::Infallible, io, net::SocketAddr};
@@ -37,15 +37,15 @@ impl Node {
             // A cluster that is spread stops by itself, since its peers confirm no more time.
             let whole: Vec<_> = {
                 let state = self.state.lock();
-                let whole = state.parts.iter().filter(|(_, held)| held.family.parts == 1);
+                let whole = state.parts.iter().filter(|(_, held)| held.lineage.parts == 1);
                 whole
                     .filter_map(|(id, held)| Some((*id, held.part.clone()?, stops.get(id).map(|stop| stop.1))))
                     .collect()
             };
             let stop = async |(id, part, lease): (ClusterId, Part, Option<u64>)| {
                 let lease_ms = STOP_LEASE_MS;
-                let command = lease.map_or(Command::BeginFork { lease_ms }, |lease| Command::Renew { lease, lease_ms });
-                let Ok(Reply::Lease { lease, .. }) = part.command(command).await else { return None };
+                let command = lease.map_or(Command::ForkStop { lease_ms }, |lease| Command::Renew { lease, lease_ms });
+                let Ok(Answer::Lease { lease, .. }) = part.command(command).await else { return None };
                 Some((id, (part, lease)))
             };
             let was_running = stops.is_empty();

@@ -29,7 +29,6 @@ use std::{
     net::{SocketAddr, TcpListener, UdpSocket},
     path::PathBuf,
     sync::Arc,
-    time::Duration,
 };
 use tokio::sync::{Notify, Semaphore, mpsc};
 
@@ -50,8 +49,6 @@ pub struct Config {
     /// Past this, files that no part uses are dropped from the cache.
     pub cache_bytes: u64,
     pub flush_before_resume: bool,
-    /// Delays what it sends to other agents at random, by up to this much. It is for testing the barrier.
-    pub link_delay: Duration,
 }
 
 pub struct Node {
@@ -83,7 +80,7 @@ struct State {
 impl Node {
     /// Sets up the sandbox and the folder. It is cheapest before the process has threads or a large heap.
     pub fn new(config: Config) -> Result<Arc<Self>> {
-        let Config { servers, token, name, data, listen, cores, cache_bytes, flush_before_resume, link_delay } = config;
+        let Config { servers, token, name, data, listen, cores, cache_bytes, flush_before_resume } = config;
         if !lockstep_api::is_name(&name) {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
         }
@@ -110,8 +107,12 @@ impl Node {
             address.set_ip(own_address(&client)?.ip());
         }
         let agent = load::describe(name, address, cores)?;
-        let settings =
-            peer::Settings { incarnation: agent.incarnation, token, max_delay: link_delay, always_tls: false };
+        let settings = peer::Settings {
+            incarnation: agent.incarnation,
+            token,
+            max_delay: crate::hooks::link_delay(),
+            always_tls: false,
+        };
         let network = Some(Network::new(listener, settings)?);
         let host =
             Host::new(HostConfig { scratch: work.join("trees"), flush_before_resume, network }).map_err(|error| {

@@ -4,7 +4,7 @@ use super::{Node, State, cache::Entry, load::Meter, streams};
 use crate::{CopySpec, Part, PartSpec, PeerHost};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Outcome, Record, Result,
-    link::{Agent, Order, PartState, ToController, Upload, part_of},
+    link::{Agent, LaunchSpec, PartState, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source};
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -18,7 +18,7 @@ const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
 
 /// What a part has in common with its forks.
 #[derive(Default)]
-pub struct Family {
+pub struct ForkLineage {
     pub part: u16,
     pub parts: usize,
     pub keep_warps: bool,
@@ -33,7 +33,7 @@ pub struct Held {
     spec: Option<PartSpec>,
     /// From its launch on.
     pub part: Option<Part>,
-    pub family: Arc<Family>,
+    pub lineage: Arc<ForkLineage>,
     pub meter: Meter,
     /// The streams that are reading its files.
     readers: TaskTracker,
@@ -42,9 +42,9 @@ pub struct Held {
 }
 
 impl Held {
-    fn new(family: Arc<Family>) -> Self {
+    fn new(lineage: Arc<ForkLineage>) -> Self {
         let (spec, part, meter, readers, _following) = Default::default();
-        Self { state: PartState::Preparing, spec, part, family, meter, readers, _following }
+        Self { state: PartState::Preparing, spec, part, lineage, meter, readers, _following }
     }
 }
 
@@ -73,11 +73,15 @@ impl State {
 
 impl Node {
     /// The part counts as held at once, so that whatever the controller says next finds it.
-    pub(super) fn prepare(self: &Arc<Self>, id: ClusterId, order: Order) -> impl Future<Output = Result<()>> + use<> {
+    pub(super) fn prepare(
+        self: &Arc<Self>,
+        id: ClusterId,
+        spec: LaunchSpec,
+    ) -> impl Future<Output = Result<()>> + use<> {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let node = self.clone();
         async move {
-            let Order { mut episode, agents, part, epoch_ns, until_ns, keep_warps, steered } = order;
+            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keep_warps, steered } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -93,7 +97,7 @@ impl Node {
             let held = state.preparing(id)?;
             held.spec =
                 Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder });
-            held.family = Arc::new(Family { part, parts, keep_warps, members, _files: files });
+            held.lineage = Arc::new(ForkLineage { part, parts, keep_warps, members, _files: files });
             Ok(())
         }
     }
@@ -149,7 +153,7 @@ impl Node {
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     ) -> Result<()> {
-        let (part, family) = self.part(source)?;
+        let (part, lineage) = self.part(source)?;
         let ids: Vec<_> = copies.iter().map(|(id, _)| *id).collect();
         let spec = |(id, branch): (ClusterId, _)| CopySpec { cluster: id.to_string(), branch, folder: self.folder(id) };
         let parts = match part.fork(lease, copies.into_iter().map(spec).collect(), lease_ms).await {
@@ -161,15 +165,15 @@ impl Node {
         };
         let state = &mut *self.state.lock();
         for (id, part) in ids.into_iter().zip(parts) {
-            state.parts.insert(id, Held::new(family.clone()));
+            state.parts.insert(id, Held::new(lineage.clone()));
             self.adopt(state, id, part);
         }
         Ok(())
     }
 
-    pub(super) fn part(&self, id: ClusterId) -> Result<(Part, Arc<Family>)> {
+    pub(super) fn part(&self, id: ClusterId) -> Result<(Part, Arc<ForkLineage>)> {
         let state = self.state.lock();
-        state.parts.get(&id).and_then(|held| Some((held.part.clone()?, held.family.clone()))).ok_or_else(ended)
+        state.parts.get(&id).and_then(|held| Some((held.part.clone()?, held.lineage.clone()))).ok_or_else(ended)
     }
 
     /// Keeps a part's files for as long as the token lives, even if the part is removed.
@@ -181,7 +185,7 @@ impl Node {
         let Some(held) = state.parts.get_mut(&id) else { return };
         let (removed, states) = (CancellationToken::new(), part.state());
         let now = if *states.borrow() == crate::State::Running { PartState::Running } else { PartState::Paused };
-        let following = self.clone().follow(id, states, held.family.clone());
+        let following = self.clone().follow(id, states, held.lineage.clone());
         tokio::spawn(removed.clone().run_until_cancelled_owned(following));
         (held.meter, held.part, held._following) =
             (Meter::start(part.gauges()), Some(part), Some(removed.drop_guard()));
@@ -194,7 +198,7 @@ impl Node {
         self: Arc<Self>,
         id: ClusterId,
         mut states: tokio::sync::watch::Receiver<crate::State>,
-        family: Arc<Family>,
+        lineage: Arc<ForkLineage>,
     ) {
         let mut record = loop {
             let now = match &*states.borrow_and_update() {
@@ -212,9 +216,9 @@ impl Node {
         self.state.lock().report(id, PartState::Uploading);
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
-        let keep_warps = family.keep_warps && (family.part == 0 || has_failed);
+        let keep_warps = lineage.keep_warps && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
-            if let Err(error) = self.hand_in(id, family.part, kind).await
+            if let Err(error) = self.hand_in(id, lineage.part, kind).await
                 && !has_failed
             {
                 record.outcome = Some(Outcome::ClusterFailed);
@@ -259,7 +263,7 @@ impl Node {
     /// Forgets a part at once. The future ends its guests and deletes its folder once nobody is reading it.
     pub(super) fn remove(&self, id: ClusterId) -> impl Future<Output = ()> + use<> {
         let (held, folder) = (self.state.lock().parts.remove(&id), self.folder(id));
-        let launched = held.and_then(|held| Some((held.part?, held.family, held.readers)));
+        let launched = held.and_then(|held| Some((held.part?, held.lineage, held.readers)));
         async move {
             if let Some((part, _files, readers)) = launched {
                 part.remove().await;

@@ -29,7 +29,7 @@ const CLOSE_PATIENCE: Duration = Duration::from_secs(60);
 impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
     pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
-        let ((part, family), folder) = (self.part(id)?, self.folder(id));
+        let ((part, lineage), folder) = (self.part(id)?, self.folder(id));
         let (input, frames) = match target {
             Target::Exec { member, command } => channel(part.open(member, ChannelTarget::Exec { command }).await?),
             Target::Port { member, port } => channel(part.open(member, ChannelTarget::Connect { port }).await?),
@@ -39,7 +39,7 @@ impl Node {
                 let _ = part.command(Command::Status).await;
                 let bytes = match files {
                     Target::Logs(query) => {
-                        let members = query.members_in(&folder, family.members.iter().cloned());
+                        let members = query.members_in(&folder, lineage.members.iter().cloned());
                         match query.follow {
                             true => follow_log(part, &folder, members, query)?,
                             false => pipe(move |into| query.write_log(&folder, &members, into)),

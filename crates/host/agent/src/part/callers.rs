@@ -2,14 +2,14 @@
 
 use super::{
     Flow, PartRunner,
-    handle::{Answer, ChannelAct, ForkRequest, OpenRequest, PartEndpoint, Request},
+    handle::{ChannelAct, ForkRequest, OpenRequest, PartEndpoint, Request, Responder},
     outbox::stream_of,
     real_ns,
     stops::Waiter,
     world::StopReason,
 };
 use crate::{
-    ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState, Reply,
+    Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState,
     channel::{Channel, Overdrawn},
 };
 use lockstep_device::{FromGuest, NEVER, ToGuest};
@@ -37,7 +37,7 @@ pub(super) struct Callers {
     /// Those that wait for this part to reach the fork's stop.
     pub forks: Vec<ForkRequest>,
     /// Those that wait for it to reach a stop, to have its status there.
-    early: Vec<(u64, Answer<Reply>)>,
+    early: Vec<(u64, Responder<Answer>)>,
     pub last_id: u64,
 }
 
@@ -57,8 +57,8 @@ struct Lease {
 }
 
 enum Entering {
-    Hold { lease_ms: u64, answer: Answer<Reply> },
-    Channel { slot: usize, to: ChannelTarget, answer: Answer<(ChannelInput, ChannelOutput)> },
+    Hold { lease_ms: u64, answer: Responder<Answer> },
+    Channel { slot: usize, to: ChannelTarget, answer: Responder<(ChannelInput, ChannelOutput)> },
 }
 
 pub(super) fn expiry_after(lease_ms: u64) -> u64 {
@@ -84,10 +84,10 @@ impl Callers {
     }
 
     /// Grants a lease on this fork stop, or else on a hold.
-    pub fn lease(&mut self, fork_stop: Option<u64>, lease_ms: u64, clock_ns: u64, answer: Answer<Reply>) {
+    pub fn lease(&mut self, fork_stop: Option<u64>, lease_ms: u64, clock_ns: u64, answer: Responder<Answer>) {
         self.last_id += 1;
         let (lease, is_fork_stop) = (fork_stop.unwrap_or(self.last_id), fork_stop.is_some());
-        let heard = answer.send(Ok(Reply::Lease { lease, clock_ns })).is_ok();
+        let heard = answer.send(Ok(Answer::Lease { lease, clock_ns })).is_ok();
         self.leases
             .insert(lease, Lease { is_fork_stop, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
     }
@@ -151,15 +151,15 @@ impl PartRunner {
         Ok(any)
     }
 
-    fn obey(&mut self, command: Command, answer: Answer<Reply>) -> Flow {
+    fn obey(&mut self, command: Command, answer: Responder<Answer>) -> Flow {
         let clock_ns = self.barrier.now_ns();
         let reply = match command {
             Command::Pause => return self.stop_for(StopReason::Pause, Waiter::Caller(answer)),
             Command::Resume { until_ns } => {
                 return self.stop_for(StopReason::Resume { until_ns }, Waiter::Caller(answer));
             }
-            Command::Commit => return self.stop_for(StopReason::Commit, Waiter::Caller(answer)),
-            Command::BeginFork { lease_ms } => {
+            Command::Commit { resume } => return self.stop_for(StopReason::Commit { resume }, Waiter::Caller(answer)),
+            Command::ForkStop { lease_ms } => {
                 return self.stop_for(StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
             Command::Fault(actions) => match actions.iter().try_for_each(|action| self.world.check_fault(action)) {
@@ -172,15 +172,15 @@ impl PartRunner {
                 return Ok(());
             }
             Command::Renew { lease, lease_ms } => {
-                self.callers.renew(lease, lease_ms).map(|()| Reply::Lease { lease, clock_ns })
+                self.callers.renew(lease, lease_ms).map(|()| Answer::Lease { lease, clock_ns })
             }
-            Command::Release { lease } => self.release(lease).map(|()| Reply::At { clock_ns }),
+            Command::Release { lease } => self.release(lease).map(|()| Answer::At { clock_ns }),
             Command::StatusAt { lease } if lease > self.world.control.last_fork_stop() => {
                 self.callers.early.push((lease, answer));
                 return Ok(());
             }
-            Command::Status | Command::StatusAt { .. } => Ok(Reply::Status(self.write_out().map(|()| self.status())?)),
-            Command::Record => Ok(Reply::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
+            Command::Status | Command::StatusAt { .. } => Ok(Answer::Status(self.write_out().map(|()| self.status())?)),
+            Command::Record => Ok(Answer::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
         };
         let _ = answer.send(reply);
         Ok(())

@@ -5,7 +5,7 @@ use super::{
     handle::{ChannelAct, PartEndpoint, Request},
     world::{Ending, Power},
 };
-use crate::{ChannelEvent, ChannelTarget, Command, Reply, State, capture::Results, peer::Peers};
+use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results, peer::Peers};
 use lockstep_barrier::Event;
 use lockstep_record::Outcome;
 use std::sync::atomic::Ordering;
@@ -27,7 +27,7 @@ impl PartRunner {
             ending = error.into();
         }
         let _ = self.set_running(false);
-        let (status, mut record) = (self.status(), Box::new(self.snapshot()));
+        let mut record = Box::new(self.snapshot());
         record.culprit = ending.culprit.map(|index| self.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.reason) = (Some(ending.outcome), ending.reason);
 
@@ -38,12 +38,8 @@ impl PartRunner {
         peers.into_iter().for_each(Peers::close);
         while !endpoint.mailbox.removed.load(Ordering::Relaxed) {
             for request in endpoint.requests.try_iter() {
-                match request {
-                    Request::Command(Command::Status | Command::StatusAt { .. }, answer) => {
-                        drop(answer.send(Ok(Reply::Status(status.clone()))))
-                    }
-                    Request::Command(Command::Record, answer) => drop(answer.send(Ok(Reply::Record(record.clone())))),
-                    _ => {}
+                if let Request::Command(Command::Record, answer) = request {
+                    let _ = answer.send(Ok(Answer::Record(record.clone())));
                 }
             }
             endpoint.mailbox.sleep([], None);

@@ -1,6 +1,6 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
-use crate::{ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Reply, State, bell::Bell};
+use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, State, bell::Bell};
 use lockstep_episode::{Branch, Episode};
 use rustix::event::{PollFd, Timespec, poll};
 use serde::{Deserialize, Serialize};
@@ -80,11 +80,11 @@ impl Gauges {
     }
 }
 
-pub(crate) type Answer<T> = oneshot::Sender<Result<T, Error>>;
+pub(crate) type Responder<T> = oneshot::Sender<Result<T, Error>>;
 
 /// The queue of these needs no bound of its own: each waits for its answer, or is within a channel's window.
 pub(crate) enum Request {
-    Command(Command, Answer<Reply>),
+    Command(Command, Responder<Answer>),
     Fork(ForkRequest),
     Open(OpenRequest),
     Channel { channel: u64, act: ChannelAct },
@@ -101,14 +101,14 @@ pub(crate) enum ChannelAct {
 pub(crate) struct OpenRequest {
     pub member: u16,
     pub to: ChannelTarget,
-    pub answer: Answer<(ChannelInput, ChannelOutput)>,
+    pub answer: Responder<(ChannelInput, ChannelOutput)>,
 }
 
 pub(crate) struct ForkRequest {
     pub lease: u64,
     pub copies: Vec<CopySpec>,
     pub lease_ms: u64,
-    pub answer: Answer<Vec<Part>>,
+    pub answer: Responder<Vec<Part>>,
 }
 
 /// What a part's thread shares with its callers.
@@ -180,14 +180,14 @@ impl Part {
         ))
     }
 
-    async fn ask<T>(&self, request: impl FnOnce(Answer<T>) -> Request) -> Result<T, Error> {
+    async fn ask<T>(&self, request: impl FnOnce(Responder<T>) -> Request) -> Result<T, Error> {
         let (answer, answered) = oneshot::channel();
         self.owner.0.post(request(answer));
         answered.await.unwrap_or(Err(Error::Ended))
     }
 
-    /// Once the part has ended, only [`Command::Status`] and [`Command::Record`] still work.
-    pub async fn command(&self, command: Command) -> Result<Reply, Error> {
+    /// Once the part has ended, only [`Command::Record`] still works.
+    pub async fn command(&self, command: Command) -> Result<Answer, Error> {
         self.ask(|answer| Request::Command(command, answer)).await
     }
 
@@ -201,7 +201,7 @@ impl Part {
     }
 
     /// Makes all these copies of this part, or none. Call it on every part, with the lease that
-    /// [`Command::BeginFork`] gave. A copy ends as failed unless it gets [`Command::Commit`] within `lease_ms`.
+    /// [`Command::ForkStop`] gave. A copy ends as failed unless it gets [`Command::Commit`] within `lease_ms`.
     pub async fn fork(&self, lease: u64, copies: Vec<CopySpec>, lease_ms: u64) -> Result<Vec<Part>, Error> {
         self.ask(|answer| Request::Fork(ForkRequest { lease, copies, lease_ms, answer })).await
     }

@@ -5,7 +5,6 @@
 //! one such job, and `run` has the loop that calls them.
 
 mod callers;
-mod crash;
 mod ending;
 mod fork;
 mod handle;
@@ -83,5 +82,11 @@ type Flow<T = ()> = Result<T, Ending>;
 impl From<io::Error> for Ending {
     fn from(error: io::Error) -> Self {
         Self::failure(error)
+    }
+}
+
+impl PartRunner {
+    fn crash_point(&self, step: &str) {
+        crate::hooks::crash_point(self.world.plan.part, self.barrier.position().seq, step);
     }
 }

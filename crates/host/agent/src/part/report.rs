@@ -1,21 +1,20 @@
 //! What a part says about itself.
 
 use super::PartRunner;
-use crate::{MemberStatus, Status};
+use lockstep_api::link::{PartMember, PartStatus};
 use lockstep_record::Record;
 
 impl PartRunner {
-    pub(super) fn status(&self) -> Status {
+    pub(super) fn status(&self) -> PartStatus {
         let position = self.barrier.position();
-        let members = self.world.members.iter().zip(&self.slots).map(|(member, slot)| MemberStatus {
+        let members = self.world.members.iter().map(|member| PartMember {
             index: member.record.index,
-            name: member.record.name.clone(),
             state: member.state(),
             exit_code: member.record.exit_code,
             offset_ns: position.offset_ns,
-            memory_bytes: slot.memory.bytes,
         });
-        Status {
+        PartStatus {
+            paused: self.world.control.paused,
             clock_ns: position.now_ns,
             warps: position.seq,
             offset_ns: position.offset_ns,

@@ -3,10 +3,10 @@
 use super::{
     Flow, PartRunner,
     callers::Farewell,
-    handle::{Answer, OpenRequest, PartEndpoint},
+    handle::{OpenRequest, PartEndpoint, Responder},
     world::{Asked, Ending, PowerLoss, StopReason},
 };
-use crate::{Reply, State};
+use crate::{Answer, State};
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::Action;
 use std::collections::BTreeMap;
@@ -25,8 +25,8 @@ pub(super) struct Stops {
 }
 
 pub(super) enum Waiter {
-    Caller(Answer<Reply>),
-    Forker { lease_ms: u64, answer: Answer<Reply> },
+    Caller(Responder<Answer>),
+    Forker { lease_ms: u64, answer: Responder<Answer> },
     Opener(OpenRequest),
     Leaver { channel: u64, farewell: Farewell },
     Guest { slot: usize, id: u64 },
@@ -96,7 +96,7 @@ impl PartRunner {
         while let Some(Asked { part, ticket, reason }) = self.world.next_request(at_ns) {
             match reason {
                 StopReason::Fault(actions) => actions.iter().try_for_each(|action| self.apply(action, at_ns))?,
-                StopReason::Commit => self.upkeep.commit_by_real_ns = NEVER,
+                StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 _ => {}
             }
             if part == self.world.plan.part {
@@ -126,7 +126,7 @@ impl PartRunner {
         match waiter {
             Waiter::Caller(answer) => {
                 self.log.flush()?;
-                let _ = answer.send(Ok(Reply::At { clock_ns }));
+                let _ = answer.send(Ok(Answer::At { clock_ns }));
             }
             Waiter::Forker { lease_ms, answer } => {
                 self.log.flush()?;

@@ -28,7 +28,9 @@ pub enum StopReason {
     EndForkStop {
         id: u64,
     },
-    Commit,
+    Commit {
+        resume: bool,
+    },
     /// Lets a paused cluster run until this channel of the asking part has its `Leave`.
     Visit {
         channel: u64,
@@ -142,7 +144,7 @@ impl Control {
             StopReason::Leave { channel } => {
                 self.paused |= self.visitors.remove(&(asked.part, channel)) && self.visitors.is_empty();
             }
-            StopReason::Commit => self.committed = true,
+            StopReason::Commit { resume } => (self.committed, self.paused) = (true, self.paused && !resume),
             StopReason::Pause => (self.paused, self.until_ns) = (true, None),
             StopReason::Resume { until_ns } => {
                 self.paused = until_ns.is_some_and(|until_ns| until_ns <= now_ns);

@@ -87,6 +87,9 @@ fn nothing_changes_while_any_fork_is_under_way() {
         stop(&mut world, 5, reason);
     }
     assert!(!world.control.paused && outcome(&world, 5).is_none());
-    assert_eq!(stop(&mut world.fork(None, [1; 32], 5), 5, StopReason::Commit), [StopReason::Commit]);
+    assert_eq!(
+        stop(&mut world.fork(None, [1; 32], 5), 5, StopReason::Commit { resume: false }),
+        [StopReason::Commit { resume: false }]
+    );
     assert_eq!(stop(&mut world, 5, second.clone()), [second, StopReason::Fault(vec![KILL]), StopReason::Pause]);
 }

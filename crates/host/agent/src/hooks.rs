@@ -1,0 +1,42 @@
+//! Lets tests of the barrier do what nothing from outside could. Without the feature `test-hooks`, none of it is built.
+
+#[cfg(not(feature = "test-hooks"))]
+pub use absent::*;
+#[cfg(feature = "test-hooks")]
+pub use present::*;
+
+#[cfg(feature = "test-hooks")]
+mod present {
+    use rustix::process::{Signal, getpid, kill_process};
+    use std::{env, sync::LazyLock, time::Duration};
+
+    /// From `LOCKSTEP_CRASH_AT=PART,SEQ,STEP`.
+    static TARGET: LazyLock<Option<(u16, u64, String)>> = LazyLock::new(|| {
+        let text = env::var("LOCKSTEP_CRASH_AT").ok()?;
+        let mut fields = text.split(',');
+        Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?.to_owned()))
+    });
+
+    /// The chosen part's agent dies the first time that it has done the chosen step and knows of the chosen warp.
+    pub fn crash_point(part: u16, seq: u64, step: &str) {
+        if TARGET.as_ref().is_some_and(|target| (target.0, target.2.as_str()) == (part, step) && seq >= target.1) {
+            let _ = kill_process(getpid(), Signal::KILL);
+        }
+    }
+
+    /// What the agent sends to others is delayed at random, by up to this much.
+    pub fn link_delay() -> Duration {
+        Duration::from_micros(env::var("LOCKSTEP_LINK_DELAY_US").ok().and_then(|text| text.parse().ok()).unwrap_or(0))
+    }
+}
+
+#[cfg(not(feature = "test-hooks"))]
+mod absent {
+    use std::time::Duration;
+
+    pub fn crash_point(_part: u16, _seq: u64, _step: &str) {}
+
+    pub fn link_delay() -> Duration {
+        Duration::ZERO
+    }
+}
