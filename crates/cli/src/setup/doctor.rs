@@ -6,9 +6,11 @@ use crate::{
 };
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
-use std::fs;
+use std::{fs, path::Path};
 
 const LEAST_KERNEL: [u32; 2] = [5, 12];
+const APPARMOR_RESTRICTION: &str = "/proc/sys/kernel/apparmor_restrict_unprivileged_userns";
+const APPARMOR_PROFILE: &str = include_str!("../../../../packaging/apparmor/lockstep");
 
 #[derive(Serialize)]
 struct Finding {
@@ -58,7 +60,6 @@ fn features(read: impl Fn(&str) -> Option<String>) -> Vec<Finding> {
     let settings = [
         setting("user.max_user_namespaces", |count| count >= 64, 16_384),
         setting("kernel.unprivileged_userns_clone", |allowed| allowed == 1, 1),
-        setting("kernel.apparmor_restrict_unprivileged_userns", |restricted| restricted == 0, 0),
         setting("user.max_pid_namespaces", |count| count >= 64, 16_384),
         setting("kernel.pid_max", |count| count >= 32_768, 4_194_304),
         // The guest kernel is run from a file in memory.
@@ -126,13 +127,30 @@ async fn trial() -> Result<Finding> {
     const EPISODE: &str = "limit = '2h'\n[[member]]\nname = 'trial'\ncommand = ['sleep', '3600']\nverdict = true";
     let folder = tempfile::tempdir()?;
     fs::write(folder.path().join("trial.toml"), EPISODE)?;
-    let mut run = tokio::process::Command::new(std::env::current_exe()?);
+    let program = std::env::current_exe()?;
+    let mut run = tokio::process::Command::new(&program);
     let output = run.args(["run", "trial.toml"]).current_dir(&folder).env_remove("LOCKSTEP_SERVER").output().await?;
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     let found = said.lines().take(if output.status.success() { 1 } else { 2 }).map(str::trim).collect::<Vec<_>>();
-    let fix = "fix the rest first. In a container, allow user namespaces: for Docker, \
-               --security-opt seccomp=unconfined --security-opt apparmor=unconfined";
-    Ok(Finding::new("a trial episode", output.status.success(), found.join(": "), fix))
+    let is_restricted = fs::read_to_string(APPARMOR_RESTRICTION).is_ok_and(|value| value.trim() == "1");
+    Ok(Finding::new("a trial episode", output.status.success(), found.join(": "), trial_fix(is_restricted, &program)))
+}
+
+/// AppArmor's restriction is no fault by itself, since a profile may already lift it for this program.
+fn trial_fix(is_restricted: bool, program: &Path) -> String {
+    let general = "fix the rest first. In a container, allow user namespaces: for Docker, \
+                   --security-opt seccomp=unconfined --security-opt apparmor=unconfined";
+    if !is_restricted {
+        return general.to_owned();
+    }
+    let profile = APPARMOR_PROFILE.replace("/usr/bin/lockstep", &format!("\"{}\"", program.display()));
+    let rules: Vec<_> =
+        profile.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')).collect();
+    format!(
+        "{general}. AppArmor restricts user namespaces here, so give this program a profile: \
+         printf '%s\\n' '{}' | sudo tee /etc/apparmor.d/lockstep && sudo apparmor_parser --replace /etc/apparmor.d/lockstep",
+        rules.join("' '")
+    )
 }
 
 #[cfg(test)]
@@ -150,12 +168,20 @@ mod tests {
     #[test]
     fn a_restricted_machine_is_told_which_setting_to_change() {
         let read = |path: &str| match path {
-            "/proc/sys/kernel/apparmor_restrict_unprivileged_userns" => Some("1\n".to_owned()),
-            "/proc/sys/kernel/unprivileged_userns_clone" | "/proc/sys/vm/memfd_noexec" => None,
+            APPARMOR_RESTRICTION => Some("1\n".to_owned()),
+            "/proc/sys/kernel/unprivileged_userns_clone" => Some("0\n".to_owned()),
+            "/proc/sys/vm/memfd_noexec" => None,
             "/proc/cpuinfo" | "/proc/sys/kernel/seccomp/actions_avail" => Some("kill_process fsgsbase\n".to_owned()),
             _ => Some("100000\n".to_owned()),
         };
         let fixes: Vec<_> = features(read).into_iter().filter_map(|finding| finding.fix).collect();
-        assert_eq!(fixes, ["sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0"]);
+        assert_eq!(fixes, ["sudo sysctl kernel.unprivileged_userns_clone=1"]);
+    }
+
+    #[test]
+    fn a_failed_trial_under_apparmor_gets_a_profile_for_this_very_program() {
+        let fix = |is_restricted| trial_fix(is_restricted, Path::new("/opt/my tools/lockstep"));
+        assert!(fix(true).contains(r#"'profile lockstep "/opt/my tools/lockstep" flags=(unconfined) {' 'userns,'"#));
+        assert!(!fix(false).contains("AppArmor"));
     }
 }

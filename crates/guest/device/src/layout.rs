@@ -15,8 +15,8 @@ pub const CONTROL_FD: i32 = 5;
 pub const BASE_FD: i32 = 6;
 /// The root of a read-only tree that holds the member's `files` at their guest paths.
 pub const FILES_FD: i32 = 7;
-/// A sticky file or folder in those trees may have this extended attribute. Its two bytes, little-endian, are then the
-/// permission bits that the guest shows.
+/// A sticky file or folder in those trees may have this extended attribute. It then holds what the guest shows, little-endian:
+/// two bytes of permission bits, and unless both are root's, four each for the owner and the group.
 pub const MODE_ATTRIBUTE: &core::ffi::CStr = c"user.lockstep.mode.v1";
 /// The descriptors that a copy replaces.
 pub const FORK_FDS: [i32; 3] = [MEMORY_FD, WARP_PAGE_FD, CONTROL_FD];

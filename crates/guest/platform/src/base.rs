@@ -52,21 +52,23 @@ impl Layer {
         )
     }
 
-    /// The mode is the one that guests see, which may have bits that the host's file must not.
+    /// The mode and the owners are those that guests see, which the host's file may be unable to have.
     pub fn stat(self, path: &CStr) -> Result<Stat> {
-        let (mut stat, mut mode) = (self.stat_on_host(path)?, [0; 2]);
+        let (mut stat, mut record) = (self.stat_on_host(path)?, [0; 10]);
         if stat.st_mode & Mode::SVTX.bits() != 0
             && matches!(FileType::from_raw_mode(stat.st_mode), FileType::RegularFile | FileType::Directory)
-            && self.read_mode(path, &mut mode) == Ok(2)
+            && matches!(self.read_mode(path, &mut record), Ok(2 | 10))
         {
-            stat.st_mode = stat.st_mode & !0o7777 | u32::from(u16::from_le_bytes(mode)) & 0o7777;
+            stat.st_mode = stat.st_mode & !0o7777 | u32::from(u16::from_le_bytes([record[0], record[1]])) & 0o7777;
         }
+        let id_at = |at: usize| u32::from_le_bytes(core::array::from_fn(|byte| record[at + byte]));
+        (stat.st_uid, stat.st_gid) = (id_at(2), id_at(6));
         Ok(stat)
     }
 
-    fn read_mode(self, path: &CStr, mode: &mut [u8; 2]) -> Result<usize> {
+    fn read_mode(self, path: &CStr, record: &mut [u8]) -> Result<usize> {
         let unmarked = [HostError::NODATA, HostError::NOTSUP, HostError::RANGE, HostError::ACCESS, HostError::PERM];
-        only_errors(fs::fgetxattr(self.open(path)?, MODE_ATTRIBUTE, mode), &unmarked, format_args!("read {path:?}"))
+        only_errors(fs::fgetxattr(self.open(path)?, MODE_ATTRIBUTE, record), &unmarked, format_args!("read {path:?}"))
     }
 
     pub fn read_link(self, path: &CStr) -> Result<Vec<u8>> {

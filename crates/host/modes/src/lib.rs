@@ -1,7 +1,7 @@
-//! The modes of the files and folders that an agent makes for guests to read.
+//! The modes and owners of the files and folders that an agent makes for guests to read.
 //!
 //! On the host none is set-id, and its owner can always read it, or fill and empty it. Where that hides the mode that a
-//! guest should see, the mode is in [`MODE_ATTRIBUTE`].
+//! guest should see, or where the guest should see other owners than root, they are in [`MODE_ATTRIBUTE`].
 
 use lockstep_device::layout::MODE_ATTRIBUTE;
 use rustix::{
@@ -11,21 +11,35 @@ use rustix::{
 use std::{io, os::unix::fs::MetadataExt, path::Path};
 
 const STICKY: u32 = Mode::SVTX.bits();
+const NO_ATTRIBUTES: &str = "its mode and owners cannot be kept on a file system without extended attributes: \
+                             put the agent's data folder, or TMPDIR for a temporary farm, on another";
 
-/// Gives a file or folder the mode that guests will see. A link has none, and is not followed.
+/// A user's id and a group's.
+pub type Owners = [u32; 2];
+pub const ROOT: Owners = [0, 0];
+
+/// Gives a file or folder the mode that guests will see, with root as its owner.
 pub fn set(path: &Path, mode: u32) -> io::Result<()> {
+    set_owned(path, mode, ROOT)
+}
+
+/// Gives a file or folder the mode and the owners that guests will see. A link can keep neither, and is not followed.
+pub fn set_owned(path: &Path, mode: u32, owners: Owners) -> io::Result<()> {
     let (found, mode) = (path.symlink_metadata()?, mode & 0o7777);
     if found.is_symlink() {
         return Ok(());
     }
     let mut on_host = mode & 0o1777 | if found.is_dir() { 0o700 } else { 0o400 };
     // A mode that is sticky anyway is recorded too, or an earlier record would count for it.
-    if on_host != mode || mode & STICKY != 0 {
+    if on_host != mode || mode & STICKY != 0 || owners != ROOT {
         chmod(path, Mode::RWXU)?;
-        match lsetxattr(path, MODE_ATTRIBUTE, &(mode as u16).to_le_bytes(), XattrFlags::empty()) {
+        let mut record = (mode as u16).to_le_bytes().to_vec();
+        if owners != ROOT {
+            record.extend(owners.map(u32::to_le_bytes).as_flattened());
+        }
+        match lsetxattr(path, MODE_ATTRIBUTE, &record, XattrFlags::empty()) {
             Ok(()) => on_host |= STICKY,
-            // Most images have a set-id program that nobody runs, so this is no reason to refuse them.
-            Err(Errno::NOTSUP) => {}
+            Err(Errno::NOTSUP) => return Err(io::Error::new(io::ErrorKind::PermissionDenied, NO_ATTRIBUTES)),
             Err(error) => return Err(error.into()),
         }
     }
@@ -34,7 +48,7 @@ pub fn set(path: &Path, mode: u32) -> io::Result<()> {
 
 /// The mode that guests should see for a file or folder: a user's own, or one that [`set`] has marked.
 pub fn get(path: &Path) -> io::Result<u32> {
-    let (on_host, mut recorded) = (path.symlink_metadata()?.mode() & 0o7777, [0; 2]);
-    let is_marked = on_host & STICKY != 0 && lgetxattr(path, MODE_ATTRIBUTE, &mut recorded) == Ok(2);
-    Ok(if is_marked { u16::from_le_bytes(recorded).into() } else { on_host })
+    let (on_host, mut recorded) = (path.symlink_metadata()?.mode() & 0o7777, [0; 10]);
+    let is_marked = on_host & STICKY != 0 && matches!(lgetxattr(path, MODE_ATTRIBUTE, &mut recorded), Ok(2 | 10));
+    Ok(if is_marked { u16::from_le_bytes([recorded[0], recorded[1]]).into() } else { on_host })
 }

@@ -1,10 +1,14 @@
 //! Finds an image's configuration and layers in an archive, and checks them against their digests.
 
 use crate::{about, invalid, tree::Tree};
-use oci_spec::image::{Arch, Config, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, Os};
+use oci_spec::image::{
+    ANNOTATION_REF_NAME, Arch, Config, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, MediaType, Os,
+    Platform,
+};
 use serde::{Deserialize, de::DeserializeOwned};
 use sha2::{Digest, Sha256};
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -13,6 +17,8 @@ use std::{
 const MAX_JSON_BYTES: u64 = 4 << 20;
 /// How many indexes may lead to one another before a manifest.
 const MAX_INDEX_DEPTH: usize = 4;
+/// How many of an index's inner indexes are searched, so that a small archive cannot ask for endless work.
+const MAX_INDEXES_TRIED: usize = 8;
 
 /// Paths inside the archive. This is also an entry of the `manifest.json` that `docker save` writes.
 #[derive(Deserialize)]
@@ -66,36 +72,72 @@ fn lay_checked(image: &mut Tree, contents: &Tree, path: &str, digest: &str) -> i
 
 fn parts(contents: &Tree) -> io::Result<Parts> {
     if contents.find("manifest.json".as_ref()).is_ok() {
-        return only(json(contents, "manifest.json")?);
+        let images: Vec<Parts> = json(contents, "manifest.json")?;
+        return images.try_into().map(|[image]: [Parts; 1]| image).map_err(|all| not_one_image(all.len()));
     }
     if contents.find("index.json".as_ref()).is_err() {
         return Err(invalid("it has no index.json or manifest.json; make one with `docker save`".to_owned()));
     }
-    let blob = |of: &Descriptor| format!("blobs/{}/{}", of.digest().algorithm(), of.digest().digest());
-    let runs_here = |entry: &&Descriptor| {
-        entry.platform().as_ref().is_none_or(|on| (on.os(), on.architecture()) == (&Os::Linux, &Arch::Amd64))
-    };
-    let mut path = "index.json".to_owned();
-    for _ in 0..MAX_INDEX_DEPTH {
-        let index: ImageIndex = json(contents, &path)?;
-        let mut entries: Vec<_> = index.manifests().iter().filter(runs_here).collect();
-        // One image may be listed under several tags.
-        entries.dedup_by_key(|entry| entry.digest());
-        let entry = only(entries)?;
-        path = blob(entry);
-        let kind = entry.media_type().to_string();
-        if !kind.contains(".index.") && !kind.contains(".list.") {
-            let manifest: ImageManifest = json(contents, &path)?;
-            return Ok(Parts { config: blob(manifest.config()), layers: manifest.layers().iter().map(blob).collect() });
-        }
+    let top: ImageIndex = json(contents, "index.json")?;
+    // The top index may list separate images, each under its tag. The spec's rule of the first match is for platforms.
+    let is_tagged =
+        |entry: &&Descriptor| entry.annotations().as_ref().is_some_and(|it| it.contains_key(ANNOTATION_REF_NAME));
+    let tagged: BTreeSet<_> =
+        runnable(&top).into_iter().filter(is_tagged).map(|entry| entry.digest().digest()).collect();
+    if tagged.len() > 1 {
+        return Err(not_one_image(tagged.len()));
     }
-    Err(invalid("its indexes are nested too deeply".to_owned()))
+    let manifest = first_manifest(contents, &top, 1)?.ok_or_else(|| not_one_image(0))?;
+    Ok(Parts { config: blob(manifest.config()), layers: manifest.layers().iter().map(blob).collect() })
 }
 
-fn only<T>(images: Vec<T>) -> io::Result<T> {
-    let count = images.len();
-    let [image] = images.try_into().map_err(|_| invalid(format!("it holds {count} linux/amd64 images, not one")))?;
-    Ok(image)
+fn blob(of: &Descriptor) -> String {
+    format!("blobs/{}/{}", of.digest().algorithm(), of.digest().digest())
+}
+
+/// Whether an entry is an index, if it is that or an image's manifest. Any other kind must be ignored.
+fn is_index(entry: &Descriptor) -> Option<bool> {
+    match entry.media_type().to_string().as_str() {
+        "application/vnd.oci.image.index.v1+json" | "application/vnd.docker.distribution.manifest.list.v2+json" => {
+            Some(true)
+        }
+        "application/vnd.oci.image.manifest.v1+json" | "application/vnd.docker.distribution.manifest.v2+json" => {
+            Some(false)
+        }
+        _ => None,
+    }
+}
+
+/// The entries that may lead to an image for linux/amd64, in order. Those that ask for a later processor come last.
+fn runnable(index: &ImageIndex) -> Vec<&Descriptor> {
+    let runs_here = |entry: &&Descriptor| {
+        let is_image = entry.artifact_type().as_ref().is_none_or(|kind| *kind == MediaType::ImageConfig);
+        let is_ours = |on: &Platform| (on.os(), on.architecture()) == (&Os::Linux, &Arch::Amd64);
+        is_index(entry).is_some() && is_image && entry.platform().as_ref().is_none_or(is_ours)
+    };
+    let mut entries: Vec<_> = index.manifests().iter().filter(runs_here).collect();
+    entries.sort_by_key(|entry| entry.platform().as_ref().and_then(|on| on.variant().clone()).filter(|it| it != "v1"));
+    entries
+}
+
+fn first_manifest(contents: &Tree, index: &ImageIndex, depth: usize) -> io::Result<Option<ImageManifest>> {
+    if depth > MAX_INDEX_DEPTH {
+        return Err(invalid("its indexes are nested too deeply".to_owned()));
+    }
+    for entry in runnable(index).into_iter().take(MAX_INDEXES_TRIED) {
+        let found = match is_index(entry) {
+            Some(true) => first_manifest(contents, &json(contents, &blob(entry))?, depth + 1)?,
+            _ => Some(json(contents, &blob(entry))?),
+        };
+        if found.is_some() {
+            return Ok(found);
+        }
+    }
+    Ok(None)
+}
+
+fn not_one_image(count: usize) -> io::Error {
+    invalid(format!("it holds {count} linux/amd64 images, not one"))
 }
 
 pub fn open(contents: &Tree, path: &str) -> io::Result<File> {

@@ -4,6 +4,7 @@
 //! Nobody else can write to the folder meanwhile.
 
 use crate::{MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, invalid};
+use lockstep_modes::{Owners, ROOT};
 use std::{
     collections::HashSet,
     ffi::OsStr,
@@ -17,6 +18,8 @@ use tar::{Entry, EntryType};
 
 /// As on Linux.
 const MAX_LINKS: u32 = 40;
+/// What Linux shows for an id that it cannot hold.
+const NOBODY: u32 = 65_534;
 const WHITEOUT: &[u8] = b".wh.";
 const OPAQUE: &[u8] = b".wh..wh..opq";
 /// The tar crate has no other way to tell this error from the rest.
@@ -57,7 +60,7 @@ impl Tree {
                     at = match next.symlink_metadata() {
                         Ok(found) if found.is_symlink() => self.follow(at, &next, links)?,
                         Err(error) if make_folders && error.kind() == io::ErrorKind::NotFound => {
-                            make_folder(&next, 0o755).map(|()| next)?
+                            make_folder(&next, 0o755, ROOT).map(|()| next)?
                         }
                         found => found.map(|_| next)?,
                     };
@@ -116,12 +119,15 @@ impl Tree {
             None => {}
         }
         let (kind, mode) = (entry.header().entry_type(), entry.header().mode()?);
+        // Some writers leave these fields blank.
+        let [uid, gid] = [entry.header().uid(), entry.header().gid()].map(|id| u32::try_from(id.unwrap_or(0)));
+        let owners = [uid, gid].map(|id| id.unwrap_or(NOBODY));
         let target = entry.link_name()?.unwrap_or_default().into_owned();
         if !(kind.is_dir() && is_folder(&place)) {
             remove(&place)?;
         }
         match kind {
-            EntryType::Directory => make_folder(&place, mode)?,
+            EntryType::Directory => make_folder(&place, mode, owners)?,
             EntryType::Symlink => symlink(target, &place)?,
             EntryType::Link => fs::hard_link(self.place(&target)?.ok_or_else(leads_outside)?, &place)?,
             EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
@@ -129,7 +135,7 @@ impl Tree {
                 if io::copy(entry, &mut file)? != entry.size() {
                     return Err(invalid("it is cut short".to_owned()));
                 }
-                lockstep_modes::set(&place, mode)?;
+                lockstep_modes::set_owned(&place, mode, owners)?;
                 let age = Duration::from_secs(entry.header().mtime()?);
                 file.set_modified(UNIX_EPOCH.checked_add(age).unwrap_or(UNIX_EPOCH))?;
             }
@@ -162,9 +168,9 @@ fn is_folder(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|found| found.is_dir())
 }
 
-fn make_folder(path: &Path, mode: u32) -> io::Result<()> {
+fn make_folder(path: &Path, mode: u32, owners: Owners) -> io::Result<()> {
     fs::create_dir_all(path)?;
-    lockstep_modes::set(path, mode)
+    lockstep_modes::set_owned(path, mode, owners)
 }
 
 /// Removes whatever is at a path, if anything, without following it.

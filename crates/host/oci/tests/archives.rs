@@ -1,7 +1,7 @@
 //! Archives as Docker and OCI tools write them, and as they should not be.
 
 use lockstep_episode::{Member, Source};
-use serde_json::json;
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use std::{
     fs,
@@ -63,6 +63,11 @@ fn docker_save(layers: &[Vec<u8>]) -> Vec<u8> {
 
 /// With an index of two platforms inside the top one, and layers in gzip and zstd by turns.
 fn oci(layers: &[Vec<u8>]) -> Vec<u8> {
+    oci_with(layers, |_| {}, |_| {})
+}
+
+/// Lets a test edit the entries of the inner index, and then those of the top one.
+fn oci_with(layers: &[Vec<u8>], edit_inner: fn(&mut Vec<Value>), edit_top: fn(&mut Vec<Value>)) -> Vec<u8> {
     let mut files = Vec::new();
     let mut blob = |kind: &str, bytes: Vec<u8>| {
         let (kind, digest) = (format!("application/vnd.oci.image.{kind}"), hex(&bytes));
@@ -83,8 +88,11 @@ fn oci(layers: &[Vec<u8>]) -> Vec<u8> {
         descriptor["platform"] = json!({"architecture": architecture, "os": "linux"});
         descriptor
     });
-    let inner = blob("index.v1+json", json!({"schemaVersion": 2, "manifests": platforms}).to_string().into());
-    files.push(("index.json".to_owned(), json!({"schemaVersion": 2, "manifests": [inner]}).to_string().into()));
+    let mut platforms = Vec::from(platforms);
+    edit_inner(&mut platforms);
+    let mut top = vec![blob("index.v1+json", json!({"schemaVersion": 2, "manifests": platforms}).to_string().into())];
+    edit_top(&mut top);
+    files.push(("index.json".to_owned(), json!({"schemaVersion": 2, "manifests": top}).to_string().into()));
     tar_of_files(&files)
 }
 
@@ -163,6 +171,42 @@ fn layers_whiteouts_and_settings_apply_in_every_format() {
         assert_eq!(host.prepare(&["old"]).unwrap().0.command, ["old"]);
         assert_eq!(host.refusal(&["absent"]), "the image of web has no program `absent`");
     }
+}
+
+/// A copy of an entry that names a blob which is not there, with one field replaced.
+fn decoy(entry: &Value, field: &str, value: Value) -> Value {
+    let mut decoy = entry.clone();
+    (decoy["digest"], decoy[field]) = (json!(format!("sha256:{}", hex(b"absent"))), value);
+    decoy
+}
+
+#[test]
+fn an_index_gives_its_first_image_that_any_host_runs() {
+    let edits: [fn(&mut Vec<Value>); 4] = [
+        |all| {
+            all.insert(0, decoy(&all[0], "platform", json!({"architecture": "amd64", "os": "linux", "variant": "v2"})))
+        },
+        |all| all.insert(0, decoy(all.last().unwrap(), "mediaType", json!("application/xml"))),
+        |all| all.insert(0, decoy(all.last().unwrap(), "artifactType", json!("application/spdx+json"))),
+        |all| all.push(decoy(all.last().unwrap(), "size", json!(1))),
+    ];
+    for edit in edits {
+        for archive in [oci_with(&layers(), edit, |_| {}), oci_with(&layers(), |_| {}, edit)] {
+            assert_eq!(Host::with(&archive).prepare(&[]).unwrap().0.command, ["serve", "--fast"]);
+        }
+    }
+}
+
+#[test]
+fn a_layout_of_no_image_or_of_two_tagged_ones_is_refused() {
+    let two_tags = |all: &mut Vec<Value>| {
+        all[0]["annotations"] = json!({"org.opencontainers.image.ref.name": "old"});
+        all.push(decoy(&all[0], "annotations", json!({"org.opencontainers.image.ref.name": "new"})));
+    };
+    assert!(Host::with(&oci_with(&layers(), |_| {}, two_tags)).refusal(&[]).contains("holds 2 linux/amd64 images"));
+    assert!(
+        Host::with(&oci_with(&layers(), |all| all.truncate(1), |_| {})).refusal(&[]).contains("holds 0 linux/amd64")
+    );
 }
 
 #[test]

@@ -48,6 +48,7 @@ impl Lower {
         // after the cluster's start, would tell the guest about the host's clock.
         let modified_ns = i128::from(stat.st_mtime) * 1_000_000_000 + i128::from(stat.st_mtime_nsec);
         let attributes = Attributes::new(stat.st_mode, modified_ns.min(clock::epoch_ns().into()));
+        let attributes = Attributes { uid: stat.st_uid, gid: stat.st_gid, ..attributes };
         Some(Inode::numbered(number.unwrap_or_else(new_inode_number), volume, attributes, body))
     }
 }
