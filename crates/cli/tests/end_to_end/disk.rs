@@ -1,6 +1,6 @@
 //! What a member's disk holds, and what survives a power-off or a fork.
 
-use crate::support::{Farm, Scratch, eventually};
+use crate::support::{Farm, Scratch};
 use std::os::unix::fs::PermissionsExt;
 
 /// A verdict member that runs `script.sh`. The keys that follow it are its own.
@@ -274,20 +274,6 @@ except BlockingIOError:
     scratch.write("script.sh", script).run(&episode, &[]).exits(0);
     assert_eq!(scratch.stdout("episode.left", "m"), "left lefore left\n");
     assert_eq!(scratch.stdout("episode.right", "m"), "right refore right\n");
-}
-
-#[test]
-fn a_queued_episode_whose_disk_tracks_nothing_refuses_a_power_loss() {
-    let farm = Farm::up(1);
-    farm.write("script.sh", "while :; do :; done").write("queued.toml", MEMBER);
-    farm.lockstep(&["run", "queued.toml", "--detach"]).ok();
-    let id = eventually("it runs", || {
-        let running = farm.lockstep(&["status", "--json"]).json_lines().pop().filter(|it| it["state"] == "running")?;
-        running["id"].as_str().map(str::to_owned)
-    });
-    let refusal = farm.lockstep(&["fault", &id, "kill", "m", "lose_unsynced"]);
-    assert!(refusal.code != Some(0) && refusal.stderr.contains("runs cluster"), "{refusal:?}");
-    assert_eq!(farm.status(&id)["state"], "running");
 }
 
 #[test]

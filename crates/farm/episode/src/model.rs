@@ -260,20 +260,6 @@ impl Episode {
         }
     }
 
-    /// Whether the episode itself may drop this member's unflushed writes. A guest can ask for any fault.
-    pub fn may_lose_unsynced(&self, index: u16) -> bool {
-        self.guest_faults || self.loses_unsynced(index)
-    }
-
-    /// Whether a fault in the file, in any branch, drops this member's unflushed writes.
-    fn loses_unsynced(&self, index: u16) -> bool {
-        self.faults.iter().chain(self.branches.iter().flat_map(|branch| &branch.faults)).any(|fault| {
-            matches!(fault.action,
-                Action::Kill { member, lose_unsynced: None | Some(true) } | Action::Restart { member, lose_unsynced: None | Some(true) }
-                if member == index)
-        })
-    }
-
     /// Every image and file, for a client to upload or an agent to fetch.
     pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
         self.members

@@ -10,7 +10,10 @@ pub enum ToGuest<'a> {
     PowerOn(Box<Boot>),
     /// Ends every process and connection in silence, within this turn and whatever its limit.
     /// The disk stays, and [`Channel::ReadFiles`] still works.
-    PowerOff { lose_unsynced: bool },
+    /// The disk loses all that it could, none of it, or with `None` what chance chooses.
+    PowerOff { lose_unsynced: Option<bool> },
+    /// From now on the disk has no room, or fails this many in a million writes and flushes. It outlasts a power-off.
+    DiskFault { full: bool, fail_ppm: u32 },
     /// An IPv4 or IPv6 packet.
     Packet(#[serde(serialize_with = "whole")] &'a [u8]),
     /// Answers [`FromGuest::Flush`].
@@ -124,8 +127,6 @@ pub struct Boot {
     /// The contents of `/run/lockstep/branch`.
     pub branch: String,
     pub guest_faults: bool,
-    /// The disk must remember what was last flushed, since a power-off may drop the rest.
-    pub track_unsynced: bool,
     pub strace: bool,
 }
 

@@ -2,7 +2,7 @@
 
 use lockstep_agent::{Host, HostConfig, Part, PartSpec, State};
 use lockstep_device::{Device, FromGuest, Grant, NEVER, Stream, Yield, encode, relay::Note};
-use lockstep_episode::{Action, Episode, GuestFile, Member, Source};
+use lockstep_episode::{Episode, GuestFile, Member, Source};
 use lockstep_record::{Outcome, Record};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{fs, mem::offset_of, process::Command};
@@ -162,16 +162,6 @@ async fn memory_that_is_taken_outside_a_turn_counts() {
     greedy[4095] = 1;
     let record = ending(cage.start(&greedy, true)).await;
     assert!(record.reason.as_ref().unwrap().contains("far past its caps"), "{record:?}");
-}
-
-#[tokio::test]
-async fn a_disk_that_tracks_nothing_is_never_told_to_lose_writes() {
-    let cage = Cage::new();
-    let part = cage.start(&script(honest(), &[]), true);
-    let refusal =
-        part.command(lockstep_agent::Command::Fault(vec![Action::Kill { member: 0, lose_unsynced: Some(true) }])).await;
-    assert!(refusal.unwrap_err().to_string().contains("does not track unflushed writes"));
-    part.remove().await;
 }
 
 #[tokio::test]

@@ -82,12 +82,12 @@ pub fn power_on() {
             graft_entry(&make_folders(&path, 0o755), name, source);
         }
     }
-    durability::set_tracked(boot.track_unsynced);
+    durability::set_tracked(true);
 }
 
 /// Called once every process has gone. It may be called again while the member is off.
-pub fn power_off(lose_unsynced: bool) {
-    if lose_unsynced {
+pub fn power_off(lose_unsynced: Option<bool>) {
+    if lose_unsynced == Some(true) {
         durability::roll_back()
     } else {
         durability::commit_all().expect("only a mapped file can fail, and none is left")

@@ -47,6 +47,10 @@ pub const CALLS: &[&[Call]] = &[
     locks::CALLS,
 ];
 
+pub fn set_disk_fault(full: bool) {
+    tree::Quota::of(Volume::Disk).is_filled.set(full);
+}
+
 /// Opens `/dev/null`, whatever has become of its name. It needs no thread.
 pub fn open_null() -> Rc<OpenFile> {
     let null = Body::Device(generated::devices::NULL);

@@ -47,7 +47,7 @@ pub(super) fn has_network() -> bool {
 }
 
 pub(super) fn switch_on(boot: Boot) {
-    switch_off(false);
+    switch_off(Some(false));
     entropy::seed(boot.entropy);
     clock::boot(boot.epoch_ns);
     // A boot that was ordered just before a fork does not know of the branch.
@@ -68,7 +68,7 @@ pub(super) fn switch_on(boot: Boot) {
     process::launch(Launch { command, stdin: None, stdout, stderr, on_exit });
 }
 
-pub(super) fn switch_off(lose_unsynced: bool) {
+pub(super) fn switch_off(lose_unsynced: Option<bool>) {
     let was = POWER.replace(Power::Off);
     if was != Power::Off {
         // The network goes first, so that closing sockets tells the peers nothing.
@@ -99,7 +99,7 @@ pub(super) fn wind_down() {
         outbox::send_in_flight(&FromGuest::Exited { code });
     }
     if POWER.get() == Power::Draining && net::is_drained() {
-        switch_off(false);
+        switch_off(Some(false));
         outbox::send_in_flight(&FromGuest::PoweredOff);
     }
 }

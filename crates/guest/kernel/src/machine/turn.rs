@@ -82,6 +82,7 @@ fn receive(message: ToGuest) {
     match message {
         ToGuest::PowerOn(boot) => power::switch_on(*boot),
         ToGuest::PowerOff { lose_unsynced } => power::switch_off(lose_unsynced),
+        ToGuest::DiskFault { full, .. } => crate::fs::set_disk_fault(full),
         ToGuest::Packet(bytes) if power::has_network() => net::receive(bytes),
         ToGuest::Packet(_) => {}
         ToGuest::Flushed { id } => requests::answer(id, true),

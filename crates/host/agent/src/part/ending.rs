@@ -71,7 +71,7 @@ impl PartRunner {
             if matches!(self.world.members[slot].power, Power::Waiting { .. }) {
                 continue;
             }
-            self.world.members[slot].power_off(false, now_ns);
+            self.world.members[slot].power_off(Some(false), now_ns);
             self.await_power_off(slot)?;
             let plan = self.world.plan.clone();
             let spec = &plan.episode.members[usize::from(self.world.members[slot].record.index)];

@@ -154,9 +154,8 @@ impl PartRunner {
         }
         let before_bytes = std::mem::replace(&mut memory.bytes, private_bytes + file_bytes);
         // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
-        // Until a flush, a disk that can lose writes also holds the bytes that they replaced.
-        let disk_bytes = spec.disk_bytes * if self.world.plan.may_lose_unsynced(member.record.index) { 2 } else { 1 };
-        let whole_cap_bytes = spec.memory_bytes + disk_bytes + KERNEL_ALLOWANCE_BYTES;
+        // So do the bytes that unflushed writes replaced, which take up to a fifth of `memory` more.
+        let whole_cap_bytes = spec.memory_bytes + spec.memory_bytes / 5 + spec.disk_bytes + KERNEL_ALLOWANCE_BYTES;
         let is_far_past = memory.bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES;
         let since_ns = memory.overrun_since_real_ns.filter(|_| is_far_past);
         memory.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));

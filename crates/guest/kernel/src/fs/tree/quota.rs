@@ -11,6 +11,8 @@ pub struct Quota {
     pub used_bytes: Cell<u64>,
     /// Those that programs made.
     pub used_inodes: Cell<u64>,
+    /// A fault has taken what room was left.
+    pub is_filled: Cell<bool>,
     /// What filled up and the episode's key that raises the cap, for the report.
     words: (&'static str, &'static str),
     reported: Cell<bool>,
@@ -25,6 +27,7 @@ impl Quota {
             cap_bytes: Cell::new(0),
             used_bytes: Cell::new(0),
             used_inodes: Cell::new(0),
+            is_filled: Cell::new(false),
             words: (what, key),
             reported: Cell::new(false),
         }
@@ -51,6 +54,9 @@ impl Quota {
     }
 
     fn take(&self, used: &Cell<u64>, amount: u64, cap: u64, unit: &str) -> Result<()> {
+        if self.is_filled.get() {
+            return Err(Errno::ENOSPC);
+        }
         if used.get() + amount > cap {
             // Removed files keep their space until the removal is durable.
             journal::commit_all();

@@ -13,17 +13,7 @@ pub struct PowerLoss {
 
 impl World {
     pub fn check_fault(&self, action: &Action) -> Result<(), Error> {
-        action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))?;
-        match *action {
-            Action::Kill { member, lose_unsynced: Some(true) }
-            | Action::Restart { member, lose_unsynced: Some(true) }
-                if !self.plan.may_lose_unsynced(member) =>
-            {
-                let fix = "set `guest_faults = true` in the episode, so that every disk does";
-                Err(Error::Refused(format!("this member's disk does not track unflushed writes; {fix}")))
-            }
-            _ => Ok(()),
-        }
+        action.validate(self.plan.names.len()).map_err(|invalid| Error::Refused(invalid.to_string()))
     }
 
     /// The next scheduled fault that is due, for the caller to apply. Take them all at every stop, before its request.
@@ -51,7 +41,7 @@ impl World {
             | (Action::Crash { .. } | Action::Relaunch { .. } | Action::Clock { .. } | Action::Throttle { .. }, _) => {}
             (&Action::Kill { lose_unsynced, .. } | &Action::Restart { lose_unsynced, .. }, Some(slot)) => {
                 self.members[slot].record.exit_code.get_or_insert(KILLED_CODE);
-                self.members[slot].power_off(lose_unsynced == Some(true), at_ns);
+                self.members[slot].power_off(lose_unsynced, at_ns);
                 return Some(PowerLoss { slot, reboots: matches!(action, Action::Restart { .. }) });
             }
             (Action::Freeze { .. }, Some(slot)) => {

@@ -80,7 +80,7 @@ impl Member {
     }
 
     /// Switches it off at once. Its kernel has yet to hear of that.
-    pub fn power_off(&mut self, lose_unsynced: bool, at_ns: u64) {
+    pub fn power_off(&mut self, lose_unsynced: Option<bool>, at_ns: u64) {
         (self.power, self.frozen) = (Power::Off, false);
         self.flushes.clear();
         // What waited for a frozen member must not be answered now.
@@ -155,7 +155,6 @@ impl World {
             disk_bytes: spec.disk_bytes,
             branch: self.branch.clone().unwrap_or_default(),
             guest_faults: episode.guest_faults,
-            track_unsynced: self.plan.may_lose_unsynced(index),
             strace: spec.strace,
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));

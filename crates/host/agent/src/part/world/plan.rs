@@ -35,11 +35,6 @@ impl Plan {
     pub fn is_spread(&self) -> bool {
         self.hosts.len() > 1
     }
-
-    /// Whether a fault could drop this member's unflushed writes. Being ready for that costs memory.
-    pub fn may_lose_unsynced(&self, member: u16) -> bool {
-        self.steered || self.episode.may_lose_unsynced(member)
-    }
 }
 
 /// Where a member runs.
