@@ -6,7 +6,7 @@
 //!
 //! The core is [`sched`], [`user`], [`mm`], [`file`](mod@file) and [`syscall`], and [`machine`]
 //! ties it to the agent. Each other module is a family of calls with its objects, listed in its `CALLS`.
-#![no_std]
+#![cfg_attr(not(test), no_std)]
 
 extern crate alloc;
 
@@ -29,6 +29,7 @@ mod system;
 mod time;
 mod trap;
 mod user;
+mod vfs;
 
 pub use machine::{panicked, run};
 pub use trap::quick_call;

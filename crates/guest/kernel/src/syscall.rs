@@ -1,6 +1,6 @@
 //! The system call table, and how registers become a handler's typed arguments.
 
-use crate::{fs, futex, io, ipc, machine, mm, net, prelude::*, process, signal, system, time};
+use crate::{futex, io, ipc, machine, mm, net, prelude::*, process, signal, system, time, vfs};
 
 const TABLE_LEN: usize = 512;
 
@@ -97,7 +97,7 @@ handlers!(() (A 0) (A 0 B 1) (A 0 B 1 C 2) (A 0 B 1 C 2 D 3) (A 0 B 1 C 2 D 3 E 
 
 /// Each family's `CALLS` is a list of lists, one for each of its files.
 const FAMILIES: &[&[&[Call]]] = &[
-    fs::CALLS,
+    vfs::CALLS,
     futex::CALLS,
     io::CALLS,
     ipc::CALLS,

@@ -5,10 +5,10 @@ mod table;
 pub use table::FdTable;
 
 use crate::{
-    fs::Anchor,
     mm::Backing,
     prelude::*,
     sched::{Events, NEVER, WaitQueue},
+    vfs::Anchor,
 };
 use core::{any::Any, cell::OnceCell};
 use linux_raw_sys::general::{O_ACCMODE, O_CLOEXEC, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};

@@ -1,7 +1,7 @@
 //! A process's descriptors.
 
 use super::OpenFile;
-use crate::{fs, prelude::*};
+use crate::{prelude::*, vfs};
 use linux_raw_sys::general::O_PATH;
 
 #[derive(Clone)]
@@ -72,7 +72,7 @@ impl FdTable {
         }
         let replaced = slots[index].replace(Descriptor { open, close_on_exec });
         drop(slots);
-        replaced.into_iter().for_each(|old| fs::descriptor_closed(&old.open, self));
+        replaced.into_iter().for_each(|old| vfs::descriptor_closed(&old.open, self));
         Ok(fd)
     }
 
@@ -85,7 +85,7 @@ impl FdTable {
     pub fn close(&self, fd: i32) -> Result<()> {
         let closed = self.slots.borrow_mut().get_mut(fd as usize).and_then(Option::take).ok_or(Errno::EBADF)?;
         self.lowest_free.update(|lowest| lowest.min(fd as usize));
-        fs::descriptor_closed(&closed.open, self);
+        vfs::descriptor_closed(&closed.open, self);
         Ok(())
     }
 

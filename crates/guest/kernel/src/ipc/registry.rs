@@ -1,9 +1,9 @@
 //! The keys, ids and permissions that all System V objects have.
 
 use crate::{
-    fs::Credentials,
     prelude::*,
     time::{Clock, SECOND_NS},
+    vfs::Credentials,
 };
 use linux_raw_sys::general::{CAP_IPC_OWNER, CAP_SYS_ADMIN};
 

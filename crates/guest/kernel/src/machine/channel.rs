@@ -3,10 +3,11 @@
 use super::{outbox, power};
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
-    fs, net,
+    net,
     prelude::*,
     process::{self, Launch},
     sched::{self, Events, Task, TaskKind, WaitQueue},
+    vfs,
 };
 use linux_raw_sys::general::{O_RDONLY, O_WRONLY, S_IFIFO};
 use lockstep_device::{
@@ -122,7 +123,7 @@ impl Channel {
     }
 
     fn send_files(self: &Rc<Self>, path: &str) -> Result<()> {
-        for (path, file) in fs::collect(path.as_bytes())? {
+        for (path, file) in vfs::collect(path.as_bytes())? {
             outbox::send(&FromGuest::ChannelFile { channel: self.id, path: &String::from_utf8_lossy(&path) });
             pump(&file, &self.end(Some(Stream::Stdout)))?;
         }

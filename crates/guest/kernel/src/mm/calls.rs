@@ -1,7 +1,7 @@
 //! `mmap` and its family.
 
 use super::{AddressSpace, Backing, Mapping, Placement, Region, page_ceil, page_floor, rdtsc, space::map_on_host};
-use crate::{fs, machine, prelude::*, user::Sink};
+use crate::{machine, prelude::*, user::Sink, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
 use lockstep_platform::map;
@@ -197,7 +197,7 @@ fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
     }
     let parts = AddressSpace::current().covering(&pages(address, len)?)?;
     let to_flush = parts.iter().filter(|part| flags & MS_SYNC != 0 && part.shared && part.may_write);
-    to_flush.filter_map(|part| part.file.as_deref()).try_for_each(fs::sync_mapped)
+    to_flush.filter_map(|part| part.file.as_deref()).try_for_each(vfs::sync_mapped)
 }
 
 fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {

@@ -294,7 +294,7 @@ fn return_to_own_space() {
 fn note_sharing(region: &Region, protection: u32) -> Result<()> {
     let (Some(extent), writable) = (region.shared_extent(), protection & PROT_WRITE != 0) else { return Ok(()) };
     extent.note_mapping(writable);
-    region.file.as_deref().filter(|_| writable).map_or(Ok(()), crate::fs::expect_stores)
+    region.file.as_deref().filter(|_| writable).map_or(Ok(()), crate::vfs::expect_stores)
 }
 
 /// Gives a region fresh pages from its backing.

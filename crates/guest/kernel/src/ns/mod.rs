@@ -13,12 +13,13 @@ pub use net::NetNamespace;
 pub use pid::{INIT_PID, PidNamespace};
 pub use uts::UtsNamespace;
 
-use crate::{machine, prelude::*, process};
+use crate::{fs, machine, prelude::*, process, vfs::MountNamespace};
 
 /// One namespace of each kind. Threads share a set until one of them changes a member, which copies it.
 #[derive(Clone)]
 pub struct Namespaces {
     pub ipc: Rc<IpcNamespace>,
+    pub mount: Rc<MountNamespace>,
     pub net: Rc<NetNamespace>,
     /// Where the thread's children are born.
     pub pid: Rc<PidNamespace>,
@@ -45,7 +46,13 @@ pub fn power_on() {
     let boot = machine::boot();
     let uts = Rc::new(UtsNamespace::new(boot.members[usize::from(boot.index)].as_bytes()));
     let net = Rc::new(NetNamespace::of_machine());
-    INITIAL.replace(Some(Rc::new(Namespaces { ipc: Rc::default(), net, pid: Rc::default(), uts })));
+    INITIAL.replace(Some(Rc::new(Namespaces {
+        ipc: Rc::default(),
+        mount: fs::initial_namespace(),
+        net,
+        pid: Rc::default(),
+        uts,
+    })));
 }
 
 /// Comes after every process has ended.

@@ -6,11 +6,12 @@ use super::{
     pidfd,
 };
 use crate::{
-    fs, machine,
+    machine,
     mm::AddressSpace,
     prelude::*,
     sched::{self, NEVER},
     signal::{self, LAST_SIGNAL},
+    vfs,
 };
 use linux_raw_sys::general::*;
 
@@ -142,7 +143,7 @@ fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
         context,
         space: Some(if request.has(CLONE_VM) { space } else { space.fork()? }),
         files: if request.has(CLONE_FILES) { thread.files() } else { thread.files().duplicate() },
-        fs: if request.has(CLONE_FS) { thread.fs() } else { Rc::new(fs::Context::clone(&thread.fs())) },
+        fs: if request.has(CLONE_FS) { thread.fs() } else { Rc::new(vfs::Context::clone(&thread.fs())) },
         credentials: thread.credentials(),
         namespaces: thread.namespaces(),
         name: thread.name(),
@@ -190,7 +191,7 @@ fn unshare(thread: &Thread, flags: u32) -> Result<()> {
         thread.unshare_files();
     }
     if flags & CLONE_FS != 0 {
-        thread.fs.replace(Rc::new(fs::Context::clone(&thread.fs())));
+        thread.fs.replace(Rc::new(vfs::Context::clone(&thread.fs())));
     }
     Ok(())
 }

@@ -6,10 +6,10 @@ use super::{
 };
 use crate::{
     file::OpenFile,
-    fs,
     mm::AddressSpace,
     prelude::*,
     sched::{self, Events, NEVER},
+    vfs,
 };
 use linux_raw_sys::general::*;
 
@@ -28,7 +28,7 @@ fn execveat(thread: &Thread, folder: i32, path: Addr, args: Ptr<Addr>, env: Ptr<
         return Err(Errno::EINVAL);
     }
     let mut path = path.read_path()?;
-    let file = fs::open_executable(folder, &path, flags)?;
+    let file = vfs::open_executable(folder, &path, flags)?;
     if folder != AT_FDCWD && !path.starts_with(b"/") {
         let separator = if path.is_empty() { "" } else { "/" };
         path.splice(..0, format!("/dev/fd/{folder}{separator}").into_bytes());
@@ -99,7 +99,7 @@ fn follow_scripts(mut file: Rc<OpenFile>, invocation: &mut Invocation) -> Result
         let Some((interpreter, argument)) = lockstep_elf::parse_script(&head) else { return Executable::parse(file) };
         let leading = [Some(interpreter), argument, Some(&script)];
         invocation.args.splice(..1, leading.into_iter().flatten().map(<[u8]>::to_vec));
-        file = fs::open_executable(AT_FDCWD, interpreter, 0)?;
+        file = vfs::open_executable(AT_FDCWD, interpreter, 0)?;
         script = interpreter.to_vec();
     }
     Err(Errno::ELOOP)

@@ -7,8 +7,9 @@ use super::{
 };
 use crate::{
     file::{FdTable, OpenFile},
-    fs, machine, ns,
+    machine, ns,
     prelude::*,
+    vfs,
 };
 use linux_raw_sys::general::{AT_FDCWD, RLIMIT_NOFILE, SIGKILL};
 use lockstep_platform::UserContext;
@@ -36,7 +37,7 @@ pub fn launch(launch: Launch) -> u32 {
         context: UserContext::new(0, 0),
         space: None,
         files: FdTable::new(process.limit(RLIMIT_NOFILE).soft as usize),
-        fs: Rc::new(fs::Context::initial()),
+        fs: Rc::new(vfs::Context::initial()),
         credentials: Rc::new(Credentials::root()),
         namespaces,
         name: b"boot".to_vec(),
@@ -63,7 +64,7 @@ fn start(
 ) -> core::result::Result<(), String> {
     let boot = machine::boot();
     let other = |error: Errno| format!("it failed with {error:?}");
-    for open in [stdin.unwrap_or_else(fs::open_null)].into_iter().chain(outputs) {
+    for open in [stdin.unwrap_or_else(vfs::open_null)].into_iter().chain(outputs) {
         thread.files().install(open, false).map_err(other)?;
     }
     let (path, file) = search(command.first().map_or("", String::as_str), &boot.env).map_err(|error| match error {
@@ -86,7 +87,7 @@ fn search(name: &str, env: &[String]) -> Result<(String, Rc<OpenFile>)> {
     let mut failure = Errno::ENOENT;
     for folder in folders.unwrap_or("").split(':') {
         let path = if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") };
-        match fs::open_executable(AT_FDCWD, path.as_bytes(), 0) {
+        match vfs::open_executable(AT_FDCWD, path.as_bytes(), 0) {
             Ok(file) => return Ok((path, file)),
             Err(Errno::ENOENT | Errno::ENOTDIR) => {}
             Err(error) => failure = error,

@@ -4,11 +4,11 @@ use super::{Credentials, usage::TICK_NS};
 use crate::{
     entropy,
     file::OpenFile,
-    fs,
     mm::{AddressSpace, Mapping, Placement, STACK_TOP, page_ceil},
     prelude::*,
     signal::FRAME_BYTES,
     time::SECOND_NS,
+    vfs,
 };
 use core::ops::Range;
 use linux_raw_sys::{auxvec::*, general::*};
@@ -58,7 +58,7 @@ impl Executable {
 
     pub fn linker(&self) -> Result<Option<Self>> {
         let Some(path) = &self.elf.interpreter else { return Ok(None) };
-        Self::parse(fs::open_executable(AT_FDCWD, path, 0)?).map(Some).map_err(|_| Errno::ELIBBAD)
+        Self::parse(vfs::open_executable(AT_FDCWD, path, 0)?).map(Some).map_err(|_| Errno::ELIBBAD)
     }
 
     /// Maps the segments from `start`, and returns what that adds to each linked address.

@@ -3,7 +3,6 @@
 use super::{Credentials, Program, inspect::Attachment, limits::Limits, run};
 use crate::{
     file::FdTable,
-    fs,
     futex::FutexState,
     mm::AddressSpace,
     ns::{self, INIT_PID, Namespaces},
@@ -11,6 +10,7 @@ use crate::{
     sched::{self, Task, TaskKind, WaitQueue, clock},
     signal::{ProcessSignals, ThreadSignals},
     system::{Options, Scheduling},
+    vfs,
 };
 use linux_raw_sys::general::*;
 use lockstep_platform::UserContext;
@@ -161,7 +161,7 @@ pub(super) struct Inheritance {
     pub context: UserContext,
     pub space: Option<Rc<AddressSpace>>,
     pub files: Rc<FdTable>,
-    pub fs: Rc<fs::Context>,
+    pub fs: Rc<vfs::Context>,
     pub credentials: Rc<Credentials>,
     pub namespaces: Rc<Namespaces>,
     pub name: Vec<u8>,
@@ -182,7 +182,7 @@ pub struct Thread {
     /// The task that is held until this thread execs or ends.
     pub(super) vfork_parent: RefCell<Option<Rc<Task>>>,
     pub(super) files: RefCell<Rc<FdTable>>,
-    pub(super) fs: RefCell<Rc<fs::Context>>,
+    pub(super) fs: RefCell<Rc<vfs::Context>>,
     pub(super) credentials: RefCell<Rc<Credentials>>,
     pub(super) namespaces: RefCell<Rc<Namespaces>>,
     name: RefCell<Vec<u8>>,
@@ -258,7 +258,7 @@ impl Thread {
         }
     }
 
-    pub fn fs(&self) -> Rc<fs::Context> {
+    pub fn fs(&self) -> Rc<vfs::Context> {
         self.fs.borrow().clone()
     }
 

@@ -3,9 +3,9 @@
 use super::{Process, State, find};
 use crate::{
     file::{File, OpenFile, Stat, anonymous_stat, install_anonymous},
-    fs,
     prelude::*,
     sched::{Events, WaitQueue},
+    vfs,
 };
 use linux_raw_sys::general::{CAP_SYS_PTRACE, O_CLOEXEC, O_NONBLOCK};
 
@@ -48,7 +48,7 @@ pub(super) fn process_of_pidfd(open: &OpenFile) -> Result<Rc<Process>> {
 /// As [`process_of_pidfd`], but a process's folder in `/proc` will do too.
 pub fn process_to_signal(open: &Rc<OpenFile>) -> Result<Rc<Process>> {
     process_of_pidfd(open).or_else(|error| {
-        let path = fs::path_of(open);
+        let path = vfs::path_of(open);
         let pid = path.strip_prefix(b"/proc/").and_then(|name| str::from_utf8(name).ok()?.parse().ok());
         find(pid.ok_or(error)?).ok_or(Errno::ESRCH)
     })

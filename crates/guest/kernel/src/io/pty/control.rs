@@ -1,7 +1,7 @@
 //! A terminal's `ioctl`s.
 
 use super::{End, discipline::Settings};
-use crate::{fs, prelude::*, process};
+use crate::{prelude::*, process, vfs};
 use linux_raw_sys::{
     general::{O_CLOEXEC, SIGTTOU, SIGWINCH, TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
     ioctl::*,
@@ -45,7 +45,7 @@ impl End {
             TIOCGPTLCK if self.is_master => word.write(&(!terminal.is_unlocked.get()).into()),
             TIOCSPTLCK if self.is_master => word.read().map(|lock| terminal.is_unlocked.set(lock == 0)),
             TIOCGPTPEER if self.is_master => {
-                let open = fs::open_device(&format!("pts/{}", terminal.number), value)?;
+                let open = vfs::open_device(&format!("pts/{}", terminal.number), value)?;
                 return Ok(process::current().files().install(open, value & O_CLOEXEC != 0)? as usize);
             }
             _ => self.job_control(request, word),

@@ -1,7 +1,7 @@
 //! The names of Unix sockets: paths on the disk, and abstract ones.
 
 use super::Unix;
-use crate::{entropy, fs, net::address, ns::NetNamespace, prelude::*};
+use crate::{entropy, net::address, ns::NetNamespace, prelude::*, vfs};
 use linux_raw_sys::net::AF_UNIX;
 
 /// The size of `sockaddr_un`.
@@ -46,7 +46,7 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
             }
         },
         [0, ..] => Key::Abstract(socket.kind(), name.clone()),
-        [path @ .., _] => Key::Inode(fs::bind_socket(path)?.number),
+        [path @ .., _] => Key::Inode(vfs::bind_socket(path)?.number),
     };
     let mut bound = key.table(&socket.namespace).borrow_mut();
     if bound.contains_key(&key) {
@@ -69,7 +69,7 @@ pub fn find(seeker: &Unix, address: &[u8]) -> Result<Rc<Unix>> {
     let key = match &parse(address)?[..] {
         [] => return Err(Errno::EINVAL),
         name @ [0, ..] => Key::Abstract(kind, name.to_vec()),
-        [path @ .., _] => Key::Inode(fs::find_socket(path)?.number),
+        [path @ .., _] => Key::Inode(vfs::find_socket(path)?.number),
     };
     let socket = key.table(&seeker.namespace).borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
     if socket.kind() == kind { Ok(socket) } else { Err(Errno::EPROTOTYPE) }

@@ -1,0 +1,140 @@
+//! The tree that a member boots into: its disk, the usual mounts, and the member's `files`.
+
+use super::{dev, disk, lockstep, proc, sys, tmp::TMPFS};
+use crate::{
+    entropy, machine,
+    prelude::*,
+    vfs::{
+        Credentials, FileSystem, Mount, MountNamespace, Path, Walk,
+        tree::{Attributes, Body, Directory, Inode, Lower, Name, Quota, durability, now_ns},
+    },
+};
+use linux_raw_sys::general::S_IFDIR;
+use lockstep_platform::base::Layer;
+
+/// Each mount's source, path, type and options.
+static MOUNTS: &[(&str, &str, &FileSystem, &str)] = &[
+    ("proc", "/proc", &proc::PROC, ""),
+    ("sysfs", "/sys", &sys::SYSFS, ""),
+    ("tmpfs", "/dev", &TMPFS, "mode=755"),
+    ("devpts", "/dev/pts", &dev::DEVPTS, ""),
+    ("shm", "/dev/shm", &TMPFS, ""),
+    ("tmpfs", "/run", &TMPFS, "mode=755"),
+];
+
+/// That of the commands that the machine starts. While the member is off, it holds only the disk.
+static NAMESPACE: Global<RefCell<Option<Rc<MountNamespace>>>> = Global::new(RefCell::new(None));
+/// The member's `files` that lie in volumes that a power-off empties.
+static VOLATILE_FILES: Global<RefCell<Vec<Graft>>> = Global::new(RefCell::new(Vec::new()));
+
+/// A folder's path, a name in it, and where its contents come from.
+type Graft = (Vec<u8>, Name, Lower);
+
+pub fn initial_namespace() -> Rc<MountNamespace> {
+    NAMESPACE.borrow().clone().expect("the member has booted")
+}
+
+fn root() -> Path {
+    initial_namespace().root()
+}
+
+/// The folder that commands start in. It is made if need be, as container runtimes do.
+pub fn working_folder() -> Path {
+    make_folders(machine::boot().working_dir.as_bytes(), 0o755)
+}
+
+/// Prepares for a boot. The first one finds an empty disk.
+pub fn power_on() {
+    let boot = machine::boot();
+    Quota::disk().cap_bytes.set(boot.disk_bytes);
+    Quota::memory().cap_bytes.set(boot.memory_bytes);
+    proc::machine_files::BOOT_ID.set(entropy::random());
+    durability::set_tracked(false);
+    let is_first = NAMESPACE.borrow().is_none();
+    mount_disk_alone();
+    for (source, path, kind, options) in MOUNTS {
+        let mount = Mount::of(kind, source.as_bytes(), options).expect("the boot's options are valid");
+        mount.attach(make_folders(path.as_bytes(), 0o755));
+    }
+    let devices = make_folders(b"dev", 0o755);
+    for (name, (mode, body)) in dev::nodes() {
+        place(&devices, name.as_bytes(), mode, body);
+    }
+    make_folders(b"run/lock", 0o1777);
+    let files = Body::Directory(Directory::generated(lockstep::FILES));
+    place(&make_folders(b"run", 0o755), b"lockstep", S_IFDIR | 0o755, files);
+    if is_first {
+        disk::format(&boot);
+        graft(&root(), &Lower::root(Layer::Files));
+    } else {
+        for (path, name, source) in VOLATILE_FILES.take() {
+            graft_entry(&make_folders(&path, 0o755), name, source);
+        }
+    }
+    durability::set_tracked(true);
+}
+
+/// Called once every process has gone. It may be called again while the member is off.
+pub fn power_off(lose_unsynced: Option<bool>) {
+    mount_disk_alone();
+    if lose_unsynced == Some(true) {
+        durability::roll_back()
+    } else {
+        durability::commit_all().expect("only a mapped file can fail, and none is left")
+    }
+}
+
+fn mount_disk_alone() {
+    let disk = Mount::of(&disk::DISK, b"/dev/root", "").expect("there is no option to refuse");
+    NAMESPACE.replace(Some(MountNamespace::new(disk)));
+}
+
+/// Gives a name to a new inode that root owns, in place of whatever had it.
+pub(super) fn place(folder: &Path, name: &[u8], mode: u32, body: Body) -> Rc<Inode> {
+    let inode = Inode::new(&folder.inode().volume, Attributes::new(mode, now_ns()), body);
+    folder.inode().set_entry(&name.into(), Some(&inode));
+    inode
+}
+
+/// The folder that a name leads to, if it leads to one.
+fn existing_folder(parent: &Path, name: &[u8]) -> Option<Path> {
+    let found = Walk::new(root(), Credentials::KERNEL).resolve(parent, name, true).ok()?;
+    found.inode().is_directory().then_some(found)
+}
+
+/// Like `mkdir -p`, with `permissions` for the last folder.
+pub(super) fn make_folders(path: &[u8], permissions: u32) -> Path {
+    let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).peekable();
+    let mut folder = root();
+    while let Some(name) = names.next() {
+        let mode = S_IFDIR | if names.peek().is_some() { 0o755 } else { permissions };
+        folder = existing_folder(&folder, name).unwrap_or_else(|| {
+            place(&folder, name, mode, Body::Directory(Directory::empty()));
+            existing_folder(&folder, name).unwrap_or(folder)
+        });
+    }
+    folder
+}
+
+/// Lays a folder of the member's `files` over a folder of the tree. Only where both have a folder
+/// does it go deeper. It follows the tree's links, so that a file for `/bin` joins `/usr/bin`.
+fn graft(folder: &Path, source: &Lower) {
+    for (name, _) in source.list() {
+        let source = source.join(&name);
+        graft_entry(folder, name, source);
+    }
+}
+
+fn graft_entry(folder: &Path, name: Name, source: Lower) {
+    let volume = &folder.inode().volume;
+    let Some(inode) = source.clone().load(volume, None) else { return };
+    match existing_folder(folder, &name) {
+        Some(existing) if inode.is_directory() => graft(&existing, &source),
+        _ => {
+            folder.inode().set_entry(&name, Some(&inode));
+            if !volume.is_disk() {
+                VOLATILE_FILES.borrow_mut().push((folder.spell(&root()), name, source));
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The member's disk: the base, and what Debian's programs expect beside it.
+
+use super::boot::{make_folders, place};
+use crate::{
+    entropy,
+    prelude::*,
+    vfs::{
+        Dentry, FileSystem, Path, Storage, Volume,
+        tree::{Attributes, Body, Directory, Inode, Lower, Regular, now_ns},
+    },
+};
+use core::cell::LazyCell;
+use linux_raw_sys::general::{EXT4_SUPER_MAGIC, S_IFDIR, S_IFLNK, S_IFREG};
+use lockstep_device::Boot;
+use lockstep_netstack::address::{NAME_SERVER, member_v4};
+use lockstep_platform::base::Layer;
+
+pub static DISK: FileSystem =
+    FileSystem { name: "ext4", magic: EXT4_SUPER_MAGIC, storage: Storage::Disk, mount: |_| Ok(ROOT.clone()) };
+
+/// It is held here so that the files outlive every mount.
+static ROOT: Global<LazyCell<Rc<Dentry>>> = Global::new(LazyCell::new(load_root));
+
+/// These start empty, whatever the base has there.
+const MOUNT_POINTS: &[&str] = &["proc", "sys", "dev", "run"];
+/// Made if the base lacks them.
+const FOLDERS: &[(&str, u32)] = &[
+    ("tmp", 0o1777),
+    ("root", 0o700),
+    ("home", 0o755),
+    ("mnt", 0o755),
+    ("opt", 0o755),
+    ("srv", 0o755),
+    ("var/cache", 0o755),
+    ("var/lib", 0o755),
+    ("var/log", 0o755),
+    ("var/spool", 0o755),
+    ("var/tmp", 0o1777),
+];
+const LINKS: &[(&str, &str, &str)] =
+    &[("var", "run", "/run"), ("var", "lock", "/run/lock"), ("etc", "mtab", "/proc/mounts")];
+const ETC_DEFAULTS: &[(&str, &str)] = &[
+    ("passwd", "root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n"),
+    ("group", "root:x:0:\nnogroup:x:65534:\n"),
+];
+/// For a base without PAM's settings, so that root can use `su` and `runuser`.
+const PAM_RULES: &str = "auth required pam_rootok.so\naccount required pam_permit.so\nsession required pam_permit.so\n";
+const NAME_SERVICES: &str =
+    "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nservices: files\nprotocols: files\n";
+
+fn load_root() -> Rc<Dentry> {
+    let root = Volume::new(&DISK).root(0o755, Directory::over(Lower::root(Layer::Base)));
+    // One listing costs less than a miss for each name that a boot looks for.
+    let _ = root.inode().list();
+    for name in MOUNT_POINTS {
+        let attributes = Attributes::new(S_IFDIR | 0o755, now_ns());
+        let folder = Inode::new(&root.inode().volume, attributes, Body::Directory(Directory::empty()));
+        root.inode().set_entry(&name.as_bytes().into(), Some(&folder));
+    }
+    root
+}
+
+fn lacks(folder: &Path, name: &str) -> bool {
+    matches!(folder.inode().find(name.as_bytes()), Ok(None))
+}
+
+fn write_file(folder: &Path, name: &str, text: &str) {
+    let inode = place(folder, name.as_bytes(), S_IFREG | 0o644, Body::Regular(Regular::empty(&folder.inode().volume)));
+    // A disk too small even for this has been reported as full.
+    let _ = inode.regular().map(|file| file.write(&inode, 0, text.len(), &mut Reader::kernel(text.as_bytes())));
+}
+
+/// Fills in a new disk.
+pub fn format(boot: &Boot) {
+    for (path, permissions) in FOLDERS {
+        make_folders(path.as_bytes(), *permissions);
+    }
+    for (path, name, target) in LINKS {
+        let folder = make_folders(path.as_bytes(), 0o755);
+        if lacks(&folder, name) {
+            place(&folder, name.as_bytes(), S_IFLNK | 0o777, Body::Symlink(target.as_bytes().into()));
+        }
+    }
+    let etc = make_folders(b"etc", 0o755);
+    for (name, text) in ETC_DEFAULTS.iter().filter(|(name, _)| lacks(&etc, name)) {
+        write_file(&etc, name, text);
+    }
+    if lacks(&etc, "pam.d") && lacks(&etc, "pam.conf") {
+        write_file(&make_folders(b"etc/pam.d", 0o755), "other", PAM_RULES);
+    }
+    write_file(&etc, "hosts", &hosts(boot));
+    write_file(&etc, "hostname", &format!("{}\n", boot.members[usize::from(boot.index)]));
+    write_file(&etc, "machine-id", &format!("{:032x}\n", entropy::random::<u128>()));
+    write_file(&etc, "nsswitch.conf", NAME_SERVICES);
+    write_file(&etc, "resolv.conf", &format!("nameserver {NAME_SERVER}\n"));
+}
+
+fn hosts(boot: &Boot) -> String {
+    let members = (0..).zip(&boot.members).map(|(index, name)| format!("{}\t{name}\n", member_v4(index)));
+    "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n".to_owned() + &members.collect::<String>()
+}

@@ -1,0 +1,152 @@
+//! The parts of `/proc` that describe the machine: one CPU, and the member's memory cap.
+
+use crate::system;
+use crate::{
+    entropy,
+    fs::FILE_SYSTEMS,
+    net,
+    prelude::*,
+    process::{self, TICK_NS},
+    sched::clock,
+    time::{Clock, SECOND_NS},
+    vfs::{
+        FileSystem, Storage,
+        generated::{
+            Generator,
+            Node::{self, Fixed, Folder, Link, Made},
+            Table, text,
+        },
+        inotify,
+        tree::{Body, Name, Quota},
+    },
+};
+
+pub const PROC: Table = Table(&[
+    ("cmdline", Fixed("\n")),
+    ("cpuinfo", Fixed(CPU_INFO)),
+    ("filesystems", Made(file_systems)),
+    ("loadavg", Fixed("0.00 0.00 0.00 1/1 1\n")),
+    ("meminfo", Made(memory_info)),
+    ("mounts", Link("self/mounts")),
+    ("net", Link("self/net")),
+    ("stat", Made(statistics)),
+    ("swaps", Fixed("Filename\tType\tSize\tUsed\tPriority\n")),
+    (
+        "sys",
+        Folder(&[
+            ("fs", Folder(SYS_FS)),
+            ("kernel", Folder(SYS_KERNEL)),
+            ("net", Folder(SYS_NET)),
+            ("vm", Folder(SYS_VM)),
+        ]),
+    ),
+    ("uptime", Made(uptime)),
+    ("version", Made(|| format!("Linux version {} (lockstep)\n", system::RELEASE))),
+    ("vmstat", Fixed("pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n")),
+]);
+
+const CPU_INFO: &str = "processor\t: 0\nvendor_id\t: Lockstep\nmodel name\t: Lockstep guest CPU\ncpu MHz\t\t: 1000.000\n\
+    physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\nfpu\t\t: yes\n\
+    flags\t\t: fpu tsc cx8 cmov mmx fxsr sse sse2 syscall lm constant_tsc\n\n";
+
+const SYS_FS: &[(&str, Node)] = &[
+    ("file-max", Fixed("9223372036854775807\n")),
+    (
+        "inotify",
+        Folder(&[
+            ("max_queued_events", Made(|| format!("{}\n", inotify::MAX_QUEUED_EVENTS))),
+            ("max_user_watches", Made(|| format!("{}\n", inotify::MAX_WATCHES))),
+        ]),
+    ),
+    ("nr_open", Fixed("1048576\n")),
+    ("pipe-max-size", Fixed("1048576\n")),
+];
+
+const SYS_KERNEL: &[(&str, Node)] = &[
+    ("cap_last_cap", Made(|| format!("{}\n", linux_raw_sys::general::CAP_LAST_CAP))),
+    ("hostname", Made(|| format!("{}\n", String::from_utf8_lossy(&system::host_name())))),
+    ("ngroups_max", Fixed("65536\n")),
+    ("osrelease", Made(|| format!("{}\n", system::RELEASE))),
+    ("ostype", Fixed("Linux\n")),
+    ("pid_max", Fixed("4194304\n")),
+    (
+        "random",
+        Folder(&[
+            ("boot_id", Made(|| uuid(BOOT_ID.get()))),
+            ("entropy_avail", Fixed("256\n")),
+            ("uuid", Made(|| uuid(entropy::random()))),
+        ]),
+    ),
+];
+
+const SYS_NET: &[(&str, Node)] = &[
+    ("core", Folder(&[("somaxconn", Fixed("4096\n"))])),
+    ("ipv4", Folder(&[("ip_local_port_range", Fixed("32768\t60999\n"))])),
+];
+
+const SYS_VM: &[(&str, Node)] =
+    &[("max_map_count", Fixed("65530\n")), ("mmap_min_addr", Fixed("65536\n")), ("overcommit_memory", Fixed("1\n"))];
+
+pub static BOOT_ID: Global<Cell<u128>> = Global::new(Cell::new(0));
+
+/// `/proc/net`.
+pub struct Network;
+
+impl Generator for Network {
+    fn names(&self) -> Vec<Name> {
+        net::PROC_FILES.iter().map(|(name, _)| name.as_bytes().into()).collect()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        let (_, make) = net::PROC_FILES.iter().find(|(other, _)| other.as_bytes() == name)?;
+        Some(text(move || Ok(make().into())))
+    }
+}
+
+/// Spells random bits as a version 4 UUID.
+fn uuid(bits: u128) -> String {
+    let digits = format!("{:032x}", bits & !(0xf << 76 | 0x3 << 62) | 0x4 << 76 | 0x2 << 62);
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-") + "\n"
+}
+
+/// What is left of the member's memory.
+pub fn free_memory_bytes() -> u64 {
+    let resident: usize = process::all().iter().map(|process| process.recent_memory_bytes().1).sum();
+    Quota::memory().free_bytes().saturating_sub(resident as u64)
+}
+
+fn memory_info() -> String {
+    let quota = Quota::memory();
+    let (total, shared) = (quota.cap_bytes.get(), quota.used_bytes.get());
+    let free = free_memory_bytes();
+    let known = [("MemTotal", total), ("MemFree", free), ("MemAvailable", free), ("Cached", shared), ("Shmem", shared)];
+    let none =
+        ["Buffers", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty", "Slab", "SReclaimable"];
+    let lines = known.into_iter().chain(none.map(|name| (name, 0)));
+    lines.map(|(name, bytes)| format!("{:<16}{:>8} kB\n", format!("{name}:"), bytes >> 10)).collect()
+}
+
+/// The ticks since boot, and how many of them no living process accounts for.
+fn ticks() -> (u64, u64) {
+    let up_ns = Clock::Monotonic.now_ns();
+    let busy_ns = process::all().iter().map(|process| process.cpu_ns() + process.children_cpu_ns()).sum();
+    (up_ns / TICK_NS, up_ns.saturating_sub(busy_ns) / TICK_NS)
+}
+
+fn uptime() -> String {
+    let (up, idle) = ticks();
+    format!("{}.{:02} {}.{:02}\n", up / 100, up % 100, idle / 100, idle % 100)
+}
+
+fn statistics() -> String {
+    let (up, idle) = ticks();
+    let (cpu, booted) =
+        (format!("{} 0 0 {idle} 0 0 0 0 0 0", up - idle), (clock::epoch_ns() + clock::boot_ns()) / SECOND_NS);
+    format!("cpu  {cpu}\ncpu0 {cpu}\nintr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n")
+}
+
+fn file_systems() -> String {
+    let line =
+        |kind: &&FileSystem| format!("{}\t{}\n", if kind.storage == Storage::Disk { "" } else { "nodev" }, kind.name);
+    FILE_SYSTEMS.iter().map(line).collect()
+}

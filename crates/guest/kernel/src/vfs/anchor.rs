@@ -1,0 +1,91 @@
+//! What ties an open file description to the place that it was opened at.
+
+use super::{
+    Path, Volume,
+    context::Context,
+    inotify,
+    locks::{self, Owner},
+    tree::{Attributes, Body, Inode},
+};
+use crate::{
+    file::{FdTable, OpenFile, new_inode_number},
+    prelude::*,
+};
+use linux_raw_sys::general::{IN_CLOSE_NOWRITE, IN_CLOSE_WRITE, IN_OPEN, O_PATH};
+
+/// Lives as long as its [`OpenFile`], and does the inode's share of the last close.
+pub struct Anchor {
+    pub(super) inode: Rc<Inode>,
+    /// `None` for a pipe, a socket or the like, whose inode was made up to hold its locks.
+    path: Option<Path>,
+    /// Owns the description's locks.
+    pub(super) id: u64,
+    close_event: u32,
+}
+
+impl Anchor {
+    pub(super) fn attach(open: Rc<OpenFile>, path: Path) -> Rc<OpenFile> {
+        let inode = path.inode().clone();
+        let mut close_event = 0;
+        if !open.has_flag(O_PATH) {
+            inotify::event(&inode, IN_OPEN);
+            close_event = if open.is_writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE };
+        }
+        open.anchor.get_or_init(|| Self { inode, path: Some(path), id: new_inode_number(), close_event });
+        open
+    }
+
+    pub(super) fn for_locks(open: &OpenFile) -> &Self {
+        open.anchor.get_or_init(|| {
+            let inode = Inode::new(Volume::anonymous(), Attributes::new(0, 0), Body::Socket);
+            Self { inode, path: None, id: new_inode_number(), close_event: 0 }
+        })
+    }
+}
+
+impl Drop for Anchor {
+    fn drop(&mut self) {
+        locks::release(&self.inode, Owner::Description(self.id));
+        inotify::event(&self.inode, self.close_event);
+    }
+}
+
+/// A descriptor for this file left `table`, which ends the POSIX locks that the table has on it.
+pub fn descriptor_closed(open: &OpenFile, table: &FdTable) {
+    if let Some(anchor) = open.anchor.get().filter(|_| !open.has_flag(O_PATH)) {
+        locks::release(&anchor.inode, Owner::of_table(table));
+    }
+}
+
+/// The inode that a file was opened from, or a stand-in if there is none.
+pub fn inode_of(open: &Rc<OpenFile>) -> Rc<Inode> {
+    match open.anchor.get() {
+        Some(anchor) if anchor.path.is_some() => anchor.inode.clone(),
+        _ => {
+            let stat = open.file.stat().unwrap_or_default();
+            let attributes =
+                Attributes { uid: super::access::Credentials::effective().uid, ..Attributes::new(stat.mode, 0) };
+            Inode::numbered(stat.inode, Volume::anonymous(), attributes, Body::Foreign(open.clone()))
+        }
+    }
+}
+
+/// The place that a file was opened at, or a stand-in if there is none.
+pub fn location_of(open: &Rc<OpenFile>) -> Path {
+    open.anchor.get().and_then(|anchor| anchor.path.clone()).unwrap_or_else(|| Path::outside(inode_of(open)))
+}
+
+/// What `/proc` shows to the calling thread for a link to this place.
+pub(super) fn describe(path: &Path) -> Vec<u8> {
+    let spelled = || path.spell(&Context::current().root());
+    match &path.inode().body {
+        Body::Foreign(open) => open.file.name(),
+        _ if path.dentry.is_removed() => [&spelled(), &b" (deleted)"[..]].concat(),
+        _ => spelled(),
+    }
+}
+
+/// The path of an open file, as the calling thread sees it.
+pub fn path_of(open: &Rc<OpenFile>) -> Vec<u8> {
+    describe(&location_of(open))
+}

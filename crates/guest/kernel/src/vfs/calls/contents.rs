@@ -1,0 +1,147 @@
+//! Sizing, sealing and flushing files.
+
+use crate::{
+    file::{OpenFile, position},
+    machine,
+    prelude::*,
+    vfs::{
+        access::{Credentials, WRITE},
+        anchor::inode_of,
+        at,
+        handle::{flush, note_modified, size_limit},
+        tree::{Body, Inode, durability},
+    },
+};
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![
+    __NR_truncate => truncate,
+    __NR_ftruncate => ftruncate,
+    __NR_fallocate => fallocate,
+    __NR_fsync => fsync,
+    __NR_fdatasync => fsync,
+    __NR_sync => sync,
+    __NR_syncfs => syncfs,
+    __NR_sync_file_range => sync_file_range,
+    __NR_fadvise64 => fadvise,
+    __NR_readahead => readahead,
+];
+
+const SEALS: u32 = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_SEAL_FUTURE_WRITE | F_SEAL_EXEC;
+/// `SYNC_FILE_RANGE_WAIT_BEFORE`, `SYNC_FILE_RANGE_WRITE` and `SYNC_FILE_RANGE_WAIT_AFTER`.
+const SYNC_RANGE_FLAGS: u32 = 7;
+
+fn resize(inode: &Rc<Inode>, size: u64) -> Result<()> {
+    let file = inode.regular().ok_or(Errno::EINVAL)?;
+    if size > file.size() {
+        size_limit(size)?;
+    }
+    file.resize(inode, size)?;
+    note_modified(inode);
+    Ok(())
+}
+
+fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
+    let (size, inode) = (position(size)?, at::lookup(AT_FDCWD, path, 0, 0)?.inode().clone());
+    if inode.is_directory() {
+        return Err(Errno::EISDIR);
+    }
+    inode.regular().ok_or(Errno::EINVAL)?;
+    Credentials::effective().require(&inode, WRITE)?;
+    resize(&inode, size)
+}
+
+fn ftruncate(thread: &Thread, fd: i32, size: i64) -> Result<()> {
+    let (size, open) = (position(size)?, thread.files().get(fd)?);
+    if open.is_writable() { resize(&inode_of(&open), size) } else { Err(Errno::EINVAL) }
+}
+
+fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Result<()> {
+    let open = thread.files().get(fd)?;
+    let range = Some(position(offset)?..position(offset)? + position(len)?).filter(|range| !range.is_empty());
+    let (range, keep_size) = (range.ok_or(Errno::EINVAL)?, mode & FALLOC_FL_KEEP_SIZE != 0);
+    let (zeroes, allocates) = match mode & !FALLOC_FL_KEEP_SIZE {
+        0 => (false, true),
+        FALLOC_FL_ZERO_RANGE => (true, true),
+        FALLOC_FL_PUNCH_HOLE if keep_size => (true, false),
+        _ => return Err(Errno::EOPNOTSUPP),
+    };
+    if !open.is_writable() {
+        return Err(Errno::EBADF);
+    }
+    let inode = inode_of(&open);
+    let file = inode.regular().ok_or(if inode.kind() == S_IFIFO { Errno::ESPIPE } else { Errno::ENODEV })?;
+    if !keep_size && range.end > file.size() {
+        size_limit(range.end)?;
+    }
+    if zeroes {
+        file.punch_hole(&inode, range.clone())?;
+    }
+    if allocates {
+        file.allocate(&inode, range, keep_size)?;
+    }
+    note_modified(&inode);
+    Ok(())
+}
+
+fn fsync(thread: &Thread, fd: i32) -> Result<()> {
+    let inode = inode_of(&thread.files().get(fd)?);
+    if matches!(inode.body, Body::Regular(_) | Body::Directory(_)) { flush(&inode) } else { Err(Errno::EINVAL) }
+}
+
+/// Flushes a file for `msync`.
+pub fn sync_mapped(open: &OpenFile) -> Result<()> {
+    open.anchor.get().map_or(Ok(()), |anchor| flush(&anchor.inode))
+}
+
+/// Called before a shared mapping of a file becomes writable.
+pub fn expect_stores(open: &OpenFile) -> Result<()> {
+    let Some(inode) = open.anchor.get().map(|anchor| &anchor.inode) else { return Ok(()) };
+    inode.regular().map_or(Ok(()), |file| file.expect_stores(inode))
+}
+
+fn sync(_: &Thread) -> Result<()> {
+    machine::flush_disk().and_then(|()| durability::commit_all())
+}
+
+fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
+    if inode_of(&thread.files().get(fd)?).volume.is_disk() { sync(thread) } else { Ok(()) }
+}
+
+/// As on Linux, this promises nothing about a power loss.
+fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) -> Result<()> {
+    let inode = inode_of(&thread.files().get(fd)?);
+    if offset < 0 || len < 0 || flags & !SYNC_RANGE_FLAGS != 0 {
+        return Err(Errno::EINVAL);
+    }
+    if matches!(inode.kind(), S_IFREG | S_IFDIR) { Ok(()) } else { Err(Errno::ESPIPE) }
+}
+
+/// There is no cache to advise.
+fn fadvise(thread: &Thread, fd: i32, _offset: i64, len: i64, advice: u32) -> Result<()> {
+    match inode_of(&thread.files().get(fd)?).kind() {
+        S_IFIFO => Err(Errno::ESPIPE),
+        _ if len < 0 || advice > POSIX_FADV_NOREUSE => Err(Errno::EINVAL),
+        _ => Ok(()),
+    }
+}
+
+fn readahead(thread: &Thread, fd: i32) -> Result<()> {
+    let open = Some(thread.files().get(fd)?).filter(|open| open.is_readable()).ok_or(Errno::EBADF)?;
+    inode_of(&open).regular().map(drop).ok_or(Errno::EINVAL)
+}
+
+/// `F_GET_SEALS` and `F_ADD_SEALS`.
+pub fn seal_command(open: &Rc<OpenFile>, command: u32, seals: u32) -> Result {
+    let inode = inode_of(open);
+    let file = inode.regular().filter(|_| !inode.volume.is_disk()).ok_or(Errno::EINVAL)?;
+    let held = &file.seals;
+    match command {
+        F_GET_SEALS => return Ok(held.get() as usize),
+        _ if seals & !SEALS != 0 => return Err(Errno::EINVAL),
+        _ if !open.is_writable() || held.get() & F_SEAL_SEAL != 0 => return Err(Errno::EPERM),
+        _ if seals & F_SEAL_WRITE != 0 && file.may_be_stored_to() => return Err(Errno::EBUSY),
+        _ => held.set(held.get() | seals),
+    }
+    Ok(0)
+}

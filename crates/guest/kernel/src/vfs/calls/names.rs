@@ -1,0 +1,82 @@
+//! Making, removing and moving names.
+
+use crate::{
+    machine,
+    prelude::*,
+    vfs::{
+        at, names,
+        tree::{Body, Directory, Regular},
+    },
+};
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![
+    __NR_mkdir => |thread: &Thread, path, mode| mkdirat(thread, AT_FDCWD, path, mode),
+    __NR_mkdirat => mkdirat,
+    __NR_mknod => |thread: &Thread, path, mode, device| mknodat(thread, AT_FDCWD, path, mode, device),
+    __NR_mknodat => mknodat,
+    __NR_symlink => |thread: &Thread, target, path| symlinkat(thread, target, AT_FDCWD, path),
+    __NR_symlinkat => symlinkat,
+    __NR_link => |thread: &Thread, from, to| linkat(thread, AT_FDCWD, from, AT_FDCWD, to, 0),
+    __NR_linkat => linkat,
+    __NR_unlink => |thread: &Thread, path| unlinkat(thread, AT_FDCWD, path, 0),
+    __NR_rmdir => |thread: &Thread, path| unlinkat(thread, AT_FDCWD, path, AT_REMOVEDIR),
+    __NR_unlinkat => unlinkat,
+    __NR_rename => |thread: &Thread, from, to| renameat2(thread, AT_FDCWD, from, AT_FDCWD, to, 0),
+    __NR_renameat => |thread: &Thread, from_fd, from, to_fd, to| renameat2(thread, from_fd, from, to_fd, to, 0),
+    __NR_renameat2 => renameat2,
+];
+
+fn mkdirat(_: &Thread, fd: i32, path: Addr, mode: u32) -> Result<()> {
+    let (walk, last) = at::last(fd, &path.read_path()?)?;
+    names::create(&walk, &last, S_IFDIR | mode & 0o1777, Body::Directory(Directory::empty())).map(drop)
+}
+
+fn mknodat(_: &Thread, fd: i32, path: Addr, mode: u32, device: u32) -> Result<()> {
+    let (walk, last) = at::last(fd, &path.read_path()?)?;
+    let mode = (if mode & S_IFMT == 0 { S_IFREG } else { 0 } | mode) & (S_IFMT | 0o7777);
+    let body = match mode & S_IFMT {
+        S_IFREG => Body::Regular(Regular::empty(&last.folder.inode().volume)),
+        S_IFCHR | S_IFBLK => Body::Device(device.into()),
+        S_IFIFO => Body::Fifo(Default::default()),
+        S_IFSOCK => Body::Socket,
+        S_IFDIR => return Err(Errno::EPERM),
+        _ => return Err(Errno::EINVAL),
+    };
+    names::create(&walk, &last, mode, body).map(drop)
+}
+
+fn symlinkat(_: &Thread, target: Addr, fd: i32, path: Addr) -> Result<()> {
+    let target = Some(target.read_path()?).filter(|target| !target.is_empty()).ok_or(Errno::ENOENT)?;
+    let (walk, last) = at::last(fd, &path.read_path()?)?;
+    names::create(&walk, &last, S_IFLNK | 0o777, Body::Symlink(target.into())).map(drop)
+}
+
+fn linkat(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: u32) -> Result<()> {
+    if flags & !(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH) != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let stay = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
+    let source = at::find(from_fd, &from.read_path()?, flags | stay)?;
+    let (walk, last) = at::last(to_fd, &to.read_path()?)?;
+    names::link(&walk, &source, &last)
+}
+
+fn unlinkat(_: &Thread, fd: i32, path: Addr, flags: u32) -> Result<()> {
+    if flags & !AT_REMOVEDIR != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let (walk, last) = at::last(fd, &path.read_path()?)?;
+    names::remove(&walk, &last, flags == AT_REMOVEDIR)
+}
+
+fn renameat2(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: u32) -> Result<()> {
+    match flags {
+        0 | RENAME_NOREPLACE | RENAME_EXCHANGE => {}
+        RENAME_WHITEOUT => return Err(machine::unsupported("renameat2 with RENAME_WHITEOUT", Errno::EINVAL)),
+        _ => return Err(Errno::EINVAL),
+    }
+    let (walk, from) = at::last(from_fd, &from.read_path()?)?;
+    let (_, to) = at::last(to_fd, &to.read_path()?)?;
+    names::rename(&walk, &from, &to, flags)
+}

@@ -1,0 +1,173 @@
+//! Asking about files and volumes.
+
+use crate::{
+    file::Stat,
+    prelude::*,
+    vfs::{
+        access::Credentials,
+        anchor::{self, inode_of},
+        at,
+        context::Context,
+        tree::{Body, Inode, Quota},
+        walk::Walk,
+    },
+};
+use linux_raw_sys::general::*;
+
+pub const CALLS: &[Call] = calls![
+    __NR_stat => |thread: &Thread, path, to| newfstatat(thread, AT_FDCWD, path, to, 0),
+    __NR_lstat => |thread: &Thread, path, to| newfstatat(thread, AT_FDCWD, path, to, AT_SYMLINK_NOFOLLOW),
+    __NR_fstat => fstat,
+    __NR_newfstatat => newfstatat,
+    __NR_statx => statx,
+    __NR_access => |thread: &Thread, path, rights| faccessat2(thread, AT_FDCWD, path, rights, 0),
+    __NR_faccessat => |thread: &Thread, fd, path, rights| faccessat2(thread, fd, path, rights, 0),
+    __NR_faccessat2 => faccessat2,
+    __NR_readlink => |thread: &Thread, path, to, len| readlinkat(thread, AT_FDCWD, path, to, len),
+    __NR_readlinkat => readlinkat,
+    __NR_statfs => |_: &Thread, path, to| write_volume(at::lookup(AT_FDCWD, path, 0, 0)?.inode(), to),
+    __NR_fstatfs => |thread: &Thread, fd, to| write_volume(&inode_of(&thread.files().descriptor(fd)?.open), to),
+];
+
+const SECOND_NS: i128 = 1_000_000_000;
+/// `ST_VALID` and `ST_NOATIME`.
+const VOLUME_FLAGS: u64 = 0x20 | 0x400;
+
+/// Linux's `stat`.
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct Narrow {
+    device: u64,
+    inode: u64,
+    links: u64,
+    mode_uid_gid: [u32; 4],
+    special: u64,
+    size: u64,
+    block_bytes: u64,
+    blocks: u64,
+    times: [[i64; 2]; 3],
+    unused: [u64; 3],
+}
+
+/// Linux's `statx`.
+#[derive(IntoBytes, Immutable, FromZeros)]
+#[repr(C)]
+struct Wide {
+    mask: u32,
+    block_bytes: u32,
+    attributes: u64,
+    links_uid_gid_mode: [u32; 4],
+    inode: u64,
+    size: u64,
+    blocks: u64,
+    attributes_mask: u64,
+    /// Access, birth, change and modification.
+    times: [[i64; 2]; 4],
+    special: [u32; 2],
+    device: [u32; 2],
+    unused: [u64; 14],
+}
+
+fn timespec(ns: i128) -> [i64; 2] {
+    [ns.div_euclid(SECOND_NS) as i64, ns.rem_euclid(SECOND_NS) as i64]
+}
+
+fn write_narrow(stat: Stat, to: Ptr<Narrow>) -> Result<()> {
+    to.write(&Narrow {
+        device: stat.device,
+        inode: stat.inode,
+        links: stat.links.into(),
+        mode_uid_gid: [stat.mode, stat.uid, stat.gid, 0],
+        special: stat.special,
+        size: stat.size,
+        block_bytes: PAGE as u64,
+        blocks: stat.blocks,
+        times: [stat.accessed_ns, stat.modified_ns, stat.changed_ns].map(timespec),
+        unused: [0; 3],
+    })
+}
+
+fn stat_at(fd: i32, path: Addr, flags: u32) -> Result<Stat> {
+    if path.is_null() && flags & AT_EMPTY_PATH != 0 {
+        return at::anchor(fd)?.inode().stat();
+    }
+    at::lookup(fd, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)?.inode().stat()
+}
+
+fn fstat(thread: &Thread, fd: i32, to: Ptr<Narrow>) -> Result<()> {
+    write_narrow(inode_of(&thread.files().descriptor(fd)?.open).stat()?, to)
+}
+
+fn newfstatat(_: &Thread, fd: i32, path: Addr, to: Ptr<Narrow>, flags: u32) -> Result<()> {
+    write_narrow(stat_at(fd, path, flags)?, to)
+}
+
+fn statx(_: &Thread, fd: i32, path: Addr, flags: u32, mask: u32, to: Ptr<Wide>) -> Result<()> {
+    if mask & STATX__RESERVED != 0 || flags & AT_STATX_SYNC_TYPE == AT_STATX_SYNC_TYPE {
+        return Err(Errno::EINVAL);
+    }
+    let stat = stat_at(fd, path, flags)?;
+    let major_minor =
+        |device: u64| [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32);
+    to.write(&Wide {
+        mask: STATX_BASIC_STATS,
+        block_bytes: PAGE as u32,
+        links_uid_gid_mode: [stat.links, stat.uid, stat.gid, stat.mode],
+        inode: stat.inode,
+        size: stat.size,
+        blocks: stat.blocks,
+        times: [stat.accessed_ns, 0, stat.changed_ns, stat.modified_ns].map(timespec),
+        special: major_minor(stat.special),
+        device: major_minor(stat.device),
+        ..Wide::new_zeroed()
+    })
+}
+
+fn faccessat2(_: &Thread, fd: i32, path: Addr, rights: u32, flags: u32) -> Result<()> {
+    if rights & !7 != 0 || flags & !(AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let who = if flags & AT_EACCESS != 0 { Credentials::effective() } else { Credentials::real() };
+    let mut walk = Walk::new(Context::current().root(), who);
+    let found = at::find_with(&mut walk, fd, &path.read_path()?, flags)?;
+    walk.who.require(found.inode(), rights)
+}
+
+fn readlinkat(_: &Thread, fd: i32, path: Addr, to: Addr, len: i32) -> Result {
+    let len = usize::try_from(len).ok().filter(|&len| len > 0).ok_or(Errno::EINVAL)?;
+    let path = path.read_path()?;
+    match &at::find(fd, &path, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW)?.inode().body {
+        Body::Symlink(target) => Writer::user(to, len).write(target),
+        Body::Portal(target) => Writer::user(to, len).write(&anchor::describe(target)),
+        _ if path.is_empty() => Err(Errno::ENOENT),
+        _ => Err(Errno::EINVAL),
+    }
+}
+
+fn write_volume(inode: &Inode, to: Ptr<[u64; 15]>) -> Result<()> {
+    let (quota, block) = (Quota::of(&inode.volume), PAGE as u64);
+    let [blocks, free, inodes] = if !inode.volume.is_generated() {
+        [quota.cap_bytes.get() / block, quota.free_bytes() / block, quota.cap_inodes()]
+    } else {
+        [0; 3]
+    };
+    let free_inodes = inodes.saturating_sub(quota.used_inodes.get());
+    let (magic, id) = (inode.volume.kind.magic.into(), inode.volume.device());
+    to.write(&[
+        magic,
+        block,
+        blocks,
+        free,
+        free,
+        inodes,
+        free_inodes,
+        id,
+        NAME_MAX.into(),
+        block,
+        VOLUME_FLAGS,
+        0,
+        0,
+        0,
+        0,
+    ])
+}

@@ -1,0 +1,51 @@
+//! Where a thread stands in the tree.
+
+use super::Path;
+use crate::{fs, prelude::*, process};
+
+/// A root, a working folder and a umask. Threads share one under `CLONE_FS`.
+#[derive(Clone)]
+pub struct Context {
+    root: RefCell<Path>,
+    working: RefCell<Path>,
+    umask: Cell<u32>,
+}
+
+impl Context {
+    /// That of a command that the machine starts: in the boot's working folder.
+    pub fn initial() -> Self {
+        Self {
+            root: RefCell::new(fs::initial_namespace().root()),
+            working: RefCell::new(fs::working_folder()),
+            umask: Cell::new(0o022),
+        }
+    }
+
+    pub(super) fn current() -> Rc<Self> {
+        process::current().fs()
+    }
+
+    pub fn root(&self) -> Path {
+        self.root.borrow().clone()
+    }
+
+    pub(super) fn set_root(&self, root: Path) {
+        self.root.replace(root);
+    }
+
+    pub fn working(&self) -> Path {
+        self.working.borrow().clone()
+    }
+
+    pub(super) fn set_working(&self, working: Path) {
+        self.working.replace(working);
+    }
+
+    pub fn umask(&self) -> u32 {
+        self.umask.get()
+    }
+
+    pub(super) fn replace_umask(&self, umask: u32) -> u32 {
+        self.umask.replace(umask & 0o777)
+    }
+}

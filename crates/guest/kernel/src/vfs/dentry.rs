@@ -1,0 +1,121 @@
+//! Directory entries: one name of an inode, which lives while a path leads through it.
+
+use super::tree::{Inode, Name};
+use crate::prelude::*;
+use smallvec::SmallVec;
+
+static LAST_KEY: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+pub struct Dentry {
+    inode: Rc<Inode>,
+    /// The folder and the name. A volume's root has none. A removed entry keeps its last.
+    place: RefCell<Option<(Rc<Dentry>, Name)>>,
+    removed: Cell<bool>,
+    /// Equal keys are one entry, even in a generated folder, whose entries are made anew at each lookup.
+    key: u64,
+}
+
+/// The entries that name one inode and are in use.
+#[derive(Default)]
+pub struct Aliases(RefCell<SmallVec<[Weak<Dentry>; 1]>>);
+
+impl Dentry {
+    fn new(inode: Rc<Inode>, place: Option<(Rc<Self>, Name)>) -> Rc<Self> {
+        LAST_KEY.update(|key| key + 1);
+        let key = if inode.is_generated() { inode.number } else { LAST_KEY.get() };
+        Rc::new(Self { inode, place: place.into(), removed: Cell::new(false), key })
+    }
+
+    /// The top of a volume, or an inode that stands outside any tree.
+    pub fn root(inode: Rc<Inode>) -> Rc<Self> {
+        Self::new(inode, None)
+    }
+
+    /// An entry for a nameless inode, which looks as if `name` had been removed from this folder.
+    pub fn removed_child(self: &Rc<Self>, name: &[u8], inode: Rc<Inode>) -> Rc<Self> {
+        let child = Self::new(inode, Some((self.clone(), name.into())));
+        child.removed.set(true);
+        child
+    }
+
+    /// Looks up one name, other than `.` and `..`, with no permission check and no regard for mounts.
+    pub fn child(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
+        let Some(inode) = self.inode().find(name)? else { return Ok(None) };
+        let mut aliases = inode.aliases.0.borrow_mut();
+        aliases.retain(|alias| alias.strong_count() > 0);
+        if let Some(known) = aliases.iter().filter_map(Weak::upgrade).find(|alias| alias.is_at(self, name)) {
+            return Ok(Some(known));
+        }
+        // The lookup has just noted the name, so it need not be copied.
+        let name =
+            inode.place().map(|(_, noted)| noted).filter(|noted| **noted == *name).unwrap_or_else(|| name.into());
+        let child = Self::new(inode.clone(), Some((self.clone(), name)));
+        aliases.push(Rc::downgrade(&child));
+        Ok(Some(child))
+    }
+
+    fn is_at(&self, folder: &Self, name: &[u8]) -> bool {
+        let place = self.place.borrow();
+        !self.removed.get() && place.as_ref().is_some_and(|(parent, own)| parent.is(folder) && **own == *name)
+    }
+
+    pub fn inode(&self) -> &Rc<Inode> {
+        &self.inode
+    }
+
+    pub fn key(&self) -> u64 {
+        self.key
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+
+    pub fn place(&self) -> Option<(Rc<Self>, Name)> {
+        self.place.borrow().clone()
+    }
+
+    pub fn parent(&self) -> Option<Rc<Self>> {
+        self.place.borrow().as_ref().map(|(parent, _)| parent.clone())
+    }
+
+    /// This entry and then each folder above it, up to its volume's root.
+    pub fn ancestry(self: &Rc<Self>) -> impl Iterator<Item = Rc<Self>> + use<> {
+        core::iter::successors(Some(self.clone()), |dentry| dentry.parent())
+    }
+
+    /// Whether this is `folder` or lies under it.
+    pub fn is_within(self: &Rc<Self>, folder: &Self) -> bool {
+        self.ancestry().any(|above| above.is(folder))
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.removed.get()
+    }
+
+    pub fn note_removed(&self) {
+        self.removed.set(true);
+    }
+
+    pub fn note_moved(&self, folder: &Rc<Self>, name: &Name) {
+        self.place.replace(Some((folder.clone(), name.clone())));
+    }
+}
+
+impl Drop for Dentry {
+    fn drop(&mut self) {
+        if self.place.get_mut().is_none() && !self.removed.get() && self.inode.is_directory() {
+            // No path leads into this volume any more.
+            self.inode.clone().dismantle();
+        }
+        // A path can be too deep to drop by recursion. Those cut loose here must not pass for roots.
+        let mut parent = self.place.take().map(|(parent, _)| parent);
+        while let Some(last) = parent.filter(|parent| Rc::strong_count(parent) == 1) {
+            parent = last.parent();
+            if parent.is_some() {
+                last.place.take();
+                last.removed.set(true);
+            }
+        }
+    }
+}

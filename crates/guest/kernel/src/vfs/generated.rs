@@ -1,0 +1,162 @@
+//! What file systems use to make up their files and folders.
+
+use super::{
+    inotify,
+    tree::{Body, Directory, Inode, Name},
+};
+use crate::{
+    prelude::*,
+    sched::{Events, WaitQueue},
+};
+use linux_raw_sys::general::{IN_MODIFY, S_IFDIR, S_IFLNK, S_IFREG};
+
+/// Makes up a folder's entries each time that they are wanted.
+pub trait Generator {
+    fn names(&self) -> Vec<Name>;
+    /// The mode and body of an entry.
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)>;
+    /// The user and group that own an entry.
+    fn owner(&self, _name: &[u8]) -> (u32, u32) {
+        (0, 0)
+    }
+    /// `mkdir` of a name that is not taken. The caller may write to the folder.
+    fn add_folder(&self, _name: &[u8]) -> Result<()> {
+        Err(Errno::ENOENT)
+    }
+    /// `rmdir` of one of its folders.
+    fn remove_folder(&self, _name: &[u8]) -> Result<()> {
+        Err(Errno::EPERM)
+    }
+}
+
+type Accept = Box<dyn Fn(&str) -> Result<()>>;
+
+/// A file whose contents are made when it is read. Its state is whatever its closures hold.
+pub struct Text {
+    make: Box<dyn Fn() -> Result<Vec<u8>>>,
+    accept: Option<Accept>,
+    pub(super) changes: Option<Rc<Changes>>,
+}
+
+/// Tells those who poll or watch a generated file that it changed. It belongs to the state behind the file.
+#[derive(Default)]
+pub struct Changes {
+    pub(super) count: Cell<u64>,
+    pub(super) pollers: WaitQueue,
+    watched: RefCell<Vec<Weak<Inode>>>,
+}
+
+impl Changes {
+    #[expect(dead_code, reason = "no file changes yet")]
+    pub fn announce(&self) {
+        self.count.update(|count| count + 1);
+        self.pollers.notify(Events::IN | Events::PRI | Events::ERR);
+        let watched = self.watched.borrow().clone();
+        watched.iter().filter_map(Weak::upgrade).for_each(|inode| inotify::own_event(&inode, IN_MODIFY));
+    }
+
+    pub(super) fn watch(&self, inode: &Rc<Inode>) {
+        let mut watched = self.watched.borrow_mut();
+        watched.retain(|inode| inode.strong_count() > 0);
+        watched.push(Rc::downgrade(inode));
+    }
+}
+
+impl Text {
+    pub fn new(make: impl Fn() -> Result<Vec<u8>> + 'static) -> Self {
+        Self { make: Box::new(make), accept: None, changes: None }
+    }
+
+    pub fn writable(self, accept: impl Fn(&str) -> Result<()> + 'static) -> Self {
+        Self { accept: Some(Box::new(accept)), ..self }
+    }
+
+    #[expect(dead_code, reason = "no file changes yet")]
+    pub fn announced_by(self, changes: &Rc<Changes>) -> Self {
+        Self { changes: Some(changes.clone()), ..self }
+    }
+
+    /// What [`Generator::make`] gives for it.
+    pub fn entry(self) -> (u32, Body) {
+        (S_IFREG | if self.is_writable() { 0o644 } else { 0o444 }, Body::Text(self))
+    }
+
+    pub fn read(&self) -> Result<Vec<u8>> {
+        (self.make)()
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.accept.is_some()
+    }
+
+    /// Each write is one whole request, of a page at most.
+    pub fn write(&self, from: &mut Reader) -> Result {
+        let accept = self.accept.as_ref().filter(|_| from.remaining() <= PAGE).ok_or(Errno::EINVAL)?;
+        let bytes = from.read_vec(PAGE)?;
+        accept(str::from_utf8(&bytes).map_err(|_| Errno::EINVAL)?).map(|()| bytes.len())
+    }
+}
+
+/// A file that can only be read.
+pub fn text(make: impl Fn() -> Result<Vec<u8>> + 'static) -> (u32, Body) {
+    Text::new(make).entry()
+}
+
+pub fn link(target: &str) -> (u32, Body) {
+    (S_IFLNK | 0o777, Body::Symlink(target.as_bytes().into()))
+}
+
+pub fn folder(generator: impl Generator + 'static) -> (u32, Body) {
+    (S_IFDIR | 0o555, Body::Directory(Directory::generated(generator)))
+}
+
+pub fn name_of(number: impl ToString) -> Name {
+    number.to_string().as_bytes().into()
+}
+
+/// The number that a name spells in the one usual way.
+pub fn number_in<T: core::str::FromStr + ToString>(name: &[u8]) -> Option<T> {
+    str::from_utf8(name).ok()?.parse().ok().filter(|number: &T| number.to_string().as_bytes() == name)
+}
+
+/// One entry of a [`Table`].
+pub enum Node {
+    Fixed(&'static str),
+    Made(fn() -> String),
+    /// It can be written too.
+    Control(fn() -> String, fn(&str) -> Result<()>),
+    Link(&'static str),
+    Folder(&'static [(&'static str, Node)]),
+}
+
+/// A folder whose names are known in advance.
+pub struct Table(pub &'static [(&'static str, Node)]);
+
+impl Generator for Table {
+    fn names(&self) -> Vec<Name> {
+        self.0.iter().map(|(name, _)| name.as_bytes().into()).collect()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        Some(match self.0.iter().find(|(other, _)| other.as_bytes() == name)?.1 {
+            Node::Fixed(contents) => text(move || Ok(contents.into())),
+            Node::Made(make) => text(move || Ok(make().into())),
+            Node::Control(make, accept) => Text::new(move || Ok(make().into())).writable(accept).entry(),
+            Node::Link(target) => link(target),
+            Node::Folder(entries) => folder(Table(entries)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_has_one_name() {
+        assert_eq!(number_in::<u32>(b"12"), Some(12));
+        for name in ["012", "+12", "12 ", "", "4294967296"] {
+            assert_eq!(number_in::<u32>(name.as_bytes()), None, "{name}");
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! An open file, folder or simple device.
+
+use super::{
+    Path,
+    access::Credentials,
+    anchor,
+    generated::{Changes, Text},
+    inotify,
+    tree::{Body, Inode, Listed, Regular, durability},
+};
+use crate::{
+    file::{File, OpenFile, Stat},
+    fs::dev,
+    machine,
+    mm::Backing,
+    prelude::*,
+    process,
+    sched::{Events, WaitQueue},
+    signal,
+};
+use linux_raw_sys::{general::*, ioctl::FIONREAD};
+
+pub struct Handle {
+    path: Path,
+    inode: Rc<Inode>,
+    /// In bytes, or for a folder in entries.
+    position: Cell<u64>,
+    /// A generated file's text, as it was when reading began.
+    text: RefCell<Option<Vec<u8>>>,
+    /// How many changes it had had by then.
+    seen_changes: Cell<u64>,
+    /// A folder's entries, as they were when listing began, so that removing some skips no others.
+    entries: RefCell<Option<Vec<Listed>>>,
+}
+
+/// Waits for the disk, after which an inode's contents and name outlast a power loss.
+pub fn flush(inode: &Rc<Inode>) -> Result<()> {
+    if inode.volume.is_disk() {
+        machine::flush_disk()?;
+        durability::commit(inode)?;
+    }
+    Ok(())
+}
+
+/// The largest size that the caller may give a file. Fails with `SIGXFSZ` if that is under `needed`.
+pub fn size_limit(needed: u64) -> Result<u64> {
+    let limit = process::current().process.limit(RLIMIT_FSIZE).soft;
+    if needed > limit {
+        signal::raise(SIGXFSZ);
+        return Err(Errno::EFBIG);
+    }
+    Ok(limit)
+}
+
+/// Does what goes with any change of a file's contents by a program.
+pub fn note_modified(inode: &Rc<Inode>) {
+    inode.touch();
+    if inode.attributes().mode & (S_ISUID | S_ISGID) != 0 && !Credentials::effective().can(CAP_FSETID) {
+        inode.edit(|attributes| attributes.mode &= !Credentials::effective().bits_to_drop(*attributes));
+    }
+    inotify::event(inode, IN_MODIFY);
+}
+
+impl Handle {
+    pub fn new(path: Path) -> Rc<Self> {
+        let inode = path.inode().clone();
+        inode.regular().inspect(|file| file.opens.update(|opens| opens + 1));
+        let (position, text, seen_changes, entries) = Default::default();
+        let handle = Self { path, inode, position, text, seen_changes, entries };
+        handle.note_changes_seen();
+        Rc::new(handle)
+    }
+
+    fn changes(&self) -> Option<&Rc<Changes>> {
+        match &self.inode.body {
+            Body::Text(text) => text.changes.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn note_changes_seen(&self) {
+        self.changes().inspect(|changes| self.seen_changes.set(changes.count.get()));
+    }
+
+    /// Offers entries, each with the position after it, until `take` declines one.
+    pub fn list(&self, mut take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
+        self.inode.directory()?;
+        if self.inode.attributes().links == 0 {
+            return Err(Errno::ENOENT);
+        }
+        if self.position.get() == 0 || self.entries.borrow().is_none() {
+            let dot = |name: &[u8], inode: &Inode| Listed { name: name.into(), number: inode.number, kind: S_IFDIR };
+            let dots = [dot(b".", &self.inode), dot(b"..", &self.inode.parent().unwrap_or(self.inode.clone()))];
+            self.entries.replace(Some(dots.into_iter().chain(self.inode.list()?).collect()));
+        }
+        let entries = self.entries.borrow();
+        for entry in entries.as_ref().and_then(|all| all.get(self.position.get() as usize..)).unwrap_or_default() {
+            if !take(entry, self.position.get() + 1)? {
+                break;
+            }
+            self.position.update(|position| position + 1);
+        }
+        inotify::event(&self.inode, IN_ACCESS);
+        Ok(())
+    }
+
+    fn read_text(&self, text: &Text, offset: u64, to: &mut Writer) -> Result {
+        if offset == 0 || self.text.borrow().is_none() {
+            self.text.replace(Some(text.read()?));
+            self.note_changes_seen();
+        }
+        to.write(self.text.borrow().as_ref().and_then(|text| text.get(offset as usize..)).unwrap_or_default())
+    }
+
+    fn write_regular(&self, file: &Regular, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        if from.remaining() == 0 {
+            return Ok(0);
+        }
+        let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
+        let room = size_limit(start.saturating_add(1))? - start;
+        let written = file.write(&self.inode, start, room.try_into().unwrap_or(usize::MAX), from)?;
+        if offset.is_none() {
+            self.position.set(start + written as u64);
+        }
+        note_modified(&self.inode);
+        if open.has_flag(O_DSYNC) {
+            flush(&self.inode)?;
+        }
+        Ok(written)
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.inode.regular().inspect(|file| file.opens.update(|opens| opens - 1));
+        durability::trim(&self.inode);
+    }
+}
+
+impl File for Handle {
+    fn read(&self, _: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        let start = offset.unwrap_or(self.position.get());
+        let read = match &self.inode.body {
+            Body::Regular(file) => file.read(start, to)?,
+            Body::Text(text) => self.read_text(text, start, to)?,
+            &Body::Device(device) => return dev::read(device, to),
+            _ => return Err(Errno::EISDIR),
+        };
+        if offset.is_none() {
+            self.position.set(start + read as u64);
+        }
+        if read > 0 {
+            inotify::event(&self.inode, IN_ACCESS);
+        }
+        Ok(read)
+    }
+
+    fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
+        match &self.inode.body {
+            Body::Regular(file) => self.write_regular(file, open, offset, from),
+            Body::Text(text) => text.write(from),
+            &Body::Device(device) => dev::write(device, from),
+            _ => Err(Errno::EBADF),
+        }
+    }
+
+    fn seek(&self, offset: i64, whence: u32) -> Result<u64> {
+        let from =
+            |origin: u64| (origin as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::EINVAL);
+        let position = match (whence, &self.inode.body) {
+            (..=SEEK_MAX, Body::Device(_)) => 0,
+            (SEEK_SET, _) => from(0)?,
+            (SEEK_CUR, _) => from(self.position.get())?,
+            (SEEK_END, _) => from(self.inode.regular().map_or(0, Regular::size))?,
+            (SEEK_DATA | SEEK_HOLE, Body::Regular(file)) if offset as u64 >= file.size() => return Err(Errno::ENXIO),
+            (SEEK_DATA, Body::Regular(file)) => file.next_data(offset as u64).ok_or(Errno::ENXIO)?.start,
+            (SEEK_HOLE, Body::Regular(file)) => {
+                let offset = offset as u64;
+                file.next_data(offset).filter(|data| data.start == offset).map_or(offset, |data| data.end)
+            }
+            _ => return Err(Errno::EINVAL),
+        };
+        self.position.set(position);
+        Ok(position)
+    }
+
+    fn poll(&self) -> Events {
+        let changed = self.changes().is_some_and(|changes| changes.count.get() != self.seen_changes.get());
+        Events::IN | Events::OUT | if changed { Events::PRI | Events::ERR } else { Events::empty() }
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        self.changes().map(|changes| &changes.pollers)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        self.inode.stat()
+    }
+
+    fn name(&self) -> Vec<u8> {
+        anchor::describe(&self.path)
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        let file = self.inode.regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
+        argument.cast().write(&(file.size().wrapping_sub(self.position.get()) as i32))?;
+        Ok(0)
+    }
+
+    fn backing(&self, _shared: bool, shared_write: bool) -> Result<Backing> {
+        match &self.inode.body {
+            Body::Regular(file) => file.backing(&self.inode, shared_write),
+            Body::Device(dev::ZERO) => Ok(Backing::Zero),
+            _ => Err(Errno::ENODEV),
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! inotify: queues of what happens to watched inodes.
+
+use super::{
+    access::{Credentials, READ},
+    at,
+    tree::{Body, Inode, Name},
+    walk::Last,
+};
+use crate::{
+    file::{File, OpenFile, Stat, anonymous_stat, install_anonymous, new_inode_number, no_offset},
+    prelude::*,
+    sched::{Events, WaitQueue},
+};
+use linux_raw_sys::{general::*, ioctl::FIONREAD};
+
+pub const CALLS: &[Call] = calls![
+    __NR_inotify_init => |thread: &Thread| create(thread, 0),
+    __NR_inotify_init1 => create,
+    __NR_inotify_add_watch => add_watch,
+    __NR_inotify_rm_watch => remove_watch,
+];
+
+pub const MAX_QUEUED_EVENTS: usize = 16_384;
+pub const MAX_WATCHES: usize = 65_536;
+const HEADER_BYTES: usize = size_of::<inotify_event>();
+
+#[derive(PartialEq)]
+struct Event {
+    watch: i32,
+    mask: u32,
+    cookie: u32,
+    name: Option<Name>,
+}
+
+#[derive(Default)]
+struct Queue {
+    events: RefCell<VecDeque<Event>>,
+    watched: RefCell<BTreeMap<i32, Rc<Inode>>>,
+    last_watch: Cell<i32>,
+    readers: WaitQueue,
+}
+
+#[derive(Clone)]
+struct Watch {
+    queue: Weak<Queue>,
+    id: i32,
+    mask: u32,
+}
+
+/// The watches on one inode.
+#[derive(Default)]
+pub struct Watches(RefCell<Vec<Watch>>);
+
+impl Event {
+    fn name_bytes(&self) -> usize {
+        self.name.as_ref().map_or(0, |name| (name.len() + 1).next_multiple_of(HEADER_BYTES))
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let header = [self.watch as u32, self.mask, self.cookie, self.name_bytes() as u32];
+        let mut bytes = [header.as_bytes(), self.name.as_deref().unwrap_or_default()].concat();
+        bytes.resize(HEADER_BYTES + self.name_bytes(), 0);
+        bytes
+    }
+}
+
+impl Queue {
+    fn push(&self, event: Event) {
+        let mut events = self.events.borrow_mut();
+        let overflow = Event { watch: -1, mask: IN_Q_OVERFLOW, cookie: 0, name: None };
+        let event = if events.len() < MAX_QUEUED_EVENTS { event } else { overflow };
+        if events.back() != Some(&event) {
+            events.push_back(event);
+            drop(events);
+            self.readers.notify(Events::IN);
+        }
+    }
+
+    fn forget(self: &Rc<Self>, id: i32) -> Result<()> {
+        let inode = self.watched.borrow_mut().remove(&id).ok_or(Errno::EINVAL)?;
+        inode.extras().watches.0.borrow_mut().retain(|watch| watch.queue.as_ptr() != Rc::as_ptr(self));
+        self.push(Event { watch: id, mask: IN_IGNORED, cookie: 0, name: None });
+        Ok(())
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        for inode in self.watched.get_mut().values() {
+            inode.extras().watches.0.borrow_mut().retain(|watch| watch.queue.strong_count() > 0);
+        }
+    }
+}
+
+impl File for Queue {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        no_offset(offset)?;
+        self.readers.retry(Events::IN, open.deadline_ns(), || {
+            let (mut events, mut written) = (self.events.borrow_mut(), 0);
+            while let Some(bytes) = events.front().map(Event::encode).filter(|bytes| bytes.len() <= to.remaining()) {
+                written += to.write(&bytes)?;
+                events.pop_front();
+            }
+            match written {
+                0 if events.is_empty() => Err(Errno::EAGAIN),
+                0 => Err(Errno::EINVAL),
+                _ => Ok(written),
+            }
+        })
+    }
+
+    fn poll(&self) -> Events {
+        if self.events.borrow().is_empty() { Events::empty() } else { Events::IN }
+    }
+
+    fn wait_queue(&self) -> Option<&WaitQueue> {
+        Some(&self.readers)
+    }
+
+    fn stat(&self) -> Result<Stat> {
+        anonymous_stat()
+    }
+
+    fn name(&self) -> Vec<u8> {
+        b"anon_inode:inotify".into()
+    }
+
+    fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        if request != FIONREAD {
+            return Err(Errno::ENOTTY);
+        }
+        let bytes: usize = self.events.borrow().iter().map(|event| HEADER_BYTES + event.name_bytes()).sum();
+        argument.cast().write(&(bytes as i32)).map(|()| 0)
+    }
+}
+
+fn create(thread: &Thread, flags: u32) -> Result<i32> {
+    install_anonymous(thread, Rc::new(Queue::default()), flags)
+}
+
+fn queue_of(thread: &Thread, fd: i32) -> Result<Rc<Queue>> {
+    thread.files().get(fd)?.downcast().ok_or(Errno::EINVAL)
+}
+
+fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
+    let (queue, has) = (queue_of(thread, fd)?, |flag: u32| mask & flag != 0);
+    if mask == 0 || has(IN_MASK_ADD) && has(IN_MASK_CREATE) {
+        return Err(Errno::EINVAL);
+    }
+    let found = at::lookup(AT_FDCWD, path, if has(IN_DONT_FOLLOW) { AT_SYMLINK_NOFOLLOW } else { 0 }, 0)?;
+    let inode = found.inode();
+    if has(IN_ONLYDIR) {
+        inode.directory()?;
+    }
+    Credentials::effective().require(inode, READ)?;
+    let mut watches = inode.extras().watches.0.borrow_mut();
+    match watches.iter_mut().find(|watch| watch.queue.as_ptr() == Rc::as_ptr(&queue)) {
+        Some(_) if has(IN_MASK_CREATE) => Err(Errno::EEXIST),
+        Some(watch) => {
+            watch.mask = if has(IN_MASK_ADD) { watch.mask | mask } else { mask };
+            Ok(watch.id)
+        }
+        None if queue.watched.borrow().len() >= MAX_WATCHES => Err(Errno::ENOSPC),
+        None => {
+            let id = queue.last_watch.get().checked_add(1).ok_or(Errno::ENOSPC)?;
+            queue.last_watch.set(id);
+            queue.watched.borrow_mut().insert(id, inode.clone());
+            if let Body::Text(text) = &inode.body {
+                text.changes.iter().for_each(|changes| changes.watch(inode));
+            }
+            watches.push(Watch { queue: Rc::downgrade(&queue), id, mask });
+            Ok(id)
+        }
+    }
+}
+
+fn remove_watch(thread: &Thread, fd: i32, id: i32) -> Result<()> {
+    queue_of(thread, fd)?.forget(id)
+}
+
+/// Tells the watchers of `watched` about itself or, with a name, about an entry.
+fn deliver(watched: &Inode, mask: u32, cookie: u32, name: Option<&Name>, is_unlinked: bool) {
+    let Some(extras) = watched.extras_if_any() else { return };
+    let watches = extras.watches.0.borrow().clone();
+    for (queue, watch) in watches.iter().filter_map(|watch| Some((watch.queue.upgrade()?, watch))) {
+        let wanted = watch.mask & mask & IN_ALL_EVENTS != 0 && !(is_unlinked && watch.mask & IN_EXCL_UNLINK != 0);
+        if wanted {
+            queue.push(Event { watch: watch.id, mask, cookie, name: name.cloned() });
+        }
+        if wanted && watch.mask & IN_ONESHOT != 0 || mask == IN_DELETE_SELF {
+            let _ = queue.forget(watch.id);
+        }
+    }
+}
+
+fn with_kind(inode: &Inode, mask: u32) -> u32 {
+    if inode.is_directory() { mask | IN_ISDIR } else { mask }
+}
+
+/// Something happened to an inode, of which its folder's watchers hear too.
+pub fn event(inode: &Inode, mask: u32) {
+    let mask = with_kind(inode, mask);
+    if let Some((folder, name)) = inode.place() {
+        deliver(&folder, mask, 0, Some(&name), inode.attributes().links == 0);
+    }
+    own_event(inode, mask);
+}
+
+/// Something happened that only the inode's own watchers hear of.
+pub fn own_event(inode: &Inode, mask: u32) {
+    deliver(inode, mask, 0, None, false);
+}
+
+/// A name came or went.
+pub fn entry_event(entry: &Last, inode: &Inode, mask: u32, cookie: u32) {
+    deliver(entry.folder.inode(), with_kind(inode, mask), cookie, Some(&entry.name), false);
+}
+
+/// An inode lost one of its names.
+pub fn unlinked(inode: &Inode) {
+    if !inode.is_directory() {
+        own_event(inode, IN_ATTRIB);
+    }
+    if inode.attributes().links == 0 {
+        own_event(inode, IN_DELETE_SELF);
+    }
+}
+
+pub fn moved(from: &Last, to: &Last, inode: &Inode, replaced: Option<&Rc<Inode>>) {
+    let cookie = new_inode_number() as u32;
+    entry_event(from, inode, IN_MOVED_FROM, cookie);
+    entry_event(to, inode, IN_MOVED_TO, cookie);
+    own_event(inode, IN_MOVE_SELF);
+    if let Some(replaced) = replaced {
+        unlinked(replaced);
+    }
+}

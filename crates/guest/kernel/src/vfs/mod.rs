@@ -1,0 +1,104 @@
+//! Paths, mounts and files, whatever file system they are in. [`crate::fs`] has the file systems.
+//!
+#![doc = include_str!("README.md")]
+
+mod access;
+mod anchor;
+mod at;
+mod calls;
+mod context;
+mod dentry;
+pub mod generated;
+mod handle;
+pub mod inotify;
+mod locks;
+mod mount;
+mod names;
+mod open;
+mod path;
+pub mod tree;
+mod volume;
+mod walk;
+
+pub use access::Credentials;
+pub use anchor::{Anchor, descriptor_closed, inode_of, location_of, path_of};
+pub use calls::contents::{expect_stores, sync_mapped};
+pub use context::Context;
+pub use dentry::Dentry;
+pub use locks::lock_command;
+pub use mount::{Mount, MountNamespace, Options, mount_info, mounts};
+pub use open::{open_executable, open_path};
+pub use path::Path;
+pub use volume::{FileSystem, Storage, Volume};
+pub use walk::Walk;
+
+use crate::{file::OpenFile, fs, prelude::*};
+use linux_raw_sys::general::{AT_FDCWD, O_RDONLY, O_RDWR, S_IFCHR, S_IFSOCK};
+use tree::{Attributes, Body, Inode};
+
+pub const CALLS: &[&[Call]] = &[
+    calls::attributes::CALLS,
+    calls::contents::CALLS,
+    calls::names::CALLS,
+    calls::open::CALLS,
+    calls::status::CALLS,
+    calls::xattrs::CALLS,
+    inotify::CALLS,
+    locks::CALLS,
+];
+
+/// Resolves an absolute path as the kernel, from the member's own root. It needs no thread.
+fn find_as_kernel(path: &[u8]) -> Result<Path> {
+    let root = fs::initial_namespace().root();
+    Walk::new(root.clone(), Credentials::KERNEL).resolve(&root, path, true)
+}
+
+/// Opens `/dev/null`, whatever has become of its name. It needs no thread.
+pub fn open_null() -> Rc<OpenFile> {
+    let null = find_as_kernel(b"/dev/null").ok().filter(|found| found.inode().kind() == S_IFCHR).unwrap_or_else(|| {
+        let inode = Inode::new(Volume::anonymous(), Attributes::new(S_IFCHR | 0o666, 0), Body::Device(fs::dev::NULL));
+        let outside = Mount::internal().root();
+        outside.with(outside.dentry.removed_child(b"dev/null", inode))
+    });
+    Anchor::attach(OpenFile::new(handle::Handle::new(null.clone()), O_RDWR), null)
+}
+
+/// Opens a name under the member's own `/dev`, whatever the caller's root is.
+pub fn open_device(name: &str, flags: u32) -> Result<Rc<OpenFile>> {
+    open_path(find_as_kernel(format!("/dev/{name}").as_bytes())?, flags)
+}
+
+/// Makes the node that a Unix socket is bound to.
+pub fn bind_socket(path: &[u8]) -> Result<Rc<Inode>> {
+    let (walk, last) = at::last(AT_FDCWD, path)?;
+    match names::create(&walk, &last, S_IFSOCK | 0o777, Body::Socket) {
+        Err(Errno::EEXIST) => Err(Errno::EADDRINUSE),
+        outcome => Ok(outcome?.inode().clone()),
+    }
+}
+
+/// Finds the node of a Unix socket to connect or send to.
+pub fn find_socket(path: &[u8]) -> Result<Rc<Inode>> {
+    let inode = at::find(AT_FDCWD, path, 0)?.inode().clone();
+    access::Credentials::effective().require(&inode, access::WRITE)?;
+    if matches!(inode.body, Body::Socket) { Ok(inode) } else { Err(Errno::ECONNREFUSED) }
+}
+
+/// The path of every regular file at or under an absolute path, with a way to read it.
+/// It is called from a task that has no thread, also while the member is off.
+pub fn collect(path: &[u8]) -> Result<Vec<(Vec<u8>, Rc<OpenFile>)>> {
+    let mut pending = vec![(path.to_vec(), find_as_kernel(path)?)];
+    let mut files = Vec::new();
+    while let Some((path, found)) = pending.pop() {
+        let inode = found.inode();
+        if inode.regular().is_some() {
+            files.push((path, open_path(found, O_RDONLY)?));
+        } else if inode.is_directory() && !inode.volume.is_generated() {
+            for entry in inode.list()?.iter().rev() {
+                let path = [path.strip_suffix(b"/").unwrap_or(&path), b"/", &entry.name].concat();
+                pending.extend(walk::entry(&found, &entry.name)?.map(|child| (path, child.topmost())));
+            }
+        }
+    }
+    Ok(files)
+}

@@ -1,0 +1,58 @@
+//! The list of `name` and `name=value` that `mount` hands to a file system.
+
+use crate::prelude::*;
+
+/// The options that nobody has taken yet.
+pub struct Options(Vec<(String, Option<String>)>);
+
+impl Options {
+    pub fn parse(text: &str) -> Self {
+        let option = |item: &str| match item.split_once('=') {
+            Some((name, value)) => (name.into(), Some(value.into())),
+            None => (item.into(), None),
+        };
+        Self(text.split(',').filter(|item| !item.is_empty()).map(option).collect())
+    }
+
+    /// Takes an option that needs a value. Each time that it is given must be valid, and the last one counts.
+    pub fn value<T>(&mut self, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Option<T>> {
+        let mut given = self.0.extract_if(.., |(other, _)| other == name);
+        given.try_fold(None, |_, (_, value)| value.as_deref().and_then(&parse).map(Some).ok_or(Errno::EINVAL))
+    }
+
+    /// Takes permissions in octal.
+    pub fn mode(&mut self, name: &str) -> Result<Option<u32>> {
+        self.value(name, |digits| u32::from_str_radix(digits, 8).ok().map(|mode| mode & 0o7777))
+    }
+
+    /// Refuses what is left.
+    pub(super) fn finish(self) -> Result<()> {
+        if self.0.is_empty() { Ok(()) } else { Err(Errno::EINVAL) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_value_counts() {
+        let mut options = Options::parse("mode=700,,mode=1777");
+        assert_eq!(options.mode("mode"), Ok(Some(0o1777)));
+        assert_eq!(options.finish(), Ok(()));
+    }
+
+    #[test]
+    fn a_bad_value_is_refused_even_if_a_good_one_follows() {
+        for text in ["mode", "mode=", "mode=8,mode=7"] {
+            assert_eq!(Options::parse(text).mode("mode"), Err(Errno::EINVAL), "{text}");
+        }
+    }
+
+    #[test]
+    fn an_option_that_nobody_takes_is_refused() {
+        let mut options = Options::parse("modes=7");
+        assert_eq!(options.mode("mode"), Ok(None));
+        assert_eq!(options.finish(), Err(Errno::EINVAL));
+    }
+}

@@ -1,0 +1,133 @@
+//! Opening files.
+
+use super::{
+    Path,
+    access::{EXECUTE, READ, WRITE},
+    anchor::Anchor,
+    context::Context,
+    handle::{self, Handle},
+    names,
+    tree::{Body, Inode, Regular},
+    walk::Walk,
+};
+use crate::{
+    file::{File, OpenFile, new_inode_number},
+    fs::dev,
+    io::pipe,
+    prelude::*,
+};
+use linux_raw_sys::general::*;
+
+/// The flags that mean anything beside `O_PATH`.
+pub const PATH_FLAGS: u32 = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+/// The flags that act only while opening.
+const PASSING_FLAGS: u32 = O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC;
+
+pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) -> Result<Rc<OpenFile>> {
+    let flags = if flags & O_PATH != 0 { flags & PATH_FLAGS } else { flags | O_LARGEFILE };
+    let (has, mode) = (|flag: u32| flags & flag != 0, S_IFREG | mode & 0o7777);
+    if has(O_CREAT) && has(O_DIRECTORY) || has(__O_TMPFILE) && (!has(O_DIRECTORY) || !has(O_ACCMODE)) {
+        return Err(Errno::EINVAL);
+    }
+    let (found, is_new) = match has(O_CREAT) {
+        true => find_or_create(&mut walk, start, path, flags, mode)?,
+        false => (walk.resolve(start, path, !has(O_NOFOLLOW))?, false),
+    };
+    let inode = found.inode();
+    if has(O_DIRECTORY) {
+        inode.directory()?;
+    }
+    if has(__O_TMPFILE) {
+        return open_path(create_unnamed(&walk, &found, mode, !has(O_EXCL))?, flags);
+    }
+    if !is_new && !has(O_PATH) {
+        check(&walk, inode, flags)?;
+        if let Some(file) = inode.regular().filter(|_| has(O_TRUNC)) {
+            file.resize(inode, 0)?;
+            let open = open_path(found.clone(), flags);
+            handle::note_modified(inode);
+            return open;
+        }
+    }
+    open_path(found, flags)
+}
+
+/// Also says whether it made the file.
+fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: u32) -> Result<(Path, bool)> {
+    let last = walk.last(start, path)?;
+    if last.slash && last.is_plain() {
+        return Err(Errno::EISDIR);
+    }
+    let Some(found) = walk.step(&last.folder, &last.name)? else {
+        return Ok((
+            names::create(walk, &last, mode, Body::Regular(Regular::empty(&last.folder.inode().volume)))?,
+            true,
+        ));
+    };
+    match &found.inode().body {
+        _ if flags & O_EXCL != 0 => Err(Errno::EEXIST),
+        _ if flags & O_NOFOLLOW != 0 => Ok((found, false)),
+        Body::Symlink(target) => {
+            walk.count_link()?;
+            find_or_create(walk, &last.folder, target, flags, mode)
+        }
+        _ => Ok((walk.follow(&last.folder, found)?, false)),
+    }
+}
+
+fn create_unnamed(walk: &Walk, folder: &Path, mode: u32, linkable: bool) -> Result<Path> {
+    let (parent, name) = (folder.inode(), format!("#{}", new_inode_number()));
+    walk.who.require_writable(parent)?;
+    let file = Regular::empty(&parent.volume);
+    file.linkable.set(linkable);
+    let attributes = walk.who.attributes_in(parent, mode & !Context::current().umask());
+    let inode = Inode::new(&parent.volume, attributes, Body::Regular(file));
+    inode.set_place(Some((parent.clone(), name.as_bytes().into())));
+    Ok(folder.with(folder.dentry.removed_child(name.as_bytes(), inode)))
+}
+
+fn check(walk: &Walk, inode: &Inode, flags: u32) -> Result<()> {
+    let reads = if flags & O_ACCMODE == O_WRONLY { 0 } else { READ };
+    let writes = if flags & (O_ACCMODE | O_TRUNC) == 0 { 0 } else { WRITE };
+    match &inode.body {
+        Body::Symlink(_) | Body::Portal(_) => return Err(Errno::ELOOP),
+        Body::Directory(_) if writes != 0 || flags & O_CREAT != 0 => return Err(Errno::EISDIR),
+        Body::Text(text) if writes != 0 && !text.is_writable() => return Err(Errno::EACCES),
+        _ => walk.who.require(inode, reads | writes)?,
+    }
+    if flags & O_NOATIME != 0 { walk.who.require_owner(inode) } else { Ok(()) }
+}
+
+/// Opens what is at a place, with no permission check.
+pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
+    let inode = path.inode();
+    let file: Rc<dyn File> = match &inode.body {
+        _ if flags & O_PATH != 0 => Handle::new(path.clone()),
+        Body::Fifo(fifo) => fifo.open(flags)?,
+        Body::Socket => return Err(Errno::ENXIO),
+        Body::Device(_) if inode.kind() == S_IFBLK => return Err(Errno::ENXIO),
+        &Body::Device(device) if !dev::is_simple(device) => dev::open_terminal(device, flags)?,
+        Body::Foreign(open) => return reopen(open, flags),
+        _ => Handle::new(path.clone()),
+    };
+    Ok(Anchor::attach(OpenFile::new(file, flags & !PASSING_FLAGS), path))
+}
+
+/// Opens a pipe or the console again, as `/dev/stdout` does. Sockets and the like refuse.
+fn reopen(open: &OpenFile, flags: u32) -> Result<Rc<OpenFile>> {
+    if open.file.stat()?.mode & S_IFMT != S_IFIFO {
+        return Err(Errno::ENXIO);
+    }
+    Ok(OpenFile::new(pipe::reopen(open, flags).unwrap_or_else(|| open.file.clone()), flags & !PASSING_FLAGS))
+}
+
+/// Opens a program to run. The `AT_` flags are those of `execveat`.
+pub fn open_executable(folder_fd: i32, path: &[u8], at_flags: u32) -> Result<Rc<OpenFile>> {
+    let found = super::at::find(folder_fd, path, at_flags)?;
+    match found.inode().body {
+        Body::Regular(_) => Walk::current().who.require(found.inode(), EXECUTE)?,
+        Body::Symlink(_) | Body::Portal(_) => return Err(Errno::ELOOP),
+        _ => return Err(Errno::EACCES),
+    }
+    open_path(found, O_RDONLY)
+}

@@ -1,0 +1,82 @@
+//! A place in the tree that a program sees: a mount, and a directory entry inside it.
+
+use super::{
+    dentry::Dentry,
+    mount::Mount,
+    tree::{Inode, Name},
+};
+use crate::prelude::*;
+
+#[derive(Clone)]
+pub struct Path {
+    pub mount: Rc<Mount>,
+    pub dentry: Rc<Dentry>,
+}
+
+impl Path {
+    /// For an inode that is in no tree, such as a pipe's.
+    pub fn outside(inode: Rc<Inode>) -> Self {
+        Mount::internal().root().with(Dentry::root(inode))
+    }
+
+    pub fn inode(&self) -> &Rc<Inode> {
+        self.dentry.inode()
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.mount, &other.mount) && self.dentry.is(&other.dentry)
+    }
+
+    /// Another entry of the same mount.
+    pub fn with(&self, dentry: Rc<Dentry>) -> Self {
+        Self { mount: self.mount.clone(), dentry }
+    }
+
+    pub fn is_mount_root(&self) -> bool {
+        self.dentry.is(&self.mount.root)
+    }
+
+    /// The root of the last mount that was put here, or else this place.
+    pub fn topmost(mut self) -> Self {
+        while let Some(mount) = self.mount.child_at(&self.dentry) {
+            self = mount.root();
+        }
+        self
+    }
+
+    /// The folder above and the name in it. There is none at `root`, or at the top of the tree.
+    fn place(&self, root: &Self) -> Option<(Self, Name)> {
+        let mut here = self.clone();
+        while !here.is(root) && here.is_mount_root() {
+            here = here.mount.point()?;
+        }
+        let (folder, name) = here.dentry.place().filter(|_| !here.is(root))?;
+        Some((here.with(folder), name))
+    }
+
+    /// Where `..` leads for a thread whose root is `root`, if it leads away.
+    pub fn parent(&self, root: &Self) -> Option<Self> {
+        self.place(root).map(|(folder, _)| folder)
+    }
+
+    /// Whether this is `folder` or lies under it, through any mounts.
+    pub fn is_within(&self, folder: &Self) -> bool {
+        let mut points = core::iter::successors(Some(self.clone()), |path| path.mount.point());
+        points.any(|path| Rc::ptr_eq(&path.mount, &folder.mount) && path.dentry.is_within(&folder.dentry))
+    }
+
+    /// The absolute path as seen from `root`, or from the top of the tree if this is not under it.
+    pub fn spell(&self, root: &Self) -> Vec<u8> {
+        let places = core::iter::successors(self.place(root), |(folder, _)| folder.place(root));
+        join(places.map(|(_, name)| name).collect())
+    }
+}
+
+/// Makes an absolute path of names that run from the innermost to the outermost.
+pub fn join(names: Vec<Name>) -> Vec<u8> {
+    if names.is_empty() {
+        b"/".into()
+    } else {
+        names.iter().rev().flat_map(|name| [b"/", &name[..]].concat()).collect()
+    }
+}

@@ -1,0 +1,191 @@
+//! Folders: names in memory, filled in from a read-only layer as they are asked for.
+
+use super::{Attributes, Inode, Name, lower::Lower, now_ns};
+use crate::{file::new_inode_number, prelude::*, vfs::generated::Generator};
+
+/// After this many absent names, a folder is listed, so that remembered misses take bounded memory.
+const MAX_MISSES: u32 = 64;
+
+enum Entry {
+    Present(Rc<Inode>),
+    /// The layer's listing has the name, and nobody has looked closer.
+    Listed {
+        number: u64,
+        kind: u32,
+    },
+    /// The layer does not have the name.
+    Absent,
+}
+
+enum Source {
+    Memory,
+    Layer(Lower),
+    Generated(Box<dyn Generator>),
+}
+
+pub struct Directory {
+    source: Source,
+    entries: RefCell<BTreeMap<Name, Entry>>,
+    /// `entries` holds every name. A folder is listed before a name is removed, so it needs no whiteouts.
+    complete: Cell<bool>,
+    misses: Cell<u32>,
+}
+
+/// One line of a listing.
+pub struct Listed {
+    pub name: Name,
+    pub number: u64,
+    pub kind: u32,
+}
+
+impl Directory {
+    fn new(source: Source) -> Self {
+        let complete = Cell::new(!matches!(source, Source::Layer(_)));
+        Self { source, entries: RefCell::default(), complete, misses: Cell::new(0) }
+    }
+
+    pub fn empty() -> Self {
+        Self::new(Source::Memory)
+    }
+
+    pub fn over(lower: Lower) -> Self {
+        Self::new(Source::Layer(lower))
+    }
+
+    pub fn generated(generator: impl Generator + 'static) -> Self {
+        Self::new(Source::Generated(Box::new(generator)))
+    }
+
+    pub fn generator(&self) -> Option<&dyn Generator> {
+        match &self.source {
+            Source::Generated(generator) => Some(generator.as_ref()),
+            _ => None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.fill();
+        self.entries.borrow().is_empty()
+    }
+
+    /// Takes in all the layer's names.
+    fn fill(&self) {
+        let Source::Layer(lower) = &self.source else { return };
+        if self.complete.replace(true) {
+            return;
+        }
+        let mut entries = self.entries.borrow_mut();
+        entries.retain(|_, entry| !matches!(entry, Entry::Absent));
+        for (name, kind) in lower.list() {
+            entries.entry(name).or_insert_with(|| Entry::Listed { number: new_inode_number(), kind });
+        }
+    }
+
+    fn note_miss(&self, name: &[u8]) {
+        if self.complete.get() {
+            self.entries.borrow_mut().remove(name);
+        } else if self.misses.replace(self.misses.get() + 1) < MAX_MISSES {
+            self.entries.borrow_mut().insert(name.into(), Entry::Absent);
+        } else {
+            self.fill();
+        }
+    }
+}
+
+impl Inode {
+    /// Looks up one name, other than `.` and `..`, with no permission check.
+    pub fn find(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
+        let directory = self.directory()?;
+        let number = match directory.entries.borrow().get_key_value(name) {
+            Some((name, Entry::Present(inode))) => {
+                // It may have several names, and the one that it was last known by may be gone.
+                if !inode.is_directory() {
+                    inode.set_place(Some((self.clone(), name.clone())));
+                }
+                return Ok(Some(inode.clone()));
+            }
+            Some((_, Entry::Absent)) => return Ok(None),
+            Some((_, Entry::Listed { number, .. })) => Some(*number),
+            None => None,
+        };
+        match &directory.source {
+            Source::Generated(generator) => Ok(self.generate(generator.as_ref(), name)),
+            Source::Layer(lower) if number.is_some() || !directory.complete.get() => {
+                let found = lower.join(name).load(&self.volume, number);
+                match &found {
+                    Some(inode) => drop(self.insert(name.into(), inode)),
+                    None => directory.note_miss(name),
+                }
+                Ok(found)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn generate(self: &Rc<Self>, generator: &dyn Generator, name: &[u8]) -> Option<Rc<Self>> {
+        let (mode, body) = generator.make(name)?;
+        let (uid, gid) = generator.owner(name);
+        // The same path gets the same number each time, far above those that are counted out.
+        let seed = self.number ^ u64::from(self.volume.minor) << 32;
+        let hash = name.iter().fold(seed, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+        let attributes = Attributes { uid, gid, links: 1, ..Attributes::new(mode, now_ns()) };
+        let inode = Self::numbered(hash >> 2 | Self::GENERATED, &self.volume, attributes, body);
+        inode.set_place(Some((self.clone(), name.into())));
+        Some(inode)
+    }
+
+    fn insert(self: &Rc<Self>, name: Name, inode: &Rc<Self>) -> Option<Entry> {
+        inode.edit(|attributes| attributes.links += 1);
+        inode.set_place(Some((self.clone(), name.clone())));
+        self.directory().ok()?.entries.borrow_mut().insert(name, Entry::Present(inode.clone()))
+    }
+
+    /// Points a name of this folder at an inode or at nothing, and returns what it pointed at.
+    /// It keeps link counts right, and checks nothing.
+    pub fn set_entry(self: &Rc<Self>, name: &Name, inode: Option<&Rc<Self>>) -> Option<Rc<Self>> {
+        let directory = self.directory().ok()?;
+        let before = match inode {
+            Some(inode) => self.insert(name.clone(), inode),
+            None => {
+                directory.fill();
+                directory.entries.borrow_mut().remove(name)
+            }
+        };
+        let Entry::Present(before) = before? else { return None };
+        before.edit(|attributes| attributes.links -= 1);
+        Some(before)
+    }
+
+    /// Every name but `.` and `..`.
+    pub fn list(self: &Rc<Self>) -> Result<Vec<Listed>> {
+        let directory = self.directory()?;
+        let describe =
+            |name: &Name, inode: &Self| Listed { name: name.clone(), number: inode.number, kind: inode.kind() };
+        if let Source::Generated(generator) = &directory.source {
+            let made = |name: &Name| Some(describe(name, &*self.generate(generator.as_ref(), name)?));
+            return Ok(generator.names().iter().filter_map(made).collect());
+        }
+        directory.fill();
+        let entries = directory.entries.borrow();
+        let line = |(name, entry): (&Name, &Entry)| match entry {
+            Entry::Present(inode) => Some(describe(name, inode)),
+            &Entry::Listed { number, kind } => Some(Listed { name: name.clone(), number, kind }),
+            Entry::Absent => None,
+        };
+        Ok(entries.iter().filter_map(line).collect())
+    }
+
+    /// Frees a whole subtree. Children and parents point at each other, so dropping it is not enough.
+    pub fn dismantle(self: Rc<Self>) {
+        let mut pending = vec![self];
+        while let Some(inode) = pending.pop() {
+            inode.set_place(None);
+            if let Ok(directory) = inode.directory() {
+                pending.extend(directory.entries.take().into_values().filter_map(|entry| match entry {
+                    Entry::Present(child) => Some(child),
+                    _ => None,
+                }));
+            }
+        }
+    }
+}

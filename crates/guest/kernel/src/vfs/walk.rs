@@ -1,0 +1,150 @@
+//! Turns the text of a path into a [`Path`].
+
+use super::{
+    Path,
+    access::{self, Credentials},
+    context::Context,
+    tree::{Body, Name},
+};
+use crate::prelude::*;
+use linux_raw_sys::general::{
+    NAME_MAX, RESOLVE_BENEATH, RESOLVE_IN_ROOT, RESOLVE_NO_MAGICLINKS, RESOLVE_NO_SYMLINKS, RESOLVE_NO_XDEV,
+};
+
+/// As many links as Linux follows in one path.
+const MAX_LINKS: u32 = 40;
+
+/// One resolution of a path.
+pub struct Walk {
+    root: Path,
+    pub who: Credentials,
+    /// The `RESOLVE_` flags of `openat2`.
+    limits: u32,
+    links: u32,
+}
+
+/// A path resolved up to its last component, which may not exist.
+pub struct Last {
+    pub folder: Path,
+    /// Empty for `/`.
+    pub name: Name,
+    /// The path ended with a slash, so it must name a folder.
+    pub slash: bool,
+}
+
+impl Last {
+    /// Whether the name can be made or removed: it is not `/`, `.` or `..`.
+    pub fn is_plain(&self) -> bool {
+        !matches!(&*self.name, b"" | b"." | b"..")
+    }
+}
+
+impl Walk {
+    pub fn new(root: Path, who: Credentials) -> Self {
+        Self { root, who, limits: 0, links: 0 }
+    }
+
+    /// A walk by the calling thread.
+    pub fn current() -> Self {
+        Self::new(Context::current().root(), Credentials::effective())
+    }
+
+    /// Applies the limits of `openat2` to a walk from `start`.
+    pub fn limit(&mut self, limits: u32, start: &Path) {
+        self.limits = limits;
+        if limits & (RESOLVE_BENEATH | RESOLVE_IN_ROOT) != 0 {
+            self.root = start.clone();
+        }
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Resolves a whole path. `follow` says what to do if it ends in a link.
+    pub fn resolve(&mut self, start: &Path, path: &[u8], follow: bool) -> Result<Path> {
+        let (folder, name, slash) = self.approach(start, path)?;
+        let mut found = self.step(&folder, name)?.ok_or(Errno::ENOENT)?;
+        if follow || slash {
+            found = self.follow(&folder, found)?;
+        }
+        if slash {
+            found.inode().directory()?;
+        }
+        Ok(found)
+    }
+
+    /// Resolves all but the last component.
+    pub fn last(&mut self, start: &Path, path: &[u8]) -> Result<Last> {
+        let (folder, name, slash) = self.approach(start, path)?;
+        folder.inode().directory()?;
+        if !name.is_empty() {
+            self.who.require(folder.inode(), access::EXECUTE)?;
+        }
+        Ok(Last { folder, name: name.into(), slash })
+    }
+
+    fn approach<'a>(&mut self, start: &Path, path: &'a [u8]) -> Result<(Path, &'a [u8], bool)> {
+        let mut folder = match path.first() {
+            None => return Err(Errno::ENOENT),
+            Some(b'/') if self.limits & RESOLVE_BENEATH != 0 => return Err(Errno::EXDEV),
+            Some(b'/') => self.root.clone(),
+            Some(_) => start.clone(),
+        };
+        let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
+        let last = names.next_back().unwrap_or_default();
+        for name in names {
+            let found = self.step(&folder, name)?.ok_or(Errno::ENOENT)?;
+            folder = self.follow(&folder, found)?;
+        }
+        Ok((folder, last, path.ends_with(b"/")))
+    }
+
+    /// Looks up one component, without following it.
+    pub fn step(&self, folder: &Path, name: &[u8]) -> Result<Option<Path>> {
+        folder.inode().directory()?;
+        if name.is_empty() {
+            return Ok(Some(folder.clone()));
+        }
+        self.who.require(folder.inode(), access::EXECUTE)?;
+        let found = match name {
+            b"." => Some(folder.clone()),
+            b".." if self.limits & RESOLVE_BENEATH != 0 && folder.is(&self.root) => return Err(Errno::EXDEV),
+            b".." => Some(folder.parent(&self.root).unwrap_or_else(|| folder.clone()).topmost()),
+            _ => entry(folder, name)?.map(Path::topmost),
+        };
+        match found {
+            Some(found) if self.limits & RESOLVE_NO_XDEV != 0 && !Rc::ptr_eq(&found.mount, &folder.mount) => {
+                Err(Errno::EXDEV)
+            }
+            found => Ok(found),
+        }
+    }
+
+    /// Where an entry of `folder` leads, which is itself unless it is a link.
+    pub fn follow(&mut self, folder: &Path, found: Path) -> Result<Path> {
+        match &found.inode().body {
+            Body::Symlink(target) => {
+                self.count_link()?;
+                self.resolve(folder, target, true)
+            }
+            Body::Portal(_) if self.limits & RESOLVE_NO_MAGICLINKS != 0 => Err(Errno::ELOOP),
+            Body::Portal(_) if self.limits & (RESOLVE_BENEATH | RESOLVE_IN_ROOT) != 0 => Err(Errno::EXDEV),
+            Body::Portal(target) => self.count_link().map(|()| target.clone()),
+            _ => Ok(found),
+        }
+    }
+
+    pub fn count_link(&mut self) -> Result<()> {
+        self.links += 1;
+        if self.links > MAX_LINKS || self.limits & RESOLVE_NO_SYMLINKS != 0 { Err(Errno::ELOOP) } else { Ok(()) }
+    }
+}
+
+/// The entry of that name itself, and not what is mounted on it.
+pub fn entry(folder: &Path, name: &[u8]) -> Result<Option<Path>> {
+    if name.len() > NAME_MAX as usize {
+        return Err(Errno::ENAMETOOLONG);
+    }
+    Ok(folder.dentry.child(name)?.map(|dentry| folder.with(dentry)))
+}
