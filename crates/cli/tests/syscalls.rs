@@ -1,5 +1,6 @@
 //! Lets Linux judge the guest kernel. Each C program in `guest/` is a test:
 //! it must pass on this machine and in a guest, and print the same on both.
+//! Those in `guest/root/` need root and change the machine, so their Linux is a virtual machine under QEMU.
 
 #[allow(dead_code, reason = "the other tests use the rest")]
 #[path = "end_to_end/support/mod.rs"]
@@ -8,30 +9,62 @@ mod support;
 use libtest_mimic::{Arguments, Trial};
 use std::{
     fs,
+    path::Path,
     process::{Command, ExitCode},
 };
 use support::{Scratch, repository};
 
+/// Where `.ci/install` puts Debian's kernel and the modules that the tests use.
+const LINUX: &str = "/usr/local/share/lockstep-tests/linux";
+
+/// Runs the program of this name on Linux, and gives its output.
+type Judge = fn(&Scratch, &str) -> String;
+
 fn main() -> ExitCode {
-    let files = fs::read_dir(repository("crates/cli/tests/guest")).unwrap().map(|entry| entry.unwrap().path());
-    let trials = files.filter(|path| path.extension().is_some_and(|extension| extension == "c")).map(|source| {
-        let name = source.file_stem().unwrap().to_str().unwrap().to_owned();
-        Trial::test(name.clone(), move || {
-            compare(&name);
-            Ok(())
-        })
-    });
+    let trials = trials("guest", &[], on_this_machine).chain(trials("guest/root", &["-static"], under_qemu));
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit_code()
 }
 
-fn compare(name: &str) {
-    let scratch = Scratch::new();
-    let (program, folder) = (scratch.path(name), scratch.path("work"));
-    fs::rename(scratch.compile(&format!("guest/{name}.c"), &[]).path("program"), &program).unwrap();
+fn trials(folder: &'static str, flags: &'static [&str], judge: Judge) -> impl Iterator<Item = Trial> {
+    let files = fs::read_dir(repository("crates/cli/tests").join(folder)).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|extension| extension == "c")).map(move |source| {
+        let name = source.file_stem().unwrap().to_str().unwrap().to_owned();
+        Trial::test(name.clone(), move || {
+            let scratch = Scratch::new();
+            fs::rename(scratch.compile(&format!("{folder}/{name}.c"), flags).path("program"), scratch.path(&name))?;
+            compare(&scratch, &name, &judge(&scratch, &name));
+            Ok(())
+        })
+    })
+}
+
+fn on_this_machine(scratch: &Scratch, name: &str) -> String {
+    let folder = scratch.path("work");
     fs::create_dir(&folder).unwrap();
     // A test harness may ignore signals, and its children would inherit that.
-    let on_linux = stdout_of(Command::new("env").arg("--default-signal").arg(&program).current_dir(folder));
+    stdout_of(Command::new("env").arg("--default-signal").arg(scratch.path(name)).current_dir(folder))
+}
 
+fn under_qemu(scratch: &Scratch, name: &str) -> String {
+    let pack = format!(
+        "mkdir -p root/bin root/tests && cp {name} root/tests && cp /bin/busybox root/bin && cp $0 root/init && \
+         ln -s busybox root/bin/sh && cp -r {LINUX}/modules root && cd root && find . | busybox cpio -oH newc > ../disk"
+    );
+    let init = repository("crates/cli/tests/guest/root/init.sh");
+    stdout_of(Command::new("sh").args(["-c", &pack]).arg(init).current_dir(scratch.path("")));
+    // The machine's clock counts instructions, so that a busy host cannot upset a test's timing.
+    let options = "-nodefaults -display none -no-reboot -m 512 -icount shift=0,sleep=off -initrd disk \
+                   -serial stdio -serial file:stdout";
+    let mut qemu = Command::new("qemu-system-x86_64");
+    qemu.args(options.split(' ')).arg("-kernel").arg(Path::new(LINUX).join("vmlinuz"));
+    qemu.args(["-append", "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests"]);
+    let console = stdout_of(qemu.current_dir(scratch.path("")));
+    let stdout = fs::read_to_string(scratch.path("stdout")).unwrap();
+    assert!(console.contains("the test ended with 0"), "on Linux under QEMU:\n{stdout}{console}");
+    stdout
+}
+
+fn compare(scratch: &Scratch, name: &str, on_linux: &str) {
     let episode = format!(
         r#"
         [[member]]

@@ -1,7 +1,7 @@
 //! Futexes whose word names its owner: priority-inheriting and robust ones, and the word that a join waits on.
 
 use super::table::{self, ANY, Key};
-use crate::{prelude::*, process};
+use crate::prelude::*;
 use linux_raw_sys::general::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS, ROBUST_LIST_LIMIT};
 
 pub const CALLS: &[Call] = calls![
@@ -18,9 +18,9 @@ pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline_ns: Optio
     loop {
         let value = word.read()?;
         match value & FUTEX_TID_MASK {
-            0 => return word.write(&(thread.tid() | value & FUTEX_OWNER_DIED)).and(Ok(0)),
-            owner if owner == thread.tid() => return Err(Errno::EDEADLK),
-            owner => process::find_thread(owner).ok_or(Errno::ESRCH)?,
+            0 => return word.write(&(thread.own_tid() | value & FUTEX_OWNER_DIED)).and(Ok(0)),
+            owner if owner == thread.own_tid() => return Err(Errno::EDEADLK),
+            owner => thread.process.find_thread(owner).ok_or(Errno::ESRCH)?,
         };
         word.write(&(value | FUTEX_WAITERS))?;
         match table::wait(thread, key, ANY, deadline_ns.ok_or(Errno::EAGAIN)?) {
@@ -33,7 +33,7 @@ pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline_ns: Optio
 
 /// Every waiter tries again, and those that lose set the waiters bit again.
 pub(super) fn unlock(thread: &Thread, word: Ptr<u32>, key: Key) -> Result {
-    if word.read()? & FUTEX_TID_MASK != thread.tid() {
+    if word.read()? & FUTEX_TID_MASK != thread.own_tid() {
         return Err(Errno::EPERM);
     }
     word.write(&0)?;
@@ -43,7 +43,7 @@ pub(super) fn unlock(thread: &Thread, word: Ptr<u32>, key: Key) -> Result {
 
 fn set_tid_address(thread: &Thread, word: Ptr<u32>) -> Result<u32> {
     thread.futex.clear_on_exit.set(word);
-    Ok(thread.tid())
+    Ok(thread.own_tid())
 }
 
 fn set_robust_list(thread: &Thread, head: usize, head_bytes: usize) -> Result<()> {
@@ -71,7 +71,7 @@ fn release_robust_list(thread: &Thread, head: usize) -> Result<()> {
     for link in listed.into_iter().chain([changing]).filter(|&link| link != 0) {
         let word = Ptr::<u32>::new((link & !1).wrapping_add(offset));
         match word.read()? {
-            value if value & FUTEX_TID_MASK == thread.tid() => {
+            value if value & FUTEX_TID_MASK == thread.own_tid() => {
                 store_and_wake(thread, word, value & FUTEX_WAITERS | FUTEX_OWNER_DIED)?;
             }
             // It ended between unlocking and waking.

@@ -68,9 +68,10 @@ pub(super) fn flag_changed(open: &OpenFile, fd: i32) {
     notifier.subscription.set(queue.map(|queue| queue.subscribe(Events::IN | Events::OUT, watcher)));
 }
 
-fn set_owner(notifier: &Notifier, owner: [u32; 2]) -> Result {
+fn set_owner(notifier: &Notifier, [kind, number]: [u32; 2]) -> Result {
+    let owner = [kind, process::current().process.resolve(number).id()];
     let exists = match owner {
-        [F_OWNER_TID | F_OWNER_PID | F_OWNER_PGRP, 0] => true,
+        [F_OWNER_TID | F_OWNER_PID | F_OWNER_PGRP, 0] => number == 0,
         [F_OWNER_TID | F_OWNER_PID, id] => process::find_thread(id).is_some() || process::find(id).is_some(),
         [F_OWNER_PGRP, group] => !process::in_group(group).is_empty(),
         _ => return Err(Errno::EINVAL),
@@ -81,7 +82,8 @@ fn set_owner(notifier: &Notifier, owner: [u32; 2]) -> Result {
 /// Serves the `fcntl`s that get and set the owner and the signal.
 pub(super) fn command(open: &OpenFile, command: u32, argument: usize) -> Result {
     let (notifier, number) = (notifier(open), argument as i32);
-    match (command, notifier.owner.get()) {
+    let [kind, id] = notifier.owner.get();
+    match (command, [kind, process::current().process.number_of(id)]) {
         (F_GETOWN, [F_OWNER_PGRP, group]) => Ok((group as usize).wrapping_neg()),
         (F_GETOWN, [_, id]) => Ok(id as usize),
         (F_SETOWN, _) => {

@@ -5,7 +5,7 @@ mod semaphores;
 mod shared_memory;
 
 pub use registry::Registry;
-pub use semaphores::{Set, process_exited};
+pub use semaphores::{Set, undo_changes};
 pub use shared_memory::Segment;
 
 use crate::prelude::*;

@@ -3,8 +3,9 @@
 use super::registry::*;
 use crate::{
     machine,
-    ns::IpcNamespace,
+    ns::{IpcNamespace, Pid},
     prelude::*,
+    process::Process,
     sched::{Events, WaitQueue},
     time::{self, Timespec},
 };
@@ -41,7 +42,7 @@ struct Operation {
 #[derive(Clone, Default)]
 struct Semaphore {
     value: i32,
-    last_pid: u32,
+    last_pid: Pid,
     /// What to add when each of these processes exits.
     undo: BTreeMap<u32, i32>,
 }
@@ -62,7 +63,7 @@ impl Set {
     }
 
     /// Does all the operations, or none and returns the first that would have to wait.
-    fn try_apply(&self, operations: &[Operation], pid: u32) -> Result<Option<Operation>> {
+    fn try_apply(&self, operations: &[Operation], pid: &Pid) -> Result<Option<Operation>> {
         let mut semaphores = self.semaphores.borrow_mut();
         let mut values = BTreeMap::new();
         for &operation in operations {
@@ -77,9 +78,9 @@ impl Set {
         }
         for operation in operations {
             let semaphore = &mut semaphores[usize::from(operation.index)];
-            (semaphore.value, semaphore.last_pid) = (values[&operation.index], pid);
+            (semaphore.value, semaphore.last_pid) = (values[&operation.index], pid.clone());
             if operation.flags & SEM_UNDO != 0 {
-                let undo = semaphore.undo.entry(pid).or_default();
+                let undo = semaphore.undo.entry(pid.id()).or_default();
                 *undo = undo.saturating_sub(operation.change.into());
             }
         }
@@ -97,11 +98,12 @@ impl Set {
 }
 
 /// Applies the adjustments that a process asked for with `SEM_UNDO`.
-pub fn process_exited(namespace: &IpcNamespace, pid: u32) {
+pub fn undo_changes(namespace: &IpcNamespace, process: &Process) {
     for set in namespace.semaphores.all() {
         for semaphore in set.body.semaphores.borrow_mut().iter_mut() {
-            if let Some(undo) = semaphore.undo.remove(&pid) {
-                (semaphore.value, semaphore.last_pid) = (semaphore.value.saturating_add(undo).clamp(0, MAX_VALUE), pid);
+            if let Some(undo) = semaphore.undo.remove(&process.pid) {
+                semaphore.value = semaphore.value.saturating_add(undo).clamp(0, MAX_VALUE);
+                semaphore.last_pid = process.numbers.clone();
                 set.body.changed.notify(Events::IN);
             }
         }
@@ -136,7 +138,7 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
         if set.removed.get() {
             return Err(Errno::EIDRM);
         }
-        match set.try_apply(&operations, thread.process.pid)? {
+        match set.try_apply(&operations, &thread.process.numbers)? {
             Some(operation) if operation.flags & IPC_NOWAIT == 0 => {
                 set.blocked.borrow_mut().push(*waiting.insert(operation));
                 Err(Errno::EAGAIN)
@@ -154,13 +156,13 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
     }
 }
 
-fn assign(object: &Object<Set>, first: usize, values: &[i32], pid: u32) -> Result<()> {
+fn assign(object: &Object<Set>, first: usize, values: &[i32], pid: &Pid) -> Result<()> {
     object.require(WRITE)?;
     if values.iter().any(|value| !(0..=MAX_VALUE).contains(value)) {
         return Err(Errno::ERANGE);
     }
     for (semaphore, &value) in object.body.semaphores.borrow_mut()[first..].iter_mut().zip(values) {
-        *semaphore = Semaphore { value, last_pid: pid, undo: BTreeMap::new() };
+        *semaphore = Semaphore { value, last_pid: pid.clone(), undo: BTreeMap::new() };
     }
     object.changed_at.set(date());
     object.body.changed.notify(Events::IN);
@@ -171,14 +173,14 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
     if !matches!(command, IPC_RMID | IPC_SET | IPC_STAT | GETPID..=SETALL) {
         return Err(machine::unsupported(&format!("semctl command {command}"), Errno::EINVAL));
     }
-    let (object, index, pid) = (thread.namespaces().ipc.semaphores.get(id)?, index as usize, thread.process.pid);
+    let (object, index, pid) = (thread.namespaces().ipc.semaphores.get(id)?, index as usize, &thread.process.numbers);
     let set = &object.body;
     if matches!(command, IPC_STAT | GETPID..=GETZCNT) {
         object.require(READ)?;
     }
     let chosen = || set.semaphores.borrow().get(index).cloned().ok_or(Errno::EINVAL);
     match command {
-        GETPID => return Ok(chosen()?.last_pid as usize),
+        GETPID => return Ok(chosen()?.last_pid.number_in(thread.process.pid_namespace()) as usize),
         GETVAL => return Ok(chosen()?.value as usize),
         GETNCNT | GETZCNT => {
             let counts = |blocked: &&Operation| {

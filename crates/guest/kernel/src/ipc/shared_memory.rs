@@ -5,7 +5,7 @@ use crate::{
     file::OpenFile,
     fs, machine,
     mm::{AddressSpace, Extent, Mapping, Placement, Region, page_ceil, page_floor},
-    ns::IpcNamespace,
+    ns::{IpcNamespace, Pid},
     prelude::*,
 };
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
@@ -26,8 +26,8 @@ const SHM_UNLOCK: u32 = 12;
 pub struct Segment {
     file: Rc<OpenFile>,
     size: usize,
-    creator_pid: u32,
-    last_pid: Cell<u32>,
+    creator_pid: Pid,
+    last_pid: RefCell<Pid>,
     attached_at: Cell<u64>,
     detached_at: Cell<u64>,
 }
@@ -71,7 +71,7 @@ fn shmget(thread: &Thread, key: i32, size: usize, flags: u32) -> Result<i32> {
             return Err(Errno::ENOMEM);
         }
         let file = fs::open_memory_file(format!("SYSV{key:08x}").as_bytes(), 0o600, 0)?;
-        let (creator_pid, last_pid) = (thread.process.pid, Cell::new(0));
+        let (creator_pid, last_pid) = (thread.process.numbers.clone(), RefCell::default());
         Ok(Segment { file, size, creator_pid, last_pid, attached_at: Cell::new(0), detached_at: Cell::new(0) })
     };
     segments(&thread.namespaces().ipc).open(key, flags, |segment| size <= segment.size, make)
@@ -95,7 +95,7 @@ fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
         Err(Errno::EEXIST) => Err(Errno::EINVAL),
         outcome => outcome,
     }?;
-    segment.last_pid.set(thread.process.pid);
+    segment.last_pid.replace(thread.process.numbers.clone());
     segment.attached_at.set(date());
     Ok(start)
 }
@@ -110,7 +110,7 @@ fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     for region in space.regions().into_iter().filter(|region| whole.contains(&region.start) && segment.backs(region)) {
         space.unmap(region.start..region.end)?;
     }
-    segment.last_pid.set(thread.process.pid);
+    segment.last_pid.replace(thread.process.numbers.clone());
     segment.detached_at.set(date());
     segments(&thread.namespaces().ipc);
     Ok(())
@@ -129,7 +129,8 @@ fn shmctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result<()> 
                 permissions: object.permissions.get(),
                 size: segment.size,
                 times: [&segment.attached_at, &segment.detached_at, &object.changed_at].map(Cell::get),
-                pids: [segment.creator_pid, segment.last_pid.get()],
+                pids: [&segment.creator_pid, &segment.last_pid.borrow()]
+                    .map(|pid| pid.number_in(thread.process.pid_namespace())),
                 attachments: segment.attachments(),
                 unused: [0; 2],
             })

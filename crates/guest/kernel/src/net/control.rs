@@ -1,7 +1,7 @@
 //! Control messages: what travels beside a message's data.
 
 use super::{address::field, options::Name};
-use crate::{file::OpenFile, prelude::*, process};
+use crate::{file::OpenFile, ns::Pid, prelude::*, process};
 use linux_raw_sys::{
     general::{CAP_SETGID, CAP_SETUID, CAP_SYS_ADMIN},
     net::{AF_UNIX, MSG_CTRUNC, SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET},
@@ -21,11 +21,10 @@ struct Header {
     kind: u32,
 }
 
-/// Linux's `ucred`.
-#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
+/// Who is at the other end.
+#[derive(Clone, PartialEq)]
 pub struct Credentials {
-    pub pid: u32,
+    pub pid: Pid,
     pub uid: u32,
     pub gid: u32,
 }
@@ -35,7 +34,7 @@ impl Credentials {
     pub fn effective() -> Self {
         let thread = process::current();
         let own = thread.credentials();
-        Self { pid: thread.process.pid, uid: own.uid.effective, gid: own.gid.effective }
+        Self { pid: thread.process.numbers.clone(), uid: own.uid.effective, gid: own.gid.effective }
     }
 
     /// What the running thread's messages carry.
@@ -44,12 +43,21 @@ impl Credentials {
         Self { uid: own.uid.real, gid: own.gid.real, ..Self::effective() }
     }
 
-    fn check_claim(self, thread: &Thread) -> Result<Self> {
-        let own = thread.credentials();
-        let allowed = (self.pid == thread.process.pid || own.can(CAP_SYS_ADMIN))
-            && (own.uid.includes(self.uid) || own.can(CAP_SETUID))
-            && (own.gid.includes(self.gid) || own.can(CAP_SETGID));
-        if allowed { Ok(self) } else { Err(Errno::EPERM) }
+    /// Linux's `ucred`, for the running thread.
+    pub fn encode(&self) -> Vec<u8> {
+        [self.pid.number_in(process::current().process.pid_namespace()), self.uid, self.gid].as_bytes().to_vec()
+    }
+
+    fn claim(thread: &Thread, [number, uid, gid]: [u32; 3]) -> Result<Self> {
+        let (own, pid) = (thread.credentials(), thread.process.resolve(number));
+        let allowed = (pid == thread.process.numbers || own.can(CAP_SYS_ADMIN))
+            && (own.uid.includes(uid) || own.can(CAP_SETUID))
+            && (own.gid.includes(gid) || own.can(CAP_SETGID));
+        match pid.id() {
+            _ if !allowed => Err(Errno::EPERM),
+            0 => Err(Errno::ESRCH),
+            _ => Ok(Self { pid, uid, gid }),
+        }
     }
 }
 
@@ -78,8 +86,8 @@ impl Control {
                     }
                 }
                 (SOL_SOCKET, SCM_CREDENTIALS) => {
-                    let claimed = Credentials::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
-                    control.credentials = Some(claimed.check_claim(thread)?);
+                    let claimed = FromBytes::read_from_bytes(data).map_err(|_| Errno::EINVAL)?;
+                    control.credentials = Some(Credentials::claim(thread, claimed)?);
                 }
                 (SOL_SOCKET, _) => return Err(Errno::EINVAL),
                 name => control.others.push((name, data.to_vec())),
@@ -93,7 +101,7 @@ impl Control {
     pub fn encode(self, thread: &Thread, room: usize, close_on_exec: bool) -> (Vec<u8>, u32) {
         let mut encoder = Encoder { bytes: Vec::new(), room, truncated: false };
         if let Some(credentials) = self.credentials {
-            encoder.put((SOL_SOCKET, SCM_CREDENTIALS), credentials.as_bytes());
+            encoder.put((SOL_SOCKET, SCM_CREDENTIALS), &credentials.encode());
         }
         self.others.iter().for_each(|(name, data)| encoder.put(*name, data));
         let (offered, fitting) = (self.rights.len(), (room - encoder.bytes.len()).saturating_sub(HEADER_BYTES) / 4);

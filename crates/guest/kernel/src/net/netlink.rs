@@ -163,7 +163,7 @@ fn answer(kind: u32, dump: bool, request: &[u8]) -> Result<Vec<Body>> {
 impl Netlink {
     /// Programs expect the process id, as their first socket gets on Linux.
     fn port(&self) -> u32 {
-        self.port.update(|port| if port == 0 { process::current().process.pid } else { port });
+        self.port.update(|port| if port == 0 { process::current().process.own_pid() } else { port });
         self.port.get()
     }
 

@@ -116,14 +116,14 @@ fn getsockopt(thread: &Thread, fd: i32, level: u32, number: u32, to: Addr, len: 
 }
 
 fn get(socket: &SocketFile, name: Name) -> Result<Vec<u8>> {
-    const NOBODY: Credentials = Credentials { pid: 0, uid: u32::MAX, gid: u32::MAX };
+    let nobody = || Credentials { pid: Default::default(), uid: u32::MAX, gid: u32::MAX };
     let (kind, settings) = (socket.common.kind, socket.common.settings.borrow());
     let timeval = |ns: u64| Ok(Timeval::from_ns(ns).as_bytes().to_vec());
     let value = match name {
         (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => return timeval(settings.receive_timeout_ns),
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => return timeval(settings.send_timeout_ns),
         (SOL_SOCKET, SO_LINGER) => return Ok(settings.linger.as_bytes().to_vec()),
-        (SOL_SOCKET, SO_PEERCRED) => return Ok(socket.family.peer_credentials().unwrap_or(NOBODY).as_bytes().to_vec()),
+        (SOL_SOCKET, SO_PEERCRED) => return Ok(socket.family.peer_credentials().unwrap_or_else(nobody).encode()),
         (SOL_SOCKET, SO_BINDTODEVICE) | (SOL_IP, IP_OPTIONS) => return Ok(Vec::new()),
         (SOL_SOCKET, SO_PEERSEC) => return Err(Errno::ENOPROTOOPT),
         (SOL_SOCKET, SO_DOMAIN) => kind.domain,

@@ -3,14 +3,16 @@
 //! Each boot starts with one of every kind, the [`initial`] set. What a namespace holds belongs to its family of
 //! calls, and goes when the last thread or file that refers to it does.
 
+mod calls;
 mod ipc;
 mod net;
 mod pid;
 mod uts;
 
+pub use calls::{FLAGS, unshared};
 pub use ipc::IpcNamespace;
 pub use net::NetNamespace;
-pub use pid::{INIT_PID, PidNamespace};
+pub use pid::{INIT_PID, Pid, PidNamespace};
 pub use uts::UtsNamespace;
 
 use crate::{fs, machine, prelude::*, process, vfs::MountNamespace};
@@ -50,14 +52,12 @@ pub fn power_on() {
         ipc: Rc::default(),
         mount: fs::initial_namespace(),
         net,
-        pid: Rc::default(),
+        pid: Rc::new(PidNamespace::initial()),
         uts,
     })));
 }
 
 /// Comes after every process has ended.
 pub fn power_off() {
-    if let Some(initial) = INITIAL.take() {
-        initial.pid.clear();
-    }
+    INITIAL.take();
 }

@@ -1,28 +1,169 @@
 //! PID namespaces: the tables that name threads.
+//!
+//! A thread has a *number* in its own namespace and in each one above. That in the initial namespace is its *id*, by
+//! which the kernel knows it. Programs see only numbers, so each call translates on the way in and out.
 
-use crate::prelude::*;
+use crate::{prelude::*, process::Process};
+use smallvec::SmallVec;
 
-/// The parent of every process that has no other.
+/// The first process of a namespace. In the initial one, it is the kernel.
 pub const INIT_PID: u32 = 1;
 const PID_LIMIT: u32 = 1 << 22;
+const MAX_LEVEL: usize = 32;
 
 #[derive(Default)]
 pub struct PidNamespace {
-    /// Live threads, and the first thread of each process until the process is reaped.
-    pub threads: RefCell<BTreeMap<u32, Rc<Thread>>>,
-    last_id: Cell<u32>,
+    parent: Option<Rc<Self>>,
+    level: usize,
+    taken: RefCell<BTreeMap<u32, Weak<Numbers>>>,
+    last_number: Cell<u32>,
+    thread_count: Cell<usize>,
+    /// Its first process has ended, so no other can be born here.
+    pub is_closed: Cell<bool>,
+}
+
+/// Keeps a thread's numbers from being used again, and lets them be translated after it has gone.
+/// The default stands for nobody, whose number is zero.
+#[derive(Clone, Default)]
+pub struct Pid(Option<Rc<Numbers>>);
+
+struct Numbers {
+    namespace: Rc<PidNamespace>,
+    /// From the initial namespace down.
+    by_level: SmallVec<[u32; 4]>,
+    /// A live thread, or the first thread of a process that has not been reaped.
+    thread: RefCell<Option<Rc<Thread>>>,
 }
 
 impl PidNamespace {
-    pub fn new_id(&self) -> u32 {
-        let threads = self.threads.borrow();
-        self.last_id.set(next_id(self.last_id.get().max(INIT_PID), |id| threads.contains_key(&id)));
-        self.last_id.get()
+    pub(super) fn initial() -> Self {
+        Self { last_number: INIT_PID.into(), ..Self::default() }
     }
 
-    /// Threads hold their namespace, so the table must let go of them first.
-    pub(super) fn clear(&self) {
-        drop(self.threads.take());
+    pub(super) fn new_child(self: &Rc<Self>) -> Result<Rc<Self>> {
+        let child = Self { parent: Some(self.clone()), level: self.level + 1, ..Self::default() };
+        if child.level > MAX_LEVEL { Err(Errno::ENOSPC) } else { Ok(Rc::new(child)) }
+    }
+
+    pub fn is_initial(&self) -> bool {
+        self.level == 0
+    }
+
+    /// Itself, and then those above it.
+    pub fn ancestry(&self) -> impl Iterator<Item = &Self> {
+        core::iter::successors(Some(self), |namespace| namespace.parent.as_deref())
+    }
+
+    /// Whether `other` is this namespace or lies below it.
+    pub fn contains(&self, other: &Self) -> bool {
+        other.ancestry().any(|above| core::ptr::eq(above, self))
+    }
+
+    /// Numbers a thread that is about to be born here.
+    pub fn new_pid(self: &Rc<Self>) -> Result<Pid> {
+        if self.is_closed.get() {
+            return Err(Errno::ENOMEM);
+        }
+        Ok(Pid(Some(Rc::new_cyclic(|this| {
+            let mut by_level: SmallVec<_> = self.ancestry().map(|namespace| namespace.take_number(this)).collect();
+            by_level.reverse();
+            Numbers { namespace: self.clone(), by_level, thread: RefCell::default() }
+        }))))
+    }
+
+    fn take_number(&self, holder: &Weak<Numbers>) -> u32 {
+        let mut taken = self.taken.borrow_mut();
+        self.last_number.update(|last| next_id(last, |number| taken.contains_key(&number)));
+        taken.insert(self.last_number.get(), holder.clone());
+        self.last_number.get()
+    }
+
+    /// Whoever has this number here. It may be a group's or a session's, whose leader has gone.
+    pub fn find(&self, number: u32) -> Pid {
+        Pid(self.taken.borrow().get(&number).and_then(Weak::upgrade))
+    }
+
+    /// The number here of whoever has this id, or zero.
+    pub fn number_of(&self, id: u32) -> u32 {
+        match self.ancestry().last() {
+            Some(initial) if !self.is_initial() => initial.find(id).number_in(self),
+            _ => id,
+        }
+    }
+
+    /// The process that adopts orphans here, unless that is the kernel.
+    pub fn init(&self) -> Option<Rc<Process>> {
+        Some(self.find(INIT_PID).thread()?.process.clone())
+    }
+
+    /// Every process here or below, zombies too, in order of number.
+    pub fn processes(&self) -> Vec<Rc<Process>> {
+        let taken = self.taken.borrow();
+        let threads = taken.values().filter_map(|numbers| Pid(numbers.upgrade()).thread());
+        threads.filter(|thread| thread.tid() == thread.process.pid).map(|leader| leader.process.clone()).collect()
+    }
+
+    /// How many threads and zombies are here or below.
+    pub fn thread_count(&self) -> usize {
+        self.thread_count.get()
+    }
+}
+
+impl Pid {
+    pub fn id(&self) -> u32 {
+        self.numbers().first().map_or(0, |&id| id)
+    }
+
+    /// Its number in its own namespace.
+    pub fn number(&self) -> u32 {
+        self.numbers().last().map_or(0, |&number| number)
+    }
+
+    /// Zero where it cannot be seen.
+    pub fn number_in(&self, viewer: &PidNamespace) -> u32 {
+        self.numbers_below(viewer).first().map_or(0, |&number| number)
+    }
+
+    /// Its numbers from `viewer` down to its own namespace.
+    pub fn numbers_below(&self, viewer: &PidNamespace) -> &[u32] {
+        match self.namespace() {
+            Some(own) if viewer.contains(own) => &self.numbers()[viewer.level..],
+            _ => &[],
+        }
+    }
+
+    fn numbers(&self) -> &[u32] {
+        self.0.as_ref().map_or(&[], |numbers| &numbers.by_level)
+    }
+
+    pub fn namespace(&self) -> Option<&Rc<PidNamespace>> {
+        self.0.as_ref().map(|numbers| &numbers.namespace)
+    }
+
+    pub fn thread(&self) -> Option<Rc<Thread>> {
+        self.0.as_ref()?.thread.borrow().clone()
+    }
+
+    /// Makes the numbers name this thread, and keep it, or name none.
+    pub fn set_thread(&self, thread: Option<Rc<Thread>>) {
+        let Some(numbers) = &self.0 else { return };
+        let added = usize::from(thread.is_some());
+        let removed = usize::from(numbers.thread.replace(thread).is_some());
+        numbers.namespace.ancestry().for_each(|above| above.thread_count.update(|count| count + added - removed));
+    }
+}
+
+impl PartialEq for Pid {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Drop for Numbers {
+    fn drop(&mut self) {
+        for namespace in self.namespace.ancestry() {
+            namespace.taken.borrow_mut().remove(&self.by_level[namespace.level]);
+        }
     }
 }
 
@@ -45,5 +186,25 @@ mod tests {
     fn ids_go_round_but_never_to_that_of_init() {
         assert_eq!(next_id(PID_LIMIT - 1, |_| false), 2);
         assert_eq!(next_id(PID_LIMIT - 2, |id| id != 5), 5);
+    }
+
+    #[test]
+    fn a_thread_is_seen_from_above_and_not_from_aside() {
+        let initial = Rc::new(PidNamespace::initial());
+        let (own, sibling) = (initial.new_child().unwrap(), initial.new_child().unwrap());
+        let (outer, _neighbour, inner) = (initial.new_pid().unwrap(), sibling.new_pid(), own.new_pid().unwrap());
+        assert_eq!([&initial, &own, &sibling].map(|viewer| inner.number_in(viewer)), [4, 1, 0]);
+        assert_eq!([&initial, &own].map(|viewer| viewer.number_of(outer.id())), [2, 0]);
+        assert_eq!(own.find(1).id(), 4);
+    }
+
+    #[test]
+    fn numbers_are_free_once_nothing_holds_them() {
+        let initial = Rc::new(PidNamespace::initial());
+        let own = initial.new_child().unwrap();
+        let held = own.new_pid().unwrap();
+        drop(own.new_pid());
+        assert_eq!([1, 2].map(|number| own.find(number).id()), [held.id(), 0]);
+        assert_eq!(initial.taken.borrow().len(), 1);
     }
 }

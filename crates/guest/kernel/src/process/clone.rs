@@ -8,6 +8,7 @@ use super::{
 use crate::{
     machine,
     mm::AddressSpace,
+    ns::{self, Pid},
     prelude::*,
     sched::{self, NEVER},
     signal::{self, LAST_SIGNAL},
@@ -22,15 +23,6 @@ pub const CALLS: &[Call] = calls![
     __NR_vfork => |thread: &Thread| start(thread, Request::new(CLONE_VM | CLONE_VFORK | SIGCHLD)),
     __NR_unshare => unshare,
 ];
-
-const NAMESPACES: u32 = CLONE_NEWNS
-    | CLONE_NEWCGROUP
-    | CLONE_NEWUTS
-    | CLONE_NEWIPC
-    | CLONE_NEWUSER
-    | CLONE_NEWPID
-    | CLONE_NEWNET
-    | CLONE_NEWTIME;
 
 /// Linux's `clone_args`.
 #[derive(FromBytes, IntoBytes)]
@@ -60,12 +52,17 @@ impl Request {
         self.flags & flags.into() != 0
     }
 
-    fn check(&self) -> Result<()> {
-        if self.has(NAMESPACES) || self.has(CLONE_INTO_CGROUP) || self.chosen_id_count > 0 {
-            return Err(machine::unsupported("clone with a new namespace, a cgroup or a chosen id", Errno::EINVAL));
+    fn check(&self, thread: &Thread) -> Result<()> {
+        if self.has(CLONE_INTO_CGROUP) || self.chosen_id_count > 0 {
+            return Err(machine::unsupported("clone with a cgroup or a chosen id", Errno::EINVAL));
         }
+        let bears_in_own_namespace = Rc::ptr_eq(&thread.namespaces().pid, thread.process.pid_namespace());
         let contradictory = (self.has(CLONE_THREAD) && (!self.has(CLONE_SIGHAND) || self.has(CLONE_PIDFD)))
             || (self.has(CLONE_SIGHAND) && (!self.has(CLONE_VM) || self.has(CLONE_CLEAR_SIGHAND)))
+            || (self.has(CLONE_THREAD) && (self.has(CLONE_NEWPID) || !bears_in_own_namespace))
+            || (self.has(CLONE_PARENT) && thread.process.is_init())
+            || (self.has(CLONE_NEWNS) && self.has(CLONE_FS))
+            || (self.has(CLONE_NEWIPC) && self.has(CLONE_SYSVSEM))
             || self.has(!(u64::from(u32::MAX) | CLONE_CLEAR_SIGHAND))
             || self.exit_signal > LAST_SIGNAL.into();
         if contradictory { Err(Errno::EINVAL) } else { Ok(()) }
@@ -94,15 +91,16 @@ fn clone3(thread: &Thread, from: Addr, len: usize) -> Result<u32> {
 }
 
 fn start(thread: &Thread, request: Request) -> Result<u32> {
-    request.check()?;
+    request.check(thread)?;
     if model::thread_count() >= MAX_THREADS || user_is_at_limit(thread) {
         return Err(Errno::EAGAIN);
     }
     let inheritance = inherit(thread, &request)?;
-    let tid = thread.namespaces().pid.new_id();
-    let process = if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, tid, &request)? };
+    let pid = inheritance.namespaces.pid.new_pid()?;
+    let (tid, own_tid) = (pid.number_in(thread.process.pid_namespace()), pid.number());
+    let process = if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, &pid, &request)? };
     let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
-    let child = Thread::spawn(tid, process, inheritance, move |_| _ = told.write_optional(&tid));
+    let child = Thread::spawn(pid, process, inheritance, move |_| _ = told.write_optional(&own_tid));
     child.scheduling.set(thread.scheduling.get().for_child());
     child.signals.inherit(&thread.signals, !request.has(CLONE_VM) || request.has(CLONE_VFORK));
     if request.has(CLONE_CHILD_CLEARTID) {
@@ -130,6 +128,7 @@ fn user_is_at_limit(thread: &Thread) -> bool {
 }
 
 fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
+    let namespaces = ns::unshared(thread, request.flags as u32)?;
     let mut context = thread.context.borrow_mut().duplicate();
     context.registers().rax = 0;
     if request.stack != 0 {
@@ -145,12 +144,12 @@ fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
         files: if request.has(CLONE_FILES) { thread.files() } else { thread.files().duplicate() },
         fs: if request.has(CLONE_FS) { thread.fs() } else { Rc::new(vfs::Context::clone(&thread.fs())) },
         credentials: thread.credentials(),
-        namespaces: thread.namespaces(),
+        namespaces,
         name: thread.name(),
     })
 }
 
-fn new_process(thread: &Thread, pid: u32, request: &Request) -> Result<Rc<Process>> {
+fn new_process(thread: &Thread, pid: &Pid, request: &Request) -> Result<Rc<Process>> {
     let source = &thread.process;
     let (parent, exit_signal) = match request.has(CLONE_PARENT) {
         true => (source.parent(), source.exit_signal.get()),
@@ -164,8 +163,9 @@ fn new_process(thread: &Thread, pid: u32, request: &Request) -> Result<Rc<Proces
         exit_signal: exit_signal.into(),
         program: source.program.clone(),
         limits: source.limits.clone(),
-        ..Process::new(pid)
+        ..Process::new(pid.clone())
     });
+    process.signals.is_protected.set(process.is_init());
     signal::watch_cpu_limit(&process);
     if request.has(CLONE_CLEAR_SIGHAND) {
         process.signals.reset_handlers();
@@ -181,12 +181,10 @@ fn new_process(thread: &Thread, pid: u32, request: &Request) -> Result<Rc<Proces
 }
 
 fn unshare(thread: &Thread, flags: u32) -> Result<()> {
-    if flags & NAMESPACES != 0 {
-        return Err(machine::unsupported("unshare of a namespace", Errno::EINVAL));
-    }
-    if flags & !(CLONE_FILES | CLONE_FS | CLONE_SYSVSEM) != 0 {
+    if flags & !(CLONE_FILES | CLONE_FS | CLONE_SYSVSEM | ns::FLAGS) != 0 {
         return Err(Errno::EINVAL);
     }
+    thread.set_namespaces(ns::unshared(thread, flags)?);
     if flags & CLONE_FILES != 0 {
         thread.unshare_files();
     }

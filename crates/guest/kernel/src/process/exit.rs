@@ -1,14 +1,15 @@
 //! How threads and processes end.
 
-use super::{Process, State, Status, groups, model};
+use super::{Process, State, Status, groups};
 use crate::{
     file::FdTable,
     futex, io, ipc,
+    ns::{self, PidNamespace},
     prelude::*,
     sched::Events,
     signal::{self, Info},
 };
-use linux_raw_sys::general::SIGCHLD;
+use linux_raw_sys::general::{SIGCHLD, SIGKILL};
 
 pub const CALLS: &[Call] = calls![__NR_exit => exit, __NR_exit_group => exit_group];
 
@@ -58,26 +59,35 @@ pub(super) fn end_thread(thread: &Thread) {
     process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
     process.threads.borrow_mut().retain(|other| other.tid() != thread.tid());
     if thread.tid() != process.pid {
-        model::release_id(thread.tid());
+        thread.numbers().set_thread(None);
     }
     signal::retarget(process);
     if let State::Dying(status) = process.state()
         && process.threads.borrow().is_empty()
     {
-        ipc::process_exited(&thread.namespaces().ipc, process.pid);
+        ipc::undo_changes(&thread.namespaces().ipc, process);
         end_process(process, status);
     }
+    // A zombie keeps no namespace alive.
+    thread.namespaces.replace(ns::initial());
     process.endings.notify(Events::IN);
 }
 
 fn end_process(process: &Rc<Process>, status: Status) {
-    process.state.set(State::Zombie);
+    let namespace = process.pid_namespace();
+    if process.is_init() {
+        namespace.is_closed.set(true);
+        namespace.processes().iter().for_each(|other| kill(other, Status::Killed(SIGKILL)));
+    }
     process.program.take();
     process.detach(|_| true);
     process.signals.stop_timers();
     let children = process.children.take();
     let ancestors = core::iter::successors(process.parent(), |ancestor| ancestor.parent());
-    let reaper = ancestors.filter(|ancestor| ancestor.is_alive()).find(|ancestor| ancestor.options.is_subreaper.get());
+    let subreapers = ancestors
+        .take_while(|ancestor| Rc::ptr_eq(ancestor.pid_namespace(), namespace))
+        .filter(|ancestor| ancestor.options.is_subreaper.get());
+    let reaper = subreapers.chain(namespace.init()).find(|candidate| candidate.is_alive());
     for child in &children {
         child.exit_signal.set(SIGCHLD);
         child.parent.take();
@@ -91,7 +101,24 @@ fn end_process(process: &Rc<Process>, status: Status) {
         io::pty::session_ended(process.pid);
     }
     groups::hang_up_orphans(process, &children);
+    if process.is_init() { release_init(namespace) } else { become_zombie(process, status) }
+}
+
+/// A namespace's first process takes the others with it, and nobody hears of its end until they have all been reaped.
+fn release_init(namespace: &PidNamespace) {
+    if namespace.thread_count() == 1
+        && namespace.is_closed.get()
+        && let Some(init) = namespace.init()
+        && let State::Dying(status) = init.state()
+    {
+        become_zombie(&init, status);
+    }
+}
+
+fn become_zombie(process: &Process, status: Status) {
+    process.state.set(State::Zombie);
     notify_parent(process, status);
+    process.endings.notify(Events::IN);
     if let Some(on_exit) = process.on_exit.take() {
         let (_, value) = status.code_and_value();
         on_exit(value as i32 + if matches!(status, Status::Killed(_)) { 128 } else { 0 });
@@ -109,7 +136,7 @@ pub fn notify_parent(process: &Process, status: Status) {
     };
     let signal = if ended { process.exit_signal.get() } else { SIGCHLD };
     if signal != 0 && parent.signals.hears_of_child(signal, ended) {
-        let _ = signal::send(&parent, None, Info::of_child(signal, process, status));
+        let _ = signal::send(&parent, None, Info::of_child(signal, process, status, &parent));
     }
     if ended && signal == SIGCHLD && parent.signals.leaves_no_zombies() {
         process.reap();
@@ -128,7 +155,8 @@ impl Process {
         if let Some(parent) = self.parent.take().upgrade() {
             parent.children.borrow_mut().retain(|child| child.pid != self.pid);
         }
-        model::release_id(self.pid);
+        self.numbers.set_thread(None);
         self.endings.notify(Events::IN | Events::HUP);
+        self.pid_namespace().ancestry().for_each(release_init);
     }
 }

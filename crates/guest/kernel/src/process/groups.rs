@@ -5,10 +5,10 @@ use crate::{prelude::*, signal};
 use linux_raw_sys::general::{SIGCONT, SIGHUP};
 
 pub const CALLS: &[Call] = calls![
-    __NR_getpid => |thread: &Thread| Ok(thread.process.pid),
-    __NR_gettid => |thread: &Thread| Ok(thread.tid()),
-    __NR_getppid => |thread: &Thread| Ok(thread.process.parent_pid()),
-    __NR_getpgrp => |thread: &Thread| Ok(thread.process.group()),
+    __NR_getpid => |thread: &Thread| Ok(thread.process.own_pid()),
+    __NR_gettid => |thread: &Thread| Ok(thread.own_tid()),
+    __NR_getppid => |thread: &Thread| id_of(thread, 0, Process::parent_pid),
+    __NR_getpgrp => |thread: &Thread| id_of(thread, 0, Process::group),
     __NR_getpgid => |thread: &Thread, pid| id_of(thread, pid, Process::group),
     __NR_getsid => |thread: &Thread, pid| id_of(thread, pid, Process::session),
     __NR_setpgid => setpgid,
@@ -16,7 +16,12 @@ pub const CALLS: &[Call] = calls![
 ];
 
 fn id_of(thread: &Thread, pid: i32, id: fn(&Process) -> u32) -> Result<u32> {
-    if pid as u32 == INIT_PID { Ok(INIT_PID) } else { Ok(id(&thread.or_other(pid)?.process)) }
+    let caller = &thread.process;
+    if caller.names_kernel(pid as u32) {
+        Ok(INIT_PID)
+    } else {
+        Ok(caller.number_of(id(&thread.or_other(pid)?.process)))
+    }
 }
 
 pub fn in_group(group: u32) -> Vec<Rc<Process>> {
@@ -26,7 +31,7 @@ pub fn in_group(group: u32) -> Vec<Rc<Process>> {
 fn setpgid(thread: &Thread, pid: i32, group: i32) -> Result<()> {
     let group = u32::try_from(group).map_err(|_| Errno::EINVAL)?;
     let (caller, target) = (&thread.process, thread.or_other(pid)?.process.clone());
-    let group = if group == 0 { target.pid } else { group };
+    let group = if group == 0 { target.numbers.clone() } else { caller.resolve(group) };
     let is_child = target.parent_pid() == caller.pid;
     let in_session = |process: &Rc<Process>| process.session() == caller.session();
     if !is_child && target.pid != caller.pid {
@@ -35,11 +40,11 @@ fn setpgid(thread: &Thread, pid: i32, group: i32) -> Result<()> {
     if is_child && in_session(&target) && target.has_execed.get() {
         return Err(Errno::EACCES);
     }
-    let may_join = group == target.pid || in_group(group).iter().any(in_session);
+    let may_join = group.id() == target.pid || in_group(group.id()).iter().any(in_session);
     if !in_session(&target) || target.session() == target.pid || !may_join {
         return Err(Errno::EPERM);
     }
-    target.group.set(group);
+    target.group.replace(group);
     Ok(())
 }
 
@@ -48,9 +53,9 @@ fn setsid(thread: &Thread) -> Result<u32> {
     if !in_group(process.pid).is_empty() {
         return Err(Errno::EPERM);
     }
-    process.group.set(process.pid);
-    process.session.set(process.pid);
-    Ok(process.pid)
+    process.group.replace(process.numbers.clone());
+    process.session.replace(process.numbers.clone());
+    Ok(process.own_pid())
 }
 
 /// Whether `parent` is a shell, so to speak, that could continue `child`'s group.

@@ -144,7 +144,7 @@ fn capset(thread: &Thread, header: Ptr<u32>, from: Ptr<Halves>) -> Result<()> {
     thread.change_credentials(|old| {
         let may_pass_on = old.inheritable | old.bounding & if old.can(CAP_SETPCAP) { !0 } else { old.permitted };
         let gained = permitted & !old.permitted | effective & !permitted | inheritable & !may_pass_on;
-        if gained != 0 || ![0, thread.tid()].contains(&(tid as u32)) {
+        if gained != 0 || ![0, thread.own_tid()].contains(&(tid as u32)) {
             return Err(Errno::EPERM);
         }
         (old.effective, old.permitted, old.inheritable) = (effective, permitted, inheritable);

@@ -1,7 +1,7 @@
 //! Looking into other threads: enough of `ptrace` for leak checkers and stack samplers, which
 //! hold a thread, read its registers and memory, and let it go. Nothing can be stepped or traced.
 
-use super::{Process, State, find_thread};
+use super::{Process, State};
 use crate::{machine, prelude::*, user::IoVec};
 use linux_raw_sys::{general::CAP_SYS_PTRACE, ptrace::*};
 use lockstep_platform::Registers;
@@ -35,14 +35,14 @@ impl Process {
 }
 
 fn find_target(caller: &Thread, tid: u32) -> Result<Rc<Thread>> {
-    let target = find_thread(tid).filter(|target| !target.is_ending()).ok_or(Errno::ESRCH)?;
+    let target = caller.process.find_thread(tid).filter(|target| !target.is_ending()).ok_or(Errno::ESRCH)?;
     caller.credentials().require_control_of(&target.credentials(), CAP_SYS_PTRACE).and(Ok(target))
 }
 
 fn ptrace(caller: &Thread, request: u32, tid: u32, address: usize, data: Addr) -> Result<()> {
-    let attachments = &caller.process.attachments;
+    let (attachments, id) = (&caller.process.attachments, caller.process.resolve(tid).id());
     let attached = || {
-        let thread = attachments.borrow().iter().map(|it| it.thread.clone()).find(|thread| thread.tid() == tid);
+        let thread = attachments.borrow().iter().map(|it| it.thread.clone()).find(|thread| thread.tid() == id);
         thread.filter(|thread| !thread.is_ending()).ok_or(Errno::ESRCH)
     };
     match request {
@@ -55,7 +55,7 @@ fn ptrace(caller: &Thread, request: u32, tid: u32, address: usize, data: Addr) -
             attachments.borrow_mut().push(Attachment { thread, unreported: true });
             Ok(())
         }
-        PTRACE_DETACH => attached().map(|_| caller.process.detach(|thread| thread.tid() == tid)),
+        PTRACE_DETACH => attached().map(|_| caller.process.detach(|thread| thread.tid() == id)),
         PTRACE_PEEKTEXT | PTRACE_PEEKDATA => {
             let space = attached()?.space().ok_or(Errno::ESRCH)?;
             data.cast().write(&space.visit(|| Ptr::<u64>::new(address).read()).or(Err(Errno::EIO))?)

@@ -31,8 +31,8 @@ pub struct Launch {
 pub fn launch(launch: Launch) -> u32 {
     let Launch { command, stdin, stdout, stderr, on_exit } = launch;
     let namespaces = ns::initial();
-    let pid = namespaces.pid.new_id();
-    let process = Rc::new(Process { on_exit: Cell::new(Some(on_exit)), ..Process::new(pid) });
+    let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
+    let process = Rc::new(Process { on_exit: Cell::new(Some(on_exit)), ..Process::new(pid.clone()) });
     let inheritance = Inheritance {
         context: UserContext::new(0, 0),
         space: None,
@@ -42,7 +42,7 @@ pub fn launch(launch: Launch) -> u32 {
         namespaces,
         name: b"boot".to_vec(),
     };
-    Thread::spawn(pid, process, inheritance, move |thread| {
+    Thread::spawn(pid.clone(), process, inheritance, move |thread| {
         if thread.is_ending() {
             return;
         }
@@ -53,7 +53,7 @@ pub fn launch(launch: Launch) -> u32 {
             kill(&thread.process, Status::Exited(127));
         }
     });
-    pid
+    pid.id()
 }
 
 fn start(

@@ -16,6 +16,7 @@ mod loader;
 mod memory;
 mod model;
 mod notices;
+mod numbers;
 mod pidfd;
 mod run;
 mod trace;

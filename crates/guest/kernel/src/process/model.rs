@@ -4,8 +4,9 @@ use super::{Credentials, Program, inspect::Attachment, limits::Limits, run};
 use crate::{
     file::FdTable,
     futex::FutexState,
+    ipc,
     mm::AddressSpace,
-    ns::{self, INIT_PID, Namespaces},
+    ns::{self, INIT_PID, Namespaces, Pid},
     prelude::*,
     sched::{self, Task, TaskKind, WaitQueue, clock},
     signal::{ProcessSignals, ThreadSignals},
@@ -63,7 +64,9 @@ pub enum State {
 
 #[derive(Default)]
 pub struct Process {
+    /// Its id, which only programs of the initial namespace know it by.
     pub pid: u32,
+    pub numbers: Pid,
     /// In cluster time.
     pub started_ns: u64,
     pub signals: ProcessSignals,
@@ -75,8 +78,8 @@ pub struct Process {
     pub threads: RefCell<Vec<Rc<Thread>>>,
     pub(super) parent: RefCell<Weak<Process>>,
     pub(super) children: RefCell<Vec<Rc<Process>>>,
-    pub(super) group: Cell<u32>,
-    pub(super) session: Cell<u32>,
+    pub(super) group: RefCell<Pid>,
+    pub(super) session: RefCell<Pid>,
     /// What its parent is sent when it ends, or zero.
     pub(super) exit_signal: Cell<u32>,
     pub(super) has_execed: Cell<bool>,
@@ -99,8 +102,9 @@ pub(super) type ExitHook = Box<dyn FnOnce(i32)>;
 
 impl Process {
     /// A process with no thread yet, which leads its own session.
-    pub(super) fn new(pid: u32) -> Self {
-        Self { pid, started_ns: clock::recent(), group: pid.into(), session: pid.into(), ..Self::default() }
+    pub(super) fn new(numbers: Pid) -> Self {
+        let (group, session) = (numbers.clone().into(), numbers.clone().into());
+        Self { pid: numbers.id(), numbers, started_ns: clock::recent(), group, session, ..Self::default() }
     }
 
     pub fn state(&self) -> State {
@@ -125,11 +129,11 @@ impl Process {
     }
 
     pub fn group(&self) -> u32 {
-        self.group.get()
+        self.group.borrow().id()
     }
 
     pub fn session(&self) -> u32 {
-        self.session.get()
+        self.session.borrow().id()
     }
 
     /// Its live threads.
@@ -139,7 +143,7 @@ impl Process {
 
     /// The thread whose id is the process's. It may have ended, but is there until the process is reaped.
     pub fn leader(&self) -> Option<Rc<Thread>> {
-        find_thread(self.pid).filter(|_| self.state() != State::Reaped)
+        self.numbers.thread()
     }
 
     pub fn real_uid(&self) -> u32 {
@@ -178,7 +182,7 @@ pub struct Thread {
     /// It will not return to its program.
     pub(super) ending: Cell<bool>,
     pub(super) is_attached: Cell<bool>,
-    pub(super) tid: Cell<u32>,
+    pub(super) numbers: RefCell<Pid>,
     /// The task that is held until this thread execs or ends.
     pub(super) vfork_parent: RefCell<Option<Rc<Task>>>,
     pub(super) files: RefCell<Rc<FdTable>>,
@@ -192,7 +196,7 @@ pub struct Thread {
 impl Thread {
     /// Makes a runnable thread, which calls `first` before it runs its program.
     pub(super) fn spawn(
-        tid: u32,
+        numbers: Pid,
         process: Rc<Process>,
         from: Inheritance,
         first: impl FnOnce(&Thread) + 'static,
@@ -200,7 +204,7 @@ impl Thread {
         let thread = Rc::new_cyclic(|this: &Weak<Self>| {
             let subject = this.clone();
             let task = sched::spawn(TaskKind::Thread, move || {
-                let thread = subject.upgrade().expect("the table holds a thread until it ends");
+                let thread = subject.upgrade().expect("its numbers hold a thread until it ends");
                 first(&thread);
                 run::run(&thread);
             });
@@ -215,7 +219,7 @@ impl Thread {
                 context: from.context.into(),
                 ending: Cell::new(false),
                 is_attached: Cell::new(false),
-                tid: tid.into(),
+                numbers: numbers.clone().into(),
                 vfork_parent: RefCell::default(),
                 files: from.files.into(),
                 fs: from.fs.into(),
@@ -231,12 +235,12 @@ impl Thread {
         if let number @ 2.. = thread.process.threads.borrow().len() {
             thread.task.set_name(&alloc::format!("{} thread {number}", String::from_utf8_lossy(&from.name)));
         }
-        ns::initial().pid.threads.borrow_mut().insert(tid, thread.clone());
+        numbers.set_thread(Some(thread.clone()));
         thread
     }
 
     pub fn tid(&self) -> u32 {
-        self.tid.get()
+        self.numbers.borrow().id()
     }
 
     pub fn is_ending(&self) -> bool {
@@ -274,6 +278,14 @@ impl Thread {
         self.namespaces.borrow().clone()
     }
 
+    pub fn set_namespaces(&self, new: Rc<Namespaces>) {
+        let old = self.namespaces.replace(new);
+        // As on Linux, a process that leaves its semaphores behind undoes its changes to them.
+        if !Rc::ptr_eq(&old.ipc, &self.namespaces().ipc) && self.process.threads.borrow().len() == 1 {
+            ipc::undo_changes(&old.ipc, &self.process);
+        }
+    }
+
     /// Its `comm`.
     pub fn name(&self) -> Vec<u8> {
         self.name.borrow().clone()
@@ -285,15 +297,11 @@ impl Thread {
         self.name.replace(name.to_vec());
     }
 
-    /// The thread that a call names, where zero is the caller.
-    pub fn or_other(&self, tid: i32) -> Result<Rc<Self>> {
-        if tid == 0 { Ok(self.to_rc()) } else { find_thread(tid as u32).ok_or(Errno::ESRCH) }
-    }
-
     /// Takes the leader's place, as a thread that execs does.
     pub(super) fn become_leader(&self) {
-        release_id(self.tid.replace(self.process.pid));
-        let _old_leader = ns::initial().pid.threads.borrow_mut().insert(self.tid(), self.to_rc());
+        let this = self.to_rc();
+        self.numbers.replace(self.process.numbers.clone()).set_thread(None);
+        self.process.numbers.set_thread(Some(this));
     }
 }
 
@@ -306,8 +314,9 @@ pub fn current() -> Rc<Thread> {
     try_current().expect("a thread is running")
 }
 
+/// By its id. For a number that a program gave, see [`Process::find_thread`].
 pub fn find_thread(tid: u32) -> Option<Rc<Thread>> {
-    ns::try_initial()?.pid.threads.borrow().get(&tid).cloned()
+    ns::try_initial()?.pid.find(tid).thread()
 }
 
 pub fn find(pid: u32) -> Option<Rc<Process>> {
@@ -316,17 +325,11 @@ pub fn find(pid: u32) -> Option<Rc<Process>> {
 
 /// Every process, zombies too, in order of id.
 pub fn all() -> Vec<Rc<Process>> {
-    let Some(initial) = ns::try_initial() else { return Vec::new() };
-    let threads = initial.pid.threads.borrow();
-    threads.values().filter(|thread| thread.tid() == thread.process.pid).map(|leader| leader.process.clone()).collect()
+    ns::try_initial().map(|initial| initial.pid.processes()).unwrap_or_default()
 }
 
 pub fn thread_count() -> usize {
-    ns::initial().pid.threads.borrow().len()
-}
-
-pub(super) fn release_id(tid: u32) {
-    let _released = ns::initial().pid.threads.borrow_mut().remove(&tid);
+    ns::initial().pid.thread_count()
 }
 
 #[cfg(test)]

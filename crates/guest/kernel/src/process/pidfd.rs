@@ -58,7 +58,7 @@ fn pidfd_open(thread: &Thread, pid: i32, flags: u32) -> Result<i32> {
     if pid <= 0 || flags & !O_NONBLOCK != 0 {
         return Err(Errno::EINVAL);
     }
-    install(thread, find(pid as u32).ok_or(Errno::ESRCH)?, flags)
+    install(thread, find(thread.process.resolve(pid as u32).id()).ok_or(Errno::ESRCH)?, flags)
 }
 
 fn pidfd_getfd(thread: &Thread, pidfd: i32, fd: i32, flags: u32) -> Result<i32> {

@@ -28,11 +28,11 @@ struct Change {
 }
 
 impl Change {
-    fn new(pid: u32, child: &Process, status: Status) -> Self {
+    fn new(parent: &Process, id: u32, child: &Process, status: Status) -> Self {
         Self {
-            pid,
+            pid: parent.number_of(id),
             status,
-            info: Info::of_child(SIGCHLD, child, status),
+            info: Info::of_child(SIGCHLD, child, status, parent),
             cpu_ns: child.cpu_ns() + child.children_cpu_ns(),
         }
     }
@@ -43,8 +43,8 @@ fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<U
         _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL),
         -1 => Whom::Any,
         0 => Whom::Group(thread.process.group()),
-        ..0 => Whom::Group(pid.unsigned_abs()),
-        _ => Whom::Process(pid as u32),
+        ..0 => Whom::Group(thread.process.resolve(pid.unsigned_abs()).id()),
+        _ => Whom::Process(thread.process.resolve(pid as u32).id()),
     };
     let Some(change) = wait(&thread.process, whom, options | WEXITED)? else { return Ok(0) };
     status.write_optional(&change.status.word())?;
@@ -59,9 +59,9 @@ fn waitid(thread: &Thread, kind: u32, id: i32, info: Ptr<Info>, options: u32, us
     let mut no_hang = options & WNOHANG;
     let whom = match (kind, id) {
         (P_ALL, _) => Whom::Any,
-        (P_PID, 1..) => Whom::Process(id as u32),
+        (P_PID, 1..) => Whom::Process(thread.process.resolve(id as u32).id()),
         (P_PGID, 0) => Whom::Group(thread.process.group()),
-        (P_PGID, 1..) => Whom::Group(id as u32),
+        (P_PGID, 1..) => Whom::Group(thread.process.resolve(id as u32).id()),
         (P_PIDFD, 0..) => {
             let open = thread.files().get(id)?;
             no_hang |= if open.has_flag(O_NONBLOCK) { WNOHANG } else { 0 };
@@ -95,7 +95,7 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
     if let Some(held) = attachments.iter_mut().find(|it| it.unreported && is_named(it.thread.tid(), &it.thread.process))
     {
         held.unreported = options & WNOWAIT != 0;
-        return Ok(Change::new(held.thread.tid(), &held.thread.process, Status::Stopped(SIGSTOP)));
+        return Ok(Change::new(parent, held.thread.tid(), &held.thread.process, Status::Stopped(SIGSTOP)));
     }
     let mut children = parent.children();
     children.retain(|child| is_named(child.pid, child));
@@ -108,7 +108,7 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
     };
     let changed = children.iter().find_map(|child| Some((child, child.unreported.get().filter(wanted)?)));
     let (child, status) = changed.ok_or(if children.is_empty() { Errno::ECHILD } else { Errno::EAGAIN })?;
-    let change = Change::new(child.pid, child, status);
+    let change = Change::new(parent, child.pid, child, status);
     if options & WNOWAIT == 0 {
         child.unreported.set(None);
         if child.state() == State::Zombie {

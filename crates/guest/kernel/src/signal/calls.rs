@@ -118,7 +118,7 @@ fn sigtimedwait(
 }
 
 /// Sends a signal if the sender is allowed to. Signal zero only checks.
-fn send_as(sender: &Thread, process: &Process, thread: Option<&Thread>, info: Info) -> Result<()> {
+fn send_as(sender: &Thread, process: &Process, thread: Option<&Thread>, mut info: Info) -> Result<()> {
     let (from, to) = (sender.credentials(), process.leader().ok_or(Errno::ESRCH)?.credentials().uid);
     if info.signal > LAST_SIGNAL {
         return Err(Errno::EINVAL);
@@ -129,36 +129,45 @@ fn send_as(sender: &Thread, process: &Process, thread: Option<&Thread>, info: In
     if !related {
         from.require(CAP_KILL)?;
     }
-    if info.signal == 0 { Ok(()) } else { send::send(process, thread, info) }
+    let is_inside = Rc::ptr_eq(sender.process.pid_namespace(), process.pid_namespace());
+    if !is_inside {
+        info.origin[0] = process.number_of(sender.process.pid);
+    }
+    // Only those outside a namespace can stop or kill its first process.
+    let is_spared = is_inside && process.is_init() && SignalSet::UNBLOCKABLE.has(info.signal);
+    if info.signal == 0 || is_spared { Ok(()) } else { send::send(process, thread, info) }
 }
 
 fn kill(sender: &Thread, pid: i32, signal: u32) -> Result<()> {
-    let targets = match pid {
+    let caller = &sender.process;
+    let mut targets = match pid {
         // Like any init, the kernel ignores what it has no handler for.
-        _ if pid as u32 == INIT_PID => return sender.credentials().require(CAP_KILL),
+        _ if caller.names_kernel(pid as u32) => return sender.credentials().require(CAP_KILL),
         1.. => vec![sender.or_other(pid)?.process.clone()],
-        0 => process::in_group(sender.process.group()),
-        -1 => process::all().into_iter().filter(|other| other.pid != sender.process.pid).collect(),
-        _ => process::in_group(pid.unsigned_abs()),
+        0 => process::in_group(caller.group()),
+        -1 => caller.pid_namespace().processes(),
+        _ => process::in_group(caller.resolve(pid.unsigned_abs()).id()),
     };
+    targets.retain(|other| pid != -1 || (other.pid != caller.pid && caller.number_of(other.pid) != INIT_PID));
     let info = Info::of_sender(signal, SI_USER as i32, sender);
     targets.iter().map(|target| send_as(sender, target, None, info)).reduce(Result::or).unwrap_or(Err(Errno::ESRCH))
 }
 
-fn find_thread(pid: Option<i32>, tid: i32) -> Result<Rc<Thread>> {
+fn find_thread(sender: &Thread, pid: Option<i32>, tid: i32) -> Result<Rc<Thread>> {
     if tid <= 0 || pid.is_some_and(|pid| pid <= 0) {
         return Err(Errno::EINVAL);
     }
-    let is_inside = |thread: &Rc<Thread>| pid.is_none_or(|pid| thread.process.pid == pid as u32);
-    process::find_thread(tid as u32).filter(is_inside).ok_or(Errno::ESRCH)
+    let is_inside =
+        |thread: &Rc<Thread>| pid.is_none_or(|pid| thread.process.numbers == sender.process.resolve(pid as u32));
+    sender.process.find_thread(tid as u32).filter(is_inside).ok_or(Errno::ESRCH)
 }
 
 fn tkill(sender: &Thread, tid: i32, signal: u32) -> Result<()> {
-    tgkill(sender, find_thread(None, tid)?.process.pid as i32, tid, signal)
+    tgkill(sender, sender.process.number_of(find_thread(sender, None, tid)?.process.pid) as i32, tid, signal)
 }
 
 fn tgkill(sender: &Thread, pid: i32, tid: i32, signal: u32) -> Result<()> {
-    let target = find_thread(Some(pid), tid)?;
+    let target = find_thread(sender, Some(pid), tid)?;
     send_as(sender, &target.process, Some(&target), Info::of_sender(signal, SI_TKILL, sender))
 }
 
@@ -170,12 +179,13 @@ fn read_info(sender: &Thread, target_id: u32, signal: u32, from: Ptr<Info>) -> R
 }
 
 fn sigqueueinfo(sender: &Thread, pid: u32, signal: u32, info: Ptr<Info>) -> Result<()> {
-    let info = read_info(sender, pid, signal, info)?;
-    send_as(sender, &process::find_thread(pid).ok_or(Errno::ESRCH)?.process, None, info)
+    let pid = sender.process.resolve(pid);
+    let info = read_info(sender, pid.id(), signal, info)?;
+    send_as(sender, &pid.thread().ok_or(Errno::ESRCH)?.process, None, info)
 }
 
 fn tgsigqueueinfo(sender: &Thread, pid: i32, tid: i32, signal: u32, info: Ptr<Info>) -> Result<()> {
-    let target = find_thread(Some(pid), tid)?;
+    let target = find_thread(sender, Some(pid), tid)?;
     send_as(sender, &target.process, Some(&target), read_info(sender, target.tid(), signal, info)?)
 }
 
@@ -184,6 +194,9 @@ fn pidfd_send_signal(sender: &Thread, pidfd: i32, signal: u32, info: Ptr<Info>, 
         return Err(Errno::EINVAL);
     }
     let target = process::process_to_signal(&sender.files().get(pidfd)?)?;
+    if !sender.process.pid_namespace().contains(target.pid_namespace()) {
+        return Err(Errno::EINVAL);
+    }
     let info = match info.is_null() {
         true => Info::of_sender(signal, SI_USER as i32, sender),
         false => read_info(sender, target.pid, signal, info)?,

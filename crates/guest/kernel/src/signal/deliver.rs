@@ -83,6 +83,7 @@ pub fn raise_fault(thread: &Thread, fault: Fault) {
 pub(super) fn force(thread: &Thread, info: Info) {
     let (signals, blocked) = (&thread.process.signals, thread.signals.blocked());
     if blocked.has(info.signal) || signals.effect(info.signal) == Effect::Nothing {
+        signals.is_protected.set(false);
         signals.set_action(info.signal, Action::default());
         send::set_mask(thread, blocked & !SignalSet::one(info.signal));
     }

@@ -32,7 +32,7 @@ impl Info {
     }
 
     pub fn of_sender(signal: u32, code: i32, sender: &Thread) -> Self {
-        Self::new(signal, code, [sender.process.pid, sender.credentials().uid.real])
+        Self::new(signal, code, [sender.process.own_pid(), sender.credentials().uid.real])
     }
 
     pub fn of_fault(signal: u32, code: i32, address: u64) -> Self {
@@ -43,9 +43,10 @@ impl Info {
         Self { value, ..Self::new(signal, SI_TIMER, [id, 0]) }
     }
 
-    pub fn of_child(signal: u32, child: &Process, status: Status) -> Self {
+    pub fn of_child(signal: u32, child: &Process, status: Status, parent: &Process) -> Self {
         let (code, value) = status.code_and_value();
-        let mut info = Self { value: value.into(), ..Self::new(signal, code as i32, [child.pid, child.real_uid()]) };
+        let origin = [parent.number_of(child.pid), child.real_uid()];
+        let mut info = Self { value: value.into(), ..Self::new(signal, code as i32, origin) };
         info.rest[0] = child.cpu_ns() / TICK_NS;
         info
     }

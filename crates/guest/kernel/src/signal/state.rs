@@ -81,6 +81,8 @@ pub struct ProcessSignals {
     actions: RefCell<Rc<Actions>>,
     pub(super) pending: Pending,
     pub(super) timers: Timers,
+    /// It is the first of a PID namespace, and so takes only the signals that it has handlers for.
+    pub is_protected: Cell<bool>,
 }
 
 impl ProcessSignals {
@@ -96,6 +98,7 @@ impl ProcessSignals {
         match self.action(signal).handler {
             IGNORE => Effect::Nothing,
             DEFAULT if SignalSet::IGNORED_BY_DEFAULT.has(signal) => Effect::Nothing,
+            DEFAULT if self.is_protected.get() && !SignalSet::UNBLOCKABLE.has(signal) => Effect::Nothing,
             DEFAULT if SignalSet::STOPPING.has(signal) => Effect::Stop,
             DEFAULT => Effect::Kill,
             _ => Effect::Handle,

@@ -3,7 +3,7 @@
 use super::{Info, LAST_SIGNAL, send};
 use crate::{
     prelude::*,
-    process::{self, CpuClock, Process},
+    process::{CpuClock, Process},
     sched::{NEVER, Timer, clock},
     time::{Clock, Itimerspec, SECOND_NS, Timespec, Timeval},
 };
@@ -202,7 +202,7 @@ fn timer_create(thread: &Thread, clock: i32, event: Ptr<Notification>, id_out: P
     let id = timers.next_id.get();
     let default = Notification { value: id.into(), signal: SIGALRM, how: SIGEV_SIGNAL, tid: 0, padding: 0 };
     let event = event.read_optional()?.unwrap_or(default);
-    let sibling = process::find_thread(event.tid).filter(|target| target.process.pid == process.pid);
+    let sibling = process.find_thread(event.tid).filter(|target| target.process.pid == process.pid);
     let target = match event.how {
         SIGEV_NONE => None,
         _ if !(1..=LAST_SIGNAL).contains(&event.signal) => return Err(Errno::EINVAL),

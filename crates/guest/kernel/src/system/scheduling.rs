@@ -139,12 +139,13 @@ fn sched_rr_get_interval(thread: &Thread, tid: i32, to: Ptr<Timespec>) -> Result
 
 /// The threads that a priority call names. There is at least one.
 fn select(thread: &Thread, kind: u32, id: u32) -> Result<Vec<Rc<Thread>>> {
-    let or_own = |own| if id == 0 { own } else { id };
-    let mut processes = process::all();
+    let mut processes = thread.process.pid_namespace().processes();
     match kind {
         PRIO_PROCESS => return Ok(vec![thread.or_other(id as i32)?]),
-        PRIO_PGRP => processes.retain(|other| other.group() == or_own(thread.process.group())),
-        PRIO_USER => processes.retain(|other| other.real_uid() == or_own(thread.credentials().uid.real)),
+        PRIO_PGRP if id == 0 => processes.retain(|other| other.group() == thread.process.group()),
+        PRIO_PGRP => processes.retain(|other| thread.process.number_of(other.group()) == id),
+        PRIO_USER if id == 0 => processes.retain(|other| other.real_uid() == thread.credentials().uid.real),
+        PRIO_USER => processes.retain(|other| other.real_uid() == id),
         _ => return Err(Errno::EINVAL),
     }
     let threads: Vec<_> = processes.iter().flat_map(|process| process.threads()).collect();

@@ -192,7 +192,7 @@ pub fn lock_command(open: &Rc<OpenFile>, command: u32, argument: usize) -> Resul
                     whence: SEEK_SET as u16,
                     start: held.start as i64,
                     len: if held.end == END { 0 } else { (held.end - held.start) as i64 },
-                    pid,
+                    pid: if pid > 0 { process::current().process.number_of(pid as u32) as i32 } else { pid },
                     ..request
                 },
             })?;

@@ -89,10 +89,12 @@ impl End {
         match request {
             TIOCSCTTY if is_ours && process.pid == process.session() => Ok(()),
             TIOCSCTTY => terminal.attach(),
-            TIOCGPGRP if is_ours || self.is_master => word.write(&terminal.foreground.get()),
-            TIOCGSID if is_ours || self.is_master && terminal.session.get() != 0 => word.write(&terminal.session.get()),
+            TIOCGPGRP if is_ours || self.is_master => word.write(&process.number_of(terminal.foreground.get())),
+            TIOCGSID if is_ours || self.is_master && terminal.session.get() != 0 => {
+                word.write(&process.number_of(terminal.session.get()))
+            }
             TIOCSPGRP if is_ours => {
-                let group = word.read()?;
+                let group = process.resolve(word.read()?).id();
                 let member = process::in_group(group).pop().ok_or(Errno::ESRCH)?;
                 (member.session() == process.session()).then(|| terminal.foreground.set(group)).ok_or(Errno::EPERM)
             }

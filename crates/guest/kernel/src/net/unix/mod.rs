@@ -43,7 +43,7 @@ pub struct Unix {
     /// Sockets that wait for room in `incoming`, or in the backlog.
     waiting: RefCell<Vec<Weak<Unix>>>,
     /// A listener keeps its own here, for those who connect.
-    peer_credentials: Cell<Option<Credentials>>,
+    peer_credentials: RefCell<Option<Credentials>>,
     read_shut: Cell<bool>,
     write_shut: Cell<bool>,
     error: Cell<Option<Errno>>,
@@ -117,7 +117,7 @@ impl Unix {
 
     fn join(&self, peer: &Self, credentials: Option<Credentials>) {
         self.role.replace(Role::Connected(peer.this.clone(), peer.name.clone()));
-        self.peer_credentials.set(credentials);
+        self.peer_credentials.replace(credentials);
     }
 
     /// `None` if not connected, and `Some(None)` if the peer has closed.
@@ -227,7 +227,7 @@ impl Family for Unix {
         let server = Self::new(other.common.kind, other.common.settings.borrow().clone());
         server.name.replace(other.name.borrow().clone());
         server.join(self, Some(Credentials::effective()));
-        self.join(&server, other.peer_credentials.get());
+        self.join(&server, other.peer_credentials.borrow().clone());
         if let Role::Listener { pending, .. } = &mut *other.role.borrow_mut() {
             pending.push_back(server);
         }
@@ -269,7 +269,7 @@ impl Family for Unix {
         }
         let data = data.read_vec(if stream { (buffer_bytes / 2).min(36 * 1024) } else { buffer_bytes })?;
         let mut control = core::mem::take(&mut message.control);
-        message.control.credentials = Some(*control.credentials.get_or_insert_with(Credentials::real));
+        message.control.credentials = Some(control.credentials.get_or_insert_with(Credentials::real).clone());
         control.others.clear();
         let from = if self.name.borrow().is_empty() { Address::new() } else { self.local_address() };
         receiver.incoming.borrow_mut().push(Message { data, from, control });
@@ -328,7 +328,7 @@ impl Family for Unix {
             }
             _ => return Err(Errno::EINVAL),
         }
-        self.peer_credentials.set(Some(Credentials::effective()));
+        self.peer_credentials.replace(Some(Credentials::effective()));
         self.wake_waiting();
         Ok(())
     }
@@ -363,7 +363,7 @@ impl Family for Unix {
     }
 
     fn peer_credentials(&self) -> Option<Credentials> {
-        self.peer_credentials.get()
+        self.peer_credentials.borrow().clone()
     }
 
     fn queued(&self) -> (usize, usize) {

@@ -88,7 +88,7 @@ impl Queue {
     /// Reads across messages, but not past one with rights, nor into another sender's if `by_sender` is set.
     pub fn read_stream(&mut self, peek: bool, by_sender: bool, to: &mut Writer) -> Result<Incoming> {
         let mut incoming = Incoming { from: self.messages[0].from.clone(), ..Incoming::default() };
-        let sender: Option<Credentials> = self.messages[0].control.credentials;
+        let sender: Option<Credentials> = self.messages[0].control.credentials.clone();
         let (mut index, mut offset) = (0, self.offset);
         while let Some(message) = self.messages.get_mut(index) {
             if by_sender && message.control.credentials != sender {

@@ -1,0 +1,32 @@
+#!/bin/sh
+# The first process of the virtual machine in which Linux judges the tests of this folder.
+set -e
+# Nothing can pivot away from the initial RAM disk, so move to a file system of our own.
+if [ ! -e /moved ]; then
+    /bin/busybox --install -s /bin
+    mkdir /new
+    mount -t tmpfs -o mode=755 root /new
+    cp -a /bin /init /modules /tests /new
+    touch /new/moved
+    exec switch_root /new /init
+fi
+mkdir /dev /proc /run /sys /tmp /work
+mount -t proc proc /proc
+mount -t sysfs sysfs /sys
+mount -t cgroup2 cgroup2 /sys/fs/cgroup
+mount -t devtmpfs dev /dev
+mkdir /dev/pts /dev/shm
+mount -t devpts devpts /dev/pts
+mount -t tmpfs shm /dev/shm
+mount -t tmpfs run /run
+for module in llc stp bridge veth overlay; do
+    insmod /modules/$module.ko
+done
+ip link set lo up
+cd /work
+status=0
+setsid /tests/* > /stdout < /dev/null || status=$?
+stty -F /dev/ttyS1 raw
+cat /stdout > /dev/ttyS1
+echo "the test ended with $status"
+poweroff -f
