@@ -149,6 +149,21 @@ impl Action {
         (undoing != *self).then_some(undoing)
     }
 
+    /// Whether both set the same thing, so that the later one would replace or end the earlier.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Partition { .. } | Self::Heal, Self::Partition { .. } | Self::Heal) => true,
+            (Self::Link { .. }, Self::Link { .. })
+            | (Self::Disk { .. }, Self::Disk { .. })
+            | (Self::Throttle { .. }, Self::Throttle { .. }) => self.members() == other.members(),
+            _ => self.stops_or_starts() && other.stops_or_starts() && self.member() == other.member(),
+        }
+    }
+
+    fn stops_or_starts(&self) -> bool {
+        self.member().is_some() && !matches!(self, Self::Disk { .. } | Self::Throttle { .. } | Self::Clock { .. })
+    }
+
     /// Whether this action ends an earlier one. `latency_ns` is the episode's.
     pub fn undoes(&self, earlier: &Self, latency_ns: u64) -> bool {
         match (self, earlier) {

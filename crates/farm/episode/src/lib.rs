@@ -9,6 +9,7 @@ pub mod limits;
 mod model;
 mod seed;
 mod suggest;
+mod sweep;
 pub mod units;
 mod upgrade;
 mod validate;
@@ -20,4 +21,5 @@ pub use model::{
     member_address,
 };
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
+pub use sweep::{Span, Sweep, SweepAction, time_within};
 pub use validate::Invalid;

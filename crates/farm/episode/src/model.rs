@@ -1,6 +1,6 @@
 //! The resolved episode. It uses only plain serde shapes, so that JSON and binary formats can both carry it.
 
-use crate::{Action, Fault, FaultError, limits, trunk_seed};
+use crate::{Action, Fault, FaultError, Sweep, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, net::Ipv4Addr, path::PathBuf};
 
@@ -46,6 +46,12 @@ pub struct Episode {
     /// When the branches are forked. Without it, each is forked just before its first fault.
     pub fork_at_ns: Option<u64>,
     pub branches: Vec<Branch>,
+    /// The rules by which branches were drawn, for a search to go by.
+    #[serde(default)]
+    pub sweeps: Vec<Sweep>,
+    /// Note in the record when each shape of line was printed, for a search to go by.
+    #[serde(default)]
+    pub signs: bool,
     /// In time order. At each, the cluster becomes that branch as a copy would, though it is not copied.
     #[serde(default)]
     pub as_branch: Vec<ForkPoint>,
@@ -205,6 +211,8 @@ impl Episode {
             faults: Vec::new(),
             fork_at_ns: None,
             branches: Vec::new(),
+            sweeps: Vec::new(),
+            signs: false,
             as_branch: Vec::new(),
         }
     }
@@ -255,6 +263,7 @@ impl Episode {
             faults,
             fork_at_ns: None,
             branches: Vec::new(),
+            sweeps: Vec::new(),
             as_branch: self.as_branch.iter().cloned().chain([fork]).collect(),
             ..*self
         }

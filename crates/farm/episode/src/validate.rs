@@ -37,6 +37,7 @@ impl Episode {
         }
         self.check_faults(&self.faults, 0)?;
         self.check_fork()?;
+        self.sweeps.iter().try_for_each(|sweep| sweep.check(self))?;
         let mut names = HashSet::new();
         for branch in &self.branches {
             check_branch_name(&branch.name, &mut names)?;
@@ -95,7 +96,7 @@ impl Episode {
             "add a line such as fork_at = \"60s\" at the top of the file"
         );
         require!(
-            branches > 0 || self.fork_at_ns.is_none(),
+            branches > 0 || !self.sweeps.is_empty() || self.fork_at_ns.is_none(),
             "fork_at",
             "`fork_at` has no branches",
             "add a [[branch]] or a [[sweep]]"

@@ -1,6 +1,6 @@
 //! Episode files that must be read, and ones that must be refused with a line and a fix.
 
-use lockstep_episode::{Action, Episode, FileError, Programs, Source, load, parse, parse_fault};
+use lockstep_episode::{Action, Episode, FileError, Programs, Source, load, load_with, parse, parse_fault};
 use std::{fs, path::Path};
 
 const SECOND: u64 = 1_000_000_000;
@@ -68,6 +68,15 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("start = '5 parsecs'", 5, "not a duration", "90s"),
         ("start = 5", 5, "integer", "with a unit"),
         ("start = 5s", 5, "", ""),
+        ("user = 'a b'", 5, "not a user", "nobody"),
+        ("seed = 1", 5, "unknown key `seed`", "top of the file"),
+        ("[vars]\nip = 'x'", 6, "its own {ip}", "another name"),
+        ("[vars]\nlist = [1]", 6, "one value", "in quotes"),
+        ("[[fault]]\nat = '1h'\nkill = 'db0'", 6, "limit of 1h", "raise `limit`"),
+        ("[[fault]]\nat = '1s'\nkill = 'db0'\none_way = true", 8, "no partition", "`partition`"),
+        ("[[fault]]\nat = '1s'\nthrottle = { member = 'db', by = 0 }", 7, "cannot be 0", "usual speed"),
+        ("[[fault]]\nat = '1s'\ndisk = { member = 'db', fail = 10 }", 7, "cannot be 10", "5%"),
+        ("[[fault]]\nat = '1s'\nlink = { from = 'db', to = 'db', bandwidth = '9' }", 7, "bandwidth", "10Mbit/s"),
         ("start = '2h'", 5, "limit of 1h", "raise `limit`"),
         ("memory = '512'", 5, "not a size", "512MiB"),
         ("memory = '1KiB'", 5, "cannot be 1KiB", "from 4MiB"),
@@ -148,4 +157,68 @@ fn a_one_line_partition_takes_a_tables_name() {
     let members = ["client", "db0", "db1", "db7"].map(String::from);
     let action = parse_fault("partition = [['db'], ['client']]", &members);
     assert_eq!(action, Ok(vec![Action::Partition { sides: vec![vec![1, 2], vec![0]], one_way: false }]));
+}
+
+#[test]
+fn a_tables_name_stands_for_its_members_in_every_fault() {
+    let lines = |fault| {
+        let episode = read(&format!("fault = [{{ at = '1s', {fault} }}]\n{MEMBERS}")).unwrap();
+        Vec::from_iter(episode.faults.iter().map(|fault| fault.action.to_line(&episode.member_names())))
+    };
+    assert_eq!(lines("crash = 'db'"), ["crash = \"db0\"", "crash = \"db1\"", "crash = \"db2\""]);
+    let links = lines("link = { from = 'db', to = 'db', bandwidth = '1MB/s' }");
+    assert_eq!(links.len(), 6);
+    assert_eq!(links[5], r#"link = { from = "db2", to = "db1", latency = "0s", loss = 0.0, bandwidth = "8Mbit/s" }"#);
+}
+
+#[test]
+fn variables_are_filled_once_and_shell_variables_never() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("v2.sh"), "").unwrap();
+    let path = folder.path().join("a.toml");
+    let text = "[vars]\nv = 1\nword = '{v}'\n[[member]]\nname = 'a'\nfiles = { '/{v}' = 'v{v}.sh' }\n\
+                command = ['sh', '{v} ${v} ${ip} {{v}} {word} {extra} {unset} {']";
+    fs::write(&path, text).unwrap();
+    let with =
+        |name: &str| load_with(&path, Programs::OnTheFarm, &[("v".into(), "2".into()), (name.into(), "a=b".into())]);
+    let member = with("extra").unwrap().members.remove(0);
+    assert_eq!(member.command[1], "2 ${v} ${ip} {2} {v} a=b {unset} {");
+    assert_eq!(member.files[0].path, "/2");
+    assert_eq!(with("wrod").unwrap_err().help, "did you mean `word`?");
+}
+
+#[test]
+fn a_date_is_read_with_or_without_quotes() {
+    for date in ["'2027-01-05T12:00:00Z'", "2027-01-05T13:00:00+01:00", "'2027-01-05 12:00:00Z'"] {
+        assert_eq!(read(&format!("date = {date}\n{MEMBERS}")).unwrap().date_ns, Some(1_799_150_400 * SECOND));
+    }
+    for date in ["'2027-01-05'", "'1969-01-01T00:00:00Z'", "'2300-01-01T00:00:00Z'", "5"] {
+        assert_eq!(read(&format!("date = {date}\n{MEMBERS}")).unwrap_err().line, Some(1));
+    }
+}
+
+/// `version_1.json` is what `lockstep check --json` of the first release printed for `version_1.toml`.
+#[test]
+fn an_episode_of_version_1_keeps_its_meaning() {
+    let stored: Episode = serde_json::from_str(include_str!("version_1.json")).unwrap();
+    stored.validate().unwrap();
+    assert_eq!(Vec::from_iter(stored.members.iter().map(|member| member.may_crash)), [true, true, true, true, false]);
+    assert_eq!(
+        Vec::from_iter(stored.faults.iter().map(|fault| &fault.action)),
+        [&Action::Kill { member: 0, lose_unsynced: Some(false) }]
+    );
+
+    // The same seed still draws the same faults, with the same undoings.
+    let today = read(&include_str!("version_1.toml").replace("2h", "2s")).unwrap();
+    let drawn = |episode: &Episode| format!("{:?}", episode.branches).replace("Some(false)", "None");
+    assert_eq!(drawn(&stored), drawn(&today));
+}
+
+#[test]
+fn unknown_fields_are_refused_at_any_depth() {
+    for key in ["limit_ns", "command", "at_ns", "member", "from"] {
+        let key = format!("\"{key}\":");
+        let misspelt = include_str!("version_1.json").replacen(&key, &format!("\"sed\":1,{key}"), 1);
+        assert!(serde_json::from_str::<Episode>(&misspelt).unwrap_err().to_string().contains("unknown field `sed`"));
+    }
 }

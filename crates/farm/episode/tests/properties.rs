@@ -1,6 +1,6 @@
 //! Seeded property tests of units, sweeps and writing episodes back.
 
-use lockstep_episode::{Action, Episode, Programs, limits, parse, parse_fault, units};
+use lockstep_episode::{Action, Branch, Episode, Fault, Programs, limits, parse, parse_fault, units};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::path::Path;
 
@@ -17,6 +17,39 @@ fn sweep(members: u16, count: u16, seed: u32) -> Episode {
          [[sweep]]\ncount = {count}\nseed = {seed}\nfaults = 4\nactions = {actions}\nlose_unsynced = true"
     ))
     .unwrap()
+}
+
+fn overlapping(members: u16, overlap: u16, seed: u32) -> Episode {
+    read(&format!(
+        "fork_at = '1m'\n[[member]]\nname = 'db'\ncount = {members}\ncommand = ['db']\n\
+         [[sweep]]\ncount = 3\nseed = {seed}\nfaults = 9\noverlap = {overlap}\ntrunks = 2\ngap = ['0s', '1s']\n\
+         actions = ['kill', 'restart', 'crash', 'relaunch', 'freeze', 'partition', 'one_way', 'bridge', 'link', \
+         'jitter', 'duplicate', 'bandwidth', 'disk', 'full', 'fail', 'clock', 'throttle']"
+    ))
+    .unwrap()
+}
+
+/// The most faults in force at once. Only undoings may be optional, and no fault may replace one in force.
+fn most_in_force(branch: &Branch) -> usize {
+    let (mut in_force, mut most) = (Vec::<&Action>::new(), 0);
+    for Fault { action, optional, .. } in &branch.faults {
+        if *optional {
+            in_force.remove(in_force.iter().position(|earlier| action.undoes(earlier, 0)).unwrap());
+        } else {
+            assert!(!in_force.iter().any(|earlier| earlier.clashes_with(action)), "{branch:?}");
+            most = most.max(in_force.len() + 1);
+            in_force.extend(action.undoing(0).map(|_| action));
+        }
+    }
+    assert!(in_force.is_empty());
+    most
+}
+
+#[test]
+fn faults_overlap_and_branches_share_the_trunks() {
+    let episode = overlapping(5, 3, 0);
+    assert_eq!(episode.branches.iter().map(most_in_force).max(), Some(3));
+    assert_eq!(Vec::from_iter(episode.branches.iter().map(|branch| branch.trunk)), [0, 1, 0]);
 }
 
 #[test]
@@ -49,7 +82,7 @@ proptest! {
 
     #[test]
     fn a_written_episode_reads_back(members in 2..9u16, seed: u32, word in "[^\\x00{]*", script in "[a\\r\\n'\"\\\\]*") {
-        let mut episode = sweep(members, 3, seed);
+        let mut episode = Episode { sweeps: Vec::new(), seed: Some(u64::MAX - u64::from(seed)), date_ns: Some(seed.into()), ..overlapping(members + 1, 3, seed) };
         episode.members[0].command.extend([word.clone(), script.clone()]);
         episode.members[1].env.extend([("odd name".into(), word), ("B".into(), script)]);
         prop_assert_eq!(&read(&episode.to_toml()).unwrap(), &episode);
@@ -58,6 +91,13 @@ proptest! {
         for fault in &alone.faults {
             let names = alone.member_names();
             prop_assert_eq!(&parse_fault(&fault.action.to_line(&names), &names).unwrap(), std::slice::from_ref(&fault.action));
+        }
+    }
+
+    #[test]
+    fn no_more_faults_are_in_force_than_may_overlap(members in 3..9u16, overlap in 1..5u16, seed: u32) {
+        for branch in &overlapping(members, overlap, seed).branches {
+            prop_assert!(most_in_force(branch) <= overlap.into());
         }
     }
 

@@ -94,6 +94,7 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
     }
     let names = Names::of_groups(&groups);
     episode.faults = names.faults(&episode, &file.fault, 0)?;
+    episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
     episode.branches = branches(file, &episode, &names)?;
     episode.validate().map_err(Problem::at_top)?;
     Ok(episode)
@@ -120,11 +121,11 @@ fn branches(file: &EpisodeFile, episode: &Episode, names: &Names) -> Result<Vec<
     for written in &file.branch {
         validate::check_branch_name(&written.name, &mut taken).within(written)?;
         let faults = names.faults(episode, &written.fault, episode.fork_at_ns.unwrap_or(0))?;
-        branches.push(Branch { name: written.name.clone(), faults, trunk: 0 });
+        branches.push(Branch { name: written.name.clone(), faults, trunk: written.trunk });
     }
-    for written in &file.sweep {
+    for (written, rules) in file.sweep.iter().zip(&episode.sweeps) {
         validate::check_branch_count(branches.len() + usize::from(written.count)).within(written)?;
-        for branch in sweep::draw(written, episode, names)? {
+        for branch in (0..written.count).map(|number| sweep::branch(written, rules, episode, number)) {
             validate::check_branch_name(&branch.name, &mut taken).within(written)?;
             branches.push(branch);
         }

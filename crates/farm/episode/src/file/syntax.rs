@@ -1,7 +1,7 @@
 //! An episode file as written. The comments here are the descriptions in its JSON Schema.
 
 use super::values::{At, Date, Duration, Rate, Size, Word};
-use crate::Computing;
+use crate::{Computing, SweepAction};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::{collections::BTreeMap, path::PathBuf};
@@ -44,7 +44,7 @@ pub struct EpisodeFile {
     /// Capture the packets between members.
     #[serde(default)]
     pub pcap: bool,
-    /// Run once to this cluster time, then fork the cluster for each branch.
+    /// Run once to this cluster time, then fork the cluster for each branch. Default: each at its first fault.
     pub fork_at: Option<Duration>,
     /// Become these branches at these times, with no copy made. Lockstep writes it when it spells out a branch.
     #[serde(default)]
@@ -227,6 +227,9 @@ pub struct ThrottleTable {
 pub struct BranchTable {
     /// Its episode is named EPISODE.NAME.
     pub name: String,
+    /// Which boot it grows from, counted from 0.
+    #[serde(default)]
+    pub trunk: u16,
     #[serde(default)]
     pub fault: Vec<At<FaultTable>>,
 }
@@ -237,18 +240,23 @@ pub struct BranchTable {
 pub struct SweepTable {
     /// The branches are named NAME-0, NAME-1 and so on. Default: "sweep".
     pub name: Option<String>,
-    /// How many branches.
+    /// How many branches. A search ignores it.
+    #[serde(default = "default_count")]
     pub count: u16,
     /// The same seed draws the same faults.
     #[serde(default)]
     pub seed: u64,
-    /// How many faults each branch gets, one after another. Default: 1.
+    /// How many faults each branch gets. Default: 1, and a search chooses.
     pub faults: Option<u16>,
+    /// The most faults in force at once. Default: 1.
+    pub overlap: Option<u16>,
+    /// How many separate boots the branches grow from. Default: one for every 50.
+    pub trunks: Option<u16>,
     /// What to draw from. Default: kill, freeze and partition.
     pub actions: Option<Vec<SweepAction>>,
     /// Whom to draw from: members, or the name of a table with a `count`. Default: all without a verdict.
     pub members: Option<Vec<At<String>>>,
-    /// The least and most time before each fault, from the fork or from the end of the last. Default: 0s to 10s.
+    /// The least and most time before each fault, from when there is room for it. Default: 0s to 10s.
     pub gap: Option<[Duration; 2]>,
     /// The least and most time until each fault is undone. Default: 1s to 30s.
     pub lasting: Option<[Duration; 2]>,
@@ -258,19 +266,6 @@ pub struct SweepTable {
     pub lose_unsynced: Option<bool>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum SweepAction {
-    /// Power a member off, and restart it later.
-    Kill,
-    /// Restart a member at once.
-    Restart,
-    /// Freeze a member, and thaw it later.
-    Freeze,
-    /// Split the members in two, and heal later.
-    Partition,
-    /// Delay and lose one direction's packets for a while.
-    Link,
-    /// Slow a member's flushes for a while.
-    Disk,
+fn default_count() -> u16 {
+    100
 }

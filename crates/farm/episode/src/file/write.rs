@@ -159,6 +159,7 @@ impl Episode {
         for branch in &self.branches {
             keys.begin("branch");
             keys.set("name", branch.name.as_str());
+            keys.set_if(branch.trunk > 0, "trunk", i64::from(branch.trunk));
             keys.faults("branch.fault", &branch.faults, &names);
         }
         keys.0.join("\n") + "\n"

@@ -1,0 +1,265 @@
+//! Drawing faults by a sweep's rules, for its own branches and for a search.
+
+use crate::{Action, Episode, Fault, Invalid, limits, units};
+use oorandom::Rand64;
+use serde::{Deserialize, Serialize};
+
+const MILLISECOND_NS: u64 = 1_000_000;
+const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
+const MAX_FAULTS_PER_BRANCH: u16 = 100;
+const DEFAULT_GAP_NS: [u64; 2] = [0, 10 * SECOND_NS];
+
+/// Which faults may be drawn, and when.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Sweep {
+    pub actions: Vec<SweepAction>,
+    /// Whom to draw from, in rising order.
+    pub members: Vec<u16>,
+    /// How many faults a branch gets. Without it a sweep's gets one, and a search chooses.
+    pub faults: Option<u16>,
+    /// The most faults in force at once.
+    pub overlap: u16,
+    /// How many boots the branches grow from. Without it, that rises with their number.
+    pub trunks: Option<u16>,
+    /// The least and most time before each fault. Without it, up to 10 s.
+    pub gap_ns: Option<[u64; 2]>,
+    /// The least and most time until a fault is undone.
+    pub lasting_ns: [u64; 2],
+    /// The most delay that a link or a disk gains.
+    pub delay_ns: u64,
+    pub lose_unsynced: Option<bool>,
+}
+
+/// A kind of fault to draw. Those that last are undone later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum SweepAction {
+    /// Power a member off, and restart it later.
+    Kill,
+    /// Restart a member at once.
+    Restart,
+    /// Kill a member's processes, and relaunch it later.
+    Crash,
+    /// Relaunch a member at once.
+    Relaunch,
+    /// Freeze a member, and thaw it later.
+    Freeze,
+    /// Split the members in two.
+    Partition,
+    /// Split the members in two, and lose only what one side sends.
+    OneWay,
+    /// Split the members in two, with one that reaches both sides.
+    Bridge,
+    /// Delay and lose one direction's packets.
+    Link,
+    /// Reorder one direction's packets.
+    Jitter,
+    /// Deliver some of one direction's packets twice.
+    Duplicate,
+    /// Limit one direction's bandwidth.
+    Bandwidth,
+    /// Slow a member's flushes.
+    Disk,
+    /// Fill a member's disk.
+    Full,
+    /// Fail some of a member's writes and flushes.
+    Fail,
+    /// Step a member's date forward, by as much as a fault may last.
+    Clock,
+    /// Slow a member's CPU.
+    Throttle,
+}
+
+/// A fault together with its undoing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub start: Fault,
+    pub end: Option<Fault>,
+}
+
+impl SweepAction {
+    fn members_needed(self) -> usize {
+        match self {
+            Self::Bridge => 3,
+            Self::Partition | Self::OneWay | Self::Link | Self::Jitter | Self::Duplicate | Self::Bandwidth => 2,
+            _ => 1,
+        }
+    }
+}
+
+impl Span {
+    /// When it is undone, or when it happens if nothing undoes it.
+    pub fn end_ns(&self) -> u64 {
+        self.end.as_ref().unwrap_or(&self.start).at_ns
+    }
+
+    /// The faults of spans that are in the order of their starts, in time order.
+    pub fn flatten<'a>(spans: impl IntoIterator<Item = &'a Self>) -> Vec<Fault> {
+        let faults = spans.into_iter().flat_map(|span| std::iter::once(&span.start).chain(&span.end));
+        let mut faults: Vec<_> = faults.cloned().collect();
+        faults.sort_by_key(|fault| fault.at_ns);
+        faults
+    }
+}
+
+impl Sweep {
+    /// Every default, over the members that give no verdict.
+    pub fn new(episode: &Episode) -> Self {
+        let members = (0..).zip(&episode.members).filter(|(_, member)| !member.verdict);
+        Self {
+            actions: vec![SweepAction::Kill, SweepAction::Freeze, SweepAction::Partition],
+            members: members.map(|(index, _)| index).collect(),
+            faults: None,
+            overlap: 1,
+            trunks: None,
+            gap_ns: None,
+            lasting_ns: [SECOND_NS, 30 * SECOND_NS],
+            delay_ns: 500 * MILLISECOND_NS,
+            lose_unsynced: None,
+        }
+    }
+
+    /// Leaves out the actions that need more members than there are.
+    pub fn keep_possible_actions(&mut self) {
+        self.actions.retain(|action| action.members_needed() <= self.members.len());
+    }
+
+    pub fn gap_ns(&self) -> [u64; 2] {
+        self.gap_ns.unwrap_or(DEFAULT_GAP_NS)
+    }
+
+    /// The longest that a branch's faults can go on for.
+    pub fn reach_ns(&self) -> u64 {
+        (self.gap_ns()[1] + self.lasting_ns[1]).saturating_mul(self.faults.unwrap_or(1).into())
+    }
+
+    pub(crate) fn check(&self, episode: &Episode) -> Result<(), Invalid> {
+        let refuse = |key, message: &str, help: &str| Err(Invalid::new(key, message, help));
+        for (key, count) in [("faults", self.faults.unwrap_or(1)), ("overlap", self.overlap)] {
+            if !(1..=MAX_FAULTS_PER_BRANCH).contains(&count) {
+                return refuse(key, &format!("`{key}` is out of range"), &format!("use 1 to {MAX_FAULTS_PER_BRANCH}"));
+            }
+        }
+        if self.trunks == Some(0) {
+            return refuse("trunks", "`trunks` is zero", "use 1 or more, or remove it");
+        }
+        let Some(needed) = self.actions.iter().map(|action| action.members_needed()).max() else {
+            return refuse("actions", "there is no action to draw", "list some, or remove `actions`");
+        };
+        if self.members.len() < needed {
+            let help = "list more in `members`, or leave the network's faults out of `actions`";
+            return refuse("members", "there are too few members to draw from", help);
+        }
+        let known = |member: &u16| usize::from(*member) < episode.members.len();
+        if !self.members.is_sorted_by(|one, next| one < next) || !self.members.iter().all(known) {
+            return refuse("members", "a sweep's members are unknown or out of order", "list their indexes, rising");
+        }
+        let ranges = [("gap", self.gap_ns()), ("lasting", self.lasting_ns), ("delay", [0, self.delay_ns])];
+        for (key, [least, most]) in ranges {
+            if least > most || most > limits::MAX_DURATION_NS {
+                return refuse(key, "the range is backwards or too long", "write the shorter time first");
+            }
+        }
+        if episode.fork_at_ns.unwrap_or(0).saturating_add(self.reach_ns()) >= episode.limit_ns {
+            let message =
+                format!("the faults may go on for {}, past the limit", units::format_duration(self.reach_ns()));
+            return refuse("faults", &message, "raise `limit`, or lower `faults`, `gap` or `lasting`");
+        }
+        Ok(())
+    }
+
+    /// Draws a fault to follow `earlier`, or to come after `from_ns`. `latency_ns` is the episode's.
+    pub fn draw(&self, random: &mut Rand64, earlier: &[Span], from_ns: u64, latency_ns: u64) -> Span {
+        let member = self.members[below(random, self.members.len())];
+        let action = self.action(random, member, latency_ns);
+        let at_ns = self.room_from_ns(earlier, &action).max(from_ns) + time_within(random, self.gap_ns());
+        let end = action.undoing(latency_ns).map(|action| Fault {
+            at_ns: at_ns + time_within(random, self.lasting_ns),
+            action,
+            optional: true,
+        });
+        Span { start: Fault::new(at_ns, action), end }
+    }
+
+    /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.
+    pub fn room_from_ns(&self, earlier: &[Span], action: &Action) -> u64 {
+        let mut ends: Vec<_> = earlier.iter().map(Span::end_ns).collect();
+        ends.sort_unstable();
+        let one_too_many = ends.iter().rev().nth(usize::from(self.overlap) - 1).copied();
+        let waits = earlier.iter().map(|span| match span.start.action.clashes_with(action) {
+            true => span.end_ns(),
+            false => span.start.at_ns,
+        });
+        waits.chain(one_too_many).max().unwrap_or(0)
+    }
+
+    /// Draws an action that hits this member, which must be one of `members`.
+    pub fn action(&self, random: &mut Rand64, member: u16, latency_ns: u64) -> Action {
+        let (lose_unsynced, delay_ns) = (self.lose_unsynced, [0, self.delay_ns]);
+        let mut rest: Vec<_> = self.members.iter().copied().filter(|other| *other != member).collect();
+        let disk = |flush_ns, full, fail| Action::Disk { member, flush_ns, full, fail };
+        match self.actions[below(random, self.actions.len())] {
+            SweepAction::Kill => Action::Kill { member, lose_unsynced },
+            SweepAction::Restart => Action::Restart { member, lose_unsynced },
+            SweepAction::Crash => Action::Crash { member },
+            SweepAction::Relaunch => Action::Relaunch { member },
+            SweepAction::Freeze => Action::Freeze { member },
+            SweepAction::Partition => Action::Partition { sides: split(random, member, rest), one_way: false },
+            SweepAction::OneWay => {
+                let mut sides = split(random, member, rest);
+                sides.rotate_left(below(random, 2));
+                Action::Partition { sides, one_way: true }
+            }
+            SweepAction::Bridge => {
+                let bridge = rest.remove(below(random, rest.len()));
+                let mut sides = split(random, member, rest);
+                sides.iter_mut().for_each(|side| side.push(bridge));
+                Action::Partition { sides, one_way: false }
+            }
+            kind @ (SweepAction::Link | SweepAction::Jitter | SweepAction::Duplicate | SweepAction::Bandwidth) => {
+                let to = rest[below(random, rest.len())];
+                let (mut latency_ns, mut loss, mut jitter_ns) = (latency_ns, 0.0, 0);
+                let (mut duplicate, mut bits_per_second) = (0.0, None);
+                match kind {
+                    SweepAction::Jitter => jitter_ns = time_within(random, delay_ns),
+                    SweepAction::Duplicate => duplicate = percent(random, 1, 100),
+                    SweepAction::Bandwidth => bits_per_second = Some(16_000 << below(random, 10)),
+                    _ => (latency_ns, loss) = (latency_ns + time_within(random, delay_ns), percent(random, 0, 50)),
+                }
+                Action::Link { from: member, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }
+            }
+            SweepAction::Disk => disk(time_within(random, delay_ns), false, 0.0),
+            SweepAction::Full => disk(0, true, 0.0),
+            SweepAction::Fail => disk(0, false, percent(random, 1, 100)),
+            SweepAction::Clock => Action::Clock { member, ahead_ns: time_within(random, self.lasting_ns) },
+            SweepAction::Throttle => Action::Throttle { member, by: f64::from(2 << below(random, 6)) },
+        }
+    }
+}
+
+/// Two sides. The first has `member`, and at most half of all.
+fn split(random: &mut Rand64, member: u16, mut rest: Vec<u16>) -> Vec<Vec<u16>> {
+    let mut side = vec![member];
+    for _ in 0..below(random, rest.len().div_ceil(2)) {
+        side.push(rest.remove(below(random, rest.len())));
+    }
+    side.sort_unstable();
+    vec![side, rest]
+}
+
+fn below(random: &mut Rand64, count: usize) -> usize {
+    random.rand_range(0..count as u64) as usize
+}
+
+fn percent(random: &mut Rand64, least: u64, most: u64) -> f64 {
+    random.rand_range(least..most + 1) as f64 / 100.0
+}
+
+/// Steps are whole milliseconds where the range allows, so that a branch reads well when it is written out.
+pub fn time_within(random: &mut Rand64, [least_ns, most_ns]: [u64; 2]) -> u64 {
+    let step_ns = if most_ns - least_ns >= 10 * MILLISECOND_NS { MILLISECOND_NS } else { 1000 };
+    least_ns + random.rand_range(0..(most_ns - least_ns) / step_ns + 1) * step_ns
+}
