@@ -43,6 +43,11 @@ class Report(BaseModel, frozen=True):
     hosts: dict[str, str]
     unsupported_calls: dict[str, dict[str, int]]
     notices: list[Notice]
+    seed: int | None = None
+    date: str | None = None
+    digest: str | None = None
+    not_replayable: str | None = None
+    differed: bool = False
 
 
 class MemberStatus(BaseModel, frozen=True):

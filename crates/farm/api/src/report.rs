@@ -1,5 +1,6 @@
 //! `report.json`: how one episode went.
 
+use lockstep_episode::units::format_date;
 use lockstep_record::{Declined, Histogram, Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -36,6 +37,21 @@ pub struct Report {
     /// For each member, the calls that it made and the guest kernel lacks, and how often.
     pub unsupported_calls: BTreeMap<String, BTreeMap<String, u64>>,
     pub notices: Vec<Notice>,
+    /// The one that it booted with.
+    #[serde(default)]
+    pub seed: Option<u64>,
+    /// At cluster time 0, as in `2027-01-05T12:00:00Z`.
+    #[serde(default)]
+    pub date: Option<String>,
+    /// Of all output and packets with their cluster times, the verdict and the final clock. A replay has the same.
+    #[serde(default)]
+    pub digest: Option<String>,
+    /// Why it cannot be replayed, if it cannot.
+    #[serde(default)]
+    pub not_replayable: Option<String>,
+    /// It is a replay that did something else than its recording, so it has no verdict.
+    #[serde(default)]
+    pub differed: bool,
 }
 
 /// The real time that warps took, in microseconds.
@@ -70,6 +86,7 @@ impl Report {
             })
             .collect();
         notices.sort_by_key(|notice| notice.at_ns);
+        let digest = record.digest();
         Self {
             name,
             outcome: record.outcome.unwrap_or(Outcome::ClusterFailed),
@@ -93,6 +110,14 @@ impl Report {
                 .map(|member| (member.name.clone(), member.unsupported.clone()))
                 .collect(),
             notices,
+            seed: record.seed,
+            date: record.seed.map(|_| format_date(record.epoch_ns)),
+            not_replayable: record
+                .not_replayable
+                .clone()
+                .or_else(|| digest.is_none().then(|| "it has no verdict".to_owned())),
+            digest,
+            differed: record.differed,
         }
     }
 }

@@ -17,7 +17,7 @@ mod validate;
 pub use fault::{Action, Fault};
 pub use file::{FaultError, FileError, Programs, json_schema, load, load_with, parse, parse_fault};
 pub use model::{
-    Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, ForkPoint, GuestFile, Member, Source, Warp,
+    Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     member_address,
 };
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};

@@ -55,6 +55,20 @@ pub struct Episode {
     /// In time order. At each, the cluster becomes that branch as a copy would, though it is not copied.
     #[serde(default)]
     pub as_branch: Vec<ForkPoint>,
+    /// Makes it a replay.
+    #[serde(default)]
+    pub follow: Option<Follow>,
+}
+
+/// An earlier run that this one repeats, and is checked against.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Follow {
+    /// The `recording` folder of that run's results.
+    pub recording: Source,
+    /// From this cluster time on, the run goes its own way, and the episode may differ. Without it, all must be the same.
+    pub until_ns: Option<u64>,
 }
 
 /// Where a run became a branch: from then on members read this name, and chance comes from its own seed.
@@ -64,6 +78,12 @@ pub struct Episode {
 pub struct ForkPoint {
     pub at_ns: u64,
     pub name: String,
+    /// How many of the faults at that very time come before the fork.
+    #[serde(default)]
+    pub after_faults: u32,
+    /// A caller made the copy, so members do not read its name.
+    #[serde(default)]
+    pub unnamed: bool,
 }
 
 /// What computing costs in cluster time.
@@ -214,6 +234,7 @@ impl Episode {
             sweeps: Vec::new(),
             signs: false,
             as_branch: Vec::new(),
+            follow: None,
         }
     }
 
@@ -255,7 +276,9 @@ impl Episode {
     pub fn only_branch(&self, branch: &Branch) -> Self {
         let mut faults = [self.faults.as_slice(), &branch.faults].concat();
         faults.sort_by_key(|fault| fault.at_ns);
-        let fork = ForkPoint { at_ns: self.fork_time_ns(branch), name: branch.name.clone() };
+        let at_ns = self.fork_time_ns(branch);
+        let after_faults = self.faults.iter().filter(|fault| fault.at_ns == at_ns).count() as u32;
+        let fork = ForkPoint { at_ns, name: branch.name.clone(), after_faults, unnamed: false };
         Self {
             name: self.branch_name(branch),
             seed: self.seed.map(|seed| trunk_seed(seed, branch.trunk)),
@@ -265,14 +288,16 @@ impl Episode {
             branches: Vec::new(),
             sweeps: Vec::new(),
             as_branch: self.as_branch.iter().cloned().chain([fork]).collect(),
+            follow: self.follow.clone(),
             ..*self
         }
     }
 
-    /// Every image and file, for a client to upload or an agent to fetch.
+    /// Every image, file and recording, for a client to upload or an agent to fetch.
     pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
         self.members
             .iter_mut()
             .flat_map(|member| member.image.iter_mut().chain(member.files.iter_mut().map(|file| &mut file.source)))
+            .chain(self.follow.iter_mut().map(|follow| &mut follow.recording))
     }
 }

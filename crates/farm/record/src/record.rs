@@ -29,6 +29,9 @@ pub struct Record {
     pub clock_ns: u64,
     /// The date at cluster time zero, from the Unix epoch.
     pub epoch_ns: u64,
+    /// The one that it booted with.
+    #[serde(default)]
+    pub seed: Option<u64>,
     /// The real time for which the cluster was running.
     pub wall_ns: u64,
     pub warps: u64,
@@ -48,6 +51,12 @@ pub struct Record {
     /// In time order. Past a limit, later ones are left out.
     pub events: Vec<Event>,
     pub timeline: Timeline,
+    /// Why it cannot be replayed, if it cannot.
+    #[serde(default)]
+    pub not_replayable: Option<String>,
+    /// It followed a recording and did something else, so it failed with no verdict.
+    #[serde(default)]
+    pub differed: bool,
 }
 
 /// Idle spells that were not skipped at once, by reason.
@@ -80,6 +89,9 @@ pub struct MemberRecord {
     pub warps: u64,
     pub packets_sent: u64,
     pub flushes: u64,
+    /// Of all that it printed and sent, with the cluster times. Results from before recordings have none.
+    #[serde(default)]
+    pub digest: Option<String>,
     /// Crashes, limits reached and the like. Past a limit, later ones are left out.
     pub notices: Vec<Notice>,
     /// How often it made each call that guests do not support.
@@ -144,11 +156,25 @@ impl Record {
         whole
     }
 
+    /// Of all output and packets with their cluster times, the verdict and the final clock.
+    pub fn digest(&self) -> Option<String> {
+        let outcome = self.outcome.filter(|outcome| *outcome != Outcome::ClusterFailed)?;
+        let members: Vec<_> = self.members.iter().map(|member| member.digest.as_deref()).collect::<Option<_>>()?;
+        let whole = format!("{} {outcome:?} {}", members.join(" "), self.clock_ns);
+        Some(blake3::hash(whole.as_bytes()).to_hex()[..32].to_owned())
+    }
+
     fn join(mut self, other: Self) -> Self {
         // A part that saw the cause names a member, while its peers only saw it go.
-        if (other.outcome, other.culprit.is_some()) > (self.outcome, self.culprit.is_some()) {
+        if (other.outcome, other.differed, other.culprit.is_some())
+            > (self.outcome, self.differed, self.culprit.is_some())
+        {
             (self.outcome, self.reason, self.culprit) = (other.outcome, other.reason, other.culprit);
         }
+        // A part that could not boot knows neither.
+        (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
+        self.differed |= other.differed;
+        self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);
         self.warps = self.warps.max(other.warps);

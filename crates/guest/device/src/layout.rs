@@ -40,3 +40,12 @@ pub const MAX_CHUNK_BYTES: usize = 32 * 1024;
 pub const CHANNEL_WINDOW_BYTES: u32 = 256 * 1024;
 /// The most host processes that one member has at once.
 pub const MAX_PROCESSES: usize = 1024;
+
+/// The request of `arch_prctl` that says whether `cpuid` runs or traps.
+pub const ARCH_SET_CPUID: i32 = 0x1012;
+
+/// Whether guests see this file's own time of last writing even among the host's system folders, where the rest have a
+/// fixed one. Python checks its byte code against that time, and packages give it alike to every host.
+pub fn keeps_its_time(path: &[u8]) -> bool {
+    path.ends_with(b".py")
+}

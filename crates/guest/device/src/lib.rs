@@ -8,6 +8,7 @@
 
 extern crate alloc;
 
+mod cpu;
 pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
@@ -17,6 +18,7 @@ mod shared;
 mod turn;
 mod warp_page;
 
+pub use cpu::Cpu;
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;

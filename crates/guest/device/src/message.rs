@@ -1,5 +1,6 @@
 //! The messages in the mailboxes.
 
+use crate::Cpu;
 use alloc::{boxed::Box, string::String, vec::Vec};
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -20,8 +21,10 @@ pub enum ToGuest<'a> {
     Flushed { id: u64 },
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
     FaultAnswered { id: u64, accepted: bool },
-    /// The first message that a fork's copy gets.
-    Forked { entropy: [u8; 32], branch: Option<&'a str> },
+    /// The first message that a fork's copy gets. Programs see nothing of it.
+    Forked,
+    /// The run goes its own way from here, as the branch of this name if it has one. A replay gets it too, with no copy.
+    Branched { entropy: [u8; 32], name: Option<&'a str> },
     /// The member is over its memory cap: its largest process is killed.
     OutOfMemory,
     /// Opens a byte stream for an outside caller.
@@ -87,6 +90,11 @@ pub enum FromGuest<'a> {
     Credit { channel: u64, bytes: u32 },
     /// A channel's last message: a command's exit code, zero otherwise, or why it failed.
     Closed { channel: u64, result: Result<i32, &'a str> },
+    /// A program first read this file, followed this link or listed this folder of the host's own system folders.
+    BaseUsed {
+        #[serde(serialize_with = "whole")]
+        path: &'a [u8],
+    },
     /// The guest kernel hit a bug and cannot go on.
     Panic { text: &'a str },
 }
@@ -122,6 +130,9 @@ pub struct Boot {
     /// `CLOCK_REALTIME` at cluster time zero.
     pub epoch_ns: u64,
     pub entropy: [u8; 32],
+    pub cpu: Cpu,
+    /// The base is the host's own system folders, and not an image.
+    pub host_base: bool,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     /// The contents of `/run/lockstep/branch`.

@@ -1,4 +1,4 @@
-//! The kernel's one source of random bytes. The agent seeds it at each boot and in each copy.
+//! The kernel's one source of random bytes. The agent seeds it at each boot and at each fork.
 
 use crate::prelude::*;
 use rand_chacha::{
@@ -8,11 +8,7 @@ use rand_chacha::{
 
 static GENERATOR: Global<RefCell<Option<ChaCha12Rng>>> = Global::new(RefCell::new(None));
 
-/// Earlier seeds still count, since a boot that was ordered just before a fork has the same one in every copy.
-pub fn seed(mut seed: [u8; 32]) {
-    if let Some(earlier) = GENERATOR.borrow_mut().as_mut() {
-        seed.iter_mut().for_each(|byte| *byte ^= earlier.next_u32() as u8);
-    }
+pub fn seed(seed: [u8; 32]) {
     GENERATOR.replace(Some(ChaCha12Rng::from_seed(seed)));
 }
 

@@ -60,6 +60,7 @@ pub fn run(context: &mut UserContext) -> Event {
         Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) || rdtsc::recover(&fault) => {
             Event::Interrupted
         }
+        Trap::Fault(fault) if crate::system::emulate_cpuid(&fault, context.registers()) => Event::Interrupted,
         Trap::Fault(fault) if fault.trap_number == BREAKPOINT_TRAP && is_at_patch(context.registers()) => {
             context.registers().rip -= 1;
             Event::Interrupted

@@ -91,6 +91,9 @@ impl Layer {
     }
 }
 
+/// Hears of a file whose contents are read or mapped.
+pub type OnUse = fn(Layer, &CStr);
+
 /// A regular file in a layer.
 pub struct BaseFile {
     layer: Layer,
@@ -98,6 +101,7 @@ pub struct BaseFile {
     id: u64,
     size: u64,
     modified: (i64, u64),
+    on_first_use: Cell<Option<OnUse>>,
 }
 
 /// The few base files that a host process keeps open: an id, or zero, and a descriptor.
@@ -105,7 +109,7 @@ pub(crate) type OpenFiles = [Cell<(u64, i32)>; 8];
 
 impl BaseFile {
     /// Does not touch the host.
-    pub fn new(layer: Layer, path: CString, stat: &Stat) -> Self {
+    pub fn new(layer: Layer, path: CString, stat: &Stat, on_first_use: OnUse) -> Self {
         static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
         LAST_ID.set(LAST_ID.get() + 1);
         Self {
@@ -114,6 +118,7 @@ impl BaseFile {
             id: LAST_ID.get(),
             size: stat.st_size as u64,
             modified: (stat.st_mtime, stat.st_mtime_nsec),
+            on_first_use: Cell::new(Some(on_first_use)),
         }
     }
 
@@ -143,6 +148,7 @@ impl BaseFile {
         let open_files = &private().open_files;
         let entry = &open_files[self.id as usize % open_files.len()];
         if entry.get().0 != self.id {
+            self.on_first_use.take().inspect(|tell| tell(self.layer, &self.path));
             replace(entry, (self.id, self.layer.open(&self.path)?.into_raw_fd()));
             // An upgrade of the host would otherwise give the new file's bytes, at the old one's length.
             let now = self.layer.stat_on_host(&self.path);

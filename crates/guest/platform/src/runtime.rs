@@ -7,9 +7,10 @@ use crate::{
 };
 use core::arch::{global_asm, naked_asm};
 use linux_raw_sys::general::{
-    __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ, PROT_WRITE,
+    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ,
+    PROT_WRITE,
 };
-use lockstep_device::layout::{ARENA_OFFSET, MEMORY_FD};
+use lockstep_device::layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD};
 use talc::{ErrOnOom, Span, Talc, Talck, locking::AssumeUnlockable};
 
 /// The scheduler's stack is the first part of the heap's mapping.
@@ -74,6 +75,8 @@ extern "C" fn prepare() {
             HEAP.lock().claim(heap).map_err(|()| crate::HostError::NOMEM)?;
         }
         crate::trap_rdtsc(true)?;
+        // SAFETY: it touches no memory, and the kernel has no `cpuid`. Where a host refuses, the agent knows.
+        let _ = unsafe { host::call(__NR_arch_prctl, [ARCH_SET_CPUID as usize, 0]) };
         signals::install()?;
         signals::arm_dispatch()?;
         timer::create()

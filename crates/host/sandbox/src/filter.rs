@@ -2,7 +2,7 @@
 
 use crate::confine::DESCRIPTOR_LIMIT;
 use libc::*;
-use lockstep_device::layout::{CONTROL_FD, FILES_FD, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD};
+use lockstep_device::layout::{ARCH_SET_CPUID, CONTROL_FD, FILES_FD, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD};
 use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule, TargetArch,
@@ -62,6 +62,7 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_timer_create, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
         (SYS_prctl, vec![is(0, PR_SET_SYSCALL_USER_DISPATCH)]),
         (SYS_prctl, vec![is(0, PR_SET_TSC)]),
+        (SYS_arch_prctl, vec![is(0, ARCH_SET_CPUID)]),
         (SYS_clone, vec![is(0, CLONE_PARENT | SIGCHLD)]),
         (SYS_openat, vec![lacks(2, O_ACCMODE | O_CREAT | O_TRUNC | (O_TMPFILE & !O_DIRECTORY))]),
         // The files that a guest can write carry the host's date in their time stamps.

@@ -24,7 +24,7 @@ pub use confine::MAX_FAMILY_PROCESSES;
 pub use handles::{Family, Launch, Sandbox};
 pub use member::Member;
 pub use memory::MemoryFile;
-pub use raw::{limit_allocator_arenas, set_preempting, shorten_time_slice};
+pub use raw::{limit_allocator_arenas, set_preempting, shorten_time_slice, trap_cpuid};
 
 use std::io;
 

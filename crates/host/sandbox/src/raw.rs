@@ -1,13 +1,17 @@
 //! The calls that no library wraps safely. This is the crate's only `unsafe`.
 
 use libc::{c_char, c_int, c_long};
+use lockstep_device::layout::ARCH_SET_CPUID;
 use rustix::{process::Pid, thread::UnshareFlags};
 use std::{
     ffi::CStr,
     io,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
     ptr::null,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 /// The `argv[0]` under which the agent's own binary becomes the warden.
@@ -99,6 +103,38 @@ pub fn shorten_time_slice() -> io::Result<()> {
     };
     // SAFETY: the call only reads `size` bytes of `attributes`, which outlives it.
     check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
+}
+
+/// Makes `cpuid` trap in this thread, as it does in guests, and returns whether the host can.
+///
+/// The host writes a register, which in a VM takes microseconds, at each switch between a thread that traps and one that
+/// does not. A `cpuid` in this thread still works: it lifts the trap, until the next call of this function.
+pub fn trap_cpuid() -> bool {
+    const ARCH_GET_CPUID: c_int = 0x1011;
+    static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
+
+    /// The instruction runs again on return. If it was no `cpuid`, it then meets the earlier handler.
+    extern "C" fn on_fault(_: c_int) {
+        // SAFETY: these calls may be made in a handler, and read only the saved action, which is never freed.
+        unsafe {
+            if libc::syscall(libc::SYS_arch_prctl, ARCH_GET_CPUID, 0) == 0 {
+                libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1);
+            } else if let Some(earlier) = EARLIER.get() {
+                libc::sigaction(libc::SIGSEGV, earlier, std::ptr::null_mut());
+            }
+        }
+    }
+
+    // SAFETY: all zeroes is a valid action, and both outlive the call. The handler is in place before the trap is.
+    unsafe {
+        EARLIER.get_or_init(|| {
+            let [mut action, mut earlier]: [libc::sigaction; 2] = std::mem::zeroed();
+            (action.sa_sigaction, action.sa_flags) = (on_fault as *const () as usize, libc::SA_ONSTACK);
+            libc::sigaction(libc::SIGSEGV, &raw const action, &raw mut earlier);
+            earlier
+        });
+        libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0
+    }
 }
 
 /// Sets `MOUNT_ATTR_*` flags on a whole tree. With `owners`, file owners are seen through that user namespace.

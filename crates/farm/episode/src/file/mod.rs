@@ -75,8 +75,16 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
     episode.real_limit_ns = file.real_limit.map(|limit| limit.0);
     (episode.seed, episode.date_ns) = (file.seed, file.date.map(|date| date.0));
     episode.computing = file.computing;
-    episode.as_branch =
-        file.as_branch.iter().map(|fork| ForkPoint { at_ns: fork.at.0, name: fork.name.clone() }).collect();
+    episode.as_branch = file
+        .as_branch
+        .iter()
+        .map(|fork| ForkPoint {
+            at_ns: fork.at.0,
+            name: fork.name.clone(),
+            after_faults: fork.after_faults,
+            unnamed: fork.unnamed,
+        })
+        .collect();
     episode.warp = warp(file)?;
     episode.latency_ns = file.latency.map_or(0, |latency| latency.0);
     episode.spread = file.spread;

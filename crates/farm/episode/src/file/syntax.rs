@@ -68,6 +68,12 @@ pub struct EpisodeFile {
 pub struct ForkPointTable {
     pub at: Duration,
     pub name: String,
+    /// How many of the faults at that very time come before the fork.
+    #[serde(default)]
+    pub after_faults: u32,
+    /// A caller made the copy, so members do not read its name.
+    #[serde(default)]
+    pub unnamed: bool,
 }
 
 #[derive(Clone, Copy, Default, Deserialize, JsonSchema)]

@@ -153,6 +153,8 @@ impl Episode {
             keys.begin("as_branch");
             keys.set("at", format_duration(fork.at_ns));
             keys.set("name", fork.name.as_str());
+            keys.set_if(fork.after_faults > 0, "after_faults", i64::from(fork.after_faults));
+            keys.set_if(fork.unnamed, "unnamed", true);
         }
         self.members.iter().for_each(|member| keys.member(member));
         keys.faults("fault", &self.faults, &names);

@@ -127,7 +127,7 @@ fn graft(folder: &Path, source: &Lower) {
 
 fn graft_entry(folder: &Path, name: Name, source: Lower) {
     let volume = &folder.inode().volume;
-    let Some(inode) = source.clone().load(volume, None) else { return };
+    let Some(inode) = source.clone().load(volume) else { return };
     match existing_folder(folder, &name) {
         Some(existing) if inode.is_directory() => graft(&existing, &source),
         _ => {

@@ -97,6 +97,11 @@ pub fn unsupported(call: &str, error: Errno) -> Errno {
     error
 }
 
+/// Says that the run depends on this path in the host's own system folders.
+pub fn base_used(path: &[u8]) {
+    send(&FromGuest::BaseUsed { path });
+}
+
 /// Adds a line to the member's trace of system calls.
 pub fn trace(line: &str) {
     send(&FromGuest::Trace { at_ns: clock::recent(), line: clipped(line) });

@@ -50,10 +50,7 @@ pub(super) fn switch_on(boot: Boot) {
     switch_off(Some(false));
     entropy::seed(boot.entropy);
     clock::boot(boot.epoch_ns);
-    // A boot that was ordered just before a fork does not know of the branch.
-    if branch().is_empty() {
-        set_branch(&boot.branch);
-    }
+    set_branch(&boot.branch);
     let command = boot.command.clone();
     BOOT.replace(Some(Rc::new(boot)));
     POWER.set(Power::On);

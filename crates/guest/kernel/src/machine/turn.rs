@@ -87,10 +87,10 @@ fn receive(message: ToGuest) {
         ToGuest::Packet(_) => {}
         ToGuest::Flushed { id } => requests::answer(id, true),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
-        ToGuest::Forked { entropy, branch } => {
-            mm::remap_after_fork();
+        ToGuest::Forked => mm::remap_after_fork(),
+        ToGuest::Branched { entropy, name } => {
             entropy::seed(entropy);
-            branch.into_iter().for_each(power::set_branch);
+            name.into_iter().for_each(power::set_branch);
         }
         ToGuest::OutOfMemory => process::kill_largest(),
         ToGuest::Open { channel, to } => channel::open(channel, to),

@@ -1,9 +1,11 @@
 //! What a program can learn and set about its machine and its own place on it.
 
+mod cpu;
 mod identity;
 mod options;
 mod scheduling;
 
+pub use cpu::{cpu_info, emulate_cpuid};
 pub use identity::{RELEASE, host_name};
 pub use options::Options;
 pub use scheduling::Scheduling;

@@ -163,7 +163,7 @@ impl PartRunner {
                 return self.stop_for(StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
             Command::Fault(actions) => match actions.iter().try_for_each(|action| self.world.check_fault(action)) {
-                Ok(()) => return self.stop_for(StopReason::Fault(actions), Waiter::Caller(answer)),
+                Ok(()) => return self.stop_for(StopReason::Fault { actions, of_guest: false }, Waiter::Caller(answer)),
                 Err(error) => Err(error),
             },
             Command::Hold { .. } if self.callers.is_crowded() => crowded(),

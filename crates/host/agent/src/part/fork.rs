@@ -3,7 +3,6 @@
 use super::{
     Flow, PartRunner, Slot,
     callers::{Callers, expiry_after},
-    entropy,
     handle::{ForkRequest, PartEndpoint},
     start::{create_log, spawn},
     upkeep::Upkeep,
@@ -161,7 +160,7 @@ impl PartRunner {
             spin_wait: Default::default(),
             log,
             page,
-            world: self.world.fork(spec.branch.as_ref(), entropy(), position.now_ns),
+            world: self.world.fork(spec.branch.as_ref(), &spec.cluster, position.now_ns),
             slots: Vec::new(),
             pcap: self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?,
             record: self.cluster_record(),

@@ -72,10 +72,6 @@ fn real_ns() -> u64 {
     now.tv_sec.unsigned_abs() * 1_000_000_000 + now.tv_nsec.unsigned_abs()
 }
 
-fn entropy() -> [u8; 32] {
-    rand::random()
-}
-
 /// The loop's steps end it by returning how the cluster ended.
 type Flow<T = ()> = Result<T, Ending>;
 

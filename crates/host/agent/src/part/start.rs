@@ -1,7 +1,7 @@
 //! Setting a part up, and the life of its thread.
 
 use super::{
-    Flow, PartRunner, Slot, entropy,
+    Flow, PartRunner, Slot,
     handle::{Mailbox, PartEndpoint},
     real_ns,
     upkeep::Upkeep,
@@ -73,7 +73,7 @@ pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Res
 impl PartRunner {
     pub(crate) fn boot(host: Host, spec: PartSpec, mailbox: Arc<Mailbox>) -> Flow<Self> {
         let PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder } = spec;
-        let world = World::new(Plan::new(episode, hosts, part, &placement, epoch_ns, steered), until_ns, entropy());
+        let world = World::new(Plan::new(episode, hosts, part, &placement, epoch_ns, steered), until_ns);
         let (plan, episode) = (&world.plan, &world.plan.episode);
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;
@@ -93,7 +93,7 @@ impl PartRunner {
             slots: world.members.iter().map(launch).collect::<io::Result<_>>()?,
             barrier: plan.barrier(&host, Position::default()),
             pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
-            record: Record { epoch_ns, ..Record::default() },
+            record: Record { epoch_ns, seed: episode.seed, ..Record::default() },
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),
@@ -118,6 +118,7 @@ impl PartRunner {
         if self.world.plan.is_spread() {
             lockstep_sandbox::shorten_time_slice()?;
         }
+        lockstep_sandbox::trap_cpuid();
         self.set_running(!self.world.control.paused)?;
         self.ask_next_tick();
         loop {

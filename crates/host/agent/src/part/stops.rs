@@ -71,7 +71,7 @@ impl PartRunner {
             episode => episode.parse_fault(line).map_err(|error| error.to_string()),
         };
         match action {
-            Ok(action) => self.ask(StopReason::Fault(action), Some(Waiter::Guest { slot, id })),
+            Ok(actions) => self.ask(StopReason::Fault { actions, of_guest: true }, Some(Waiter::Guest { slot, id })),
             Err(why) => {
                 let (member, now_ns) = (&mut self.world.members[slot], self.barrier.now_ns());
                 member.add_notice(now_ns, &format!("its fault {:?} was refused: {why}", line.trim()));
@@ -84,7 +84,7 @@ impl PartRunner {
     pub(super) fn stopped(&mut self, endpoint: &PartEndpoint, at_ns: u64, payload: &[u8]) -> Flow {
         let members = self.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| match &asked.reason {
-            StopReason::Fault(actions) => actions.iter().all(|action| action.validate(members).is_ok()),
+            StopReason::Fault { actions, .. } => actions.iter().all(|action| action.validate(members).is_ok()),
             StopReason::Exited { member, .. } => usize::from(*member) < members,
             _ => true,
         });
@@ -95,7 +95,7 @@ impl PartRunner {
         let mut done = Vec::new();
         while let Some(Asked { part, ticket, reason }) = self.world.next_request(at_ns) {
             match reason {
-                StopReason::Fault(actions) => actions.iter().try_for_each(|action| self.apply(action, at_ns))?,
+                StopReason::Fault { actions, .. } => actions.iter().try_for_each(|action| self.apply(action, at_ns))?,
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 _ => {}
             }

@@ -23,7 +23,7 @@ use crate::{
 
 pub const PROC: Table = Table(&[
     ("cmdline", Fixed("\n")),
-    ("cpuinfo", Fixed(CPU_INFO)),
+    ("cpuinfo", Made(crate::system::cpu_info)),
     ("filesystems", Made(file_systems)),
     ("loadavg", Fixed("0.00 0.00 0.00 1/1 1\n")),
     ("meminfo", Made(memory_info)),
@@ -44,10 +44,6 @@ pub const PROC: Table = Table(&[
     ("version", Made(|| format!("Linux version {} (lockstep)\n", system::RELEASE))),
     ("vmstat", Fixed("pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n")),
 ]);
-
-const CPU_INFO: &str = "processor\t: 0\nvendor_id\t: Lockstep\nmodel name\t: Lockstep guest CPU\ncpu MHz\t\t: 1000.000\n\
-    physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\nfpu\t\t: yes\n\
-    flags\t\t: fpu tsc cx8 cmov mmx fxsr sse sse2 syscall lm constant_tsc\n\n";
 
 const SYS_FS: &[(&str, Node)] = &[
     ("file-max", Fixed("9223372036854775807\n")),

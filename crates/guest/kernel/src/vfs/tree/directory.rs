@@ -1,7 +1,7 @@
 //! Folders: names in memory, filled in from a read-only layer as they are asked for.
 
 use super::{Attributes, Inode, Name, lower::Lower, now_ns};
-use crate::{file::new_inode_number, prelude::*, vfs::generated::Generator};
+use crate::{prelude::*, vfs::generated::Generator};
 
 /// After this many absent names, a folder is listed, so that remembered misses take bounded memory.
 const MAX_MISSES: u32 = 64;
@@ -36,6 +36,10 @@ pub struct Listed {
     pub name: Name,
     pub number: u64,
     pub kind: u32,
+}
+
+pub(super) fn hash_name(seed: u64, name: &[u8]) -> u64 {
+    name.iter().fold(seed, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
 }
 
 impl Directory {
@@ -77,7 +81,8 @@ impl Directory {
         let mut entries = self.entries.borrow_mut();
         entries.retain(|_, entry| !matches!(entry, Entry::Absent));
         for (name, kind) in lower.list() {
-            entries.entry(name).or_insert_with(|| Entry::Listed { number: new_inode_number(), kind });
+            let number = lower.join(&name).number();
+            entries.entry(name).or_insert(Entry::Listed { number, kind });
         }
     }
 
@@ -96,7 +101,7 @@ impl Inode {
     /// Looks up one name, other than `.` and `..`, with no permission check.
     pub fn find(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
         let directory = self.directory()?;
-        let number = match directory.entries.borrow().get_key_value(name) {
+        let is_listed = match directory.entries.borrow().get_key_value(name) {
             Some((name, Entry::Present(inode))) => {
                 // It may have several names, and the one that it was last known by may be gone.
                 if !inode.is_directory() {
@@ -105,13 +110,13 @@ impl Inode {
                 return Ok(Some(inode.clone()));
             }
             Some((_, Entry::Absent)) => return Ok(None),
-            Some((_, Entry::Listed { number, .. })) => Some(*number),
-            None => None,
+            Some((_, Entry::Listed { .. })) => true,
+            None => false,
         };
         match &directory.source {
             Source::Generated(generator) => Ok(self.generate(generator.as_ref(), name)),
-            Source::Layer(lower) if number.is_some() || !directory.complete.get() => {
-                let found = lower.join(name).load(&self.volume, number);
+            Source::Layer(lower) if is_listed || !directory.complete.get() => {
+                let found = lower.join(name).load(&self.volume);
                 match &found {
                     Some(inode) => drop(self.insert(name.into(), inode)),
                     None => directory.note_miss(name),
@@ -127,7 +132,7 @@ impl Inode {
         let (uid, gid) = generator.owner(name);
         // The same path gets the same number each time, far above those that are counted out.
         let seed = self.number ^ u64::from(self.volume.minor) << 32;
-        let hash = name.iter().fold(seed, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+        let hash = hash_name(seed, name);
         let attributes = Attributes { uid, gid, links: 1, ..Attributes::new(mode, now_ns()) };
         let inode = Self::numbered(hash >> 2 | Self::GENERATED, &self.volume, attributes, body);
         inode.set_place(Some((self.clone(), name.into())));
@@ -164,6 +169,9 @@ impl Inode {
         if let Source::Generated(generator) = &directory.source {
             let made = |name: &Name| Some(describe(name, &*self.generate(generator.as_ref(), name)?));
             return Ok(generator.names().iter().filter_map(made).collect());
+        }
+        if let Source::Layer(lower) = &directory.source {
+            lower.note_use();
         }
         directory.fill();
         let entries = directory.entries.borrow();

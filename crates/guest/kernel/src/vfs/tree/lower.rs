@@ -1,9 +1,15 @@
 //! Reads inodes from the read-only layers.
 
-use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume};
-use crate::{file::new_inode_number, prelude::*, sched::clock};
+use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume, directory::hash_name};
+use crate::{machine, prelude::*, sched::clock};
 use alloc::ffi::CString;
-use lockstep_platform::base::{BaseFile, FileType, Layer};
+use core::ffi::CStr;
+use linux_raw_sys::general::S_IFMT;
+use lockstep_device::layout::keeps_its_time;
+use lockstep_platform::base::{BaseFile, FileType, Layer, Stat};
+
+/// The start of 2020, which stands for the time at which a host installed a file or unpacked a folder.
+const INSTALLED_NS: i128 = 1_577_836_800_000_000_000;
 
 /// A path in a layer. It holds no symbolic link, except perhaps at its end.
 #[derive(Clone)]
@@ -22,33 +28,68 @@ impl Lower {
         Self { layer: self.layer, path: CString::new(path).expect("names hold no NUL") }
     }
 
+    /// It comes from the path, so that what else a host's folders hold never shows. It is above all that are counted out,
+    /// and still exact as a floating-point number.
+    pub fn number(&self) -> u64 {
+        1 << 52 | hash_name(self.layer as u64 + 1, self.path.as_bytes()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 12
+    }
+
     /// A folder's names and their types. One that the host does not let us read is empty.
     pub fn list(&self) -> Vec<(Name, u32)> {
         let mut names = Vec::new();
         let _ = self.layer.read_dir(&self.path, |name, kind, _| {
-            names.push((name.into(), if kind == FileType::Unknown { 0 } else { kind.as_raw_mode() }));
+            // Some file systems leave the type out.
+            let looked_up = || self.layer.stat(&self.join(name).path).map_or(0, |stat| stat.st_mode & S_IFMT);
+            names.push((name.into(), if kind == FileType::Unknown { looked_up() } else { kind.as_raw_mode() }));
         });
         names
     }
 
-    /// Makes an inode of what is here, with the number that a listing gave it, if one did.
-    pub fn load(self, volume: &Rc<Volume>, number: Option<u64>) -> Option<Rc<Inode>> {
+    pub fn note_use(&self) {
+        note_use(self.layer, &self.path);
+    }
+
+    /// Makes an inode of what is here.
+    pub fn load(self, volume: &Rc<Volume>) -> Option<Rc<Inode>> {
         let stat = self.layer.stat(&self.path).ok()?;
+        let (number, modified_ns) = (self.number(), self.modified_ns(&stat));
         let body = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Body::Directory(Directory::over(self)),
             FileType::RegularFile => {
-                Body::Regular(Regular::over(BaseFile::new(self.layer, self.path, &stat), stat.st_size as u64, volume))
+                let file = BaseFile::new(self.layer, self.path, &stat, note_use);
+                Body::Regular(Regular::over(file, stat.st_size as u64, volume))
             }
-            FileType::Symlink => Body::Symlink(self.layer.read_link(&self.path).ok()?.into()),
+            FileType::Symlink => {
+                self.note_use();
+                Body::Symlink(self.layer.read_link(&self.path).ok()?.into())
+            }
             FileType::Fifo => Body::Fifo(Default::default()),
             FileType::Socket => Body::Socket,
             _ => Body::Device(stat.st_rdev),
         };
-        // Python's bytecode caches need the true time of the last write. The other times, and any
-        // after the cluster's start, would tell the guest about the host's clock.
-        let modified_ns = i128::from(stat.st_mtime) * 1_000_000_000 + i128::from(stat.st_mtime_nsec);
-        let attributes = Attributes::new(stat.st_mode, modified_ns.min(clock::epoch_ns().into()));
-        let attributes = Attributes { uid: stat.st_uid, gid: stat.st_gid, ..attributes };
-        Some(Inode::numbered(number.unwrap_or_else(new_inode_number), volume, attributes, body))
+        let attributes =
+            Attributes { uid: stat.st_uid, gid: stat.st_gid, ..Attributes::new(stat.st_mode, modified_ns) };
+        Some(Inode::numbered(number, volume, attributes, body))
+    }
+
+    /// A time that is the same on every host. An upload keeps its regular files' times, to the second.
+    fn modified_ns(&self, stat: &Stat) -> i128 {
+        let (own_ns, epoch_ns) = (i128::from(stat.st_mtime.max(1)) * 1_000_000_000, clock::epoch_ns().into());
+        match FileType::from_raw_mode(stat.st_mode) {
+            FileType::RegularFile if keeps_its_time(self.path.as_bytes()) => own_ns,
+            FileType::RegularFile if !is_hosts(self.layer) => own_ns.min(epoch_ns),
+            _ => INSTALLED_NS.min(epoch_ns),
+        }
+    }
+}
+
+fn is_hosts(layer: Layer) -> bool {
+    layer == Layer::Base && machine::boot().host_base
+}
+
+/// A replay needs the host's own files to be as they were. Images and `files` come with the recording.
+fn note_use(layer: Layer, path: &CStr) {
+    if is_hosts(layer) {
+        machine::base_used(path.to_bytes());
     }
 }

@@ -120,7 +120,7 @@ impl PartRunner {
         let inbox = &mut self.turns.inbox;
         inbox.clear();
         if mem::take(&mut self.world.members[slot].forked) {
-            encode(&ToGuest::Forked { entropy: self.world.entropy(), branch: self.world.branch.as_deref() }, inbox);
+            encode(&ToGuest::Forked, inbox);
         }
         self.world.members[slot].inbox.take(inbox);
         self.slots[slot].guest.offer(grant, inbox);

@@ -16,7 +16,11 @@ pub enum StopReason {
     Resume {
         until_ns: Option<u64>,
     },
-    Fault(Vec<Action>),
+    Fault {
+        actions: Vec<Action>,
+        /// Otherwise a caller asked for it.
+        of_guest: bool,
+    },
     /// A verdict member's command ended, after this many kills and restarts.
     Exited {
         member: u16,
@@ -134,7 +138,7 @@ impl Control {
             self.visitors.clear();
         }
         match asked.reason {
-            StopReason::Tick | StopReason::Fault(_) | StopReason::Exited { .. } => {}
+            StopReason::Tick | StopReason::Fault { .. } | StopReason::Exited { .. } => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {
                     self.visitors.insert((asked.part, channel));

@@ -19,7 +19,10 @@ impl World {
     /// The next scheduled fault that is due, for the caller to apply. Take them all at every stop, before its request.
     pub fn due_fault(&mut self, now_ns: u64) -> Option<Action> {
         self.control.pause_if_due(now_ns);
-        let action = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?.action;
+        self.redo_due_forks(now_ns);
+        let fault = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?;
+        let action = fault.action.clone();
+        self.lineage.note_fault(fault);
         self.note_fault(&action, false);
         Some(action)
     }

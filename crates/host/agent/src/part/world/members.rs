@@ -136,7 +136,6 @@ impl World {
     }
 
     pub fn power_on(&mut self, slot: usize, at_ns: u64) {
-        let entropy = self.entropy();
         let (episode, member) = (&self.plan.episode, &mut self.members[slot]);
         let index = member.record.index;
         let spec = &episode.members[usize::from(index)];
@@ -150,7 +149,9 @@ impl World {
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             epoch_ns: self.plan.epoch_ns,
-            entropy,
+            entropy: self.lineage.entropy(&format!("boot {} of {index}", self.fates[usize::from(index)].power_cycles)),
+            cpu: self.plan.cpu,
+            host_base: spec.image.is_none(),
             memory_bytes: spec.memory_bytes,
             disk_bytes: spec.disk_bytes,
             branch: self.branch.clone().unwrap_or_default(),

@@ -6,6 +6,7 @@
 
 mod control;
 mod faults;
+mod lineage;
 mod members;
 mod plan;
 mod switch;
@@ -20,9 +21,9 @@ pub use plan::{Home, Plan};
 pub use verdict::Ending;
 
 use control::Control;
+use lineage::Lineage;
 use lockstep_episode::{Branch, Fault};
 use lockstep_record::{Event, EventKind};
-use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{collections::VecDeque, sync::Arc};
 use switch::Switch;
 use verdict::Fate;
@@ -43,48 +44,38 @@ pub struct World {
     faults: VecDeque<Fault>,
     /// Of every member of the cluster.
     fates: Vec<Fate>,
-    dice: StdRng,
+    lineage: Lineage,
 }
 
 impl World {
     /// It pauses at `until_ns`.
-    pub fn new(plan: Plan, until_ns: Option<u64>, seed: [u8; 32]) -> Self {
-        let (episode, mut dice) = (&plan.episode, StdRng::from_seed(seed));
+    pub fn new(plan: Plan, until_ns: Option<u64>) -> Self {
+        let (episode, lineage) = (&plan.episode, Lineage::new(&plan.episode));
         let members = (0..).zip(&episode.members).zip(&plan.homes);
         let here = members.filter(|(_, home)| matches!(home, Home::Here { .. }));
         Self {
             branch: None,
             members: here.map(|((index, spec), _)| Member::new(index, spec)).collect(),
-            switch: Switch::new(episode.members.len(), episode.latency_ns, dice.random()),
+            switch: Switch::new(episode.members.len(), episode.latency_ns, lineage.entropy("links")),
             control: Control::new(until_ns),
             events: Vec::new(),
             faults: episode.faults.iter().cloned().collect(),
             fates: vec![Fate::default(); episode.members.len()],
-            dice,
+            lineage,
             plan: Arc::new(plan),
         }
     }
 
     /// A copy that starts paused, has luck of its own, and meets the branch's faults too.
-    pub fn fork(&self, branch: Option<&Branch>, seed: [u8; 32], now_ns: u64) -> Self {
-        let mut copy = Self { control: Control::of_copy(), dice: StdRng::from_seed(seed), ..self.clone() };
-        copy.switch.reseed(copy.dice.random());
+    pub fn fork(&self, branch: Option<&Branch>, cluster: &str, now_ns: u64) -> Self {
+        let mut copy = Self { control: Control::of_copy(), ..self.clone() };
+        copy.become_copy(branch, cluster, now_ns);
         copy.members.iter_mut().for_each(|member| member.forked = true);
         if let Some(branch) = branch {
-            copy.branch = Some(branch.name.clone());
             copy.faults.extend(branch.faults.iter().cloned());
             copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
         }
-        if self.plan.part == 0 {
-            let text = branch.map_or("forked".to_owned(), |branch| format!("forked for {}", branch.name));
-            copy.add_event(now_ns, EventKind::Fork, None, text);
-        }
         copy
-    }
-
-    /// Random bytes for a guest's kernel.
-    pub fn entropy(&mut self) -> [u8; 32] {
-        self.dice.random()
     }
 
     pub fn slot_of(&self, member: u16) -> Option<usize> {
@@ -102,14 +93,24 @@ impl World {
     /// The next reading at which the schedule needs a stop.
     pub fn next_tick_ns(&self) -> u64 {
         let next_fault_ns = self.faults.front().map(|fault| fault.at_ns);
-        next_fault_ns.into_iter().chain(self.control.until_ns()).fold(self.plan.episode.limit_ns, u64::min)
+        [next_fault_ns, self.lineage.next_fork_ns(), self.control.until_ns()]
+            .into_iter()
+            .flatten()
+            .fold(self.plan.episode.limit_ns, u64::min)
     }
 
     /// The next request that takes effect at this stop. If it is a fault, the caller applies it.
     pub fn next_request(&mut self, now_ns: u64) -> Option<Asked> {
         let asked = self.control.next_request(now_ns)?;
         match asked.reason {
-            StopReason::Fault(ref actions) => actions.iter().for_each(|action| self.note_fault(action, true)),
+            StopReason::Fault { ref actions, of_guest } => {
+                for action in actions {
+                    self.note_fault(action, true);
+                    if !of_guest {
+                        self.lineage.note_callers_fault(action, now_ns);
+                    }
+                }
+            }
             StopReason::Exited { member, power_cycles, code } => {
                 self.fates[usize::from(member)].exit(power_cycles, code)
             }

@@ -1,6 +1,7 @@
 //! What a part was asked to run, and where.
 
 use crate::PeerHost;
+use lockstep_device::Cpu;
 use lockstep_episode::Episode;
 
 /// What never changes, and is the same in every copy.
@@ -12,6 +13,8 @@ pub struct Plan {
     pub homes: Vec<Home>,
     pub epoch_ns: u64,
     pub steered: bool,
+    /// What this part's members are offered.
+    pub cpu: Cpu,
 }
 
 impl Plan {
@@ -29,7 +32,7 @@ impl Plan {
             false => Home::On { part: usize::from(*on) },
         };
         let homes = placement.iter().enumerate().map(home).collect();
-        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered }
+        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, cpu: Cpu::of_this_host() }
     }
 
     pub fn is_spread(&self) -> bool {

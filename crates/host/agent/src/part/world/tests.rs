@@ -20,7 +20,7 @@ fn stop(world: &mut World, now_ns: u64, reason: StopReason) -> Vec<StopReason> {
 
 fn world_of(episode: &Episode, until_ns: Option<u64>) -> World {
     let placement = vec![0; episode.members.len()];
-    World::new(Plan::new(episode.clone(), Vec::new(), 0, &placement, 0, false), until_ns, [0; 32])
+    World::new(Plan::new(episode.clone(), Vec::new(), 0, &placement, 0, false), until_ns)
 }
 
 fn outcome(world: &World, now_ns: u64) -> Option<Outcome> {
@@ -46,7 +46,7 @@ fn a_member_killed_in_the_prefix_fails_only_the_branches_that_do_not_restart_it(
     let mut world = world_of(&episode, Some(20));
     stop(&mut world, 20, StopReason::Tick);
     assert!(world.control.paused && outcome(&world, 20).is_none());
-    let outcomes = episode.branches.iter().map(|branch| outcome(&world.fork(Some(branch), [1; 32], 20), 20));
+    let outcomes = episode.branches.iter().map(|branch| outcome(&world.fork(Some(branch), "copy", 20), 20));
     assert!(outcomes.eq([None, Some(Outcome::Fail)]));
 }
 
@@ -72,7 +72,7 @@ fn parts_that_fork_before_and_after_another_fork_stop_make_the_same_copy() {
     let mut world = world_of(&episode(&[]), None);
     let copies = [StopReason::ForkStop, StopReason::ForkStop, StopReason::Pause].map(|reason| {
         stop(&mut world, 5, reason);
-        format!("{:?}", world.fork(None, [1; 32], 5).control)
+        format!("{:?}", world.fork(None, "copy", 5).control)
     });
     assert!(copies.iter().all(|copy| *copy == copies[0]), "{copies:#?}");
 }
@@ -82,14 +82,22 @@ fn nothing_changes_while_any_fork_is_under_way() {
     let episode = episode(&[]);
     let mut world = world_of(&episode, None);
     let [first, second] = [1, 2].map(|nth| StopReason::EndForkStop { id: FORK_STOPS_FROM + nth });
-    for reason in [StopReason::ForkStop, StopReason::Fault(vec![KILL]), StopReason::ForkStop, StopReason::Pause, first]
-    {
+    for reason in [
+        StopReason::ForkStop,
+        StopReason::Fault { actions: vec![KILL], of_guest: false },
+        StopReason::ForkStop,
+        StopReason::Pause,
+        first,
+    ] {
         stop(&mut world, 5, reason);
     }
     assert!(!world.control.paused && outcome(&world, 5).is_none());
     assert_eq!(
-        stop(&mut world.fork(None, [1; 32], 5), 5, StopReason::Commit { resume: false }),
+        stop(&mut world.fork(None, "copy", 5), 5, StopReason::Commit { resume: false }),
         [StopReason::Commit { resume: false }]
     );
-    assert_eq!(stop(&mut world, 5, second.clone()), [second, StopReason::Fault(vec![KILL]), StopReason::Pause]);
+    assert_eq!(
+        stop(&mut world, 5, second.clone()),
+        [second, StopReason::Fault { actions: vec![KILL], of_guest: false }, StopReason::Pause]
+    );
 }

@@ -1,0 +1,100 @@
+//! Where a run's chance comes from, and the forks and faults that have made it what it is.
+
+use super::{Power, World};
+use lockstep_device::ToGuest;
+use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, branch_seed};
+use lockstep_record::EventKind;
+use std::collections::VecDeque;
+
+#[derive(Clone)]
+pub(super) struct Lineage {
+    /// The episode's, or the one that the latest fork derived.
+    seed: u64,
+    forks: Vec<ForkPoint>,
+    /// Those of an earlier run, which this one redoes with no copy.
+    forks_to_come: VecDeque<ForkPoint>,
+    /// All but the guests' own, which they ask for again.
+    faults: Vec<Fault>,
+}
+
+impl Lineage {
+    pub fn new(episode: &Episode) -> Self {
+        let forks_to_come = episode.as_branch.iter().cloned().collect();
+        Self { seed: episode.seed.unwrap_or(0), forks: Vec::new(), forks_to_come, faults: Vec::new() }
+    }
+
+    /// Random bytes for the purpose that `label` names. They do not depend on what else was drawn, or on which part.
+    pub fn entropy(&self, label: &str) -> [u8; 32] {
+        blake3::Hasher::new().update(&self.seed.to_le_bytes()).update(label.as_bytes()).finalize().into()
+    }
+
+    pub fn next_fork_ns(&self) -> Option<u64> {
+        self.forks_to_come.front().map(|fork| fork.at_ns)
+    }
+
+    pub fn note_fault(&mut self, fault: Fault) {
+        self.faults.push(fault);
+    }
+
+    pub fn note_callers_fault(&mut self, action: &Action, at_ns: u64) {
+        self.note_fault(Fault { at_ns, action: action.clone(), optional: false });
+    }
+
+    fn faults_at(&self, at_ns: u64) -> u32 {
+        self.faults.iter().rev().take_while(|fault| fault.at_ns == at_ns).count() as u32
+    }
+}
+
+impl World {
+    /// Makes this copy its own run: a branch, or else a caller's copy, whose chance comes from the name of its cluster.
+    pub(super) fn become_copy(&mut self, branch: Option<&Branch>, cluster: &str, at_ns: u64) {
+        let name = branch.map_or(cluster, |branch| &branch.name).to_owned();
+        let after_faults = self.lineage.faults_at(at_ns);
+        self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none() });
+    }
+
+    /// Redoes the earlier run's forks that come before the next fault.
+    pub(super) fn redo_due_forks(&mut self, now_ns: u64) {
+        let (happened, is_fault_due) =
+            (self.lineage.faults_at(now_ns), self.faults.front().is_some_and(|fault| fault.at_ns <= now_ns));
+        let is_due = |fork: &mut ForkPoint| fork.at_ns <= now_ns && (fork.after_faults <= happened || !is_fault_due);
+        while let Some(fork) = self.lineage.forks_to_come.pop_front_if(is_due) {
+            self.take_fork(fork);
+        }
+    }
+
+    fn take_fork(&mut self, fork: ForkPoint) {
+        self.lineage.seed = branch_seed(self.lineage.seed, &fork.name);
+        self.switch.reseed(self.lineage.entropy("links"));
+        if !fork.unnamed {
+            self.branch = Some(fork.name.clone());
+        }
+        for member in self.members.iter_mut().filter(|member| member.power == Power::On) {
+            let entropy = self.lineage.entropy(&format!("member {}", member.record.index));
+            member.inbox.push(fork.at_ns, &ToGuest::Branched { entropy, name: self.branch.as_deref() });
+        }
+        if self.plan.part == 0 {
+            let text = if fork.unnamed { "forked".to_owned() } else { format!("forked for {}", fork.name) };
+            self.add_event(fork.at_ns, EventKind::Fork, None, text);
+        }
+        self.lineage.forks.push(fork);
+    }
+
+    /// What was submitted, as an episode that gives this run from the start with no copy and no caller.
+    #[expect(dead_code)]
+    pub fn as_it_ran(&self, submitted: &Episode) -> Episode {
+        let Lineage { forks, forks_to_come, faults, .. } = &self.lineage;
+        let branch = submitted.branches.iter().find(|branch| Some(&branch.name) == self.branch.as_ref());
+        Episode {
+            name: branch.map_or_else(|| submitted.name.clone(), |branch| submitted.branch_name(branch)),
+            members: submitted.members.clone(),
+            faults: faults.iter().chain(&self.faults).cloned().collect(),
+            fork_at_ns: None,
+            branches: Vec::new(),
+            sweeps: Vec::new(),
+            as_branch: forks.iter().chain(forks_to_come).cloned().collect(),
+            follow: None,
+            ..*submitted
+        }
+    }
+}
