@@ -25,7 +25,7 @@ class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
     name: str
-    outcome: Literal["pass", "fail", "timeout", "cluster-failed"]
+    outcome: Literal["pass", "fail", "timeout", "incomplete", "cluster-failed"]
     reason: str | None = None
     culprit: str | None = None
     bad_input: bool = False

@@ -20,7 +20,7 @@ impl Cases {
         let mut status = match report.outcome {
             Outcome::Pass => TestCaseStatus::success(),
             Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
-            Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),
+            Outcome::Incomplete | Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),
         };
         if report.outcome != Outcome::Pass {
             status.set_type(word(report.outcome));

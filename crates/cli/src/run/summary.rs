@@ -176,6 +176,7 @@ impl Summary {
                 Outcome::Pass => format!("{count} passed"),
                 Outcome::Fail => format!("{count} failed"),
                 Outcome::Timeout => format!("{count} timed out"),
+                Outcome::Incomplete => format!("{count} incomplete"),
                 Outcome::ClusterFailed => format!("{count} could not be finished"),
             });
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));

@@ -50,7 +50,8 @@ fn a_failure_ends_with_the_culprits_last_lines_as_plain_text() {
 
 #[test]
 fn a_server_that_died_is_shown_beside_the_member_that_noticed() {
-    let server = "[[member]]\nname = 'server'\ncommand = ['bash', '-c', 'echo no config; kill -SEGV $$']\n";
+    let server =
+        "[[member]]\nname = 'server'\nmay_crash = true\ncommand = ['bash', '-c', 'echo no config; kill -SEGV $$']\n";
     let printed = Scratch::new().run(&(script("sleep 60; false") + server), &[]).exits(1).stdout;
     assert!(printed.contains("server also exited, with 139") && printed.contains("| no config"), "{printed}");
     let printed = Scratch::new().run(&(script("sleep 60") + server), &[]).ok();
@@ -217,10 +218,10 @@ fn a_caller_that_ignores_its_children_gets_a_verdict() {
 }
 
 #[test]
-fn branches_say_so_when_the_episode_ended_before_its_fork() {
+fn branches_are_incomplete_when_the_episode_ended_before_its_fork() {
     let scratch = Scratch::new();
-    for (seconds, said) in [(1, true), (3, false)] {
+    for (seconds, exit) in [(1, 1), (3, 0)] {
         let episode = format!("fork_at = '2s'\n{}\n[[branch]]\nname = 'late'", script(&format!("sleep {seconds}")));
-        assert_eq!(scratch.run(&episode, &[]).ok().contains("ended before `fork_at`"), said);
+        assert_eq!(scratch.run(&episode, &[]).exits(exit).stdout.contains("came before the fork"), exit == 1);
     }
 }

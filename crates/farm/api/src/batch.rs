@@ -33,6 +33,7 @@ pub struct Batch {
     pub passed: u64,
     pub failed: u64,
     pub timed_out: u64,
+    pub incomplete: u64,
     pub cluster_failed: u64,
     /// Why nothing is starting, if the reason is not just that the farm is busy.
     pub waiting_for: Option<String>,

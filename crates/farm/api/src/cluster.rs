@@ -97,9 +97,10 @@ pub enum MemberState {
     Unknown,
     /// Its first boot is still to come.
     Waiting,
+    /// It is powered on. Its command may have ended.
     Running,
     Frozen,
-    /// Killed, or its command has exited.
+    /// It was killed, or the cluster has ended.
     Off,
 }
 

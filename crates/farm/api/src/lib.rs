@@ -23,7 +23,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Declined, Outcome, Record};
 pub use log::{LogLine, LogQuery};
-pub use report::{Notice, Pauses, Report};
+pub use report::{AppliedFault, Notice, Pauses, Report};
 
 /// What [`is_name`] allows, in words.
 pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";

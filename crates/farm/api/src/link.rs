@@ -126,7 +126,7 @@ pub enum Request {
 
 /// What a running part can be asked to do.
 ///
-/// `Pause`, `Resume`, `Fault`, `ForkStop` and `Commit` go to part 0, which leads the others through them in order.
+/// `Pause`, `Resume`, `Fault`, `ForkStop`, `Commit` and `CutOff` go to part 0, which leads the others through them in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Answers [`Answer::At`] once every part has stopped at that one reading.
@@ -146,6 +146,9 @@ pub enum Command {
     Release { lease: u64 },
     /// Keeps a fork's copy, on all its parts. Answers [`Answer::At`].
     Commit { resume: bool },
+    /// Ends the whole cluster, running or paused, as incomplete unless a check has failed. Its output is handed in as
+    /// usual. Answers [`Answer::At`].
+    CutOff { reason: String },
     /// Makes the warp log durable and the part's files current, and answers [`Answer::Status`].
     Status,
     /// The same, once this part has reached the stop of a [`Command::ForkStop`] that another part answered.

@@ -1,7 +1,7 @@
 //! `report.json`: how one episode went.
 
 use lockstep_episode::units::format_date;
-use lockstep_record::{Declined, Histogram, Outcome, Record};
+use lockstep_record::{Declined, EventKind, FaultSource, Histogram, Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -52,6 +52,17 @@ pub struct Report {
     /// It is a replay that did something else than its recording, so it has no verdict.
     #[serde(default)]
     pub differed: bool,
+    /// Each fault that happened, in order.
+    #[serde(default)]
+    pub faults: Vec<AppliedFault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AppliedFault {
+    pub at_ns: u64,
+    /// As an episode file spells it, such as `kill = "etcd0"`.
+    pub action: String,
+    pub source: Option<FaultSource>,
 }
 
 /// The real time that warps took, in microseconds.
@@ -118,6 +129,12 @@ impl Report {
                 .or_else(|| digest.is_none().then(|| "it has no verdict".to_owned())),
             digest,
             differed: record.differed,
+            faults: record
+                .events
+                .iter()
+                .filter(|event| event.kind == EventKind::Fault)
+                .map(|event| AppliedFault { at_ns: event.at_ns, action: event.text.clone(), source: event.source })
+                .collect(),
         }
     }
 }

@@ -16,7 +16,7 @@ mod record;
 mod timeline;
 
 pub use histogram::Histogram;
-pub use record::{Declined, Event, EventKind, MemberRecord, Notice, Outcome, Record, Wakeups};
+pub use record::{Declined, Event, EventKind, FaultSource, MemberRecord, Notice, Outcome, Record, Wakeups};
 pub use timeline::Timeline;
 
 /// The exit code of a member that was powered off, as of a process that got SIGKILL.

@@ -14,6 +14,21 @@ pub enum Outcome {
     Timeout,
     /// There is no verdict: a host or a guest's kernel was lost.
     ClusterFailed,
+    /// No check failed, but a planned fault or fork never happened, or the run was cut off.
+    Incomplete,
+}
+
+impl Outcome {
+    /// Where a cluster's parts disagree, the gravest counts.
+    fn gravity(self) -> u8 {
+        match self {
+            Self::Pass => 0,
+            Self::Incomplete => 1,
+            Self::Timeout => 2,
+            Self::Fail => 3,
+            Self::ClusterFailed => 4,
+        }
+    }
 }
 
 /// A fork's record starts as a copy of its source's.
@@ -78,7 +93,7 @@ pub struct Declined {
 pub struct MemberRecord {
     pub index: u16,
     pub name: String,
-    /// Of its last boot, if the command ended. A power-off counts as 137.
+    /// Of its last boot, if the command ended. A kill or a crash counts as 137.
     pub exit_code: Option<i32>,
     /// The sum of all warps, as its own kernel gave it in its last turn.
     pub offset_ns: u64,
@@ -124,6 +139,19 @@ pub struct Event {
     pub member: Option<u16>,
     /// Such as `kill etcd0` or `driver exited with 1`.
     pub text: String,
+    /// Who asked for it, if it is a fault.
+    #[serde(default)]
+    pub source: Option<FaultSource>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum FaultSource {
+    /// Its file, a branch or a sweep.
+    Episode,
+    Guest,
+    Caller,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +180,9 @@ impl Record {
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut whole = parts.into_iter().reduce(Self::join).unwrap_or_default();
         whole.members.sort_by_key(|member| member.index);
-        whole.events.sort_by_key(|event| event.at_ns);
+        // One part records all faults and forks, in their order. The rest must not depend on the placement either.
+        let own_member = |event: &Event| event.member.filter(|_| event.kind != EventKind::Fault);
+        whole.events.sort_by_key(|event| (event.at_ns, own_member(event)));
         whole
     }
 
@@ -166,9 +196,8 @@ impl Record {
 
     fn join(mut self, other: Self) -> Self {
         // A part that saw the cause names a member, while its peers only saw it go.
-        if (other.outcome, other.differed, other.culprit.is_some())
-            > (self.outcome, self.differed, self.culprit.is_some())
-        {
+        let rank = |record: &Self| (record.outcome.map(Outcome::gravity), record.differed, record.culprit.is_some());
+        if rank(&other) > rank(&self) {
             (self.outcome, self.reason, self.culprit) = (other.outcome, other.reason, other.culprit);
         }
         // A part that could not boot knows neither.

@@ -64,10 +64,8 @@ pub enum FromGuest<'a> {
     Flush { id: u64 },
     /// A line written to `/run/lockstep/fault`.
     Fault { id: u64, line: &'a str },
-    /// The member's command ended, with 128 plus the signal if it was killed.
+    /// The member's command ended by itself, with 128 plus the signal if it was killed. The member stays on.
     Exited { code: i32 },
-    /// After `Exited`: what the member sent has been delivered, and it has powered off.
-    PoweredOff,
     /// A program made a call that the kernel lacks.
     Unsupported { call: &'a str },
     /// A crash, a full disk or the like, in words for the report.

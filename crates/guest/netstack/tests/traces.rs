@@ -159,16 +159,16 @@ fn keep_alive_probes_and_then_resets() {
 }
 
 #[test]
-fn an_orphan_gives_up_so_that_its_member_can_power_off() {
+fn an_orphan_gives_up() {
     let mut pair = Pair::new(1);
     let [client, _] = pair.connect(|_| {});
     pair.cut();
     pair.send(CLIENT, client, b"x");
     pair.stacks[CLIENT].close(client, pair.now_ns);
     pair.run_for(100 * SECOND);
-    assert!(!pair.stacks[CLIENT].all_delivered());
+    assert!(pair.stacks[CLIENT].deadline_ns().is_some());
     pair.run_for(5 * SECOND);
-    assert!(pair.stacks[CLIENT].all_delivered());
+    assert!(pair.stacks[CLIENT].deadline_ns().is_none());
     pair.expect_silence();
 }
 

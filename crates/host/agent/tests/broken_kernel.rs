@@ -130,7 +130,6 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
         FromGuest::Flush { id: 1 },
         FromGuest::Fault { id: 2, line: "heal = 1" },
         FromGuest::Exited { code: -1 },
-        FromGuest::PoweredOff,
         FromGuest::Unsupported { call: "call" },
         FromGuest::Trace { at_ns: NEVER, line: "line" },
         FromGuest::Wakeups { owner: "owner", count: u64::MAX, busy_ns: u64::MAX },

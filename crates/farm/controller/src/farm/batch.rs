@@ -109,6 +109,7 @@ impl Batch {
             passed: count(Outcome::Pass),
             failed: count(Outcome::Fail),
             timed_out: count(Outcome::Timeout),
+            incomplete: count(Outcome::Incomplete),
             cluster_failed: count(Outcome::ClusterFailed),
             waiting_for: self.queue.as_ref().and_then(|queue| queue.waiting_for.clone()),
         }

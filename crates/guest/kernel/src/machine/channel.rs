@@ -69,6 +69,11 @@ pub(super) fn close(id: u64) {
     });
 }
 
+/// Whether a caller's command leads this session.
+pub(super) fn runs_session(leader: u32) -> bool {
+    CHANNELS.borrow().values().any(|channel| channel.session.get() == Some(leader))
+}
+
 pub(super) fn power_off() {
     CHANNELS.take().values().for_each(|channel| channel.finish(Err("the member lost power")));
 }

@@ -1,6 +1,7 @@
 //! The member as a machine: its turns, its power, and all that it says to the agent or hears from it.
 
 mod channel;
+mod command;
 mod console;
 mod outbox;
 mod power;

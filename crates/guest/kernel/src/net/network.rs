@@ -126,9 +126,3 @@ pub fn flush() {
         USED.set(false);
     }
 }
-
-/// Whether all that closed sockets sent has been delivered, or given up.
-pub fn is_drained() -> bool {
-    flush();
-    linked().is_none_or(|network| network.stack.borrow().all_delivered())
-}

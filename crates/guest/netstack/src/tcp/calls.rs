@@ -109,10 +109,4 @@ impl Stack {
     pub fn has_undelivered(&self, id: SocketId) -> bool {
         self.connection(id).is_some_and(Connection::has_undelivered)
     }
-
-    /// Whether other members have confirmed all that was sent to them, or their connections have failed.
-    pub fn all_delivered(&self) -> bool {
-        let mut connections = self.sockets.iter().filter_map(|(id, _)| self.connection(id));
-        !connections.any(|connection| connection.route != Route::Local && connection.has_undelivered())
-    }
 }

@@ -14,6 +14,7 @@ use crate::{
 };
 use lockstep_device::{FromGuest, NEVER, ToGuest};
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
+use lockstep_record::FaultSource;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -159,11 +160,14 @@ impl PartRunner {
                 return self.stop_for(StopReason::Resume { until_ns }, Waiter::Caller(answer));
             }
             Command::Commit { resume } => return self.stop_for(StopReason::Commit { resume }, Waiter::Caller(answer)),
+            Command::CutOff { reason } => return self.stop_for(StopReason::CutOff(reason), Waiter::Caller(answer)),
             Command::ForkStop { lease_ms } => {
                 return self.stop_for(StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }
             Command::Fault(actions) => match actions.iter().try_for_each(|action| self.world.check_fault(action)) {
-                Ok(()) => return self.stop_for(StopReason::Fault { actions, of_guest: false }, Waiter::Caller(answer)),
+                Ok(()) => {
+                    return self.stop_for(StopReason::Fault(actions, FaultSource::Caller), Waiter::Caller(answer));
+                }
                 Err(error) => Err(error),
             },
             Command::Hold { .. } if self.callers.is_crowded() => crowded(),

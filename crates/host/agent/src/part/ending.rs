@@ -20,6 +20,7 @@ impl PartRunner {
         {
             ending = failure;
         }
+        ending = self.world.settle(ending);
         // A verdict rests on the warps before it, so it does not leave unless they are durable.
         if let Err(error) = self.close_log().and_then(|()| self.write_out())
             && ending.outcome != Outcome::ClusterFailed
@@ -66,7 +67,6 @@ impl PartRunner {
         // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.
         let _ = self.send_messages();
         let now_ns = self.barrier.now_ns();
-        self.note_missed_fork(now_ns);
         for slot in 0..self.world.members.len() {
             if matches!(self.world.members[slot].power, Power::Waiting { .. }) {
                 continue;
@@ -84,17 +84,6 @@ impl PartRunner {
             }
         }
         Ok(())
-    }
-
-    /// Every branch gets the verdict of a prefix that ends early, and would seem to have survived its faults.
-    fn note_missed_fork(&mut self, now_ns: u64) {
-        let episode = &self.world.plan.episode;
-        let missed = episode.fork_at_ns.is_some() && self.world.branch.is_none() && !self.world.plan.steered;
-        let judge = episode.members.iter().position(|member| member.verdict).filter(|_| missed);
-        if let Some(slot) = judge.and_then(|index| self.world.slot_of(index as u16)) {
-            let text = "the episode ended before `fork_at`, so no branch's faults happened";
-            self.world.members[slot].add_notice(now_ns, text);
-        }
     }
 
     fn collect(&mut self, slot: usize, path: &str, results: &mut Results) -> Flow<Result<(), String>> {

@@ -68,13 +68,6 @@ impl PartRunner {
                     self.ask(reason, None);
                 }
             }
-            FromGuest::PoweredOff => {
-                // A kill has done all this already, and may have booted the member again.
-                if member.record.exit_code.is_some() {
-                    member.power = Power::Off;
-                    member.flushes.clear();
-                }
-            }
             FromGuest::Unsupported { call } => *validate::entry(&mut member.record.unsupported, call) += 1,
             FromGuest::Notice { at_ns, text } => member.add_notice(at_ns, text),
             FromGuest::Wakeups { owner, count, busy_ns } => {

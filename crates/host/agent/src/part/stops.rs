@@ -9,6 +9,7 @@ use super::{
 use crate::{Answer, State};
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::Action;
+use lockstep_record::FaultSource;
 use std::collections::BTreeMap;
 
 /// Past this many requests on their way, guests' requests for faults are refused.
@@ -37,7 +38,7 @@ impl Stops {
     pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, Option<Waiter>)> {
         self.unanswered.values().filter_map(|(reason, waiter)| match (reason, waiter) {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), Some(Waiter::Guest { slot, id }))),
-            (StopReason::Exited { .. }, _) => Some((reason.clone(), None)),
+            (StopReason::Succeeded { .. } | StopReason::Failed(_), _) => Some((reason.clone(), None)),
             _ => None,
         })
     }
@@ -71,7 +72,7 @@ impl PartRunner {
             episode => episode.parse_fault(line).map_err(|error| error.to_string()),
         };
         match action {
-            Ok(actions) => self.ask(StopReason::Fault { actions, of_guest: true }, Some(Waiter::Guest { slot, id })),
+            Ok(action) => self.ask(StopReason::Fault(action, FaultSource::Guest), Some(Waiter::Guest { slot, id })),
             Err(why) => {
                 let (member, now_ns) = (&mut self.world.members[slot], self.barrier.now_ns());
                 member.add_notice(now_ns, &format!("its fault {:?} was refused: {why}", line.trim()));
@@ -83,19 +84,17 @@ impl PartRunner {
     /// Every part is at this reading, with no packet in flight.
     pub(super) fn stopped(&mut self, endpoint: &PartEndpoint, at_ns: u64, payload: &[u8]) -> Flow {
         let members = self.world.plan.names.len();
-        let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| match &asked.reason {
-            StopReason::Fault { actions, .. } => actions.iter().all(|action| action.validate(members).is_ok()),
-            StopReason::Exited { member, .. } => usize::from(*member) < members,
-            _ => true,
-        });
+        let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
         self.world.control.submit(asked.ok_or_else(|| Ending::failure("a peer sent a garbled request"))?);
         while let Some(action) = self.world.due_fault(at_ns) {
-            self.apply(&action, at_ns)?;
+            self.apply(&action, FaultSource::Episode, at_ns)?;
         }
         let mut done = Vec::new();
         while let Some(Asked { part, ticket, reason }) = self.world.next_request(at_ns) {
             match reason {
-                StopReason::Fault { actions, .. } => actions.iter().try_for_each(|action| self.apply(action, at_ns))?,
+                StopReason::Fault(actions, source) => {
+                    actions.iter().try_for_each(|action| self.apply(action, source, at_ns))?
+                }
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 _ => {}
             }
@@ -144,8 +143,8 @@ impl PartRunner {
         Ok(())
     }
 
-    fn apply(&mut self, action: &Action, at_ns: u64) -> Flow {
-        if let Some(PowerLoss { slot, reboots }) = self.world.apply(action, at_ns) {
+    fn apply(&mut self, action: &Action, source: FaultSource, at_ns: u64) -> Flow {
+        if let Some(PowerLoss { slot, reboots }) = self.world.apply(action, source, at_ns) {
             self.await_power_off(slot)?;
             if reboots {
                 self.world.power_on(slot, at_ns);

@@ -1,9 +1,12 @@
 //! The chores that go by real time: watching guests' lives and memory, writing files out, and choosing a core.
 
-use super::{Flow, PartRunner, Slot, real_ns, world::Ending};
+use super::{
+    Flow, PartRunner, Slot, real_ns,
+    world::{Ending, StopReason},
+};
 use crate::cores::{self, CoreClaim};
 use lockstep_device::{NEVER, ToGuest};
-use lockstep_episode::units::format_size;
+use lockstep_episode::units::{format_duration, format_size};
 use std::{io, sync::atomic::Ordering};
 
 const PERIOD_NS: u64 = 100_000_000;
@@ -29,6 +32,7 @@ pub(super) struct Upkeep {
     /// Given up while the cluster is paused.
     claim: Option<CoreClaim>,
     running_since_real_ns: Option<u64>,
+    asked_cut_off: bool,
     waited_ns: u64,
     /// How many spans of `SPOT_CHECK_NS` the host's clock had counted at the last check.
     spot_check: u64,
@@ -54,6 +58,7 @@ impl Upkeep {
             core: claim.core,
             claim: Some(claim),
             running_since_real_ns: None,
+            asked_cut_off: false,
             waited_ns: 0,
             spot_check: real_ns() / SPOT_CHECK_NS,
         }
@@ -74,6 +79,7 @@ impl PartRunner {
         if let Some(ending) = self.first_death() {
             return Err(ending);
         }
+        self.check_real_limit();
         let check = real_ns / SPOT_CHECK_NS;
         if std::mem::replace(&mut self.upkeep.spot_check, check) != check && !self.world.members.is_empty() {
             self.is_over_memory_cap(check as usize % self.world.members.len())?;
@@ -86,6 +92,16 @@ impl PartRunner {
             self.move_to_claimed_core()?;
         }
         Ok(())
+    }
+
+    fn check_real_limit(&mut self) {
+        let wall_ns = self.record.wall_ns + self.upkeep.running_ns();
+        let reached = self.world.plan.episode.real_limit_ns.filter(|limit_ns| wall_ns >= *limit_ns);
+        if let Some(limit_ns) = reached.filter(|_| self.world.plan.part == 0 && !self.upkeep.asked_cut_off) {
+            self.upkeep.asked_cut_off = true;
+            let reason = format!("it reached its limit of {} of real time", format_duration(limit_ns));
+            self.ask(StopReason::CutOff(reason), None);
+        }
     }
 
     pub(super) fn first_death(&self) -> Option<Ending> {

@@ -1,6 +1,8 @@
 //! Whether the cluster runs, is paused or stands still for a fork, and the requests that change that.
 
+use super::verdict::Failure;
 use lockstep_episode::Action;
+use lockstep_record::FaultSource;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -16,17 +18,16 @@ pub enum StopReason {
     Resume {
         until_ns: Option<u64>,
     },
-    Fault {
-        actions: Vec<Action>,
-        /// Otherwise a caller asked for it.
-        of_guest: bool,
-    },
-    /// A verdict member's command ended, after this many kills and restarts.
-    Exited {
+    Fault(Vec<Action>, FaultSource),
+    /// A verdict member's command exited with 0, after this many restarts and relaunches.
+    Succeeded {
         member: u16,
-        power_cycles: u32,
-        code: i32,
+        restarts: u32,
+        at_ns: u64,
     },
+    Failed(Failure),
+    /// Ends the episode for this reason, with no verdict unless it has one.
+    CutOff(String),
     /// Keeps everything as it is, for a fork. Other requests wait until each `ForkStop` has had its `EndForkStop`.
     ForkStop,
     EndForkStop {
@@ -42,6 +43,17 @@ pub enum StopReason {
     Leave {
         channel: u64,
     },
+}
+
+impl StopReason {
+    /// Whether it makes sense in a cluster of this many members.
+    pub fn is_valid(&self, members: usize) -> bool {
+        match self {
+            Self::Fault(actions, _) => actions.iter().all(|action| action.validate(members).is_ok()),
+            Self::Succeeded { member, .. } | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
+            _ => true,
+        }
+    }
 }
 
 /// A request for a stop, and who waits for it.
@@ -138,7 +150,11 @@ impl Control {
             self.visitors.clear();
         }
         match asked.reason {
-            StopReason::Tick | StopReason::Fault { .. } | StopReason::Exited { .. } => {}
+            StopReason::Tick
+            | StopReason::Fault(..)
+            | StopReason::Succeeded { .. }
+            | StopReason::Failed(_)
+            | StopReason::CutOff(_) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {
                     self.visitors.insert((asked.part, channel));

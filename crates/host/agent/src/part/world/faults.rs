@@ -1,9 +1,10 @@
 //! What each fault does to the world.
 
-use super::{Power, World, switch::Link};
+use super::{Power, World, switch::Conditions};
 use crate::Error;
+use lockstep_device::ToGuest;
 use lockstep_episode::Action;
-use lockstep_record::{EventKind, KILLED_CODE};
+use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
 /// A member has lost power. Its kernel must see to that before the cluster goes on, and before it is powered on again.
 pub struct PowerLoss {
@@ -23,36 +24,53 @@ impl World {
         let fault = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?;
         let action = fault.action.clone();
         self.lineage.note_fault(fault);
-        self.note_fault(&action, false);
         Some(action)
     }
 
     /// Every part applies every fault, as far as it concerns that part.
-    pub fn apply(&mut self, action: &Action, at_ns: u64) -> Option<PowerLoss> {
+    pub fn apply(&mut self, action: &Action, source: FaultSource, at_ns: u64) -> Option<PowerLoss> {
         let member = action.member();
-        let slot = member.and_then(|member| self.slot_of(member));
-        if slot.is_some() || (member.is_none() && self.plan.part == 0) {
-            self.add_event(at_ns, EventKind::Fault, member, action.to_line(&self.plan.names));
+        self.note_fault(action, source != FaultSource::Episode, at_ns);
+        if self.plan.part == 0 {
+            let text = action.to_line(&self.plan.names);
+            self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
         }
-        match (action, slot) {
-            (Action::Partition { sides, .. }, _) => self.switch.partition(sides),
-            (Action::Heal, _) => self.switch.partition(&[]),
-            (&Action::Link { from, to, latency_ns, loss, .. }, _) => {
-                self.switch.set_link(from, to, Link { latency_ns, loss });
+        match *action {
+            Action::Partition { ref sides, one_way } => self.switch.partition(sides, one_way),
+            Action::Heal => self.switch.partition(&[], false),
+            Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
+                self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }
-            (_, None)
-            | (Action::Crash { .. } | Action::Relaunch { .. } | Action::Clock { .. } | Action::Throttle { .. }, _) => {}
-            (&Action::Kill { lose_unsynced, .. } | &Action::Restart { lose_unsynced, .. }, Some(slot)) => {
-                self.members[slot].record.exit_code.get_or_insert(KILLED_CODE);
-                self.members[slot].power_off(lose_unsynced, at_ns);
+            _ => return self.apply_to_member(self.slot_of(member?)?, action, at_ns),
+        }
+        None
+    }
+
+    fn apply_to_member(&mut self, slot: usize, action: &Action, at_ns: u64) -> Option<PowerLoss> {
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. }) {
+            self.boot_if_due(slot, at_ns);
+        }
+        let member = &mut self.members[slot];
+        match *action {
+            Action::Kill { lose_unsynced, .. } | Action::Restart { lose_unsynced, .. } => {
+                member.record.exit_code.get_or_insert(KILLED_CODE);
+                member.power_off(lose_unsynced, at_ns);
                 return Some(PowerLoss { slot, reboots: matches!(action, Action::Restart { .. }) });
             }
-            (Action::Freeze { .. }, Some(slot)) => {
-                let member = &mut self.members[slot];
-                member.frozen = member.power != Power::Off;
+            Action::Crash { .. } | Action::Relaunch { .. } if member.power != Power::On => {
+                let text = format!("`{}` did nothing, since the member was off", action.to_line(&self.plan.names));
+                member.add_notice(at_ns, &text);
             }
-            (Action::Thaw { .. }, Some(slot)) => self.members[slot].frozen = false,
-            (&Action::Disk { flush_ns, .. }, Some(slot)) => self.members[slot].flush_ns = flush_ns,
+            Action::Crash { .. } => _ = member.record.exit_code.get_or_insert(KILLED_CODE),
+            Action::Relaunch { .. } => member.record.exit_code = None,
+            Action::Freeze { .. } => member.frozen = member.power != Power::Off,
+            Action::Thaw { .. } => member.frozen = false,
+            Action::Disk { flush_ns, full, fail, .. } => {
+                member.flush_ns = flush_ns;
+                member.inbox.push(at_ns, &ToGuest::DiskFault { full, fail_ppm: (fail * 1e6).ceil() as u32 });
+            }
+            Action::Clock { .. } | Action::Throttle { .. } => {}
+            Action::Partition { .. } | Action::Heal | Action::Link { .. } => unreachable!("it names no member"),
         }
         None
     }

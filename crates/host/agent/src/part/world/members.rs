@@ -1,6 +1,6 @@
 //! This part's members: their power, their disks' flushes and what waits for them.
 
-use super::{Ending, StopReason, World};
+use super::{Ending, StopReason, World, verdict::Failure};
 use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
@@ -110,21 +110,33 @@ impl World {
         }
     }
 
-    /// A member's command has ended. Returns what the whole cluster must stop to hear of, if anything.
-    pub fn exited(&mut self, slot: usize, code: i32, now_ns: u64) -> Option<StopReason> {
+    /// A member's command has ended by itself. Returns what the whole cluster must stop to hear of, if anything.
+    pub fn exited(&mut self, slot: usize, code: i32, at_ns: u64) -> Option<StopReason> {
         let record = &mut self.members[slot].record;
         if record.exit_code.is_some() {
             return None;
         }
         record.exit_code = Some(code);
         let (member, text) = (record.index, format!("{} exited with {code}", record.name));
-        self.add_event(now_ns, EventKind::Exit, Some(member), text);
-        let power_cycles = self.fates[usize::from(member)].power_cycles;
-        self.plan.episode.members[usize::from(member)].verdict.then_some(StopReason::Exited {
-            member,
-            power_cycles,
-            code,
-        })
+        self.add_event(at_ns, EventKind::Exit, Some(member), text.clone());
+        let spec = &self.plan.episode.members[usize::from(member)];
+        if code == 0 {
+            return spec.verdict.then(|| StopReason::Succeeded {
+                member,
+                restarts: self.findings.restarts(member),
+                at_ns,
+            });
+        }
+        if spec.may_crash && !spec.verdict {
+            self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
+            return None;
+        }
+        self.fail(Failure { at_ns, member, reason: text })
+    }
+
+    /// One of this part's members has failed the episode.
+    pub(super) fn fail(&mut self, failure: Failure) -> Option<StopReason> {
+        self.findings.failed_here(&failure).then_some(StopReason::Failed(failure))
     }
 
     pub fn boot_if_due(&mut self, slot: usize, now_ns: u64) {
@@ -149,7 +161,7 @@ impl World {
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             epoch_ns: self.plan.epoch_ns,
-            entropy: self.lineage.entropy(&format!("boot {} of {index}", self.fates[usize::from(index)].power_cycles)),
+            entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
             cpu: self.plan.cpu,
             host_base: spec.image.is_none(),
             memory_bytes: spec.memory_bytes,

@@ -23,10 +23,10 @@ pub use verdict::Ending;
 use control::Control;
 use lineage::Lineage;
 use lockstep_episode::{Branch, Fault};
-use lockstep_record::{Event, EventKind};
+use lockstep_record::{Event, EventKind, FaultSource};
 use std::{collections::VecDeque, sync::Arc};
 use switch::Switch;
-use verdict::Fate;
+use verdict::Findings;
 
 const MAX_EVENTS: usize = 30_000;
 
@@ -42,8 +42,7 @@ pub struct World {
     pub events: Vec<Event>,
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
-    /// Of every member of the cluster.
-    fates: Vec<Fate>,
+    findings: Findings,
     lineage: Lineage,
 }
 
@@ -60,7 +59,7 @@ impl World {
             control: Control::new(until_ns),
             events: Vec::new(),
             faults: episode.faults.iter().cloned().collect(),
-            fates: vec![Fate::default(); episode.members.len()],
+            findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),
         }
@@ -103,25 +102,24 @@ impl World {
     pub fn next_request(&mut self, now_ns: u64) -> Option<Asked> {
         let asked = self.control.next_request(now_ns)?;
         match asked.reason {
-            StopReason::Fault { ref actions, of_guest } => {
-                for action in actions {
-                    self.note_fault(action, true);
-                    if !of_guest {
-                        self.lineage.note_callers_fault(action, now_ns);
-                    }
-                }
+            StopReason::Fault(ref actions, FaultSource::Caller) => {
+                actions.iter().for_each(|action| self.lineage.note_callers_fault(action, now_ns));
             }
-            StopReason::Exited { member, power_cycles, code } => {
-                self.fates[usize::from(member)].exit(power_cycles, code)
-            }
+            StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
+            StopReason::Failed(ref failure) => self.findings.failed(failure),
+            StopReason::CutOff(ref reason) => _ = self.findings.cut_off.get_or_insert_with(|| reason.clone()),
             _ => {}
         }
         Some(asked)
     }
 
     fn add_event(&mut self, at_ns: u64, kind: EventKind, member: Option<u16>, text: String) {
+        self.record(Event { at_ns, kind, member, text, source: None });
+    }
+
+    fn record(&mut self, event: Event) {
         if self.events.len() < MAX_EVENTS {
-            self.events.push(Event { at_ns, kind, member, text });
+            self.events.push(event);
         }
     }
 }

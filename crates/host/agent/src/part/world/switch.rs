@@ -9,10 +9,51 @@ const DELAYED_BYTES_PER_MEMBER: usize = 16 << 20;
 /// What a held packet costs beside its bytes, so that empty ones are bounded too.
 const OVERHEAD_BYTES: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Link {
+/// What waits for a link with a bandwidth: netem's 1,000 packets of Ethernet's size. Later packets are dropped.
+const QUEUE_BYTES: usize = 1_500_000;
+
+/// One direction between two members, as netem would make it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Conditions {
     pub latency_ns: u64,
     pub loss: f64,
+    pub jitter_ns: u64,
+    pub duplicate: f64,
+    pub bits_per_second: Option<u64>,
+}
+
+/// A link that a fault has changed.
+#[derive(Clone)]
+struct Link {
+    conditions: Conditions,
+    /// Its own, so that what befalls its packets depends neither on other links nor on where members run.
+    dice: SmallRng,
+    /// When it will have sent all that waits for it.
+    free_ns: u64,
+}
+
+impl Link {
+    fn arrivals_ns(&mut self, sent_ns: u64, bytes: usize) -> [Option<u64>; 2] {
+        let mut happens = |share| usize::from(share > 0.0 && self.dice.random_bool(share));
+        let copies = 1 + happens(self.conditions.duplicate) - happens(self.conditions.loss);
+        [1, 2].map(|copy| (copy <= copies).then(|| self.arrival_ns(sent_ns, bytes)).flatten())
+    }
+
+    fn arrival_ns(&mut self, mut sent_ns: u64, bytes: usize) -> Option<u64> {
+        if let Some(bits_per_second) = self.conditions.bits_per_second {
+            let sending_ns = |bytes: usize| (bytes as u64 * 8_000_000_000).div_ceil(bits_per_second);
+            if self.free_ns.saturating_sub(sent_ns) > sending_ns(QUEUE_BYTES) {
+                return None;
+            }
+            self.free_ns = self.free_ns.max(sent_ns) + sending_ns(bytes);
+            sent_ns = self.free_ns;
+        }
+        Some(sent_ns + self.conditions.latency_ns + self.dice.random_range(0..=self.conditions.jitter_ns))
+    }
+}
+
+fn dice(seed: &[u8; 32], (from, to): (u16, u16)) -> SmallRng {
+    SmallRng::from_seed(blake3::keyed_hash(seed, [from, to].map(u16::to_le_bytes).as_flattened()).into())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,56 +66,75 @@ pub struct Delayed {
 /// One host's view of the network. The sender's host decides each packet's fate.
 #[derive(Clone)]
 pub struct Switch {
-    usual: Link,
+    /// Of the links that no fault has changed.
+    latency_ns: u64,
     links: BTreeMap<(u16, u16), Link>,
-    /// Each member's side of the partition.
-    sides: Vec<Option<usize>>,
+    /// Each member's sides of the partition, in order.
+    sides: Vec<Vec<usize>>,
+    one_way: bool,
     /// By due time, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
     delayed_bytes: Vec<usize>,
-    dice: SmallRng,
+    seed: [u8; 32],
 }
 
 impl Switch {
     pub fn new(members: usize, latency_ns: u64, seed: [u8; 32]) -> Self {
         Self {
-            usual: Link { latency_ns, loss: 0.0 },
+            latency_ns,
             links: BTreeMap::new(),
-            sides: vec![None; members],
+            sides: vec![Vec::new(); members],
+            one_way: false,
             delayed: BTreeMap::new(),
             delayed_count: 0,
             delayed_bytes: vec![0; members],
-            dice: SmallRng::from_seed(seed),
+            seed,
         }
     }
 
     /// From here on it loses other packets than it would have.
     pub fn reseed(&mut self, seed: [u8; 32]) {
-        self.dice = SmallRng::from_seed(seed);
+        self.seed = seed;
+        self.links.iter_mut().for_each(|(ends, link)| link.dice = dice(&seed, *ends));
     }
 
-    pub fn set_link(&mut self, from: u16, to: u16, link: Link) {
-        self.links.insert((from, to), link);
+    /// Packets that are on their way keep their times.
+    pub fn set_link(&mut self, from: u16, to: u16, conditions: Conditions) {
+        let dice = self.links.remove(&(from, to)).map_or_else(|| dice(&self.seed, (from, to)), |link| link.dice);
+        self.links.insert((from, to), Link { conditions, dice, free_ns: 0 });
     }
 
     /// No sides heal the network.
-    pub fn partition(&mut self, sides: &[Vec<u16>]) {
-        self.sides.fill(None);
+    pub fn partition(&mut self, sides: &[Vec<u16>], one_way: bool) {
+        self.one_way = one_way;
+        self.sides.iter_mut().for_each(Vec::clear);
         for (side, members) in sides.iter().enumerate() {
-            members.iter().for_each(|member| self.sides[usize::from(*member)] = Some(side));
+            members.iter().for_each(|member| self.sides[usize::from(*member)].push(side));
         }
     }
 
     fn cut(&self, from: u16, to: u16) -> bool {
-        self.sides[usize::from(from)].zip(self.sides[usize::from(to)]).is_some_and(|(from, to)| from != to)
+        let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
+        from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
+            && !from.iter().any(|side| to.contains(side))
+    }
+
+    /// When a packet of this length arrives: once as a rule, never if it is lost, and twice if it is duplicated.
+    pub fn arrivals_ns(&mut self, from: u16, to: u16, sent_ns: u64, bytes: usize) -> impl Iterator<Item = u64> + use<> {
+        let arrivals_ns = match self.cut(from, to) {
+            true => [None; 2],
+            false => match self.links.get_mut(&(from, to)) {
+                Some(link) => link.arrivals_ns(sent_ns, bytes),
+                None => [Some(sent_ns + self.latency_ns), None],
+            },
+        };
+        arrivals_ns.into_iter().flatten()
     }
 
     /// The delay that a packet sent now gets, unless it is lost.
     pub fn delay_ns(&mut self, from: u16, to: u16) -> Option<u64> {
-        let link = *self.links.get(&(from, to)).unwrap_or(&self.usual);
-        let lost = self.cut(from, to) || (link.loss > 0.0 && self.dice.random_bool(link.loss));
-        (!lost).then_some(link.latency_ns)
+        self.arrivals_ns(from, to, 0, 0).next()
     }
 
     pub fn hold(&mut self, due_ns: u64, from: u16, to: u16, bytes: &[u8]) {
@@ -111,23 +171,79 @@ mod tests {
         Switch::new(4, 5, [7; 32])
     }
 
-    #[test]
-    fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
+    fn link(conditions: Conditions) -> Switch {
         let mut switch = switch();
-        switch.set_link(0, 2, Link { latency_ns: 80, loss: 0.0 });
-        switch.partition(&[vec![0, 1], vec![2]]);
-        let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| switch.delay_ns(from, to));
-        assert_eq!(delays, [Some(5), None, None, Some(5), Some(5)]);
-        switch.partition(&[]);
-        assert_eq!([switch.delay_ns(0, 2), switch.delay_ns(2, 0)], [Some(80), Some(5)]);
+        switch.set_link(0, 1, conditions);
+        switch
+    }
+
+    fn delay_ns(switch: &mut Switch, from: u16, to: u16) -> Option<u64> {
+        switch.arrivals_ns(from, to, 0, 100).next()
+    }
+
+    /// The arrivals of this many packets from member 0 to member 1, all sent at time 0.
+    fn burst(switch: &mut Switch, packets: usize, bytes: usize) -> Vec<u64> {
+        (0..packets).flat_map(|_| switch.arrivals_ns(0, 1, 0, bytes)).collect()
+    }
+
+    fn cuts(sides: &[Vec<u16>], one_way: bool) -> Vec<(u16, u16)> {
+        let mut switch = switch();
+        switch.partition(sides, one_way);
+        let pairs = (0..4).flat_map(|from| (0..4).map(move |to| (from, to)));
+        pairs.filter(|(from, to)| delay_ns(&mut switch, *from, *to).is_none()).collect()
     }
 
     #[test]
-    fn a_lossy_link_loses_its_share() {
+    fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
         let mut switch = switch();
-        switch.set_link(0, 1, Link { latency_ns: 0, loss: 0.25 });
-        let lost = (0..10_000).filter(|_| switch.delay_ns(0, 1).is_none()).count();
-        assert!((2300..2700).contains(&lost), "{lost}");
+        switch.set_link(0, 2, Conditions { latency_ns: 80, ..Conditions::default() });
+        switch.partition(&[vec![0, 1], vec![2]], false);
+        let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| delay_ns(&mut switch, from, to));
+        assert_eq!(delays, [Some(5), None, None, Some(5), Some(5)]);
+        switch.partition(&[], false);
+        assert_eq!([delay_ns(&mut switch, 0, 2), delay_ns(&mut switch, 2, 0)], [Some(80), Some(5)]);
+    }
+
+    #[test]
+    fn a_one_way_partition_cuts_only_forwards_and_a_member_on_two_sides_is_a_bridge() {
+        assert_eq!(cuts(&[vec![2], vec![0], vec![1]], true), [(0, 1), (2, 0), (2, 1)]);
+        assert_eq!(cuts(&[vec![0, 1], vec![1, 2]], false), [(0, 2), (2, 0)]);
+        assert_eq!(cuts(&[vec![0, 1], vec![1, 2]], true), [(0, 2)]);
+    }
+
+    #[test]
+    fn a_link_loses_and_duplicates_its_shares() {
+        let arrived = |loss, duplicate| {
+            burst(&mut link(Conditions { loss, duplicate, ..Conditions::default() }), 10_000, 1).len()
+        };
+        assert!((7300..7700).contains(&arrived(0.25, 0.0)) && (12_300..12_700).contains(&arrived(0.0, 0.25)));
+        assert_eq!([arrived(1.0, 0.0), arrived(0.0, 1.0)], [0, 20_000]);
+    }
+
+    #[test]
+    fn jitter_reorders_within_its_bound() {
+        let arrivals = burst(&mut link(Conditions { latency_ns: 10, jitter_ns: 5, ..Conditions::default() }), 200, 1);
+        assert!(!arrivals.is_sorted());
+        assert_eq!((arrivals.iter().min(), arrivals.iter().max()), (Some(&10), Some(&15)));
+    }
+
+    #[test]
+    fn a_bandwidth_spaces_packets_and_its_queue_is_bounded() {
+        let mut switch = link(Conditions { latency_ns: 7, bits_per_second: Some(12_000_000), ..Conditions::default() });
+        let arrivals = burst(&mut switch, 2000, 1500);
+        assert!(arrivals.into_iter().eq((1..=1001).map(|nth| nth * 1_000_000 + 7)));
+        assert!(switch.arrivals_ns(0, 1, 5_000_000_000, 1500).eq([5_001_000_007]));
+    }
+
+    #[test]
+    fn a_links_luck_depends_on_the_seed_and_not_on_other_links() {
+        let conditions = Conditions { loss: 0.5, jitter_ns: 1000, ..Conditions::default() };
+        let [mut alone, mut beside, mut reseeded] = [(); 3].map(|()| link(conditions));
+        beside.set_link(0, 2, conditions);
+        delay_ns(&mut beside, 0, 2);
+        reseeded.reseed([8; 32]);
+        let [alone, beside, reseeded] = [&mut alone, &mut beside, &mut reseeded].map(|switch| burst(switch, 50, 1));
+        assert!(alone == beside && alone != reseeded);
     }
 
     #[test]

@@ -1,21 +1,49 @@
 use super::{control::FORK_STOPS_FROM, *};
-use lockstep_episode::{Action, Episode, Member};
-use lockstep_record::Outcome;
+use lockstep_episode::{Action, Episode, ForkPoint, Member};
+use lockstep_record::{FaultSource, Outcome};
 
 const KILL: Action = Action::Kill { member: 0, lose_unsynced: None };
 const RESTART: Action = Action::Restart { member: 0, lose_unsynced: None };
 
+const CRASH: Action = Action::Crash { member: 0 };
+const RELAUNCH: Action = Action::Relaunch { member: 0 };
+
+/// Member 0 gives the verdict, member 1 is a server, and member 2 may crash.
 fn episode(faults: &[(u64, Action)]) -> Episode {
     let faults = faults.iter().cloned().map(|(at_ns, action)| Fault::new(at_ns, action)).collect();
     let judge = Member { verdict: true, ..Member::new("judge", ["true"]) };
-    Episode { faults, limit_ns: 100, ..Episode::new("test", vec![judge]) }
+    let frail = Member { may_crash: true, ..Member::new("frail", ["true"]) };
+    Episode { faults, limit_ns: 100, ..Episode::new("test", vec![judge, Member::new("server", ["true"]), frail]) }
 }
 
-/// Returns the requests that took effect.
+fn apply(world: &mut World, action: &Action, source: FaultSource, now_ns: u64) {
+    if let Some(PowerLoss { slot, reboots: true }) = world.apply(action, source, now_ns) {
+        world.power_on(slot, now_ns);
+    }
+}
+
+/// Does as a part does at a stop, and returns the requests that took effect.
 fn stop(world: &mut World, now_ns: u64, reason: StopReason) -> Vec<StopReason> {
-    while world.due_fault(now_ns).is_some() {}
+    while let Some(action) = world.due_fault(now_ns) {
+        apply(world, &action, FaultSource::Episode, now_ns);
+    }
     world.control.submit(Asked { part: 0, ticket: 0, reason });
-    std::iter::from_fn(|| world.next_request(now_ns)).map(|asked| asked.reason).collect()
+    let mut done = Vec::new();
+    while let Some(Asked { reason, .. }) = world.next_request(now_ns) {
+        if let StopReason::Fault(actions, source) = &reason {
+            actions.iter().for_each(|action| apply(world, action, *source, now_ns));
+        }
+        done.push(reason);
+    }
+    done
+}
+
+/// A member's command ends, and the cluster hears of it at once.
+fn exit(world: &mut World, now_ns: u64, slot: usize, code: i32) -> Option<Outcome> {
+    stop(world, now_ns, StopReason::Tick);
+    let news = world.exited(slot, code, now_ns);
+    stop(world, now_ns, news.unwrap_or(StopReason::Tick));
+    outcome(world, now_ns)
 }
 
 fn world_of(episode: &Episode, until_ns: Option<u64>) -> World {
@@ -28,14 +56,97 @@ fn outcome(world: &World, now_ns: u64) -> Option<Outcome> {
 }
 
 #[test]
-fn an_exit_that_a_restart_overtook_does_not_count() {
-    let episode = episode(&[(10, RESTART)]);
-    let mut world = world_of(&episode, None);
-    stop(&mut world, 10, StopReason::Exited { member: 0, power_cycles: 0, code: 1 });
-    assert_eq!(outcome(&world, 10), None);
-    assert_eq!(outcome(&world, 100), Some(Outcome::Timeout));
-    stop(&mut world, 20, StopReason::Exited { member: 0, power_cycles: 1, code: 0 });
-    assert_eq!(outcome(&world, 20), Some(Outcome::Pass));
+fn a_restart_that_overtakes_an_exit_undoes_a_success_and_never_a_failure() {
+    for (again, code, expected) in [(RESTART, 0, None), (RELAUNCH, 0, None), (RESTART, 1, Some(Outcome::Fail))] {
+        let mut world = world_of(&episode(&[(10, again)]), None);
+        let news = world.exited(0, code, 9).unwrap();
+        stop(&mut world, 10, news);
+        assert_eq!(outcome(&world, 10), expected);
+        assert_eq!(outcome(&world, 100), expected.or(Some(Outcome::Timeout)));
+        assert_eq!(exit(&mut world, 20, 0, 0), expected.or(Some(Outcome::Pass)));
+    }
+}
+
+#[test]
+fn a_member_that_fails_by_itself_fails_the_episode_unless_it_may_crash() {
+    let mut world = world_of(&episode(&[]), None);
+    assert_eq!([exit(&mut world.clone(), 5, 1, 0), exit(&mut world, 5, 2, 139)], [None, None]);
+    assert_eq!(world.members[2].record.notices[0].text, "its command exited with 139");
+    assert_eq!(exit(&mut world.clone(), 6, 0, 0), Some(Outcome::Pass));
+    exit(&mut world, 6, 1, 2);
+    let reason = Some("server exited with 2".to_owned());
+    assert_eq!(world.ending(6), Some(Ending { outcome: Outcome::Fail, reason, culprit: Some(1) }));
+}
+
+#[test]
+fn a_cluster_with_no_verdict_member_runs_on_after_a_failure_and_ends_with_it() {
+    let mut world =
+        world_of(&Episode { limit_ns: 100, ..Episode::new("test", vec![Member::new("m", ["true"])]) }, None);
+    assert_eq!([exit(&mut world, 5, 0, 1), outcome(&world, 100)], [None, Some(Outcome::Fail)]);
+}
+
+#[test]
+fn a_failure_that_the_end_overtook_counts_unless_it_came_after_the_verdict() {
+    for (failed_ns, expected) in [(9, Outcome::Fail), (11, Outcome::Pass)] {
+        let mut world = world_of(&episode(&[]), None);
+        let news = world.exited(0, 0, 10).unwrap();
+        world.exited(1, 1, failed_ns);
+        stop(&mut world, 12, news);
+        assert_eq!(world.settle(world.ending(12).unwrap()).outcome, expected);
+    }
+}
+
+#[test]
+fn a_pass_needs_every_planned_fault_but_not_an_undoing() {
+    let mut episode = episode(&[(10, Action::Freeze { member: 1 }), (20, Action::Thaw { member: 1 })]);
+    episode.faults[1].optional = true;
+    let ends = [(5, 0), (5, 1), (15, 0)].map(|(at_ns, code)| exit(&mut world_of(&episode, None), at_ns, 0, code));
+    assert_eq!(ends, [Outcome::Incomplete, Outcome::Fail, Outcome::Pass].map(Some));
+}
+
+#[test]
+fn a_pass_needs_the_fork_whether_or_not_it_makes_a_copy() {
+    let branch = Branch { name: "b".to_owned(), faults: Vec::new(), trunk: 0 };
+    let trunk = Episode { fork_at_ns: Some(10), branches: vec![branch.clone()], ..episode(&[]) };
+    let alone = trunk.only_branch(&branch);
+    assert!(matches!(alone.as_branch[..], [ForkPoint { at_ns: 10, .. }]));
+    let early = [&trunk, &alone].map(|episode| exit(&mut world_of(episode, None), 5, 0, 0));
+    assert_eq!(early, [Some(Outcome::Incomplete); 2]);
+    let late = [world_of(&trunk, None).fork(Some(&branch), "copy", 10), world_of(&alone, None)];
+    assert_eq!(late.map(|mut world| exit(&mut world, 15, 0, 0)), [Some(Outcome::Pass); 2]);
+}
+
+#[test]
+fn a_cut_off_is_incomplete_and_hides_no_failure() {
+    for (code, expected) in [(0, Outcome::Incomplete), (1, Outcome::Fail)] {
+        let mut world = world_of(&episode(&[]), None);
+        world.exited(1, code, 4);
+        stop(&mut world, 5, StopReason::CutOff("it was cancelled".to_owned()));
+        assert_eq!(world.settle(world.ending(5).unwrap()).outcome, expected);
+    }
+}
+
+#[test]
+fn a_crash_is_no_failure_of_the_member_and_only_a_machine_that_is_on_can_relaunch() {
+    let mut world = world_of(&episode(&[(10, Action::Crash { member: 1 }), (10, CRASH), (20, RELAUNCH)]), None);
+    assert_eq!([exit(&mut world, 10, 1, 137), exit(&mut world, 30, 0, 0)], [None, Some(Outcome::Pass)]);
+
+    let mut world = world_of(&episode(&[(10, KILL), (20, RELAUNCH)]), None);
+    stop(&mut world, 20, StopReason::Tick);
+    assert_eq!((world.members[0].power, outcome(&world, 20)), (Power::Off, Some(Outcome::Fail)));
+    assert!(world.members[0].record.notices[0].text.contains("did nothing"));
+}
+
+#[test]
+fn the_first_part_records_every_fault_and_who_asked_for_it() {
+    let episode = episode(&[(10, Action::Freeze { member: 1 })]);
+    let recorded = [0, 1].map(|part| {
+        let mut world = World::new(Plan::new(episode.clone(), Vec::new(), part, &[0, 1, 0], 0, false), None);
+        stop(&mut world, 10, StopReason::Fault(vec![Action::Heal], FaultSource::Guest));
+        world.events.into_iter().map(|event| (event.text, event.source.unwrap())).collect::<Vec<_>>()
+    });
+    let expected = [("freeze = \"server\"", FaultSource::Episode), ("heal = true", FaultSource::Guest)];
+    assert_eq!(recorded, [expected.map(|(text, source)| (text.to_owned(), source)).to_vec(), Vec::new()]);
 }
 
 #[test]
@@ -84,7 +195,7 @@ fn nothing_changes_while_any_fork_is_under_way() {
     let [first, second] = [1, 2].map(|nth| StopReason::EndForkStop { id: FORK_STOPS_FROM + nth });
     for reason in [
         StopReason::ForkStop,
-        StopReason::Fault { actions: vec![KILL], of_guest: false },
+        StopReason::Fault(vec![KILL], FaultSource::Caller),
         StopReason::ForkStop,
         StopReason::Pause,
         first,
@@ -98,6 +209,6 @@ fn nothing_changes_while_any_fork_is_under_way() {
     );
     assert_eq!(
         stop(&mut world, 5, second.clone()),
-        [second, StopReason::Fault { actions: vec![KILL], of_guest: false }, StopReason::Pause]
+        [second, StopReason::Fault(vec![KILL], FaultSource::Caller), StopReason::Pause]
     );
 }

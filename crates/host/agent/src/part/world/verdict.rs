@@ -1,8 +1,9 @@
-//! When the episode ends, and how.
+//! When the episode ends, and how. `docs/episodes.md` has the rules as a table.
 
 use super::World;
 use lockstep_episode::{Action, units::format_duration};
 use lockstep_record::Outcome;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ending {
@@ -12,49 +13,125 @@ pub struct Ending {
 }
 
 impl Ending {
+    const PASS: Self = Self { outcome: Outcome::Pass, reason: None, culprit: None };
+
+    fn new(outcome: Outcome, reason: String, culprit: Option<u16>) -> Self {
+        Self { outcome, reason: Some(reason), culprit }
+    }
+
     /// The cluster failed, and gave no verdict.
     pub fn failure(reason: impl ToString) -> Self {
-        Self { outcome: Outcome::ClusterFailed, reason: Some(reason.to_string()), culprit: None }
+        Self::new(Outcome::ClusterFailed, reason.to_string(), None)
     }
 }
 
-/// What all parts agree has become of a member's command.
+/// What a member did that fails the episode, whatever happens afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Failure {
+    pub at_ns: u64,
+    pub member: u16,
+    pub reason: String,
+}
+
+impl From<Failure> for Ending {
+    fn from(Failure { member, reason, .. }: Failure) -> Self {
+        Self::new(Outcome::Fail, reason, Some(member))
+    }
+}
+
+/// What the verdict rests on.
+#[derive(Clone)]
+pub(super) struct Findings {
+    /// Of every member of the cluster.
+    fates: Vec<Fate>,
+    /// The earliest that all parts have heard of.
+    failure: Option<Failure>,
+    /// The earliest of this part's members. The episode may end before the others hear of it.
+    own_failure: Option<Failure>,
+    /// Why a caller or the real limit ends the episode.
+    pub cut_off: Option<String>,
+}
+
+/// What all parts agree has become of a member.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Fate {
+struct Fate {
     command: Command,
+    /// Whether it is on, once a fault has decided that.
+    powered: Option<bool>,
     /// The file did not plan its kill, so the guest or caller that asked for it may yet ask for a restart.
     killed_on_request: bool,
-    pub power_cycles: u32,
+    /// How many times a fault has started its command again.
+    restarts: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Command {
     #[default]
     Open,
-    Exited(i32),
+    Succeeded {
+        at_ns: u64,
+    },
     Killed,
 }
 
-impl Fate {
-    /// A restart can overtake the news of an exit. A kill that overtakes it found the command already ended.
-    pub fn exit(&mut self, power_cycles: u32, code: i32) {
-        let missed = self.power_cycles.wrapping_sub(power_cycles);
-        if missed == 0 || (missed == 1 && self.command == Command::Killed) {
-            self.command = Command::Exited(code);
+impl Findings {
+    pub fn new(members: usize) -> Self {
+        Self { fates: vec![Fate::default(); members], failure: None, own_failure: None, cut_off: None }
+    }
+
+    pub fn restarts(&self, member: u16) -> u32 {
+        self.fates[usize::from(member)].restarts
+    }
+
+    /// A restart can overtake this news. A kill that overtakes it found the command already ended.
+    pub fn succeeded(&mut self, member: u16, restarts: u32, at_ns: u64) {
+        let fate = &mut self.fates[usize::from(member)];
+        if fate.restarts == restarts {
+            fate.command = Command::Succeeded { at_ns };
         }
+    }
+
+    pub fn failed(&mut self, failure: &Failure) {
+        keep_earliest(&mut self.failure, failure);
+    }
+
+    /// Returns whether the other parts must hear of it.
+    pub fn failed_here(&mut self, failure: &Failure) -> bool {
+        keep_earliest(&mut self.own_failure, failure)
     }
 }
 
+fn keep_earliest(known: &mut Option<Failure>, failure: &Failure) -> bool {
+    let is_earliest = known.as_ref().is_none_or(|known| failure < known);
+    if is_earliest {
+        *known = Some(failure.clone());
+    }
+    is_earliest
+}
+
 impl World {
-    pub(super) fn note_fault(&mut self, action: &Action, requested: bool) {
-        let (Action::Kill { member, .. } | Action::Restart { member, .. }) = *action else { return };
-        let fate = &mut self.fates[usize::from(member)];
-        fate.power_cycles += 1;
-        fate.killed_on_request = requested;
-        match (action, fate.command) {
-            (Action::Restart { .. }, _) => fate.command = Command::Open,
-            (_, Command::Open) => fate.command = Command::Killed,
-            _ => {}
+    /// Every part can tell, wherever the member runs.
+    pub(super) fn is_powered(&self, member: u16, now_ns: u64) -> bool {
+        let member = usize::from(member);
+        self.findings.fates[member].powered.unwrap_or(self.plan.episode.members[member].start_ns <= now_ns)
+    }
+
+    pub(super) fn note_fault(&mut self, action: &Action, requested: bool, now_ns: u64) {
+        let Some(member) = action.member() else { return };
+        let is_powered = self.is_powered(member, now_ns);
+        let (powered, starts) = match action {
+            Action::Kill { .. } => (false, false),
+            Action::Restart { .. } => (true, true),
+            Action::Crash { .. } if is_powered => (true, false),
+            Action::Relaunch { .. } if is_powered => (true, true),
+            _ => return,
+        };
+        let fate = &mut self.findings.fates[usize::from(member)];
+        (fate.powered, fate.killed_on_request) = (Some(powered), requested);
+        if starts {
+            (fate.command, fate.restarts) = (Command::Open, fate.restarts.wrapping_add(1));
+        } else if fate.command == Command::Open {
+            fate.command = Command::Killed;
         }
     }
 
@@ -62,38 +139,67 @@ impl World {
         let episode = &self.plan.episode;
         // Until the fork, any branch may still restart it.
         let branches = episode.branches.iter().filter(|_| self.branch.is_none()).flat_map(|branch| &branch.faults);
-        let mut faults = self.faults.iter().chain(branches);
-        ((episode.guest_faults || self.control.awaits_caller()) && self.fates[usize::from(index)].killed_on_request)
-            || faults.any(|fault| matches!(fault.action, Action::Restart { member, .. } if member == index))
+        let mut actions = self.faults.iter().chain(branches).map(|fault| &fault.action);
+        let may_ask = episode.guest_faults || self.control.awaits_caller();
+        (may_ask && self.findings.fates[usize::from(index)].killed_on_request)
+            || actions.any(|action| {
+                matches!(*action, Action::Restart { member, .. } | Action::Relaunch { member } if member == index)
+            })
     }
 
-    /// How the episode ends here, if it does.
+    /// The verdict members, and what has become of their commands.
+    fn judges(&self) -> impl Iterator<Item = (u16, Command)> {
+        let members = (0..).zip(&self.plan.episode.members).zip(&self.findings.fates);
+        members.filter(|((_, member), _)| member.verdict).map(|((index, _), fate)| (index, fate.command))
+    }
+
+    /// How the episode ends at this stop, if it does. All parts agree on that.
     pub fn ending(&self, now_ns: u64) -> Option<Ending> {
-        let episode = &self.plan.episode;
-        let judges = (0..).zip(&episode.members).zip(&self.fates).filter(|((_, member), _)| member.verdict);
-        let judges = judges.map(|((index, member), fate)| (index, member.name.as_str(), fate.command));
-        let open = judges.clone().find(|&(index, _, command)| match command {
-            Command::Open => true,
-            Command::Killed => self.may_restart(index),
-            Command::Exited(_) => false,
+        let (episode, Findings { failure, cut_off, .. }) = (&self.plan.episode, &self.findings);
+        let name = |index: u16| &self.plan.names[usize::from(index)];
+        let open = self.judges().find_map(|(index, command)| {
+            (command == Command::Open || (command == Command::Killed && self.may_restart(index))).then_some(index)
         });
-        let decided = episode.has_verdict() && open.is_none();
-        if !decided && now_ns < episode.limit_ns {
-            return None;
+        // A cluster with no verdict member is there to be looked at, so even a failure leaves it running.
+        let decided = episode.has_verdict() && (open.is_none() || failure.is_some());
+        let at_limit = now_ns >= episode.limit_ns;
+        if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {
+            return Some(failure.clone().into());
         }
-        let failure = judges.clone().find_map(|(index, name, command)| match command {
-            Command::Exited(code) if code != 0 && decided => Some((index, format!("{name} exited with {code}"))),
-            Command::Killed => Some((index, format!("{name} was killed and not restarted"))),
-            _ => None,
-        });
-        Some(match failure {
-            Some((index, reason)) => Ending { outcome: Outcome::Fail, reason: Some(reason), culprit: Some(index) },
-            None if decided => Ending { outcome: Outcome::Pass, reason: None, culprit: None },
-            None => {
-                let who = open.map_or("the cluster", |(_, name, _)| name);
-                let reason = format!("{who} was still running at the limit of {}", format_duration(episode.limit_ns));
-                Ending { outcome: Outcome::Timeout, reason: Some(reason), culprit: open.map(|(index, ..)| index) }
-            }
+        if !decided && !at_limit {
+            return cut_off.clone().map(|reason| Ending::new(Outcome::Incomplete, reason, None));
+        }
+        Some(if let Some((index, _)) = self.judges().find(|(_, command)| *command == Command::Killed) {
+            Ending::new(Outcome::Fail, format!("{} was killed and not restarted", name(index)), Some(index))
+        } else if !decided {
+            let who = open.map_or("the cluster", |index| name(index));
+            let reason = format!("{who} was still running at the limit of {}", format_duration(episode.limit_ns));
+            Ending::new(Outcome::Timeout, reason, open)
+        } else {
+            self.first_missed().map_or(Ending::PASS, |missed| {
+                Ending::new(Outcome::Incomplete, format!("the verdict came before {missed}"), None)
+            })
         })
+    }
+
+    /// The first fork or fault that a pass needs, and that has not happened.
+    fn first_missed(&self) -> Option<String> {
+        let episode = &self.plan.episode;
+        // A caller that starts a cluster forks it itself.
+        let is_trunk = !episode.branches.is_empty() && self.branch.is_none() && !self.plan.steered;
+        if is_trunk || self.lineage.next_fork_ns().is_some() {
+            return Some("the fork, so none of the branch's faults happened".to_owned());
+        }
+        let fault = self.faults.iter().find(|fault| !fault.optional)?;
+        Some(format!("the fault `{}` at {}", fault.action.to_line(&self.plan.names), format_duration(fault.at_ns)))
+    }
+
+    /// This part's last word. A failure that the end overtook counts, unless the last verdict member was done by then.
+    pub fn settle(&self, ending: Ending) -> Ending {
+        let end_ns = |(_, command)| if let Command::Succeeded { at_ns } = command { at_ns } else { u64::MAX };
+        let decided_ns = self.judges().map(end_ns).max().unwrap_or(u64::MAX);
+        let stands = ending.outcome == Outcome::ClusterFailed || self.findings.failure.is_some();
+        let overtaken = self.findings.own_failure.clone().filter(|failure| !stands && failure.at_ns <= decided_ns);
+        overtaken.map_or(ending, Ending::from)
     }
 }

@@ -1,0 +1,35 @@
+//! The member's command. When it ends, so do the processes that it started, and the machine stays on.
+
+use super::{channel, console, outbox, power};
+use crate::{
+    prelude::*,
+    process::{self, Launch, Status},
+};
+use linux_raw_sys::general::SIGKILL;
+use lockstep_device::{FromGuest, Stream};
+
+/// Counts the command's starts and kills. An exit is the command's own only if this has not moved since its start.
+static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+pub(super) fn start() {
+    let run = next_run();
+    let on_exit = Box::new(move |code| {
+        if RUN.get() == run {
+            outbox::send_in_flight(&FromGuest::Exited { code });
+            // A caller's commands are not its children.
+            let leftovers = process::all().into_iter().filter(|process| !channel::runs_session(process.session()));
+            leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
+        }
+    });
+    let (stdout, stderr) = (console::open(Stream::Stdout), console::open(Stream::Stderr));
+    process::launch(Launch { command: power::boot().command.clone(), stdin: None, stdout, stderr, on_exit });
+}
+
+pub(super) fn power_off() {
+    next_run();
+}
+
+fn next_run() -> u64 {
+    RUN.update(|run| run + 1);
+    RUN.get()
+}
