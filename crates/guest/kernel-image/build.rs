@@ -13,7 +13,9 @@ fn main() {
         return;
     }
 
-    for source in ["src", "../device", "../elf", "../kernel", "../netstack", "../platform", "../../../Cargo.toml"] {
+    for source in
+        ["src", "../bpf", "../device", "../elf", "../kernel", "../netstack", "../platform", "../../../Cargo.toml"]
+    {
         println!("cargo::rerun-if-changed={source}");
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));

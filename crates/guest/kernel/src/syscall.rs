@@ -141,6 +141,9 @@ pub fn name_of(number: u64) -> String {
 /// Serves a call. One that the kernel lacks is counted in the report, and never reaches the host.
 #[inline]
 pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
+    if let Some(outcome) = system::seccomp::screen(thread, number, arguments) {
+        return outcome;
+    }
     match find(number) {
         Some(call) => (call.handler)(thread, arguments),
         None => Err(machine::unsupported(&name_of(number), Errno::ENOSYS)),

@@ -102,6 +102,7 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
     let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
     let child = Thread::spawn(pid, process, inheritance, move |_| _ = told.write_optional(&own_tid));
     child.scheduling.set(thread.scheduling.get().for_child());
+    child.seccomp.replace(thread.seccomp.borrow().clone());
     child.signals.inherit(&thread.signals, !request.has(CLONE_VM) || request.has(CLONE_VFORK));
     if request.has(CLONE_CHILD_CLEARTID) {
         child.futex.clear_on_exit.set(request.child_tid);

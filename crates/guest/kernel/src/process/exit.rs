@@ -14,7 +14,7 @@ use linux_raw_sys::general::{SIGCHLD, SIGKILL};
 pub const CALLS: &[Call] = calls![__NR_exit => exit, __NR_exit_group => exit_group];
 
 fn exit(thread: &Thread, code: u32) -> Result<()> {
-    if thread.process.threads.borrow().iter().filter(|other| !other.is_ending()).count() == 1 {
+    if thread.is_last() {
         return exit_group(thread, code);
     }
     thread.condemn();
@@ -35,7 +35,13 @@ pub fn kill(process: &Process, status: Status) {
 }
 
 impl Thread {
-    pub(super) fn condemn(&self) {
+    /// Whether its end would be its process's.
+    pub fn is_last(&self) -> bool {
+        self.process.threads.borrow().iter().filter(|other| !other.is_ending()).count() == 1
+    }
+
+    /// Makes it unwind.
+    pub fn condemn(&self) {
         self.ending.set(true);
         self.update_hold();
         self.task.set_interrupted(true);

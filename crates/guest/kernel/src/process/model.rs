@@ -10,7 +10,7 @@ use crate::{
     prelude::*,
     sched::{self, Task, TaskKind, WaitQueue, clock},
     signal::{ProcessSignals, ThreadSignals},
-    system::{Options, Scheduling},
+    system::{Options, Scheduling, seccomp::Seccomp},
     vfs,
 };
 use linux_raw_sys::general::*;
@@ -176,6 +176,7 @@ pub struct Thread {
     pub task: Rc<Task>,
     pub signals: ThreadSignals,
     pub scheduling: Cell<Scheduling>,
+    pub seccomp: RefCell<Seccomp>,
     pub futex: FutexState,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
@@ -215,6 +216,7 @@ impl Thread {
                 task,
                 signals: ThreadSignals::default(),
                 scheduling: Cell::default(),
+                seccomp: RefCell::default(),
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),

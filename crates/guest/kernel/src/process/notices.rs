@@ -6,6 +6,7 @@ use crate::{
     mm::{AddressSpace, STACK_TOP},
     prelude::*,
     signal::{Info, SignalName},
+    syscall,
 };
 use linux_raw_sys::general::*;
 
@@ -41,6 +42,7 @@ pub fn report_crash(thread: &Thread, info: &Info) {
         (SIGBUS, _) => format!("it {access} {address:#x}, past the end of a mapped file"),
         (SIGILL, _) => "it ran an instruction that is invalid, or that this CPU lacks".into(),
         (SIGFPE, FPE_INTDIV) => "it divided by zero".into(),
+        (SIGSYS, _) => format!("its seccomp filter forbids {}", syscall::name_of((info.value as u32).into())),
         (SIGXFSZ, _) => "it wrote past its limit on file size".into(),
         _ => "it has no handler for that".into(),
     };

@@ -80,7 +80,7 @@ pub fn raise_fault(thread: &Thread, fault: Fault) {
 }
 
 /// Sends a signal that the thread cannot go on without taking. If it is blocked or ignored, it kills.
-pub(super) fn force(thread: &Thread, info: Info) {
+pub fn force(thread: &Thread, info: Info) {
     let (signals, blocked) = (&thread.process.signals, thread.signals.blocked());
     if blocked.has(info.signal) || signals.effect(info.signal) == Effect::Nothing {
         signals.is_protected.set(false);

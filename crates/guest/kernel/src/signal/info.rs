@@ -4,7 +4,10 @@ use crate::{
     prelude::*,
     process::{Process, Status, TICK_NS},
 };
-use linux_raw_sys::general::{SI_KERNEL, SI_TIMER};
+use linux_raw_sys::{
+    general::{SI_KERNEL, SI_TIMER, SIGSYS, SYS_SECCOMP},
+    ptrace::AUDIT_ARCH_X86_64,
+};
 
 /// Linux's `siginfo_t`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -37,6 +40,12 @@ impl Info {
 
     pub fn of_fault(signal: u32, code: i32, address: u64) -> Self {
         Self::new(signal, code, [address as u32, (address >> 32) as u32])
+    }
+
+    /// The `SIGSYS` of a seccomp filter.
+    pub fn of_filter(address: u64, call: u32, data: u32) -> Self {
+        let value = u64::from(call) | u64::from(AUDIT_ARCH_X86_64) << 32;
+        Self { errno: data as i32, value, ..Self::of_fault(SIGSYS, SYS_SECCOMP as i32, address) }
     }
 
     pub fn of_timer(signal: u32, id: u32, value: u64) -> Self {

@@ -4,6 +4,7 @@ mod cpu;
 mod identity;
 mod options;
 mod scheduling;
+pub mod seccomp;
 
 pub use cpu::{cpu_info, emulate_cpuid};
 pub use identity::{RELEASE, host_name};
@@ -12,4 +13,4 @@ pub use scheduling::Scheduling;
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] = &[identity::CALLS, options::CALLS, scheduling::CALLS];
+pub const CALLS: &[&[Call]] = &[identity::CALLS, options::CALLS, scheduling::CALLS, seccomp::CALLS];

@@ -47,7 +47,9 @@ fn prctl(thread: &Thread, option: u32, argument: usize, third: usize) -> Result 
         PR_GET_TIMERSLACK => return Ok(thread.task.timer_slack_ns.get() as usize),
         PR_CAPBSET_READ => return Ok((credentials.bounding & capability_bit(argument)? != 0).into()),
         PR_CAP_AMBIENT => return ambient(thread, argument as u32, third),
-        PR_GET_SECCOMP | PR_GET_SECUREBITS => {}
+        PR_GET_SECCOMP => return Ok(thread.seccomp.borrow().mode() as usize),
+        PR_SET_SECCOMP => return super::seccomp::set_mode(thread, argument, Addr::new(third)),
+        PR_GET_SECUREBITS => {}
         PR_GET_PDEATHSIG => pointer.cast().write(&options.parent_death_signal.get())?,
         PR_GET_CHILD_SUBREAPER => pointer.cast().write(&u32::from(options.is_subreaper.get()))?,
         PR_GET_TID_ADDRESS => pointer.cast().write(&thread.futex.clear_on_exit.get())?,

@@ -149,6 +149,8 @@ fn status(thread: &Thread) -> String {
         ("CapBnd", bits(who.bounding)),
         ("CapAmb", bits(who.ambient)),
         ("NoNewPrivs", u8::from(who.no_new_privileges).to_string()),
+        ("Seccomp", thread.seccomp.borrow().mode().to_string()),
+        ("Seccomp_filters", thread.seccomp.borrow().filters().len().to_string()),
         ("Cpus_allowed", "1".into()),
         ("Cpus_allowed_list", "0".into()),
     ];
