@@ -1,15 +1,15 @@
 //! The tree that a member boots into: its disk, the usual mounts, and the member's `files`.
 
-use super::{dev, disk, lockstep, proc, sys, tmp::TMPFS};
+use super::{dev, devpts, disk, lockstep, proc, sys, tmp::TMPFS};
 use crate::{
     entropy, machine,
     prelude::*,
     vfs::{
-        Credentials, FileSystem, Mount, MountNamespace, Path, Walk,
+        Credentials, FileSystem, Mount, MountNamespace, Path, Propagation, Walk,
         tree::{Attributes, Body, Directory, Inode, Lower, Name, Quota, durability, now_ns},
     },
 };
-use linux_raw_sys::general::S_IFDIR;
+use linux_raw_sys::general::{MS_NOATIME, S_IFDIR};
 use lockstep_platform::base::Layer;
 
 /// Each mount's source, path, type and options.
@@ -17,7 +17,7 @@ static MOUNTS: &[(&str, &str, &FileSystem, &str)] = &[
     ("proc", "/proc", &proc::PROC, ""),
     ("sysfs", "/sys", &sys::SYSFS, ""),
     ("tmpfs", "/dev", &TMPFS, "mode=755"),
-    ("devpts", "/dev/pts", &dev::DEVPTS, ""),
+    ("devpts", "/dev/pts", &devpts::DEVPTS, "gid=5,mode=620"),
     ("shm", "/dev/shm", &TMPFS, ""),
     ("tmpfs", "/run", &TMPFS, "mode=755"),
 ];
@@ -53,9 +53,10 @@ pub fn power_on() {
     let is_first = NAMESPACE.borrow().is_none();
     mount_disk_alone();
     for (source, path, kind, options) in MOUNTS {
-        let mount = Mount::of(kind, source.as_bytes(), options).expect("the boot's options are valid");
-        mount.attach(make_folders(path.as_bytes(), 0o755));
+        let mount = Mount::of(kind, source.as_bytes(), MS_NOATIME, options).expect("the boot's options are valid");
+        initial_namespace().add(&mount, make_folders(path.as_bytes(), 0o755)).expect("a folder can be mounted on");
     }
+    dev::clear_log();
     let devices = make_folders(b"dev", 0o755);
     for (name, (mode, body)) in dev::nodes() {
         place(&devices, name.as_bytes(), mode, body);
@@ -85,8 +86,11 @@ pub fn power_off(lose_unsynced: Option<bool>) {
 }
 
 fn mount_disk_alone() {
-    let disk = Mount::of(&disk::DISK, b"/dev/root", "").expect("there is no option to refuse");
-    NAMESPACE.replace(Some(MountNamespace::new(disk)));
+    let disk = Mount::of(&disk::DISK, b"/dev/root", MS_NOATIME, "").expect("there is no option to refuse");
+    disk.volume().is_read_only.set(false);
+    // As systemd leaves it, and with it all that is mounted inside.
+    disk.set_propagation(Propagation::Shared);
+    NAMESPACE.replace(Some(MountNamespace::new(&disk)));
 }
 
 /// Gives a name to a new inode that root owns, in place of whatever had it.

@@ -3,6 +3,7 @@
 
 mod boot;
 pub mod dev;
+mod devpts;
 mod disk;
 mod lockstep;
 mod proc;
@@ -10,12 +11,13 @@ mod sys;
 mod tmp;
 
 pub use boot::{initial_namespace, power_off, power_on, working_folder};
+pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
 pub use tmp::open_memory_file;
 
 use crate::vfs::FileSystem;
 
-pub static FILE_SYSTEMS: &[&FileSystem] = &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &dev::DEVPTS, &disk::DISK];
+pub static FILE_SYSTEMS: &[&FileSystem] = &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &disk::DISK];
 
 pub fn set_disk_fault(full: bool) {
     crate::vfs::tree::Quota::disk().is_filled.set(full);

@@ -4,26 +4,92 @@ use crate::{
     file::OpenFile,
     prelude::*,
     vfs::{
-        self, Credentials, Dentry, FileSystem, Mount, Options, Storage, Volume,
-        tree::{Attributes, Body, Directory, Inode, Regular, now_ns},
+        self, Credentials, Dentry, FileSystem, Mount, Options, Settings, Storage, Volume,
+        tree::{Attributes, Body, Directory, Inode, NO_CAP, Quota, Regular, now_ns},
     },
 };
 use core::cell::LazyCell;
-use linux_raw_sys::general::{O_LARGEFILE, O_RDWR, S_IFREG, TMPFS_MAGIC};
+use linux_raw_sys::general::{MS_NOATIME, O_LARGEFILE, O_RDWR, S_IFREG, TMPFS_MAGIC};
 
 pub static TMPFS: FileSystem = FileSystem { name: "tmpfs", magic: TMPFS_MAGIC, storage: Storage::Memory, mount };
 
+/// The caps that one mount has asked for, within the member's memory.
+struct Caps(Rc<Quota>);
+
 fn mount(options: &mut Options) -> Result<Rc<Dentry>> {
-    Ok(Volume::new(&TMPFS).root(options.mode("mode")?.unwrap_or(0o1777), Directory::empty()))
+    let (mode, uid, gid) = (options.mode("mode")?, options.id("uid")?, options.id("gid")?);
+    let caps = Caps(Quota::within_memory());
+    caps.change(options)?;
+    let root =
+        Volume::with_quota(&TMPFS, caps.0.clone(), Rc::new(caps)).root(mode.unwrap_or(0o1777), Directory::empty());
+    root.inode().edit(|attributes| (attributes.uid, attributes.gid) = (uid.unwrap_or(0), gid.unwrap_or(0)));
+    Ok(root)
+}
+
+/// A number with a suffix such as `k` or `G`.
+fn parse_amount(text: &str) -> Option<u64> {
+    let digits = text.trim_end_matches(|letter: char| letter.is_ascii_alphabetic());
+    let power =
+        ["", "k", "m", "g", "t", "p", "e"].iter().position(|unit| text[digits.len()..].eq_ignore_ascii_case(unit))?;
+    digits.parse::<u64>().ok()?.checked_mul(1 << (10 * power))
+}
+
+/// An amount, or a percentage of the member's memory, in whole pages.
+fn parse_size(text: &str) -> Option<u64> {
+    let bytes = match text.strip_suffix('%') {
+        Some(percent) => parse_amount(percent)?.checked_mul(Quota::memory().cap_bytes.get())? / 100,
+        None => parse_amount(text)?,
+    };
+    bytes.checked_next_multiple_of(PAGE as u64)
+}
+
+impl Settings for Caps {
+    fn spell(&self) -> String {
+        let size = Some(self.0.cap_bytes.get()).filter(|&cap| cap != NO_CAP).map(|cap| format!(",size={}k", cap >> 10));
+        let inodes = self.0.own_cap_inodes.get().map(|cap| format!(",nr_inodes={cap}"));
+        size.into_iter().chain(inodes).collect()
+    }
+
+    fn change(&self, options: &mut Options) -> Result<()> {
+        let blocks = options.value("nr_blocks", |text| parse_amount(text)?.checked_mul(PAGE as u64))?;
+        let (bytes, inodes) =
+            (options.value("size", parse_size)?.or(blocks), options.value("nr_inodes", parse_amount)?);
+        // These are so already: there is no swap, there are no huge pages, and numbers have 64 bits.
+        options.flag("noswap")?;
+        options.flag("inode64")?;
+        options.value("huge", |choice| (choice == "never").then_some(()))?;
+        // As on Linux, a remount may repeat these, and leaves the root as it is.
+        let _ = (options.mode("mode")?, options.id("uid")?, options.id("gid")?);
+        options.finish()?;
+        let too_small = |cap: Option<u64>, used: u64| cap.is_some_and(|cap| (1..used).contains(&cap));
+        if too_small(bytes, self.0.used_bytes.get()) || too_small(inodes, self.0.used_inodes.get()) {
+            return Err(Errno::EINVAL);
+        }
+        bytes.inspect(|&cap| self.0.cap_bytes.set(if cap == 0 { NO_CAP } else { cap }));
+        inodes.inspect(|&cap| self.0.own_cap_inodes.set(Some(cap).filter(|&cap| cap != 0)));
+        Ok(())
+    }
 }
 
 /// Opens a new file that lives in memory and has no path.
 pub fn open_memory_file(name: &[u8], permissions: u32, seals: u32) -> Result<Rc<OpenFile>> {
-    static MOUNT: Global<LazyCell<Rc<Mount>>> =
-        Global::new(LazyCell::new(|| Mount::of(&TMPFS, b"none", "").expect("there is no option to refuse")));
+    static MOUNT: Global<LazyCell<Rc<Mount>>> = Global::new(LazyCell::new(|| {
+        Mount::of(&TMPFS, b"none", MS_NOATIME, "").expect("there is no option to refuse")
+    }));
     let (who, file) = (Credentials::effective(), Regular::empty(MOUNT.volume()));
     file.seals.set(seals);
     let attributes = Attributes { uid: who.uid, gid: who.gid, ..Attributes::new(S_IFREG | permissions, now_ns()) };
     let inode = Inode::new(MOUNT.volume(), attributes, Body::Regular(file));
     vfs::open_path(MOUNT.root().with(MOUNT.root.removed_child(name, inode)), O_RDWR | O_LARGEFILE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_amount;
+
+    #[test]
+    fn amounts_take_binary_suffixes() {
+        assert_eq!(["12", "3k", "2G"].map(parse_amount), [Some(12), Some(3 << 10), Some(2 << 30)]);
+        assert_eq!(["", "k", "1kb", "1.5g", "-1", "16e", "1é"].map(parse_amount), [None; 7]);
+    }
 }

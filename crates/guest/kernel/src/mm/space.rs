@@ -1,7 +1,7 @@
 //! An address space: a host process, and the record of what it maps.
 
 use super::{Backing, Extent, Region, page_ceil, rdtsc, region::Regions};
-use crate::{file::OpenFile, prelude::*, sched};
+use crate::{file::OpenFile, prelude::*, sched, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
@@ -66,6 +66,9 @@ impl Mapping {
 
     /// A view of an open file.
     pub fn of_file(self, open: &Rc<OpenFile>, offset: u64, shared: bool) -> Result<Self> {
+        if self.protection & PROT_EXEC != 0 && vfs::is_mounted_with(open, vfs::Flags::NO_EXEC) {
+            return Err(Errno::EPERM);
+        }
         let backing = open.file.backing(shared, shared && open.is_writable())?;
         Ok(Self { shared, may_write: !shared || open.is_writable(), backing, offset, file: Some(open.clone()), ..self })
     }
@@ -260,7 +263,11 @@ impl AddressSpace {
 
     pub fn protect(&self, range: Range<usize>, protection: u32) -> Result<()> {
         let parts = self.covering(&range)?;
-        if protection & PROT_WRITE != 0 && parts.iter().any(|part| !part.may_write) {
+        let may_run =
+            |part: &Region| !part.file.as_ref().is_some_and(|open| vfs::is_mounted_with(open, vfs::Flags::NO_EXEC));
+        if protection & PROT_WRITE != 0 && parts.iter().any(|part| !part.may_write)
+            || protection & PROT_EXEC != 0 && !parts.iter().all(may_run)
+        {
             return Err(Errno::EACCES);
         }
         for end in [range.start, range.end] {
@@ -294,7 +301,7 @@ fn return_to_own_space() {
 fn note_sharing(region: &Region, protection: u32) -> Result<()> {
     let (Some(extent), writable) = (region.shared_extent(), protection & PROT_WRITE != 0) else { return Ok(()) };
     extent.note_mapping(writable);
-    region.file.as_deref().filter(|_| writable).map_or(Ok(()), crate::vfs::expect_stores)
+    region.file.as_deref().filter(|_| writable).map_or(Ok(()), vfs::expect_stores)
 }
 
 /// Gives a region fresh pages from its backing.

@@ -129,7 +129,8 @@ fn user_is_at_limit(thread: &Thread) -> bool {
 }
 
 fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
-    let namespaces = ns::unshared(thread, request.flags as u32)?;
+    let fs = if request.has(CLONE_FS) { thread.fs() } else { Rc::new(vfs::Context::clone(&thread.fs())) };
+    let namespaces = ns::unshared(thread, request.flags as u32, &fs)?;
     let mut context = thread.context.borrow_mut().duplicate();
     context.registers().rax = 0;
     if request.stack != 0 {
@@ -143,7 +144,7 @@ fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
         context,
         space: Some(if request.has(CLONE_VM) { space } else { space.fork()? }),
         files: if request.has(CLONE_FILES) { thread.files() } else { thread.files().duplicate() },
-        fs: if request.has(CLONE_FS) { thread.fs() } else { Rc::new(vfs::Context::clone(&thread.fs())) },
+        fs,
         credentials: thread.credentials(),
         namespaces,
         name: thread.name(),
@@ -185,12 +186,13 @@ fn unshare(thread: &Thread, flags: u32) -> Result<()> {
     if flags & !(CLONE_FILES | CLONE_FS | CLONE_SYSVSEM | ns::FLAGS) != 0 {
         return Err(Errno::EINVAL);
     }
-    thread.set_namespaces(ns::unshared(thread, flags)?);
+    let fs = vfs::Context::clone(&thread.fs());
+    thread.set_namespaces(ns::unshared(thread, flags, &fs)?);
     if flags & CLONE_FILES != 0 {
         thread.unshare_files();
     }
-    if flags & CLONE_FS != 0 {
-        thread.fs.replace(Rc::new(vfs::Context::clone(&thread.fs())));
+    if flags & (CLONE_FS | CLONE_NEWNS) != 0 {
+        thread.fs.replace(Rc::new(fs));
     }
     Ok(())
 }

@@ -57,7 +57,8 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     let executable = follow_scripts(file, &mut invocation)?;
     let linker = executable.linker()?;
     let stat = executable.file.file.stat()?;
-    let credentials = thread.credentials().after_exec(stat.mode, stat.uid, stat.gid);
+    let mode = if vfs::is_mounted_with(&executable.file, vfs::Flags::NO_SET_ID) { 0 } else { stat.mode };
+    let credentials = thread.credentials().after_exec(mode, stat.uid, stat.gid);
     let stack_limit = process.limit(RLIMIT_STACK).soft;
     let load = |space: &AddressSpace| {
         loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limit)

@@ -79,6 +79,9 @@ impl Credentials {
         if folder.attributes().links == 0 || folder.directory()?.generator().is_some() {
             return Err(Errno::ENOENT);
         }
+        if folder.volume.is_generated() {
+            return Err(Errno::EPERM);
+        }
         self.require(folder, WRITE | EXECUTE)
     }
 

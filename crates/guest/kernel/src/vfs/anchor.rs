@@ -1,7 +1,7 @@
 //! What ties an open file description to the place that it was opened at.
 
 use super::{
-    Path, Volume,
+    Flags, Path, Volume,
     context::Context,
     inotify,
     locks::{self, Owner},
@@ -11,7 +11,7 @@ use crate::{
     file::{FdTable, OpenFile, new_inode_number},
     prelude::*,
 };
-use linux_raw_sys::general::{IN_CLOSE_NOWRITE, IN_CLOSE_WRITE, IN_OPEN, O_PATH};
+use linux_raw_sys::general::{IN_CLOSE_NOWRITE, IN_CLOSE_WRITE, IN_OPEN, O_PATH, S_IFREG};
 
 /// Lives as long as its [`OpenFile`], and does the inode's share of the last close.
 pub struct Anchor {
@@ -31,8 +31,20 @@ impl Anchor {
             inotify::event(&inode, IN_OPEN);
             close_event = if open.is_writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE };
         }
-        open.anchor.get_or_init(|| Self { inode, path: Some(path), id: new_inode_number(), close_event });
+        let anchor = Self { inode, path: Some(path), id: new_inode_number(), close_event };
+        anchor.count_writer(1);
+        open.anchor.get_or_init(|| anchor);
         open
+    }
+
+    /// A file that is open for writing keeps its mount from becoming read-only.
+    fn count_writer(&self, change: i32) {
+        let writes = self.close_event == IN_CLOSE_WRITE && self.inode.kind() == S_IFREG;
+        for path in self.path.iter().filter(|_| writes) {
+            for writers in [&path.mount.writers, &path.mount.volume().writers] {
+                writers.update(|count| count.wrapping_add_signed(change));
+            }
+        }
     }
 
     pub(super) fn for_locks(open: &OpenFile) -> &Self {
@@ -45,6 +57,7 @@ impl Anchor {
 
 impl Drop for Anchor {
     fn drop(&mut self) {
+        self.count_writer(-1);
         locks::release(&self.inode, Owner::Description(self.id));
         inotify::event(&self.inode, self.close_event);
     }
@@ -78,8 +91,8 @@ pub fn location_of(open: &Rc<OpenFile>) -> Path {
 /// What `/proc` shows to the calling thread for a link to this place.
 pub(super) fn describe(path: &Path) -> Vec<u8> {
     let spelled = || path.spell(&Context::current().root());
-    match &path.inode().body {
-        Body::Foreign(open) => open.file.name(),
+    match path.inode().object_name() {
+        Some(name) if path.mount.point().is_none() => name,
         _ if path.dentry.is_removed() => [&spelled(), &b" (deleted)"[..]].concat(),
         _ => spelled(),
     }
@@ -88,4 +101,9 @@ pub(super) fn describe(path: &Path) -> Vec<u8> {
 /// The path of an open file, as the calling thread sees it.
 pub fn path_of(open: &Rc<OpenFile>) -> Vec<u8> {
     describe(&location_of(open))
+}
+
+/// Whether a file was opened through a mount that has this flag.
+pub fn is_mounted_with(open: &OpenFile, flag: Flags) -> bool {
+    open.anchor.get().and_then(|anchor| anchor.path.as_ref()).is_some_and(|path| path.mount.has(flag))
 }

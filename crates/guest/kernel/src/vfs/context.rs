@@ -41,6 +41,14 @@ impl Context {
         self.working.replace(working);
     }
 
+    /// Moves the root and the working folder, each to where `to` says, if it says.
+    pub(super) fn relocate(&self, to: impl Fn(&Path) -> Option<Path>) {
+        for path in [&self.root, &self.working] {
+            let moved = to(&path.borrow());
+            drop(moved.map(|moved| path.replace(moved)));
+        }
+    }
+
     pub fn umask(&self) -> u32 {
         self.umask.get()
     }

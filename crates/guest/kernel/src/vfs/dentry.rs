@@ -1,6 +1,9 @@
 //! Directory entries: one name of an inode, which lives while a path leads through it.
 
-use super::tree::{Inode, Name};
+use super::{
+    Volume,
+    tree::{Inode, Name},
+};
 use crate::prelude::*;
 use smallvec::SmallVec;
 
@@ -63,6 +66,10 @@ impl Dentry {
         &self.inode
     }
 
+    pub fn volume(&self) -> &Rc<Volume> {
+        &self.inode.volume
+    }
+
     pub fn key(&self) -> u64 {
         self.key
     }
@@ -95,6 +102,7 @@ impl Dentry {
 
     pub fn note_removed(&self) {
         self.removed.set(true);
+        super::mount::unmount_everywhere(self);
     }
 
     pub fn note_moved(&self, folder: &Rc<Self>, name: &Name) {

@@ -44,10 +44,15 @@ pub struct Changes {
     pub(super) count: Cell<u64>,
     pub(super) pollers: WaitQueue,
     watched: RefCell<Vec<Weak<Inode>>>,
+    /// A change is reported to one poll, and not until the file is read again.
+    pub(super) is_cleared_by_polling: bool,
 }
 
 impl Changes {
-    #[expect(dead_code, reason = "no file changes yet")]
+    pub fn cleared_by_polling() -> Self {
+        Self { is_cleared_by_polling: true, ..Self::default() }
+    }
+
     pub fn announce(&self) {
         self.count.update(|count| count + 1);
         self.pollers.notify(Events::IN | Events::PRI | Events::ERR);
@@ -71,7 +76,6 @@ impl Text {
         Self { accept: Some(Box::new(accept)), ..self }
     }
 
-    #[expect(dead_code, reason = "no file changes yet")]
     pub fn announced_by(self, changes: &Rc<Changes>) -> Self {
         Self { changes: Some(changes.clone()), ..self }
     }

@@ -100,6 +100,7 @@ impl Handle {
             }
             self.position.update(|position| position + 1);
         }
+        self.path.note_accessed();
         inotify::event(&self.inode, IN_ACCESS);
         Ok(())
     }
@@ -107,7 +108,9 @@ impl Handle {
     fn read_text(&self, text: &Text, offset: u64, to: &mut Writer) -> Result {
         if offset == 0 || self.text.borrow().is_none() {
             self.text.replace(Some(text.read()?));
-            self.note_changes_seen();
+            if self.changes().is_some_and(|changes| !changes.is_cleared_by_polling) {
+                self.note_changes_seen();
+            }
         }
         to.write(self.text.borrow().as_ref().and_then(|text| text.get(offset as usize..)).unwrap_or_default())
     }
@@ -138,7 +141,7 @@ impl Drop for Handle {
 }
 
 impl File for Handle {
-    fn read(&self, _: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+    fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         let start = offset.unwrap_or(self.position.get());
         let read = match &self.inode.body {
             Body::Regular(file) => file.read(start, to)?,
@@ -148,6 +151,9 @@ impl File for Handle {
         };
         if offset.is_none() {
             self.position.set(start + read as u64);
+        }
+        if !open.has_flag(O_NOATIME) {
+            self.path.note_accessed();
         }
         if read > 0 {
             inotify::event(&self.inode, IN_ACCESS);
@@ -186,11 +192,17 @@ impl File for Handle {
 
     fn poll(&self) -> Events {
         let changed = self.changes().is_some_and(|changes| changes.count.get() != self.seen_changes.get());
+        if self.changes().is_some_and(|changes| changes.is_cleared_by_polling) {
+            self.note_changes_seen();
+        }
         Events::IN | Events::OUT | if changed { Events::PRI | Events::ERR } else { Events::empty() }
     }
 
     fn wait_queue(&self) -> Option<&WaitQueue> {
-        self.changes().map(|changes| &changes.pollers)
+        match self.inode.body {
+            Body::Device(device) => dev::wait_queue(device),
+            _ => self.changes().map(|changes| &changes.pollers),
+        }
     }
 
     fn stat(&self) -> Result<Stat> {

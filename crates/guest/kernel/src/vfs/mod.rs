@@ -21,15 +21,15 @@ mod volume;
 mod walk;
 
 pub use access::Credentials;
-pub use anchor::{Anchor, descriptor_closed, inode_of, location_of, path_of};
+pub use anchor::{Anchor, descriptor_closed, inode_of, is_mounted_with, location_of, path_of};
 pub use calls::contents::{expect_stores, sync_mapped};
 pub use context::Context;
 pub use dentry::Dentry;
 pub use locks::lock_command;
-pub use mount::{Mount, MountNamespace, Options, mount_info, mounts};
+pub use mount::{Flags, Mount, MountNamespace, Options, Propagation};
 pub use open::{open_executable, open_path};
 pub use path::Path;
-pub use volume::{FileSystem, Storage, Volume};
+pub use volume::{FileSystem, Settings, Storage, Volume};
 pub use walk::Walk;
 
 use crate::{file::OpenFile, fs, prelude::*};
@@ -45,6 +45,7 @@ pub const CALLS: &[&[Call]] = &[
     calls::xattrs::CALLS,
     inotify::CALLS,
     locks::CALLS,
+    mount::CALLS,
 ];
 
 /// Resolves an absolute path as the kernel, from the member's own root. It needs no thread.
@@ -61,11 +62,6 @@ pub fn open_null() -> Rc<OpenFile> {
         outside.with(outside.dentry.removed_child(b"dev/null", inode))
     });
     Anchor::attach(OpenFile::new(handle::Handle::new(null.clone()), O_RDWR), null)
-}
-
-/// Opens a name under the member's own `/dev`, whatever the caller's root is.
-pub fn open_device(name: &str, flags: u32) -> Result<Rc<OpenFile>> {
-    open_path(find_as_kernel(format!("/dev/{name}").as_bytes())?, flags)
 }
 
 /// Makes the node that a Unix socket is bound to.
@@ -96,7 +92,7 @@ pub fn collect(path: &[u8]) -> Result<Vec<(Vec<u8>, Rc<OpenFile>)>> {
         } else if inode.is_directory() && !inode.volume.is_generated() {
             for entry in inode.list()?.iter().rev() {
                 let path = [path.strip_suffix(b"/").unwrap_or(&path), b"/", &entry.name].concat();
-                pending.extend(walk::entry(&found, &entry.name)?.map(|child| (path, child.topmost())));
+                pending.extend(found.child(&entry.name)?.map(|child| (path, child.topmost())));
             }
         }
     }

@@ -4,11 +4,12 @@ use super::{
     Path, access,
     context::Context,
     inotify,
+    mount::is_mount_point,
     tree::{
         Body, Inode,
         journal::{self, Assignment},
     },
-    walk::{self, Last, Walk},
+    walk::{Last, Walk},
 };
 use crate::prelude::*;
 use linux_raw_sys::general::*;
@@ -20,20 +21,20 @@ impl Last {
 
     /// The entry itself, and not what is mounted on it.
     fn find(&self) -> Result<Option<Path>> {
-        walk::entry(&self.folder, &self.name)
+        self.folder.child(&self.name)
     }
 
     /// Fails unless an entry of this folder may be taken out of it.
     fn require_removable(&self, walk: &Walk, entry: &Path) -> Result<()> {
         walk.who.require_removable(self.folder.inode(), entry.inode())?;
-        if entry.mount.child_at(&entry.dentry).is_some() { Err(Errno::EBUSY) } else { Ok(()) }
+        if is_mount_point(&entry.dentry) { Err(Errno::EBUSY) } else { Ok(()) }
     }
 
     fn require_vacant(&self, for_directory: bool) -> Result<()> {
         if !self.is_plain() || self.find()?.is_some() {
             return Err(Errno::EEXIST);
         }
-        if self.slash && !for_directory { Err(Errno::ENOENT) } else { Ok(()) }
+        if self.slash && !for_directory { Err(Errno::ENOENT) } else { self.folder.require_changeable() }
     }
 
     fn add(&self, inode: &Rc<Inode>) {
@@ -89,6 +90,7 @@ pub fn remove(walk: &Walk, last: &Last, directory: bool) -> Result<()> {
         b".." => return Err(Errno::ENOTEMPTY),
         _ => return Err(Errno::EBUSY),
     }
+    last.folder.require_changeable()?;
     let entry = last.find()?.ok_or(Errno::ENOENT)?;
     let (folder, inode) = (last.folder.inode(), entry.inode());
     if last.slash {
@@ -125,6 +127,7 @@ pub fn rename(walk: &Walk, from: &Last, to: &Last, flags: u32) -> Result<()> {
     if !from.is_plain() || !to.is_plain() {
         return Err(if keep && from.is_plain() { Errno::EEXIST } else { Errno::EBUSY });
     }
+    from.folder.require_changeable()?;
     let moved = from.find()?.ok_or(Errno::ENOENT)?;
     let displaced = to.find()?;
     let swapped = match &displaced {

@@ -1,7 +1,7 @@
 //! Opening files.
 
 use super::{
-    Path,
+    Flags, Path,
     access::{EXECUTE, READ, WRITE},
     anchor::Anchor,
     context::Context,
@@ -41,7 +41,7 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         return open_path(create_unnamed(&walk, &found, mode, !has(O_EXCL))?, flags);
     }
     if !is_new && !has(O_PATH) {
-        check(&walk, inode, flags)?;
+        check(&walk, &found, flags)?;
         if let Some(file) = inode.regular().filter(|_| has(O_TRUNC)) {
             file.resize(inode, 0)?;
             let open = open_path(found.clone(), flags);
@@ -68,7 +68,7 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
         _ if flags & O_EXCL != 0 => Err(Errno::EEXIST),
         _ if flags & O_NOFOLLOW != 0 => Ok((found, false)),
         Body::Symlink(target) => {
-            walk.count_link()?;
+            walk.count_link(&found)?;
             find_or_create(walk, &last.folder, target, flags, mode)
         }
         _ => Ok((walk.follow(&last.folder, found)?, false)),
@@ -77,6 +77,7 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
 
 fn create_unnamed(walk: &Walk, folder: &Path, mode: u32, linkable: bool) -> Result<Path> {
     let (parent, name) = (folder.inode(), format!("#{}", new_inode_number()));
+    folder.require_changeable()?;
     walk.who.require_writable(parent)?;
     let file = Regular::empty(&parent.volume);
     file.linkable.set(linkable);
@@ -86,12 +87,17 @@ fn create_unnamed(walk: &Walk, folder: &Path, mode: u32, linkable: bool) -> Resu
     Ok(folder.with(folder.dentry.removed_child(name.as_bytes(), inode)))
 }
 
-fn check(walk: &Walk, inode: &Inode, flags: u32) -> Result<()> {
+fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
+    let inode = found.inode();
     let reads = if flags & O_ACCMODE == O_WRONLY { 0 } else { READ };
     let writes = if flags & (O_ACCMODE | O_TRUNC) == 0 { 0 } else { WRITE };
     match &inode.body {
         Body::Symlink(_) | Body::Portal(_) => return Err(Errno::ELOOP),
         Body::Directory(_) if writes != 0 || flags & O_CREAT != 0 => return Err(Errno::EISDIR),
+        Body::Regular(_) | Body::Text(_) if writes != 0 && found.mount.has(Flags::READ_ONLY) => {
+            return Err(Errno::EROFS);
+        }
+        Body::Device(_) if found.mount.has(Flags::NO_DEVICES) => return Err(Errno::EACCES),
         Body::Text(text) if writes != 0 && !text.is_writable() => return Err(Errno::EACCES),
         _ => walk.who.require(inode, reads | writes)?,
     }
@@ -106,7 +112,7 @@ pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
         Body::Fifo(fifo) => fifo.open(flags)?,
         Body::Socket => return Err(Errno::ENXIO),
         Body::Device(_) if inode.kind() == S_IFBLK => return Err(Errno::ENXIO),
-        &Body::Device(device) if !dev::is_simple(device) => dev::open_terminal(device, flags)?,
+        &Body::Device(device) if !dev::is_simple(device) => dev::open(device, &path, flags)?,
         Body::Foreign(open) => return reopen(open, flags),
         _ => Handle::new(path.clone()),
     };
@@ -125,7 +131,7 @@ fn reopen(open: &OpenFile, flags: u32) -> Result<Rc<OpenFile>> {
 pub fn open_executable(folder_fd: i32, path: &[u8], at_flags: u32) -> Result<Rc<OpenFile>> {
     let found = super::at::find(folder_fd, path, at_flags)?;
     match found.inode().body {
-        Body::Regular(_) => Walk::current().who.require(found.inode(), EXECUTE)?,
+        Body::Regular(_) if !found.mount.has(Flags::NO_EXEC) => Walk::current().who.require(found.inode(), EXECUTE)?,
         Body::Symlink(_) | Body::Portal(_) => return Err(Errno::ELOOP),
         _ => return Err(Errno::EACCES),
     }

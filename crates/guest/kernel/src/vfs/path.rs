@@ -2,10 +2,14 @@
 
 use super::{
     dentry::Dentry,
-    mount::Mount,
-    tree::{Inode, Name},
+    mount::{Flags, Mount},
+    tree::{Inode, Name, now_ns},
 };
 use crate::prelude::*;
+use linux_raw_sys::general::NAME_MAX;
+
+/// Under `relatime`, an access time is renewed at least this often.
+const DAY_NS: i128 = 24 * 3600 * 1_000_000_000;
 
 #[derive(Clone)]
 pub struct Path {
@@ -30,6 +34,40 @@ impl Path {
     /// Another entry of the same mount.
     pub fn with(&self, dentry: Rc<Dentry>) -> Self {
         Self { mount: self.mount.clone(), dentry }
+    }
+
+    /// The entry of that name itself, and not what is mounted on it.
+    pub fn child(&self, name: &[u8]) -> Result<Option<Self>> {
+        if name.len() > NAME_MAX as usize {
+            return Err(Errno::ENAMETOOLONG);
+        }
+        Ok(self.dentry.child(name)?.map(|dentry| self.with(dentry)))
+    }
+
+    /// Fails on a read-only mount.
+    pub fn require_changeable(&self) -> Result<()> {
+        if self.mount.has(Flags::READ_ONLY) { Err(Errno::EROFS) } else { Ok(()) }
+    }
+
+    /// The inode, for a change of its contents or attributes.
+    pub fn inode_to_change(&self) -> Result<&Rc<Inode>> {
+        self.require_changeable().map(|()| self.inode())
+    }
+
+    /// Renews the access time, if the mount asks for that.
+    pub fn note_accessed(&self) {
+        let (flags, inode) = (self.mount.flags(), self.inode());
+        let for_folders = if inode.is_directory() { Flags::NO_FOLDER_ACCESS_TIME } else { Flags::empty() };
+        if flags.intersects(Flags::READ_ONLY | Flags::NO_ACCESS_TIME | for_folders) {
+            return;
+        }
+        inode.edit(|times| {
+            let now_ns = now_ns();
+            let is_stale = times.accessed_ns <= times.modified_ns.max(times.changed_ns).max(now_ns - DAY_NS);
+            if is_stale || !flags.contains(Flags::RELATIVE_ACCESS_TIME) {
+                times.accessed_ns = now_ns;
+            }
+        });
     }
 
     pub fn is_mount_root(&self) -> bool {

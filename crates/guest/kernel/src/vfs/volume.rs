@@ -4,10 +4,10 @@ use super::{
     dentry::Dentry,
     generated::Generator,
     mount::Options,
-    tree::{Attributes, Body, Directory, Inode, now_ns},
+    tree::{Attributes, Body, Directory, Inode, Quota, now_ns},
 };
 use crate::prelude::*;
-use core::cell::LazyCell;
+use core::{any::Any, cell::LazyCell};
 use linux_raw_sys::general::{ANON_INODE_FS_MAGIC, S_IFDIR};
 
 /// Where a volume's files are kept.
@@ -29,11 +29,24 @@ pub struct FileSystem {
     pub mount: fn(&mut Options) -> Result<Rc<Dentry>>,
 }
 
+/// What one volume's options have set, and any state that goes with that.
+pub trait Settings: Any {
+    /// For the mount table, each with a comma before it.
+    fn spell(&self) -> String;
+    /// Takes the options of a remount. It changes nothing unless [`Options::finish`] has passed.
+    fn change(&self, options: &mut Options) -> Result<()>;
+}
+
 /// One instance of a file system, which may be mounted in many places. Links and renames stay within one.
 pub struct Volume {
     pub kind: &'static FileSystem,
     /// The minor number of its device. The major one is 0.
     pub minor: u32,
+    pub quota: Rc<Quota>,
+    pub is_read_only: Cell<bool>,
+    /// The files that are open for writing, through any mount.
+    pub(super) writers: Cell<u32>,
+    settings: Option<Rc<dyn Settings>>,
 }
 
 static ANONYMOUS: FileSystem = FileSystem {
@@ -45,10 +58,22 @@ static ANONYMOUS: FileSystem = FileSystem {
 
 impl Volume {
     pub fn new(kind: &'static FileSystem) -> Rc<Self> {
+        Self::build(kind, if kind.storage == Storage::Disk { Quota::disk() } else { Quota::memory() }.clone(), None)
+    }
+
+    pub fn with_settings(kind: &'static FileSystem, settings: Rc<dyn Settings>) -> Rc<Self> {
+        Self::with_quota(kind, Quota::memory().clone(), settings)
+    }
+
+    pub fn with_quota(kind: &'static FileSystem, quota: Rc<Quota>, settings: Rc<dyn Settings>) -> Rc<Self> {
+        Self::build(kind, quota, Some(settings))
+    }
+
+    fn build(kind: &'static FileSystem, quota: Rc<Quota>, settings: Option<Rc<dyn Settings>>) -> Rc<Self> {
         // Pipes, sockets and the like report 8.
         static LAST_MINOR: Global<Cell<u32>> = Global::new(Cell::new(8));
         LAST_MINOR.update(|minor| minor + 1);
-        Rc::new(Self { kind, minor: LAST_MINOR.get() })
+        Rc::new(Self { kind, minor: LAST_MINOR.get(), quota, is_read_only: false.into(), writers: 0.into(), settings })
     }
 
     /// Holds the inodes that stand in for pipes, sockets and the like.
@@ -71,6 +96,26 @@ impl Volume {
     /// The root of a new volume whose files the kernel makes up.
     pub fn generated(kind: &'static FileSystem, permissions: u32, root: impl Generator + 'static) -> Rc<Dentry> {
         Self::new(kind).root(permissions, Directory::generated(root))
+    }
+
+    /// Its settings as their own type, if they are of that type.
+    pub fn settings<T: Settings>(&self) -> Option<&T> {
+        (self.settings.as_deref()? as &dyn Any).downcast_ref()
+    }
+
+    pub(super) fn spell_settings(&self) -> String {
+        self.settings.as_ref().map(|settings| settings.spell()).unwrap_or_default()
+    }
+
+    /// A remount. The disk is flushed before it is closed to writes.
+    pub(super) fn reconfigure(&self, read_only: bool, options: &mut Options) -> Result<()> {
+        if read_only && self.writers.get() > 0 {
+            return Err(Errno::EBUSY);
+        }
+        self.settings.iter().try_for_each(|settings| settings.change(options))?;
+        options.finish()?;
+        self.is_read_only.set(read_only);
+        if read_only && self.is_disk() { super::calls::contents::sync_disk() } else { Ok(()) }
     }
 
     pub fn is(&self, other: &Self) -> bool {

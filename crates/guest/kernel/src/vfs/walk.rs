@@ -4,11 +4,12 @@ use super::{
     Path,
     access::{self, Credentials},
     context::Context,
+    mount::Flags,
     tree::{Body, Name},
 };
 use crate::prelude::*;
 use linux_raw_sys::general::{
-    NAME_MAX, RESOLVE_BENEATH, RESOLVE_IN_ROOT, RESOLVE_NO_MAGICLINKS, RESOLVE_NO_SYMLINKS, RESOLVE_NO_XDEV,
+    RESOLVE_BENEATH, RESOLVE_IN_ROOT, RESOLVE_NO_MAGICLINKS, RESOLVE_NO_SYMLINKS, RESOLVE_NO_XDEV,
 };
 
 /// As many links as Linux follows in one path.
@@ -111,7 +112,7 @@ impl Walk {
             b"." => Some(folder.clone()),
             b".." if self.limits & RESOLVE_BENEATH != 0 && folder.is(&self.root) => return Err(Errno::EXDEV),
             b".." => Some(folder.parent(&self.root).unwrap_or_else(|| folder.clone()).topmost()),
-            _ => entry(folder, name)?.map(Path::topmost),
+            _ => folder.child(name)?.map(Path::topmost),
         };
         match found {
             Some(found) if self.limits & RESOLVE_NO_XDEV != 0 && !Rc::ptr_eq(&found.mount, &folder.mount) => {
@@ -125,26 +126,20 @@ impl Walk {
     pub fn follow(&mut self, folder: &Path, found: Path) -> Result<Path> {
         match &found.inode().body {
             Body::Symlink(target) => {
-                self.count_link()?;
+                self.count_link(&found)?;
                 self.resolve(folder, target, true)
             }
             Body::Portal(_) if self.limits & RESOLVE_NO_MAGICLINKS != 0 => Err(Errno::ELOOP),
             Body::Portal(_) if self.limits & (RESOLVE_BENEATH | RESOLVE_IN_ROOT) != 0 => Err(Errno::EXDEV),
-            Body::Portal(target) => self.count_link().map(|()| target.clone()),
+            Body::Portal(target) => self.count_link(&found).map(|()| target.clone()),
             _ => Ok(found),
         }
     }
 
-    pub fn count_link(&mut self) -> Result<()> {
+    pub fn count_link(&mut self, link: &Path) -> Result<()> {
         self.links += 1;
-        if self.links > MAX_LINKS || self.limits & RESOLVE_NO_SYMLINKS != 0 { Err(Errno::ELOOP) } else { Ok(()) }
+        link.note_accessed();
+        let is_forbidden = self.limits & RESOLVE_NO_SYMLINKS != 0 || link.mount.has(Flags::NO_SYMLINKS);
+        if self.links > MAX_LINKS || is_forbidden { Err(Errno::ELOOP) } else { Ok(()) }
     }
-}
-
-/// The entry of that name itself, and not what is mounted on it.
-pub fn entry(folder: &Path, name: &[u8]) -> Result<Option<Path>> {
-    if name.len() > NAME_MAX as usize {
-        return Err(Errno::ENAMETOOLONG);
-    }
-    Ok(folder.dentry.child(name)?.map(|dentry| folder.with(dentry)))
 }

@@ -1,17 +1,20 @@
 //! `/dev`.
 
+mod kmsg;
+
+pub(super) use kmsg::clear as clear_log;
+
+use super::devpts;
 use crate::{
     entropy,
     file::File,
     io::pty,
     prelude::*,
-    vfs::{
-        FileSystem, Storage, Volume,
-        generated::{Generator, link, name_of, number_in},
-        tree::{Body, Name},
-    },
+    sched::WaitQueue,
+    vfs::{Path, generated::link, tree::Body},
 };
-use linux_raw_sys::general::{DEVPTS_SUPER_MAGIC, S_IFCHR};
+use core::cell::LazyCell;
+use linux_raw_sys::general::S_IFCHR;
 
 const fn device(major: u64, minor: u64) -> u64 {
     (major << 8) + minor
@@ -22,9 +25,10 @@ pub const ZERO: u64 = device(1, 5);
 const FULL: u64 = device(1, 7);
 const RANDOM: u64 = device(1, 8);
 const URANDOM: u64 = device(1, 9);
+const KMSG: u64 = device(1, 11);
 const TTY: u64 = device(5, 0);
-const PTMX: u64 = device(5, 2);
-const FIRST_TERMINAL: u64 = device(136, 0);
+pub(super) const PTMX: u64 = device(5, 2);
+pub(super) const FIRST_TERMINAL: u64 = device(136, 0);
 const LAST_TERMINAL: u64 = device(143, 255);
 
 const DEVICES: &[(&str, u64)] = &[
@@ -46,7 +50,8 @@ const LINKS: &[(&str, &str)] = &[
 /// The name, mode and body of all that `/dev` starts with, apart from its folders.
 pub fn nodes() -> impl Iterator<Item = (&'static str, (u32, Body))> {
     let devices = DEVICES.iter().map(|&(name, device)| (name, (S_IFCHR | 0o666, Body::Device(device))));
-    devices.chain(LINKS.iter().map(|&(name, target)| (name, link(target))))
+    let log = ("kmsg", (S_IFCHR | 0o644, Body::Device(KMSG)));
+    devices.chain([log]).chain(LINKS.iter().map(|&(name, target)| (name, link(target))))
 }
 
 /// Whether a device has no state, so that [`read`] and [`write()`] serve it.
@@ -66,31 +71,19 @@ pub fn write(device: u64, from: &mut Reader) -> Result {
     if device == FULL { Err(Errno::ENOSPC) } else { Ok(from.skip(usize::MAX)) }
 }
 
-pub fn open_terminal(device: u64, flags: u32) -> Result<Rc<dyn File>> {
-    match device {
-        TTY => pty::open_controlling(),
-        PTMX => pty::open_master(),
-        FIRST_TERMINAL..=LAST_TERMINAL => pty::open_slave((device - FIRST_TERMINAL) as u32, flags),
-        _ => Err(Errno::ENXIO),
-    }
+/// `/dev/random` can be waited for, though it is always ready.
+pub fn wait_queue(device: u64) -> Option<&'static WaitQueue> {
+    static SILENT: Global<LazyCell<WaitQueue>> = Global::new(LazyCell::new(WaitQueue::default));
+    (device == RANDOM).then(|| &**SILENT)
 }
 
-pub static DEVPTS: FileSystem = FileSystem {
-    name: "devpts",
-    magic: DEVPTS_SUPER_MAGIC,
-    storage: Storage::Generated,
-    mount: |_| Ok(Volume::generated(&DEVPTS, 0o755, Terminals)),
-};
-
-struct Terminals;
-
-impl Generator for Terminals {
-    fn names(&self) -> Vec<Name> {
-        pty::numbers().into_iter().map(name_of).collect()
-    }
-
-    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
-        let number = number_in(name).filter(|number| pty::numbers().contains(number))?;
-        Some((S_IFCHR | 0o666, Body::Device(FIRST_TERMINAL + u64::from(number))))
+/// Opens a device that is not simple, through this node.
+pub fn open(device: u64, node: &Path, flags: u32) -> Result<Rc<dyn File>> {
+    match device {
+        KMSG => Ok(kmsg::open()),
+        TTY => pty::open_controlling(),
+        PTMX => devpts::open_master(node),
+        FIRST_TERMINAL..=LAST_TERMINAL => pty::open_slave(node.inode().number, flags),
+        _ => Err(Errno::ENXIO),
     }
 }

@@ -92,7 +92,7 @@ impl Subject {
 
 impl Generator for Subject {
     fn names(&self) -> Vec<Name> {
-        let others = ["cwd", "exe", "fd", "fdinfo", "net", "root", "task"];
+        let others = ["cwd", "exe", "fd", "fdinfo", "mountinfo", "mounts", "net", "root", "task"];
         process_files::FILES.iter().map(|(name, _)| *name).chain(others).map(name_of).collect()
     }
 
@@ -104,6 +104,8 @@ impl Generator for Subject {
             b"exe" => portal(location_of(&thread.process.program()?.file)),
             b"fd" => folder(Descriptors(self.clone(), false)),
             b"fdinfo" => folder(Descriptors(self.clone(), true)),
+            b"mountinfo" => self.living().map(|it| it.namespaces().mount.info_file(it.fs().root()))?.entry(),
+            b"mounts" => self.living().map(|it| it.namespaces().mount.mounts_file(it.fs().root()))?.entry(),
             b"net" => folder(machine_files::Network),
             b"task" if self.is_process => folder(Threads(self.clone())),
             _ => {

@@ -6,7 +6,6 @@ use crate::{
     process::{Ids, Program, State, TICK_NS},
     sched::clock,
     vfs::{
-        self,
         generated::{
             Node::{Fixed, Made},
             Table,
@@ -31,8 +30,6 @@ pub const FILES: &[(&str, Describe)] = &[
     ("environ", |thread, _| memory_of(thread, |program| &program.env)),
     ("limits", |thread, _| limits(thread).into()),
     ("maps", |thread, _| maps(thread)),
-    ("mountinfo", |thread, _| vfs::mount_info(&thread.namespaces().mount, &thread.fs().root())),
-    ("mounts", |thread, _| vfs::mounts(&thread.namespaces().mount, &thread.fs().root())),
     ("stat", stat),
     ("statm", |thread, _| {
         let (mapped, resident) = thread.process.recent_memory_bytes();

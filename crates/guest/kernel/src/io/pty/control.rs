@@ -20,7 +20,7 @@ impl End {
             return Err(Errno::EIO);
         }
         let (word, value) = (argument.cast::<u32>(), argument.address as u32);
-        if !self.is_master && CHANGES.contains(&request) {
+        if !self.is_master() && CHANGES.contains(&request) {
             terminal.require_foreground(SIGTTOU)?;
         }
         match request {
@@ -35,17 +35,17 @@ impl End {
             }),
             FIONREAD => {
                 let discipline = terminal.discipline.borrow();
-                word.write(&(if self.is_master { discipline.output.len() } else { discipline.input_len() } as u32))
+                word.write(&(if self.is_master() { discipline.output.len() } else { discipline.input_len() } as u32))
             }
             // Output reaches the other end at once, so there is never any to wait for.
             TIOCOUTQ => word.write(&0),
             TCSBRK | TCSBRKP => Ok(()),
             TCFLSH | TCXONC => self.flush_or_flow(request, value),
-            TIOCGPTN if self.is_master => word.write(&terminal.number),
-            TIOCGPTLCK if self.is_master => word.write(&(!terminal.is_unlocked.get()).into()),
-            TIOCSPTLCK if self.is_master => word.read().map(|lock| terminal.is_unlocked.set(lock == 0)),
-            TIOCGPTPEER if self.is_master => {
-                let open = vfs::open_device(&format!("pts/{}", terminal.number), value)?;
+            TIOCGPTN => word.write(&self.name.as_ref().ok_or(Errno::ENOTTY)?.number),
+            TIOCGPTLCK if self.is_master() => word.write(&(!terminal.is_unlocked.get()).into()),
+            TIOCSPTLCK if self.is_master() => word.read().map(|lock| terminal.is_unlocked.set(lock == 0)),
+            TIOCGPTPEER => {
+                let open = vfs::open_path(self.name.as_ref().ok_or(Errno::EIO)?.path.clone(), value)?;
                 return Ok(process::current().files().install(open, value & O_CLOEXEC != 0)? as usize);
             }
             _ => self.job_control(request, word),
@@ -72,9 +72,9 @@ impl End {
     fn flush_or_flow(&self, request: u32, action: u32) -> Result<()> {
         let mut discipline = self.terminal.discipline.borrow_mut();
         match (request, action) {
-            (TCFLSH, TCIFLUSH | TCIOFLUSH) if self.is_master => discipline.output.clear(),
+            (TCFLSH, TCIFLUSH | TCIOFLUSH) if self.is_master() => discipline.output.clear(),
             (TCFLSH, TCIFLUSH | TCIOFLUSH) => discipline.discard_input(),
-            (TCXONC, TCOOFF | TCOON) if !self.is_master => discipline.is_stopped = action == TCOOFF,
+            (TCXONC, TCOOFF | TCOON) if !self.is_master() => discipline.is_stopped = action == TCOOFF,
             (TCFLSH, TCOFLUSH) | (TCXONC, ..=TCION) => {}
             _ => return Err(Errno::EINVAL),
         }
@@ -89,8 +89,8 @@ impl End {
         match request {
             TIOCSCTTY if is_ours && process.pid == process.session() => Ok(()),
             TIOCSCTTY => terminal.attach(),
-            TIOCGPGRP if is_ours || self.is_master => word.write(&process.number_of(terminal.foreground.get())),
-            TIOCGSID if is_ours || self.is_master && terminal.session.get() != 0 => {
+            TIOCGPGRP if is_ours || self.is_master() => word.write(&process.number_of(terminal.foreground.get())),
+            TIOCGSID if is_ours || self.is_master() && terminal.session.get() != 0 => {
                 word.write(&process.number_of(terminal.session.get()))
             }
             TIOCSPGRP if is_ours => {

@@ -5,6 +5,7 @@ mod discipline;
 
 use crate::{
     file::{File, OpenFile, Stat, no_offset},
+    fs::TerminalName,
     prelude::*,
     process,
     sched::{Events, NEVER, WaitQueue},
@@ -13,15 +14,11 @@ use crate::{
 use discipline::Discipline;
 use linux_raw_sys::general::{O_ACCMODE, O_NOCTTY, O_WRONLY, S_IFCHR, SIGCONT, SIGHUP, SIGTTIN, SIGTTOU, TOSTOP};
 
-/// Linux's default `kernel.pty.max`.
-const MAX_TERMINALS: u32 = 4096;
-
-/// The terminals whose master is open, by number.
-static TERMINALS: Global<RefCell<BTreeMap<u32, Rc<Terminal>>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// The terminals whose master is open, by the number of the inode that names each.
+static TERMINALS: Global<RefCell<BTreeMap<u64, Rc<Terminal>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
 #[derive(Default)]
 struct Terminal {
-    number: u32,
     discipline: RefCell<Discipline>,
     /// Linux's `winsize`.
     size: Cell<[u16; 4]>,
@@ -38,7 +35,8 @@ struct Terminal {
 
 struct End {
     terminal: Rc<Terminal>,
-    is_master: bool,
+    /// Only the master holds it.
+    name: Option<TerminalName>,
 }
 
 impl Terminal {
@@ -95,7 +93,7 @@ impl Terminal {
             let _ = self.attach();
         }
         self.slaves.set(Some(self.slaves.get().unwrap_or(0) + 1));
-        Ok(Rc::new(End { terminal: self, is_master: false }))
+        Ok(Rc::new(End { terminal: self, name: None }))
     }
 
     fn read_output(&self, to: &mut Writer) -> Result {
@@ -135,9 +133,13 @@ impl Terminal {
 }
 
 impl End {
+    fn is_master(&self) -> bool {
+        self.name.is_some()
+    }
+
     fn is_writable(&self) -> bool {
         let discipline = self.terminal.discipline.borrow();
-        if self.is_master { discipline.accepts_input() } else { discipline.accepts_output() }
+        if self.is_master() { discipline.accepts_input() } else { discipline.accepts_output() }
     }
 
     /// Writes as much as there is room for.
@@ -146,14 +148,14 @@ impl End {
         if terminal.is_hung_up.get() {
             return Err(Errno::EIO);
         }
-        if !self.is_master && terminal.discipline.borrow().has(TOSTOP) {
+        if !self.is_master() && terminal.discipline.borrow().has(TOSTOP) {
             terminal.require_foreground(SIGTTOU)?;
         }
         if !self.is_writable() {
             return Err(Errno::EAGAIN);
         }
         for byte in from.read_vec(256)? {
-            if self.is_master {
+            if self.is_master() {
                 let signal = terminal.discipline.borrow_mut().press(byte);
                 signal.into_iter().for_each(|signal| terminal.signal_foreground(signal));
             } else {
@@ -169,7 +171,7 @@ impl File for End {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         no_offset(offset)?;
         let terminal = &self.terminal;
-        let outcome = match self.is_master {
+        let outcome = match self.is_master() {
             _ if to.remaining() == 0 => Ok(0),
             true => terminal.queue.retry(Events::IN, open.deadline_ns(), || terminal.read_output(to)),
             false => terminal.read_input(to, open.deadline_ns()),
@@ -196,7 +198,7 @@ impl File for End {
             return Events::IN | Events::OUT | Events::ERR | Events::HUP;
         }
         let mut events = Events::empty();
-        events.set(Events::IN, if self.is_master { !discipline.output.is_empty() } else { discipline.has_input() });
+        events.set(Events::IN, if self.is_master() { !discipline.output.is_empty() } else { discipline.has_input() });
         events.set(Events::OUT, self.is_writable());
         events.set(Events::HUP, terminal.slaves.get() == Some(0));
         events
@@ -212,7 +214,7 @@ impl File for End {
     }
 
     fn name(&self) -> Vec<u8> {
-        if self.is_master { b"/dev/ptmx".into() } else { format!("/dev/pts/{}", self.terminal.number).into_bytes() }
+        if self.is_master() { b"/dev/ptmx".into() } else { b"/dev/tty".into() }
     }
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
@@ -223,8 +225,8 @@ impl File for End {
 impl Drop for End {
     fn drop(&mut self) {
         let terminal = &self.terminal;
-        if self.is_master {
-            TERMINALS.borrow_mut().remove(&terminal.number);
+        if let Some(name) = &self.name {
+            TERMINALS.borrow_mut().remove(&name.path.inode().number);
             terminal.is_hung_up.set(true);
             // The leader's group has its number. The foreground hears of it too, since no later hook will find it.
             let leader = terminal.session.get();
@@ -243,29 +245,22 @@ fn of_session(session: u32) -> Option<Rc<Terminal>> {
     TERMINALS.borrow().values().find(|terminal| terminal.session.get() == session).cloned()
 }
 
-/// Opens `/dev/ptmx`, which makes a terminal.
-pub fn open_master() -> Result<Rc<dyn File>> {
-    let mut terminals = TERMINALS.borrow_mut();
-    let number = (0..MAX_TERMINALS).find(|number| !terminals.contains_key(number)).ok_or(Errno::ENOSPC)?;
-    let terminal = Rc::new(Terminal { number, ..Terminal::default() });
-    terminals.insert(number, terminal.clone());
-    Ok(Rc::new(End { terminal, is_master: true }))
+/// Makes a terminal.
+pub fn open_master(name: TerminalName) -> Rc<dyn File> {
+    let terminal = Rc::<Terminal>::default();
+    TERMINALS.borrow_mut().insert(name.path.inode().number, terminal.clone());
+    Rc::new(End { terminal, name: Some(name) })
 }
 
-/// Opens `/dev/pts/<number>`.
-pub fn open_slave(number: u32, flags: u32) -> Result<Rc<dyn File>> {
-    let terminal = TERMINALS.borrow().get(&number).cloned();
+/// Opens the terminal that the inode with this number names.
+pub fn open_slave(inode: u64, flags: u32) -> Result<Rc<dyn File>> {
+    let terminal = TERMINALS.borrow().get(&inode).cloned();
     terminal.ok_or(Errno::EIO)?.open_slave(flags)
 }
 
 /// Opens `/dev/tty`.
 pub fn open_controlling() -> Result<Rc<dyn File>> {
     of_session(process::current().process.session()).ok_or(Errno::ENXIO)?.open_slave(O_NOCTTY)
-}
-
-/// The names in `/dev/pts`.
-pub fn numbers() -> Vec<u32> {
-    TERMINALS.borrow().keys().copied().collect()
 }
 
 /// A session's leader has exited, so its terminal's foreground is hung up on.

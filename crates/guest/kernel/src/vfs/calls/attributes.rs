@@ -45,7 +45,7 @@ fn fchmodat2(_: &Thread, fd: i32, path: Addr, mode: u32, flags: u32) -> Result<(
 }
 
 fn set_mode(target: &Path, mode: u32) -> Result<()> {
-    let inode = target.inode();
+    let inode = target.inode_to_change()?;
     if matches!(inode.body, Body::Symlink(_) | Body::Portal(_)) {
         return Err(Errno::EOPNOTSUPP);
     }
@@ -60,7 +60,7 @@ fn fchownat(_: &Thread, fd: i32, path: Addr, uid: u32, gid: u32, flags: u32) -> 
 }
 
 fn set_owner(target: &Path, uid: u32, gid: u32) -> Result<()> {
-    let inode = target.inode();
+    let inode = target.inode_to_change()?;
     let (who, before) = (Credentials::effective(), inode.attributes());
     let is_owner = who.uid == before.uid;
     let user_allowed = uid == UNCHANGED || is_owner && uid == before.uid;
@@ -106,7 +106,7 @@ fn set_times(thread: &Thread, fd: i32, path: Addr, times: Option<Times>, flags: 
         true => at::opened(thread, fd)?,
         false => at::lookup(fd, path, flags, 0)?,
     };
-    let inode = target.inode();
+    let inode = target.inode_to_change()?;
     let resolve = |[seconds, nanos]: [i64; 2], before_ns: i128| match nanos {
         NOW => Ok(now_ns()),
         OMIT => Ok(before_ns),

@@ -20,7 +20,7 @@ pub const CALLS: &[Call] = calls![
     __NR_fallocate => fallocate,
     __NR_fsync => fsync,
     __NR_fdatasync => fsync,
-    __NR_sync => sync,
+    __NR_sync => |_: &Thread| sync_disk(),
     __NR_syncfs => syncfs,
     __NR_sync_file_range => sync_file_range,
     __NR_fadvise64 => fadvise,
@@ -42,13 +42,14 @@ fn resize(inode: &Rc<Inode>, size: u64) -> Result<()> {
 }
 
 fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
-    let (size, inode) = (position(size)?, at::lookup(AT_FDCWD, path, 0, 0)?.inode().clone());
+    let (size, target) = (position(size)?, at::lookup(AT_FDCWD, path, 0, 0)?);
+    let inode = target.inode();
     if inode.is_directory() {
         return Err(Errno::EISDIR);
     }
     inode.regular().ok_or(Errno::EINVAL)?;
-    Credentials::effective().require(&inode, WRITE)?;
-    resize(&inode, size)
+    Credentials::effective().require(inode, WRITE)?;
+    resize(target.inode_to_change()?, size)
 }
 
 fn ftruncate(thread: &Thread, fd: i32, size: i64) -> Result<()> {
@@ -100,12 +101,12 @@ pub fn expect_stores(open: &OpenFile) -> Result<()> {
     inode.regular().map_or(Ok(()), |file| file.expect_stores(inode))
 }
 
-fn sync(_: &Thread) -> Result<()> {
+pub fn sync_disk() -> Result<()> {
     machine::flush_disk().and_then(|()| durability::commit_all())
 }
 
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
-    if inode_of(&thread.files().get(fd)?).volume.is_disk() { sync(thread) } else { Ok(()) }
+    if inode_of(&thread.files().get(fd)?).volume.is_disk() { sync_disk() } else { Ok(()) }
 }
 
 /// As on Linux, this promises nothing about a power loss.

@@ -4,11 +4,12 @@ use crate::{
     file::Stat,
     prelude::*,
     vfs::{
+        Flags, Path,
         access::Credentials,
-        anchor::{self, inode_of},
+        anchor::{self, inode_of, location_of},
         at,
         context::Context,
-        tree::{Body, Inode, Quota},
+        tree::Body,
         walk::Walk,
     },
 };
@@ -25,13 +26,11 @@ pub const CALLS: &[Call] = calls![
     __NR_faccessat2 => faccessat2,
     __NR_readlink => |thread: &Thread, path, to, len| readlinkat(thread, AT_FDCWD, path, to, len),
     __NR_readlinkat => readlinkat,
-    __NR_statfs => |_: &Thread, path, to| write_volume(at::lookup(AT_FDCWD, path, 0, 0)?.inode(), to),
-    __NR_fstatfs => |thread: &Thread, fd, to| write_volume(&inode_of(&thread.files().descriptor(fd)?.open), to),
+    __NR_statfs => |_: &Thread, path, to| write_volume(&at::lookup(AT_FDCWD, path, 0, 0)?, to),
+    __NR_fstatfs => |thread: &Thread, fd, to| write_volume(&location_of(&thread.files().descriptor(fd)?.open), to),
 ];
 
 const SECOND_NS: i128 = 1_000_000_000;
-/// `ST_VALID` and `ST_NOATIME`.
-const VOLUME_FLAGS: u64 = 0x20 | 0x400;
 
 /// Linux's `stat`.
 #[derive(IntoBytes, Immutable)]
@@ -65,7 +64,8 @@ struct Wide {
     times: [[i64; 2]; 4],
     special: [u32; 2],
     device: [u32; 2],
-    unused: [u64; 14],
+    mount: u64,
+    unused: [u64; 13],
 }
 
 fn timespec(ns: i128) -> [i64; 2] {
@@ -87,11 +87,11 @@ fn write_narrow(stat: Stat, to: Ptr<Narrow>) -> Result<()> {
     })
 }
 
-fn stat_at(fd: i32, path: Addr, flags: u32) -> Result<Stat> {
+fn subject(fd: i32, path: Addr, flags: u32) -> Result<Path> {
     if path.is_null() && flags & AT_EMPTY_PATH != 0 {
-        return at::anchor(fd)?.inode().stat();
+        return at::anchor(fd);
     }
-    at::lookup(fd, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)?.inode().stat()
+    at::lookup(fd, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)
 }
 
 fn fstat(thread: &Thread, fd: i32, to: Ptr<Narrow>) -> Result<()> {
@@ -99,18 +99,22 @@ fn fstat(thread: &Thread, fd: i32, to: Ptr<Narrow>) -> Result<()> {
 }
 
 fn newfstatat(_: &Thread, fd: i32, path: Addr, to: Ptr<Narrow>, flags: u32) -> Result<()> {
-    write_narrow(stat_at(fd, path, flags)?, to)
+    write_narrow(subject(fd, path, flags)?.inode().stat()?, to)
 }
 
 fn statx(_: &Thread, fd: i32, path: Addr, flags: u32, mask: u32, to: Ptr<Wide>) -> Result<()> {
     if mask & STATX__RESERVED != 0 || flags & AT_STATX_SYNC_TYPE == AT_STATX_SYNC_TYPE {
         return Err(Errno::EINVAL);
     }
-    let stat = stat_at(fd, path, flags)?;
+    let found = subject(fd, path, flags)?;
+    let stat = found.inode().stat()?;
     let major_minor =
         |device: u64| [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32);
     to.write(&Wide {
-        mask: STATX_BASIC_STATS,
+        mask: STATX_BASIC_STATS | STATX_MNT_ID,
+        attributes: if found.is_mount_root() { STATX_ATTR_MOUNT_ROOT.into() } else { 0 },
+        attributes_mask: STATX_ATTR_MOUNT_ROOT.into(),
+        mount: found.mount.id.into(),
         block_bytes: PAGE as u32,
         links_uid_gid_mode: [stat.links, stat.uid, stat.gid, stat.mode],
         inode: stat.inode,
@@ -130,7 +134,12 @@ fn faccessat2(_: &Thread, fd: i32, path: Addr, rights: u32, flags: u32) -> Resul
     let who = if flags & AT_EACCESS != 0 { Credentials::effective() } else { Credentials::real() };
     let mut walk = Walk::new(Context::current().root(), who);
     let found = at::find_with(&mut walk, fd, &path.read_path()?, flags)?;
-    walk.who.require(found.inode(), rights)
+    let kind = found.inode().kind();
+    if rights & X_OK != 0 && kind == S_IFREG && found.mount.has(Flags::NO_EXEC) {
+        return Err(Errno::EACCES);
+    }
+    walk.who.require(found.inode(), rights)?;
+    if rights & W_OK != 0 && matches!(kind, S_IFREG | S_IFDIR | S_IFLNK) { found.require_changeable() } else { Ok(()) }
 }
 
 fn readlinkat(_: &Thread, fd: i32, path: Addr, to: Addr, len: i32) -> Result {
@@ -144,30 +153,13 @@ fn readlinkat(_: &Thread, fd: i32, path: Addr, to: Addr, len: i32) -> Result {
     }
 }
 
-fn write_volume(inode: &Inode, to: Ptr<[u64; 15]>) -> Result<()> {
-    let (quota, block) = (Quota::of(&inode.volume), PAGE as u64);
-    let [blocks, free, inodes] = if !inode.volume.is_generated() {
-        [quota.cap_bytes.get() / block, quota.free_bytes() / block, quota.cap_inodes()]
-    } else {
-        [0; 3]
+fn write_volume(path: &Path, to: Ptr<[u64; 15]>) -> Result<()> {
+    let (volume, block) = (path.dentry.volume(), PAGE as u64);
+    let (quota, (bytes, inodes)) = (&volume.quota, volume.quota.caps());
+    let [blocks, free, inodes, free_inodes] = match volume.is_generated() {
+        true => [0; 4],
+        false => [bytes / block, quota.free_bytes() / block, inodes, quota.free_inodes()],
     };
-    let free_inodes = inodes.saturating_sub(quota.used_inodes.get());
-    let (magic, id) = (inode.volume.kind.magic.into(), inode.volume.device());
-    to.write(&[
-        magic,
-        block,
-        blocks,
-        free,
-        free,
-        inodes,
-        free_inodes,
-        id,
-        NAME_MAX.into(),
-        block,
-        VOLUME_FLAGS,
-        0,
-        0,
-        0,
-        0,
-    ])
+    let (magic, id, flags) = (volume.kind.magic.into(), volume.device(), path.mount.flags().for_statfs());
+    to.write(&[magic, block, blocks, free, free, inodes, free_inodes, id, NAME_MAX.into(), block, flags, 0, 0, 0, 0])
 }

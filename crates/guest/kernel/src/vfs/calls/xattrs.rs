@@ -73,7 +73,7 @@ fn note_change(inode: &Rc<Inode>) {
 }
 
 fn set(target: Path, name: Addr, value: Addr, len: usize, flags: u32) -> Result<()> {
-    let inode = target.inode();
+    let inode = target.inode_to_change()?;
     if flags & !(XATTR_CREATE | XATTR_REPLACE) != 0 {
         return Err(Errno::EINVAL);
     }
@@ -109,7 +109,7 @@ fn list(target: Path, to: Addr, len: usize) -> Result {
 }
 
 fn remove(target: Path, name: Addr) -> Result<()> {
-    let inode = target.inode();
+    let inode = target.inode_to_change()?;
     let name = checked_name(inode, name, WRITE)?;
     inode.extras().xattrs.borrow_mut().remove(&name).ok_or(Errno::ENODATA)?;
     note_change(inode);

@@ -1,6 +1,7 @@
 //! The list of `name` and `name=value` that `mount` hands to a file system.
 
 use crate::prelude::*;
+use linux_raw_sys::general::MS_RDONLY;
 
 /// The options that nobody has taken yet.
 pub struct Options(Vec<(String, Option<String>)>);
@@ -25,8 +26,25 @@ impl Options {
         self.value(name, |digits| u32::from_str_radix(digits, 8).ok().map(|mode| mode & 0o7777))
     }
 
+    /// Takes a user or a group.
+    pub fn id(&mut self, name: &str) -> Result<Option<u32>> {
+        self.value(name, |digits| digits.parse().ok().filter(|&id| id != u32::MAX))
+    }
+
+    /// Takes an option that has no value, and says whether it was given.
+    pub fn flag(&mut self, name: &str) -> Result<bool> {
+        let mut given = self.0.extract_if(.., |(other, _)| other == name);
+        given.try_fold(false, |_, (_, value)| if value.is_none() { Ok(true) } else { Err(Errno::EINVAL) })
+    }
+
+    /// Takes `ro` and `rw`, which may stand here for a flag of `mount`.
+    pub(super) fn apply_to_flags(&mut self, bits: u32) -> u32 {
+        let given = self.0.extract_if(.., |(name, value)| matches!(name.as_str(), "ro" | "rw") && value.is_none());
+        given.fold(bits, |bits, (name, _)| if name == "ro" { bits | MS_RDONLY } else { bits & !MS_RDONLY })
+    }
+
     /// Refuses what is left.
-    pub(super) fn finish(self) -> Result<()> {
+    pub fn finish(&self) -> Result<()> {
         if self.0.is_empty() { Ok(()) } else { Err(Errno::EINVAL) }
     }
 }

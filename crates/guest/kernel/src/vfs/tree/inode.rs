@@ -1,6 +1,6 @@
 //! The inode: one file, folder, link or device, whatever names it has.
 
-use super::{Directory, Quota, Regular, Volume, journal::Journaled};
+use super::{Directory, Regular, Volume, journal::Journaled};
 use crate::vfs::{Path, dentry::Aliases, generated::Text, inotify::Watches, locks::Locks};
 use crate::{
     file::{OpenFile, Stat, new_inode_number},
@@ -87,7 +87,7 @@ impl Inode {
 
     /// One that a program makes, if the volume has room for it.
     pub fn charged(volume: &Rc<Volume>, attributes: Attributes, body: Body) -> Result<Rc<Self>> {
-        Quota::of(volume).charge_inode()?;
+        volume.quota.charge_inode()?;
         let inode = Self::new(volume, attributes, body);
         inode.charged.set(true);
         Ok(inode)
@@ -179,6 +179,14 @@ impl Inode {
         }
     }
 
+    /// What `/proc` calls the kernel object that it stands for, if it stands for one.
+    pub fn object_name(&self) -> Option<Vec<u8>> {
+        match &self.body {
+            Body::Foreign(open) => Some(open.file.name()),
+            _ => None,
+        }
+    }
+
     pub fn place(&self) -> Option<(Rc<Self>, Name)> {
         self.place.borrow().clone()
     }
@@ -207,7 +215,9 @@ impl Inode {
 
 impl Drop for Inode {
     fn drop(&mut self) {
-        Quota::of(&self.volume).used_inodes.update(|used| used - u64::from(self.charged.get()));
+        if self.charged.get() {
+            self.volume.quota.release_inode();
+        }
         // One open file can hold any number of removed folders above it, too many to drop by recursion.
         let mut place = self.place.take();
         while let Some(parent) = place.and_then(|(parent, _)| Rc::into_inner(parent)) {

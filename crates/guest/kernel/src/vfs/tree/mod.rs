@@ -17,5 +17,5 @@ use super::Volume;
 pub use directory::{Directory, Listed};
 pub use inode::{Attributes, Body, Inode, Name, now_ns};
 pub use lower::Lower;
-pub use quota::Quota;
+pub use quota::{NO_CAP, Quota};
 pub use regular::Regular;

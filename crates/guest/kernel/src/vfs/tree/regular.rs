@@ -16,7 +16,7 @@ pub struct Regular {
     live: RefCell<Version>,
     /// Set while a power loss could take changes away.
     undo: RefCell<Option<Box<Undo>>>,
-    quota: &'static Quota,
+    quota: Rc<Quota>,
     charged_bytes: Cell<u64>,
     /// How many open file descriptions it has.
     pub opens: Cell<u32>,
@@ -34,7 +34,7 @@ impl Regular {
         Self {
             live: RefCell::default(),
             undo: RefCell::default(),
-            quota: Quota::of(volume),
+            quota: volume.quota.clone(),
             charged_bytes: Cell::new(0),
             opens: Cell::new(0),
             seals: Cell::new(F_SEAL_SEAL),
@@ -194,7 +194,7 @@ impl Regular {
     fn recount(&self) {
         let bytes = self.live.borrow().allocated.iter().map(|pages| pages.end - pages.start).sum();
         let before = self.charged_bytes.replace(bytes);
-        self.quota.used_bytes.update(|used| used - before + bytes);
+        self.quota.recount(before, bytes);
     }
 
     /// Makes the contents durable.
@@ -219,6 +219,6 @@ impl Regular {
 
 impl Drop for Regular {
     fn drop(&mut self) {
-        self.quota.used_bytes.update(|used| used - self.charged_bytes.get());
+        self.quota.recount(self.charged_bytes.get(), 0);
     }
 }
