@@ -39,8 +39,15 @@ class Farm:
 
     def start(self, episode: str | os.PathLike[str], *, until: float = 0, spread: int | None = None) -> Cluster:
         """Starts an episode file's cluster, and returns with it paused at ``until``."""
+        return self._start("start", episode, until, spread)
+
+    def replay(self, results: str | os.PathLike[str], *, until: float = 0, spread: int | None = None) -> Cluster:
+        """Starts an exact replay of a folder of results, and returns with it paused at ``until``."""
+        return self._start("replay", results, until, spread)
+
+    def _start(self, command: str, path: str | os.PathLike[str], until: float, spread: int | None) -> Cluster:
         flags = [f"--until={nanoseconds(until)}ns"] + ([] if spread is None else [f"--spread={spread}"])
-        status = Status.model_validate_json(self._connection.run("start", "--json", *flags, "--", os.fspath(episode)))
+        status = Status.model_validate_json(self._connection.run(command, "--json", *flags, "--", os.fspath(path)))
         cluster = Cluster(self._connection, status.id)
         if status.report:
             cluster.remove()

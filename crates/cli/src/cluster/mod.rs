@@ -165,7 +165,7 @@ impl Command {
 }
 
 /// Says so if a cluster ended when it was to be paused. That is an error unless it passed.
-fn check_reached(cluster: &Cluster, until_ns: Option<u64>) -> Result<()> {
+pub fn check_reached(cluster: &Cluster, until_ns: Option<u64>) -> Result<()> {
     let expected = until_ns.is_none() && cluster.state != ClusterState::Failed;
     let Some(report) = cluster.report.as_ref().filter(|_| !expected) else { return Ok(()) };
     let message = format!("the cluster did not pause: {}", show::headline(cluster));

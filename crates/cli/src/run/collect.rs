@@ -4,6 +4,7 @@ use super::{
     ResultFolder, capture, junit,
     progress::Progress,
     summary::{Finished, Summary},
+    uploads::Uploads,
 };
 use crate::{
     exit::{Exit, Failure, Result},
@@ -37,6 +38,10 @@ pub struct Destination {
 }
 
 impl Destination {
+    pub fn at(out: PathBuf) -> Self {
+        Self { out, junit: None, brief: false }
+    }
+
     /// Finds out before anything runs whether the results have somewhere to go.
     pub fn prepare(&self) -> Result<()> {
         fs::create_dir_all(&self.out)
@@ -74,7 +79,9 @@ impl Collection<'_> {
         let mut summary = Summary::new(printer, self.batch.episodes);
         let mut cases = self.destination.junit.as_ref().map(|path| (path, junit::Cases::default()));
         let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow).err_into::<Failure>();
-        let mut saved = pin!(verdicts.map_ok(|verdict| self.save(verdict)).try_buffer_unordered(DOWNLOADS_AT_ONCE));
+        let uploads = Uploads::new(self.client, &self.destination.out);
+        let mut saved =
+            pin!(verdicts.map_ok(|verdict| self.save(verdict, &uploads)).try_buffer_unordered(DOWNLOADS_AT_ONCE));
         while let Some(finished) = saved.try_next().await? {
             progress.count(|| summary.add(&finished))?;
             cases.iter_mut().for_each(|(_, cases)| cases.add(&finished));
@@ -86,13 +93,14 @@ impl Collection<'_> {
         summary.finish(&self.destination.out)
     }
 
-    async fn save(&self, verdict: Verdict) -> Result<Finished> {
+    async fn save(&self, verdict: Verdict, uploads: &Uploads<'_>) -> Result<Finished> {
         let report = &verdict.report;
         let name = if self.numbered { format!("{}-{}", report.name, verdict.repeat) } else { report.name.clone() };
         let folder = ResultFolder::make(&self.destination.out, &name)?;
         let passed = report.outcome == Outcome::Pass;
         if !(passed && self.destination.brief) {
             self.download(&name, &verdict, &folder).await?;
+            uploads.copy_into(&folder).await?;
         }
         let episode = self.episodes.get(verdict.episode as usize);
         let branch = episode.zip(verdict.branch).filter(|_| !passed);

@@ -1,9 +1,15 @@
 //! One episode's folder of results. [`lockstep_record`] lists the files that come from the cluster itself.
 
 use crate::exit::{Exit, Failure, Result};
-use lockstep_api::{Record, Report};
+use lockstep_api::{
+    Record, Report,
+    results::{self, UPLOADS_FOLDER},
+};
 use lockstep_episode::Episode;
-use lockstep_record::output::{Chunk, INDEX_HEADER, Line, Lines, Stream, index_file_name};
+use lockstep_record::{
+    output::{Chunk, INDEX_HEADER, Line, Lines, Stream, index_file_name},
+    recording::{self, EPISODE_FILE},
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::VecDeque,
@@ -48,9 +54,9 @@ impl ResultFolder {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let output = [".stdout", ".stderr", ".index", ".strace", ".pcap"].iter().any(|end| name.ends_with(end));
-            if name == REPORT || ours && (output || [RECORD, BRANCH, "warps.jsonl"].contains(&&*name)) {
+            if name == REPORT || ours && (output || [RECORD, BRANCH, EPISODE_FILE, "warps.jsonl"].contains(&&*name)) {
                 fs::remove_file(&path)?;
-            } else if ours && name == "results" {
+            } else if ours && ["results", recording::FOLDER, UPLOADS_FOLDER].contains(&&*name) {
                 fs::remove_dir_all(&path)?;
             }
         }
@@ -110,6 +116,11 @@ impl ResultFolder {
                 Err(Failure::bad_path(&path)(format!("this build cannot read version {version}")))
             }
         }
+    }
+
+    /// The episode that replays these results exactly. [`lockstep_api::Client::upload_replay`] readies a farm for it.
+    pub fn replay(&self) -> Result<Episode> {
+        Ok(Episode { name: self.record()?.0, ..results::read_replay(&self.0)? })
     }
 
     /// A member's lines. One whose host was lost has none.

@@ -7,7 +7,9 @@ mod folder;
 mod junit;
 mod plan;
 mod progress;
+mod replay;
 mod summary;
+mod uploads;
 
 pub use folder::ResultFolder;
 pub use plan::Overrides;
@@ -42,6 +44,10 @@ pub enum Command {
         #[command(flatten)]
         farm: Connection,
     },
+    /// Run a folder of results again, exactly
+    ///
+    /// It exits as the run did, or with 3 and the place where it differed. A process that crashes leaves a core file.
+    Replay(replay::Replay),
     /// Measure episodes an hour, with start-up and clean-up on the clock
     Bench(bench::Bench),
 }
@@ -92,6 +98,7 @@ impl Command {
                     Collection { client: &client, batch, destination, episodes, numbered, follow, warps: false };
                 Interrupt::catch()?.or(collection.run(printer)).await
             }
+            Self::Replay(replay) => replay.run(printer).await,
             Self::Bench(bench) => bench.run(printer).await,
         }
     }

@@ -39,6 +39,13 @@ pub struct Overrides {
     /// Run only this branch, from the start and with no fork
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
+    #[command(flatten)]
+    tracing: Tracing,
+}
+
+/// Flags that show more of a run, and never change it.
+#[derive(Default, clap::Args)]
+pub struct Tracing {
     /// Capture the packets between members, as capture.pcap
     #[arg(long)]
     pcap: bool,
@@ -89,7 +96,6 @@ impl Overrides {
             episode = episode.only_branch(branch);
         }
         episode.spread = self.spread.or(episode.spread);
-        episode.pcap |= self.pcap;
         episode.warp = match (self.warp, self.slack, episode.warp) {
             (None | Some(WarpMode::Slack), Some(slack_ns), _) => Warp::Slack { slack_ns },
             (_, Some(_), _) => return Err("--slack has no effect in this --warp mode".to_owned()),
@@ -98,13 +104,21 @@ impl Overrides {
             (Some(WarpMode::Jump), ..) => Warp::Jump,
             (Some(WarpMode::Off), ..) => Warp::Off,
         };
+        self.tracing.apply(&mut episode)?;
+        episode.validate().map_err(|invalid| invalid.to_string())?;
+        Ok(episode)
+    }
+}
+
+impl Tracing {
+    pub fn apply(&self, episode: &mut Episode) -> Result<(), String> {
+        episode.pcap |= self.pcap;
         for name in &self.strace {
             let unknown = || format!("it has no member `{name}` to trace, only {}", episode.member_names().join(", "));
             let index = episode.member_index(name).ok_or_else(unknown)?;
             episode.members[usize::from(index)].strace = true;
         }
-        episode.validate().map_err(|invalid| invalid.to_string())?;
-        Ok(episode)
+        Ok(())
     }
 }
 

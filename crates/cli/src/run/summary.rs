@@ -112,6 +112,10 @@ impl Finished {
         self.suspects.iter().for_each(|member| lines.extend(self.last_words(member, LAST_LINES)));
         let typed = |path: &Path| shell_word(&path.to_string_lossy());
         lines.push(format!("all members' output: lockstep logs {}", typed(self.folder.path())));
+        lines.push(match &self.report.not_replayable {
+            None => format!("the same run again: lockstep replay {}", typed(self.folder.path())),
+            Some(reason) => format!("it cannot be replayed: {reason}"),
+        });
         lines.extend(self.replay.iter().map(|path| format!("this branch alone: lockstep run {}", typed(path))));
         lines
     }

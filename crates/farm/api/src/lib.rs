@@ -9,6 +9,7 @@ pub mod link;
 mod log;
 pub mod pipe;
 mod report;
+pub mod results;
 pub mod socket;
 pub mod tls;
 pub mod upload;

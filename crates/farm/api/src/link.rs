@@ -155,6 +155,8 @@ pub enum Command {
     StatusAt { lease: u64 },
     /// Like `Status`, but answers [`Answer::Record`] with the record so far.
     Record,
+    /// Writes the recording so far to the folder of a part that is paused.
+    SaveRecording,
 }
 
 impl From<Command> for Request {
@@ -199,6 +201,8 @@ pub enum Target {
     Warps,
     /// The part's folder, as a tar archive.
     Output,
+    /// The same with only the recording and the episode as it ran, of a part that is paused or has ended.
+    Recording,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

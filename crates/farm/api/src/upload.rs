@@ -8,7 +8,7 @@ use std::{
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
-use tokio_util::io::{StreamReader, SyncIoBridge};
+use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 
 /// The top entry's name. A later form of the archive would use another.
 const ROOT: &str = "v1";
@@ -40,16 +40,28 @@ pub fn checked(digest: &str, bytes: ByteStream) -> ByteStream {
 ///
 /// Modes and modification times are kept: Python, for one, checks its cached byte code against them.
 pub fn pack(source: &Path) -> Result<(File, String)> {
-    let packed = || -> io::Result<_> {
-        let mut file = BufWriter::new(tempfile::tempfile()?);
-        write_tree(&source.canonicalize()?, Path::new(ROOT), |_| true, &mut file)?;
-        let mut file = file.into_inner()?;
-        file.rewind()?;
-        let digest = blake3::Hasher::new().update_reader(&file)?.finalize().to_string();
-        file.rewind()?;
-        Ok((file, digest))
+    let file = tempfile::tempfile()?;
+    pack_into(source, &file).map(|digest| (file, digest))
+}
+
+pub fn pack_into(source: &Path, file: &File) -> Result<String> {
+    let packed = || {
+        let mut writer = BufWriter::new(file);
+        write_tree(&source.canonicalize()?, Path::new(ROOT), |_| true, &mut writer)?;
+        digest_of(writer.into_inner()?)
     };
     packed().map_err(|error| ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display())))
+}
+
+/// It leaves the file at its start.
+pub fn digest_of(mut archive: &File) -> io::Result<String> {
+    archive.rewind()?;
+    let digest = blake3::Hasher::new().update_reader(archive)?.finalize().to_string();
+    archive.rewind().map(|()| digest)
+}
+
+pub fn body_of(archive: File) -> ByteStream {
+    ReaderStream::with_capacity(tokio::fs::File::from_std(archive), 256 << 10).boxed()
 }
 
 /// Writes a file or folder as a tar archive whose names start with `root`. A file that grows meanwhile is cut short.

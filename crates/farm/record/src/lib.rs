@@ -9,15 +9,20 @@
 //! | `<member>.strace` | its system calls, if traced |
 //! | `results/<member>/<path>` | the files that it names as results |
 //! | `capture-<part>.pcap` | the packets that the part's members sent, if captured |
+//! | `recording/<part>` | its share of the [`recording`] |
+//! | `episode.json` | the episode as it ran, from part 0 |
 
 mod histogram;
 pub mod output;
 mod record;
+pub mod recording;
 mod timeline;
+mod trail;
 
 pub use histogram::Histogram;
 pub use record::{Declined, Event, EventKind, FaultSource, MemberRecord, Notice, Outcome, Record, Wakeups};
 pub use timeline::Timeline;
+pub use trail::{Difference, Trail};
 
 /// The exit code of a member that was powered off, as of a process that got SIGKILL.
 pub const KILLED_CODE: i32 = 137;

@@ -1,7 +1,9 @@
 //! What all the parts on one agent share.
 
 use crate::{
-    Error, Part, PartSpec, State, cores,
+    Error, Part, PartSpec, State,
+    base::BaseDigests,
+    cores,
     files::FileTrees,
     part::{self, PartRunner},
     peer::Network,
@@ -24,6 +26,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub sandbox: Sandbox,
     pub file_trees: FileTrees,
+    pub base: BaseDigests,
     pub cores: Vec<usize>,
     pub network: Option<Network>,
     pub flush_before_resume: bool,
@@ -40,6 +43,7 @@ impl Host {
         Ok(Self(Arc::new(Shared {
             sandbox: Sandbox::start(kernel)?,
             file_trees: FileTrees::new(config.scratch),
+            base: BaseDigests::new()?,
             cores: cores::allowed()?,
             network: config.network,
             flush_before_resume: config.flush_before_resume,

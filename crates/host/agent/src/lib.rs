@@ -4,8 +4,10 @@
 //!
 //! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
 //! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
-//! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `cores` and `memory` are its ways to the host.
+//! - `replay` decides whether this host can follow a recording.
+//! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `cores` and `memory` are its ways to the host.
 
+mod base;
 mod bell;
 mod capture;
 mod channel;
@@ -18,6 +20,7 @@ mod memory;
 pub mod node;
 mod part;
 mod peer;
+mod replay;
 mod state;
 pub mod warp_log;
 
@@ -30,4 +33,5 @@ pub use lockstep_api::{
 pub use lockstep_device::Channel as ChannelTarget;
 pub use part::{CopySpec, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
 pub use peer::Network;
+pub use replay::Replay;
 pub use state::{ChannelEvent, Error, State};

@@ -73,6 +73,8 @@ impl Cage {
         let (cluster, folder) = ("cage".to_owned(), folder.keep());
         let spec = PartSpec {
             cluster,
+            submitted: episode.members.clone(),
+            replay: None,
             episode,
             hosts: vec![],
             part: 0,

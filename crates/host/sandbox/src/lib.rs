@@ -25,6 +25,7 @@ pub use handles::{Family, Launch, Sandbox};
 pub use member::Member;
 pub use memory::MemoryFile;
 pub use raw::{limit_allocator_arenas, set_preempting, shorten_time_slice, trap_cpuid};
+pub use trees::is_in_host_base;
 
 use std::io;
 

@@ -28,6 +28,8 @@ const SETTINGS: &str = "alternatives bash.bashrc bindresvport.blacklist ca-certi
     lsb-release magic mime.types netconfig networks os-release passwd perl profile protocols python* rpc services \
     shells terminfo timezone";
 const CERTIFICATES: &str = "certs cert.pem openssl.cnf";
+/// The folders that the default base has only some entries of.
+const BORROWED: [(&str, &str); 3] = [("", SYSTEM_FOLDERS), ("etc", SETTINGS), ("etc/ssl", CERTIFICATES)];
 
 /// Where the host's base is put together, in the warden's own mount namespace.
 const WORKSHOP: &str = "/sys";
@@ -47,7 +49,7 @@ impl Trees {
         process::umask(0o022.into());
         let (empty, base) = (Path::new(WORKSHOP).join("empty"), Path::new(WORKSHOP).join("base"));
         fs::create_dir(&empty)?;
-        for (folder, names) in [("", SYSTEM_FOLDERS), ("etc", SETTINGS), ("etc/ssl", CERTIFICATES)] {
+        for (folder, names) in BORROWED {
             let from = Path::new("/").join(folder);
             borrow(&from, names, &base.join(folder)).doing(from.display())?;
         }
@@ -71,6 +73,21 @@ impl Trees {
     }
 }
 
+fn is_among(name: &str, names: &str) -> bool {
+    names
+        .split_whitespace()
+        .any(|wanted| wanted.strip_suffix('*').map_or(name == wanted, |start| name.starts_with(start)))
+}
+
+/// Whether the default base shows guests this absolute path of the host, given that it leads through no link.
+pub fn is_in_host_base(path: &Path) -> bool {
+    let shows = |(folder, names): &(&str, &str)| {
+        let Ok(rest) = path.strip_prefix(Path::new("/").join(folder)) else { return false };
+        rest.iter().next().is_none_or(|name| is_among(&name.to_string_lossy(), names))
+    };
+    BORROWED.iter().any(shows) && path.iter().all(|name| name != "..")
+}
+
 /// Makes the entries of `from` that match `names` appear in the new folder `into`.
 fn borrow(from: &Path, names: &str, into: &Path) -> io::Result<()> {
     fs::create_dir(into)?;
@@ -80,8 +97,7 @@ fn borrow(from: &Path, names: &str, into: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        let matches = |wanted: &str| wanted.strip_suffix('*').map_or(name == wanted, |start| name.starts_with(start));
-        if !names.split_whitespace().any(matches) {
+        if !is_among(&name, names) {
             continue;
         }
         let (kind, target) = (entry.file_type()?, into.join(&name));

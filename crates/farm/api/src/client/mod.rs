@@ -70,9 +70,13 @@ impl Client {
         })
     }
 
-    /// For a farm that reads the caller's files in place, so that [`Client::upload`] has nothing to do.
+    /// For a farm that can read the caller's files in place, so that [`Client::upload`] leaves images where they are.
     pub fn sharing_files(self) -> Self {
         Self { shares_files: true, ..self }
+    }
+
+    pub fn shares_files(&self) -> bool {
+        self.shares_files
     }
 
     /// Every controller, of which there is at least one.

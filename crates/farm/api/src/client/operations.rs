@@ -12,22 +12,22 @@ use futures_util::{
 use lockstep_episode::{Episode, Source};
 use reqwest::Method;
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{HashMap, HashSet, hash_map::Entry},
+    fmt::Display,
+    fs::File,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
-use tokio_util::io::ReaderStream;
 
 /// Files.
 impl Client {
     /// Uploads every local file and image that the farm lacks, and makes the episodes name them by digest.
     pub async fn upload(&self, episodes: &mut [Episode]) -> Result<()> {
-        if self.shares_files {
-            return Ok(());
-        }
+        let images = episodes.iter().flat_map(|episode| &episode.members).filter_map(|member| member.image.clone());
+        let in_place: HashSet<_> = images.filter(|_| self.shares_files).collect();
         let mut digests = HashMap::new();
-        for source in episodes.iter_mut().flat_map(Episode::sources_mut) {
+        for source in episodes.iter_mut().flat_map(Episode::sources_mut).filter(|source| !in_place.contains(source)) {
             let Source::Local(path) = source else { continue };
             let digest = match digests.entry(path.clone()) {
                 Entry::Occupied(known) => known.into_mut(),
@@ -40,11 +40,39 @@ impl Client {
 
     async fn upload_one(&self, path: PathBuf) -> Result<String> {
         let (file, digest) = tokio::task::spawn_blocking(move || upload::pack(&path)).await??;
-        if !self.get::<bool>(&["files", &digest, "present"]).await? {
-            let body = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10);
-            self.put_stream(&["files", &digest], body.boxed()).await?;
+        if !self.has_file(&digest).await? {
+            self.put_stream(&["files", &digest], upload::body_of(file)).await?;
         }
         Ok(digest)
+    }
+
+    async fn has_file(&self, digest: &str) -> Result<bool> {
+        self.get(&["files", digest, "present"]).await
+    }
+
+    /// Uploads all that the episode from [`results::read_replay`] needs of its folder of results.
+    pub async fn upload_replay(&self, folder: &Path, episode: &mut Episode) -> Result<()> {
+        for member in &episode.members {
+            let files = member.files.iter().map(|file| (file.path.as_str(), &file.source));
+            for (what, source) in files.chain(member.image.iter().map(|image| ("the image", image))) {
+                let Source::Stored(digest) = source else { continue };
+                let sent = self.patiently(|| self.upload_archive(results::upload_path(folder, digest), digest)).await;
+                sent.map_err(|error| error.kind.because(format!("{what} of {}: {error}", member.name)))?;
+            }
+        }
+        self.upload(std::slice::from_mut(episode)).await
+    }
+
+    async fn upload_archive(&self, path: PathBuf, digest: &str) -> Result<()> {
+        if self.has_file(digest).await? {
+            return Ok(());
+        }
+        let bad = |why: &dyn Display| ErrorKind::BadInput.because(format!("{}: {why}", path.display()));
+        let file = File::open(&path).map_err(|error| bad(&error))?;
+        match tokio::task::spawn_blocking(|| upload::digest_of(&file).map(|found| (found, file))).await?? {
+            (found, file) if found == digest => self.put_stream(&["files", digest], upload::body_of(file)).await,
+            _ => Err(bad(&"it has changed since the run")),
+        }
     }
 
     /// Sends a body that can be read only once, so with no second try.
@@ -223,6 +251,11 @@ impl Client {
     /// All that the report sums up, and the timeline.
     pub async fn record(&self, id: ClusterId) -> Result<Record> {
         self.get(&["clusters", &id.to_string(), "record"]).await
+    }
+
+    /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
+    pub async fn keep_recording(&self, id: ClusterId) -> Result<Episode> {
+        self.ask_at_length(|| self.request(Method::POST, &["clusters", &id.to_string(), "recording"])).await
     }
 
     /// Fills a folder, made if need be, with the files of all the cluster's parts, as [`lockstep_record`] lists them.

@@ -1,7 +1,7 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
 use super::{Node, State, cache::Entry, load::Meter, streams};
-use crate::{CopySpec, Part, PartSpec, PeerHost};
+use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, LaunchSpec, PartState, ToController, Upload, part_of},
@@ -85,18 +85,29 @@ impl Node {
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
-            let files = node
-                .fetch_files(&mut episode, &here)
-                .await
-                .map_err(|error| error.kind.because(format!("on host {}, {error}", node.agent.name)))?;
+            let on_this_host = |error: Error| error.kind.because(format!("on host {}, {error}", node.agent.name));
+            let submitted = episode.members.clone();
+            let replay = node.fetch_recording(&mut episode, &here, until_ns).await.map_err(on_this_host)?;
+            let files = node.fetch_files(&mut episode, &here).await.map_err(on_this_host)?;
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
             let peer = |Agent { name, incarnation, address, .. }| PeerHost { name, incarnation, address };
             let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), node.folder(id));
             let mut state = node.state.lock();
             let held = state.preparing(id)?;
-            held.spec =
-                Some(PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder });
+            held.spec = Some(PartSpec {
+                cluster,
+                episode,
+                submitted,
+                replay,
+                hosts,
+                part,
+                placement,
+                epoch_ns,
+                until_ns,
+                steered,
+                folder,
+            });
             held.lineage = Arc::new(ForkLineage { part, parts, keep_warps, members, _files: files });
             Ok(())
         }
@@ -130,6 +141,24 @@ impl Node {
             })?;
         }
         Ok(entries)
+    }
+
+    /// Reads what a replay follows, and checks that this host can give these members what they had then.
+    async fn fetch_recording(
+        &self,
+        episode: &mut Episode,
+        members: &[usize],
+        pause_ns: Option<u64>,
+    ) -> Result<Option<Arc<Replay>>> {
+        let Some(follow) = &mut episode.follow else { return Ok(None) };
+        // Real time cannot be repeated: if its limit cut the run off, the recording says where.
+        episode.real_limit_ns.take_if(|_| follow.until_ns.is_none());
+        let _kept = self.localize(&mut follow.recording).await?;
+        let (folder, episode, host) = (files::local(&follow.recording)?.to_owned(), episode.clone(), self.host.clone());
+        let members: Vec<_> = members.iter().map(|member| *member as u16).collect();
+        let prepare = move || Replay::prepare(&folder, &episode, &members, pause_ns, &host.0.base);
+        let replay = tokio::task::spawn_blocking(prepare).await?.map_err(|why| ErrorKind::BadInput.because(why))?;
+        Ok(Some(Arc::new(replay)))
     }
 
     async fn localize(&self, source: &mut Source) -> Result<Option<Arc<Entry>>> {

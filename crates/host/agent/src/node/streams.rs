@@ -1,7 +1,9 @@
 //! Streams for outside callers: commands, ports, logs, the warp log and a part's files.
 
 use super::Node;
-use crate::{ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Part, State, WARPS_FOLDER, warp_log};
+use crate::{
+    ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Part, State, WARPS_FOLDER, warp_log,
+};
 use futures_util::{
     SinkExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -13,7 +15,10 @@ use lockstep_api::{
     socket::{self, Frame, FrameStream},
     upload,
 };
-use lockstep_record::output::{Lines, Stream};
+use lockstep_record::{
+    output::{Lines, Stream},
+    recording::{self, EPISODE_FILE},
+};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
@@ -46,6 +51,10 @@ impl Node {
                         }
                     }
                     Target::Warps => warps(&folder),
+                    Target::Recording => match part.command(Command::SaveRecording).await {
+                        Ok(_) | Err(Error::Ended) => recording(folder),
+                        Err(error) => return Err(error.into()),
+                    },
                     _ => output(folder),
                 };
                 let frames = bytes.map(|bytes| bytes.map_or_else(|error| Frame::Failed(error.into()), Frame::Output));
@@ -102,6 +111,11 @@ pub fn output(folder: PathBuf) -> ByteStream {
         std::fs::create_dir_all(&folder)?;
         upload::write_tree(&folder, Path::new(""), |name| name != Path::new(WARPS_FOLDER), into)
     })
+}
+
+fn recording(folder: PathBuf) -> ByteStream {
+    let is_wanted = |name: &Path| name.iter().next().is_none_or(|top| top == recording::FOLDER || top == EPISODE_FILE);
+    pipe(move |into| upload::write_tree(&folder, Path::new(""), is_wanted, into))
 }
 
 pub fn warps(folder: &Path) -> ByteStream {

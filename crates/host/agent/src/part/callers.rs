@@ -184,6 +184,10 @@ impl PartRunner {
                 return Ok(());
             }
             Command::Status | Command::StatusAt { .. } => Ok(Answer::Status(self.write_out().map(|()| self.status())?)),
+            Command::SaveRecording if self.world.control.paused => {
+                Ok(self.save_recording(None).map(|()| Answer::Done)?)
+            }
+            Command::SaveRecording => refused("the cluster is running: pause it first"),
             Command::Record => Ok(Answer::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),
         };
         let _ = answer.send(reply);
@@ -209,10 +213,18 @@ impl PartRunner {
     }
 
     pub(super) fn knock(&mut self, OpenRequest { member, to, answer }: OpenRequest) {
+        if self.recorder.is_following() {
+            return self.ask(StopReason::StopFollowing, Some(Waiter::Opener(OpenRequest { member, to, answer })));
+        }
         // Right after the start, a member that boots at once may not have been reached yet.
         self.world.slot_of(member).into_iter().for_each(|slot| self.world.boot_if_due(slot, self.barrier.now_ns()));
         match self.admit(member, &to) {
-            Ok(slot) => self.callers.entering.push(Entering::Channel { slot, to, answer }),
+            Ok(slot) => {
+                let how = if matches!(to, ChannelTarget::Connect { .. }) { "forward" } else { "exec" };
+                let reason = format!("a caller reached into {} with `{how}`", self.world.members[slot].record.name);
+                self.recorder.bar(self.barrier.now_ns(), reason);
+                self.callers.entering.push(Entering::Channel { slot, to, answer });
+            }
             Err(error) => drop(answer.send(Err(error))),
         }
     }

@@ -16,7 +16,7 @@ const MAX_SILENT_TURNS: u32 = 1000;
 impl PartRunner {
     pub(super) fn end(mut self, mut ending: Ending, endpoint: &PartEndpoint) {
         if ending.outcome != Outcome::ClusterFailed
-            && let Err(failure) = self.wind_down()
+            && let Err(failure) = self.wind_down().and_then(|()| self.finish_recording(&ending))
         {
             ending = failure;
         }

@@ -151,7 +151,7 @@ impl PartRunner {
         let (log, page) = create_log(&self.host, &spec.folder, position)?;
         let mut callers = Callers::default();
         callers.last_id = self.callers.last_id;
-        let copy = Self {
+        let mut copy = Self {
             host: self.host.clone(),
             folder: spec.folder.clone(),
             mailbox: endpoint.mailbox.clone(),
@@ -164,11 +164,13 @@ impl PartRunner {
             slots: Vec::new(),
             pcap: self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?,
             record: self.cluster_record(),
+            recorder: self.recorder.clone(),
             turns: Default::default(),
             stops: Default::default(),
             callers,
             upkeep: Upkeep::new(CoreClaim::take(&self.host.0.cores)),
         };
+        copy.stop_following();
         Ok((part, endpoint, copy))
     }
 }

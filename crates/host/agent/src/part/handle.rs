@@ -1,7 +1,7 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
-use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, State, bell::Bell};
-use lockstep_episode::{Branch, Episode};
+use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, State, bell::Bell};
+use lockstep_episode::{Branch, Episode, Member};
 use rustix::event::{PollFd, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -29,13 +29,17 @@ pub struct PeerHost {
 }
 
 /// One host's share of a cluster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct PartSpec {
     /// The same on all parts, and never used again, even for another attempt at the episode.
     pub cluster: String,
     /// Every source of this part's members is `Local`, and an image is an unpacked root folder, with its command,
     /// environment and working folder already laid into the member. They must outlive the part and its copies.
     pub episode: Episode,
+    /// Its members as they were submitted, for the episode that goes with the recording.
+    pub submitted: Vec<Member>,
+    /// What the episode follows, if it is a replay.
+    pub replay: Option<Arc<Replay>>,
     /// Every part's host. It may be empty if there is only one part.
     pub hosts: Vec<PeerHost>,
     /// This part's place in `hosts`.

@@ -9,6 +9,7 @@ mod ending;
 mod fork;
 mod handle;
 mod outbox;
+mod recorder;
 mod report;
 mod run;
 mod start;
@@ -51,6 +52,7 @@ pub(crate) struct PartRunner {
     pcap: Option<Pcap>,
     /// All but what the world has recorded, and what the barrier has counted since this part began.
     record: Record,
+    recorder: recorder::Recorder,
     turns: turns::Turns,
     stops: stops::Stops,
     callers: callers::Callers,

@@ -29,6 +29,7 @@ impl PartRunner {
     }
 
     fn act_on(&mut self, slot: usize, message: FromGuest, now_ns: u64, may_send: bool) -> Flow {
+        self.record_message(slot, &message)?;
         let member = &mut self.world.members[slot];
         let index = member.record.index;
         let output_bytes = self.world.plan.episode.members[usize::from(index)].output_bytes;

@@ -35,10 +35,12 @@ impl PartRunner {
     }
 
     pub(super) fn snapshot(&self) -> Record {
-        Record {
+        let mut record = Record {
             events: self.world.events.clone(),
             members: self.world.members.iter().map(|member| member.record.clone()).collect(),
             ..self.cluster_record()
-        }
+        };
+        self.recorder.fill_in(&mut record);
+        record
     }
 }

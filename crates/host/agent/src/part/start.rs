@@ -4,6 +4,7 @@ use super::{
     Flow, PartRunner, Slot,
     handle::{Mailbox, PartEndpoint},
     real_ns,
+    recorder::Recorder,
     upkeep::Upkeep,
     world::{Ending, Member, Plan, World},
 };
@@ -72,8 +73,24 @@ pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Res
 
 impl PartRunner {
     pub(crate) fn boot(host: Host, spec: PartSpec, mailbox: Arc<Mailbox>) -> Flow<Self> {
-        let PartSpec { cluster, episode, hosts, part, placement, epoch_ns, until_ns, steered, folder } = spec;
-        let world = World::new(Plan::new(episode, hosts, part, &placement, epoch_ns, steered), until_ns);
+        let PartSpec {
+            cluster,
+            episode,
+            submitted,
+            replay,
+            hosts,
+            part,
+            placement,
+            epoch_ns,
+            until_ns,
+            steered,
+            folder,
+        } = spec;
+        let mut plan = Plan::new(episode, hosts, part, &placement, epoch_ns, steered);
+        if let Some(replay) = &replay {
+            (0..).zip(&mut plan.cpus).for_each(|(index, cpu)| *cpu = replay.recording.member(index).cpu);
+        }
+        let world = World::new(plan, until_ns);
         let (plan, episode) = (&world.plan, &world.plan.episode);
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;
@@ -94,6 +111,7 @@ impl PartRunner {
             barrier: plan.barrier(&host, Position::default()),
             pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
             record: Record { epoch_ns, seed: episode.seed, ..Record::default() },
+            recorder: Recorder::new(&world, submitted, replay),
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),

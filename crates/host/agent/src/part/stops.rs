@@ -59,7 +59,7 @@ impl PartRunner {
 
     /// Part 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
     pub(super) fn ask_next_tick(&mut self) {
-        let tick_ns = self.world.next_tick_ns();
+        let tick_ns = self.world.next_tick_ns().min(self.recorder.next_tick_ns(self.barrier.now_ns()));
         if self.world.plan.part == 0 && self.stops.asked_tick_ns.replace(tick_ns) != Some(tick_ns) {
             self.ask_stop(tick_ns, 0, StopReason::Tick);
         }
@@ -86,11 +86,17 @@ impl PartRunner {
         let members = self.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
         self.world.control.submit(asked.ok_or_else(|| Ending::failure("a peer sent a garbled request"))?);
+        self.follow_to(at_ns)?;
         while let Some(action) = self.world.due_fault(at_ns) {
             self.apply(&action, FaultSource::Episode, at_ns)?;
         }
         let mut done = Vec::new();
         while let Some(Asked { part, ticket, reason }) = self.world.next_request(at_ns) {
+            if let StopReason::Fault(_, FaultSource::Caller) | StopReason::CutOff(_) | StopReason::StopFollowing =
+                reason
+            {
+                self.stop_following();
+            }
             match reason {
                 StopReason::Fault(actions, source) => {
                     actions.iter().try_for_each(|action| self.apply(action, source, at_ns))?
@@ -103,7 +109,7 @@ impl PartRunner {
             }
         }
         self.ask_next_tick();
-        let ending = self.world.ending(at_ns).filter(|_| self.world.control.may_end());
+        let ending = self.ending_as_recorded(self.world.ending(at_ns), at_ns).filter(|_| self.world.control.may_end());
         if ending.is_none() {
             self.publish(endpoint, at_ns)?;
         }

@@ -28,6 +28,8 @@ pub enum StopReason {
     Failed(Failure),
     /// Ends the episode for this reason, with no verdict unless it has one.
     CutOff(String),
+    /// A caller is about to reach into a replay, which is a new run from here.
+    StopFollowing,
     /// Keeps everything as it is, for a fork. Other requests wait until each `ForkStop` has had its `EndForkStop`.
     ForkStop,
     EndForkStop {
@@ -154,6 +156,7 @@ impl Control {
             | StopReason::Fault(..)
             | StopReason::Succeeded { .. }
             | StopReason::Failed(_)
+            | StopReason::StopFollowing
             | StopReason::CutOff(_) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {

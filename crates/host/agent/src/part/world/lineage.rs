@@ -2,7 +2,7 @@
 
 use super::{Power, World};
 use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, branch_seed};
+use lockstep_episode::{Action, Branch, Episode, Fault, ForkPoint, Member, branch_seed};
 use lockstep_record::EventKind;
 use std::collections::VecDeque;
 
@@ -80,14 +80,14 @@ impl World {
         self.lineage.forks.push(fork);
     }
 
-    /// What was submitted, as an episode that gives this run from the start with no copy and no caller.
-    #[expect(dead_code)]
-    pub fn as_it_ran(&self, submitted: &Episode) -> Episode {
+    /// The episode that gives this run from the start, with no copy and no caller, and with these members.
+    pub fn as_it_ran(&self, members: &[Member]) -> Episode {
+        let submitted = &self.plan.episode;
         let Lineage { forks, forks_to_come, faults, .. } = &self.lineage;
         let branch = submitted.branches.iter().find(|branch| Some(&branch.name) == self.branch.as_ref());
         Episode {
             name: branch.map_or_else(|| submitted.name.clone(), |branch| submitted.branch_name(branch)),
-            members: submitted.members.clone(),
+            members: members.to_vec(),
             faults: faults.iter().chain(&self.faults).cloned().collect(),
             fork_at_ns: None,
             branches: Vec::new(),

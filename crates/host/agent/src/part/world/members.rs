@@ -162,7 +162,7 @@ impl World {
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             epoch_ns: self.plan.epoch_ns,
             entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
-            cpu: self.plan.cpu,
+            cpu: self.plan.cpus[usize::from(index)],
             host_base: spec.image.is_none(),
             memory_bytes: spec.memory_bytes,
             disk_bytes: spec.disk_bytes,

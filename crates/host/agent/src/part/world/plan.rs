@@ -13,8 +13,8 @@ pub struct Plan {
     pub homes: Vec<Home>,
     pub epoch_ns: u64,
     pub steered: bool,
-    /// What this part's members are offered.
-    pub cpu: Cpu,
+    /// What each member is offered.
+    pub cpus: Vec<Cpu>,
 }
 
 impl Plan {
@@ -32,7 +32,8 @@ impl Plan {
             false => Home::On { part: usize::from(*on) },
         };
         let homes = placement.iter().enumerate().map(home).collect();
-        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, cpu: Cpu::of_this_host() }
+        let cpus = vec![Cpu::of_this_host(); placement.len()];
+        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, cpus }
     }
 
     pub fn is_spread(&self) -> bool {

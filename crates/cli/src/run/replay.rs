@@ -1,0 +1,105 @@
+//! Running folders of results again, exactly.
+
+use super::{
+    ResultFolder,
+    collect::{Collection, Destination},
+    plan::Tracing,
+};
+use crate::{
+    cluster::check_reached,
+    connection::Connection,
+    exit::{Exit, Failure, Result},
+    interrupt::Interrupt,
+    nodes::LocalFarm,
+    print::Printer,
+};
+use clap::value_parser;
+use lockstep_api::{Client, StartRequest, Submission, random_name};
+use lockstep_episode::{Episode, units};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Replay {
+    /// A folder of results, or a folder of such folders
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// Write the new results to a folder in here
+    #[arg(long, short, value_name = "DIR", default_value = "replays")]
+    out: PathBuf,
+    /// Leave the cluster paused on a farm at this cluster time, and print its id
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration, conflicts_with = "out")]
+    until: Option<u64>,
+    /// Place the members on exactly this many hosts
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    spread: Option<u16>,
+    /// How many agents the temporary farm has [default: as many as --spread]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    hosts: Option<u16>,
+    #[command(flatten)]
+    tracing: Tracing,
+    #[command(flatten)]
+    farm: Connection,
+}
+
+impl Replay {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        let folders = ResultFolder::find(&self.folder)?;
+        let episodes = folders.iter().map(|folder| self.load(folder)).collect::<Result<Vec<_>>>()?;
+        let mut interrupt = Interrupt::catch()?;
+        if let Some(until_ns) = self.until {
+            return interrupt.or(self.start(&folders, episodes, until_ns, printer)).await;
+        }
+        let replay = async |client: &Client| self.replay(client, &folders, episodes, printer).await;
+        if self.farm.is_given() {
+            return interrupt.or(replay(&self.farm.client()?)).await;
+        }
+        let hosts = self.hosts.or(self.spread).unwrap_or(1);
+        let farm = interrupt.or(async { Ok(LocalFarm::start(hosts.into()).await?) }).await?;
+        interrupt.or(replay(farm.client())).await
+    }
+
+    fn load(&self, folder: &ResultFolder) -> Result<Episode> {
+        let mut episode = folder.replay()?;
+        episode.spread = self.spread;
+        // The new results must not take the place of the old.
+        if self.out.join(&episode.name).canonicalize().ok() == Some(folder.path().canonicalize()?) {
+            episode.name += ".replay";
+        }
+        self.tracing.apply(&mut episode).map_err(Failure::bad_path(folder.path()))?;
+        Ok(episode)
+    }
+
+    async fn replay(
+        &self,
+        client: &Client,
+        folders: &[ResultFolder],
+        mut episodes: Vec<Episode>,
+        printer: Printer,
+    ) -> Result<Exit> {
+        let destination = &Destination::at(self.out.clone());
+        destination.prepare()?;
+        for (folder, episode) in folders.iter().zip(&mut episodes) {
+            client.upload_replay(folder.path(), episode).await?;
+        }
+        let submission = Submission { episodes, repeat: 1, jobs: None, keep_warps: false };
+        let (batch, episodes) = (client.submit(&random_name(), &submission).await?, &submission.episodes);
+        Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false }
+            .run(printer)
+            .await
+    }
+
+    async fn start(
+        &self,
+        folders: &[ResultFolder],
+        episodes: Vec<Episode>,
+        until_ns: u64,
+        printer: Printer,
+    ) -> Result<Exit> {
+        let several = |_| Failure::bad_path(&self.folder)("it holds several episodes' results, and --until takes one");
+        let ([mut episode], client) = (episodes.try_into().map_err(several)?, self.farm.client()?);
+        client.upload_replay(folders[0].path(), &mut episode).await?;
+        let cluster = client.start(&StartRequest { episode, until_ns: Some(until_ns) }).await?;
+        printer.value(&cluster, || cluster.id)?;
+        check_reached(&cluster, Some(until_ns)).map(|()| Exit::PASSED)
+    }
+}

@@ -1,0 +1,226 @@
+//! All that a run depended on beside its episode, and enough of what it did to check a replay.
+//!
+//! A recording is a folder with one file for each part of the cluster, named by the part's number. A file is a line of
+//! text with the format and the version of Lockstep, a [`Piece`] in postcard's encoding, and a BLAKE3 hash of both.
+
+use crate::{Outcome, Trail};
+use lockstep_device::Cpu;
+use serde::{Deserialize, Serialize};
+use std::{fs, io, path::Path};
+
+/// The recording's name in a folder of results.
+pub const FOLDER: &str = "recording";
+/// The episode as it ran, in the same folder.
+pub const EPISODE_FILE: &str = "episode.json";
+const FORMAT: &str = "lockstep-recording-1";
+
+/// One part's share of a recording.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// How many there are in all.
+    pub parts: u16,
+    /// Where the cluster ended, or where it was paused.
+    pub clock_ns: u64,
+    pub verdict: Option<Verdict>,
+    pub barred: Option<Barred>,
+    pub members: Vec<MemberRecording>,
+    /// What those members used of the host's own system folders.
+    pub base: Vec<BaseEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub outcome: Outcome,
+    pub reason: Option<String>,
+    pub culprit: Option<u16>,
+}
+
+/// Why a run cannot be replayed past a cluster time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Barred {
+    pub from_ns: u64,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberRecording {
+    pub index: u16,
+    pub cpu: Cpu,
+    /// Its host made `cpuid` trap, so its programs saw that CPU and not the host's.
+    pub cpuid_trapped: bool,
+    /// What its kernel measured on the host, in a form that only that kernel reads.
+    pub measured: Vec<u8>,
+    /// When it was told that it was over its memory cap.
+    pub memory_kills_ns: Vec<u64>,
+    pub trail: Trail,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseEntry {
+    /// Absolute.
+    pub path: Vec<u8>,
+    /// Of a file's contents, a link's target or a folder's names.
+    pub digest: [u8; 16],
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("the recording is damaged: {0}")]
+    Damaged(String),
+    #[error("it was recorded by Lockstep {recorded}, and only that version can replay it; this is {own}")]
+    OtherVersion { recorded: String, own: String },
+}
+
+impl Piece {
+    /// `version` names the build that wrote it.
+    pub fn write(&self, folder: &Path, part: u16, version: &str) -> io::Result<()> {
+        let header = format!("{FORMAT} {version}\n").into_bytes();
+        let mut bytes = postcard::to_extend(self, header).expect("a recording is plain data");
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        fs::create_dir_all(folder)?;
+        // A caller may be reading an earlier one, so it is replaced and not written over.
+        let draft = folder.join(format!("{part}.new"));
+        fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, folder.join(part.to_string())))
+    }
+
+    fn read(folder: &Path, part: u16, version: &str) -> Result<Self, Unreadable> {
+        let damaged = |why: &dyn std::fmt::Display| Unreadable::Damaged(format!("{FOLDER}/{part}: {why}"));
+        let path = folder.join(part.to_string());
+        // An upload may hold links, which would lead to the host's own files.
+        if !path.symlink_metadata().is_ok_and(|found| found.is_file()) {
+            return Err(damaged(&"it is missing"));
+        }
+        let bytes = fs::read(path).map_err(|error| damaged(&error))?;
+        let header = bytes.split_inclusive(|byte| *byte == b'\n').next().filter(|line| line.len() < 100);
+        let words = header.and_then(|line| str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' '));
+        let is_header = |(format, _): &(&str, &str)| format.starts_with("lockstep-recording-");
+        let (format, recorded) = words.filter(is_header).ok_or_else(|| damaged(&"it is not a recording"))?;
+        if recorded != version {
+            return Err(Unreadable::OtherVersion {
+                recorded: recorded.escape_debug().to_string(),
+                own: version.into(),
+            });
+        }
+        let whole = bytes.split_last_chunk().filter(|(rest, hash)| format == FORMAT && blake3::hash(rest) == **hash);
+        let body = whole.and_then(|(rest, _)| rest.get(format.len() + recorded.len() + 2..));
+        postcard::from_bytes(body.ok_or_else(|| damaged(&"its checksum is wrong"))?).map_err(|error| damaged(&error))
+    }
+}
+
+/// The pieces of all the parts.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Recording {
+    pieces: Vec<Piece>,
+    /// Each member's piece, and its place in that.
+    places: Vec<(usize, usize)>,
+}
+
+impl Recording {
+    /// Reads what this `version` of Lockstep wrote.
+    pub fn read(folder: &Path, version: &str) -> Result<Self, Unreadable> {
+        let mut pieces = vec![Piece::read(folder, 0, version)?];
+        for part in 1..pieces[0].parts {
+            pieces.push(Piece::read(folder, part, version)?);
+        }
+        let places =
+            pieces.iter().enumerate().flat_map(|(part, piece)| (0..piece.members.len()).map(move |nth| (part, nth)));
+        let mut places: Vec<_> = places.collect();
+        let index_at = |&(part, nth): &(usize, usize)| usize::from(pieces[part].members[nth].index);
+        places.sort_by_key(index_at);
+        let is_alike = |piece: &Piece| (piece.parts, piece.clock_ns) == (pieces[0].parts, pieces[0].clock_ns);
+        if !pieces.iter().all(is_alike) || !places.iter().map(index_at).eq(0..places.len()) {
+            return Err(Unreadable::Damaged("its files are not all of one run".to_owned()));
+        }
+        Ok(Self { pieces, places })
+    }
+
+    pub fn clock_ns(&self) -> u64 {
+        self.pieces[0].clock_ns
+    }
+
+    /// A cluster that was only paused has none.
+    pub fn verdict(&self) -> Option<&Verdict> {
+        self.pieces[0].verdict.as_ref()
+    }
+
+    pub fn barred(&self) -> Option<&Barred> {
+        self.pieces.iter().filter_map(|piece| piece.barred.as_ref()).min()
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn member(&self, index: u16) -> &MemberRecording {
+        let (part, nth) = self.places[usize::from(index)];
+        &self.pieces[part].members[nth]
+    }
+
+    /// All that these members may have used of their hosts' system folders.
+    pub fn base_of(&self, members: &[u16]) -> impl Iterator<Item = &BaseEntry> {
+        let has_any = |piece: &&Piece| piece.members.iter().any(|member| members.contains(&member.index));
+        self.pieces.iter().filter(has_any).flat_map(|piece| &piece.base)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::any, sample::Index};
+
+    fn piece(index: u16) -> Piece {
+        let mut member = MemberRecording { index, measured: vec![7; 40], ..MemberRecording::default() };
+        (0..20).for_each(|nth| member.trail.add(nth, 1, b"text"));
+        let base = vec![BaseEntry { path: b"/usr/bin/true".to_vec(), digest: [1; 16] }];
+        Piece { parts: 2, clock_ns: 20, members: vec![member], base, ..Piece::default() }
+    }
+
+    fn written() -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        (0..2).for_each(|part| piece(1 - part).write(folder.path(), part, "1.0").unwrap());
+        folder
+    }
+
+    #[test]
+    fn it_reads_back_only_whole_and_in_the_same_version() {
+        let folder = written();
+        let refusal = |version| Recording::read(folder.path(), version).unwrap_err().to_string();
+        assert_eq!(*Recording::read(folder.path(), "1.0").unwrap().member(1), piece(1).members[0]);
+        assert!(refusal("2.0").contains("recorded by Lockstep 1.0"));
+        piece(1).write(folder.path(), 1, "1.0").unwrap();
+        assert!(refusal("1.0").contains("not all of one run"));
+        fs::remove_file(folder.path().join("1")).unwrap();
+        assert!(refusal("1.0").contains("recording/1: it is missing"));
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn any_damage_is_refused(from: Index, removed in 0..600_usize, inserted in vec(any::<u8>(), 0..8)) {
+            let folder = written();
+            let path = folder.path().join("1");
+            let whole = fs::read(&path).unwrap();
+            let (mut bytes, from) = (whole.clone(), from.index(whole.len()));
+            bytes.splice(from..whole.len().min(from + removed), inserted);
+            fs::write(&path, &bytes).unwrap();
+            assert_eq!(Recording::read(folder.path(), "1.0").is_ok(), bytes == whole);
+        }
+
+        #[test]
+        fn damage_under_a_true_checksum_causes_no_panic(edits in vec((any::<Index>(), any::<u8>()), 1..6)) {
+            let folder = written();
+            let path = folder.path().join("0");
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.truncate(bytes.len() - blake3::OUT_LEN);
+            edits.into_iter().for_each(|(place, byte)| *place.get_mut(&mut bytes) = byte);
+            bytes.extend(blake3::hash(&bytes).as_bytes());
+            fs::write(&path, bytes).unwrap();
+            if let Ok(recording) = Recording::read(folder.path(), "1.0") {
+                for index in 0..recording.member_count() as u16 {
+                    let (member, replay) = (recording.member(index), &piece(0).members[0].trail);
+                    assert_eq!(member.index, index);
+                    let _ = (member.trail.check_latest(replay), member.trail.check_none_missing(replay, 30));
+                }
+            }
+        }
+    }
+}

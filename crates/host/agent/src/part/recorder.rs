@@ -1,0 +1,213 @@
+//! Recording a run, and holding a replay to its recording.
+
+use super::{
+    Flow, PartRunner,
+    world::{Ending, World},
+};
+use crate::replay::{Replay, TRAPS_CPUID, VERSION};
+use lockstep_api::word;
+use lockstep_device::{FromGuest, NEVER};
+use lockstep_episode::{Member, units::format_duration};
+use lockstep_record::{
+    Difference, Outcome, Record,
+    recording::{self, Barred, BaseEntry, MemberRecording, Piece, Verdict},
+};
+use std::{
+    collections::BTreeSet,
+    ffi::OsStr,
+    fs, io,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
+
+/// The most that one part keeps of what its guests report for the recording.
+const MAX_KEPT_BYTES: usize = 256 << 20;
+/// What a trail's entry is, beside a packet, whose kind is its receiver's index.
+const OUTPUT_KIND: u32 = 1 << 16;
+
+#[derive(Clone)]
+pub(super) struct Recorder {
+    /// By slot.
+    members: Vec<MemberRecording>,
+    /// The episode's members before their files were fetched and their images laid in.
+    submitted: Arc<[Member]>,
+    base: BTreeSet<PathBuf>,
+    /// The host's date, which is compared only with its own files' times.
+    began: SystemTime,
+    kept_bytes: usize,
+    barred: Option<Barred>,
+    following: Option<Arc<Replay>>,
+    differed: bool,
+}
+
+impl Recorder {
+    pub fn new(world: &World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
+        let member = |index: u16| MemberRecording {
+            index,
+            cpu: world.plan.cpus[usize::from(index)],
+            cpuid_trapped: *TRAPS_CPUID,
+            ..MemberRecording::default()
+        };
+        // Few programs use what they should not see, so a replay is still tried.
+        let reason = "its host lacks `cpuid_fault`, so programs could use the CPU's own random numbers";
+        Self {
+            members: world.members.iter().map(|it| member(it.record.index)).collect(),
+            submitted: submitted.into(),
+            base: BTreeSet::new(),
+            began: SystemTime::now(),
+            kept_bytes: 0,
+            barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
+            following,
+            differed: false,
+        }
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.following.is_some()
+    }
+
+    /// The run cannot be replayed past this cluster time.
+    pub fn bar(&mut self, from_ns: u64, reason: String) {
+        self.barred = self.barred.take().into_iter().chain([Barred { from_ns, reason }]).min();
+    }
+
+    fn has_room(&mut self, bytes: usize, now_ns: u64) -> bool {
+        self.kept_bytes += bytes;
+        if self.kept_bytes > MAX_KEPT_BYTES {
+            self.bar(now_ns, "its recording grew too large".to_owned());
+        }
+        self.kept_bytes <= MAX_KEPT_BYTES
+    }
+
+    /// Where a replay needs its next stop: where it stops following, or where it should end and then just past that.
+    pub fn next_tick_ns(&self, now_ns: u64) -> u64 {
+        self.following.as_ref().map_or(NEVER, |replay| match replay.recording.clock_ns() {
+            end_ns if end_ns > now_ns => replay.until_ns.unwrap_or(end_ns),
+            end_ns => replay.until_ns.unwrap_or(end_ns + 1),
+        })
+    }
+
+    pub fn fill_in(&self, record: &mut Record) {
+        for (member, recorded) in record.members.iter_mut().zip(&self.members) {
+            member.digest = Some(recorded.trail.digest());
+        }
+        record.not_replayable = self.barred.as_ref().map(|barred| barred.reason.clone());
+        record.differed = self.differed;
+    }
+
+    /// A difference is never a verdict.
+    fn differ(&mut self, how: String, culprit: Option<u16>) -> Ending {
+        self.differed = true;
+        let suspects = self.following.as_ref().and_then(|replay| replay.suspects.as_ref());
+        let hint = suspects.map(|paths| format!("; these have changed on the host since: {paths}")).unwrap_or_default();
+        Ending { culprit, ..Ending::failure(format_args!("the replay differs from its recording: {how}{hint}")) }
+    }
+}
+
+impl PartRunner {
+    /// Sees each message of a guest before the part acts on it.
+    pub(super) fn record_message(&mut self, slot: usize, message: &FromGuest) -> Flow {
+        let (at_ns, kind, bytes) = match *message {
+            FromGuest::Packet { to, sent_ns, bytes } => (sent_ns, to.into(), bytes),
+            FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
+            FromGuest::BaseUsed { path } => {
+                let path: PathBuf = Path::new("/").join(OsStr::from_bytes(path)).components().collect();
+                if !self.recorder.base.contains(&path)
+                    && self.recorder.has_room(size_of_val(&path) + path.capacity(), 0)
+                {
+                    self.host.0.base.prepare(&path);
+                    self.recorder.base.insert(path);
+                }
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        let MemberRecording { index, trail, .. } = &mut self.recorder.members[slot];
+        trail.add(at_ns, kind, bytes);
+        let replay =
+            self.recorder.following.as_ref().filter(|replay| replay.until_ns.is_none_or(|until| at_ns < until));
+        let checked = replay.map_or(Ok(()), |replay| replay.recording.member(*index).trail.check_latest(trail));
+        checked.map_err(|difference| self.member_differs(slot, difference))
+    }
+
+    fn member_differs(&mut self, slot: usize, Difference { from_ns, to_ns }: Difference) -> Ending {
+        let (record, [from, to]) = (&self.world.members[slot].record, [from_ns, to_ns].map(format_duration));
+        let how = format!("what {} printed and sent was the same at {from}, and not at {to}", record.name);
+        self.recorder.differ(how, Some(record.index))
+    }
+
+    /// Checks that a replay's members have done all that they did before this cluster time.
+    fn check_none_missing(&mut self, now_ns: u64) -> Flow {
+        let Some(replay) = &self.recorder.following else { return Ok(()) };
+        let check = |(slot, own): (usize, &MemberRecording)| {
+            Some((slot, replay.recording.member(own.index).trail.check_none_missing(&own.trail, now_ns).err()?))
+        };
+        let first = self.recorder.members.iter().enumerate().filter_map(check).min_by_key(|(_, found)| found.to_ns);
+        first.map_or(Ok(()), |(slot, difference)| Err(self.member_differs(slot, difference)))
+    }
+
+    /// Comes first at each stop.
+    pub(super) fn follow_to(&mut self, now_ns: u64) -> Flow {
+        self.check_none_missing(now_ns)?;
+        if self.recorder.following.as_ref().is_some_and(|replay| replay.until_ns.is_some_and(|until| until <= now_ns)) {
+            self.stop_following();
+        }
+        Ok(())
+    }
+
+    /// From this stop on, the run is a new one.
+    pub(super) fn stop_following(&mut self) {
+        self.recorder.following = None;
+    }
+
+    /// How a run ends at this stop, given how its world would end it.
+    ///
+    /// The recorded run may have waited for a caller or a branch, or been cut off, and its episode no longer says so.
+    pub(super) fn ending_as_recorded(&mut self, own: Option<Ending>, now_ns: u64) -> Option<Ending> {
+        let Some(replay) = self.recorder.following.clone() else { return own };
+        let end_ns = replay.recording.clock_ns();
+        let Verdict { outcome, reason, culprit } = replay.recording.verdict().filter(|_| now_ns >= end_ns)?.clone();
+        let how = match own.as_ref().map(|own| own.outcome) {
+            _ if now_ns > end_ns => "it did not end".to_owned(),
+            None | Some(Outcome::Pass | Outcome::Incomplete) if outcome == Outcome::Incomplete => {
+                return Some(Ending { outcome, reason, culprit });
+            }
+            Some(own) if own != outcome => format!("its outcome was {} and not {}", word(own), word(outcome)),
+            _ => return own,
+        };
+        let culprit = own.and_then(|own| own.culprit).or(culprit);
+        Some(self.recorder.differ(format!("at {}, {how}", format_duration(end_ns)), culprit))
+    }
+
+    /// Comes last, once the members have had their last words.
+    pub(super) fn finish_recording(&mut self, ending: &Ending) -> Flow {
+        self.check_none_missing(NEVER)?;
+        let Ending { outcome, reason, culprit } = ending.clone();
+        Ok(self.save_recording(Some(Verdict { outcome, reason, culprit }))?)
+    }
+
+    /// Writes the recording so far to the part's folder. The cluster must be at a stop.
+    pub(super) fn save_recording(&mut self, verdict: Option<Verdict>) -> io::Result<()> {
+        let (mut base, mut changed) = (Vec::new(), None);
+        for path in &self.recorder.base {
+            let Some(found) = self.host.0.base.find(path) else { continue };
+            if !found.is_folder && (self.recorder.began..=SystemTime::now()).contains(&found.changed_at) {
+                changed.get_or_insert_with(|| format!("{} changed on its host while it ran", path.display()));
+            }
+            base.push(BaseEntry { path: path.as_os_str().as_bytes().to_vec(), digest: found.digest });
+        }
+        changed.into_iter().for_each(|reason| self.recorder.bar(0, reason));
+
+        let (plan, Recorder { members, barred, submitted, .. }) = (&self.world.plan, &self.recorder);
+        let (parts, clock_ns) = (plan.hosts.len().max(1) as u16, self.barrier.now_ns());
+        let piece = Piece { parts, clock_ns, verdict, barred: barred.clone(), members: members.clone(), base };
+        piece.write(&self.folder.join(recording::FOLDER), plan.part, VERSION)?;
+        if plan.part == 0 {
+            let episode = serde_json::to_vec_pretty(&self.world.as_it_ran(submitted))?;
+            fs::write(self.folder.join(recording::EPISODE_FILE), episode)?;
+        }
+        Ok(())
+    }
+}

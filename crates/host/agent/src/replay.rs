@@ -1,0 +1,99 @@
+//! Whether this host can follow a recording, decided before anything runs.
+
+use crate::base::BaseDigests;
+use lockstep_device::Cpu;
+use lockstep_episode::{Episode, units::format_duration};
+use lockstep_record::recording::{BaseEntry, MemberRecording, Recording};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, sync::LazyLock};
+
+/// Recordings name it, and only the same version replays them.
+pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("LOCKSTEP_SOURCES"));
+/// Installing anything at all may change these, and that seldom changes a run. So a replay is tried all the same.
+const INCIDENTAL: [&str; 3] = ["/etc/ld.so.cache", "/etc/passwd", "/etc/group"];
+const PATHS_NAMED: usize = 5;
+
+/// Whether this host makes `cpuid` trap. A thread of its own finds out, so that no other is left trapping.
+pub static TRAPS_CPUID: LazyLock<bool> =
+    LazyLock::new(|| std::thread::spawn(lockstep_sandbox::trap_cpuid).join().unwrap_or(false));
+
+/// A recording that this host has found that it can follow.
+#[derive(Debug)]
+pub struct Replay {
+    pub recording: Recording,
+    /// The run goes its own way from here. If it is `None`, the run must end as the recording does.
+    pub until_ns: Option<u64>,
+    /// Folders and incidental files that have changed, and may be the cause of a difference.
+    pub suspects: Option<String>,
+}
+
+impl Replay {
+    /// `members` are those on this host, and `pause_ns` is where the cluster is to pause. An error says why not.
+    pub fn prepare(
+        folder: &Path,
+        episode: &Episode,
+        members: &[u16],
+        pause_ns: Option<u64>,
+        base: &BaseDigests,
+    ) -> Result<Self, String> {
+        let recording = Recording::read(folder, VERSION).map_err(|error| error.to_string())?;
+        if recording.member_count() != episode.members.len() {
+            return Err("the recording is of another episode".to_owned());
+        }
+        let asked_ns = episode.follow.as_ref().and_then(|follow| follow.until_ns);
+        let mut until_ns = asked_ns.or(recording.verdict().is_none().then_some(u64::MAX));
+        until_ns = until_ns.map(|until_ns| until_ns.min(recording.clock_ns()).min(episode.limit_ns));
+        if let Some(barred) = recording.barred().filter(|barred| barred.from_ns < until_ns.unwrap_or(u64::MAX)) {
+            if pause_ns.is_none_or(|pause_ns| pause_ns > barred.from_ns) {
+                return Err(format!(
+                    "it cannot be replayed past {}: {}",
+                    format_duration(barred.from_ns),
+                    barred.reason
+                ));
+            }
+            until_ns = Some(barred.from_ns);
+        }
+        members.iter().try_for_each(|index| check_cpu(recording.member(*index)))?;
+
+        let (mut changed, mut suspects) = (Vec::new(), Vec::new());
+        for BaseEntry { path, digest } in recording.base_of(members) {
+            let path = Path::new(OsStr::from_bytes(path));
+            match base.find(path) {
+                Some(found) if found.digest == *digest => {}
+                Some(found) if found.is_folder || INCIDENTAL.map(Path::new).contains(&path) => suspects.push(path),
+                _ => changed.push(path),
+            }
+        }
+        if let Some(changed) = name_some(changed) {
+            return Err(format!("the run used files that are now changed or missing: {changed}"));
+        }
+        Ok(Self { suspects: name_some(suspects), until_ns, recording })
+    }
+}
+
+fn check_cpu(recorded: &MemberRecording) -> Result<(), String> {
+    let (then, now) = (recorded.cpu, Cpu::of_this_host());
+    if then.vendor != now.vendor {
+        return Err(format!(
+            "it was recorded on a CPU by {}, and this one is by {}",
+            then.vendor_name(),
+            now.vendor_name()
+        ));
+    }
+    if let Some(flag) = then.flags().find(|flag| !now.flags().any(|own| own == *flag)) {
+        return Err(format!("it was recorded on a CPU with {flag}, which this one lacks"));
+    }
+    if recorded.cpuid_trapped && !*TRAPS_CPUID {
+        return Err("it was recorded on a host with `cpuid_fault`, which this one lacks".to_owned());
+    }
+    Ok(())
+}
+
+fn name_some(mut paths: Vec<&Path>) -> Option<String> {
+    paths.sort();
+    paths.dedup();
+    let named: Vec<_> = paths.iter().take(PATHS_NAMED).map(|path| path.to_string_lossy()).collect();
+    match paths.len() - named.len() {
+        0 => Some(named.join(", ")).filter(|text| !text.is_empty()),
+        more => Some(format!("{} and {more} more", named.join(", "))),
+    }
+}
