@@ -10,6 +10,7 @@ mod log;
 pub mod pipe;
 mod report;
 pub mod results;
+mod search;
 pub mod socket;
 pub mod tls;
 pub mod upload;
@@ -25,6 +26,7 @@ pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Declined, Outcome, Record};
 pub use log::{LogLine, LogQuery};
 pub use report::{AppliedFault, Notice, Pauses, Report};
+pub use search::{FailureKind, Finding, Goal, SearchSettings, SearchStatus};
 
 /// What [`is_name`] allows, in words.
 pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";

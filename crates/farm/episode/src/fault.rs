@@ -107,6 +107,24 @@ impl Action {
         Self::Link { from, to, latency_ns, loss: 0.0, jitter_ns: 0, duplicate: 0.0, bits_per_second: None }
     }
 
+    /// Its key in an episode file.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Kill { .. } => "kill",
+            Self::Restart { .. } => "restart",
+            Self::Freeze { .. } => "freeze",
+            Self::Thaw { .. } => "thaw",
+            Self::Partition { .. } => "partition",
+            Self::Heal => "heal",
+            Self::Link { .. } => "link",
+            Self::Disk { .. } => "disk",
+            Self::Crash { .. } => "crash",
+            Self::Relaunch { .. } => "relaunch",
+            Self::Clock { .. } => "clock",
+            Self::Throttle { .. } => "throttle",
+        }
+    }
+
     /// The member that it acts on, unless it acts on the network.
     pub fn member(&self) -> Option<u16> {
         match *self {

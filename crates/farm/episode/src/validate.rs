@@ -90,12 +90,6 @@ impl Episode {
     fn check_fork(&self) -> Result<(), Invalid> {
         let branches = self.branches.len();
         require!(
-            branches == 0 || self.fork_at_ns.is_some(),
-            "branch",
-            "there are branches, but no `fork_at`",
-            "add a line such as fork_at = \"60s\" at the top of the file"
-        );
-        require!(
             branches > 0 || !self.sweeps.is_empty() || self.fork_at_ns.is_none(),
             "fork_at",
             "`fork_at` has no branches",

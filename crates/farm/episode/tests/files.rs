@@ -98,7 +98,6 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("[[fault]]\nat = '1s'\nkill = 'db0'\nheal = true", 5, "several actions", "of its own"),
         ("[[fault]]\nat = '1s'\npartition = [['db'], ['db1']]", 7, "cuts nothing", "share a side"),
         ("[[fault]]\nat = '1s'\nlink = { from = 'db0', to = 'db1', loss = 5 }", 7, "cannot be 5", "0.05 is 5%"),
-        ("[[branch]]\nname = 'b'", 5, "no `fork_at`", "top of the file"),
         ("[[sweep]]\ncount = 20000", 6, "too many", "at most 10000"),
         ("[[sweep]]\ncount = 2\nactions = ['kil']", 7, "unknown value", "did you mean `kill`?"),
     ];

@@ -16,6 +16,7 @@ mod histogram;
 pub mod output;
 mod record;
 pub mod recording;
+pub mod signs;
 mod timeline;
 mod trail;
 

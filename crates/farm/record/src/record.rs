@@ -1,6 +1,6 @@
 //! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
 
-use crate::{Histogram, Timeline};
+use crate::{Histogram, Timeline, signs::Signs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -113,6 +113,9 @@ pub struct MemberRecord {
     pub unsupported: BTreeMap<String, u64>,
     /// By the thread or kernel part that owns the timers.
     pub wakeups: BTreeMap<String, Wakeups>,
+    /// Set at the end, if the episode asks for signs.
+    #[serde(default)]
+    pub signs: Option<Signs>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results, peer::Peers};
 use lockstep_barrier::Event;
-use lockstep_record::Outcome;
+use lockstep_record::{Outcome, signs};
 use std::sync::atomic::Ordering;
 
 /// A kernel that takes this many turns in a row to read files without a word is stuck.
@@ -29,6 +29,9 @@ impl PartRunner {
         }
         let _ = self.set_running(false);
         let mut record = Box::new(self.snapshot());
+        if self.world.plan.episode.signs {
+            signs::read_all(&self.folder, &mut record);
+        }
         record.culprit = ending.culprit.map(|index| self.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.reason) = (Some(ending.outcome), ending.reason);
 

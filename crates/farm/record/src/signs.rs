@@ -1,0 +1,239 @@
+//! What a member's output tells a search: when each shape of line was printed, and its last words.
+//!
+//! A line's shape is its words without its numbers and ids, so the lines of one print statement share a shape.
+
+use crate::{
+    EventKind, Record,
+    output::{Line, Lines},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
+
+/// Past this many, only new shapes are noted, and past twice as many nothing is.
+const MAX_SIGNS: usize = 1024;
+/// This many first lines of each shape are all noted.
+pub const FIRST_LINES: u32 = 6;
+/// A number above this is a counter or a measurement, and does not name a state.
+pub const MAX_SMALL_NUMBER: u8 = 12;
+const NUMBERS_KEPT: usize = 4;
+const WORDS_KEPT: usize = 24;
+const BYTES_READ: usize = 400;
+/// Once this many lines differed only in words that were new, such words count as ids.
+const VARIANTS_OF_A_SHAPE: u32 = 32;
+const MAX_REMEMBERED: usize = 1 << 16;
+/// A crash's message and its stack trace come within this time.
+const LAST_BURST_NS: u64 = 1_000_000_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Signs {
+    /// In time order. Of each shape: the first few lines, and after each fault the 1st, 2nd, 4th and so on.
+    pub lines: Vec<Sign>,
+    /// The message of a panic if it ended with one, and otherwise its last line.
+    pub last_words: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Sign {
+    pub at_ns: u64,
+    /// How long the member then printed nothing.
+    pub quiet_ns: u64,
+    pub shape: u32,
+    /// Its first numbers, but for those in times and addresses. Large ones read 255.
+    pub numbers: Vec<u8>,
+}
+
+/// Gives each of a record's members its signs, from the output in a folder. One that printed nothing has none.
+pub fn read_all(folder: &Path, record: &mut Record) {
+    let faults = record.events.iter().filter(|event| event.kind == EventKind::Fault);
+    let faults_ns: Vec<_> = faults.map(|event| event.at_ns).collect();
+    for member in &mut record.members {
+        let lines = Lines::open(folder, &member.name).ok();
+        member.signs = lines.map(|lines| Signs::read(lines.map_while(Result::ok), &faults_ns, record.clock_ns));
+    }
+}
+
+/// FNV-1a. Stored searches hold such hashes, so it must not change with the compiler.
+pub fn hash(bytes: impl IntoIterator<Item = u8>) -> u32 {
+    bytes.into_iter().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
+/// The shape of one line, taken alone.
+pub fn shape(text: &str) -> u32 {
+    join(split(text.as_bytes()).0.iter())
+}
+
+fn join<'a>(words: impl Iterator<Item = &'a u32>) -> u32 {
+    hash(words.flat_map(|word| word.to_le_bytes()))
+}
+
+/// The hashes of a line's words, and its numbers.
+fn split(text: &[u8]) -> (Vec<u32>, Vec<u8>) {
+    let (mut words, mut numbers) = (Vec::new(), Vec::new());
+    let joins = |byte: &u8| b".:-/".contains(byte);
+    let in_word = |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii();
+    for phrase in text[..text.len().min(BYTES_READ)].split(|byte| !in_word(byte) && !joins(byte)) {
+        let tokens = || phrase.split(joins).filter(|token| !token.is_empty());
+        let has_digit = |token: &&[u8]| token.iter().any(u8::is_ascii_digit);
+        words.extend(tokens().filter(|token| !has_digit(token)).map(|word| hash(word.iter().copied())));
+        let mut numeric = tokens().filter(has_digit);
+        if let (Some(token), None) = (numeric.next(), numeric.next()) {
+            let digits = &token[token.iter().take_while(|byte| byte.is_ascii_alphabetic()).count()..];
+            numbers.push(str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()).unwrap_or(u8::MAX));
+        }
+    }
+    words.truncate(WORDS_KEPT);
+    numbers.truncate(NUMBERS_KEPT);
+    (words, numbers)
+}
+
+/// Gives one member's lines their shapes, and learns where it prints random words.
+#[derive(Default)]
+struct Shapes {
+    words: HashSet<u32>,
+    /// By the shape of its known words, how often a line had new ones.
+    variants: HashMap<u32, u32>,
+}
+
+impl Shapes {
+    fn of(&mut self, words: &[u32]) -> u32 {
+        let (whole, known) = (join(words.iter()), join(words.iter().filter(|word| self.words.contains(word))));
+        if whole == known || self.words.len() >= MAX_REMEMBERED {
+            return known;
+        }
+        self.words.extend(words);
+        let variants = self.variants.entry(known).or_default();
+        *variants += 1;
+        if *variants > VARIANTS_OF_A_SHAPE { known } else { whole }
+    }
+}
+
+/// What has been seen of one shape.
+#[derive(Default)]
+struct Seen {
+    lines: u32,
+    /// How many faults had happened at its last line, and its lines since the last of them.
+    faults: usize,
+    lines_since: u32,
+    /// For each of its numbers, a bit for each small value that it had.
+    values: [u16; NUMBERS_KEPT],
+}
+
+impl Seen {
+    /// Counts a line, and says whether it is worth noting.
+    fn add(&mut self, faults: usize, numbers: &[u8]) -> bool {
+        if self.faults != faults {
+            (self.faults, self.lines_since) = (faults, 0);
+        }
+        self.lines += 1;
+        self.lines_since += 1;
+        let before = self.values;
+        for (values, number) in self.values.iter_mut().zip(numbers) {
+            *values |= 1 << (*number).min(MAX_SMALL_NUMBER + 1);
+        }
+        self.lines <= FIRST_LINES || self.lines_since.is_power_of_two() || self.values != before
+    }
+}
+
+impl Signs {
+    /// Reads a member's lines. `faults_ns` has the times of the cluster's faults, in order.
+    pub fn read(lines: impl Iterator<Item = Line>, faults_ns: &[u64], end_ns: u64) -> Self {
+        let (mut shapes, mut seen) = (Shapes::default(), HashMap::<u32, Seen>::new());
+        let (mut signs, mut last_words) = (Vec::new(), LastWords::default());
+        let faults_by = |at_ns| faults_ns.partition_point(|fault_ns| *fault_ns <= at_ns);
+        let mut lines = lines.filter(|line| !line.text.trim_ascii().is_empty()).peekable();
+        while let Some(line) = lines.next() {
+            let (at_ns, next_ns) = (line.at_ns, lines.peek().map_or(end_ns, |next| next.at_ns));
+            let (words, numbers) = split(&line.text);
+            let shape = shapes.of(&words);
+            if seen.len() < MAX_REMEMBERED {
+                let (seen, faults) = (seen.entry(shape).or_default(), faults_by(at_ns));
+                // The last line before a fault tells what the fault interrupted.
+                let wanted = seen.add(faults, &numbers) || faults != faults_by(next_ns);
+                if wanted && signs.len() < MAX_SIGNS * if seen.lines == 1 { 2 } else { 1 } {
+                    signs.push(Sign { at_ns, quiet_ns: next_ns.saturating_sub(at_ns), shape, numbers });
+                }
+            }
+            last_words.add(line);
+        }
+        Self { lines: signs, last_words: last_words.text() }
+    }
+}
+
+/// Go, Rust and Java print a panic's message first, and then a stack trace that says less.
+#[derive(Default)]
+struct LastWords {
+    last: Option<Line>,
+    panic: Option<Line>,
+}
+
+impl LastWords {
+    fn add(&mut self, line: Line) {
+        const OPENINGS: [&[u8]; 4] = [b"panic: ", b"fatal error: ", b"thread '", b"Exception in thread "];
+        self.panic.take_if(|panic| line.at_ns.saturating_sub(panic.at_ns) > LAST_BURST_NS);
+        match &mut self.panic {
+            // Rust gives the place on one line, and the message on the next.
+            Some(panic) if panic.text.ends_with(b":") => panic.text.clone_from(&line.text),
+            None if OPENINGS.iter().any(|opening| line.text.starts_with(opening)) => self.panic = Some(line.clone()),
+            _ => {}
+        }
+        self.last = Some(line);
+    }
+
+    fn text(self) -> String {
+        let text = self.panic.or(self.last).map(|line| line.text).unwrap_or_default();
+        String::from_utf8_lossy(text[..text.len().min(BYTES_READ)].trim_ascii()).into_owned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::output::Stream;
+
+    /// A line each millisecond.
+    fn read(lines: impl IntoIterator<Item = impl Into<Vec<u8>>>, faults_ms: &[u64]) -> Signs {
+        let line = |(ms, text): (u64, _)| Line { at_ns: ms * 1_000_000, stream: Stream::Stdout, text };
+        let faults_ns: Vec<_> = faults_ms.iter().map(|ms| ms * 1_000_000).collect();
+        Signs::read((0..).zip(lines.into_iter().map(Into::into)).map(line), &faults_ns, u64::MAX)
+    }
+
+    #[test]
+    fn times_ids_and_lists_do_not_change_a_shape() {
+        let one = "2027-01-05T12:00:03.120Z node1 lost [4, 5, 6] at term 3 from 8e9e05c52164694d";
+        assert_eq!(shape(one), shape("2027-01-05T12:41:00.007Z node2 lost [17] at term 40 from 91bc3c398fb3c146"));
+        assert_ne!(shape(one), shape(&one.replace("lost", "kept")));
+        assert_eq!(split(b"12:00:03.120 node1 pass 3 of 900 to 10.0.0.1:80").1, [1, 3, 255]);
+    }
+
+    #[test]
+    fn a_repeated_line_is_noted_again_after_each_fault() {
+        let noted = read(["tick"; 30], &[20]).lines.into_iter().map(|sign| sign.at_ns / 1_000_000);
+        assert_eq!(Vec::from_iter(noted), [0, 1, 2, 3, 4, 5, 7, 15, 19, 20, 21, 23, 27]);
+    }
+
+    #[test]
+    fn random_words_soon_stop_making_shapes() {
+        let word = |n: u32| String::from_iter([n % 26, n / 26 % 26, n / 676].map(|digit| (b'a' + digit as u8) as char));
+        let signs =
+            read((0..5000).map(|n| format!("stored X{}", word(n))).chain(["stored nothing at all".into()]), &[]);
+        let shapes: HashSet<_> = signs.lines.iter().map(|sign| sign.shape).collect();
+        assert!(shapes.len() < 40, "{}", shapes.len());
+    }
+
+    #[test]
+    fn last_words_are_a_panics_message_or_the_last_line() {
+        let cases: [(&[&str], _); 3] = [
+            (&["up", "panic: index 7", "", "goroutine 1 [running]:", "\tmain.go:9"], "panic: index 7"),
+            (&["thread 'main' panicked at src/main.rs:2:5:", "no leader", "note: run with"], "no leader"),
+            (&["Traceback (most recent call last):", "AssertionError: lost 3", " "], "AssertionError: lost 3"),
+        ];
+        for (lines, words) in cases {
+            assert_eq!(read(lines.iter().copied(), &[]).last_words, words);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Searches of a simulated cluster, driven as a farm would drive them.
+
+mod ladder;
+
+use ladder::{Ladder, Log, MILLISECOND, SECOND, episode};
+use lockstep_api::{ClusterId, Goal, SearchSettings, SearchStatus};
+use lockstep_episode::{Action, Episode, Fault};
+use lockstep_record::{Outcome, Record};
+use lockstep_search::{Job, Search};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+const SWEEP: &str = "faults = 8\nlasting = ['1s', '10s']";
+const PLAIN: Ladder = Ladder { depth: 4, log: Log::Words, distractions: 30 };
+
+/// Runs a few branches at once. Each takes a second.
+struct Farm {
+    search: Search,
+    waiting: VecDeque<(u32, Option<u32>, Episode)>,
+    kept: BTreeMap<ClusterId, Episode>,
+    runs: u64,
+}
+
+impl Farm {
+    fn new(episode: Episode, goal: Goal, runs: u64, seed: u64) -> Self {
+        let search = Search::new(episode, SearchSettings { goal, for_ns: runs * SECOND }, seed);
+        Self { search, waiting: VecDeque::new(), kept: BTreeMap::new(), runs: 0 }
+    }
+
+    /// Says whether the search goes on.
+    fn step(&mut self, mut run: impl FnMut(&Episode) -> Record) -> bool {
+        let elapsed = Duration::from_secs(self.runs);
+        while self.waiting.len() < 4
+            && let Some((number, job)) = self.search.next(elapsed)
+        {
+            self.accept(number, job);
+        }
+        if self.search.is_done(elapsed) {
+            return false;
+        }
+        let (job, branch, episode) = self.waiting.pop_front().expect("a search that is not done has a job");
+        self.runs += 1;
+        if self.search.hear(job, branch, ClusterId(self.runs), &run(&episode)) {
+            self.kept.insert(ClusterId(self.runs), episode);
+        }
+        for cluster in self.search.take_released() {
+            self.kept.remove(&cluster).unwrap();
+        }
+        true
+    }
+
+    fn accept(&mut self, number: u32, Job { episode, follow }: Job) {
+        episode.validate().unwrap();
+        if let Some(follow) = follow {
+            let past = |episode: &Episode| {
+                let faults = episode.faults.iter().filter(|fault| fault.at_ns < follow.until_ns).cloned();
+                let forks = episode.as_branch.iter().filter(|fork| fork.at_ns < follow.until_ns).cloned();
+                (episode.seed, Vec::from_iter(faults), Vec::from_iter(forks))
+            };
+            assert_eq!(past(&episode), past(&self.kept[&follow.cluster]), "it cannot follow that recording");
+        }
+        let branches =
+            (0..).zip(&episode.branches).map(|(nth, branch)| (number, Some(nth), episode.only_branch(branch)));
+        self.waiting.extend(branches);
+        if episode.branches.is_empty() {
+            self.waiting.push_back((number, None, episode));
+        }
+    }
+
+    fn finish(&mut self, mut run: impl FnMut(&Episode) -> Record) -> SearchStatus {
+        while self.step(&mut run) {}
+        self.search.status()
+    }
+}
+
+#[test]
+fn a_deep_bug_is_found_and_shrunk_to_its_depth() {
+    for log in [Log::Words, Log::Numbers, Log::Once] {
+        let (ladder, mut farm) = (Ladder { log, ..PLAIN }, Farm::new(episode(SWEEP), Goal::First, 10_000, 1));
+        let [finding] = &farm.finish(|episode| ladder.run(episode)).findings[..] else { panic!("{log:?}") };
+        assert_eq!((finding.faults, finding.shrunk), (4, true));
+        assert!(finding.failure.message.starts_with("lost write"));
+        let faults = &farm.kept[&finding.cluster].faults;
+        assert!(faults.chunks(2).all(|pair| pair[1].at_ns - pair[0].at_ns <= 2 * MILLISECOND), "{faults:?}");
+    }
+}
+
+#[test]
+fn failures_that_differ_only_in_numbers_are_one() {
+    let ladder = Ladder { depth: 1, ..PLAIN };
+    let status = Farm::new(episode(SWEEP), Goal::All, 500, 1).finish(|episode| {
+        let mut record = ladder.run(episode);
+        if record.clock_ns > 30 * SECOND {
+            record.members[3].exit_code = Some(2);
+        }
+        record
+    });
+    assert_eq!(status.findings.len(), 2);
+    assert!(status.findings.iter().all(|finding| finding.count > 1 && finding.faults == 1));
+}
+
+#[test]
+fn every_branch_keeps_the_sweeps_rules() {
+    let sweep = "faults = 5\noverlap = 2\ngap = ['2s', '9s']\nlasting = ['3s', '8s']\nmembers = ['node0', 'node2']";
+    let base = Episode { fork_at_ns: Some(20 * SECOND), ..episode(sweep) };
+    let status = Farm::new(base, Goal::All, 1500, 1).finish(|episode| {
+        let mut in_force = Vec::<&Fault>::new();
+        for fault in &episode.faults {
+            assert!((22 * SECOND..=105 * SECOND).contains(&fault.at_ns));
+            assert!(fault.action.members().iter().all(|member| [0, 2].contains(member)));
+            if let Some(start) = in_force.extract_if(.., |start| fault.action.undoes(&start.action, 0)).next() {
+                assert!((3 * SECOND..=8 * SECOND).contains(&(fault.at_ns - start.at_ns)));
+            } else {
+                assert!(in_force.len() < 2 && !in_force.iter().any(|start| start.action.clashes_with(&fault.action)));
+                in_force.push(fault);
+            }
+        }
+        assert!(in_force.is_empty() && episode.faults.len() <= 10);
+        Ladder { depth: 6, ..PLAIN }.run(episode)
+    });
+    assert!(status.states > 1);
+}
+
+#[test]
+fn a_search_goes_on_from_its_stored_state() {
+    let mut farm = Farm::new(episode(SWEEP), Goal::First, 20_000, 1);
+    while farm.step(|episode| PLAIN.run(episode)) {
+        if farm.runs.is_multiple_of(101) {
+            farm.search = serde_json::from_slice(&serde_json::to_vec(&farm.search).unwrap()).unwrap();
+            farm.search.restart();
+            farm.waiting.clear();
+        }
+    }
+    assert!(matches!(&farm.search.status().findings[..], [finding] if finding.faults == 4 && finding.shrunk));
+}
+
+#[test]
+fn endless_novelty_takes_bounded_room() {
+    let (mut farm, mut shapes) = (Farm::new(episode(SWEEP), Goal::All, 600, 1), 0..);
+    let status = farm.finish(|episode| {
+        let mut record = Ladder { depth: 6, ..PLAIN }.run(episode);
+        let lines = record.members.iter_mut().flat_map(|member| &mut member.signs.as_mut().unwrap().lines);
+        lines.zip(&mut shapes).for_each(|(line, shape)| line.shape = shape);
+        record
+    });
+    assert!(shapes.start > 40_000 && status.signs <= 20_000 && farm.kept.len() <= 202, "{status:?} {shapes:?}");
+}
+
+/// It fails if node0 is frozen for 2 s or more, and node1 is killed at any time.
+fn needs_two_faults(episode: &Episode) -> Record {
+    let time_of = |wanted: Action| episode.faults.iter().find(|fault| fault.action == wanted).map(|fault| fault.at_ns);
+    let frozen_ns =
+        time_of(Action::Freeze { member: 0 }).zip(time_of(Action::Thaw { member: 0 })).map(|(from, to)| to - from);
+    let fails = frozen_ns >= Some(2 * SECOND) && time_of(Action::Kill { member: 1, lose_unsynced: None }).is_some();
+    Record {
+        outcome: Some(if fails { Outcome::Fail } else { Outcome::Pass }),
+        clock_ns: 900 * SECOND,
+        ..Record::default()
+    }
+}
+
+fn many_faults() -> Episode {
+    let mut episode = episode("");
+    let mut lines = ["partition = [['node0'], ['node2']]", "heal = true"].repeat(50);
+    lines.splice(20..20, ["freeze = 'node0'", "thaw = 'node0'"]);
+    lines.splice(70..70, ["kill = 'node1'", "restart = 'node1'"]);
+    let fault = |(nth, line): (u64, _)| Fault::new(nth * 10 * SECOND, episode.parse_fault(line).unwrap().remove(0));
+    episode.faults = (0..).zip(lines).map(fault).collect();
+    episode
+}
+
+#[test]
+fn shrinking_leaves_the_fewest_and_shortest_faults() {
+    let mut farm = Farm::new(many_faults(), Goal::Shrink, 1000, 1);
+    let status = farm.finish(needs_two_faults);
+    let [freeze, thaw, kill, restart] = &farm.kept[&status.findings[0].cluster].faults[..] else { panic!() };
+    assert!((2 * SECOND..2300 * MILLISECOND).contains(&(thaw.at_ns - freeze.at_ns)));
+    assert_eq!(restart.at_ns - kill.at_ns, MILLISECOND);
+    assert!(status.shrink_runs < 100, "{status:?}");
+}
+
+#[test]
+fn another_failure_is_no_smaller_form_of_the_first() {
+    let status = Farm::new(many_faults(), Goal::Shrink, 1000, 1).finish(|episode| match needs_two_faults(episode) {
+        record if record.outcome == Some(Outcome::Fail) => record,
+        record => Record { outcome: Some(Outcome::Fail), reason: Some("something else".to_owned()), ..record },
+    });
+    assert_eq!(status.findings[0].faults, 2);
+}
+
+#[test]
+fn an_episode_that_the_farm_cannot_run_ends_the_search() {
+    let lost =
+        Record { outcome: Some(Outcome::ClusterFailed), reason: Some("no program".to_owned()), ..Record::default() };
+    let status = Farm::new(episode(SWEEP), Goal::All, 1000, 1).finish(|_| lost.clone());
+    assert_eq!((status.lost_runs, status.last_loss), (16, lost.reason));
+}
