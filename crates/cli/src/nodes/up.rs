@@ -17,6 +17,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+const ENV_START: &str = "export LOCKSTEP_SERVER=";
+
 #[derive(clap::Args)]
 pub struct Up {
     /// How many agents to start
@@ -41,6 +43,9 @@ impl Up {
         // The store comes first: its lock keeps a second farm out of the folder.
         let store = controller::embedded_store(&self.data)?;
         let (env, token_file) = (self.data.join("env"), self.data.join("token"));
+        if env.exists() && !fs::read(&env).is_ok_and(|text| text.starts_with(ENV_START.as_bytes())) {
+            return Err(Exit::BAD_INPUT.because(format!("{} is not a farm's; choose another --data", env.display())));
+        }
         let _ = fs::remove_file(&env);
         if !token_file.exists() {
             write_secret(&token_file, &lockstep_api::random_name()).map_err(Failure::writing(&token_file))?;
@@ -48,7 +53,7 @@ impl Up {
         let token = fs::read_to_string(&token_file).map_err(Failure::bad_path(&token_file))?.trim().to_owned();
         let objects = Objects::in_folder(&self.data.join("objects"), true)?;
         let (listener, url) = controller::listen(self.listen)?;
-        let variables = format!("export LOCKSTEP_SERVER={url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
+        let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));
         let ended = super::serve(controller::threads(), async {
             let starting = Starting::agents(self.hosts.into(), &url, &token, &self.data, Vec::new())?;
             let client = Client::new(&url, &token)?;

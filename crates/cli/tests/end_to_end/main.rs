@@ -24,4 +24,5 @@ mod network;
 mod programs;
 mod run;
 mod timers;
+mod verdicts;
 mod warps;

@@ -95,11 +95,16 @@ assert all(os.waitpid(child, 0)[1] == 0 for child in children)";
 }
 
 #[test]
-fn output_past_its_limit_is_cut_off_with_a_notice() {
+fn output_past_its_limit_loses_its_middle_with_a_notice() {
     let scratch = Scratch::new();
     scratch.run(&(verdict(&["seq", "1000000"]) + "output = '3MiB'\n"), &[]).exits(0);
     let whole = (1..=1_000_000).map(|number| format!("{number}\n")).join("");
-    assert!(scratch.stdout("episode", "only") == whole[..3 << 20]);
+    let kept = scratch.stdout("episode", "only");
+    let (head, rest) = kept.split_once("\n[lockstep: ").unwrap();
+    let (gap, tail) = rest.split_once(" bytes were left out here]\n").unwrap();
+    assert!(head == &whole[..3 << 19] && tail == &whole[head.len() + gap.parse::<usize>().unwrap()..]);
+    assert!(((3 << 20) - 128..=3 << 20).contains(&kept.len()));
+    assert!(scratch.lockstep(&["logs", "out/episode"]).ok().ends_with(" 1000000"));
     let notices = scratch.record("episode").members.remove(0).notices;
     assert!(notices.len() == 1 && notices[0].text.contains("limit"), "{notices:?}");
 }

@@ -1,5 +1,6 @@
 //! The files that a part writes for its users. [`lockstep_record`] lists them.
 
+mod cap;
 mod console;
 mod pcap;
 mod results;

@@ -11,7 +11,8 @@ const MAX_BYTES: usize = 1 << 30;
 
 pub struct Results {
     folder: PathBuf,
-    open: Option<File>,
+    /// The file that is being written, and its length so far.
+    open: Option<(File, PathBuf, usize)>,
     files: usize,
     bytes: usize,
 }
@@ -44,16 +45,33 @@ impl Results {
         }
         let path = self.folder.join(relative);
         let made = fs::create_dir_all(path.parent().unwrap_or(&self.folder)).and_then(|()| File::create(&path));
-        self.open = Some(made.map_err(|error| io::Error::new(error.kind(), format!("{guest_path:?}: {error}")))?);
+        let file = made.map_err(|error| io::Error::new(error.kind(), format!("{guest_path:?}: {error}")))?;
+        self.open = Some((file, path, 0));
         Ok(())
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (file, _, length) = self.open.as_mut().ok_or_else(|| refusal("the guest named no file"))?;
+        *length += bytes.len();
         self.bytes += bytes.len();
         if self.bytes > MAX_BYTES {
-            return Err(refusal(format!("they are over {} MiB", MAX_BYTES >> 20)));
+            return Err(refusal(format!("a member's results may take {} MiB", MAX_BYTES >> 20)));
         }
-        self.open.as_mut().ok_or_else(|| refusal("the guest named no file"))?.write_all(bytes)
+        file.write_all(bytes)
+    }
+
+    /// Ends one path's files. If they broke off, the last one goes, so that no cut file passes for whole.
+    pub fn end(&mut self, is_whole: bool) -> io::Result<()> {
+        let Some((_, path, length)) = self.open.take().filter(|_| !is_whole) else { return Ok(()) };
+        self.bytes -= length;
+        fs::remove_file(path)
+    }
+}
+
+impl Drop for Results {
+    /// The cluster may fail in the middle of a file.
+    fn drop(&mut self) {
+        let _ = self.end(false);
     }
 }
 
@@ -72,5 +90,19 @@ mod tests {
         results.write(b"kept").unwrap();
         assert_eq!(fs::read(outer.path().join("inner/out/a b")).unwrap(), b"kept");
         assert_eq!(fs::read_dir(outer.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_file_past_the_cap_is_left_out_and_takes_no_room_from_later_ones() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut results = Results::new(folder.path().to_owned());
+        results.bytes = MAX_BYTES - 6;
+        for (name, fits) in [("large", false), ("small", true)] {
+            results.begin(name).unwrap();
+            let written =
+                name.as_bytes().repeat(if fits { 1 } else { 2 }).chunks(5).try_for_each(|bytes| results.write(bytes));
+            results.end(written.is_ok()).unwrap();
+            assert_eq!((written.is_ok(), folder.path().join(name).exists()), (fits, fits));
+        }
     }
 }

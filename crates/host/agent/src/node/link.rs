@@ -30,6 +30,7 @@ impl Node {
         tokio::select! {
             refusal = self.keep_linked() => refusal,
             never = self.stop_while_cut_off() => Ok(never),
+            never = self.stop_copies_while_short() => Ok(never),
         }
     }
 

@@ -74,7 +74,7 @@ impl Node {
     /// A disk that cannot be measured counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
         let parts = state.parts.iter_mut();
-        let disk = rustix::fs::statvfs(&self.work);
+        let disk = rustix::fs::statvfs(&self.data.work);
         Load {
             available_memory_bytes: crate::memory::measure().free_bytes,
             available_disk_bytes: disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)),

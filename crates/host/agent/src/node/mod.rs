@@ -5,10 +5,12 @@
 
 mod cache;
 mod calls;
+mod data;
 mod isolation;
 mod link;
 mod load;
 mod parts;
+mod shortage;
 mod streams;
 
 use crate::{
@@ -16,16 +18,15 @@ use crate::{
     peer::{self, Network},
 };
 use cache::Cache;
+use data::DataFolder;
 use lockstep_api::{
     Client, ClusterId, Error, ErrorKind, Result,
     link::{Agent, ToController},
 };
 use parking_lot::Mutex;
 use parts::Held;
-use rustix::fs::{StatVfsMountFlags, statvfs};
 use std::{
     collections::HashMap,
-    fs::{self, File},
     net::{SocketAddr, TcpListener, UdpSocket},
     path::PathBuf,
     sync::Arc,
@@ -40,7 +41,7 @@ pub struct Config {
     pub servers: String,
     pub token: String,
     pub name: String,
-    /// The agent empties `work` in this folder when it starts.
+    /// The agent keeps its files in `work` in this folder, and deletes them when it starts.
     pub data: PathBuf,
     /// Where other agents reach it. By default, a free port on the address that leads to the first controller.
     pub listen: Option<SocketAddr>,
@@ -55,7 +56,7 @@ pub struct Node {
     client: Client,
     host: Host,
     agent: Agent,
-    work: PathBuf,
+    data: DataFolder,
     cache: Cache,
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
@@ -63,8 +64,6 @@ pub struct Node {
     /// Told when a link is lost or made.
     relinking: Notify,
     uploads: Semaphore,
-    /// Keeps a second agent out of the folder.
-    _lock: File,
 }
 
 /// One lock covers both, so that each change is either in a link's `Hello` or sent on that link.
@@ -85,19 +84,8 @@ impl Node {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
         }
         let client = Client::new(&servers, &token)?;
-        let unusable = |why: String| ErrorKind::BadInput.because(format!("cannot use {}: {why}", data.display()));
-        let lock = fs::create_dir_all(&data).and_then(|()| File::create(data.join("lock")));
-        let lock = lock.map_err(|error| unusable(error.to_string()))?;
-        lock.try_lock().map_err(|_| unusable("another agent has it".to_owned()))?;
-        // Guests' programs are mapped from here, so each episode that brings one would fail as if by its own fault.
-        if statvfs(&data).map_err(std::io::Error::from)?.f_flag.contains(StatVfsMountFlags::NOEXEC) {
-            let why = "it is mounted noexec; choose another folder with --data, or with TMPDIR for a temporary farm";
-            return Err(unusable(why.to_owned()));
-        }
-        let work = data.canonicalize()?.join("work");
-        if work.exists() {
-            fs::remove_dir_all(&work)?;
-        }
+        let unusable = |why| ErrorKind::BadInput.because(format!("cannot use {}: {why}", data.display()));
+        let data = DataFolder::open(&data).map_err(unusable)?;
 
         let listen = listen.map_or_else(|| own_address(&client), Ok)?;
         let refused = |error| ErrorKind::BadInput.because(format!("cannot listen on {listen}: {error}"));
@@ -114,28 +102,27 @@ impl Node {
             always_tls: false,
         };
         let network = Some(Network::new(listener, settings)?);
-        let host =
-            Host::new(HostConfig { scratch: work.join("trees"), flush_before_resume, network }).map_err(|error| {
+        let host = Host::new(HostConfig { scratch: data.work.join(data::TREES), flush_before_resume, network })
+            .map_err(|error| {
                 ErrorKind::Internal
                     .because(format!("cannot set up the sandbox: {error}; `lockstep doctor` may say why"))
             })?;
-        let cache = Cache::new(work.join("cache"), cache_bytes);
+        let cache = Cache::new(data.work.join(data::CACHE), cache_bytes);
         Ok(Arc::new(Self {
             client,
             host,
             agent,
-            work,
+            data,
             cache,
             state: Mutex::default(),
             started: Notify::new(),
             relinking: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
-            _lock: lock,
         }))
     }
 
     fn folder(&self, id: ClusterId) -> PathBuf {
-        self.work.join("clusters").join(id.to_string())
+        self.data.work.join(data::CLUSTERS).join(id.to_string())
     }
 }
 

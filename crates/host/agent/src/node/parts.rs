@@ -34,6 +34,8 @@ pub struct Held {
     /// From its launch on.
     pub part: Option<Part>,
     pub lineage: Arc<ForkLineage>,
+    /// A fork made it.
+    pub is_copy: bool,
     pub meter: Meter,
     /// The streams that are reading its files.
     readers: TaskTracker,
@@ -44,7 +46,7 @@ pub struct Held {
 impl Held {
     fn new(lineage: Arc<ForkLineage>) -> Self {
         let (spec, part, meter, readers, _following) = Default::default();
-        Self { state: PartState::Preparing, spec, part, lineage, meter, readers, _following }
+        Self { state: PartState::Preparing, spec, part, lineage, is_copy: false, meter, readers, _following }
     }
 }
 
@@ -194,7 +196,7 @@ impl Node {
         };
         let state = &mut *self.state.lock();
         for (id, part) in ids.into_iter().zip(parts) {
-            state.parts.insert(id, Held::new(lineage.clone()));
+            state.parts.insert(id, Held { is_copy: true, ..Held::new(lineage.clone()) });
             self.adopt(state, id, part);
         }
         Ok(())

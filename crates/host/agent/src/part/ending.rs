@@ -21,6 +21,7 @@ impl PartRunner {
             ending = failure;
         }
         ending = self.world.settle(ending);
+        self.slots.iter_mut().for_each(|slot| slot.console.finish());
         // A verdict rests on the warps before it, so it does not leave unless they are durable.
         if let Err(error) = self.close_log().and_then(|()| self.write_out())
             && ending.outcome != Outcome::ClusterFailed
@@ -82,7 +83,7 @@ impl PartRunner {
             for path in &spec.results {
                 self.log.flush()?;
                 if let Err(why) = self.collect(slot, path, &mut results)? {
-                    self.world.members[slot].add_notice(now_ns, &format!("{path} was not collected: {why}"));
+                    self.world.members[slot].add_notice(now_ns, &format!("{path} was not collected in full: {why}"));
                 }
             }
         }
@@ -114,6 +115,7 @@ impl PartRunner {
             }
         };
         self.act_on_channel(id, ChannelAct::Close);
+        results.end(result.is_ok())?;
         Ok(result)
     }
 }

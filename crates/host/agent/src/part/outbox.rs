@@ -34,7 +34,8 @@ impl PartRunner {
         let index = member.record.index;
         let output_bytes = self.world.plan.episode.members[usize::from(index)].output_bytes;
         let cut_off = |member: &mut Member, at_ns, what| {
-            let text = format!("its {what} reached the limit of {}, and the rest is lost", format_size(output_bytes));
+            let text =
+                format!("its {what} reached the limit of {}, so its middle is left out", format_size(output_bytes));
             member.add_notice(at_ns, &text);
         };
         match message {

@@ -90,6 +90,7 @@ impl Member {
 
     pub fn add_notice(&mut self, at_ns: u64, text: &str) {
         if self.record.notices.len() < MAX_NOTICES {
+            let text = if self.record.notices.len() + 1 < MAX_NOTICES { text } else { "later notices are left out" };
             self.record.notices.push(Notice { at_ns, text: text.to_owned() });
         }
     }

@@ -118,6 +118,9 @@ impl World {
     }
 
     fn record(&mut self, event: Event) {
+        if let Some(member) = self.members.first_mut().filter(|_| self.events.len() + 1 == MAX_EVENTS) {
+            member.add_notice(event.at_ns, "the record of faults, boots and exits is full, and ends here");
+        }
         if self.events.len() < MAX_EVENTS {
             self.events.push(event);
         }

@@ -1,0 +1,99 @@
+//! The agent's data folder. It may be any folder, so nothing in it is deleted unless it is marked as the agent's.
+
+use rustix::fs::{StatVfsMountFlags, statvfs};
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+/// The folders in `work`.
+pub const CACHE: &str = "cache";
+pub const CLUSTERS: &str = "clusters";
+pub const TREES: &str = "trees";
+const CONTENTS: [&str; 3] = [CACHE, CLUSTERS, TREES];
+const MARKER: &str = "made-by-lockstep-agent";
+const ELSEWHERE: &str = "choose another folder with --data, or with TMPDIR for a temporary farm";
+
+pub struct DataFolder {
+    pub work: PathBuf,
+    /// Keeps a second agent out.
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Takes the folder, and clears what an earlier agent left in it.
+    pub fn open(data: &Path) -> io::Result<Self> {
+        let refusal = |why: &str| io::Error::other(format!("{why}; {ELSEWHERE}"));
+        fs::create_dir_all(data)?;
+        let (work, lock) = (data.canonicalize()?.join("work"), data.join("lock"));
+        let had_agent = lock.exists();
+        let lock = File::options().create(true).append(true).open(lock)?;
+        lock.try_lock().map_err(|_| io::Error::other("another agent has it"))?;
+        // Guests' programs are mapped from here, so each episode that brings one would fail as if by its own fault.
+        if statvfs(data)?.f_flag.contains(StatVfsMountFlags::NOEXEC) {
+            return Err(refusal("it is mounted noexec"));
+        }
+        fs::create_dir_all(&work)?;
+        let found = fs::read_dir(&work)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+        if found.iter().any(|name| name == MARKER) {
+            let own = found.iter().filter(|name| CONTENTS.iter().any(|own| name == own));
+            own.map(|name| work.join(name)).try_for_each(fs::remove_dir_all)?;
+        } else if had_agent
+            && found.iter().any(|name| name == TREES)
+            && found.iter().all(|name| CONTENTS.iter().any(|own| name == own))
+        {
+            // Agents once left no marker. That is no proof, so the folder is only moved out of the way.
+            let aside = work.with_extension(format!("old-{}", lockstep_api::random_name()));
+            fs::rename(&work, &aside).and_then(|()| fs::create_dir(&work))?;
+            tracing::warn!(folder = %aside.display(), "moved an earlier version's work aside; it can be deleted");
+        } else if !found.is_empty() {
+            return Err(refusal("it has a folder named `work` that no agent made"));
+        }
+        let marker = work.join(MARKER);
+        File::create(&marker)?.sync_all()?;
+        // A set-id mode is one that needs an extended attribute.
+        lockstep_modes::set(&marker, 0o4644).map_err(|_| refusal("its file system has no extended attributes"))?;
+        Ok(Self { work, _lock: lock })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(path: PathBuf) -> PathBuf {
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, "kept")).unwrap();
+        path
+    }
+
+    #[test]
+    fn a_strangers_work_is_refused_however_often_and_nothing_of_theirs_changes() {
+        for name in ["work/notes", "work/cache/notes"] {
+            let data = tempfile::tempdir().unwrap();
+            let theirs = [name, "lock"].map(|name| write(data.path().join(name)));
+            for _ in 0..2 {
+                assert!(DataFolder::open(data.path()).err().unwrap().to_string().contains("that no agent made"));
+            }
+            assert!(theirs.iter().all(|path| fs::read(path).unwrap() == b"kept"));
+        }
+    }
+
+    #[test]
+    fn an_agent_clears_only_its_own_folders() {
+        let data = tempfile::tempdir().unwrap();
+        let work = DataFolder::open(data.path()).unwrap().work;
+        let files = ["clusters/old", "notes"].map(|name| write(work.join(name)));
+        DataFolder::open(data.path()).unwrap();
+        assert_eq!(files.map(|file| file.exists()), [false, true]);
+    }
+
+    #[test]
+    fn an_earlier_versions_work_is_moved_aside() {
+        let data = tempfile::tempdir().unwrap();
+        let [_, left] = ["lock", "work/trees/left"].map(|name| write(data.path().join(name)));
+        DataFolder::open(data.path()).unwrap();
+        let mut entries = walkdir::WalkDir::new(data.path()).into_iter().flatten();
+        assert!(!left.exists() && entries.any(|entry| entry.file_name() == "left"));
+    }
+}

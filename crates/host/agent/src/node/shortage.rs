@@ -1,0 +1,60 @@
+//! Keeps forks' copies from using up the host's memory.
+//!
+//! A copy is admitted on the little that it does not share with its source, and then grows. While memory is short, all
+//! running copies but one stand still. That one ends in time and frees its share. Standing still shows on no clock.
+
+use super::Node;
+use crate::{
+    Answer, Command, Part,
+    memory::{self, Memory},
+};
+use futures_util::future::join_all;
+use lockstep_api::{ClusterId, link::PartState};
+use std::{convert::Infallible, time::Duration};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// Callers' requests wait while a cluster stands still, so each stop is short.
+const STOP_FOR: Duration = Duration::from_millis(500);
+const STOP_LEASE_MS: u64 = 5000;
+const MAX_RESERVE_BYTES: u64 = 4 << 30;
+
+fn is_short(Memory { total_bytes, free_bytes }: Memory) -> bool {
+    free_bytes < MAX_RESERVE_BYTES.min(total_bytes / 10)
+}
+
+impl Node {
+    pub(super) async fn stop_copies_while_short(&self) -> Infallible {
+        let mut was_short = false;
+        loop {
+            let copies = self.copies_to_stop();
+            let short = !copies.is_empty() && is_short(memory::measure());
+            if short && !was_short {
+                tracing::warn!(clusters = copies.len(), "memory is short, so forks take turns");
+            }
+            was_short = short;
+            if short {
+                join_all(copies.iter().map(stop_briefly)).await;
+            } else {
+                tokio::time::sleep(CHECK_EVERY).await;
+            }
+        }
+    }
+
+    /// Every host spares its lowest id, so hosts that share clusters cannot stop them all between them.
+    fn copies_to_stop(&self) -> Vec<Part> {
+        let state = self.state.lock();
+        let running = state.parts.iter().filter(|(_, held)| held.is_copy && held.state == PartState::Running);
+        let spared: Option<&ClusterId> = running.clone().map(|(id, _)| id).min();
+        running.filter(|(id, _)| Some(*id) != spared).filter_map(|(_, held)| held.part.clone()).collect()
+    }
+}
+
+/// A cluster that cannot stop in time is given up on, and goes on by itself.
+async fn stop_briefly(part: &Part) {
+    let until = tokio::time::Instant::now() + STOP_FOR;
+    let stopped = tokio::time::timeout_at(until, part.command(Command::ForkStop { lease_ms: STOP_LEASE_MS })).await;
+    tokio::time::sleep_until(until).await;
+    if let Ok(Ok(Answer::Lease { lease, .. })) = stopped {
+        let _ = part.command(Command::Release { lease }).await;
+    }
+}
