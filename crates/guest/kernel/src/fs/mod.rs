@@ -6,6 +6,7 @@ pub mod dev;
 mod devpts;
 mod disk;
 mod lockstep;
+mod mqueue;
 mod proc;
 mod sys;
 mod tmp;
@@ -17,7 +18,8 @@ pub use tmp::open_memory_file;
 
 use crate::vfs::FileSystem;
 
-pub static FILE_SYSTEMS: &[&FileSystem] = &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &disk::DISK];
+pub static FILE_SYSTEMS: &[&FileSystem] =
+    &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &mqueue::MQUEUE, &disk::DISK];
 
 pub fn set_disk_fault(full: bool) {
     crate::vfs::tree::Quota::disk().is_filled.set(full);
