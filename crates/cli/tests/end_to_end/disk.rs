@@ -12,13 +12,13 @@ verdict = true
 files."/script.sh" = "script.sh"
 "#;
 
-/// Runs `before`, restarts the member, and gives what `after` prints.
+/// Runs `before`, restarts the member at once, and gives what `after` prints.
 fn across_restart(lose_unsynced: bool, before: &str, after: &str) -> String {
     let scratch = Scratch::new();
-    let script = format!("if [ -e /booted ]; then\n{after}\nexit\nfi\ntouch /booted\nsync\n{before}\nexec sleep 2h");
-    scratch.write("script.sh", script);
-    let fault = format!("[[fault]]\nat = '10m'\nrestart = 'm'\nlose_unsynced = {lose_unsynced}");
-    scratch.run(&format!("{MEMBER}{fault}"), &[]).exits(0);
+    let restart = format!("echo 'restart = \"m\", lose_unsynced = {lose_unsynced}' > /run/lockstep/fault");
+    let script =
+        format!("if [ -e /booted ]; then\n{after}\nexit\nfi\ntouch /booted\nsync\n{before}\n{restart}\nsleep 1h");
+    scratch.write("script.sh", script).run(&format!("guest_faults = true\n{MEMBER}"), &[]).exits(0);
     scratch.stdout("episode", "m")
 }
 
@@ -35,11 +35,10 @@ fn the_disk_survives_a_power_off_and_memory_volumes_do_not() {
 fn a_power_loss_takes_the_data_that_was_not_flushed() {
     let before = "
         echo flushed > log; sync log; echo forgotten >> log
-        echo old > overwritten; sync overwritten; echo new > overwritten
+        echo old > overwritten; sync overwritten; echo new 1<> overwritten
         echo direct | dd of=direct oflag=dsync status=none
         echo lost > never-flushed
         echo lost > only-named; sync .
-        echo lost > after-the-folder
         echo lost >> /etc/passwd
         python3 -c \"
 import mmap, os
@@ -48,26 +47,29 @@ os.ftruncate(fd, 5)
 view = mmap.mmap(fd, 5)
 view[:] = b'sync\\n'
 view.flush()
-view[:] = b'late\\n'\"";
+view[:] = b'late\\n'\"
+        echo lost > after-the-last-flush";
     let after = "cat log overwritten direct mapped never-flushed only-named; ! grep lost /etc/passwd
-        [ -e after-the-folder ] || echo gone";
+        [ -e after-the-last-flush ] || echo gone";
     assert_eq!(across_restart(true, before, after), "flushed\nold\ndirect\nsync\ngone\n");
 }
 
 #[test]
-fn a_power_loss_undoes_the_renames_and_removals_that_were_not_flushed() {
+fn a_power_loss_undoes_the_renames_and_removals_since_the_last_commit() {
     let before = "
         mkdir careful careless hasty from to
         for folder in careful careless hasty; do echo old > $folder/state; done
         echo moved > from/file; echo back > from/removed; sync
         echo new > careful/draft; sync careful/draft; mv careful/draft careful/state; sync careful
+        echo new > hasty/draft; mv hasty/draft hasty/state; echo new > hasty/draft; mv hasty/draft hasty/more
+        mv from/file to/file
+        mkdir -p deep/er; echo deep > deep/er/file; sync deep/er/file
         echo new > careless/draft; sync careless/draft; mv careless/draft careless/state
-        echo new > hasty/draft; mv hasty/draft hasty/state; sync hasty
-        mv from/file to/file; rm from/removed; sync to
-        mkdir -p deep/er; echo deep > deep/er/file; echo lost > deep/er/sibling; sync deep/er/file";
-    let after = "for file in careful/* careless/* hasty/* from/* to/* deep/er/*; do echo $file:$(cat $file); done";
-    let expected = "careful/state:new careless/draft:new careless/state:old hasty/state: from/removed:back \
-                    to/file:moved deep/er/file:deep";
+        chmod 0 from/removed; rm from/removed; echo lost > deep/er/sibling";
+    let after = "for file in careful/* careless/* hasty/* from/* to/* deep/er/*; do echo $file:$(cat $file); done
+        stat -c %a from/removed";
+    let expected = "careful/state:new careless/draft:new careless/state:old hasty/more: hasty/state:new \
+                    from/removed:back to/file:moved deep/er/file:deep 644";
     assert_eq!(across_restart(true, before, after).lines().collect::<Vec<_>>().join(" "), expected);
 }
 
@@ -115,7 +117,10 @@ fn etcd_keeps_every_acknowledged_write_through_power_losses() {
 #[test]
 fn a_caller_can_cause_a_power_loss_that_the_episode_did_not_plan() {
     let farm = Farm::up(1);
-    farm.write("script.sh", "[ ! -e /log ] || exec cat /log; echo kept > log; sync; echo lost >> log; sleep 30m");
+    farm.write(
+        "script.sh",
+        "[ ! -e /log ] || exec cat /log; echo kept > log; sync; sleep 599; echo lost >> log; sleep 30m",
+    );
     let id = farm.start(MEMBER, &["--until", "10m"]);
     farm.lockstep(&["fault", &id, "restart", "m", "lose_unsynced"]).ok();
     farm.lockstep(&["resume", &id]).ok();
@@ -124,16 +129,22 @@ fn a_caller_can_cause_a_power_loss_that_the_episode_did_not_plan() {
     assert!(output.contains("kept") && !output.contains("lost"), "{output}");
 }
 
-/// Changes a file at random, flushes it now and then, and prints a digest of what it last flushed.
+/// Changes files at random, flushes them now and then, and keeps digests of what it last flushed.
 const SCRIBBLER: &str = r#"
-import ctypes, hashlib, mmap, os, random
-for seed in range(40):
-    random.seed(seed)
-    fd = os.open(f"/data/{seed}", os.O_RDWR | os.O_CREAT)
-    for step in range(60):
+import ctypes, hashlib, itertools, mmap, os, random
+random.seed(0)
+files = {seed: os.open(f"/data/{seed}", os.O_RDWR | os.O_CREAT) for seed in range(40)}
+for round in range(3):
+    os.sync()
+    with open("/digests", "w") as digests:
+        for seed, fd in files.items():
+            print(f"{hashlib.md5(os.pread(fd, 1 << 20, 0)).hexdigest()}  /data/{seed}", file=digests)
+        digests.flush()
+        os.fsync(digests)
+    for step, fd in itertools.product(range(20), files.values()):
         size, start = os.fstat(fd).st_size, random.randrange(400_000)
         length = random.randrange(1, random.choice([100, 10_000, 300_000]))
-        action = random.choice(["write"] * 4 + ["truncate", "punch", "allocate", "store", "flush"]) if step else "flush"
+        action = random.choice(["write"] * 4 + ["truncate", "punch", "allocate", "store"])
         if action == "write":
             os.pwrite(fd, random.randbytes(length), start)
         elif action == "truncate":
@@ -145,18 +156,13 @@ for seed in range(40):
         elif action == "store" and size:
             with mmap.mmap(fd, size) as view:
                 view[start % size] = step
-        elif action == "flush":
-            os.fsync(fd)
-            digest = hashlib.md5(os.pread(fd, size, 0)).hexdigest()
-    if seed % 2:
-        os.unlink(f"/data/{seed}")
-    os.close(fd)
-    print(f"{digest}  /data/{seed}")
+for seed in range(1, 40, 2):
+    os.unlink(f"/data/{seed}")
 "#;
 
 #[test]
 fn a_power_loss_leaves_each_file_exactly_as_it_was_last_flushed() {
-    let before = format!("mkdir data; python3 > digests <<'END'{SCRIBBLER}END\nsync digests");
+    let before = format!("mkdir data; python3 <<'END'{SCRIBBLER}END");
     assert_eq!(across_restart(true, &before, "md5sum -c digests").matches(": OK").count(), 40);
 }
 

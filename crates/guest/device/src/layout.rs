@@ -1,12 +1,13 @@
 //! The descriptors that a guest starts with, and the regions of its memory file.
 
 /// The member's memory file: a sparse memfd of [`MEMORY_FILE_BYTES`], sealed against shrinking.
-/// Apart from its processes' private memory, it holds the whole state of the member.
+/// Apart from its processes' private memory and its files' contents, it holds the whole state of the member.
 pub const MEMORY_FD: i32 = 3;
 /// The cluster's [`ClusterPage`](crate::ClusterPage) on this host, a real file.
 pub const WARP_PAGE_FD: i32 = 4;
 /// A `SOCK_SEQPACKET` Unix socket to the agent, used only to fork.
 ///
+/// Before [`Phase::Freeze`](crate::Phase::Freeze), the agent sends one byte with a new file for [`STORE_FD`].
 /// Before [`Phase::Fork`](crate::Phase::Fork), the agent sends one byte with the copy's
 /// descriptors in the order of [`FORK_FDS`]. Each process of the copy then sends one
 /// byte on the copy's own socket, so that the agent learns its process id.
@@ -18,17 +19,20 @@ pub const FILES_FD: i32 = 7;
 /// A sticky file or folder in those trees may have this extended attribute. It then holds what the guest shows, little-endian:
 /// two bytes of permission bits, and unless both are root's, four each for the owner and the group.
 pub const MODE_ATTRIBUTE: &core::ffi::CStr = c"user.lockstep.mode.v1";
+/// The top layer of the store, which holds what was written to files since the last freeze. It is like the memory file.
+pub const STORE_FD: i32 = 8;
 /// The descriptors that a copy replaces.
-pub const FORK_FDS: [i32; 3] = [MEMORY_FD, WARP_PAGE_FD, CONTROL_FD];
-/// The lowest number that a guest can free. It must be free at a fork, for the copy's memory file to arrive at.
-pub const NEW_MEMORY_FD: i32 = FILES_FD + 1;
+pub const FORK_FDS: [i32; 4] = [MEMORY_FD, STORE_FD, WARP_PAGE_FD, CONTROL_FD];
+/// The two lowest numbers that a guest can free. They must be free at a fork, for the first two of those to arrive at.
+pub const NEW_MEMORY_FD: i32 = STORE_FD + 1;
+pub const NEW_STORE_FD: i32 = STORE_FD + 2;
 
 /// The length of the memory file. The [`Device`](crate::Device) is at offset 0.
 pub const MEMORY_FILE_BYTES: u64 = 1 << 62;
 /// Where the guest kernel's statics and heap start.
 pub const ARENA_OFFSET: u64 = 1 << 24;
-/// Where file contents and shared mappings start.
-pub const STORE_OFFSET: u64 = 1 << 40;
+/// Where anonymous shared memory starts.
+pub const SHARED_MEMORY_OFFSET: u64 = 1 << 40;
 
 /// The size of each mailbox.
 pub const MAILBOX_BYTES: usize = 1 << 20;

@@ -22,6 +22,10 @@ pub enum Phase {
     Fork = 2,
     /// The guest is parked, and the host refused to copy one of its processes.
     ForkFailed = 3,
+    /// The guest may freeze the top layer of its store, and go on in the file that the agent has sent.
+    Freeze = 4,
+    /// The guest is parked, and has done so.
+    Frozen = 5,
 }
 
 /// Bytes that one side writes during its turn and the other reads during the next.
@@ -98,6 +102,8 @@ impl Device {
             1 => Ok(Phase::Guest),
             2 => Ok(Phase::Fork),
             3 => Ok(Phase::ForkFailed),
+            4 => Ok(Phase::Freeze),
+            5 => Ok(Phase::Frozen),
             _ => Err(Malformed),
         }
     }

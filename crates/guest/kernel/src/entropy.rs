@@ -32,3 +32,8 @@ pub fn write_to(to: &mut Writer) -> Result {
         to.write(block)
     })
 }
+
+/// A random number under `bound`, which is small enough for the bias not to matter.
+pub fn below(bound: u64) -> u64 {
+    random::<u64>() % bound
+}

@@ -145,7 +145,11 @@ pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
         return outcome;
     }
     match find(number) {
-        Some(call) => (call.handler)(thread, arguments),
+        Some(call) => {
+            let outcome = (call.handler)(thread, arguments);
+            crate::vfs::tree::durability::catch_up();
+            outcome
+        }
         None => Err(machine::unsupported(&name_of(number), Errno::ENOSYS)),
     }
 }

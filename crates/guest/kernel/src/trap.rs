@@ -1,11 +1,10 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{note_missing_page, patch, rdtsc},
+    mm::{patch, rdtsc, serve_fault},
     prelude::*,
     sched::{self, clock},
 };
-use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, SIGBUS};
 use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
 
 /// A thread that makes calls, but none that reads the clock, has it read this often.
@@ -65,12 +64,7 @@ pub fn run(context: &mut UserContext) -> Event {
             context.registers().rip -= 1;
             Event::Interrupted
         }
-        Trap::Fault(fault) => {
-            if fault.signal == SIGBUS && (BUS_ADRERR..=BUS_MCEERR_AR).contains(&(fault.code as u32)) {
-                note_missing_page(fault.address as usize);
-            }
-            Event::Fault(fault)
-        }
+        Trap::Fault(fault) => serve_fault(fault).map_or(Event::Interrupted, Event::Fault),
     }
 }
 

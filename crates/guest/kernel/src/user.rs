@@ -1,6 +1,6 @@
 //! The running thread's memory. Every access copies, and a bad address gives `EFAULT`.
 
-use crate::{mm::note_missing_page, prelude::*};
+use crate::{mm, prelude::*};
 use core::{marker::PhantomData, ops::Range};
 use lockstep_platform::user::take_missing_page;
 use smallvec::{SmallVec, smallvec};
@@ -15,8 +15,25 @@ pub const MAX_TRANSFER: usize = 0x7fff_f000;
 
 #[inline]
 fn copy(from: Source, to: Sink) -> Result {
-    Ok(lockstep_platform::user::copy(from, to)
-        .inspect_err(|_| take_missing_page().into_iter().for_each(note_missing_page))?)
+    let available = match from {
+        Source::User { len, .. } => len,
+        Source::Kernel(bytes) => bytes.len(),
+    };
+    fill(to, available, |to| {
+        Ok(lockstep_platform::user::copy(from, to)
+            .inspect_err(|_| take_missing_page().into_iter().for_each(mm::note_missing_page))?)
+    })
+}
+
+/// Has `store` put up to `most` bytes in a sink, and again if it stopped at a page that a program's fault would have opened.
+#[inline]
+pub fn fill(sink: Sink, most: usize, store: impl Fn(Sink) -> Result) -> Result {
+    let Sink::User { address, len } = sink else { return store(sink) };
+    let wanted = len.min(most);
+    match store(sink) {
+        outcome if outcome == Ok(wanted) || !mm::admit_stores(address..address.saturating_add(wanted)) => outcome,
+        _ => store(Sink::User { address, len }),
+    }
 }
 
 /// The address of a `T` in a program.
@@ -176,6 +193,10 @@ impl Cursor {
         Ok(cursor)
     }
 
+    fn is_aligned(&self, bytes: usize) -> bool {
+        self.rest.iter().all(|span| span.is_empty() || (span.start | span.end).is_multiple_of(bytes))
+    }
+
     /// Offers up to `most` bytes to `step`, a piece at a time with the count so far,
     /// until it takes less than a whole piece. An error counts only if nothing moved.
     #[inline]
@@ -229,6 +250,11 @@ impl<'a> Reader<'a> {
         self.cursor.remaining
     }
 
+    /// Whether each of a program's buffers starts and ends at a multiple of `bytes`.
+    pub fn is_aligned(&self, bytes: usize) -> bool {
+        self.cursor.is_aligned(bytes)
+    }
+
     /// How many bytes have been taken.
     pub fn done(&self) -> usize {
         self.cursor.done
@@ -280,6 +306,11 @@ impl<'a> Writer<'a> {
 
     pub fn remaining(&self) -> usize {
         self.cursor.remaining
+    }
+
+    /// Whether each of a program's buffers starts and ends at a multiple of `bytes`.
+    pub fn is_aligned(&self, bytes: usize) -> bool {
+        self.cursor.is_aligned(bytes)
     }
 
     /// How many bytes have been written.

@@ -14,7 +14,7 @@ use linux_raw_sys::general::{
 };
 use lockstep_device::{
     ClusterPage, Device,
-    layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD},
+    layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, WARP_PAGE_FD},
 };
 use rustix::{
     fd::{AsRawFd, OwnedFd},
@@ -40,7 +40,7 @@ pub(crate) fn clone_process() -> Result<Side> {
 
 /// Forks this process into the member whose descriptors wait on the control socket.
 pub(crate) fn join_new_member() -> Result<Side> {
-    base::free_number(NEW_MEMORY_FD);
+    [NEW_MEMORY_FD, NEW_STORE_FD].into_iter().for_each(base::free_number);
     let descriptors = receive_descriptors(RecvFlags::PEEK)?;
     let side = clone_process()?;
     if let Side::Child = side {
@@ -49,23 +49,26 @@ pub(crate) fn join_new_member() -> Result<Side> {
     Ok(side)
 }
 
-/// Takes the copy's descriptors off the control socket, once every process has seen them.
+/// Takes the agent's descriptors off the control socket, once every process has seen them.
 pub(crate) fn discard_descriptors() {
-    let _ = receive_descriptors(RecvFlags::empty());
+    let _ = receive_descriptors::<0>(RecvFlags::empty());
 }
 
-fn receive_descriptors(flags: RecvFlags) -> Result<[OwnedFd; 3]> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+pub(crate) fn receive_descriptors<const N: usize>(flags: RecvFlags) -> Result<[OwnedFd; N]> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(FORK_FDS.len()))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     net::recvmsg(fixed_fd(CONTROL_FD), &mut [IoSliceMut::new(&mut [0])], &mut control, flags | RecvFlags::DONTWAIT)?;
     let Some(RecvAncillaryMessage::ScmRights(mut rights)) = control.drain().next() else {
         return Err(HostError::BADF);
     };
-    let mut next = || rights.next().ok_or(HostError::BADF);
-    Ok([next()?, next()?, next()?])
+    let received = [(); N].map(|()| rights.next());
+    if received.iter().any(Option::is_none) {
+        return Err(HostError::BADF);
+    }
+    Ok(received.map(|descriptor| descriptor.expect("each is there")))
 }
 
-fn adopt(descriptors: &[OwnedFd; 3]) -> Result<()> {
+fn adopt(descriptors: &[OwnedFd; FORK_FDS.len()]) -> Result<()> {
     for (new, number) in descriptors.iter().zip(FORK_FDS) {
         // SAFETY: the number stays open, on a file of the same kind and contents.
         unsafe { host::call(__NR_dup3, [new.as_raw_fd() as usize, number as usize]) }?;

@@ -12,7 +12,7 @@ use linux_raw_sys::general::{
     __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS, MAP_FIXED,
     MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE,
 };
-use lockstep_device::layout::MEMORY_FD;
+use lockstep_device::layout::{MEMORY_FD, STORE_FD};
 
 /// What a mapping shows.
 pub enum Pages<'a> {
@@ -20,8 +20,12 @@ pub enum Pages<'a> {
     Zero,
     /// A private view of a base file, from an offset.
     Base(&'a BaseFile, u64),
-    /// A shared view of the store, from an offset.
-    Store(u64),
+    /// A private view of a layer of the store, from an offset.
+    Layer(store::Layer, u64),
+    /// A shared view of the store's top layer, from an offset.
+    Top(u64),
+    /// Anonymous shared memory, from an offset.
+    Shared(u64),
 }
 
 /// Makes a call whose first two arguments are a range of the guest's half, and that affects only that range.
@@ -37,7 +41,9 @@ pub fn map(address: usize, len: usize, protection: u32, pages: Pages) -> Result<
     let (flags, fd, offset) = match pages {
         Pages::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
         Pages::Base(file, offset) => (MAP_PRIVATE, file.host_fd()?, offset),
-        Pages::Store(offset) => (MAP_SHARED, MEMORY_FD, store::file_offset(offset, len)?),
+        Pages::Layer(layer, offset) => (MAP_PRIVATE, layer.fd(), offset),
+        Pages::Top(offset) => (MAP_SHARED, STORE_FD, offset),
+        Pages::Shared(offset) => (MAP_SHARED, MEMORY_FD, store::shared_offset(offset, len as u64)?),
     };
     let flags = flags | MAP_FIXED | MAP_NORESERVE;
     on_range(__NR_mmap, address, len, [protection as usize, flags as usize, fd as usize, offset as usize])

@@ -134,6 +134,14 @@ fn wait_for_baton() {
     }
 }
 
+/// Runs `work` in every process in turn. Afterwards the current space is unspecified.
+pub(crate) fn in_each_process(work: impl Fn()) {
+    for slot in (0..MAX_PROCESSES).filter(|&slot| SLOTS[slot].load(Ordering::Acquire) == LIVE) {
+        enter(slot);
+        work();
+    }
+}
+
 /// Has every process but this one copy itself into a new member. Returns whether all did.
 pub(crate) fn copy_others() -> bool {
     let mine = private().slot.get();

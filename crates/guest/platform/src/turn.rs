@@ -55,6 +55,19 @@ pub fn park(seat: Option<u16>, next: Next) {
     space::on_home_stack(pass_and_wait, 0);
 }
 
+/// Follows [`park`], which also returns for the agent to offer a freeze. `freeze` says whether it took the offer.
+#[inline]
+pub fn serve_freezes(freeze: impl Fn() -> bool) {
+    extern "C" fn answer_and_wait(is_frozen: usize) {
+        copy::discard_descriptors();
+        device().pass(if is_frozen != 0 { Phase::Frozen } else { Phase::Agent });
+        wait_for_grant();
+    }
+    while device().phase() == Ok(Phase::Freeze) {
+        space::on_home_stack(answer_and_wait, freeze().into());
+    }
+}
+
 /// Ends this turn and never takes another.
 pub fn abandon() -> ! {
     device().pass(Phase::Agent);
@@ -73,7 +86,7 @@ fn wait_for_grant() {
             return relay.holder.store(0, Ordering::Relaxed);
         }
         match device().phase() {
-            Ok(Phase::Guest) => return,
+            Ok(Phase::Guest | Phase::Freeze) => return,
             Ok(Phase::Fork) => copy_member(),
             Ok(parked) => match bell {
                 Some((bell, rings)) => bell.wait(rings, None),

@@ -22,7 +22,9 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Guest {
     pub processes: Processes,
-    pub memory: MemoryFile,
+    memory: MemoryFile,
+    /// The top layer of its store. Only the processes hold those that are frozen.
+    store: MemoryFile,
     device: Mapped<Device>,
     /// As of its last turn. Zero until it has had one.
     process_count: u32,
@@ -41,12 +43,14 @@ impl Guest {
         files: Option<&Path>,
         core: usize,
     ) -> io::Result<Self> {
-        let memory = MemoryFile::new()?;
+        let (memory, store) = (MemoryFile::new()?, MemoryFile::new()?);
         let device = Mapped::new(&memory)?;
-        let processes = family.launch(Launch { memory: &memory, warp_page, base, files, cpu: Some(core) })?;
+        let processes =
+            family.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
         Ok(Self {
             processes,
             memory,
+            store,
             device,
             process_count: 0,
             relay_index: None,
@@ -128,6 +132,25 @@ impl Guest {
         Err("its kernel stopped answering".to_owned())
     }
 
+    /// What it holds outside its processes and shares with no fork: its kernel's memory, shared mappings and new file contents.
+    pub fn file_bytes(&self) -> io::Result<u64> {
+        Ok(self.memory.allocated_bytes()? + self.store.allocated_bytes()?)
+    }
+
+    /// Lets a parked guest that has had a turn freeze its files' contents, so that copies share them.
+    /// The outer error means that the guest is lost.
+    pub fn offer_freeze(&mut self, relay: &Relay, cancelled: &AtomicBool) -> Result<io::Result<()>, String> {
+        let store = match MemoryFile::new().and_then(|store| self.processes.offer_store(&store).map(|()| store)) {
+            Ok(store) => store,
+            Err(error) => return Ok(Err(error)),
+        };
+        match self.enter(Phase::Freeze, relay, false, || cancelled.load(Ordering::Relaxed))? {
+            Phase::Agent => Ok(Ok(())),
+            Phase::Frozen => Ok(std::mem::replace(&mut self.store, store).seal()),
+            _ => Err(garbled()),
+        }
+    }
+
     /// Copies a parked guest that has had a turn. The outer error means that this guest itself is lost.
     pub fn fork(
         &self,
@@ -137,11 +160,11 @@ impl Guest {
         cancelled: &AtomicBool,
     ) -> Result<io::Result<Self>, String> {
         let prepare = || {
-            let memory = self.memory.copy()?;
+            let (memory, store) = (self.memory.copy()?, self.store.copy()?);
             let device = Mapped::new(&memory)?;
-            let processes = self.processes.fork(&memory, warp_page, Some(core))?;
+            let processes = self.processes.fork(&memory, &store, warp_page, Some(core))?;
             let (terms, notes) = Default::default();
-            io::Result::Ok(Self { processes, memory, device, terms, notes, ..*self })
+            io::Result::Ok(Self { processes, memory, store, device, terms, notes, ..*self })
         };
         let copy = match prepare() {
             Ok(copy) => copy,
@@ -150,7 +173,7 @@ impl Guest {
         match self.enter(Phase::Fork, relay, false, || cancelled.load(Ordering::Relaxed))? {
             Phase::Agent => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
             Phase::ForkFailed => Ok(Err(io::Error::other("the host refused to start more processes"))),
-            Phase::Guest | Phase::Fork => Err(garbled()),
+            _ => Err(garbled()),
         }
     }
 }

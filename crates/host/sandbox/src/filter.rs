@@ -2,7 +2,9 @@
 
 use crate::confine::DESCRIPTOR_LIMIT;
 use libc::*;
-use lockstep_device::layout::{ARCH_SET_CPUID, CONTROL_FD, FILES_FD, MEMORY_FD, NEW_MEMORY_FD, WARP_PAGE_FD};
+use lockstep_device::layout::{
+    ARCH_SET_CPUID, CONTROL_FD, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, STORE_FD, WARP_PAGE_FD,
+};
 use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule, TargetArch,
@@ -47,7 +49,7 @@ fn lacks(argument: u8, bits: c_int) -> Test {
 
 /// A descriptor that the guest opened or was sent, as opposed to one it started with.
 fn is_own_descriptor(argument: u8) -> Test {
-    (argument, SeccompCmpOp::Gt, FILES_FD)
+    (argument, SeccompCmpOp::Gt, STORE_FD)
 }
 
 /// Each row allows a call whose arguments pass all the row's tests.
@@ -71,13 +73,17 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_close, vec![is_own_descriptor(0)]),
         (SYS_pwrite64, vec![is(0, MEMORY_FD)]),
         (SYS_fallocate, vec![is(0, MEMORY_FD)]),
-        (SYS_lseek, vec![is(0, MEMORY_FD)]),
+        (SYS_pwrite64, vec![is(0, STORE_FD)]),
+        (SYS_fallocate, vec![is(0, STORE_FD)]),
         (SYS_recvmsg, vec![is(0, CONTROL_FD)]),
         (SYS_sendto, vec![is(0, CONTROL_FD)]),
         (SYS_write, vec![is(0, STDERR_FILENO)]),
         (SYS_execveat, vec![is(0, DESCRIPTOR_LIMIT)]),
-        // A warp page arrives after a memory file, so it never has this number, and can never be written past its end.
+        // A warp page arrives after two memory files, so it never has these numbers, and can never be written past its end.
         (SYS_dup3, vec![is(0, NEW_MEMORY_FD), is(1, MEMORY_FD)]),
+        (SYS_dup3, vec![is(0, NEW_MEMORY_FD), is(1, STORE_FD)]),
+        (SYS_dup3, vec![is(0, NEW_STORE_FD), is(1, STORE_FD)]),
+        (SYS_dup3, vec![is(0, STORE_FD), is_own_descriptor(1)]),
         (SYS_dup3, vec![is_own_descriptor(0), is(1, WARP_PAGE_FD)]),
         (SYS_dup3, vec![is_own_descriptor(0), is(1, CONTROL_FD)]),
     ]

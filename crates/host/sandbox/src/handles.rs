@@ -55,6 +55,7 @@ type Census = HashMap<Pid, Vec<Pid>>;
 #[derive(Clone, Copy)]
 pub struct Launch<'a> {
     pub memory: &'a MemoryFile,
+    pub store: &'a MemoryFile,
     pub warp_page: BorrowedFd<'a>,
     /// An image's root folder, or `None` for the host's system folders.
     pub base: Option<&'a Path>,
@@ -131,7 +132,14 @@ impl Family {
         let base = self.tree(launch.base, Tree::HostBase)?;
         let files = self.tree(launch.files, Tree::Empty)?;
         let (control, guest_end) = wire::pair()?;
-        let given = [launch.memory.as_fd(), launch.warp_page, guest_end.as_fd(), base.as_fd(), files.as_fd()];
+        let given = [
+            launch.memory.as_fd(),
+            launch.warp_page,
+            guest_end.as_fd(),
+            base.as_fd(),
+            files.as_fd(),
+            launch.store.as_fd(),
+        ];
         let line = self.admit(&ToInit::Launch { cpu: launch.cpu }, &given)?;
         Ok(Member::new(self.clone(), line, control))
     }

@@ -120,7 +120,7 @@ impl Init<'_> {
     }
 
     fn launch(&self, enclosed: Enclosed, cpu: Option<usize>) -> io::Result<Pid> {
-        let given: [OwnedFd; 5] = enclosed.exactly()?;
+        let given: [OwnedFd; 6] = enclosed.exactly()?;
         if let Some(child) = raw::fork(UnshareFlags::empty())? {
             return Ok(child);
         }

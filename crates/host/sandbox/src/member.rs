@@ -47,14 +47,30 @@ impl Member {
         self.known().death.clone()
     }
 
+    /// Hands a parked member a new top layer for its store. The caller must then pass it `Phase::Freeze`.
+    pub fn offer_store(&self, store: &MemoryFile) -> io::Result<()> {
+        wire::send(&self.control, &0u8, &[store.as_fd()], SendFlags::DONTWAIT).doing("handing a member a new store")
+    }
+
     /// Hands a parked member the descriptors of its copy. The caller must then pass it `Phase::Fork`,
     /// and wait for [`await_processes`](Self::await_processes) on the copy before either runs.
-    pub fn fork(&self, memory: &MemoryFile, warp_page: BorrowedFd, cpu: Option<usize>) -> io::Result<Member> {
+    pub fn fork(
+        &self,
+        memory: &MemoryFile,
+        store: &MemoryFile,
+        warp_page: BorrowedFd,
+        cpu: Option<usize>,
+    ) -> io::Result<Member> {
         let (control, guest_end) = wire::pair()?;
         sockopt::set_socket_passcred(&control, true)?;
         let line = self.family.admit(&ToInit::Adopt { cpu }, &[control.as_fd()])?;
-        wire::send(&self.control, &0u8, &[memory.as_fd(), warp_page, guest_end.as_fd()], SendFlags::DONTWAIT)
-            .doing("handing a member its copy's descriptors")?;
+        wire::send(
+            &self.control,
+            &0u8,
+            &[memory.as_fd(), store.as_fd(), warp_page, guest_end.as_fd()],
+            SendFlags::DONTWAIT,
+        )
+        .doing("handing a member its copy's descriptors")?;
         Ok(Self::new(self.family.clone(), line, control))
     }
 

@@ -1,4 +1,4 @@
-//! The file that holds a member's state.
+//! The files that hold a member's state.
 
 use lockstep_device::layout::MEMORY_FILE_BYTES;
 use rustix::{
@@ -18,8 +18,13 @@ impl MemoryFile {
     pub fn new() -> io::Result<Self> {
         let file = fs::memfd_create("lockstep-member", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         fs::ftruncate(&file, MEMORY_FILE_BYTES)?;
-        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
         Ok(Self(file))
+    }
+
+    /// Refuses every later write, and every new mapping that could write.
+    pub fn seal(&self) -> io::Result<()> {
+        Ok(fs::fcntl_add_seals(self, SealFlags::FUTURE_WRITE)?)
     }
 
     /// Copies the parts that hold data. The member must be parked.
@@ -41,7 +46,7 @@ impl MemoryFile {
         }
     }
 
-    /// The host memory that the file takes: the guest kernel's heap, the disk and shared mappings.
+    /// The host memory that the file takes.
     pub fn allocated_bytes(&self) -> io::Result<u64> {
         Ok(fs::fstat(self)?.st_blocks.unsigned_abs() * 512)
     }

@@ -27,7 +27,7 @@ fn a_guest_has_its_descriptors_and_nothing_else() {
     let probe = Probe::start(&family(), None, None);
     assert!(probe.is_alive());
     let read = |name| fs::read_to_string(proc_file(probe.pid(), name)).unwrap();
-    assert_eq!(fs::read_dir(proc_file(probe.pid(), "fd")).unwrap().count(), FILES_FD as usize + 1);
+    assert_eq!(fs::read_dir(proc_file(probe.pid(), "fd")).unwrap().count(), STORE_FD as usize + 1);
     assert_eq!(read("environ"), "");
     let status = read("status");
     for line in ["CapPrm:\t0000000000000000", "CapEff:\t0000000000000000", "NoNewPrivs:\t1", "Seccomp:\t2"] {
@@ -93,6 +93,9 @@ fn calls_off_the_allowlist_kill_only_their_member() {
         (SYS_pwrite64, &[WARP_PAGE_FD]),
         (SYS_dup3, &[WARP_PAGE_FD, MEMORY_FD]),
         (SYS_dup3, &[NEW_MEMORY_FD + 1, MEMORY_FD]),
+        (SYS_dup3, &[WARP_PAGE_FD, STORE_FD]),
+        (SYS_dup3, &[NEW_STORE_FD + 1, STORE_FD]),
+        (SYS_close, &[STORE_FD]),
         (SYS_fstat, &[MEMORY_FD]),
         (SYS_statx, &[MEMORY_FD]),
         (SYS_newfstatat, &[MEMORY_FD, 0, 0, AT_EMPTY_PATH]),
@@ -151,6 +154,19 @@ fn a_copy_and_its_source_live_and_die_apart() {
     drop(source);
     eventually(|| !proc_file(source_pid, "").exists());
     assert!(copy.is_alive() && copy.fork().is_alive());
+}
+
+#[test]
+fn a_frozen_store_cannot_be_changed() {
+    let probe = Probe::start(&family(), None, None);
+    let map = |sharing| probe.call(SYS_mmap, &[0, 4096, PROT_READ | PROT_WRITE, sharing, STORE_FD]).unwrap();
+    assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("a"), 1]), Ok(1));
+    probe.store.seal().unwrap();
+    assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("b"), 1]), Ok(-i64::from(EPERM)));
+    let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    assert_eq!(probe.call(SYS_fallocate, &[STORE_FD, punch, 0, 1]), Ok(-i64::from(EPERM)));
+    assert_eq!(map(MAP_SHARED), -i64::from(EPERM));
+    assert!(map(MAP_PRIVATE) > 0);
 }
 
 #[test]

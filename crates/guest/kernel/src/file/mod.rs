@@ -83,8 +83,8 @@ pub trait File: Any {
         Err(Errno::ENOTTY)
     }
 
-    /// The pages behind a mapping. `shared_write` says that stores through it may reach the file.
-    fn backing(&self, _shared: bool, _shared_write: bool) -> Result<Backing> {
+    /// The pages behind a mapping, and whether a shared one may store to them. `shared_write` insists on that.
+    fn backing(&self, _shared_write: bool) -> Result<(Backing, bool)> {
         Err(Errno::ENODEV)
     }
 }

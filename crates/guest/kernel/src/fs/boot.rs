@@ -49,7 +49,6 @@ pub fn power_on() {
     Quota::disk().cap_bytes.set(boot.disk_bytes);
     Quota::memory().cap_bytes.set(boot.memory_bytes);
     proc::machine_files::BOOT_ID.set(entropy::random());
-    durability::set_tracked(false);
     let is_first = NAMESPACE.borrow().is_none();
     mount_disk_alone();
     for (source, path, kind, options) in MOUNTS {
@@ -72,17 +71,13 @@ pub fn power_on() {
             graft_entry(&make_folders(&path, 0o755), name, source);
         }
     }
-    durability::set_tracked(true);
+    durability::power_on();
 }
 
 /// Called once every process has gone. It may be called again while the member is off.
 pub fn power_off(lose_unsynced: Option<bool>) {
     mount_disk_alone();
-    if lose_unsynced == Some(true) {
-        durability::roll_back()
-    } else {
-        durability::commit_all().expect("only a mapped file can fail, and none is left")
-    }
+    durability::power_off(lose_unsynced);
 }
 
 fn mount_disk_alone() {

@@ -20,7 +20,3 @@ use crate::vfs::FileSystem;
 
 pub static FILE_SYSTEMS: &[&FileSystem] =
     &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &mqueue::MQUEUE, &disk::DISK];
-
-pub fn set_disk_fault(full: bool) {
-    crate::vfs::tree::Quota::disk().is_filled.set(full);
-}

@@ -72,7 +72,7 @@ impl Settings for Caps {
 }
 
 /// Opens a new file that lives in memory and has no path.
-pub fn open_memory_file(name: &[u8], permissions: u32, seals: u32) -> Result<Rc<OpenFile>> {
+pub fn open_memory_file(name: &[u8], permissions: u32, seals: u32, size: u64) -> Result<Rc<OpenFile>> {
     static MOUNT: Global<LazyCell<Rc<Mount>>> = Global::new(LazyCell::new(|| {
         Mount::of(&TMPFS, b"none", MS_NOATIME, "").expect("there is no option to refuse")
     }));
@@ -80,6 +80,7 @@ pub fn open_memory_file(name: &[u8], permissions: u32, seals: u32) -> Result<Rc<
     file.seals.set(seals);
     let attributes = Attributes { uid: who.uid, gid: who.gid, ..Attributes::new(S_IFREG | permissions, now_ns()) };
     let inode = Inode::new(MOUNT.volume(), attributes, Body::Regular(file));
+    inode.regular().map_or(Ok(()), |file| file.resize(&inode, size))?;
     vfs::open_path(MOUNT.root().with(MOUNT.root.removed_child(name, inode)), O_RDWR | O_LARGEFILE)
 }
 

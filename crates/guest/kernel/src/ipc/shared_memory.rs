@@ -70,7 +70,7 @@ fn shmget(thread: &Thread, key: i32, size: usize, flags: u32) -> Result<i32> {
         if flags & SHM_HUGETLB != 0 {
             return Err(Errno::ENOMEM);
         }
-        let file = fs::open_memory_file(format!("SYSV{key:08x}").as_bytes(), 0o600, 0)?;
+        let file = fs::open_memory_file(format!("SYSV{key:08x}").as_bytes(), 0o600, 0, size as u64)?;
         let (creator_pid, last_pid) = (thread.process.numbers.clone(), RefCell::default());
         Ok(Segment { file, size, creator_pid, last_pid, attached_at: Cell::new(0), detached_at: Cell::new(0) })
     };

@@ -10,7 +10,7 @@ use crate::{
 use lockstep_device::{Grant, Phase, ToGuest, WarpPage, WarpRecord, Yield, decode, encode, relay::Note};
 use lockstep_platform::{
     Space, host_now_ns,
-    turn::{Next, cluster_page, device, park, wait_for_first},
+    turn::{Next, cluster_page, device, park, serve_freezes, wait_for_first},
 };
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
@@ -40,6 +40,7 @@ pub fn run() -> ! {
         }
         let silent = outbox::is_empty();
         park(grant.seat, pass_on(&grant, turn.end(), silent, &mut buffer));
+        serve_freezes(mm::freeze_store);
     }
 }
 
@@ -82,12 +83,12 @@ fn receive(message: ToGuest) {
     match message {
         ToGuest::PowerOn(boot) => power::switch_on(*boot),
         ToGuest::PowerOff { lose_unsynced } => power::switch_off(lose_unsynced),
-        ToGuest::DiskFault { full, .. } => crate::fs::set_disk_fault(full),
+        ToGuest::DiskFault { full, fail_ppm } => crate::vfs::tree::durability::set_fault(full, fail_ppm),
         ToGuest::Packet(bytes) if power::has_network() => net::receive(bytes),
         ToGuest::Packet(_) => {}
         ToGuest::Flushed { id } => requests::answer(id, true),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
-        ToGuest::Forked => mm::remap_after_fork(),
+        ToGuest::Forked => mm::remap_shared(),
         ToGuest::Branched { entropy, name } => {
             entropy::seed(entropy);
             name.into_iter().for_each(power::set_branch);

@@ -1,6 +1,9 @@
 //! `mmap` and its family.
 
-use super::{AddressSpace, Backing, Mapping, Placement, Region, page_ceil, page_floor, rdtsc, space::map_on_host};
+use super::{
+    AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, rdtsc, region::Wishes,
+    space::map_on_host,
+};
 use crate::{machine, prelude::*, user::Sink, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
@@ -15,11 +18,6 @@ pub const CALLS: &[Call] = calls![
     __NR_madvise => madvise,
     __NR_msync => msync,
     __NR_mincore => mincore,
-    __NR_mlock => mlock,
-    __NR_mlock2 => mlock,
-    __NR_munlock => mlock,
-    __NR_mlockall => nothing_is_swapped,
-    __NR_munlockall => nothing_is_swapped,
     __NR_get_mempolicy => no_numa,
     __NR_set_mempolicy => no_numa,
     __NR_mbind => no_numa,
@@ -27,6 +25,21 @@ pub const CALLS: &[Call] = calls![
 ];
 
 const ACCESS: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
+/// The flags of `mmap` that `MAP_SHARED_VALIDATE` lets through.
+const KNOWN_FLAGS: u32 = MAP_TYPE
+    | MAP_FIXED
+    | MAP_ANONYMOUS
+    | MAP_32BIT
+    | MAP_DENYWRITE
+    | MAP_EXECUTABLE
+    | MAP_GROWSDOWN
+    | MAP_LOCKED
+    | MAP_NORESERVE
+    | MAP_POPULATE
+    | MAP_NONBLOCK
+    | MAP_STACK
+    | MAP_HUGETLB
+    | MAP_HUGE_MASK << MAP_HUGE_SHIFT;
 
 fn pages(address: usize, len: usize) -> Result<Range<usize>> {
     if !address.is_multiple_of(PAGE) {
@@ -45,6 +58,18 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
     if len == 0 || !offset.is_multiple_of(PAGE as u64) {
         return Err(Errno::EINVAL);
     }
+    let wishes =
+        Wishes { grows_down: flags & MAP_GROWSDOWN != 0, locked: flags & MAP_LOCKED != 0, ..Wishes::default() };
+    let validates = flags & MAP_TYPE == MAP_SHARED_VALIDATE;
+    if wishes.grows_down && (shared || open.is_some()) || validates && open.is_none() {
+        return Err(Errno::EINVAL);
+    }
+    if flags & MAP_SYNC != 0 && open.is_some() || validates && flags & !KNOWN_FLAGS != 0 {
+        return Err(Errno::EOPNOTSUPP);
+    }
+    if wishes.locked {
+        locking::require_may_lock(thread)?;
+    }
     if flags & MAP_HUGETLB != 0 {
         return Err(Errno::ENOMEM);
     }
@@ -54,13 +79,19 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
         _ if flags & MAP_32BIT != 0 => Placement::Below(1 << 31),
         _ => Placement::Near(page_floor(address)),
     };
-    let mapping = Mapping::anonymous(placement, len, protection & ACCESS);
-    AddressSpace::current().map(match open {
+    let (space, mapping) =
+        (AddressSpace::current(), Mapping { wishes, ..Mapping::anonymous(placement, len, protection & ACCESS) });
+    let start = space.map(match open {
         None => Mapping { shared, ..mapping },
         Some(_) if offset > (i64::MAX as u64).saturating_sub(len as u64) => return Err(Errno::EOVERFLOW),
         Some(open) if open.is_readable() => mapping.of_file(&open, offset, shared)?,
         Some(_) => return Err(Errno::EACCES),
-    })
+    })?;
+    if wishes.locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE {
+        // As on Linux, a page that cannot be had is no error.
+        let _ = space.within(&pages(start, len)?).iter().try_for_each(locking::populate);
+    }
+    Ok(start)
 }
 
 fn munmap(_: &Thread, address: usize, len: usize) -> Result<()> {
@@ -112,6 +143,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     let region = whole.clipped(&old);
     let grown = |start: usize| Region { start, end: start + new_len, ..region.clone() };
     let tail_of = |start: usize| grown(start).clipped(&(start + old.len()..usize::MAX));
+    space.check_growth(&region, new_len - old.len())?;
     if !fixed && space.place(Placement::Exactly(old.end), new_len - old.len()).is_ok() {
         space.install(tail_of(address))?;
         return Ok(address);
@@ -171,20 +203,30 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             rdtsc::restore_trap(&space);
         }
         let anonymous = matches!(part.backing, Backing::Zero);
+        let wish = |wishes| space.record(Region { wishes, ..part.clone() });
         match advice {
-            MADV_DONTNEED if !part.shared && matches!(part.backing, Backing::Extent(_)) => map_on_host(&part)?,
-            MADV_DONTNEED => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
+            MADV_DONTNEED | MADV_FREE | MADV_REMOVE | MADV_COLD | MADV_PAGEOUT if part.wishes.locked => {
+                return Err(Errno::EINVAL);
+            }
+            MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => map_on_host(&part)?,
+            MADV_DONTNEED | MADV_DONTNEED_LOCKED => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
             // Lazily freed pages would count against the member's cap.
             MADV_FREE if anonymous => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
-            MADV_REMOVE if part.may_write => {
-                part.shared_extent().ok_or(Errno::EINVAL)?.discard(part.offset..part.offset + part.bytes() as u64);
+            MADV_REMOVE if !(anonymous || part.shared && part.may_write) => return Err(Errno::EACCES),
+            MADV_REMOVE => match (&part.backing, &part.file) {
+                (Backing::Shared(memory), _) => memory.discard(part.offsets()),
+                (Backing::File(_), Some(file)) => vfs::punch_mapped(file, part.offsets())?,
+                _ => return Err(Errno::EINVAL),
+            },
+            MADV_DONTFORK | MADV_DOFORK => wish(Wishes { omit_on_fork: advice == MADV_DONTFORK, ..part.wishes }),
+            MADV_WIPEONFORK if anonymous => wish(Wishes { wipe_on_fork: true, ..part.wishes }),
+            MADV_KEEPONFORK => wish(Wishes { wipe_on_fork: false, ..part.wishes }),
+            MADV_POPULATE_READ if part.protection & PROT_READ != 0 => {
+                locking::populate(&Region { protection: PROT_READ, ..part.clone() })?;
             }
-            MADV_DONTFORK | MADV_DOFORK => space.record(Region { omit_on_fork: advice == MADV_DONTFORK, ..part }),
-            MADV_WIPEONFORK if anonymous => space.record(Region { wipe_on_fork: true, ..part }),
-            MADV_KEEPONFORK => space.record(Region { wipe_on_fork: false, ..part }),
+            MADV_POPULATE_WRITE if part.is_writable() => locking::populate(&Region { shared: false, ..part.clone() })?,
             MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE
-            | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT
-            | MADV_POPULATE_READ | MADV_POPULATE_WRITE => {}
+            | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT => {}
             _ => return Err(Errno::EINVAL),
         }
     }
@@ -196,21 +238,30 @@ fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
         return Err(Errno::EINVAL);
     }
     let parts = AddressSpace::current().covering(&pages(address, len)?)?;
-    let to_flush = parts.iter().filter(|part| flags & MS_SYNC != 0 && part.shared && part.may_write);
-    to_flush.filter_map(|part| part.file.as_deref()).try_for_each(vfs::sync_mapped)
+    if flags & MS_INVALIDATE != 0 && parts.iter().any(|part| part.wishes.locked) {
+        return Err(Errno::EBUSY);
+    }
+    let mut to_flush = parts.iter().filter(|part| flags & MS_SYNC != 0 && part.shared && part.may_write);
+    to_flush.try_for_each(|part| part.file.as_deref().map_or(Ok(()), |file| vfs::sync_mapped(file, part.offsets())))
 }
 
+/// A file's pages are all in memory, whatever the host's cache holds of the base.
 fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {
     let range = pages(address, len)?;
-    AddressSpace::current().covering(&range)?;
-    Ok(map::residency(address, Sink::User { address: vector.address, len: range.len() / PAGE })?)
-}
-
-fn mlock(_: &Thread, address: usize, len: usize) -> Result<()> {
-    AddressSpace::current().covering(&(page_floor(address)..page_ceil(address.saturating_add(len)))).map(drop)
-}
-
-fn nothing_is_swapped(_: &Thread) -> Result<()> {
+    for part in AddressSpace::current().covering(&range)? {
+        for start in (part.start..part.end).step_by(PAGE * PAGE) {
+            let mut resident = vec![0; PAGE.min((part.end - start) / PAGE)];
+            if let Backing::File(extent) = &part.backing {
+                let offset = part.offset_of(start);
+                for data in extent.data_in(&(offset..offset + (resident.len() * PAGE) as u64)) {
+                    resident[(data.start - offset) as usize / PAGE..(data.end - offset) as usize / PAGE].fill(1);
+                }
+            } else {
+                map::residency(start, Sink::Kernel(&mut resident))?;
+            }
+            vector.at((start - address) / PAGE).write_slice(&resident)?;
+        }
+    }
     Ok(())
 }
 

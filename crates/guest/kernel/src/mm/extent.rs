@@ -1,84 +1,290 @@
-//! Sparse runs of bytes in the member's memory file.
+//! The bytes of one file, wherever each is kept.
+//!
+//! A file is read from the base or from a frozen layer of the store until it is changed. Then the chunk around the
+//! change moves to the top layer. Reads, writes and shared mappings all see the same pages.
 
-use crate::prelude::*;
-use core::ops::Range;
-use lockstep_platform::store;
+use super::{layers, pages_around, pages_inside, view, window::Window};
+use crate::{prelude::*, user};
+use core::{cell::OnceCell, ops::Range};
+use lockstep_platform::{
+    base::BaseFile,
+    store::{self, Layer},
+    user::Source,
+};
+use rangemap::{RangeMap, RangeSet};
+use smallvec::SmallVec;
 
-static FREE_WINDOWS: Global<RefCell<Vec<u64>>> = Global::new(RefCell::new(Vec::new()));
-static WINDOWS_USED: Global<Cell<u64>> = Global::new(Cell::new(0));
+const LEAST_CHUNK_BYTES: u64 = 64 << 10;
+/// Chunks grow with their offset, since a mapping may need a host mapping for each, and a host allows about 65,000.
+const CHUNKS_PER_DOUBLING: u64 = 2048;
 
-/// The contents of one file or shared mapping: [`Extent::BYTES`] of zeroes that cost memory only where written.
-/// Reads, writes and shared mappings all see the same pages, and a fork of the member copies them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Home {
+    Base,
+    Store(Layer),
+}
+
+/// A run of bytes, and where it is kept. With no home it is a hole, for which the top layer has zeroes.
+pub(super) type Run = (Range<u64>, Option<Home>);
+
+#[derive(Default)]
 pub struct Extent {
-    start: u64,
-    /// Nothing was written or mapped, so there is nothing to discard.
-    untouched: Cell<bool>,
-    mapped_for_writing: Cell<bool>,
+    size: Cell<u64>,
+    pub(super) base: Option<BaseFile>,
+    /// Its place in every layer, once it has been changed or shared.
+    window: OnceCell<Window>,
+    /// In whole chunks.
+    homes: RefCell<RangeMap<u64, Home>>,
+    /// The pages that are not holes.
+    written: RefCell<RangeSet<u64>>,
+    /// The pages that shared mappings may store to unseen, while they are in the top layer.
+    pub(super) open: RefCell<RangeSet<u64>>,
+    /// A private mapping has been given its pages as they were, so a change must not reach them.
+    pub(super) was_borrowed: Cell<bool>,
+    /// Some of those are in the top layer.
+    pub(super) top_is_borrowed: Cell<bool>,
+}
+
+pub(super) fn chunk_at(offset: u64) -> Range<u64> {
+    let bytes = ((1 << offset.max(1).ilog2()) / CHUNKS_PER_DOUBLING).max(LEAST_CHUNK_BYTES);
+    let start = offset & !(bytes - 1);
+    start..start + bytes
+}
+
+fn chunks_around(range: &Range<u64>) -> Range<u64> {
+    chunk_at(range.start).start..chunk_at(range.end - 1).end
+}
+
+/// What two ranges share. It may be empty, and then its end may lie before its start.
+pub fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+/// The parts of a set inside a range.
+pub fn parts(set: &RangeSet<u64>, within: &Range<u64>) -> SmallVec<[Range<u64>; 2]> {
+    set.overlapping(within).map(|part| overlap(part, within)).filter(|part| !part.is_empty()).collect()
 }
 
 impl Extent {
     /// The largest size of a file.
-    pub const BYTES: u64 = 1 << 40;
+    pub const BYTES: u64 = Window::BYTES;
 
-    pub fn new() -> Result<Rc<Self>> {
-        let reused = FREE_WINDOWS.borrow_mut().pop();
-        let start = match reused {
-            Some(start) => start,
-            None if WINDOWS_USED.get() < store::STORE_BYTES / Self::BYTES => {
-                WINDOWS_USED.replace(WINDOWS_USED.get() + 1) * Self::BYTES
+    pub fn over(base: BaseFile, size: u64) -> Self {
+        let mut extent = Self::default();
+        (extent.base, extent.size) = (Some(base), Cell::new(size));
+        if size > 0 {
+            extent.homes.get_mut().insert(chunks_around(&(0..size)), Home::Base);
+            extent.written.get_mut().insert(pages_around(&(0..size)));
+        }
+        extent
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size.get()
+    }
+
+    /// The end of its last page. A mapping has nothing from there on.
+    pub(super) fn mappable_bytes(&self) -> u64 {
+        self.size().next_multiple_of(PAGE as u64)
+    }
+
+    pub fn is_from_base(&self) -> bool {
+        self.base.is_some()
+    }
+
+    /// Its file in the base, if it is still just that.
+    pub(super) fn pristine(&self) -> Option<&BaseFile> {
+        self.base.as_ref().filter(|_| self.window.get().is_none())
+    }
+
+    pub(super) fn window(self: &Rc<Self>) -> Result<&Window> {
+        if let Some(window) = self.window.get() {
+            return Ok(window);
+        }
+        let new = Window::new()?;
+        let window = self.window.get_or_init(|| new);
+        layers::register(window, self);
+        if self.base.is_some() && self.size() > 0 {
+            // What stays in the base is then whole chunks, whatever becomes of the size.
+            self.lift(&(self.size() - 1..self.size()))?;
+        }
+        Ok(window)
+    }
+
+    pub(super) fn runs(&self, range: &Range<u64>) -> SmallVec<[Run; 2]> {
+        let (mut runs, mut next) = (SmallVec::new(), range.start);
+        for (run, &home) in self.homes.borrow().overlapping(range) {
+            let run = overlap(run, range);
+            runs.extend([(next..run.start, None), (run.clone(), Some(home))]);
+            next = run.end;
+        }
+        runs.push((next..range.end, None));
+        runs.retain(|(run, _): &mut Run| !run.is_empty());
+        runs
+    }
+
+    /// The whole pages of a range that are not holes.
+    pub fn data_in(&self, range: &Range<u64>) -> SmallVec<[Range<u64>; 2]> {
+        parts(&self.written.borrow(), range)
+    }
+
+    /// The first run of data from `offset` on.
+    pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
+        let rest = Some(offset..self.size()).filter(|rest| !rest.is_empty())?;
+        self.written.borrow().overlapping(&rest).next().map(|data| overlap(data, &rest))
+    }
+
+    /// Reads up to the end of the file.
+    pub fn read(&self, offset: u64, to: &mut Writer) -> Result {
+        let wanted = offset..offset.saturating_add(to.remaining() as u64).min(self.size());
+        let (mut done, window_start) = (0, self.window.get().map_or(0, |window| window.start));
+        for (run, home) in if wanted.is_empty() { SmallVec::new() } else { self.runs(&wanted) } {
+            let len = (run.end - run.start) as usize;
+            let fetch = |home, at, sink: user::Sink| match (home, &self.base) {
+                (Home::Store(layer), _) => layer.read(window_start + at, sink),
+                (Home::Base, base) => base.as_ref().expect("only a base file has that home").read(at, sink),
+            };
+            let read = match home {
+                None => to.write_zeroes(len),
+                Some(home) => to.fill_with(len, |sink, moved| {
+                    user::fill(sink, usize::MAX, |sink| Ok(fetch(home, run.start + moved as u64, sink)?))
+                }),
+            };
+            match read {
+                Ok(read) if read == len => done += read,
+                Err(error) if done == 0 => return Err(error),
+                read => return Ok(done + read.unwrap_or(0)),
             }
-            None => return Err(Errno::ENOSPC),
-        };
-        Ok(Rc::new(Self { start, untouched: Cell::new(true), mapped_for_writing: Cell::new(false) }))
+        }
+        Ok(done)
     }
 
-    /// A range's offset in the store. It also names a shared page, whatever maps it.
-    pub fn locate(&self, offset: u64, len: usize) -> Result<u64> {
-        if offset.saturating_add(len as u64) <= Self::BYTES { Ok(self.start + offset) } else { Err(Errno::EFBIG) }
+    /// Writes up to `most` bytes, and grows to hold them.
+    pub fn write(self: &Rc<Self>, offset: u64, most: usize, from: &mut Reader) -> Result {
+        let range = offset..offset + most.min(from.remaining()) as u64;
+        if range.is_empty() {
+            return Ok(0);
+        }
+        let start = self.window()?.locate(offset, (range.end - offset) as usize)?;
+        self.clear_tail(offset)?;
+        view::detach_borrowers(self, &range)?;
+        self.lift(&range)?;
+        let written = from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))?;
+        let range = offset..offset + written as u64;
+        if written > 0 {
+            self.written.borrow_mut().insert(pages_around(&range));
+            self.set_size(self.size().max(range.end))?;
+        }
+        Ok(written)
     }
 
-    /// Whether a mapping could ever have changed it, unseen by the kernel.
-    pub fn was_mapped_for_writing(&self) -> bool {
-        self.mapped_for_writing.get()
+    pub fn resize(self: &Rc<Self>, size: u64) -> Result<()> {
+        let before = self.size();
+        if size == before {
+            return Ok(());
+        }
+        self.window()?;
+        self.clear_tail(size)?;
+        self.set_size(size)?;
+        if size < before { self.discard(size..Self::BYTES) } else { Ok(()) }
     }
 
-    pub(super) fn note_mapping(&self, writable: bool) {
-        self.untouched.set(false);
-        self.mapped_for_writing.update(|before| before || writable);
+    fn set_size(self: &Rc<Self>, size: u64) -> Result<()> {
+        let before = self.mappable_bytes();
+        self.size.set(size);
+        let after = self.mappable_bytes();
+        view::outdate(self, &(before.min(after)..before.max(after)), |_| true)
     }
 
-    /// Reads up to `most` bytes.
-    pub fn read(&self, offset: u64, most: usize, to: &mut Writer) -> Result {
-        let start = self.locate(offset, most.min(to.remaining()))?;
-        to.fill_with(most, |sink, moved| Ok(store::read(start + moved as u64, sink)?))
-    }
-
-    /// Writes up to `most` bytes.
-    pub fn write(&self, offset: u64, most: usize, from: &mut Reader) -> Result {
-        let start = self.locate(offset, most.min(from.remaining()))?;
-        self.untouched.set(false);
-        from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))
+    /// Before the file grows to `end`, forgets what a mapping stored past its old end.
+    fn clear_tail(self: &Rc<Self>, end: u64) -> Result<()> {
+        let tail = self.size()..end.min(self.mappable_bytes());
+        if tail.is_empty() { Ok(()) } else { self.discard(tail) }
     }
 
     /// Zeroes a range and frees its memory.
-    pub fn discard(&self, range: Range<u64>) {
-        let end = range.end.min(Self::BYTES);
-        if range.start < end && !self.untouched.get() {
-            store::discard(self.start + range.start, end - range.start).expect("the memory file can have holes");
+    pub fn discard(self: &Rc<Self>, range: Range<u64>) -> Result<()> {
+        if range.is_empty() || self.homes.borrow().is_empty() {
+            return Ok(());
+        }
+        let start = self.window()?.start;
+        view::detach_borrowers(self, &range)?;
+        for edge in [range.start, range.end] {
+            if chunk_at(edge).start != edge && self.homes.borrow().contains_key(&edge) {
+                self.lift(&(edge..edge + 1))?;
+            }
+        }
+        let pages = pages_inside(&range);
+        if !pages.is_empty() {
+            self.written.borrow_mut().remove(pages.clone());
+            self.close(&pages)?;
+        }
+        for run in self.runs_below_top(&range) {
+            self.homes.borrow_mut().remove(run.clone());
+            view::outdate(self, &run, view::follows)?;
+        }
+        store::discard(start + range.start, range.end - range.start);
+        Ok(())
+    }
+
+    fn runs_below_top(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let is_below = |home: &Home| *home != Home::Store(Layer::top());
+        self.homes.borrow().overlapping(range).filter(|run| is_below(run.1)).map(|run| overlap(run.0, range)).collect()
+    }
+
+    /// Moves the chunks around a range to the top layer.
+    pub(super) fn lift(self: &Rc<Self>, range: &Range<u64>) -> Result<()> {
+        let (chunks, top, start) = (chunks_around(range), Home::Store(Layer::top()), self.window()?.start);
+        if self.homes.borrow().get_key_value(&chunks.start).is_some_and(|run| *run.1 == top && run.0.end >= chunks.end)
+        {
+            return Ok(());
+        }
+        let moved = self.runs_below_top(&chunks);
+        for data in moved.iter().flat_map(|run| self.data_in(run)) {
+            let mut buffer = vec![0; (data.end - data.start).min(LEAST_CHUNK_BYTES) as usize];
+            for at in data.clone().step_by(buffer.len()) {
+                let room = buffer.len().min((data.end - at) as usize);
+                let len = self.read(at, &mut Writer::kernel(&mut buffer[..room]))?;
+                store::write(start + at, Source::Kernel(&buffer[..len]))?;
+            }
+        }
+        self.homes.borrow_mut().insert(chunks, top);
+        moved.iter().try_for_each(|run| view::outdate(self, run, view::follows))
+    }
+
+    /// The pages to open for a store to `page`: that one alone, or more where the faults or the host's mappings would add up.
+    pub fn pages_to_open(&self, page: u64) -> Range<u64> {
+        let (open, chunk) = (self.open.borrow(), overlap(&chunk_at(page), &(0..self.mappable_bytes())));
+        match page.checked_sub(1) {
+            _ if open.len() as u64 >= CHUNKS_PER_DOUBLING => chunk,
+            Some(before) if before > chunk.start + PAGE as u64 * 2 && open.contains(&before) => page..chunk.end,
+            _ => page..page + PAGE as u64,
         }
     }
 
-    /// The first run of pages in memory that ends after `offset`.
-    pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
-        let data = store::next_data(self.locate(offset, 0).ok()?)?;
-        let data = data.start - self.start..(data.end - self.start).min(Self::BYTES);
-        (!data.is_empty()).then_some(data)
+    /// Lets shared mappings store to whole pages.
+    pub fn open(self: &Rc<Self>, pages: Range<u64>) -> Result<()> {
+        view::detach_borrowers(self, &pages)?;
+        self.lift(&pages)?;
+        self.written.borrow_mut().insert(pages.clone());
+        self.open.borrow_mut().insert(pages);
+        Ok(())
+    }
+
+    /// Makes the next store to each of these pages a fault again.
+    pub fn close(self: &Rc<Self>, pages: &Range<u64>) -> Result<()> {
+        let closed = parts(&self.open.borrow(), pages);
+        let (Some(first), Some(last)) = (closed.first(), closed.last()) else { return Ok(()) };
+        self.open.borrow_mut().remove(pages.clone());
+        view::outdate(self, &(first.start..last.end), |region| region.shared && region.is_writable())
     }
 }
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.discard(0..Self::BYTES);
-        FREE_WINDOWS.borrow_mut().push(self.start);
+        if let Some(window) = self.window.get() {
+            layers::forget(window);
+            store::discard(window.start, Self::BYTES);
+        }
     }
 }

@@ -2,19 +2,26 @@
 
 mod calls;
 mod extent;
+mod fault;
+mod layers;
+mod locking;
 pub mod patch;
 pub mod rdtsc;
 mod region;
 mod space;
+mod view;
+mod window;
 
-pub use extent::Extent;
+pub use extent::{Extent, overlap, parts};
+pub use fault::{admit_stores, note_missing_page, serve_fault};
+pub use layers::freeze_store;
 pub use region::{Backing, Region};
-pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, follow_copy_up};
-pub use space::{note_missing_page, remap_after_fork};
+pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};
 
 use crate::prelude::*;
+use core::ops::Range;
 
-pub const CALLS: &[&[Call]] = &[calls::CALLS];
+pub const CALLS: &[&[Call]] = &[calls::CALLS, locking::CALLS];
 
 pub fn page_floor(address: usize) -> usize {
     address & !(PAGE - 1)
@@ -23,4 +30,14 @@ pub fn page_floor(address: usize) -> usize {
 /// Saturates at the last page, which no mapping can reach.
 pub fn page_ceil(address: usize) -> usize {
     page_floor(address.saturating_add(PAGE - 1))
+}
+
+/// The whole pages of a file that a range touches.
+pub fn pages_around(range: &Range<u64>) -> Range<u64> {
+    range.start / PAGE as u64 * PAGE as u64..range.end.next_multiple_of(PAGE as u64)
+}
+
+/// The pages of a file that a range covers.
+pub fn pages_inside(range: &Range<u64>) -> Range<u64> {
+    range.start.next_multiple_of(PAGE as u64)..range.end / PAGE as u64 * PAGE as u64
 }

@@ -1,18 +1,26 @@
 //! The kernel's record of what is mapped where.
 
-use super::Extent;
+use super::{Extent, window::SharedMemory};
 use crate::{file::OpenFile, prelude::*};
+use alloc::collections::BTreeSet;
 use core::ops::Range;
-use lockstep_platform::base::BaseFile;
+use linux_raw_sys::general::PROT_WRITE;
 
 /// Where a mapping's pages come from.
 #[derive(Clone)]
 pub enum Backing {
     Zero,
-    /// A file of the read-only base.
-    Base(Rc<BaseFile>),
-    /// A file of the disk, or shared memory.
-    Extent(Rc<Extent>),
+    File(Rc<Extent>),
+    Shared(Rc<SharedMemory>),
+}
+
+/// What a program has asked for a region, apart from its protection.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Wishes {
+    pub wipe_on_fork: bool,
+    pub omit_on_fork: bool,
+    pub grows_down: bool,
+    pub locked: bool,
 }
 
 /// A run of pages that are all alike.
@@ -29,24 +37,42 @@ pub struct Region {
     pub offset: u64,
     /// The file that was mapped, which the mapping keeps open.
     pub file: Option<Rc<OpenFile>>,
-    pub wipe_on_fork: bool,
-    pub omit_on_fork: bool,
+    /// It is a private mapping of a file that has been writable or executable, so it may have pages of its own.
+    pub(super) borrows: bool,
+    pub wishes: Wishes,
 }
 
 impl Region {
-    pub(super) fn bytes(&self) -> usize {
+    pub fn is_writable(&self) -> bool {
+        self.protection & PROT_WRITE != 0
+    }
+
+    /// The part of its backing that it shows.
+    pub(super) fn offsets(&self) -> Range<u64> {
+        self.offset..self.offset_of(self.end)
+    }
+
+    pub(super) fn offset_of(&self, address: usize) -> u64 {
+        self.offset + (address - self.start) as u64
+    }
+
+    pub(super) fn address_of(&self, offset: u64) -> usize {
+        self.start + (offset - self.offset) as usize
+    }
+
+    pub fn bytes(&self) -> usize {
         self.end - self.start
     }
 
     /// The part of this region inside `range`.
     pub(super) fn clipped(&self, range: &Range<usize>) -> Self {
         let start = self.start.max(range.start);
-        Self { start, end: self.end.min(range.end), offset: self.offset + (start - self.start) as u64, ..self.clone() }
+        Self { start, end: self.end.min(range.end), offset: self.offset_of(start), ..self.clone() }
     }
 
-    pub(super) fn shared_extent(&self) -> Option<&Rc<Extent>> {
+    fn extent(&self) -> Option<&Rc<Extent>> {
         match &self.backing {
-            Backing::Extent(extent) if self.shared => Some(extent),
+            Backing::File(extent) => Some(extent),
             _ => None,
         }
     }
@@ -55,46 +81,67 @@ impl Region {
         let follows = self.offset + self.bytes() as u64 == next.offset;
         let same_pages = match (&self.backing, &next.backing) {
             (Backing::Zero, Backing::Zero) => true,
-            (Backing::Base(one), Backing::Base(other)) => follows && Rc::ptr_eq(one, other),
-            (Backing::Extent(one), Backing::Extent(other)) => follows && Rc::ptr_eq(one, other),
+            (Backing::File(one), Backing::File(other)) => follows && Rc::ptr_eq(one, other),
+            (Backing::Shared(one), Backing::Shared(other)) => follows && Rc::ptr_eq(one, other),
             _ => false,
         };
-        let traits = |of: &Self| (of.protection, of.shared, of.may_write, of.wipe_on_fork, of.omit_on_fork);
+        let traits = |of: &Self| (of.protection, of.shared, of.may_write, of.borrows, of.wishes);
         self.end == next.start && same_pages && traits(self) == traits(next)
     }
 }
 
 /// Regions that do not overlap, by start address. Neighbours that are alike are merged.
 #[derive(Clone, Default)]
-pub(super) struct Regions(BTreeMap<usize, Region>);
+pub(super) struct Regions {
+    by_start: BTreeMap<usize, Region>,
+    /// The address of each extent that is mapped, and of some that were. It spares most searches for one.
+    extents: BTreeSet<usize>,
+}
 
 impl Regions {
+    pub fn of_extent(&self, extent: &Rc<Extent>) -> Vec<Region> {
+        if !self.extents.contains(&Rc::as_ptr(extent).addr()) {
+            return Vec::new();
+        }
+        self.iter().filter(|region| region.extent().is_some_and(|own| Rc::ptr_eq(own, extent))).cloned().collect()
+    }
+
+    /// The first region that starts above an address, and the last that starts at or below it.
+    pub fn around(&self, address: usize) -> (Option<&Region>, Option<&Region>) {
+        let (above, below) = (self.by_start.range(address + 1..).next(), self.by_start.range(..=address).next_back());
+        (above.map(|it| it.1), below.map(|it| it.1))
+    }
+
+    pub fn unlock_all(&mut self) {
+        self.by_start.values_mut().for_each(|region| region.wishes.locked = false);
+    }
+
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.by_start.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Region> {
-        self.0.values()
+        self.by_start.values()
     }
 
     pub fn at(&self, address: usize) -> Option<&Region> {
-        self.0.range(..=address).next_back().map(|(_, region)| region).filter(|region| address < region.end)
+        self.by_start.range(..=address).next_back().map(|(_, region)| region).filter(|region| address < region.end)
     }
 
     pub fn is_free(&self, range: &Range<usize>) -> bool {
-        self.0.range(..range.end).next_back().is_none_or(|(_, region)| region.end <= range.start)
+        self.by_start.range(..range.end).next_back().is_none_or(|(_, region)| region.end <= range.start)
     }
 
     /// The mapped parts of a range, in order.
     pub fn within(&self, range: &Range<usize>) -> Vec<Region> {
         let first = self.at(range.start).map_or(range.start, |region| region.start);
-        self.0.range(first..range.end).map(|(_, region)| region.clipped(range)).collect()
+        self.by_start.range(first..range.end).map(|(_, region)| region.clipped(range)).collect()
     }
 
     /// The highest place for `len` bytes inside `bounds`.
     pub fn find_gap(&self, len: usize, bounds: Range<usize>) -> Option<usize> {
         let mut top = bounds.end;
-        for region in self.0.range(..bounds.end).map(|(_, region)| region).rev() {
+        for region in self.by_start.range(..bounds.end).map(|(_, region)| region).rev() {
             if top.saturating_sub(region.end) >= len {
                 break;
             }
@@ -108,14 +155,14 @@ impl Regions {
     pub fn remove(&mut self, range: &Range<usize>) -> Vec<Region> {
         let mut removed = Vec::new();
         while !self.is_free(range) {
-            let Some(last) = self.0.range(..range.end).next_back().map(|(&start, _)| start) else { break };
-            removed.extend(self.0.remove(&last));
+            let Some(last) = self.by_start.range(..range.end).next_back().map(|(&start, _)| start) else { break };
+            removed.extend(self.by_start.remove(&last));
             let region = &removed[removed.len() - 1];
             if region.start < range.start {
-                self.0.insert(region.start, region.clipped(&(0..range.start)));
+                self.by_start.insert(region.start, region.clipped(&(0..range.start)));
             }
             if region.end > range.end {
-                self.0.insert(range.end, region.clipped(&(range.end..usize::MAX)));
+                self.by_start.insert(range.end, region.clipped(&(range.end..usize::MAX)));
             }
         }
         removed
@@ -123,13 +170,19 @@ impl Regions {
 
     /// Records a region in a range that is free.
     pub fn insert(&mut self, mut region: Region) {
-        if let Some(end) = self.0.get(&region.end).filter(|next| region.is_continued_by(next)).map(|next| next.end) {
-            self.0.remove(&region.end);
+        if self.extents.len() > 2 * self.count() {
+            self.extents = self.iter().filter_map(Region::extent).map(|extent| Rc::as_ptr(extent).addr()).collect();
+        }
+        self.extents.extend(region.extent().map(|extent| Rc::as_ptr(extent).addr()));
+        if let Some(end) =
+            self.by_start.get(&region.end).filter(|next| region.is_continued_by(next)).map(|next| next.end)
+        {
+            self.by_start.remove(&region.end);
             region.end = end;
         }
-        match self.0.range_mut(..region.start).next_back() {
+        match self.by_start.range_mut(..region.start).next_back() {
             Some((_, previous)) if previous.is_continued_by(&region) => previous.end = region.end,
-            _ => drop(self.0.insert(region.start, region)),
+            _ => drop(self.by_start.insert(region.start, region)),
         }
     }
 }

@@ -1,16 +1,20 @@
 //! An address space: a host process, and the record of what it maps.
 
-use super::{Backing, Extent, Region, page_ceil, rdtsc, region::Regions};
+use super::{
+    Backing, Region, page_ceil, rdtsc,
+    region::{Regions, Wishes},
+    view,
+    window::SharedMemory,
+};
 use crate::{file::OpenFile, prelude::*, sched, vfs};
 use core::ops::Range;
-use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_READ, PROT_WRITE, RLIMIT_AS};
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_WRITE, RLIMIT_AS, RLIMIT_DATA, RLIMIT_STACK};
 use lockstep_platform::{
     Space,
-    base::BaseFile,
-    host_failed,
     layout::GUEST_END,
     map::{self, Pages},
 };
+use rangemap::RangeSet;
 
 /// The end of a program's first stack.
 pub const STACK_TOP: usize = GUEST_END - PAGE;
@@ -21,6 +25,8 @@ const LOWEST_ADDRESS: usize = 0x1_0000;
 const MAX_REGIONS: usize = 65_000;
 /// Cutting one in two is refused a little later, so that a call that has begun can finish.
 const MAX_CUT_REGIONS: usize = MAX_REGIONS + 8;
+/// How near a mapping that grows down may come to the one below it.
+const STACK_GAP_BYTES: usize = 1 << 20;
 
 static SPACES: Global<RefCell<Vec<Weak<AddressSpace>>>> = Global::new(RefCell::new(Vec::new()));
 
@@ -47,6 +53,7 @@ pub struct Mapping {
     pub backing: Backing,
     pub offset: u64,
     pub file: Option<Rc<OpenFile>>,
+    pub wishes: Wishes,
 }
 
 impl Mapping {
@@ -61,16 +68,19 @@ impl Mapping {
             backing: Backing::Zero,
             offset: 0,
             file: None,
+            wishes: Wishes::default(),
         }
     }
 
     /// A view of an open file.
     pub fn of_file(self, open: &Rc<OpenFile>, offset: u64, shared: bool) -> Result<Self> {
-        if self.protection & PROT_EXEC != 0 && vfs::is_mounted_with(open, vfs::Flags::NO_EXEC) {
+        if self.protection & PROT_EXEC != 0 && !may_run(open) {
             return Err(Errno::EPERM);
         }
-        let backing = open.file.backing(shared, shared && open.is_writable())?;
-        Ok(Self { shared, may_write: !shared || open.is_writable(), backing, offset, file: Some(open.clone()), ..self })
+        let (backing, may_share_writes) =
+            open.file.backing(shared && open.is_writable() && self.protection & PROT_WRITE != 0)?;
+        let may_write = !shared || open.is_writable() && may_share_writes;
+        Ok(Self { shared, may_write, backing, offset, file: Some(open.clone()), ..self })
     }
 }
 
@@ -83,6 +93,10 @@ pub struct AddressSpace {
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) rdtsc: RefCell<rdtsc::Guard>,
+    /// Mappings of files that must be presented anew when the space is next entered.
+    outdated: RefCell<RangeSet<usize>>,
+    /// `mlockall` has asked for new mappings to be locked.
+    pub(super) locks_new_mappings: Cell<bool>,
 }
 
 impl AddressSpace {
@@ -100,13 +114,16 @@ impl AddressSpace {
 
     /// The copy that a child process gets.
     pub fn fork(&self) -> Result<Rc<Self>> {
-        let child = Self::register(self.host.fork()?, self.regions.borrow().clone(), self.heap.borrow().clone());
+        self.enter();
+        let mut regions = self.regions.borrow().clone();
+        regions.unlock_all();
+        let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         child.rdtsc.replace(self.rdtsc.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
-        let special = |region: &&Region| region.omit_on_fork || region.wipe_on_fork;
+        let special = |region: &&Region| region.wishes.omit_on_fork || region.wishes.wipe_on_fork;
         for region in self.regions.borrow().iter().filter(special) {
-            child.visit(|| match region.omit_on_fork {
+            child.visit(|| match region.wishes.omit_on_fork {
                 true => child.unmap(region.start..region.end),
                 false => Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?),
             })?;
@@ -119,6 +136,7 @@ impl AddressSpace {
         rdtsc::restore_trap(self);
         self.rdtsc.take();
         self.stub_rooms.take();
+        self.locks_new_mappings.set(false);
         self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
 
@@ -129,6 +147,8 @@ impl AddressSpace {
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
             rdtsc: RefCell::default(),
+            outdated: RefCell::default(),
+            locks_new_mappings: Cell::new(false),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
@@ -139,13 +159,31 @@ impl AddressSpace {
     #[inline]
     pub fn enter(&self) {
         self.host.enter();
+        if !self.outdated.borrow().is_empty() {
+            self.catch_up();
+        }
+    }
+
+    pub(super) fn outdate(&self, range: Range<usize>) {
+        self.outdated.borrow_mut().insert(range);
+        if self.host.is_entered() {
+            self.catch_up();
+        }
+    }
+
+    #[cold]
+    fn catch_up(&self) {
+        for region in self.outdated.take().iter().flat_map(|range| self.within(range)) {
+            self.install(region).expect("what was mapped can be mapped again");
+        }
     }
 
     /// Runs `work`, which must not block, with this space's memory in view.
     pub fn visit<T>(&self, work: impl FnOnce() -> T) -> T {
+        let before = sched::try_current().and_then(|_| in_view());
         self.enter();
         let result = work();
-        return_to_own_space();
+        before.map_or_else(return_to_own_space, |space| space.enter());
         result
     }
 
@@ -160,9 +198,13 @@ impl AddressSpace {
 
     /// For an address in shared memory, a number that is the same in every space that maps it.
     pub fn shared_key(&self, address: usize) -> Option<u64> {
-        let regions = self.regions.borrow();
-        let region = regions.at(address)?;
-        region.shared_extent()?.locate(region.offset + (address - region.start) as u64, 0).ok()
+        let region = self.regions.borrow().at(address).filter(|region| region.shared)?.clone();
+        let window = match &region.backing {
+            Backing::Zero => return None,
+            Backing::File(extent) => extent.window().ok()?,
+            Backing::Shared(memory) => &memory.0,
+        };
+        window.locate(region.offset_of(address), 0).ok()
     }
 
     pub(super) fn place(&self, placement: Placement, len: usize) -> Result<Range<usize>> {
@@ -174,8 +216,9 @@ impl AddressSpace {
         let regions = self.regions.borrow();
         let at = |start: usize| start..start.saturating_add(len);
         let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
+        let replaced = if let Placement::Replace(start) = placement { at(start) } else { 0..0 };
         let start = match placement {
-            _ if regions.count() >= MAX_REGIONS || exceeds_limit(&regions, placement, len, moved) => None,
+            _ if regions.count() >= MAX_REGIONS || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => None,
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
             Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
             Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
@@ -190,28 +233,75 @@ impl AddressSpace {
 
     /// Maps pages and returns their address.
     pub fn map(&self, mapping: Mapping) -> Result {
-        let Mapping { placement, len, protection, shared, may_write, mut backing, mut offset, file } = mapping;
+        let Mapping { placement, len, protection, shared, may_write, mut backing, mut offset, file, mut wishes } =
+            mapping;
         if protection & PROT_WRITE != 0 && !may_write {
             return Err(Errno::EACCES);
         }
         let Range { start, end } = self.place(placement, page_ceil(len))?;
         if shared && matches!(backing, Backing::Zero) {
-            (backing, offset) = (Backing::Extent(Extent::new()?), 0);
+            (backing, offset) = (Backing::Shared(SharedMemory::new()?), 0);
         }
-        let (wipe_on_fork, omit_on_fork) = (false, false);
-        self.install(Region {
-            start,
-            end,
-            protection,
-            shared,
-            may_write,
-            backing,
-            offset,
-            file,
-            wipe_on_fork,
-            omit_on_fork,
-        })?;
+        wishes.locked |= self.locks_new_mappings.get();
+        let region =
+            Region { start, end, protection, shared, may_write, backing, offset, file, borrows: false, wishes };
+        let region = with_protection(region, protection);
+        self.check_room(&region)?;
+        self.install(region)?;
         Ok(start)
+    }
+
+    /// Holds a region to the limits on data and on locked memory, in place of whatever is where it goes.
+    fn check_room(&self, region: &Region) -> Result<()> {
+        self.check_limits(region, &(region.start..region.end), region.bytes())
+    }
+
+    /// The same for this many more bytes like a region's.
+    pub(super) fn check_growth(&self, region: &Region, len: usize) -> Result<()> {
+        self.check_limits(region, &(0..0), len)
+    }
+
+    fn check_limits(&self, region: &Region, replaced: &Range<usize>, len: usize) -> Result<()> {
+        let is_data = |region: &Region| {
+            region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= MAPPINGS_TOP
+        };
+        if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len) {
+            return Err(Errno::ENOMEM);
+        }
+        if region.wishes.locked && self.locks_too_much(replaced, len) { Err(Errno::EAGAIN) } else { Ok(()) }
+    }
+
+    /// Whether the regions that count for a limit of the running process would pass it, with `len` bytes in place of `replaced`.
+    pub(super) fn exceeds(
+        &self,
+        resource: u32,
+        counts: impl Fn(&Region) -> bool,
+        replaced: &Range<usize>,
+        len: usize,
+    ) -> bool {
+        let inside = |region: &Region| region.end.min(replaced.end).saturating_sub(region.start.max(replaced.start));
+        let others = || -> usize {
+            self.regions.borrow().iter().filter(|it| counts(it)).map(|region| region.bytes() - inside(region)).sum()
+        };
+        let limit = limit_of(resource);
+        limit != u64::MAX && others().saturating_add(len) as u64 > limit
+    }
+
+    /// Extends the mapping above a page that has none, if that one grows down and has room.
+    pub(super) fn grow_down_to(&self, page: usize) -> Result<()> {
+        let regions = self.regions.borrow();
+        let (above, below) = regions.around(page);
+        let above = above.filter(|above| above.wishes.grows_down).ok_or(Errno::EFAULT)?;
+        let is_in_the_way = |below: &Region| {
+            below.end + STACK_GAP_BYTES > page && below.protection != PROT_NONE && !below.wishes.grows_down
+        };
+        if below.is_some_and(is_in_the_way) || (above.end - page) as u64 > limit_of(RLIMIT_STACK) {
+            return Err(Errno::ENOMEM);
+        }
+        let growth = Mapping::anonymous(Placement::Exactly(page), above.start - page, above.protection);
+        let growth = Mapping { wishes: above.wishes, ..growth };
+        drop(regions);
+        self.map(growth).map(drop)
     }
 
     pub(super) fn install(&self, region: Region) -> Result<()> {
@@ -261,34 +351,54 @@ impl AddressSpace {
         if parts.iter().map(Region::bytes).sum::<usize>() == range.len() { Ok(parts) } else { Err(Errno::ENOMEM) }
     }
 
+    /// As on Linux, what comes before a hole or a refusal is changed all the same.
     pub fn protect(&self, range: Range<usize>, protection: u32) -> Result<()> {
-        let parts = self.covering(&range)?;
-        let may_run =
-            |part: &Region| !part.file.as_ref().is_some_and(|open| vfs::is_mounted_with(open, vfs::Flags::NO_EXEC));
-        if protection & PROT_WRITE != 0 && parts.iter().any(|part| !part.may_write)
-            || protection & PROT_EXEC != 0 && !parts.iter().all(may_run)
-        {
-            return Err(Errno::EACCES);
-        }
         for end in [range.start, range.end] {
             self.check_cut(end, |region| region.start < end && region.protection != protection)?;
         }
-        parts.iter().try_for_each(|part| note_sharing(part, protection))?;
-        map::protect(range.start, range.len(), protection)?;
-        parts.into_iter().for_each(|part| self.record(Region { protection, ..part }));
-        Ok(())
+        let mut next = range.start;
+        for part in self.within(&range) {
+            if part.start != next {
+                break;
+            }
+            if protection & PROT_WRITE != 0 && !part.may_write
+                || protection & PROT_EXEC != 0 && !part.file.as_ref().is_none_or(may_run)
+            {
+                return Err(Errno::EACCES);
+            }
+            next = part.end;
+            let (borrowed, was_writable) = (part.borrows, part.is_writable());
+            let part = with_protection(part, protection);
+            if !was_writable {
+                self.check_room(&part).or(Err(Errno::ENOMEM))?;
+            }
+            match &part.backing {
+                Backing::File(extent) if borrowed => view::protect_borrowed(extent, &part)?,
+                Backing::File(extent) => view::present(extent, &part)?,
+                _ => map::protect(part.start, part.bytes(), protection)?,
+            }
+            self.record(part);
+        }
+        if next == range.end { Ok(()) } else { Err(Errno::ENOMEM) }
     }
 }
 
-/// Whether this many more bytes would pass the running process's `RLIMIT_AS`.
-fn exceeds_limit(regions: &Regions, placement: Placement, len: usize, moved: usize) -> bool {
-    let limit = crate::process::try_current().map_or(u64::MAX, |thread| thread.process.limit(RLIMIT_AS).soft);
-    let bytes_outside = |range: Range<usize>| {
-        let inside = |region: &Region| region.end.min(range.end).saturating_sub(region.start.max(range.start));
-        regions.iter().map(|region| region.bytes() - inside(region)).sum::<usize>()
-    };
-    let replaced = if let Placement::Replace(start) = placement { start..start.saturating_add(len) } else { 0..0 };
-    limit != u64::MAX && bytes_outside(replaced).saturating_add(len - moved) as u64 > limit
+fn may_run(open: &Rc<OpenFile>) -> bool {
+    !vfs::is_mounted_with(open, vfs::Flags::NO_EXEC)
+}
+
+fn with_protection(region: Region, protection: u32) -> Region {
+    let is_private_view = !region.shared && matches!(region.backing, Backing::File(_));
+    Region {
+        protection,
+        borrows: region.borrows || is_private_view && protection & (PROT_WRITE | PROT_EXEC) != 0,
+        ..region
+    }
+}
+
+/// A limit of the running process.
+fn limit_of(resource: u32) -> u64 {
+    crate::process::try_current().map_or(u64::MAX, |thread| thread.process.limit(resource).soft)
 }
 
 fn return_to_own_space() {
@@ -297,70 +407,38 @@ fn return_to_own_space() {
     }
 }
 
-/// Warns a shared region's extent and file, since the kernel will not see what is stored through it.
-fn note_sharing(region: &Region, protection: u32) -> Result<()> {
-    let (Some(extent), writable) = (region.shared_extent(), protection & PROT_WRITE != 0) else { return Ok(()) };
-    extent.note_mapping(writable);
-    region.file.as_deref().filter(|_| writable).map_or(Ok(()), vfs::expect_stores)
+pub(super) fn spaces() -> Vec<Rc<AddressSpace>> {
+    SPACES.borrow().iter().filter_map(Weak::upgrade).collect()
+}
+
+/// The space whose memory can be reached now.
+pub(super) fn in_view() -> Option<Rc<AddressSpace>> {
+    let own = sched::try_current().and_then(|task| task.space());
+    own.into_iter().chain(SPACES.borrow().iter().filter_map(Weak::upgrade)).find(|space| space.host.is_entered())
 }
 
 /// Gives a region fresh pages from its backing.
 pub(super) fn map_on_host(region: &Region) -> Result<()> {
-    let (start, len) = (region.start, region.bytes());
     let pages = match &region.backing {
         Backing::Zero => Pages::Zero,
-        Backing::Base(file) => Pages::Base(file, region.offset),
-        Backing::Extent(extent) if region.shared => {
-            note_sharing(region, region.protection)?;
-            Pages::Store(extent.locate(region.offset, len).map_err(|_| Errno::ENOMEM)?)
-        }
-        Backing::Extent(extent) => return copy_privately(extent, region),
+        Backing::File(extent) => return view::present(extent, region),
+        Backing::Shared(memory) => Pages::Shared(memory.0.locate(region.offset, region.bytes())?),
     };
-    Ok(map::map(start, len, region.protection, pages)?)
+    Ok(map::map(region.start, region.bytes(), region.protection, pages)?)
 }
 
-/// A private host mapping of the memory file would go on showing the source's pages in a fork of the member.
-fn copy_privately(extent: &Extent, region: &Region) -> Result<()> {
-    map::map(region.start, region.bytes(), PROT_READ | PROT_WRITE, Pages::Zero)?;
-    let (mut offset, end) = (region.offset, region.offset.saturating_add(region.bytes() as u64));
-    while let Some(data) = extent.next_data(offset).filter(|data| data.start < end) {
-        let len = (data.end.min(end) - data.start) as usize;
-        let to = Addr::new(region.start + (data.start - region.offset) as usize);
-        offset = data.start + extent.read(data.start, len, &mut Writer::user(to, len))? as u64;
-    }
-    Ok(map::protect(region.start, region.bytes(), region.protection)?)
-}
-
-/// Points the shared mappings of a base file at the copy that has replaced it, so that they see later writes.
-pub fn follow_copy_up(copy: &Rc<Extent>, original: &Rc<BaseFile>) -> Result<()> {
-    let follows =
-        |region: &Region| matches!(&region.backing, Backing::Base(file) if region.shared && Rc::ptr_eq(file, original));
-    for space in SPACES.borrow().iter().filter_map(Weak::upgrade) {
-        for region in space.regions().into_iter().filter(follows) {
-            space.visit(|| space.install(Region { backing: Backing::Extent(copy.clone()), ..region }))?;
-        }
-    }
-    Ok(())
-}
-
-/// In a new copy of the member, points shared mappings at its own memory file in place of its source's.
-pub fn remap_after_fork() {
-    for space in SPACES.borrow().iter().filter_map(Weak::upgrade) {
-        for region in space.regions.borrow().iter().filter(|region| region.shared_extent().is_some()) {
+/// Points every mapping that follows the member's host files at those that it has now, after a freeze or in a new copy.
+pub fn remap_shared() {
+    let is_moved = |region: &&Region| match &region.backing {
+        Backing::Zero => false,
+        Backing::File(extent) => view::follows(region) && extent.pristine().is_none(),
+        Backing::Shared(_) => true,
+    };
+    for space in spaces() {
+        let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
+        for region in moved {
             space.enter();
-            map_on_host(region).expect("a copy can map what its source mapped");
+            map_on_host(&region).expect("what was mapped can be mapped again");
         }
-    }
-}
-
-/// Takes note that the host had no page for an address in view, and fails the cluster unless it is past a file's end.
-#[cold]
-pub fn note_missing_page(address: usize) {
-    let in_view = SPACES.borrow().iter().filter_map(Weak::upgrade).find(|space| space.host.is_entered());
-    match in_view.and_then(|space| space.region_at(address)) {
-        Some(Region { backing: Backing::Base(file), start, offset, .. }) => {
-            file.note_unreadable_page(offset + (address - start) as u64);
-        }
-        _ => host_failed(format_args!("find memory for a page")),
     }
 }

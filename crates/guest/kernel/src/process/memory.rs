@@ -24,7 +24,7 @@ impl Process {
         let Some(space) = self.space() else { return 0 };
         let mut regions = space.regions();
         regions.retain(|region| region.protection & PROT_WRITE != 0 && !region.shared);
-        regions.retain(|region| !matches!(region.backing, Backing::Base(_)));
+        regions.retain(|region| matches!(region.backing, Backing::Zero));
         let mut pages = vec![0; 4096];
         let mut count = 0;
         space.visit(|| {

@@ -6,18 +6,22 @@ use super::{
     anchor,
     generated::{Changes, Text},
     inotify,
-    tree::{Body, Inode, Listed, Regular, durability},
+    tree::{
+        Body, Inode, Listed, Regular, SECTOR_BYTES,
+        durability::{self, Metadata},
+    },
 };
 use crate::{
     file::{File, OpenFile, Stat},
     fs::dev,
     machine,
-    mm::Backing,
+    mm::{Backing, pages_around},
     prelude::*,
     process,
     sched::{Events, WaitQueue},
     signal,
 };
+use core::ops::Range;
 use linux_raw_sys::{general::*, ioctl::FIONREAD};
 
 pub struct Handle {
@@ -31,15 +35,8 @@ pub struct Handle {
     seen_changes: Cell<u64>,
     /// A folder's entries, as they were when listing began, so that removing some skips no others.
     entries: RefCell<Option<Vec<Listed>>>,
-}
-
-/// Waits for the disk, after which an inode's contents and name outlast a power loss.
-pub fn flush(inode: &Rc<Inode>) -> Result<()> {
-    if inode.volume.is_disk() {
-        machine::flush_disk()?;
-        durability::commit(inode)?;
-    }
-    Ok(())
+    /// How many of the file's failed write-backs it has been told of.
+    heard_errors: Cell<u32>,
 }
 
 /// The largest size that the caller may give a file. Fails with `SIGXFSZ` if that is under `needed`.
@@ -66,9 +63,34 @@ impl Handle {
         let inode = path.inode().clone();
         inode.regular().inspect(|file| file.opens.update(|opens| opens + 1));
         let (position, text, seen_changes, entries) = Default::default();
-        let handle = Self { path, inode, position, text, seen_changes, entries };
+        let heard_errors = Cell::new(inode.regular().map_or(0, |file| file.errors.past()));
+        let handle = Self { heard_errors, path, inode, position, text, seen_changes, entries };
         handle.note_changes_seen();
         Rc::new(handle)
+    }
+
+    /// Waits for the disk, after which a range of the file outlasts a power loss.
+    pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
+        if !self.inode.volume.is_disk() {
+            return Ok(());
+        }
+        machine::flush_disk()?;
+        let flushed = durability::flush(&self.inode, range, metadata);
+        self.inode.regular().map_or(Ok(()), |file| file.errors.report(&self.heard_errors)).and(flushed)
+    }
+
+    /// Whether a read or a write goes past the cache, which it can only in whole sectors.
+    fn is_direct(&self, open: &OpenFile, start: u64, is_aligned: impl FnOnce(usize) -> bool) -> Result<bool> {
+        let is_direct = open.has_flag(O_DIRECT) && self.inode.volume.is_disk();
+        let is_whole = || start.is_multiple_of(SECTOR_BYTES) && is_aligned(SECTOR_BYTES as usize);
+        if is_direct && !is_whole() { Err(Errno::EINVAL) } else { Ok(is_direct) }
+    }
+
+    fn read_regular(&self, file: &Regular, open: &OpenFile, start: u64, to: &mut Writer) -> Result {
+        if start < file.size() && to.remaining() > 0 && self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
+            file.evict(&self.inode, &pages_around(&(start..start + to.remaining() as u64)))?;
+        }
+        file.read(start, to)
     }
 
     fn changes(&self) -> Option<&Rc<Changes>> {
@@ -121,13 +143,17 @@ impl Handle {
         }
         let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let room = size_limit(start.saturating_add(1))? - start;
+        let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
         let written = file.write(&self.inode, start, room.try_into().unwrap_or(usize::MAX), from)?;
         if offset.is_none() {
             self.position.set(start + written as u64);
         }
         note_modified(&self.inode);
         if open.has_flag(O_DSYNC) {
-            flush(&self.inode)?;
+            let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };
+            self.flush(&(start..start + written as u64), metadata)?;
+        } else if is_direct {
+            durability::start_write_back(&self.inode);
         }
         Ok(written)
     }
@@ -136,6 +162,9 @@ impl Handle {
 impl Drop for Handle {
     fn drop(&mut self) {
         self.inode.regular().inspect(|file| file.opens.update(|opens| opens - 1));
+        if self.inode.regular().is_some_and(|file| file.was_emptied.take()) && self.inode.attributes().links > 0 {
+            durability::write_back_replacement(&self.inode);
+        }
         durability::trim(&self.inode);
     }
 }
@@ -144,7 +173,7 @@ impl File for Handle {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         let start = offset.unwrap_or(self.position.get());
         let read = match &self.inode.body {
-            Body::Regular(file) => file.read(start, to)?,
+            Body::Regular(file) => self.read_regular(file, open, start, to)?,
             Body::Text(text) => self.read_text(text, start, to)?,
             &Body::Device(device) => return dev::read(device, to),
             _ => return Err(Errno::EISDIR),
@@ -219,10 +248,10 @@ impl File for Handle {
         Ok(0)
     }
 
-    fn backing(&self, _shared: bool, shared_write: bool) -> Result<Backing> {
+    fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
         match &self.inode.body {
-            Body::Regular(file) => file.backing(&self.inode, shared_write),
-            Body::Device(dev::ZERO) => Ok(Backing::Zero),
+            Body::Regular(file) => file.backing(shared_write),
+            Body::Device(dev::ZERO) => Ok((Backing::Zero, true)),
             _ => Err(Errno::ENODEV),
         }
     }

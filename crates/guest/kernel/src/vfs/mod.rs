@@ -22,7 +22,7 @@ mod walk;
 
 pub use access::Credentials;
 pub use anchor::{Anchor, descriptor_closed, inode_of, is_mounted_with, location_of, path_of};
-pub use calls::contents::{expect_stores, sync_mapped};
+pub use calls::contents::{admit_stores, punch_mapped, sync_mapped};
 pub use context::Context;
 pub use dentry::Dentry;
 pub use locks::lock_command;

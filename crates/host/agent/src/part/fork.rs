@@ -38,15 +38,18 @@ impl PartRunner {
 
     /// The outer error ends the source. After the inner one it is as it was.
     fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
-        if let Err(error) = self.check_fork(&specs) {
-            return Ok(Err(error));
-        }
+        let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
         for slot in 0..self.world.members.len() {
             if !self.slots[slot].guest.has_run() {
                 self.first_turn(slot)?;
             }
+            if let Err(error) = self.share_disk(slot)? {
+                return failed(error);
+            }
         }
-        let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
+        if let Err(error) = self.check_fork(&specs) {
+            return Ok(Err(error));
+        }
         let mut copies = match specs.iter().map(|spec| self.copy_without_guests(spec)).collect::<io::Result<Vec<_>>>() {
             Ok(copies) => copies,
             Err(error) => return failed(error),
@@ -66,6 +69,15 @@ impl PartRunner {
         Ok(copies.into_iter().map(start).collect())
     }
 
+    /// Lets a member freeze what its files hold, which then costs its copies neither time nor memory.
+    fn share_disk(&mut self, slot: usize) -> Flow<io::Result<()>> {
+        let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
+        let before_bytes = guest.file_bytes()?;
+        let frozen = guest.offer_freeze(&self.page.relay, &self.mailbox.removed).map_err(|why| member.lost(why))?;
+        memory.bytes = (memory.bytes + guest.file_bytes()?).saturating_sub(before_bytes);
+        Ok(frozen)
+    }
+
     /// A kernel can copy itself only once it has started up. What waits for the member is kept for later.
     fn first_turn(&mut self, slot: usize) -> Flow {
         let member = &mut self.world.members[slot];
@@ -83,7 +95,7 @@ impl PartRunner {
         let mut copy_bytes = 0;
         for slot in &self.slots {
             // The last measurement is at most a few milliseconds of running old.
-            let file_bytes = slot.guest.memory.allocated_bytes()?;
+            let file_bytes = slot.guest.file_bytes()?;
             copy_bytes += file_bytes + slot.memory.bytes.saturating_sub(file_bytes) / PRIVATE_SHARE;
         }
         let (needed_bytes, free_bytes) =

@@ -164,7 +164,7 @@ impl PartRunner {
     fn is_over_memory_cap(&mut self, slot: usize) -> Flow<bool> {
         let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
         let spec = &self.world.plan.episode.members[usize::from(member.record.index)];
-        let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.memory.allocated_bytes()?);
+        let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
         if private_bytes > spec.memory_bytes {
             // The quick figure counts a page once for each process that shares it.
             private_bytes = guest.processes.distinct_bytes()?;

@@ -38,15 +38,17 @@ pub fn family() -> Family {
 pub struct Probe {
     pub member: Member,
     pub memory: MemoryFile,
+    pub store: MemoryFile,
 }
 
 impl Probe {
     pub fn start(family: &Family, base: Option<&Path>, files: Option<&Path>) -> Self {
         let (memory, warp_page) = (MemoryFile::new().unwrap(), tempfile::tempfile().unwrap());
-        let launch = Launch { memory: &memory, warp_page: warp_page.as_fd(), base, files, cpu: None };
+        let store = MemoryFile::new().unwrap();
+        let launch = Launch { memory: &memory, store: &store, warp_page: warp_page.as_fd(), base, files, cpu: None };
         let member = family.launch(launch).unwrap();
         member.await_processes(1, PATIENCE).unwrap();
-        Self { member, memory }
+        Self { member, memory, store }
     }
 
     pub fn order(&self, order: Phase, words: &[i64]) -> Result<i64, String> {
@@ -79,10 +81,11 @@ impl Probe {
 
     pub fn fork(&self) -> Self {
         let (memory, warp_page) = (self.memory.copy().unwrap(), tempfile::tempfile().unwrap());
-        let member = self.member.fork(&memory, warp_page.as_fd(), None).unwrap();
+        let store = self.store.copy().unwrap();
+        let member = self.member.fork(&memory, &store, warp_page.as_fd(), None).unwrap();
         self.order(Phase::Fork, &[]).unwrap();
         member.await_processes(1, PATIENCE).unwrap();
-        Self { member, memory }
+        Self { member, memory, store }
     }
 
     pub fn is_alive(&self) -> bool {

@@ -32,8 +32,8 @@ static int fork_member(void) {
     struct msghdr message = {.msg_iov = &vector, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
     call(SYS_recvmsg, 5, (long)&message, 0, 0, 0, 0);
     int copy = spawn() == 0;
-    for (int i = 0; i < 3; i++) {
-        if (copy) call(SYS_dup3, rights.fds[i], 3 + i, 0, 0, 0, 0);
+    for (int i = 0; i < 4; i++) {
+        if (copy) call(SYS_dup3, rights.fds[i], (int[]){3, 8, 4, 5}[i], 0, 0, 0, 0);
         call(SYS_close, rights.fds[i], 0, 0, 0, 0, 0);
     }
     if (copy) map(), call(SYS_sendto, 5, (long)&byte, 1, 0, 0, 0);

@@ -132,6 +132,7 @@ fn status(thread: &Thread) -> String {
         ("Gid", ids(who.gid)),
         ("Groups", who.groups.iter().map(|gid| format!("{gid} ")).collect()),
         ("VmSize", kib(mapped)),
+        ("VmLck", kib(process.space().map_or(0, |space| space.locked_bytes()))),
         ("VmRSS", kib(resident)),
         ("VmSwap", kib(0)),
         ("Threads", process.threads().len().max(1).to_string()),

@@ -6,7 +6,7 @@ use crate::{
         Path,
         access::{Credentials, WRITE},
         at, inotify,
-        tree::{Attributes, Body, Inode, now_ns},
+        tree::{Attributes, Body, Inode, journal, now_ns},
     },
 };
 use linux_raw_sys::general::*;
@@ -35,6 +35,7 @@ const OMIT: i64 = UTIME_OMIT as i64;
 type Times = [[i64; 2]; 2];
 
 fn change(inode: &Rc<Inode>, event: u32, edit: impl FnOnce(&mut Attributes)) -> Result<()> {
+    journal::note_attributes(inode);
     inode.change(edit);
     inotify::event(inode, event);
     Ok(())

@@ -8,19 +8,23 @@ use crate::{
         access::{Credentials, WRITE},
         anchor::inode_of,
         at,
-        handle::{flush, note_modified, size_limit},
-        tree::{Body, Inode, durability},
+        handle::{Handle, note_modified, size_limit},
+        tree::{
+            Body, Inode,
+            durability::{self, Metadata, WHOLE_FILE},
+        },
     },
 };
+use core::ops::Range;
 use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![
     __NR_truncate => truncate,
     __NR_ftruncate => ftruncate,
     __NR_fallocate => fallocate,
-    __NR_fsync => fsync,
-    __NR_fdatasync => fsync,
-    __NR_sync => |_: &Thread| sync_disk(),
+    __NR_fsync => |thread: &Thread, fd| fsync(thread, fd, Metadata::All),
+    __NR_fdatasync => |thread: &Thread, fd| fsync(thread, fd, Metadata::Needed),
+    __NR_sync => sync,
     __NR_syncfs => syncfs,
     __NR_sync_file_range => sync_file_range,
     __NR_fadvise64 => fadvise,
@@ -85,24 +89,42 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     Ok(())
 }
 
-fn fsync(thread: &Thread, fd: i32) -> Result<()> {
-    let inode = inode_of(&thread.files().get(fd)?);
-    if matches!(inode.body, Body::Regular(_) | Body::Directory(_)) { flush(&inode) } else { Err(Errno::EINVAL) }
+fn fsync(thread: &Thread, fd: i32, metadata: Metadata) -> Result<()> {
+    let open = thread.files().get(fd)?;
+    let handle =
+        open.downcast::<Handle>().filter(|_| matches!(inode_of(&open).body, Body::Regular(_) | Body::Directory(_)));
+    handle.ok_or(Errno::EINVAL)?.flush(&WHOLE_FILE, metadata)
 }
 
-/// Flushes a file for `msync`.
-pub fn sync_mapped(open: &OpenFile) -> Result<()> {
-    open.anchor.get().map_or(Ok(()), |anchor| flush(&anchor.inode))
+/// Flushes a range of a file for `msync`.
+pub fn sync_mapped(open: &OpenFile, range: Range<u64>) -> Result<()> {
+    open.downcast::<Handle>().map_or(Ok(()), |handle| handle.flush(&range, Metadata::Needed))
 }
 
-/// Called before a shared mapping of a file becomes writable.
-pub fn expect_stores(open: &OpenFile) -> Result<()> {
-    let Some(inode) = open.anchor.get().map(|anchor| &anchor.inode) else { return Ok(()) };
-    inode.regular().map_or(Ok(()), |file| file.expect_stores(inode))
+/// Serves a shared mapping's first store to a page, and gives the pages that may now be stored to.
+pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
+    let inode = inode_of(open);
+    let pages = inode.regular().ok_or(Errno::EFAULT)?.admit_stores(&inode, page)?;
+    inode.touch();
+    Ok(pages)
+}
+
+/// Makes a hole for `MADV_REMOVE`.
+pub fn punch_mapped(open: &Rc<OpenFile>, range: Range<u64>) -> Result<()> {
+    let inode = inode_of(open);
+    inode.regular().ok_or(Errno::EINVAL)?.punch_hole(&inode, range)?;
+    note_modified(&inode);
+    Ok(())
+}
+
+/// It reports no error.
+fn sync(_: &Thread) -> Result<()> {
+    let _ = sync_disk();
+    Ok(())
 }
 
 pub fn sync_disk() -> Result<()> {
-    machine::flush_disk().and_then(|()| durability::commit_all())
+    machine::flush_disk().and_then(|()| durability::flush_all())
 }
 
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
@@ -118,11 +140,16 @@ fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) 
     if matches!(inode.kind(), S_IFREG | S_IFDIR) { Ok(()) } else { Err(Errno::ESPIPE) }
 }
 
-/// There is no cache to advise.
-fn fadvise(thread: &Thread, fd: i32, _offset: i64, len: i64, advice: u32) -> Result<()> {
-    match inode_of(&thread.files().get(fd)?).kind() {
-        S_IFIFO => Err(Errno::ESPIPE),
+/// The cache holds everything, so only one piece of advice can be seen to act.
+fn fadvise(thread: &Thread, fd: i32, offset: i64, len: i64, advice: u32) -> Result<()> {
+    let inode = inode_of(&thread.files().get(fd)?);
+    match inode.regular() {
+        _ if inode.kind() == S_IFIFO => Err(Errno::ESPIPE),
         _ if len < 0 || advice > POSIX_FADV_NOREUSE => Err(Errno::EINVAL),
+        Some(file) if advice == POSIX_FADV_DONTNEED => {
+            let (start, len) = (offset.max(0) as u64, len as u64);
+            file.evict(&inode, &(start..if len == 0 { WHOLE_FILE.end } else { start + len }))
+        }
         _ => Ok(()),
     }
 }

@@ -95,7 +95,7 @@ fn memfd_create(thread: &Thread, name: Addr, flags: u32) -> Result<i32> {
     };
     thread
         .files()
-        .install(open_memory_file(&[b"memfd:", &name[..]].concat(), permissions, seals)?, flags & MFD_CLOEXEC != 0)
+        .install(open_memory_file(&[b"memfd:", &name[..]].concat(), permissions, seals, 0)?, flags & MFD_CLOEXEC != 0)
 }
 
 /// Both formats start with the inode number, the next position and the length. They differ in where the type goes.

@@ -1,6 +1,6 @@
 //! The inode: one file, folder, link or device, whatever names it has.
 
-use super::{Directory, Regular, Volume, journal::Journaled};
+use super::{Directory, Regular, Volume, journal::Position};
 use crate::vfs::{Path, dentry::Aliases, generated::Text, inotify::Watches, locks::Locks};
 use crate::{
     file::{OpenFile, Stat, new_inode_number},
@@ -72,7 +72,8 @@ pub struct Inode {
     place: RefCell<Option<(Rc<Inode>, Name)>>,
     pub(in crate::vfs) aliases: Aliases,
     extras: OnceCell<Box<Extras>>,
-    pub(super) journaled: Journaled,
+    /// The journal's end after its last change there.
+    pub(super) journaled_at: Cell<Position>,
     /// It counts against its volume's cap.
     charged: Cell<bool>,
 }
@@ -87,7 +88,7 @@ impl Inode {
 
     /// One that a program makes, if the volume has room for it.
     pub fn charged(volume: &Rc<Volume>, attributes: Attributes, body: Body) -> Result<Rc<Self>> {
-        volume.quota.charge_inode()?;
+        volume.quota.charge_inode(matches!(body, Body::Directory(_)))?;
         let inode = Self::new(volume, attributes, body);
         inode.charged.set(true);
         Ok(inode)
@@ -103,7 +104,7 @@ impl Inode {
             place: RefCell::default(),
             aliases: Aliases::default(),
             extras: OnceCell::new(),
-            journaled: Journaled::default(),
+            journaled_at: Cell::new(0),
             charged: Cell::new(false),
         })
     }
@@ -197,11 +198,6 @@ impl Inode {
 
     pub fn parent(&self) -> Option<Rc<Self>> {
         self.place.borrow().as_ref().map(|(parent, _)| parent.clone())
-    }
-
-    /// This inode and then each folder above it.
-    pub fn ancestry(self: &Rc<Self>) -> impl Iterator<Item = Rc<Self>> + use<> {
-        core::iter::successors(Some(self.clone()), |inode| inode.parent())
     }
 
     pub fn extras(&self) -> &Extras {

@@ -1,15 +1,19 @@
-//! Changes to folders that no flush has covered yet, so that a power loss can undo them.
+//! Changes to names, sizes, modes and owners that the disk does not have yet.
 //!
-//! A flush makes durable what every common Linux file system does, and no more: all of a
-//! flushed folder's entries, the name of a flushed file, and the names of the folders above them.
-//! A rename is kept or lost whole.
+//! As in ext4's journal, they reach it in order: a commit makes all of them durable, and a power loss undoes the
+//! newest few. Each call's change is kept or lost whole.
 
-use super::{Inode, Name, durability};
-use crate::prelude::*;
-use alloc::collections::BTreeSet;
+use super::{Attributes, Inode, Name, durability, old_pages::OldPages};
+use crate::{prelude::*, sched::clock, time::SECOND_NS};
+use core::ops::Range;
 
+/// ext4's default `commit` interval.
+const COMMIT_AFTER_NS: u64 = 5 * SECOND_NS;
 /// Older changes become durable by themselves, as when a real journal fills up.
-const MAX_CHANGES: usize = 4096;
+const MAX_CHANGES: usize = 16_384;
+
+/// How many changes had been made at some moment.
+pub type Position = u64;
 
 /// One name to point at an inode, or to remove.
 pub struct Assignment<'a> {
@@ -18,110 +22,109 @@ pub struct Assignment<'a> {
     pub inode: Option<&'a Rc<Inode>>,
 }
 
-/// What the journal may hold about one inode, so that most flushes need not read it.
-#[derive(Default)]
-pub(super) struct Journaled {
-    name: Cell<bool>,
-    entries: Cell<bool>,
+/// A name, and what it pointed at.
+type Entry = (Rc<Inode>, Name, Option<Rc<Inode>>);
+
+/// The way back from one change. It holds a file only weakly: one that has no name, now or after an undo, is of no account.
+pub(super) enum Undo {
+    Names(Vec<Entry>),
+    Contents { file: Weak<Inode>, size: u64, cut: Range<u64>, pages: OldPages },
+    Attributes(Weak<Inode>, Attributes),
 }
 
-struct Step {
-    folder: Rc<Inode>,
-    name: Name,
-    before: Option<Rc<Inode>>,
-    after: Option<u64>,
+/// Each change with its time, oldest first.
+static CHANGES: Global<RefCell<VecDeque<(u64, Undo)>>> = Global::new(RefCell::new(VecDeque::new()));
+static END: Global<Cell<Position>> = Global::new(Cell::new(0));
+
+pub(super) fn end() -> Position {
+    END.get()
 }
 
-/// Each change is all of one call's steps, oldest change first.
-static UNFLUSHED: Global<RefCell<VecDeque<Vec<Step>>>> = Global::new(RefCell::new(VecDeque::new()));
+/// Where the changes that are not durable begin.
+pub(super) fn start() -> Position {
+    end() - CHANGES.borrow().len() as u64
+}
 
 /// Makes one call's changes to folders.
 pub fn apply(assignments: &[Assignment]) {
+    let is_tracked = assignments.iter().any(|assignment| durability::prepare(assignment.folder));
+    if let [_, Assignment { folder, name, inode: Some(moved) }] = assignments
+        && is_tracked
+        && folder.find(name).is_ok_and(|replaced| replaced.is_some())
+    {
+        durability::write_back_replacement(moved);
+    }
     let step = |&Assignment { folder, name, inode }: &Assignment| {
         let before = folder.set_entry(name, inode);
         folder.touch();
-        folder.journaled.entries.set(true);
-        inode.inspect(|inode| inode.journaled.name.set(true));
         for inode in before.iter().chain(inode) {
             inode.change(|_| ());
+            inode.journaled_at.set(end() + 1);
         }
-        Step { folder: folder.clone(), name: name.clone(), before, after: inode.map(|inode| inode.number) }
+        (folder.clone(), name.clone(), before)
     };
-    let change: Vec<Step> = assignments.iter().map(step).collect();
-    if durability::is_tracked() && change.iter().any(|step| step.folder.volume.is_disk()) {
-        change.iter().filter_map(|step| step.before.as_deref()).for_each(durability::trim);
-        let mut unflushed = UNFLUSHED.borrow_mut();
-        if unflushed.len() == MAX_CHANGES {
-            unflushed.pop_front();
-        }
-        unflushed.push_back(change);
+    let entries: Vec<Entry> = assignments.iter().map(step).collect();
+    if is_tracked {
+        entries.iter().filter_map(|(.., before)| before.as_deref()).for_each(durability::trim);
+        push(Undo::Names(entries));
     }
 }
 
-/// Which earlier changes must be durable, given the later ones that are.
-#[derive(Default)]
-struct Cover {
-    /// Every change that gave these inodes a name.
-    placed: BTreeSet<u64>,
-    /// Every change in these folders.
-    folders: BTreeSet<u64>,
-    /// Every change to these names.
-    names: BTreeSet<(u64, Name)>,
-    /// Every move of a folder. Keeping one and undoing an earlier one could put a folder inside itself.
-    folder_moves: bool,
-}
-
-fn moves_folder(change: &[Step]) -> bool {
-    change.len() > 1 && change.iter().any(|step| step.before.as_ref().is_some_and(|inode| inode.is_directory()))
-}
-
-impl Cover {
-    fn includes(&self, change: &[Step]) -> bool {
-        let includes_step = |step: &Step| {
-            self.folders.contains(&step.folder.number)
-                || step.after.is_some_and(|number| self.placed.contains(&number))
-                || self.names.contains(&(step.folder.number, step.name.clone()))
-        };
-        self.folder_moves && moves_folder(change) || change.iter().any(includes_step)
-    }
-
-    fn widen(&mut self, change: &[Step]) {
-        self.folder_moves |= moves_folder(change);
-        for step in change {
-            self.placed.extend(step.folder.ancestry().map(|inode| inode.number).chain(step.after));
-            self.names.insert((step.folder.number, step.name.clone()));
-            // What left a folder before its removal must not go back into it.
-            let before = step.before.as_ref().map(|inode| inode.number);
-            self.folders.extend(before.filter(|_| change.iter().all(|other| other.after != before)));
-        }
+/// Called before a program changes an inode's mode or owners.
+pub fn note_attributes(inode: &Rc<Inode>) {
+    if durability::prepare(inode) {
+        record(inode, Undo::Attributes(Rc::downgrade(inode), inode.attributes()));
     }
 }
 
-/// Makes durable the changes that a flush of `flushed` covers, with the earlier ones that they build on.
-pub fn commit(flushed: &Rc<Inode>) {
-    let mut unflushed = UNFLUSHED.borrow_mut();
-    let new_names = flushed.ancestry().filter(|inode| inode.journaled.name.take()).count();
-    if !flushed.journaled.entries.take() && new_names == 0 {
-        return;
+pub(super) fn record(inode: &Inode, undo: Undo) {
+    inode.journaled_at.set(end() + 1);
+    push(undo);
+}
+
+fn push(undo: Undo) {
+    if CHANGES.borrow().len() == MAX_CHANGES {
+        commit_oldest();
     }
-    let mut cover = Cover::default();
-    cover.placed.extend(flushed.ancestry().map(|inode| inode.number));
-    cover.folders.insert(flushed.number);
-    let mut remaining = VecDeque::new();
-    while let Some(change) = unflushed.pop_back() {
-        if cover.includes(&change) { cover.widen(&change) } else { remaining.push_front(change) }
-    }
-    *unflushed = remaining;
+    CHANGES.borrow_mut().push_back((clock::recent(), undo));
+    END.update(|end| end + 1);
+    durability::expect_work_at(clock::recent() + COMMIT_AFTER_NS);
+}
+
+/// When the oldest change is committed by itself.
+pub(super) fn due_ns() -> Option<u64> {
+    CHANGES.borrow().front().map(|(made_ns, _)| made_ns + COMMIT_AFTER_NS)
+}
+
+/// Says whether there was one.
+pub(super) fn commit_oldest() -> bool {
+    let oldest = CHANGES.borrow_mut().pop_front();
+    oldest.is_some()
 }
 
 /// Makes every change durable, which frees the files that only the journal still held.
-pub fn commit_all() {
-    drop(UNFLUSHED.take());
+pub(super) fn commit() {
+    while commit_oldest() {}
 }
 
-/// Undoes every change that is not durable.
-pub fn roll_back() {
-    for step in UNFLUSHED.take().into_iter().flatten().rev() {
-        step.folder.set_entry(&step.name, step.before.as_ref());
+/// Undoes the changes from `kept` on, and makes the others durable.
+pub(super) fn roll_back(kept: Position) -> Result<()> {
+    let first_lost = (kept - start()) as usize;
+    for (_, undo) in CHANGES.take().drain(first_lost..).rev() {
+        match undo {
+            Undo::Names(entries) => {
+                for (folder, name, before) in entries.iter().rev() {
+                    folder.set_entry(name, before.as_ref());
+                    before.as_deref().and_then(Inode::regular).inspect(|file| file.set_removed(false));
+                }
+            }
+            Undo::Contents { file, size, cut, pages } => {
+                file.upgrade().as_deref().and_then(Inode::regular).map_or(Ok(()), |it| it.undo(size, &cut, &pages))?;
+            }
+            Undo::Attributes(inode, Attributes { mode, uid, gid, .. }) => {
+                inode.upgrade().inspect(|inode| inode.edit(|now| (now.mode, now.uid, now.gid) = (mode, uid, gid)));
+            }
+        }
     }
+    Ok(())
 }

@@ -60,6 +60,9 @@ impl Quota {
     }
 
     pub fn free_bytes(&self) -> u64 {
+        if self.is_filled.get() {
+            return 0;
+        }
         self.least(|quota| quota.cap_bytes.get().saturating_sub(quota.used_bytes.get()))
     }
 
@@ -82,6 +85,9 @@ impl Quota {
     }
 
     pub fn charge(&self, bytes: u64) -> Result<()> {
+        if self.is_filled.get() {
+            return Err(Errno::ENOSPC);
+        }
         self.and_outer()
             .try_for_each(|quota| quota.require(&quota.used_bytes, bytes, quota.cap_bytes.get(), "bytes"))?;
         self.recount(0, bytes);
@@ -93,7 +99,15 @@ impl Quota {
         self.and_outer().for_each(|quota| quota.used_bytes.update(|used| used - before_bytes + bytes));
     }
 
-    pub(super) fn charge_inode(&self) -> Result<()> {
+    /// A folder also needs a block.
+    pub(super) fn charge_inode(&self, is_folder: bool) -> Result<()> {
+        if is_folder && self.is_filled.get() {
+            return Err(Errno::ENOSPC);
+        }
+        if self.free_inodes() == 0 && core::ptr::eq(self, &***DISK) {
+            // Removed files keep their inodes until the removal is durable.
+            journal::commit();
+        }
         self.and_outer().try_for_each(|quota| quota.require(&quota.used_inodes, 1, quota.cap_inodes(), "files"))?;
         self.and_outer().for_each(|quota| quota.used_inodes.update(|used| used + 1));
         Ok(())
@@ -104,13 +118,6 @@ impl Quota {
     }
 
     fn require(&self, used: &Cell<u64>, amount: u64, cap: u64, unit: &str) -> Result<()> {
-        if self.is_filled.get() {
-            return Err(Errno::ENOSPC);
-        }
-        if used.get() + amount > cap && core::ptr::eq(self, &***DISK) {
-            // Removed files keep their space until the removal is durable.
-            journal::commit_all();
-        }
         if used.get() + amount <= cap {
             return Ok(());
         }

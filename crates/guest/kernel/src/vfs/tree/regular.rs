@@ -1,23 +1,38 @@
-//! The contents of a regular file.
+//! The contents of a regular file, and the room that they take.
 
 use super::{
-    Inode, Quota, Volume, durability,
-    version::{Bytes, Undo, Version},
+    Inode, Quota, Volume,
+    durability::{self, Errors, Pending},
+    journal::{self, Position, Undo},
+    old_pages::OldPages,
+    unflushed::Fate,
 };
 use crate::{
-    mm::{Backing, Extent, follow_copy_up},
+    mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
 };
 use core::ops::Range;
 use linux_raw_sys::general::{F_SEAL_FUTURE_WRITE, F_SEAL_GROW, F_SEAL_SEAL, F_SEAL_SHRINK, F_SEAL_WRITE};
 use lockstep_platform::base::BaseFile;
+use rangemap::RangeSet;
+
+/// A long write goes in pieces, so that write-back can keep up with it.
+const PIECE_BYTES: u64 = 1 << 20;
+const WRITE_SEALS: u32 = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 pub struct Regular {
-    live: RefCell<Version>,
-    /// Set while a power loss could take changes away.
-    undo: RefCell<Option<Box<Undo>>>,
+    pub(super) extent: Rc<Extent>,
+    /// Set while the disk has something else.
+    pub(super) pending: Cell<Option<Box<Pending>>>,
+    pub errors: Errors,
+    /// The whole pages that count against the cap. Those that were only reserved take no memory.
+    allocated: RefCell<RangeSet<u64>>,
     quota: Rc<Quota>,
     charged_bytes: Cell<u64>,
+    /// Only the journal holds it, so it does not count against the cap.
+    is_removed: Cell<bool>,
+    /// It was cut to nothing since it was last closed.
+    pub was_emptied: Cell<bool>,
     /// How many open file descriptions it has.
     pub opens: Cell<u32>,
     pub seals: Cell<u32>,
@@ -25,101 +40,163 @@ pub struct Regular {
     pub linkable: Cell<bool>,
 }
 
-fn pages_around(range: &Range<u64>) -> Range<u64> {
-    range.start / PAGE as u64 * PAGE as u64..range.end.next_multiple_of(PAGE as u64)
-}
-
 impl Regular {
-    pub fn empty(volume: &Volume) -> Self {
+    fn new(extent: Extent, volume: &Volume) -> Self {
         Self {
-            live: RefCell::default(),
-            undo: RefCell::default(),
+            extent: Rc::new(extent),
+            pending: Cell::new(None),
+            errors: Errors::default(),
+            allocated: RefCell::default(),
             quota: volume.quota.clone(),
             charged_bytes: Cell::new(0),
+            is_removed: Cell::new(false),
+            was_emptied: Cell::new(false),
             opens: Cell::new(0),
             seals: Cell::new(F_SEAL_SEAL),
             linkable: Cell::new(false),
         }
     }
 
+    pub fn empty(volume: &Volume) -> Self {
+        Self::new(Extent::default(), volume)
+    }
+
     pub fn over(file: BaseFile, size: u64, volume: &Volume) -> Self {
-        let regular = Self::empty(volume);
-        regular.live.replace(Version { bytes: Bytes::Base(Rc::new(file)), size, ..Version::default() });
-        regular
+        Self::new(Extent::over(file, size), volume)
     }
 
     pub fn size(&self) -> u64 {
-        self.live.borrow().size
+        self.extent.size()
     }
 
     pub fn occupied_bytes(&self) -> u64 {
-        let live = self.live.borrow();
-        // Stores through a mapping are unseen, and archivers take a file with no blocks for one hole.
-        let unseen = live.bytes.extent().is_some_and(|extent| extent.was_mapped_for_writing())
-            || matches!(live.bytes, Bytes::Base(_));
-        self.charged_bytes.get().max(if unseen { live.size.next_multiple_of(PAGE as u64) } else { 0 })
+        let in_base = if self.extent.is_from_base() { self.size().next_multiple_of(PAGE as u64) } else { 0 };
+        self.charged_bytes.get().max(in_base)
     }
 
     pub fn read(&self, offset: u64, to: &mut Writer) -> Result {
-        let live = self.live.borrow();
-        match live.size.saturating_sub(offset) {
-            0 => Ok(0),
-            left => live.bytes.read(offset, left as usize, to),
-        }
+        self.extent.read(offset, to)
     }
 
     pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
-        self.live.borrow().bytes.next_data(offset..self.size())
+        self.extent.next_data(offset)
     }
 
-    /// Writes up to `most` bytes, or nothing if the disk has no room for them all.
+    /// Writes up to `most` bytes, or as many as the disk has room for.
     pub fn write(&self, inode: &Rc<Inode>, offset: u64, most: usize, from: &mut Reader) -> Result {
-        let range = offset..offset.saturating_add(most.min(from.remaining()) as u64);
-        self.refuse_if_sealed(F_SEAL_WRITE | F_SEAL_FUTURE_WRITE, range.end)?;
-        let extent = self.own(inode, u64::MAX, range.clone())?;
-        self.reserve(&range)?;
-        self.clear_tail(&extent, offset);
-        let written = extent.write(offset, most, from)?;
-        self.grow_to(offset + written as u64);
-        Ok(written)
+        let end = offset.saturating_add(most.min(from.remaining()) as u64).min(Extent::BYTES.max(offset + 1));
+        self.refuse_if_sealed(WRITE_SEALS, end)?;
+        if durability::prepare(inode) && durability::fails() {
+            return Err(Errno::EIO);
+        }
+        let mut next = offset;
+        while next < end {
+            let piece = next..end.min(next + PIECE_BYTES);
+            match self.write_piece(inode, &piece, from) {
+                Err(error) if next == offset => return Err(error),
+                written => next += written.unwrap_or(0) as u64,
+            }
+            if next < piece.end {
+                break;
+            }
+        }
+        Ok((next - offset) as usize)
+    }
+
+    fn write_piece(&self, inode: &Rc<Inode>, piece: &Range<u64>, from: &mut Reader) -> Result {
+        let (piece, size) = (self.reserve_some(piece)?, self.size());
+        let mut write = || self.extent.write(piece.start, (piece.end - piece.start) as usize, from);
+        if !durability::prepare(inode) {
+            return write();
+        }
+        self.track(inode, |changes| {
+            changes.note_write(&self.extent, &piece)?;
+            let written = write()?;
+            if self.size() > size {
+                changes.note_append(self.size());
+            }
+            Ok(written)
+        })
+    }
+
+    /// Serves a mapping's first store to a page, and gives the pages that may now be stored to.
+    pub fn admit_stores(&self, inode: &Rc<Inode>, page: u64) -> Result<Range<u64>> {
+        let wanted = self.extent.pages_to_open(page);
+        let is_reserved = self.unreserved_bytes(&wanted) <= self.quota.free_bytes();
+        let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
+        self.reserve(&pages)?;
+        if durability::prepare(inode) {
+            self.track(inode, |changes| changes.note_write(&self.extent, &pages))?;
+        }
+        self.extent.open(pages.clone())?;
+        Ok(pages)
     }
 
     pub fn resize(&self, inode: &Rc<Inode>, size: u64) -> Result<()> {
-        let cut = size.min(self.size())..Extent::BYTES;
         self.refuse_if_sealed(if size < self.size() { F_SEAL_SHRINK } else { 0 }, size)?;
-        self.own(inode, size, cut.clone())?.discard(cut);
+        self.was_emptied.update(|before| before || size == 0);
+        self.reshape(inode, size..self.size().next_multiple_of(PAGE as u64).max(size), Some(size))?;
         self.release(size..Extent::BYTES);
-        self.live.borrow_mut().size = size;
         Ok(())
     }
 
     /// Sets room aside without using memory for it.
     pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(0, range.end)?;
-        let extent = self.own(inode, u64::MAX, 0..0)?;
         self.reserve(&range)?;
-        if !keep_size {
-            self.clear_tail(&extent, range.end);
-            self.grow_to(range.end);
-        }
-        Ok(())
+        if keep_size || range.end <= self.size() { Ok(()) } else { self.reshape(inode, 0..0, Some(range.end)) }
     }
 
     pub fn punch_hole(&self, inode: &Rc<Inode>, range: Range<u64>) -> Result<()> {
-        self.refuse_if_sealed(F_SEAL_WRITE | F_SEAL_FUTURE_WRITE, 0)?;
-        self.own(inode, u64::MAX, range.clone())?.discard(range.clone());
+        self.refuse_if_sealed(WRITE_SEALS, 0)?;
+        let range = overlap(&range, &durability::WHOLE_FILE);
+        self.reshape(inode, range.clone(), None)?;
         self.release(range);
         Ok(())
     }
 
-    /// The pages for a mapping. A base file stays in the base until it may be written.
-    pub fn backing(&self, inode: &Rc<Inode>, shared_write: bool) -> Result<Backing> {
-        if shared_write {
-            self.refuse_if_sealed(F_SEAL_WRITE | F_SEAL_FUTURE_WRITE, 0)?;
-        } else if let Bytes::Base(file) = &self.live.borrow().bytes {
-            return Ok(Backing::Base(file.clone()));
+    /// Makes a range a hole and perhaps changes the size, as one change in the journal.
+    fn reshape(&self, inode: &Rc<Inode>, cut: Range<u64>, new_size: Option<u64>) -> Result<()> {
+        let apply = || new_size.map_or_else(|| self.extent.discard(cut.clone()), |size| self.extent.resize(size));
+        if !durability::prepare(inode) {
+            return apply();
         }
-        self.own(inode, u64::MAX, 0..0).map(Backing::Extent)
+        let cut_bytes = || self.extent.data_in(&cut).iter().map(|data| data.end - data.start).sum::<u64>();
+        let can_undo = cut.is_empty() || cut_bytes() <= durability::budget_bytes();
+        let undo = self.track(inode, |changes| {
+            let size = changes.size;
+            let pages = if cut.is_empty() { OldPages::default() } else { changes.cut(&self.extent, &cut, can_undo)? };
+            apply()?;
+            // A hole at the end may take the last page of an append, which then cannot carry the size.
+            if new_size.is_some() || cut.end >= self.size() {
+                changes.note_resize(self.size());
+            }
+            Ok::<_, Errno>(Undo::Contents { file: Rc::downgrade(inode), size, cut: cut.clone(), pages })
+        })?;
+        journal::record(inode, undo);
+        if !can_undo {
+            journal::commit();
+        }
+        durability::make_room();
+        Ok(())
+    }
+
+    /// Drops from the cache what differs from the disk though it counts as clean.
+    pub fn evict(&self, inode: &Rc<Inode>, range: &Range<u64>) -> Result<()> {
+        if durability::prepare(inode) { self.track(inode, |it| it.evict(&self.extent, range)) } else { Ok(()) }
+    }
+
+    /// The pages for a mapping, and whether a shared one may store to them.
+    pub fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
+        let writable = self.refuse_if_sealed(WRITE_SEALS, 0);
+        if shared_write {
+            writable?;
+        }
+        Ok((Backing::File(self.extent.clone()), writable.is_ok()))
+    }
+
+    pub fn may_be_stored_to(&self) -> bool {
+        self.extent.may_be_stored_to()
     }
 
     /// Checks a change that `seals` forbid, and that needs the file to reach `end`.
@@ -131,94 +208,82 @@ impl Regular {
         if self.seals.get() & seals == 0 { Ok(()) } else { Err(Errno::EPERM) }
     }
 
-    /// Gets ready to change a range. A base file is copied up, as far as `keep_bytes`.
-    fn own(&self, inode: &Rc<Inode>, keep_bytes: u64, changing: Range<u64>) -> Result<Rc<Extent>> {
-        self.prepare_undo(inode, changing)?;
-        if let Bytes::Own(extent) = &self.live.borrow().bytes {
-            return Ok(extent.clone());
-        }
-        let (extent, kept) = (Extent::new()?, 0..self.size().min(keep_bytes));
-        self.reserve(&kept)?;
-        self.live.borrow().bytes.copy_to(&extent, kept)?;
-        let before = core::mem::replace(&mut self.live.borrow_mut().bytes, Bytes::Own(extent.clone()));
-        if let Bytes::Base(original) = before {
-            follow_copy_up(&extent, &original)?;
-        }
-        Ok(extent)
-    }
-
-    fn prepare_undo(&self, inode: &Rc<Inode>, changing: Range<u64>) -> Result<()> {
-        if !durability::enlist(inode) {
-            return Ok(());
-        }
-        self.undo.borrow_mut().get_or_insert_with(|| Undo::new(self.live.borrow().clone())).save(changing)
-    }
-
-    /// Gets ready for stores through a mapping, which may change any byte unseen.
-    pub fn expect_stores(&self, inode: &Rc<Inode>) -> Result<()> {
-        self.prepare_undo(inode, 0..Extent::BYTES)
-    }
-
-    /// Before the file grows to `end`, forgets what a mapping stored past its old end.
-    fn clear_tail(&self, extent: &Extent, end: u64) {
-        if extent.was_mapped_for_writing() {
-            extent.discard(self.size()..end);
-        }
-    }
-
-    fn grow_to(&self, end: u64) {
-        let mut live = self.live.borrow_mut();
-        live.size = live.size.max(end);
+    fn unreserved_bytes(&self, range: &Range<u64>) -> u64 {
+        self.allocated.borrow().gaps(&pages_around(range)).map(|gap| gap.end - gap.start).sum()
     }
 
     fn reserve(&self, range: &Range<u64>) -> Result<()> {
-        let pages = pages_around(range);
-        let new_bytes: u64 = self.live.borrow().allocated.gaps(&pages).map(|gap| gap.end - gap.start).sum();
+        let new_bytes = self.unreserved_bytes(range);
         if new_bytes > 0 {
             self.quota.charge(new_bytes)?;
             self.charged_bytes.update(|charged| charged + new_bytes);
-            self.live.borrow_mut().allocated.insert(pages);
+            self.allocated.borrow_mut().insert(pages_around(range));
         }
         Ok(())
     }
 
+    /// Reserves as much of a range as there is room for, from its start.
+    fn reserve_some(&self, range: &Range<u64>) -> Result<Range<u64>> {
+        let Err(error) = self.reserve(range) else { return Ok(range.clone()) };
+        let lacks_room = |&page: &u64| self.reserve(&(page..page + PAGE as u64)).is_err();
+        let end = pages_around(range).step_by(PAGE).find(lacks_room).unwrap_or(range.end);
+        if end > range.start { Ok(range.start..end) } else { Err(error) }
+    }
+
     /// Gives back the pages that lie wholly inside a range.
     fn release(&self, range: Range<u64>) {
-        let pages = range.start.next_multiple_of(PAGE as u64)..range.end / PAGE as u64 * PAGE as u64;
+        let pages = pages_inside(&range);
         if !pages.is_empty() {
-            self.live.borrow_mut().allocated.remove(pages);
+            self.allocated.borrow_mut().remove(pages);
             self.recount();
         }
     }
 
     fn recount(&self) {
-        let bytes = self.live.borrow().allocated.iter().map(|pages| pages.end - pages.start).sum();
+        self.charge(self.allocated.borrow().iter().map(|pages| pages.end - pages.start).sum());
+    }
+
+    fn charge(&self, bytes: u64) {
         let before = self.charged_bytes.replace(bytes);
-        self.quota.recount(before, bytes);
-    }
-
-    /// Makes the contents durable.
-    pub(super) fn commit(&self, inode: &Rc<Inode>) -> Result<()> {
-        drop(self.undo.take());
-        if self.may_be_stored_to() { self.expect_stores(inode) } else { Ok(()) }
-    }
-
-    /// Whether a mapping is left, and one has been writable.
-    pub fn may_be_stored_to(&self) -> bool {
-        let live = self.live.borrow();
-        live.bytes.extent().is_some_and(|extent| extent.was_mapped_for_writing() && Rc::strong_count(extent) > 1)
-    }
-
-    pub(super) fn roll_back(&self) {
-        if let Some(undo) = self.undo.take() {
-            self.live.replace(undo.restore().expect("the memory file takes back what it held"));
-            self.recount();
+        if self.is_removed.get() {
+            durability::count_removed(before, bytes);
+        } else {
+            self.quota.recount(before, bytes);
         }
+    }
+
+    pub(super) fn set_removed(&self, is_removed: bool) {
+        let bytes = self.charged_bytes.get();
+        self.charge(0);
+        self.is_removed.set(is_removed);
+        self.charge(bytes);
+    }
+
+    /// Does to the dirty pages what a power loss would that keeps the journal up to `kept`.
+    pub(super) fn lose(&self, fate: Fate, kept: Position) -> Result<()> {
+        if let Some(changes) = self.take_changes() {
+            let size = self.size();
+            changes.lose(&self.extent, fate, kept)?;
+            self.release(self.size()..size.next_multiple_of(PAGE as u64));
+        }
+        Ok(())
+    }
+
+    /// Goes back to an earlier size, with the pages that were cut from it.
+    pub(super) fn undo(&self, size: u64, cut: &Range<u64>, pages: &OldPages) -> Result<()> {
+        self.extent.resize(size)?;
+        pages.restore(&self.extent, cut)?;
+        let restored = if cut.is_empty() { Default::default() } else { self.extent.data_in(&pages_around(cut)) };
+        self.allocated.borrow_mut().extend(restored);
+        self.release(size..Extent::BYTES);
+        self.recount();
+        Ok(())
     }
 }
 
 impl Drop for Regular {
     fn drop(&mut self) {
-        self.quota.recount(self.charged_bytes.get(), 0);
+        self.take_changes();
+        self.charge(0);
     }
 }

@@ -1,0 +1,68 @@
+//! Page faults that the host reports, but that are the kernel's to serve or to explain.
+
+use super::{AddressSpace, Backing, Region, page_floor, space::in_view, view};
+use core::ops::Range;
+use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SIGBUS, SIGSEGV};
+use lockstep_platform::{Fault, host_failed};
+
+const PAGE_FAULT: u64 = 14;
+/// Bits of a page fault's error code.
+const IS_WRITE: u64 = 1 << 1;
+const IS_FETCH: u64 = 1 << 4;
+
+/// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise.
+pub fn serve_fault(fault: Fault) -> Option<Fault> {
+    let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
+    if fault.signal == SIGBUS && (BUS_ADRERR..=BUS_MCEERR_AR).contains(&(fault.code as u32)) {
+        note_missing_page(page);
+    }
+    if (fault.signal, fault.trap_number) != (SIGSEGV, PAGE_FAULT) {
+        return Some(fault);
+    }
+    let Some(region) = space.region_at(page) else { return space.grow_down_to(page).is_err().then_some(fault) };
+    let is_write = fault.error_code & IS_WRITE != 0;
+    let is_allowed = match fault.error_code & IS_FETCH {
+        _ if is_write => region.is_writable(),
+        0 => region.protection != PROT_NONE,
+        _ => region.protection & PROT_EXEC != 0,
+    };
+    let bus_error = Fault { signal: SIGBUS, code: BUS_ADRERR as i32, ..fault };
+    match &region.backing {
+        // A disk with no room for the page gives this too.
+        Backing::File(_) if is_allowed && is_write && region.shared => {
+            view::admit_store(&region, page).err().map(|_| bus_error)
+        }
+        Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
+        _ => Some(fault),
+    }
+}
+
+/// Does for the kernel's own stores to a range in view what a program's faults would. It says whether that changed anything.
+#[cold]
+pub fn admit_stores(range: Range<usize>) -> bool {
+    let Some(space) = in_view() else { return false };
+    let mut page = page_floor(range.start);
+    let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
+    while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
+        page = match region {
+            Region { backing: Backing::File(_), shared: true, .. } => {
+                let Ok(end) = view::admit_store(&region, page) else { break };
+                changed = true;
+                end
+            }
+            _ => region.end,
+        };
+    }
+    changed
+}
+
+/// Takes note that the host had no page for an address in view, and fails the cluster unless it is past a file's end.
+#[cold]
+pub fn note_missing_page(address: usize) {
+    match in_view().and_then(|space| space.region_at(address)) {
+        Some(ref region @ Region { backing: Backing::File(ref extent), .. }) if extent.is_from_base() => {
+            extent.base.iter().for_each(|file| file.note_unreadable_page(region.offset_of(address)));
+        }
+        _ => host_failed(format_args!("find memory for a page")),
+    }
+}

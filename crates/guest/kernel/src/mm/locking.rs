@@ -1,0 +1,101 @@
+//! `mlock` and its family. Nothing is ever swapped out, so a lock is a mark and a limit.
+
+use super::{AddressSpace, Region, page_ceil, page_floor, region::Wishes};
+use crate::{prelude::*, process};
+use core::ops::Range;
+use linux_raw_sys::general::*;
+use lockstep_platform::layout::GUEST_END;
+
+pub const CALLS: &[Call] = calls![
+    __NR_mlock => |thread: &Thread, address, len| mlock2(thread, address, len, 0),
+    __NR_mlock2 => mlock2,
+    __NR_munlock => munlock,
+    __NR_mlockall => mlockall,
+    __NR_munlockall => munlockall,
+];
+
+impl AddressSpace {
+    /// Whether `len` locked bytes in place of `replaced` would be more than the running thread may have.
+    pub(super) fn locks_too_much(&self, replaced: &Range<usize>, len: usize) -> bool {
+        process::try_current().is_some_and(|thread| !thread.credentials().can(CAP_IPC_LOCK))
+            && self.exceeds(RLIMIT_MEMLOCK, |region| region.wishes.locked, replaced, len)
+    }
+
+    pub fn locked_bytes(&self) -> usize {
+        self.regions.borrow().iter().filter(|region| region.wishes.locked).map(Region::bytes).sum()
+    }
+
+    fn mark(&self, regions: Vec<Region>, locked: bool) {
+        for region in regions.into_iter().filter(|region| region.wishes.locked != locked) {
+            self.record(Region { wishes: Wishes { locked, ..region.wishes }, ..region });
+        }
+    }
+}
+
+pub(super) fn require_may_lock(thread: &Thread) -> Result<()> {
+    let may_lock = thread.process.limit(RLIMIT_MEMLOCK).soft > 0 || thread.credentials().can(CAP_IPC_LOCK);
+    if may_lock { Ok(()) } else { Err(Errno::EPERM) }
+}
+
+fn pages(address: usize, len: usize) -> Result<Range<usize>> {
+    Ok(page_floor(address)..page_ceil(address.checked_add(len).ok_or(Errno::EINVAL)?))
+}
+
+fn mlock2(thread: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
+    if flags & !MLOCK_ONFAULT != 0 {
+        return Err(Errno::EINVAL);
+    }
+    require_may_lock(thread)?;
+    let (space, range) = (AddressSpace::current(), pages(address, len)?);
+    if space.locks_too_much(&range, range.len()) {
+        return Err(Errno::ENOMEM);
+    }
+    let regions = space.covering(&range)?;
+    space.mark(regions.clone(), true);
+    if flags & MLOCK_ONFAULT == 0 {
+        regions.iter().try_for_each(|it| populate(it).or(Err(Errno::ENOMEM)))
+    } else {
+        Ok(())
+    }
+}
+
+/// Brings a region's pages in, so that they are resident and count as the process's memory.
+pub(super) fn populate(region: &Region) -> Result<()> {
+    (region.start..region.end).step_by(PAGE).map(Addr::new).try_for_each(|byte| {
+        let value = byte.read()?;
+        if region.is_writable() && !region.shared { byte.write(&value) } else { Ok(()) }
+    })
+}
+
+fn munlock(_: &Thread, address: usize, len: usize) -> Result<()> {
+    let space = AddressSpace::current();
+    space.mark(space.covering(&pages(address, len)?)?, false);
+    Ok(())
+}
+
+/// It brings no pages in: here a process's stacks are mapped whole, where on Linux they would be small.
+fn mlockall(thread: &Thread, flags: u32) -> Result<()> {
+    if flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0 || flags & !MCL_ONFAULT == 0 {
+        return Err(Errno::EINVAL);
+    }
+    require_may_lock(thread)?;
+    let space = AddressSpace::current();
+    if flags & MCL_CURRENT != 0 {
+        let is_counted = |region: &&Region| region.end <= super::space::MAPPINGS_TOP;
+        if space
+            .locks_too_much(&(0..GUEST_END), space.regions.borrow().iter().filter(is_counted).map(Region::bytes).sum())
+        {
+            return Err(Errno::ENOMEM);
+        }
+        space.mark(space.regions().iter().filter(is_counted).cloned().collect(), true);
+    }
+    space.locks_new_mappings.set(flags & MCL_FUTURE != 0);
+    Ok(())
+}
+
+fn munlockall(_: &Thread) -> Result<()> {
+    let space = AddressSpace::current();
+    space.locks_new_mappings.set(false);
+    space.mark(space.regions(), false);
+    Ok(())
+}

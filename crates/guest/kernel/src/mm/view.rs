@@ -1,0 +1,163 @@
+//! How a mapping of a file is laid out on the host, and kept in step with the file.
+//!
+//! Pages past the file's end have no access, and a fault there becomes `SIGBUS`. A shared mapping is read-only wherever
+//! its extent is not open, so the kernel hears of the first store to each page since it was last written back.
+//!
+//! A private mapping that has been writable or executable *borrows*: it is given the file's pages as they are, for
+//! the host to copy at a store, and gets copies before the file changes. Every other mapping *follows* its file.
+
+use super::{
+    AddressSpace, Backing, Extent, Region,
+    extent::{Home, overlap, parts},
+    pages_around, rdtsc,
+    space::spaces,
+};
+use crate::prelude::*;
+use core::ops::Range;
+use linux_raw_sys::general::{PROT_NONE, PROT_READ, PROT_WRITE};
+use lockstep_platform::{
+    map::{self, Pages},
+    store::Layer,
+};
+
+pub(super) fn follows(region: &Region) -> bool {
+    !region.borrows
+}
+
+/// Gives a region fresh pages from its file.
+pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
+    let show = |run: &Range<u64>, protection, pages: Pages| {
+        Ok::<_, Errno>(map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?)
+    };
+    let guarded = if region.shared { region.protection & !PROT_WRITE | readable(region) } else { region.protection };
+    extent.was_borrowed.update(|before| before || region.borrows);
+    if let Some(base) = extent.pristine() {
+        // The host itself has nothing past the end of this one.
+        return show(&region.offsets(), guarded, Pages::Base(base, region.offset));
+    }
+    let (inside, outside) = split_at_end(extent, region);
+    if !outside.is_empty() {
+        show(&outside, PROT_NONE, Pages::Zero)?;
+    }
+    if inside.is_empty() {
+        return Ok(());
+    }
+    let window_start = extent.window()?.start;
+    for (run, home) in extent.runs(&inside) {
+        let is_top = home.is_none_or(|home| home == Home::Store(Layer::top()));
+        let pages = match (home, &extent.base) {
+            _ if is_top && follows(region) => Pages::Top(window_start + run.start),
+            (Some(Home::Store(layer)), _) => Pages::Layer(layer, window_start + run.start),
+            (Some(Home::Base), Some(base)) => Pages::Base(base, run.start),
+            _ => Pages::Zero,
+        };
+        extent.top_is_borrowed.update(|before| before || is_top && matches!(pages, Pages::Layer(..)));
+        show(&run, guarded, pages)?;
+        if is_top && guarded != region.protection {
+            parts(&extent.open.borrow(), &run).iter().try_for_each(|open| protect(region, open, region.protection))?;
+        }
+    }
+    Ok(())
+}
+
+/// On x86, what may be written may be read.
+fn readable(region: &Region) -> u32 {
+    if region.is_writable() { PROT_READ } else { PROT_NONE }
+}
+
+/// A region's offsets that the file has, and those that it lacks.
+fn split_at_end(extent: &Extent, region: &Region) -> (Range<u64>, Range<u64>) {
+    let Range { start, end } = region.offsets();
+    let middle = extent.mappable_bytes().clamp(start, end);
+    (start..middle, middle..end)
+}
+
+fn protect(region: &Region, offsets: &Range<u64>, protection: u32) -> Result<()> {
+    Ok(map::protect(region.address_of(offsets.start), (offsets.end - offsets.start) as usize, protection)?)
+}
+
+/// Gives a borrowing region's pages its protection, and keeps what was stored to them.
+pub(super) fn protect_borrowed(extent: &Extent, region: &Region) -> Result<()> {
+    protect(region, &split_at_end(extent, region).0, region.protection)
+}
+
+/// Calls `each` with every mapping of a range of an extent, cut to that range.
+fn for_each_mapping(
+    extent: &Rc<Extent>,
+    offsets: &Range<u64>,
+    mut each: impl FnMut(&AddressSpace, Region) -> Result<()>,
+) -> Result<()> {
+    if Rc::strong_count(extent) == 1 || offsets.is_empty() {
+        return Ok(());
+    }
+    for space in spaces() {
+        let regions = space.regions.borrow().of_extent(extent);
+        for region in regions {
+            let common = overlap(&region.offsets(), offsets);
+            if !common.is_empty() {
+                each(&space, region.clipped(&(region.address_of(common.start)..region.address_of(common.end))))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Has the mappings that `is_affected` picks present some pages anew, before their spaces are next used.
+pub(super) fn outdate(extent: &Rc<Extent>, pages: &Range<u64>, is_affected: impl Fn(&Region) -> bool) -> Result<()> {
+    for_each_mapping(extent, pages, |space, region| {
+        if is_affected(&region) {
+            space.outdate(region.start..region.end);
+        }
+        Ok(())
+    })
+}
+
+/// Gives the borrowers of a range copies of it, before it changes.
+pub(super) fn detach_borrowers(extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
+    if !extent.was_borrowed.get() {
+        return Ok(());
+    }
+    for_each_mapping(extent, &overlap(&pages_around(range), &(0..extent.mappable_bytes())), |space, region| {
+        if follows(&region) {
+            return Ok(());
+        }
+        space.visit(|| {
+            rdtsc::restore_trap(space);
+            protect(&region, &region.offsets(), PROT_READ | PROT_WRITE)?;
+            for byte in (region.start..region.end).step_by(PAGE).map(Addr::new) {
+                byte.write(&byte.read()?)?;
+            }
+            protect(&region, &region.offsets(), region.protection)
+        })
+    })
+}
+
+impl Extent {
+    /// Whether a shared mapping is writable, or could be made so.
+    pub fn may_be_stored_to(self: &Rc<Self>) -> bool {
+        let refuse_writer = |_: &_, region: Region| match region.shared && region.may_write {
+            true => Err(Errno::EBUSY),
+            false => Ok(()),
+        };
+        for_each_mapping(self, &(0..u64::MAX), refuse_writer).is_err()
+    }
+}
+
+/// Makes one page of a shared mapping writable, with what else is open around it. It returns the end of all that.
+pub(super) fn admit_store(region: &Region, page: usize) -> Result {
+    let (Backing::File(extent), Some(file)) = (&region.backing, &region.file) else { return Err(Errno::EFAULT) };
+    let offset = region.offset_of(page);
+    if offset >= extent.mappable_bytes() {
+        return Err(Errno::EFAULT);
+    }
+    let opened = if extent.open.borrow().contains(&offset) {
+        // Another process opened it, or a fork has frozen it since.
+        extent.lift(&(offset..offset + 1))?;
+        extent.open.borrow().get(&offset).map(|open| overlap(open, &super::extent::chunk_at(offset)))
+    } else {
+        Some(crate::vfs::admit_stores(file, offset)?)
+    };
+    let opened = overlap(&opened.ok_or(Errno::EFAULT)?, &region.offsets());
+    protect(region, &opened, region.protection)?;
+    Ok(region.address_of(opened.end))
+}

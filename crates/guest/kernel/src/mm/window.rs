@@ -1,0 +1,58 @@
+//! Places in the store, which is so large that each file or shared mapping can have a terabyte to itself.
+
+use crate::prelude::*;
+use core::ops::Range;
+use lockstep_platform::store;
+
+static FREE: Global<RefCell<Vec<u64>>> = Global::new(RefCell::new(Vec::new()));
+static USED: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// A run of offsets. Its owner must leave zeroes there.
+pub(super) struct Window {
+    pub start: u64,
+}
+
+impl Window {
+    pub const BYTES: u64 = 1 << 40;
+
+    pub fn new() -> Result<Self> {
+        let reused = FREE.borrow_mut().pop();
+        let start = match reused {
+            Some(start) => start,
+            None if USED.get() < store::STORE_BYTES / Self::BYTES => USED.replace(USED.get() + 1) * Self::BYTES,
+            None => return Err(Errno::ENOSPC),
+        };
+        Ok(Self { start })
+    }
+
+    /// A range's offset in the store. It also names a shared page, whatever maps it.
+    pub fn locate(&self, offset: u64, len: usize) -> Result<u64> {
+        if offset.saturating_add(len as u64) <= Self::BYTES { Ok(self.start + offset) } else { Err(Errno::ENOMEM) }
+    }
+}
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        FREE.borrow_mut().push(self.start);
+    }
+}
+
+/// The pages of an anonymous shared mapping. A fork of the member copies them.
+pub struct SharedMemory(pub(super) Window);
+
+impl SharedMemory {
+    pub(super) fn new() -> Result<Rc<Self>> {
+        Ok(Rc::new(Self(Window::new()?)))
+    }
+
+    /// Zeroes a range and frees its memory.
+    pub(super) fn discard(&self, range: Range<u64>) {
+        store::discard_shared(self.0.start + range.start, range.end - range.start).expect("a window is in the store");
+    }
+}
+
+impl Drop for SharedMemory {
+    fn drop(&mut self) {
+        self.discard(0..Window::BYTES);
+    }
+}

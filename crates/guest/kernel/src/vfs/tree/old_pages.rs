@@ -1,0 +1,111 @@
+//! Copies of a file's pages as the disk has them, for a power loss to put back.
+
+use crate::{
+    mm::{Extent, overlap, pages_around},
+    prelude::*,
+};
+use core::{cell::LazyCell, ops::Range};
+
+/// The memory of this many unused slots is kept, so that a write and a flush in turn ask the host for none.
+const SPARE_SLOTS: u64 = 128;
+const PAGE_BYTES: u64 = PAGE as u64;
+
+/// Every file's copies, each in a slot of one page.
+#[derive(Default)]
+struct Slots {
+    pages: Rc<Extent>,
+    free: RefCell<Vec<u64>>,
+    count: Cell<u64>,
+}
+
+static SLOTS: Global<LazyCell<Slots>> = Global::new(LazyCell::new(Slots::default));
+
+/// The offset of a slot in use.
+struct Slot(u64);
+
+impl Slot {
+    fn holding(page: &[u8; PAGE]) -> Result<Self> {
+        let reused = SLOTS.free.borrow_mut().pop();
+        let slot = Self(reused.unwrap_or_else(|| SLOTS.count.replace(SLOTS.count.get() + 1) * PAGE_BYTES));
+        SLOTS.pages.write(slot.0, PAGE, &mut Reader::kernel(page))?;
+        Ok(slot)
+    }
+
+    fn read(&self) -> Result<[u8; PAGE]> {
+        read_page(&SLOTS.pages, self.0)
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        SLOTS.free.borrow_mut().push(self.0);
+        if SLOTS.count.get() > SPARE_SLOTS && bytes_in_use() == 0 {
+            SLOTS.free.take();
+            SLOTS.count.set(0);
+            SLOTS.pages.resize(0).expect("the store can have holes");
+        }
+    }
+}
+
+fn read_page(extent: &Extent, offset: u64) -> Result<[u8; PAGE]> {
+    let mut page = [0; PAGE];
+    extent.read(offset, &mut Writer::kernel(&mut page))?;
+    Ok(page)
+}
+
+/// The memory that all files' copies take.
+pub fn bytes_in_use() -> u64 {
+    (SLOTS.count.get() - SLOTS.free.borrow().len() as u64) * PAGE_BYTES
+}
+
+/// By their offset in the file. A page that has no copy was a hole.
+#[derive(Default)]
+pub struct OldPages(BTreeMap<u64, Slot>);
+
+impl OldPages {
+    /// Copies whole pages as they are now.
+    pub fn save(&mut self, extent: &Extent, pages: &Range<u64>) -> Result<()> {
+        for page in extent.data_in(pages).into_iter().flat_map(|data| data.step_by(PAGE)) {
+            self.0.insert(page, Slot::holding(&read_page(extent, page)?)?);
+        }
+        Ok(())
+    }
+
+    /// Drops the copies of whole pages, and says whether each had one.
+    pub fn forget(&mut self, pages: &Range<u64>) -> bool {
+        self.0.extract_if(pages.clone(), |_, _| true).count() as u64 * PAGE_BYTES == pages.end - pages.start
+    }
+
+    /// Takes the bytes of a range away, and leaves zeroes.
+    pub fn split_off(&mut self, range: &Range<u64>) -> Result<Self> {
+        let taken = Self(self.0.extract_if(pages_around(range), |_, _| true).collect());
+        for (&page, slot) in &taken.0 {
+            let cut = overlap(range, &(page..page + PAGE_BYTES));
+            if cut.end - cut.start < PAGE_BYTES {
+                let mut bytes = slot.read()?;
+                bytes[(cut.start - page) as usize..(cut.end - page) as usize].fill(0);
+                self.0.insert(page, Slot::holding(&bytes)?);
+            }
+        }
+        Ok(taken)
+    }
+
+    pub fn append(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+
+    /// Puts back what lies in a range, as far as the file's end.
+    pub fn restore(&self, extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
+        let range = overlap(range, &(0..extent.size()));
+        if range.is_empty() {
+            return Ok(());
+        }
+        extent.discard(range.clone())?;
+        for (&page, slot) in self.0.range(pages_around(&range)) {
+            let part = overlap(&range, &(page..page + PAGE_BYTES));
+            let bytes = &slot.read()?[(part.start - page) as usize..(part.end - page) as usize];
+            extent.write(part.start, bytes.len(), &mut Reader::kernel(bytes))?;
+        }
+        Ok(())
+    }
+}

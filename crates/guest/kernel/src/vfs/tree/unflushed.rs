@@ -1,0 +1,186 @@
+//! How one file differs from what the disk has of it.
+
+use super::{
+    journal::{self, Position},
+    old_pages::OldPages,
+};
+use crate::{
+    entropy,
+    mm::{Extent, overlap, pages_around, pages_inside, parts},
+    prelude::*,
+};
+use core::ops::Range;
+use rangemap::RangeSet;
+
+/// What a disk writes whole or not at all.
+pub const SECTOR_BYTES: u64 = 512;
+const PAGE_BYTES: u64 = PAGE as u64;
+/// A file remembers up to this many of the sizes that it had.
+const MAX_ENDS: usize = 64;
+
+/// What a power loss does with a file's dirty pages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Dropped,
+    Kept,
+    /// They were being written in order, and the power failed at some sector.
+    Torn,
+    /// Each had been written or not, by chance.
+    Scattered,
+}
+
+pub struct Unflushed {
+    /// Whole pages that wait to be written back.
+    dirty: RangeSet<u64>,
+    dirty_bytes: u64,
+    /// Whole pages whose write-back failed. As on Linux they count as clean, and the disk never gets them.
+    failed: RangeSet<u64>,
+    /// What the disk has for both.
+    old: OldPages,
+    /// The size that the disk has once the journal is committed. An append reaches it only with its data.
+    pub size: u64,
+    /// Sizes that appends have given it since, each with the journal's end at the time.
+    ends: Vec<(Position, u64)>,
+}
+
+fn bytes_in(parts: impl IntoIterator<Item = Range<u64>>) -> u64 {
+    parts.into_iter().map(|part| part.end - part.start).sum()
+}
+
+impl Unflushed {
+    pub fn new(size: u64) -> Self {
+        let (dirty, failed, old, ends) = Default::default();
+        Self { dirty, dirty_bytes: 0, failed, old, size, ends }
+    }
+
+    pub fn dirty_bytes(&self) -> u64 {
+        self.dirty_bytes
+    }
+
+    pub fn has_failed_pages(&self) -> bool {
+        !self.failed.is_empty()
+    }
+
+    /// The runs of pages that are as the disk has them.
+    fn unchanged(&self, pages: &Range<u64>) -> Vec<Range<u64>> {
+        self.dirty.gaps(pages).flat_map(|clean| self.failed.gaps(&clean).collect::<Vec<_>>()).collect()
+    }
+
+    /// Called before a range is written.
+    pub fn note_write(&mut self, extent: &Extent, range: &Range<u64>) -> Result<()> {
+        let pages = pages_around(range);
+        let new_bytes = bytes_in(self.dirty.gaps(&pages));
+        if new_bytes > 0 {
+            self.unchanged(&pages).iter().try_for_each(|pages| self.old.save(extent, pages))?;
+            self.failed.remove(pages.clone());
+            self.dirty.insert(pages);
+            self.dirty_bytes += new_bytes;
+        }
+        Ok(())
+    }
+
+    pub fn note_append(&mut self, size: u64) {
+        if self.ends.len() == MAX_ENDS {
+            self.ends = self.ends.iter().copied().step_by(2).collect();
+        }
+        self.ends.push((journal::end(), size));
+    }
+
+    /// The journal has recorded a new size.
+    pub fn note_resize(&mut self, size: u64) {
+        (self.size, self.ends) = (size, Vec::new());
+    }
+
+    /// Called before a range becomes a hole. It gives what the disk has there, if `saves`.
+    pub fn cut(&mut self, extent: &Extent, range: &Range<u64>, saves: bool) -> Result<OldPages> {
+        let mut unchanged = OldPages::default();
+        if saves {
+            self.unchanged(&pages_around(range)).iter().try_for_each(|pages| unchanged.save(extent, pages))?;
+        }
+        let mut taken = self.old.split_off(range)?;
+        taken.append(unchanged);
+        let pages = pages_inside(range);
+        if !pages.is_empty() {
+            self.clean(&pages);
+            self.failed.remove(pages);
+        }
+        Ok(taken)
+    }
+
+    fn clean(&mut self, pages: &Range<u64>) {
+        self.dirty_bytes -= bytes_in(parts(&self.dirty, pages));
+        self.dirty.remove(pages.clone());
+    }
+
+    pub fn is_dirty_in(&self, range: &Range<u64>) -> bool {
+        self.dirty.overlaps(&pages_around(range))
+    }
+
+    /// Writes a range's dirty pages to the disk, or fails to. It says whether that changed the file's size or blocks.
+    pub fn write_back(&mut self, extent: &Rc<Extent>, range: &Range<u64>, fails: bool) -> Result<bool> {
+        let (pages, size_before) = (pages_around(range), self.size);
+        let mut took_blocks = false;
+        for dirty in parts(&self.dirty, &pages) {
+            self.size = self.size.max(dirty.end.min(extent.size()));
+            if fails {
+                self.failed.insert(dirty);
+            } else {
+                took_blocks |= !self.old.forget(&dirty);
+            }
+        }
+        self.clean(&pages);
+        self.ends.retain(|&(_, end)| end > self.size);
+        extent.close(&pages)?;
+        Ok(took_blocks || self.size != size_before)
+    }
+
+    /// Takes a range's failed pages out of the cache, so that reads show what the disk has.
+    pub fn evict(&mut self, extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
+        for pages in parts(&self.failed, &pages_inside(range)) {
+            self.old.restore(extent, &pages)?;
+            self.old.forget(&pages);
+            self.failed.remove(pages);
+        }
+        Ok(())
+    }
+
+    /// Leaves the file as a power loss would that keeps the journal up to `kept`.
+    pub fn lose(self, extent: &Rc<Extent>, fate: Fate, kept: Position) -> Result<()> {
+        extent.close(&(0..Extent::BYTES))?;
+        let size = self.size_after_loss(fate, kept);
+        extent.resize(size)?;
+        // ext4 records a size only once the data below it is written, so an append is never torn in its middle.
+        let appended = if size > self.size { pages_around(&(self.size..size)).start } else { size };
+        let overwritten = parts(&self.dirty, &(0..appended));
+        let mut lost: Vec<_> = self.failed.iter().cloned().collect();
+        match fate {
+            Fate::Kept => {}
+            Fate::Dropped => lost.extend(overwritten),
+            Fate::Torn => {
+                let sectors = bytes_in(overwritten.clone()).div_ceil(SECTOR_BYTES);
+                let mut written = entropy::below(sectors + 1) * SECTOR_BYTES;
+                for run in overwritten {
+                    lost.push(overlap(&run, &(run.start + written..u64::MAX)));
+                    written = written.saturating_sub(run.end - run.start);
+                }
+            }
+            Fate::Scattered => {
+                let pages = overwritten.into_iter().flat_map(|run| run.step_by(PAGE));
+                lost.extend(pages.filter(|_| entropy::below(2) == 0).map(|page| page..page + PAGE_BYTES));
+            }
+        }
+        lost.iter().try_for_each(|range| self.old.restore(extent, range))
+    }
+
+    /// A size is recorded in the journal, so it can last only if every change before its append does.
+    fn size_after_loss(&self, fate: Fate, kept: Position) -> u64 {
+        let ends = &self.ends[..self.ends.partition_point(|&(position, _)| position <= kept)];
+        let Some(&(_, longest)) = ends.last() else { return self.size };
+        match fate {
+            Fate::Dropped => self.size,
+            Fate::Kept => longest,
+            _ if entropy::below(2) == 0 => ends[entropy::below(ends.len() as u64) as usize].1,
+            _ => ((self.size + entropy::below(longest - self.size + 1)) / PAGE_BYTES * PAGE_BYTES).max(self.size),
+        }
+    }
+}
