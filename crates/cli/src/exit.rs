@@ -72,7 +72,12 @@ impl From<lockstep_api::Error> for Failure {
     fn from(error: lockstep_api::Error) -> Self {
         match error.kind {
             ErrorKind::BadInput | ErrorKind::Unauthorized | ErrorKind::NotFound => Exit::BAD_INPUT,
-            ErrorKind::Conflict | ErrorKind::NoRoom | ErrorKind::Unavailable | ErrorKind::Internal => Exit::SERVICE,
+            ErrorKind::Conflict
+            | ErrorKind::NoRoom
+            | ErrorKind::Unavailable
+            | ErrorKind::StoreFull
+            | ErrorKind::Damaged
+            | ErrorKind::Internal => Exit::SERVICE,
         }
         .because(error)
     }

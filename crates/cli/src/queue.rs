@@ -15,7 +15,7 @@ pub enum Command {
         #[command(flatten)]
         farm: Connection,
     },
-    /// Stop a batch. Its verdicts so far can still be collected
+    /// Stop a batch. Its verdicts and output so far can still be collected
     Cancel {
         batch: String,
         /// Delete its results from the farm too

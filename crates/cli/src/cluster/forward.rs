@@ -8,7 +8,7 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::{Client, ClusterId};
-use std::net::SocketAddr;
+use std::{io, net::SocketAddr};
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
@@ -21,7 +21,7 @@ pub struct Forward {
     /// Such as etcd0:2379. No warp happens while a connection is open
     #[arg(value_name = "MEMBER:PORT", value_parser = parse_port, help_heading = None)]
     to: (String, u16),
-    /// The local address. Whoever can reach it reaches the member, with no token
+    /// The local address. On loopback it serves only your own programs; on any other, whoever can reach it
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0", help_heading = None)]
     listen: SocketAddr,
 }
@@ -46,12 +46,12 @@ impl Forward {
         let mut interrupt = Interrupt::catch()?;
         printer.value(&serde_json::json!({ "address": address }), || address)?;
 
-        let mut connections = JoinSet::new();
+        let (mut connections, is_private) = (JoinSet::new(), address.ip().is_loopback());
         let mut ended = std::pin::pin!(client.wait(id));
         loop {
             tokio::select! {
                 accepted = listener.accept() => {
-                    connections.spawn(serve(accepted?.0, client.clone(), id, member.clone(), port));
+                    connections.spawn(serve(accepted?.0, is_private, client.clone(), id, member.clone(), port));
                 }
                 Some(Ok(served)) = connections.join_next() => {
                     served.unwrap_or_else(|failure| eprintln!("a connection ended: {}", failure.message));
@@ -67,7 +67,27 @@ impl Forward {
     }
 }
 
-async fn serve(mut local: TcpStream, client: Client, id: ClusterId, member: String, port: u16) -> Result<()> {
+/// The user whose socket is the other end of a connection within this machine. One that has been closed has none.
+fn peer_user(stream: &TcpStream) -> io::Result<Option<u32>> {
+    let plain = |address: SocketAddr| (address.ip().to_canonical(), address.port());
+    let ends = (plain(stream.peer_addr()?), plain(stream.local_addr()?));
+    // A machine with no IPv6 has no table for it.
+    let sockets = [procfs::net::tcp, procfs::net::tcp6].into_iter().flat_map(|table| table().unwrap_or_default());
+    let mut open = sockets.filter(|socket| socket.inode != 0);
+    Ok(open.find(|socket| (plain(socket.local_address), plain(socket.remote_address)) == ends).map(|socket| socket.uid))
+}
+
+async fn serve(
+    mut local: TcpStream,
+    is_private: bool,
+    client: Client,
+    id: ClusterId,
+    member: String,
+    port: u16,
+) -> Result<()> {
+    if is_private && peer_user(&local)? != Some(rustix::process::geteuid().as_raw()) {
+        return Err(Exit::BAD_INPUT.because("it was refused, since no program of yours has it open"));
+    }
     local.set_nodelay(true)?;
     let channel = client.connect(id, &member, port).await?;
     let (input, output) = local.split();

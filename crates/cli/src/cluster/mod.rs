@@ -13,7 +13,7 @@ use crate::{
     run::Overrides,
 };
 use clap::value_parser;
-use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ForkRequest, StartRequest};
+use lockstep_api::{Client, Cluster, ClusterId, ClusterState, ForkRequest, Owner, StartRequest};
 use lockstep_episode::{Programs, units};
 use std::path::PathBuf;
 
@@ -40,6 +40,9 @@ pub enum Command {
         /// Return with the cluster paused at this cluster time
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
         until: Option<u64>,
+        /// Remove it once this caller stops renewing its lease through the API. The Python client gives it
+        #[arg(long, value_name = "JSON", hide = true, value_parser = |text: &str| serde_json::from_str::<Owner>(text))]
+        owner: Option<Owner>,
         #[command(flatten)]
         overrides: Overrides,
         #[command(flatten)]
@@ -100,6 +103,8 @@ pub enum Command {
     /// Wait for a cluster's verdict, and exit as `run` would
     Wait(Target),
     /// End clusters, and delete what they left on the farm
+    ///
+    /// An episode or branch of a batch is only stopped. It gets the verdict `incomplete`, and keeps its output.
     Rm {
         /// The clusters' ids
         #[arg(required = true, value_name = "ID")]
@@ -112,12 +117,12 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Start { file, until, overrides, farm } => {
+            Self::Start { file, until, owner, overrides, farm } => {
                 let mut episodes = [overrides.load(&file, Programs::OnTheFarm)?];
                 let client = farm.client()?;
                 client.upload(&mut episodes).await?;
                 let [episode] = episodes;
-                let cluster = client.start(&StartRequest { episode, until_ns: until }).await?;
+                let cluster = client.start(&StartRequest { episode, until_ns: until, owner }).await?;
                 printer.value(&cluster, || cluster.id)?;
                 check_reached(&cluster, until)?;
             }
@@ -128,7 +133,7 @@ impl Command {
                 check_reached(&cluster, until)?;
             }
             Self::Fork { count, paused, target } => {
-                let copies = target.client()?.fork(target.id, ForkRequest { count, paused }).await?;
+                let copies = target.client()?.fork(target.id, ForkRequest { count, paused, owner: None }).await?;
                 copies.iter().try_for_each(|copy| printer.value(copy, || copy.id))?;
             }
             Self::Exec(exec) => return exec.run(printer).await,

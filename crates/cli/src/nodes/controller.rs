@@ -5,7 +5,7 @@ use crate::{
     print::Printer,
 };
 use lockstep_api::tls::{self, MIN_TOKEN_BYTES};
-use lockstep_controller::{Config, EtcdTls, Objects, Store};
+use lockstep_controller::{Compaction, Config, EtcdTls, Objects, Store};
 use lockstep_episode::units::parse_duration;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use std::{
@@ -39,6 +39,9 @@ pub struct Controller {
     /// The farm's keys in etcd start with this
     #[arg(long, env = "LOCKSTEP_ETCD_PREFIX", value_name = "PREFIX", default_value = "/lockstep")]
     etcd_prefix: String,
+    /// When the leader drops etcd's history, which it can only do for all keys at once
+    #[arg(long, env = "LOCKSTEP_ETCD_COMPACTION", value_name = "WHEN", default_value = "if-alone")]
+    etcd_compaction: WhenToCompact,
     /// The certificate authority of an etcd that speaks TLS
     #[arg(long, env = "LOCKSTEP_ETCD_CA", value_name = "PEM")]
     etcd_ca: Option<PathBuf>,
@@ -56,6 +59,15 @@ pub struct Controller {
     /// Print the API's OpenAPI description, and exit
     #[arg(long)]
     print_openapi: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum WhenToCompact {
+    /// While etcd holds no key but this farm's
+    IfAlone,
+    /// Keep five minutes of history, whoever else uses it
+    Always,
+    Never,
 }
 
 #[derive(clap::Args)]
@@ -86,7 +98,12 @@ impl Controller {
             true => embedded_store(&data)?,
             false => {
                 let tls = EtcdTls { authority: read(self.etcd_ca)?, identity: read(self.etcd_identity)? };
-                Store::in_etcd(&self.etcd, &self.etcd_prefix, tls)?
+                let compaction = match self.etcd_compaction {
+                    WhenToCompact::IfAlone => Compaction::IfAlone,
+                    WhenToCompact::Always => Compaction::Always,
+                    WhenToCompact::Never => Compaction::Never,
+                };
+                Store::in_etcd(&self.etcd, &self.etcd_prefix, tls, compaction)?
             }
         };
         let objects = match self.objects.as_deref().map(|place| (place, place.strip_prefix("s3://"))) {
@@ -97,8 +114,10 @@ impl Controller {
         let (listener, url) = listen(self.listen)?;
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
-        let config = Config { store, objects, token, url, retention: self.retention.time, shares_files: false };
-        super::serve(threads(), async { Ok(lockstep_controller::serve(listener, config).await?) })
+        let config =
+            Config { store, objects: objects.clone(), token, url, retention: self.retention.time, shares_files: false };
+        let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
+        super::serve_and_tidy(threads(), node, objects.abort_writes())
     }
 }
 

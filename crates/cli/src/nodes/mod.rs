@@ -57,7 +57,15 @@ fn allow_many_descriptors() -> std::io::Result<()> {
 }
 
 /// Runs a node until it fails or is told to stop.
-fn serve(mut runtime: tokio::runtime::Builder, node: impl Future<Output = Result<()>>) -> Result<Exit> {
+fn serve(runtime: tokio::runtime::Builder, node: impl Future<Output = Result<()>>) -> Result<Exit> {
+    serve_and_tidy(runtime, node, async {})
+}
+
+fn serve_and_tidy(
+    mut runtime: tokio::runtime::Builder,
+    node: impl Future<Output = Result<()>>,
+    tidy: impl Future<Output = ()>,
+) -> Result<Exit> {
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(async {
         let mut interrupt = Interrupt::catch()?;
@@ -66,6 +74,7 @@ fn serve(mut runtime: tokio::runtime::Builder, node: impl Future<Output = Result
             result = node => result,
         }
     });
+    runtime.block_on(tidy);
     runtime.shutdown_background();
     result.map(|()| Exit::PASSED)
 }

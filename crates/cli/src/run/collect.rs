@@ -10,8 +10,8 @@ use crate::{
     exit::{Exit, Failure, Result},
     print::Printer,
 };
-use futures_util::TryStreamExt;
-use lockstep_api::{Batch, Client, ErrorKind, Outcome, Verdict, pipe::write_json_line};
+use futures_util::{StreamExt, TryStreamExt};
+use lockstep_api::{Batch, Client, ErrorKind, Outcome, Record, Verdict, pipe::write_json_line, word};
 use lockstep_episode::Episode;
 use std::{
     fs::{self, File},
@@ -73,16 +73,28 @@ pub struct Collection<'a> {
     pub warps: bool,
 }
 
+enum Saved {
+    Whole(Box<Finished>),
+    /// Which episode the farm no longer has as it was written, and why.
+    Damaged(String),
+}
+
 impl Collection<'_> {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let progress = Progress::follow(self.client, &self.batch);
         let mut summary = Summary::new(printer, self.batch.episodes);
         let mut cases = self.destination.junit.as_ref().map(|path| (path, junit::Cases::default()));
-        let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow).err_into::<Failure>();
+        let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow);
         let uploads = Uploads::new(self.client, &self.destination.out);
-        let mut saved =
-            pin!(verdicts.map_ok(|verdict| self.save(verdict, &uploads)).try_buffer_unordered(DOWNLOADS_AT_ONCE));
-        while let Some(finished) = saved.try_next().await? {
+        let mut saved = pin!(verdicts.map(|verdict| self.save(verdict, &uploads)).buffer_unordered(DOWNLOADS_AT_ONCE));
+        while let Some(saved) = saved.try_next().await? {
+            let finished = match saved {
+                Saved::Whole(finished) => finished,
+                Saved::Damaged(why) => {
+                    progress.count(|| summary.add_damaged(&why))?;
+                    continue;
+                }
+            };
             progress.count(|| summary.add(&finished))?;
             cases.iter_mut().for_each(|(_, cases)| cases.add(&finished));
         }
@@ -93,13 +105,24 @@ impl Collection<'_> {
         summary.finish(&self.destination.out)
     }
 
-    async fn save(&self, verdict: Verdict, uploads: &Uploads<'_>) -> Result<Finished> {
+    async fn save(&self, verdict: lockstep_api::Result<Verdict>, uploads: &Uploads<'_>) -> Result<Saved> {
+        let verdict = match verdict {
+            Err(error) if error.kind == ErrorKind::Damaged => return Ok(Saved::Damaged(error.message)),
+            verdict => verdict?,
+        };
         let report = &verdict.report;
         let name = if self.numbered { format!("{}-{}", report.name, verdict.repeat) } else { report.name.clone() };
         let folder = ResultFolder::make(&self.destination.out, &name)?;
         let passed = report.outcome == Outcome::Pass;
         if !(passed && self.destination.brief) {
-            self.download(&name, &verdict, &folder).await?;
+            match self.download(&verdict, &folder).await {
+                Ok(record) => folder.write_record(&name, record)?,
+                Err(error) if matches!(error.kind, ErrorKind::Damaged | ErrorKind::NotFound) => {
+                    folder.abandon()?;
+                    return Ok(Saved::Damaged(format!("{name}, whose outcome was {}: {error}", word(report.outcome))));
+                }
+                Err(error) => return Err(Failure::writing(folder.path())(error)),
+            }
             uploads.copy_into(&folder).await?;
         }
         let episode = self.episodes.get(verdict.episode as usize);
@@ -108,28 +131,21 @@ impl Collection<'_> {
         let replay = replay.map(|episode| folder.write_episode(&episode)).transpose()?;
         // Written last, so that a folder with a report is whole.
         folder.write_report(report)?;
-        Ok(Finished::new(name, verdict, folder, episode, replay))
+        Ok(Saved::Whole(Box::new(Finished::new(name, verdict, folder, episode, replay))))
     }
 
-    async fn download(&self, name: &str, verdict: &Verdict, folder: &ResultFolder) -> Result<()> {
+    async fn download(&self, verdict: &Verdict, folder: &ResultFolder) -> lockstep_api::Result<Record> {
         let id = verdict.cluster;
         let (record, output) = tokio::join!(self.client.record(id), self.client.save_output(id, folder.path()));
-        match output.and(record) {
-            Ok(record) => folder.write_record(name, record)?,
-            // Its files went with its host, or it never had one.
-            Err(error) if error.kind == ErrorKind::NotFound && verdict.report.outcome == Outcome::ClusterFailed => {
-                return Ok(());
-            }
-            Err(error) => return Err(Failure::writing(folder.path())(error)),
-        }
-        capture::join_parts(folder.path()).map_err(Failure::writing(folder.path()))?;
+        let record = output.and(record)?;
+        capture::join_parts(folder.path()).map_err(|error| ErrorKind::Internal.because(error))?;
         if self.warps {
             self.download_warps(verdict, &folder.path().join("warps.jsonl")).await?;
         }
-        Ok(())
+        Ok(record)
     }
 
-    async fn download_warps(&self, verdict: &Verdict, path: &Path) -> Result<()> {
+    async fn download_warps(&self, verdict: &Verdict, path: &Path) -> lockstep_api::Result<()> {
         let download = || async {
             let mut warps = self.client.warps(verdict.cluster).await?;
             let mut file = BufWriter::new(File::create(path)?);
@@ -143,7 +159,7 @@ impl Collection<'_> {
             Err(error) if error.kind == ErrorKind::NotFound && verdict.report.outcome == Outcome::ClusterFailed => {
                 Ok(())
             }
-            saved => saved.map_err(Failure::writing(path)),
+            saved => saved,
         }
     }
 }

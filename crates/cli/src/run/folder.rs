@@ -41,15 +41,22 @@ impl ResultFolder {
         }
         let folder = Self(out.join(name));
         match fs::create_dir(&folder.0) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => folder.clear(),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => folder.clear(folder.0.join(RECORD).exists()),
             made => made,
         }
         .map_err(Failure::writing(&folder.0))?;
         Ok(folder)
     }
 
-    fn clear(&self) -> io::Result<()> {
-        let ours = self.0.join(RECORD).exists();
+    /// Takes out a download that turned out not to be what the cluster wrote.
+    pub fn abandon(self) -> Result<()> {
+        self.clear(true).map_err(Failure::writing(&self.0))?;
+        // It stays if the user has files in it.
+        let _ = fs::remove_dir(&self.0);
+        Ok(())
+    }
+
+    fn clear(&self, ours: bool) -> io::Result<()> {
         for entry in fs::read_dir(&self.0)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();

@@ -98,7 +98,7 @@ impl Replay {
         let several = |_| Failure::bad_path(&self.folder)("it holds several episodes' results, and --until takes one");
         let ([mut episode], client) = (episodes.try_into().map_err(several)?, self.farm.client()?);
         client.upload_replay(folders[0].path(), &mut episode).await?;
-        let cluster = client.start(&StartRequest { episode, until_ns: Some(until_ns) }).await?;
+        let cluster = client.start(&StartRequest { episode, until_ns: Some(until_ns), owner: None }).await?;
         printer.value(&cluster, || cluster.id)?;
         check_reached(&cluster, Some(until_ns)).map(|()| Exit::PASSED)
     }

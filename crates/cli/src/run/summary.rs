@@ -136,6 +136,7 @@ impl Finished {
 pub struct Summary {
     printer: Printer,
     expected: u64,
+    damaged: u64,
     counts: BTreeMap<Outcome, u64>,
     cluster_seconds: f64,
     started: Instant,
@@ -148,6 +149,7 @@ impl Summary {
         Self {
             printer,
             expected,
+            damaged: 0,
             counts: BTreeMap::new(),
             cluster_seconds: 0.0,
             started: Instant::now(),
@@ -173,6 +175,13 @@ impl Summary {
         })
     }
 
+    /// Names an episode whose results the farm has lost.
+    pub fn add_damaged(&mut self, why: &str) -> Result<()> {
+        self.damaged += 1;
+        Exit::SERVICE.because(why).report(self.printer);
+        Ok(())
+    }
+
     pub fn finish(self, out: &Path) -> Result<Exit> {
         let done: u64 = self.counts.values().sum();
         if !self.printer.json && done > 0 {
@@ -186,6 +195,12 @@ impl Summary {
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
             let (counts, out) = (counts.join(", "), out.display());
             writeln!(io::stdout(), "{counts}: {covered} of cluster time in {took}. Results are in {out}")?;
+        }
+        if self.damaged > 0 {
+            let (damaged, all) = (self.damaged, self.expected);
+            return Err(
+                Exit::SERVICE.because(format!("{damaged} of {all} results are lost or altered in the object store"))
+            );
         }
         if done < self.expected {
             let (left, all) = (self.expected - done, self.expected);

@@ -1,6 +1,6 @@
 //! Batches: episodes that the farm queues, runs and keeps a verdict for.
 
-use crate::{ClusterId, Report};
+use crate::{ClusterId, Error, Report};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -61,4 +61,19 @@ pub struct Verdict {
     /// The cluster whose logs and files belong to this verdict.
     pub cluster: ClusterId,
     pub report: Report,
+}
+
+/// A verdict that was kept, and that the object store no longer has as it was written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LostVerdict {
+    pub seq: u64,
+    pub error: Error,
+}
+
+/// One line of a batch's verdicts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum VerdictLine {
+    Intact(Box<Verdict>),
+    Lost(LostVerdict),
 }

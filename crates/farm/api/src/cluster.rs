@@ -110,6 +110,19 @@ pub struct StartRequest {
     pub episode: Episode,
     /// Answer only once the cluster is paused at this cluster time, or has ended.
     pub until_ns: Option<u64>,
+    /// Without one, the cluster stays until it is removed.
+    pub owner: Option<Owner>,
+}
+
+/// A caller whose clusters are removed when it stops renewing its lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Owner {
+    /// Chosen by the caller, such as a random one.
+    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$")]
+    pub name: String,
+    /// The most real time between two renewals.
+    #[schema(minimum = 1, maximum = 600_000)]
+    pub lease_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -118,7 +131,7 @@ pub struct ResumeRequest {
     pub until_ns: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ForkRequest {
     /// All copies start from one reading of the clock.
     #[schema(minimum = 1, maximum = 1000)]
@@ -126,6 +139,8 @@ pub struct ForkRequest {
     /// Leave the copies paused.
     #[serde(default)]
     pub paused: bool,
+    /// Without one, the copies stay until they are removed, whoever owns their source.
+    pub owner: Option<Owner>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -27,6 +27,10 @@ pub enum ErrorKind {
     NoRoom,
     /// A controller, an agent or a store is out of reach. Asking again may work.
     Unavailable,
+    /// The store takes no more writes. What has ended can still be read.
+    StoreFull,
+    /// Something that was stored is missing from the object store, or has been altered there.
+    Damaged,
     Internal,
 }
 
@@ -41,8 +45,10 @@ impl ErrorKind {
             Self::Unauthorized => 401,
             Self::NotFound => 404,
             Self::Conflict | Self::NoRoom => 409,
+            Self::Damaged => 410,
             Self::Internal => 500,
             Self::Unavailable => 503,
+            Self::StoreFull => 507,
         }
     }
 }

@@ -15,11 +15,11 @@ pub mod socket;
 pub mod tls;
 pub mod upload;
 
-pub use batch::{Batch, BatchState, Submission, Verdict};
+pub use batch::{Batch, BatchState, LostVerdict, Submission, Verdict, VerdictLine};
 pub use client::{ByteStream, Client, json_lines};
 pub use cluster::{
-    Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Reading,
-    ResumeRequest, StartRequest, WarpRecord,
+    Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,
+    Reading, ResumeRequest, StartRequest, WarpRecord,
 };
 pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};

@@ -21,6 +21,7 @@ pub struct LogLine {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct LogQuery {
     /// Only this member's output.
     pub member: Option<String>,

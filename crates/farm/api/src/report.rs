@@ -28,6 +28,9 @@ pub struct Report {
     pub exit_codes: BTreeMap<String, i32>,
     /// The reason for each attempt that was lost.
     pub retries: Vec<String>,
+    /// An earlier attempt failed by itself, as by a fault in the guest kernel, with all its hosts alive.
+    #[serde(default)]
+    pub flaky: bool,
     pub declined: Declined,
     pub pause_us: Pauses,
     /// The pauses of the warps that took a message between hosts.
@@ -112,6 +115,7 @@ impl Report {
             skipped_seconds: seconds(record.skipped_ns),
             exit_codes: members().filter_map(|member| Some((member.name.clone(), member.exit_code?))).collect(),
             retries,
+            flaky: false,
             declined: record.declined,
             pause_us: (&record.pauses).into(),
             cross_host_pause_us: (&record.cross_host_pauses).into(),

@@ -121,7 +121,8 @@ pub async fn unpack_output(archives: ByteStream, folder: PathBuf) -> Result<()> 
         let mut archives = tar::Archive::new(reader);
         archives.set_ignore_zeros(true);
         archives.set_preserve_mtime(false);
-        archives.unpack(folder)
+        // An archive that was altered may not parse, and it is the end of the download that says so.
+        archives.unpack(folder).or_else(|error| io::copy(&mut archives.into_inner(), &mut io::sink()).and(Err(error)))
     });
     unpacked.await?.map_err(|error| unpack_error(&error))
 }

@@ -7,18 +7,20 @@ mod farm;
 mod http;
 mod metrics;
 mod objects;
+mod source;
 mod store;
 mod term;
 
 pub use http::openapi;
 pub use objects::Objects;
-pub use store::{EtcdTls, Store};
+pub use store::{Compaction, EtcdTls, Store};
 
 use farm::Leader;
-use lockstep_api::{Client, Result};
+use lockstep_api::{Client, Error, Result};
 use metrics::Metrics;
 use std::{net::TcpListener, sync::Arc, time::Duration};
-use tokio::sync::watch;
+use term::Outlook;
+use tokio::sync::{OnceCell, watch};
 
 pub struct Config {
     pub store: Store,
@@ -40,6 +42,11 @@ enum Role {
         url: String,
     },
     Leading(Arc<Leader>),
+    /// Nobody can write to the store, so each controller may read it. The farm is loaded when a caller first asks.
+    Reading {
+        why: Error,
+        farm: Arc<OnceCell<Arc<Leader>>>,
+    },
 }
 
 struct Controller {
@@ -54,6 +61,19 @@ impl Controller {
     fn new(config: Config) -> Result<Arc<Self>> {
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
         Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers }))
+    }
+
+    fn take_role(&self, outlook: Outlook) {
+        self.role.send_if_modified(|role| {
+            *role = match (outlook, &*role) {
+                (Outlook::NoLeader, Role::Waiting) => return false,
+                (Outlook::Leader { url }, Role::Following { url: known }) if url == known => return false,
+                (Outlook::NoLeader, _) => Role::Waiting,
+                (Outlook::Leader { url }, _) => Role::Following { url: url.to_owned() },
+                (Outlook::StoreFull(why), _) => Role::Reading { why: why.clone(), farm: Arc::default() },
+            };
+            true
+        });
     }
 }
 
@@ -73,15 +93,7 @@ async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
     let Config { store, url, .. } = &controller.config;
     let process = rand::random();
     loop {
-        let (journal, writer) = term::campaign(store, url, process, |leader| {
-            controller.role.send_if_modified(|role| {
-                let known = if let Role::Following { url } = role { Some(url.as_str()) } else { None };
-                let changed = known != leader;
-                *role = leader.map_or(Role::Waiting, |url| Role::Following { url: url.to_owned() });
-                changed
-            });
-        })
-        .await?;
+        let (journal, writer) = term::campaign(store, url, process, |outlook| controller.take_role(outlook)).await?;
         tracing::info!(term = journal.term(), "leading");
         controller.role.send_replace(Role::Waiting);
         let lead = async {

@@ -6,7 +6,7 @@
 //! but never whether a write is safe.
 
 use crate::store::{Store, Write};
-use lockstep_api::{ErrorKind, Result};
+use lockstep_api::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
@@ -14,10 +14,14 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-/// The version of every record in the store.
-const FORMAT: u32 = 1;
-/// A leader commits at least this often, and the others look this often.
+/// The version of every record in the store. Format 1 is format 2 before any verdict is packed, so it opens as it is.
+const FORMAT: u32 = 2;
+/// A leader commits at least this often.
 pub const RENEWAL: Duration = Duration::from_millis(500);
+/// The others look this often.
+const LOOK_GAP: Duration = Duration::from_millis(100);
+/// Making room in a full store rewrites all of it.
+const ROOM_GAP: Duration = Duration::from_secs(60);
 /// A head that stays the same for this long is taken over.
 const LEASE: Duration = Duration::from_secs(4);
 /// etcd allows 128 operations in a transaction by default.
@@ -39,14 +43,20 @@ impl Head {
     }
 }
 
+/// What a controller that does not lead knows of the farm.
+pub enum Outlook<'a> {
+    NoLeader,
+    Leader {
+        url: &'a str,
+    },
+    /// Nobody can lead, since nobody can write.
+    StoreFull(&'a Error),
+}
+
 /// Waits to become the leader, and meanwhile says who is.
-pub async fn campaign(
-    store: &Store,
-    url: &str,
-    process: u64,
-    follow: impl Fn(Option<&str>),
-) -> Result<(Journal, Writer)> {
+pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outlook)) -> Result<(Journal, Writer)> {
     let (mut seen, mut since) = (None, Instant::now());
+    let (mut made_room, mut is_full) = (None::<Instant>, false);
     loop {
         let stored = match store.head().await {
             Err(error) if error.kind == ErrorKind::Unavailable => {
@@ -59,9 +69,9 @@ pub async fn campaign(
             stored => stored?,
         };
         let old = stored.as_deref().map(serde_json::from_slice::<Head>).transpose()?;
-        if let Some(Head { format, .. }) = old.as_ref().filter(|old| old.format != FORMAT) {
+        if let Some(Head { format, .. }) = old.as_ref().filter(|old| old.format > FORMAT) {
             return Err(
-                ErrorKind::BadInput.because(format!("the store has format {format}; this build needs {FORMAT}"))
+                ErrorKind::BadInput.because(format!("the store has format {format}; this build knows up to {FORMAT}"))
             );
         }
         if stored != seen {
@@ -71,10 +81,14 @@ pub async fn campaign(
                     "the leader advertises this controller's URL, so requests cannot be passed on to it"
                 );
             }
-            (seen, since) = (stored, Instant::now());
+            (seen, since, is_full) = (stored, Instant::now(), false);
         }
         let rival = old.as_ref().filter(|old| store.is_shared() && old.process != process && since.elapsed() < LEASE);
-        follow(rival.map(|rival| rival.leader.as_str()).filter(|leader| *leader != url));
+        match rival.filter(|rival| rival.leader != url) {
+            Some(rival) => tell(Outlook::Leader { url: &rival.leader }),
+            None if is_full => {}
+            None => tell(Outlook::NoLeader),
+        }
         if rival.is_none() {
             let term = old.map_or(1, |old| old.term + 1);
             let head = Head { format: FORMAT, leader: url.to_owned(), term, process, commits: 0 };
@@ -83,13 +97,23 @@ pub async fn campaign(
                 Ok(()) => {
                     let (sender, changes) = mpsc::unbounded_channel();
                     let last_renewal = store.is_shared().then_some(last_renewal);
-                    return Ok((Journal { term, changes: sender, last_renewal }, Writer { head, changes, renewed }));
+                    let journal = Journal { term, changes: sender, last_renewal, refusal: None };
+                    return Ok((journal, Writer { head, changes, renewed }));
+                }
+                Err(error) if error.kind == ErrorKind::StoreFull => {
+                    if made_room.is_none_or(|then| then.elapsed() > ROOM_GAP) {
+                        tracing::error!(%error, "cannot lead");
+                        let _ = store.make_room().await.inspect_err(|error| tracing::warn!(%error, "cannot make room"));
+                        made_room = Some(Instant::now());
+                    } else if !std::mem::replace(&mut is_full, true) {
+                        tell(Outlook::StoreFull(&error));
+                    }
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => tracing::info!(%error, "did not take the lead"),
                 Err(error) => return Err(error),
             }
         }
-        sleep(RENEWAL).await;
+        sleep(LOOK_GAP).await;
     }
 }
 
@@ -104,7 +128,7 @@ async fn swap(store: &Store, old: Option<&[u8]>, new: &Head, writes: &[Write]) -
             Ok(true) => return Ok(()),
             Ok(false) => return Err(ErrorKind::Unavailable.because("another controller leads")),
             Err(error) if error.kind != ErrorKind::Unavailable || started.elapsed() > LEASE => return Err(error),
-            Err(_) => sleep(RENEWAL / 5).await,
+            Err(_) => sleep(LOOK_GAP).await,
         }
     }
 }
@@ -120,9 +144,21 @@ pub struct Journal {
     changes: mpsc::UnboundedSender<Change>,
     /// When the last commit that landed was begun. Without a shared store there is no rival, and no need of it.
     last_renewal: Option<watch::Receiver<Instant>>,
+    /// Why it takes no changes.
+    refusal: Option<Error>,
 }
 
 impl Journal {
+    /// For reading a store that nobody can write. It drops every change.
+    pub fn read_only(why: Error) -> Self {
+        Self { term: 0, changes: mpsc::unbounded_channel().0, last_renewal: None, refusal: Some(why) }
+    }
+
+    /// Fails if the farm stands still, so that nobody waits for it.
+    pub fn check_writable(&self) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)
+    }
+
     pub fn term(&self) -> u64 {
         self.term
     }
@@ -144,7 +180,10 @@ impl Journal {
     /// Returns once all that was queued before this call is durable.
     pub fn durable(&self) -> impl Future<Output = Result<()>> + use<> {
         let (done, landed) = oneshot::channel();
-        let _ = self.changes.send(Change::Barrier(done));
+        match self.refusal {
+            Some(_) => drop(done.send(())),
+            None => drop(self.changes.send(Change::Barrier(done))),
+        }
         async { landed.await.map_err(|_| ErrorKind::Unavailable.because("the controller lost its store")) }
     }
 }
@@ -264,7 +303,7 @@ mod tests {
         let store = Store::in_memory();
         let (journal, writer) = campaign(&store, "only", 1, |_| {}).await.unwrap();
         journal.write([Write::put("a/early".to_owned(), &0), Write::put("ab/kept".to_owned(), &0)]);
-        journal.write([Write::DeleteUnder("a/".to_owned())]);
+        journal.write([Write::delete_under("a/")]);
         (0..4500).for_each(|index| journal.write([Write::put(format!("a/{index:04}"), &index)]));
         tokio::select! {
             Err(error) = writer.run(&store) => panic!("{error}"),

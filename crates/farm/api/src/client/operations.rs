@@ -103,7 +103,8 @@ impl Client {
         self.get(&["batches", id]).await
     }
 
-    /// Stops what is running and drops what is queued. Verdicts so far are kept.
+    /// Stops what is running and drops what is queued. Verdicts so far are kept, and each episode that was
+    /// stopped gets the verdict `incomplete`, with its output.
     pub async fn cancel(&self, id: &str) -> Result<Batch> {
         self.ask(|| self.request(Method::POST, &["batches", id, "cancel"])).await
     }
@@ -115,8 +116,9 @@ impl Client {
 
     /// Every verdict from number `from` on, each once, whichever controllers die meanwhile.
     /// With `follow` the stream ends when the batch does, and without it at the last verdict so far.
+    /// An error of the kind [`ErrorKind::Damaged`] stands for one verdict, and the stream goes on after it.
     pub fn verdicts(&self, id: &str, from: u64, follow: bool) -> BoxStream<'static, Result<Verdict>> {
-        let start = (self.clone(), id.to_owned(), from, None::<BoxStream<'static, Result<Verdict>>>);
+        let start = (self.clone(), id.to_owned(), from, None::<BoxStream<'static, Result<VerdictLine>>>);
         let verdicts = stream::try_unfold(start, move |(client, id, next, mut open)| async move {
             loop {
                 let mut lines = match open.take() {
@@ -133,11 +135,15 @@ impl Client {
                     }
                 };
                 match lines.try_next().await {
-                    Ok(verdict) => return Ok(verdict.map(|verdict| (verdict, (client, id, next + 1, Some(lines))))),
+                    Ok(line) => return Ok(line.map(|line| (line, (client, id, next + 1, Some(lines))))),
                     Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(super::RETRY_GAP).await,
                     Err(error) => return Err(error),
                 }
             }
+        });
+        let verdicts = verdicts.map(|line| match line? {
+            VerdictLine::Intact(verdict) => Ok(*verdict),
+            VerdictLine::Lost(lost) => Err(lost.error),
         });
         verdicts.boxed()
     }

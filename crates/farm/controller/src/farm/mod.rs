@@ -3,31 +3,35 @@
 //! All state is behind one lock, which is never held across a wait. A change is made in memory and queued for the store
 //! in one step. Agents act on it at once, since a later leader removes whatever the store does not know of. Callers are
 //! told only once it is durable: every reply waits for the changes that were queued before it.
+//!
+//! | job | done by |
+//! |---|---|
+//! | agents' links and leases | [`Hosts`] |
+//! | accepting and ending batches | [`Batches`] |
+//! | reading and packing verdicts | [`Verdicts`] |
+//! | moving episodes from the queue to hosts | [`placing`] |
+//! | callers' own clusters | [`Steering`] |
+//! | reading a cluster | [`Inspector`] |
+//! | deleting what is old | [`Sweeper`] |
+//! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
-mod batch;
-mod cluster;
-mod control;
-mod demands;
-mod discard;
-mod ending;
-mod fork;
-mod host;
-mod link;
-mod placement;
-mod queue;
-mod retention;
-mod schedule;
+mod batches;
+mod clusters;
+mod hosts;
+mod placing;
+mod sweeper;
 #[cfg(test)]
 mod tests;
 
-pub use cluster::unknown_cluster;
-pub use link::Link;
+pub use batches::{Batches, Verdicts};
+pub use clusters::{Inspector, Steering, unknown_cluster};
+pub use hosts::{Hosts, Link};
 
 use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
 use axum::extract::ws::WebSocket;
-use batch::Batch;
-use cluster::Cluster;
-use host::Host;
+use batches::Batch;
+use clusters::Cluster;
+use hosts::Host;
 use lockstep_api::{ClusterId, Result};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
@@ -36,6 +40,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
+use sweeper::Sweeper;
 use tokio::sync::{Notify, RwLock, oneshot};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -48,7 +53,7 @@ struct Farm {
     ended: HashMap<ClusterId, u64>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     discarded: HashMap<ClusterId, TaskTracker>,
-    demands: demands::Demands,
+    demands: placing::Demands,
 }
 
 pub struct Leader {
@@ -59,6 +64,8 @@ pub struct Leader {
     replan: Notify,
     /// Told when a batch is removed.
     sweep: Notify,
+    /// Told when a batch has verdicts to pack.
+    packing: Notify,
     /// Told when a cluster is discarded.
     discarding: Notify,
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
@@ -78,36 +85,41 @@ fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
-        let (replan, sweep, discarding, accepting, joined, streams, deposed) = Default::default();
+        let (replan, sweep, packing, discarding, accepting, joined, streams, deposed) = Default::default();
         let leader = Arc::new(Self {
             controller,
             journal,
             farm: Mutex::default(),
             replan,
             sweep,
+            packing,
             discarding,
             accepting,
             joined,
             streams,
             deposed,
         });
-        let mut farm =
-            Farm { hosts: leader.load_hosts().await?, batches: leader.load_batches().await?, ..Farm::default() };
-        leader.load_clusters(&mut farm).await?;
+        let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
+        let mut farm = Farm { hosts, batches, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
+        leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;
         Ok(leader)
     }
 
     pub(crate) async fn run(self: &Arc<Self>) -> Result<Infallible> {
-        tokio::select! {
-            never = self.keep_scheduling() => Ok(never),
-            never = self.keep_watching_leases() => Ok(never),
-            never = self.keep_sweeping() => Ok(never),
-            never = self.keep_deleting_discarded() => Ok(never),
-            never = self.keep_deleting_strays() => Ok(never),
-            never = self.keep_compacting() => Ok(never),
-        }
+        let sweeper = Sweeper::of(self);
+        let never = tokio::select! {
+            never = placing::keep_placing(self) => never,
+            never = Hosts::of(self).keep_watching_leases() => never,
+            never = Steering::of(self).keep_watching_owners() => never,
+            never = Verdicts::of(self).keep_packing() => never,
+            never = sweeper.keep_sweeping() => never,
+            never = sweeper.keep_deleting_strays() => never,
+            never = self.keep_deleting_discarded() => never,
+            never = self.store().keep_compacting() => never,
+        };
+        Ok(never)
     }
 
     fn farm(&self) -> MutexGuard<'_, Farm> {

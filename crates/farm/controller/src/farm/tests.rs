@@ -1,15 +1,15 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
 use super::{
-    Leader,
-    cluster::{Cluster, Loss, Origin, Reached, Standing},
-    placement::Demand,
-    queue::Slot,
+    Batches, Inspector, Leader, Sweeper, Verdicts,
+    batches::Replica,
+    clusters::{Cluster, Loss, Origin, Reached, Standing},
+    placing::Demand,
 };
 use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    ClusterId, ErrorKind, Outcome, Record, Submission,
+    ClusterId, ErrorKind, Outcome, Record, Submission, VerdictLine,
     link::{PartState, Upload},
 };
 use lockstep_episode::{Episode, Programs};
@@ -96,11 +96,11 @@ async fn add(leader: &Leader, id: ClusterId, origin: Origin) {
     leader.hand_in(id, 0, Upload::Output, stream::iter([Ok("output".into())]).boxed()).await.unwrap();
 }
 
-async fn add_prefix(leader: &Leader) -> ClusterId {
+async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
     let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false };
-    leader.submit(BATCH, submission).await.unwrap();
-    let (id, slot) = (ClusterId::random(), Slot { job: 0, branch: None });
-    leader.farm().queue_mut(BATCH).unwrap().claim(slot, id);
+    Batches::of(leader).submit(BATCH, submission).await.unwrap();
+    let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
+    leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
     add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
     id
 }
@@ -117,27 +117,86 @@ async fn end(leader: &Arc<Leader>, id: ClusterId) {
     until(leader, |farm| farm.clusters.is_empty()).await;
 }
 
+async fn clusters_of_verdicts(leader: &Arc<Leader>) -> Vec<ClusterId> {
+    let cluster = |line| match line {
+        VerdictLine::Intact(verdict) => verdict.cluster,
+        VerdictLine::Lost(lost) => panic!("{}", lost.error),
+    };
+    Verdicts::of(leader).read(BATCH, 0).await.unwrap().into_iter().map(cluster).collect()
+}
+
 /// Every verdict and every ended cluster has its report, and no other results are left.
 async fn results_are_just_those_named(stores: &Stores, leader: &Arc<Leader>) {
-    let mut named: BTreeSet<_> = leader.clusters().await.unwrap().iter().map(|cluster| cluster.id).collect();
+    let mut named: BTreeSet<_> = Inspector::of(leader).list().await.unwrap().iter().map(|cluster| cluster.id).collect();
     assert_eq!(named, leader.farm().ended.keys().copied().collect());
-    if leader.batch(BATCH).is_ok() {
-        named.extend(leader.verdicts(BATCH, 0).await.unwrap().iter().map(|verdict| verdict.cluster));
+    if Batches::of(leader).describe(BATCH).is_ok() {
+        named.extend(clusters_of_verdicts(leader).await);
     }
     assert_eq!(stores.results(), named);
 }
 
 #[tokio::test]
-async fn the_verdicts_of_a_prefix_that_ended_early_keep_their_report() {
-    let work = async |leader: &Arc<Leader>| end(leader, add_prefix(leader).await).await;
+async fn the_verdicts_of_a_trunk_that_ended_early_keep_their_report() {
+    let work = async |leader: &Arc<Leader>| end(leader, add_trunk(leader).await).await;
     Stores::cut_everywhere(work, results_are_just_those_named).await;
 }
 
 #[tokio::test]
-async fn a_cancelled_batch_leaves_no_output_of_its_running_clusters() {
+async fn a_cancelled_batch_keeps_the_output_of_a_running_cluster_once() {
     let work = async |leader: &Arc<Leader>| {
-        add_prefix(leader).await;
-        leader.cancel(BATCH).unwrap();
+        let id = add_trunk(leader).await;
+        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Running);
+        let (cancelled, ()) = tokio::join!(biased; Batches::of(leader).cancel(BATCH), end(leader, id));
+        assert_eq!((cancelled.unwrap().running, clusters_of_verdicts(leader).await), (0, vec![id]));
+    };
+    Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn packing_loses_no_verdict() {
+    let work = async |leader: &Arc<Leader>| {
+        let id = add_trunk(leader).await;
+        end(leader, id).await;
+        Verdicts::of(leader).pack(BATCH).await.unwrap();
+        assert_eq!(clusters_of_verdicts(leader).await, [id; 3]);
+        assert!(leader.store().all::<serde_json::Value>("verdict/").await.unwrap().is_empty());
+    };
+    Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_new_or_older_takes_no_result_for_a_stray() {
+    let sweep = async |leader: &Arc<Leader>| Sweeper::of(leader).delete_strays(u64::MAX).await.unwrap();
+    for is_copy in [false, true] {
+        let (right, mut wrong) = (Stores::new(), Stores::new());
+        right.term(usize::MAX, sweep).await.unwrap();
+        let objects = right.controller.config.objects.clone();
+        Arc::get_mut(&mut wrong.controller).unwrap().config.objects = objects;
+        if is_copy {
+            let mark: serde_json::Value = right.controller.config.store.get("mark").await.unwrap().unwrap();
+            let copy = async |leader: &Arc<Leader>| {
+                leader.journal.write([Write::put("mark".to_owned(), &mark)]);
+                leader.journal.durable().await.unwrap();
+            };
+            wrong.term(usize::MAX, copy).await.unwrap();
+        }
+        let confirm = async |leader: &Arc<Leader>| {
+            sweep(leader).await;
+            end(leader, add_trunk(leader).await).await;
+        };
+        right.term(usize::MAX, confirm).await.unwrap();
+        for _ in 0..2 {
+            wrong.term(usize::MAX, sweep).await.unwrap();
+        }
+        assert_eq!(right.results().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_removed_batch_leaves_no_output_of_its_running_clusters() {
+    let work = async |leader: &Arc<Leader>| {
+        add_trunk(leader).await;
+        Batches::of(leader).remove(BATCH).unwrap();
         until(leader, |farm| farm.discarded.is_empty()).await;
     };
     Stores::cut_everywhere(work, results_are_just_those_named).await;
@@ -159,10 +218,10 @@ async fn a_cluster_that_is_discarded_after_it_has_ended_leaves_nothing() {
 async fn the_clusters_of_a_removed_batch_are_unknown_before_their_results_are_deleted() {
     let stores = Stores::new();
     let work = async |leader: &Arc<Leader>| {
-        let id = add_prefix(leader).await;
+        let id = add_trunk(leader).await;
         end(leader, id).await;
         leader.check_not_removed(id).await.unwrap();
-        leader.remove_batch(BATCH).unwrap();
+        Batches::of(leader).remove(BATCH).unwrap();
         assert_eq!(leader.check_not_removed(id).await.unwrap_err().kind, ErrorKind::NotFound);
         assert_eq!(stores.results(), [id].into());
     };
@@ -173,18 +232,18 @@ async fn the_clusters_of_a_removed_batch_are_unknown_before_their_results_are_de
 async fn a_deposed_leader_does_not_delete_a_later_batch_of_the_same_name() {
     let stores = Stores::new();
     let remove = async |leader: &Arc<Leader>| {
-        end(leader, add_prefix(leader).await).await;
-        leader.remove_batch(BATCH).unwrap();
+        end(leader, add_trunk(leader).await).await;
+        Batches::of(leader).remove(BATCH).unwrap();
         leader.journal.durable().await.unwrap();
     };
     stores.term(usize::MAX, remove).await.unwrap();
     let run_again = async |leader: &Arc<Leader>| {
-        leader.delete_batch(BATCH).await.unwrap();
-        end(leader, add_prefix(leader).await).await;
+        Sweeper::of(leader).delete_batch(BATCH).await.unwrap();
+        end(leader, add_trunk(leader).await).await;
     };
     let wake_late = async |paused: &Arc<Leader>| {
         stores.term(usize::MAX, run_again).await.unwrap();
-        paused.delete_batch(BATCH).await
+        Sweeper::of(paused).delete_batch(BATCH).await
     };
     stores.term(0, wake_late).await;
     assert_eq!(stores.results().len(), 1);
@@ -197,14 +256,14 @@ async fn a_cluster_that_fails_under_a_later_leader_reads_no_lower_than_it_was_li
     let list = async |leader: &Arc<Leader>| {
         let id = add_callers(leader).await;
         leader.farm().clusters.get_mut(&id).unwrap().reached.raise(Reached { clock_ns, warps: 7, offset_ns: 9 });
-        leader.clusters().await.unwrap();
+        Inspector::of(leader).list().await.unwrap();
         leader.journal.durable().await.unwrap();
         id
     };
     let id = stores.term(usize::MAX, list).await.unwrap();
     let fail = async |leader: &Arc<Leader>| {
         lose(leader, id);
-        leader.wait(id).await.unwrap()
+        Inspector::of(leader).wait(id).await.unwrap()
     };
     let failed = stores.term(usize::MAX, fail).await.unwrap();
     assert_eq!((failed.clock_ns, failed.warps, failed.members["m"].offset_ns), (clock_ns, 7, 9));
@@ -220,7 +279,7 @@ async fn a_placement_that_has_no_reading_still_loads() {
         leader.journal.durable().await.unwrap();
     };
     stores.term(usize::MAX, store).await.unwrap();
-    let listed = stores.term(usize::MAX, async |leader| leader.clusters().await.unwrap()).await.unwrap();
+    let listed = stores.term(usize::MAX, async |leader| Inspector::of(leader).list().await.unwrap()).await.unwrap();
     assert_eq!((listed[0].id, listed[0].members["m"].host.as_str()), (id, HOST));
 }
 

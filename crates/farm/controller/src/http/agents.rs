@@ -1,7 +1,7 @@
 //! The paths that only agents use.
 
 use super::{Leading, Reply, body_stream};
-use crate::farm::{Leader, Link};
+use crate::farm::{Hosts, Leader, Link};
 use axum::{
     Extension, Router,
     body::Body,
@@ -9,6 +9,7 @@ use axum::{
         Path, WebSocketUpgrade,
         ws::{Message, WebSocket},
     },
+    http::Uri,
     response::Response,
     routing::{get, put},
 };
@@ -24,6 +25,10 @@ pub fn routes() -> Router {
         .route("/v1/link/{version}", get(connect))
         .route("/v1/link/streams/{stream}", get(dial_back))
         .route("/v1/link/results/{cluster}/{part}/{kind}", put(hand_in))
+}
+
+pub fn is_theirs(uri: &Uri) -> bool {
+    uri.path().starts_with("/v1/link/")
 }
 
 /// The default read buffer is 128 KiB for each of a thousand agents, and is zeroed before each read.
@@ -53,7 +58,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     };
     let name = agent.name.clone();
     let (link, mut outbox) = Link::new(name.clone(), leader.deposed.child_token());
-    if let Err(error) = leader.admit(&link, agent, load, parts) {
+    if let Err(error) = Hosts::of(&leader).admit(&link, agent, load, parts) {
         let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
         return;
     }
@@ -61,7 +66,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     let send = messages.map(|message| Ok(Message::Binary(link::encode(&message)))).forward(sink);
     let receive = async {
         while let Some(message) = next().await {
-            leader.hear(&name, &link, message);
+            Hosts::of(&leader).hear(&name, &link, message);
         }
     };
     tokio::select! {
@@ -69,7 +74,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
         () = receive => {}
         () = link.closed.cancelled() => {}
     }
-    leader.hang_up(&name, &link);
+    Hosts::of(&leader).hang_up(&name, &link);
 }
 
 async fn dial_back(Extension(leader): Leading, Path(stream): Path<u64>, upgrade: WebSocketUpgrade) -> Reply<Response> {

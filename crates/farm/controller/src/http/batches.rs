@@ -1,6 +1,7 @@
 //! Batches and their verdicts.
 
-use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, json::Exact, leader_changed, streamed};
+use crate::farm::{Batches, Verdicts};
 use axum::{
     Extension, Json,
     extract::{Path, Query},
@@ -8,7 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lockstep_api::{Batch, Submission, Verdict, link, pipe};
+use lockstep_api::{Batch, Submission, VerdictLine, link, pipe};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -32,7 +33,7 @@ struct BatchPath {
 /// List the batches, oldest first
 #[utoipa::path(get, path = "/v1/batches", responses((status = 200, body = Vec<Batch>), Failure))]
 async fn list_batches(Extension(leader): Leading) -> Json<Vec<Batch>> {
-    Json(leader.batches())
+    Json(Batches::of(&leader).list())
 }
 
 /// Queue a batch
@@ -43,33 +44,36 @@ async fn list_batches(Extension(leader): Leading) -> Json<Vec<Batch>> {
 async fn submit_batch(
     Extension(leader): Leading,
     Path(path): Path<BatchPath>,
-    Json(submission): Json<Submission>,
+    Exact(submission): Exact<Submission>,
 ) -> Reply<Json<Batch>> {
-    Ok(Json(leader.submit(&path.id, submission).await?))
+    Ok(Json(Batches::of(&leader).submit(&path.id, submission).await?))
 }
 
 /// A batch's progress
 #[utoipa::path(get, path = "/v1/batches/{id}", params(BatchPath), responses((status = 200, body = Batch), Failure))]
 async fn get_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
-    Ok(Json(leader.batch(&path.id)?))
+    Ok(Json(Batches::of(&leader).describe(&path.id)?))
 }
 
 /// Cancel a batch and delete its results
 #[utoipa::path(delete, path = "/v1/batches/{id}", params(BatchPath),
     responses((status = 200, description = "It is gone"), Failure))]
 async fn remove_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<()> {
-    Ok(leader.remove_batch(&path.id)?)
+    Ok(Batches::of(&leader).remove(&path.id)?)
 }
 
 /// Stop a batch, and keep its verdicts so far
+///
+/// Each episode that is running gets the verdict `incomplete`, with its output so far.
 #[utoipa::path(post, path = "/v1/batches/{id}/cancel", params(BatchPath),
     responses((status = 200, body = Batch), Failure))]
 async fn cancel_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
-    Ok(Json(leader.cancel(&path.id)?))
+    Ok(Json(Batches::of(&leader).cancel(&path.id).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct VerdictQuery {
     /// The first verdict's `seq`.
     #[serde(default)]
@@ -81,24 +85,28 @@ struct VerdictQuery {
 
 /// A batch's verdicts, one on each line
 #[utoipa::path(get, path = "/v1/batches/{id}/verdicts", params(BatchPath, VerdictQuery),
-    responses((status = 200, body = Verdict, content_type = "application/x-ndjson"), Failure))]
+    responses((status = 200, body = VerdictLine, content_type = "application/x-ndjson"), Failure))]
 async fn list_verdicts(
     Extension(leader): Leading,
     Path(path): Path<BatchPath>,
     Query(query): Query<VerdictQuery>,
 ) -> Reply<Response> {
-    leader.batch(&path.id)?;
+    Batches::of(&leader).describe(&path.id)?;
+    // A stream that has begun can no longer say why it fails.
+    if query.follow && leader.journal.check_writable().is_err() {
+        Verdicts::of(&leader).await_one(&path.id, query.from).await?;
+    }
     let lines = stream::try_unfold((leader, path.id, query.from), move |(leader, id, from)| async move {
         if query.follow {
-            let news = leader.deposed.run_until_cancelled(leader.await_verdict(&id, from));
+            let news = leader.deposed.run_until_cancelled(Verdicts::of(&leader).await_one(&id, from));
             let Ok(news) = tokio::time::timeout(link::HEARTBEAT, news).await else {
                 return Ok(Some((Bytes::from_static(b"\n"), (leader, id, from))));
             };
-            news.ok_or_else(leader_changed)?;
+            news.ok_or_else(leader_changed)??;
         }
-        let (verdicts, mut lines) = (leader.verdicts(&id, from).await?, Vec::new());
+        let (verdicts, mut lines) = (Verdicts::of(&leader).read(&id, from).await?, Vec::new());
         verdicts.iter().try_for_each(|verdict| pipe::write_json_line(&mut lines, verdict))?;
-        Ok(verdicts.last().map(|last| (lines.into(), (leader, id, last.seq + 1))))
+        Ok((!verdicts.is_empty()).then(|| (lines.into(), (leader, id, from + verdicts.len() as u64))))
     });
     Ok(streamed(JSON_LINES, lines.boxed()))
 }

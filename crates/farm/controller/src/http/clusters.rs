@@ -1,6 +1,7 @@
 //! Starting and steering clusters.
 
-use super::{Failure, Leading, Reply};
+use super::{Failure, Leading, Reply, json::Exact};
+use crate::farm::{Inspector, Steering};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
@@ -26,6 +27,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(apply_fault))
         .routes(routes!(take_hold))
         .routes(routes!(renew_hold, release_hold))
+        .routes(routes!(renew_owner))
 }
 
 /// The cluster in a request's path, unless it has been removed.
@@ -60,45 +62,47 @@ struct HoldPath {
 /// It is not run again if it loses a host.
 #[utoipa::path(post, path = "/v1/clusters", request_body = StartRequest,
     responses((status = 200, body = Cluster), Failure))]
-async fn start_cluster(Extension(leader): Leading, Json(request): Json<StartRequest>) -> Reply<Json<Cluster>> {
-    Ok(Json(leader.start(request).await?))
+async fn start_cluster(Extension(leader): Leading, Exact(request): Exact<StartRequest>) -> Reply<Json<Cluster>> {
+    Ok(Json(Steering::of(&leader).start(request).await?))
 }
 
 /// List the clusters on hosts, and callers' clusters that have ended
 #[utoipa::path(get, path = "/v1/clusters", responses((status = 200, body = Vec<Cluster>), Failure))]
 async fn list_clusters(Extension(leader): Leading) -> Reply<Json<Vec<Cluster>>> {
-    Ok(Json(leader.clusters().await?))
+    Ok(Json(Inspector::of(&leader).list().await?))
 }
 
 /// A cluster's status, with all its members at one reading
 #[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn get_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
-    Ok(Json(leader.status(id).await?))
+    Ok(Json(Inspector::of(&leader).status(id).await?))
 }
 
 /// End a cluster and delete its output
+///
+/// A batch's cluster is only stopped: it gets the verdict `incomplete`, and keeps its output.
 #[utoipa::path(delete, path = "/v1/clusters/{id}", params(Id),
     responses((status = 200, description = "It is gone"), Failure))]
 async fn remove_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<()> {
-    Ok(leader.remove(id).await?)
+    Ok(Steering::of(&leader).remove(id).await?)
 }
 
 /// Wait until a cluster has a report
 #[utoipa::path(get, path = "/v1/clusters/{id}/wait", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn wait_for_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
-    Ok(Json(leader.wait(id).await?))
+    Ok(Json(Inspector::of(&leader).wait(id).await?))
 }
 
 /// All that the report sums up, and the timeline
 #[utoipa::path(get, path = "/v1/clusters/{id}/record", params(Id), responses((status = 200, body = Record), Failure))]
 async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Record>> {
-    Ok(Json(leader.record(id).await?))
+    Ok(Json(Inspector::of(&leader).record(id).await?))
 }
 
 /// Stop a whole cluster, with its clock
 #[utoipa::path(post, path = "/v1/clusters/{id}/pause", params(Id), responses((status = 200, body = Cluster), Failure))]
 async fn pause_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
-    Ok(Json(leader.pause(id).await?))
+    Ok(Json(Steering::of(&leader).pause(id).await?))
 }
 
 /// Let a cluster go on
@@ -107,9 +111,9 @@ async fn pause_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Clu
 async fn resume_cluster(
     Extension(leader): Leading,
     Id(id): Id,
-    Json(request): Json<ResumeRequest>,
+    Exact(request): Exact<ResumeRequest>,
 ) -> Reply<Json<Cluster>> {
-    Ok(Json(leader.resume(id, request.until_ns).await?))
+    Ok(Json(Steering::of(&leader).resume(id, request.until_ns).await?))
 }
 
 /// Fork a whole cluster
@@ -120,9 +124,9 @@ async fn resume_cluster(
 async fn fork_cluster(
     Extension(leader): Leading,
     Id(id): Id,
-    Json(request): Json<ForkRequest>,
+    Exact(request): Exact<ForkRequest>,
 ) -> Reply<Json<Vec<Cluster>>> {
-    Ok(Json(leader.fork(id, request).await?))
+    Ok(Json(Steering::of(&leader).fork(id, request).await?))
 }
 
 /// Put a fault in force
@@ -131,9 +135,9 @@ async fn fork_cluster(
 async fn apply_fault(
     Extension(leader): Leading,
     Id(id): Id,
-    Json(request): Json<FaultRequest>,
+    Exact(request): Exact<FaultRequest>,
 ) -> Reply<Json<Reading>> {
-    Ok(Json(leader.fault(id, &request.action).await?))
+    Ok(Json(Steering::of(&leader).fault(id, &request.action).await?))
 }
 
 /// Stop warps for a while
@@ -141,8 +145,8 @@ async fn apply_fault(
 /// It answers once no warp can begin.
 #[utoipa::path(post, path = "/v1/clusters/{id}/holds", params(Id), request_body = HoldRequest,
     responses((status = 200, body = Hold), Failure))]
-async fn take_hold(Extension(leader): Leading, Id(id): Id, Json(request): Json<HoldRequest>) -> Reply<Json<Hold>> {
-    Ok(Json(leader.hold(id, request.lease_ms).await?))
+async fn take_hold(Extension(leader): Leading, Id(id): Id, Exact(request): Exact<HoldRequest>) -> Reply<Json<Hold>> {
+    Ok(Json(Steering::of(&leader).hold(id, request.lease_ms).await?))
 }
 
 /// Start a hold's lease again
@@ -154,9 +158,9 @@ async fn renew_hold(
     Extension(leader): Leading,
     Id(id): Id,
     Path(path): Path<HoldPath>,
-    Json(request): Json<HoldRequest>,
+    Exact(request): Exact<HoldRequest>,
 ) -> Reply<Json<Reading>> {
-    Ok(Json(leader.renew(id, path.hold, request.lease_ms).await?))
+    Ok(Json(Steering::of(&leader).renew(id, path.hold, request.lease_ms).await?))
 }
 
 /// End a hold
@@ -165,5 +169,12 @@ async fn renew_hold(
 #[utoipa::path(delete, path = "/v1/clusters/{id}/holds/{hold}", params(Id, HoldPath),
     responses((status = 200, body = Reading), Failure))]
 async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<HoldPath>) -> Reply<Json<Reading>> {
-    Ok(Json(leader.release(id, path.hold).await?))
+    Ok(Json(Steering::of(&leader).release(id, path.hold).await?))
+}
+
+/// Start the lease again for each cluster that has this owner
+#[utoipa::path(put, path = "/v1/owners/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "It is renewed"), Failure))]
+async fn renew_owner(Extension(leader): Leading, Path(name): Path<String>) {
+    Steering::of(&leader).renew_owner(&name);
 }

@@ -1,6 +1,7 @@
 //! Hosts, as callers see them.
 
-use super::{Failure, Leading, Reply};
+use super::{Failure, Leading, Reply, json::Exact};
+use crate::farm::Hosts;
 use axum::{
     Extension, Json,
     extract::{Path, Query},
@@ -16,6 +17,7 @@ pub fn routes() -> OpenApiRouter {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct HostQuery {
     /// Wait until at least this many are up, or for 20 seconds.
     #[serde(default)]
@@ -25,9 +27,10 @@ struct HostQuery {
 /// List the agents
 #[utoipa::path(get, path = "/v1/hosts", params(HostQuery), responses((status = 200, body = Vec<Host>), Failure))]
 async fn list_hosts(Extension(leader): Leading, Query(query): Query<HostQuery>) -> Reply<Json<Vec<Host>>> {
-    let waited = tokio::time::timeout(std::time::Duration::from_secs(20), leader.await_hosts(query.up as usize)).await;
+    let waited =
+        tokio::time::timeout(std::time::Duration::from_secs(20), Hosts::of(&leader).await_up(query.up as usize)).await;
     waited.map_err(|_| ErrorKind::Unavailable.because(format!("fewer than {} hosts are up", query.up)))?;
-    Ok(Json(leader.hosts()))
+    Ok(Json(Hosts::of(&leader).list()))
 }
 
 /// Give a host no new work, or give it work again
@@ -36,7 +39,7 @@ async fn list_hosts(Extension(leader): Leading, Query(query): Query<HostQuery>) 
 async fn drain_host(
     Extension(leader): Leading,
     Path(name): Path<String>,
-    Json(request): Json<DrainRequest>,
+    Exact(request): Exact<DrainRequest>,
 ) -> Reply<Json<Host>> {
-    Ok(Json(leader.drain(&name, request.drain)?))
+    Ok(Json(Hosts::of(&leader).drain(&name, request.drain)?))
 }

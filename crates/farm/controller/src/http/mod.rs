@@ -5,16 +5,17 @@ mod batches;
 mod clusters;
 mod files;
 mod hosts;
+mod json;
 mod listener;
 mod output;
 mod proxy;
 
-use crate::{Controller, Role, farm::Leader, metrics::Gauges};
+use crate::{Controller, Role, farm::Leader, metrics::Gauges, term::Journal};
 use axum::{
     Extension, Json, Router,
     body::Body,
     extract::{DefaultBodyLimit, Request, State},
-    http::{StatusCode, header},
+    http::{Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
@@ -63,7 +64,9 @@ impl IntoResponses for Failure {
             (401, "The token is missing or wrong"),
             (404, "No such thing exists"),
             (409, "It does not suit the present state, or there is no room"),
+            (410, "What was stored is missing from the object store, or has been altered"),
             (503, "A part of the farm is out of reach, and asking again may work"),
+            (507, "The store is full"),
         ];
         let body = Content::new(Some(Ref::from_schema_name("Error")));
         let response = |meaning| ResponseBuilder::new().description(meaning).content("application/json", body.clone());
@@ -142,6 +145,13 @@ async fn lead_or_follow(
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
         Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, request, roles).await?),
+        Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
+        Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
+        Role::Reading { why, farm } => {
+            let load = || Leader::load(controller.clone(), Journal::read_only(why));
+            request.extensions_mut().insert(farm.get_or_try_init(load).await?.clone());
+            Ok(next.run(request).await)
+        }
         Role::Leading(leader) => {
             leader.journal.still_leads().await?;
             request.extensions_mut().insert(leader.clone());
@@ -173,6 +183,7 @@ async fn explain_rejection(response: Response) -> Response {
 async fn ready(State(controller): State<Arc<Controller>>) -> (StatusCode, String) {
     match &*controller.role.borrow() {
         Role::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "no leader\n".to_owned()),
+        Role::Reading { why, .. } => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")),
         Role::Following { url } => (StatusCode::OK, format!("following {url}\n")),
         Role::Leading(_) => (StatusCode::OK, "leading\n".to_owned()),
     }

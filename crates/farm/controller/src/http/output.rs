@@ -1,7 +1,7 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
 use super::{Failure, JSON_LINES, Leading, Reply, agents::lean, clusters::Id, streamed};
-use crate::farm::Leader;
+use crate::farm::{Inspector, Leader};
 use axum::{
     Extension,
     extract::{
@@ -18,12 +18,13 @@ use futures_util::{
 };
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, LogLine, LogQuery, Result, WarpRecord, json_lines,
-    link::{Request, SILENCE, Target, Upload, part_of},
+    link::{Request, SILENCE, Target, part_of},
     pipe,
     socket::{Frame, broken},
     upload,
 };
 use serde::Deserialize;
+use std::sync::Arc;
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -38,7 +39,7 @@ pub fn routes() -> OpenApiRouter {
 }
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
-async fn open(leader: &Leader, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
+async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
     let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
     leader.streams.lock().insert(stream, sender);
     scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
@@ -62,19 +63,17 @@ fn bytes_of(socket: WebSocket) -> ByteStream {
 }
 
 /// The streams of a cluster's first `most` parts, or `None` once the object store has its output.
-async fn from_agents(leader: &Leader, id: ClusterId, most: usize, target: Target) -> Result<Option<Vec<ByteStream>>> {
-    let Some(parts) = leader.parts(id) else { return Ok(None) };
+async fn from_agents(
+    leader: &Arc<Leader>,
+    id: ClusterId,
+    most: usize,
+    target: Target,
+) -> Result<Option<Vec<ByteStream>>> {
+    let Some(parts) = Inspector::of(leader).parts(id) else { return Ok(None) };
     match try_join_all((0..parts.min(most)).map(|part| open(leader, id, part, target.clone()))).await {
         Ok(sockets) => Ok(Some(sockets.into_iter().map(bytes_of).collect())),
-        Err(_) if leader.parts(id).is_none() => Ok(None),
+        Err(_) if Inspector::of(leader).parts(id).is_none() => Ok(None),
         Err(error) => Err(error),
-    }
-}
-
-async fn stored_output(leader: &Leader, id: ClusterId) -> Result<ByteStream> {
-    match leader.objects().uploads(id, Upload::Output, usize::MAX).await? {
-        Some(archives) => Ok(archives),
-        None => leader.objects().status(id).await.map(|_| stream::empty().boxed()),
     }
 }
 
@@ -86,7 +85,7 @@ fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
 #[utoipa::path(get, path = "/v1/clusters/{id}/logs", params(Id, LogQuery),
     responses((status = 200, body = LogLine, content_type = "application/x-ndjson"), Failure))]
 async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<LogQuery>) -> Reply<Response> {
-    let members = leader.member_names(id).await?;
+    let members = Inspector::of(&leader).member_names(id).await?;
     if let Some(name) = query.member.as_ref().filter(|name| !members.contains(name)) {
         Err(unknown_member(name, &members))?;
     }
@@ -104,7 +103,7 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
         }
         None => {
             let folder = tempfile::tempdir()?;
-            upload::unpack_output(stored_output(&leader, id).await?, folder.path().to_owned()).await?;
+            upload::unpack_output(leader.objects().output(id).await?, folder.path().to_owned()).await?;
             pipe::pipe(move |into| query.write_log(folder.path(), &query.members_in(folder.path(), members), into))
         }
     };
@@ -130,7 +129,7 @@ fn merge_in_time(parts: Vec<BoxStream<'static, Result<LogLine>>>) -> BoxStream<'
 async fn get_warps(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
     let log = match from_agents(&leader, id, 1, Target::Warps).await? {
         Some(mut parts) => parts.pop(),
-        None => leader.objects().uploads(id, Upload::Warps, 1).await?,
+        None => leader.objects().warps(id).await?,
     };
     let Some(log) = log else {
         let why = match leader.objects().status(id).await?.batch {
@@ -150,7 +149,7 @@ async fn get_warps(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
 async fn get_output(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
     let archives = match from_agents(&leader, id, usize::MAX, Target::Output).await? {
         Some(parts) => stream::iter(parts).flatten().boxed(),
-        None => stored_output(&leader, id).await?,
+        None => leader.objects().output(id).await?,
     };
     Ok(streamed("application/x-tar", archives))
 }
@@ -171,6 +170,7 @@ struct PortPath {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct Command {
     /// The program and its arguments.
     #[param(min_items = 1)]
@@ -204,13 +204,13 @@ async fn connect_to_port(
 
 /// Joins a caller's WebSocket to a member's, until either closes.
 async fn splice(
-    leader: &Leader,
+    leader: &Arc<Leader>,
     id: ClusterId,
     member: &str,
     upgrade: WebSocketUpgrade,
     target: impl FnOnce(u16) -> Target,
 ) -> Reply<Response> {
-    let (episode, parts) = leader.live(id).await?;
+    let (episode, parts) = Inspector::of(leader).live(id).await?;
     let index = episode.member_index(member).ok_or_else(|| unknown_member(member, &episode.member_names()))?;
     let (to_agent, from_agent) = open(leader, id, part_of(index.into(), parts), target(index)).await?.split();
     Ok(lean(upgrade).on_upgrade(async |caller| {

@@ -1,6 +1,6 @@
 //! The store of a farm with one controller.
 
-use super::{HEAD, Write, under};
+use super::{HEAD, Write};
 use lockstep_api::{ErrorKind, Result};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::InMemoryBackend};
 use std::{ops::Range, path::Path, sync::Arc};
@@ -56,8 +56,7 @@ impl Embedded {
                 match write {
                     Write::Put(key, value) => drop(table.insert(key.as_str(), value.as_slice())?),
                     Write::Delete(key) => drop(table.remove(key.as_str())?),
-                    Write::DeleteUnder(folder) => {
-                        let keys = under(folder);
+                    Write::DeleteRange(keys) => {
                         table.retain_in(keys.start.as_str()..keys.end.as_str(), |_, _| false)?;
                     }
                 }

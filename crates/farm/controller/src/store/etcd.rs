@@ -2,11 +2,12 @@
 
 use super::{HEAD, Write, under};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use lockstep_api::{Error, ErrorKind, Result};
+use lockstep_api::{ErrorKind, Result};
 use reqwest::{Certificate, Identity, StatusCode, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{
+    convert::Infallible,
     ops::Range,
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
@@ -15,6 +16,27 @@ use std::{
 /// Short enough to try another member within a leader's lease.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 const NO_GATEWAY: &str = "its JSON gateway is off; set `enable-grpc-gateway: true` in its configuration file";
+/// Rewriting a database of several gigabytes takes this long at most.
+const UPKEEP_TIMEOUT: Duration = Duration::from_secs(300);
+const QUOTA_REACHED: &str = "database space exceeded";
+const FULL: &str = "the store is full: etcd has reached its quota, so the farm can only show what has ended. \
+                    Compact and defragment etcd or raise its --quota-backend-bytes, then run `etcdctl alarm disarm`";
+
+/// Whether the leader drops etcd's history, which it can only do for all keys at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compaction {
+    /// Only while etcd holds no key but the farm's.
+    IfAlone,
+    Always,
+    Never,
+}
+
+impl Compaction {
+    fn history_kept(self) -> Duration {
+        // Other programs may be watching, and get as long as Kubernetes gives. The farm itself reads no history.
+        Duration::from_secs(if self == Self::Always { 300 } else { 10 })
+    }
+}
 
 /// For `https` endpoints, in PEM.
 #[derive(Default)]
@@ -31,6 +53,7 @@ pub struct Etcd {
     /// The endpoint that answered last.
     current: AtomicUsize,
     prefix: String,
+    compaction: Compaction,
 }
 
 // The gateway leaves out every field that has its default value.
@@ -54,7 +77,7 @@ struct TransactionAnswer {
 }
 
 impl Etcd {
-    pub fn new(endpoints: &[String], prefix: &str, tls: EtcdTls) -> Result<Self> {
+    pub fn new(endpoints: &[String], prefix: &str, tls: EtcdTls, compaction: Compaction) -> Result<Self> {
         let wants_tls = tls.authority.is_some() || tls.identity.is_some();
         let parse = |text: &String| match Url::parse(text) {
             Ok(url) if url.scheme() == "http" && wants_tls => {
@@ -65,7 +88,7 @@ impl Etcd {
         };
         let endpoints = endpoints.iter().map(parse).collect::<Result<_>>()?;
         let _ = lockstep_api::tls::provider().install_default();
-        let mut http = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT);
+        let mut http = reqwest::Client::builder().no_proxy();
         if let Some(pem) = tls.authority {
             let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
             let why = "the file for etcd's authority has no certificate in PEM";
@@ -76,31 +99,33 @@ impl Etcd {
             http = http.identity(Identity::from_pem(&pem).map_err(|_| ErrorKind::BadInput.because(why))?);
         }
         let prefix = format!("{}/", prefix.trim_end_matches('/'));
-        Ok(Self { http: http.build()?, endpoints, current: AtomicUsize::new(0), prefix })
+        Ok(Self { http: http.build()?, endpoints, current: AtomicUsize::new(0), prefix, compaction })
     }
 
     fn key(&self, key: &str) -> String {
         BASE64_STANDARD.encode(format!("{}{key}", self.prefix))
     }
 
+    async fn post<T: DeserializeOwned>(&self, member: &Url, path: &str, body: &Value, timeout: Duration) -> Result<T> {
+        let mut url = member.clone();
+        url.set_path(&format!("/v3/{path}"));
+        let response = self.http.post(url).json(body).timeout(timeout).send().await?;
+        match response.status() {
+            StatusCode::OK => Ok(response.json().await?),
+            StatusCode::NOT_FOUND => Err(ErrorKind::Unavailable.because(NO_GATEWAY)),
+            _ => Err(ErrorKind::Unavailable.because(response.text().await?.trim_end())),
+        }
+    }
+
     /// Tries each member once. A repeated transaction does no harm, since it changes the head that it compares.
-    async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+    async fn call<T: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<T> {
         let first = self.current.load(Ordering::Relaxed);
         let mut failure = String::new();
         for index in (first..self.endpoints.len()).chain(0..first) {
-            let mut url = self.endpoints[index].clone();
-            url.set_path(&format!("/v3/kv/{method}"));
             self.current.store(index, Ordering::Relaxed);
-            let attempt = async {
-                let response = self.http.post(url).json(request).send().await?;
-                match response.status() {
-                    StatusCode::OK => Ok::<_, Error>(response.json().await?),
-                    StatusCode::NOT_FOUND => Err(ErrorKind::Unavailable.because(NO_GATEWAY)),
-                    _ => Err(ErrorKind::Unavailable.because(response.text().await?.trim_end())),
-                }
-            };
-            match attempt.await {
+            match self.post(&self.endpoints[index], path, request, REQUEST_TIMEOUT).await {
                 Ok(answer) => return Ok(answer),
+                Err(error) if error.message.contains(QUOTA_REACHED) => return Err(ErrorKind::StoreFull.because(FULL)),
                 Err(error) => failure = error.message,
             }
         }
@@ -109,25 +134,13 @@ impl Etcd {
 
     pub async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {
         let request = json!({"key": self.key(&keys.start), "range_end": self.key(&keys.end), "limit": limit});
-        let answer: RangeAnswer = self.call("range", &request).await?;
+        let answer: RangeAnswer = self.call("kv/range", &request).await?;
         let decode = |entry: Entry| {
             let key = String::from_utf8(BASE64_STANDARD.decode(entry.key).ok()?).ok()?;
             Some((key.strip_prefix(&self.prefix)?.to_owned(), BASE64_STANDARD.decode(entry.value).ok()?))
         };
         let entries: Option<_> = answer.kvs.into_iter().map(decode).collect();
         entries.ok_or_else(|| ErrorKind::Internal.because("etcd gave a key that was not asked for"))
-    }
-
-    pub async fn compact(&self, before: Option<String>) -> Result<Option<String>> {
-        if let Some(revision) = before
-            && let Err(error) = self.call::<Value>("compaction", &json!({"revision": revision})).await
-            // Somebody else has done it.
-            && !error.message.contains("has been compacted")
-        {
-            return Err(error);
-        }
-        let answer: Value = self.call("range", &json!({"key": self.key(HEAD), "count_only": true})).await?;
-        Ok(answer["header"]["revision"].as_str().map(str::to_owned))
     }
 
     pub async fn swap(&self, expected: Option<&[u8]>, writes: &[Write]) -> Result<bool> {
@@ -141,12 +154,77 @@ impl Etcd {
                 json!({"request_put": {"key": self.key(key), "value": BASE64_STANDARD.encode(value)}})
             }
             Write::Delete(key) => json!({"request_delete_range": {"key": self.key(key)}}),
-            Write::DeleteUnder(folder) => {
-                json!({"request_delete_range": {"key": self.key(folder), "range_end": self.key(&under(folder).end)}})
+            Write::DeleteRange(keys) => {
+                json!({"request_delete_range": {"key": self.key(&keys.start), "range_end": self.key(&keys.end)}})
             }
         };
         let request = json!({"compare": [compare], "success": writes.iter().map(operation).collect::<Vec<_>>()});
-        Ok(self.call::<TransactionAnswer>("txn", &request).await?.succeeded)
+        Ok(self.call::<TransactionAnswer>("kv/txn", &request).await?.succeeded)
+    }
+}
+
+/// Staying within etcd's quota.
+impl Etcd {
+    /// The present revision, if the history up to it is the farm's to drop.
+    async fn droppable_revision(&self) -> Result<Option<Value>> {
+        if self.compaction == Compaction::Never {
+            return Ok(None);
+        }
+        let count = async |start: &str, end: &str| {
+            let [start, end] = [start, end].map(|key| BASE64_STANDARD.encode(key));
+            self.call::<Value>("kv/range", &json!({"key": start, "range_end": end, "count_only": true})).await
+        };
+        // A zero byte stands for either end of all keys.
+        let (before, after) = (count("\0", &self.prefix).await?, count(&under(&self.prefix).end, "\0").await?);
+        let is_alone = before["count"].is_null() && after["count"].is_null();
+        Ok((is_alone || self.compaction == Compaction::Always).then(|| before["header"]["revision"].clone()))
+    }
+
+    async fn compact(&self, revision: Value) -> Result<()> {
+        let (member, request) =
+            (&self.endpoints[self.current.load(Ordering::Relaxed)], json!({"revision": revision, "physical": true}));
+        match self.post::<Value>(member, "kv/compaction", &request, UPKEEP_TIMEOUT).await {
+            // Somebody else has done it.
+            Err(error) if error.message.contains("has been compacted") => Ok(()),
+            compacted => compacted.map(drop),
+        }
+    }
+
+    pub async fn keep_compacting(&self) -> Infallible {
+        let (mut earlier, mut warned) = (None, self.compaction == Compaction::Never);
+        loop {
+            let mut compact = async || {
+                let now = self.droppable_revision().await?;
+                if now.is_none() && !std::mem::replace(&mut warned, true) {
+                    tracing::warn!("etcd holds other keys too, so give it --auto-compaction-retention or it will fill");
+                }
+                match std::mem::replace(&mut earlier, now).filter(|_| earlier.is_some()) {
+                    Some(revision) => self.compact(revision).await,
+                    None => Ok(()),
+                }
+            };
+            if let Err(error) = compact().await {
+                tracing::warn!(%error, "cannot compact the store");
+            }
+            tokio::time::sleep(self.compaction.history_kept()).await;
+        }
+    }
+
+    /// Drops all history, has each member give the space back, and lifts the alarm. A write raises it again if need be.
+    pub async fn make_room(&self) -> Result<()> {
+        let Some(revision) = self.droppable_revision().await? else { return Ok(()) };
+        self.compact(revision).await?;
+        for member in &self.endpoints {
+            if let Err(error) = self.post::<Value>(member, "maintenance/defragment", &json!({}), UPKEEP_TIMEOUT).await {
+                tracing::warn!(%error, "cannot defragment a member of etcd");
+            }
+        }
+        let answer: Value = self.call("maintenance/alarm", &json!({"action": "GET"})).await?;
+        for alarm in answer["alarms"].as_array().into_iter().flatten().filter(|alarm| alarm["alarm"] == "NOSPACE") {
+            let disarm = json!({"action": "DEACTIVATE", "memberID": alarm["memberID"], "alarm": "NOSPACE"});
+            self.call::<Value>("maintenance/alarm", &disarm).await?;
+        }
+        Ok(())
     }
 }
 
@@ -159,7 +237,7 @@ mod tests {
     };
 
     #[tokio::test]
-    async fn a_real_etcd_swaps_and_drops_its_history() {
+    async fn a_real_etcd_swaps_and_drops_only_history_that_is_the_farms() {
         let folder = tempfile::tempdir().unwrap();
         let [_, a, b, c] = std::process::id().to_be_bytes();
         let free_url = || {
@@ -176,9 +254,10 @@ mod tests {
         ]);
         let server = command.current_dir(&folder).stderr(Stdio::null()).spawn().unwrap();
         let _server = scopeguard::guard(server, |mut server| drop(server.kill().and_then(|()| server.wait())));
-        let etcd = Etcd::new(&[url], "/test", EtcdTls::default()).unwrap();
+        let open = |prefix, compaction| Etcd::new(std::slice::from_ref(&url), prefix, EtcdTls::default(), compaction);
+        let etcd = open("/test", Compaction::IfAlone).unwrap();
         let is_up = async {
-            while etcd.compact(None).await.is_err() {
+            while etcd.droppable_revision().await.is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         };
@@ -186,15 +265,23 @@ mod tests {
 
         let head = |value: &[u8]| [Write::Put(HEAD.to_owned(), value.to_vec())];
         assert!(etcd.swap(None, &head(b"1")).await.unwrap());
-        let first = etcd.compact(None).await.unwrap();
+        let first = etcd.droppable_revision().await.unwrap().unwrap();
         assert!(!etcd.swap(None, &head(b"x")).await.unwrap());
         assert!(etcd.swap(Some(b"1"), &head(b"2")).await.unwrap());
         assert!(!etcd.swap(Some(b"1"), &head(b"x")).await.unwrap());
 
         let past = json!({"key": etcd.key(HEAD), "revision": first});
-        etcd.call::<Value>("range", &past).await.unwrap();
-        etcd.compact(etcd.compact(None).await.unwrap()).await.unwrap();
-        assert!(etcd.call::<Value>("range", &past).await.is_err());
+        let has_history = async || etcd.call::<Value>("kv/range", &past).await.is_ok();
+        open("/test", Compaction::Never).unwrap().make_room().await.unwrap();
+        for neighbour in ["/a", "/test2"].map(|prefix| open(prefix, Compaction::Never).unwrap()) {
+            assert!(neighbour.swap(None, &head(b"theirs")).await.unwrap());
+            etcd.make_room().await.unwrap();
+            assert!(has_history().await);
+            assert!(open("/test", Compaction::Always).unwrap().droppable_revision().await.unwrap().is_some());
+            assert!(neighbour.swap(Some(b"theirs"), &[Write::Delete(HEAD.to_owned())]).await.unwrap());
+        }
+        etcd.make_room().await.unwrap();
+        assert!(!has_history().await);
         etcd.compact(first).await.unwrap();
         assert_eq!(etcd.range("a".into().."z".into(), 10).await.unwrap(), [(HEAD.to_owned(), b"2".to_vec())]);
     }

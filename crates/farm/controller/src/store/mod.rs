@@ -3,11 +3,11 @@
 mod embedded;
 mod etcd;
 
-pub use etcd::EtcdTls;
+pub use etcd::{Compaction, EtcdTls};
 
 use lockstep_api::Result;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{ops::Range, path::Path};
+use std::{convert::Infallible, ops::Range, path::Path};
 
 /// The key that every commit compares and replaces.
 const HEAD: &str = "head";
@@ -24,8 +24,7 @@ enum Backend {
 pub(crate) enum Write {
     Put(String, Vec<u8>),
     Delete(String),
-    /// Deletes every key in a folder, whose name ends with a slash.
-    DeleteUnder(String),
+    DeleteRange(Range<String>),
 }
 
 impl Write {
@@ -33,20 +32,31 @@ impl Write {
         Self::Put(key, serde_json::to_vec(value).expect("records are plain data"))
     }
 
+    /// Deletes every key in a folder, whose name ends with a slash.
+    pub fn delete_under(folder: &str) -> Self {
+        Self::DeleteRange(under(folder))
+    }
+
     /// Whether both may touch one key, which etcd refuses within a transaction.
     pub fn overlaps(&self, other: &Self) -> bool {
-        let (this, other) = (self.key(), other.key());
-        this.starts_with(other) || other.starts_with(this)
+        self.touches(other.first_key()) || other.touches(self.first_key())
     }
 
     /// Whether an earlier write can be left out of a transaction that has this one.
     pub fn replaces(&self, earlier: &Self) -> bool {
-        self.key() == earlier.key()
+        !matches!(earlier, Self::DeleteRange(_)) && self.touches(earlier.first_key())
     }
 
-    fn key(&self) -> &str {
-        let (Self::Put(key, _) | Self::Delete(key) | Self::DeleteUnder(key)) = self;
+    fn first_key(&self) -> &String {
+        let (Self::Put(key, _) | Self::Delete(key) | Self::DeleteRange(Range { start: key, .. })) = self;
         key
+    }
+
+    fn touches(&self, key: &String) -> bool {
+        match self {
+            Self::Put(own, _) | Self::Delete(own) => own == key,
+            Self::DeleteRange(keys) => keys.contains(key),
+        }
     }
 }
 
@@ -67,8 +77,8 @@ impl Store {
     }
 
     /// A store in etcd, under `prefix`, for any number of controllers.
-    pub fn in_etcd(endpoints: &[String], prefix: &str, tls: EtcdTls) -> Result<Self> {
-        Ok(Self(Backend::Etcd(etcd::Etcd::new(endpoints, prefix, tls)?)))
+    pub fn in_etcd(endpoints: &[String], prefix: &str, tls: EtcdTls, compaction: Compaction) -> Result<Self> {
+        Ok(Self(Backend::Etcd(etcd::Etcd::new(endpoints, prefix, tls, compaction)?)))
     }
 
     /// Whether another controller could be using it.
@@ -83,16 +93,32 @@ impl Store {
         }
     }
 
-    /// Drops the history from before a revision that an earlier call gave, and gives the present one.
-    pub(crate) async fn compact(&self, before: Option<String>) -> Result<Option<String>> {
+    /// etcd keeps every old value until it is told not to, and stops when they fill its quota.
+    pub(crate) async fn keep_compacting(&self) -> Infallible {
         match &self.0 {
-            Backend::Embedded(_) => Ok(None),
-            Backend::Etcd(store) => store.compact(before).await,
+            Backend::Embedded(_) => std::future::pending().await,
+            Backend::Etcd(store) => store.keep_compacting().await,
         }
     }
 
+    /// Frees what it may of a store that is full, so that writes are worth another try.
+    pub(crate) async fn make_room(&self) -> Result<()> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(()),
+            Backend::Etcd(store) => store.make_room().await,
+        }
+    }
+
+    async fn bytes(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.range(key.to_owned()..format!("{key}\0"), 1).await?.pop().map(|(_, value)| value))
+    }
+
     pub(crate) async fn head(&self) -> Result<Option<Vec<u8>>> {
-        Ok(self.range(HEAD.to_owned()..format!("{HEAD}\0"), 1).await?.pop().map(|(_, value)| value))
+        self.bytes(HEAD).await
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        Ok(self.bytes(key).await?.as_deref().map(serde_json::from_slice).transpose()?)
     }
 
     /// If the head is `expected`, replaces it and makes the writes, atomically and durably.
@@ -104,15 +130,9 @@ impl Store {
         }
     }
 
-    /// Up to `limit` of a folder's records, from the name `from` on.
-    pub(crate) async fn page<T: DeserializeOwned>(
-        &self,
-        folder: &str,
-        from: &str,
-        limit: usize,
-    ) -> Result<Vec<(String, T)>> {
-        let entries = self.range(format!("{folder}{from}")..under(folder).end, limit).await?.into_iter();
-        entries.map(|(key, value)| Ok((key[folder.len()..].to_owned(), serde_json::from_slice(&value)?))).collect()
+    /// The records in a short range of keys. etcd counts all the keys of a range, however few are asked for.
+    pub(crate) async fn values<T: DeserializeOwned>(&self, keys: Range<String>) -> Result<Vec<T>> {
+        self.range(keys, PAGE_KEYS).await?.iter().map(|(_, value)| Ok(serde_json::from_slice(value)?)).collect()
     }
 
     /// All of a folder's records, by name.
@@ -120,10 +140,11 @@ impl Store {
         let mut records: Vec<(String, T)> = Vec::new();
         loop {
             let from = records.last().map_or_else(String::new, |(name, _)| format!("{name}\0"));
-            let page = self.page(folder, &from, PAGE_KEYS).await?;
-            let is_last = page.len() < PAGE_KEYS;
-            records.extend(page);
-            if is_last {
+            let page = self.range(format!("{folder}{from}")..under(folder).end, PAGE_KEYS).await?;
+            for (key, value) in &page {
+                records.push((key[folder.len()..].to_owned(), serde_json::from_slice(value)?));
+            }
+            if page.len() < PAGE_KEYS {
                 return Ok(records);
             }
         }

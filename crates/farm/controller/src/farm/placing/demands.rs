@@ -1,6 +1,6 @@
 //! What episodes have been measured to use, so that the next of a kind is admitted on more than a guess.
 
-use super::placement::Demand;
+use super::Demand;
 use lockstep_episode::{Episode, limits::DEFAULT_MEMORY_BYTES};
 use std::{
     collections::HashMap,
@@ -36,7 +36,12 @@ pub fn first_guess(episode: &Episode) -> Demand {
 
 impl Demands {
     pub fn expected(&self, episode: &Episode) -> Demand {
-        let demand = self.0.get(&Kind::of(episode)).copied().unwrap_or_else(|| first_guess(episode));
+        self.expected_of(Kind::of(episode), episode)
+    }
+
+    /// The same, for an episode whose kind is known.
+    pub fn expected_of(&self, kind: Kind, episode: &Episode) -> Demand {
+        let demand = self.0.get(&kind).copied().unwrap_or_else(|| first_guess(episode));
         Demand { cores: demand.cores.max(LEAST_STARTING_CORES), ..demand }
     }
 

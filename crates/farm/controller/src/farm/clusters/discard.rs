@@ -4,11 +4,11 @@
 //! its placement, and then its verdict, its `ended/` key or its `discarded/` key. So whatever a leader leaves undone,
 //! the next one finds.
 
-use super::{
-    Farm, Leader,
-    cluster::{ended_key, unknown_cluster},
+use super::{stored::ended_key, unknown_cluster};
+use crate::{
+    farm::{Farm, Leader},
+    store::Write,
 };
-use crate::store::Write;
 use lockstep_api::{ClusterId, Result};
 use std::{collections::hash_map::Entry, convert::Infallible, sync::Arc, time::Duration};
 use tokio_util::task::TaskTracker;
@@ -21,7 +21,7 @@ fn key(id: ClusterId) -> String {
 }
 
 impl Leader {
-    pub(super) async fn load_discarded(&self, farm: &mut Farm) -> Result<()> {
+    pub(in crate::farm) async fn load_discarded(&self, farm: &mut Farm) -> Result<()> {
         for (id, ()) in self.store().all(FOLDER).await? {
             farm.discarded.insert(id.parse()?, TaskTracker::new());
         }
@@ -29,7 +29,7 @@ impl Leader {
     }
 
     /// Takes a cluster out of the farm along with these writes, whether or not it has ended, and deletes its results.
-    pub(super) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
+    pub(in crate::farm) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
         if let Entry::Vacant(entry) = farm.discarded.entry(id) {
             entry.insert(farm.clusters.get(&id).map(|cluster| cluster.storing.clone()).unwrap_or_default());
             writes.push(Write::put(key(id), &()));
@@ -45,7 +45,9 @@ impl Leader {
             let farm = self.farm();
             if farm.discarded.contains_key(&id) {
                 return Err(unknown_cluster(id));
-            } else if farm.clusters.contains_key(&id) || farm.ended.contains_key(&id) {
+            } else if farm.clusters.contains_key(&id) {
+                return self.journal.check_writable();
+            } else if farm.ended.contains_key(&id) {
                 return Ok(());
             }
             farm.batches.iter().filter(|(_, batch)| batch.record.removed).map(|(id, _)| id.clone()).collect()
@@ -58,7 +60,7 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) async fn keep_deleting_discarded(&self) -> Infallible {
+    pub(in crate::farm) async fn keep_deleting_discarded(&self) -> Infallible {
         loop {
             match self.delete_discarded().await {
                 Ok(()) => self.discarding.notified().await,

@@ -1,12 +1,16 @@
 //! Agents: their leases, and what they report.
 
+mod link;
+
+pub use link::Link;
+
 use super::{
     Farm, Leader,
-    cluster::{Loss, Reached, Standing},
-    link::{Link, out_of_reach},
-    placement::Offer,
+    clusters::{Loss, Reached, Standing},
+    placing::Offer,
 };
 use crate::store::Write;
+use link::out_of_reach;
 use lockstep_api::{
     self as api, ClusterId, ErrorKind, HostState, Result,
     link::{Agent, Load, PartState, SILENCE, ToAgent, ToController},
@@ -112,21 +116,25 @@ impl Farm {
     }
 }
 
-impl Leader {
+/// The farm's agents.
+#[derive(Clone, Copy)]
+pub struct Hosts<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Hosts<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
     /// Each host gets a whole lease in which to find the new leader.
-    pub(super) async fn load_hosts(&self) -> Result<BTreeMap<String, Host>> {
-        Ok(self.store().all(FOLDER).await?.into_iter().map(|(name, record)| (name, Host::new(record))).collect())
+    pub(super) async fn load(self) -> Result<BTreeMap<String, Host>> {
+        Ok(self.leader.store().all(FOLDER).await?.into_iter().map(|(name, record)| (name, Host::new(record))).collect())
     }
 
     /// Takes in an agent that has connected, and settles every difference between what it holds and what it should.
-    pub fn admit(
-        self: &Arc<Self>,
-        link: &Arc<Link>,
-        agent: Agent,
-        load: Load,
-        parts: Vec<(ClusterId, PartState)>,
-    ) -> Result<()> {
-        let (farm, name) = (&mut *self.farm(), agent.name.clone());
+    pub fn admit(self, link: &Arc<Link>, agent: Agent, load: Load, parts: Vec<(ClusterId, PartState)>) -> Result<()> {
+        let (farm, name) = (&mut *self.leader.farm(), agent.name.clone());
         if let Some(old) = farm.hosts.get_mut(&name).filter(|old| old.record.agent.incarnation != agent.incarnation) {
             if old.is_heard() {
                 let Agent { pid, address, .. } = old.record.agent;
@@ -140,7 +148,7 @@ impl Leader {
         let host = Host { link: Some(link.clone()), ..Host::new(HostRecord { agent, draining, lost_at_s: None }) };
         if old.is_none_or(|old| old.record.lost_at_s.is_some()) {
             tracing::info!(host = name, "host joined");
-            self.journal.write(host.save());
+            self.leader.journal.write(host.save());
         }
         farm.hosts.insert(name.clone(), host);
 
@@ -153,37 +161,37 @@ impl Leader {
                     if farm.clusters.get(&id).is_some_and(|cluster| cluster.loss.is_some()) {
                         link.send(ToAgent::Abort(id));
                     }
-                    self.part_changed(farm, &name, id, state);
+                    self.leader.part_changed(farm, &name, id, state);
                 }
             }
         }
-        held.into_keys().for_each(|id| self.disown(farm, &name, id));
+        held.into_keys().for_each(|id| self.leader.disown(farm, &name, id));
         self.take_load(farm, &name, load);
-        self.joined.notify_waiters();
+        self.leader.joined.notify_waiters();
         Ok(())
     }
 
-    pub fn hear(self: &Arc<Self>, name: &str, link: &Arc<Link>, message: ToController) {
-        let farm = &mut *self.farm();
+    pub fn hear(self, name: &str, link: &Arc<Link>, message: ToController) {
+        let farm = &mut *self.leader.farm();
         if !farm.link(name).is_ok_and(|current| Arc::ptr_eq(current, link)) {
             return;
         }
         match message {
             ToController::Hello { .. } => link.closed.cancel(),
             ToController::Load(load) => self.take_load(farm, name, load),
-            ToController::Changed { cluster, state } => self.part_changed(farm, name, cluster, state),
+            ToController::Changed { cluster, state } => self.leader.part_changed(farm, name, cluster, state),
             ToController::Answer { call, cluster: id, answer } => {
                 if let (Some(cluster), Ok(answer)) = (farm.clusters.get_mut(&id), &answer) {
-                    self.note_reading(id, cluster, answer.into());
+                    self.leader.note_reading(id, cluster, answer.into());
                 }
                 link.answer(call, answer);
             }
         }
     }
 
-    pub fn hang_up(&self, name: &str, link: &Arc<Link>) {
+    pub fn hang_up(self, name: &str, link: &Arc<Link>) {
         link.closed.cancel();
-        let mut farm = self.farm();
+        let mut farm = self.leader.farm();
         let is_current = |host: &&mut Host| host.link.as_ref().is_some_and(|current| Arc::ptr_eq(current, link));
         if let Some(host) = farm.hosts.get_mut(name).filter(is_current) {
             host.unlink();
@@ -191,7 +199,7 @@ impl Leader {
         }
     }
 
-    fn take_load(&self, farm: &mut Farm, name: &str, load: Load) {
+    fn take_load(self, farm: &mut Farm, name: &str, load: Load) {
         let Some(host) = farm.hosts.get_mut(name) else { return };
         host.silence = Duration::ZERO;
         host.available_memory_bytes = load.available_memory_bytes;
@@ -199,7 +207,7 @@ impl Leader {
         farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name) });
         for (id, load) in load.parts {
             let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(name)) else {
-                self.disown(farm, name, id);
+                self.leader.disown(farm, name, id);
                 continue;
             };
             part.load = load;
@@ -209,13 +217,13 @@ impl Leader {
                 farm.demands.learn(farm.clusters[&id].kind, measured);
             }
         }
-        self.replan.notify_one();
+        self.leader.replan.notify_one();
     }
 
-    pub(super) async fn keep_watching_leases(self: &Arc<Self>) -> Infallible {
+    pub(super) async fn keep_watching_leases(self) -> Infallible {
         loop {
             tokio::time::sleep(LEASE_TICK).await;
-            let farm = &mut *self.farm();
+            let farm = &mut *self.leader.farm();
             let mut expired = Vec::new();
             for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.record.lost_at_s.is_none()) {
                 host.silence += LEASE_TICK;
@@ -226,31 +234,32 @@ impl Leader {
     }
 
     /// Fences a host: nothing that it holds counts from now on, and it is told to remove all that if it comes back.
-    fn lose_host(self: &Arc<Self>, farm: &mut Farm, name: &str, why: &str) {
+    fn lose_host(self, farm: &mut Farm, name: &str, why: &str) {
         let Some(host) = farm.hosts.get_mut(name).filter(|host| host.record.lost_at_s.is_none()) else { return };
         tracing::warn!(host = name, why, "host lost");
-        self.controller.metrics.hosts_lost.inc();
+        self.leader.controller.metrics.hosts_lost.inc();
         host.unlink();
         host.record.lost_at_s = Some(super::date().as_secs());
         let saved = host.save();
         farm.clusters_on(name).into_iter().for_each(|id| self.lose_part(farm, id, name, why));
-        self.journal.write(saved);
+        self.leader.journal.write(saved);
     }
 
-    fn lose_part(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, host: &str, why: &str) {
+    fn lose_part(self, farm: &mut Farm, id: ClusterId, host: &str, why: &str) {
         farm.tell(host, ToAgent::Remove(id));
         let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else { return };
         // A part that has ended has nothing more to give.
         if !part.is_over() {
             part.standing = Standing::Lost;
-            self.fail(farm, id, Loss::of_host(format!("host {host} was lost: {why}")));
+            self.leader.fail(farm, id, Loss::of_host(format!("host {host} was lost: {why}")));
         }
     }
 
-    pub async fn await_hosts(&self, up: usize) {
+    pub async fn await_up(self, up: usize) {
         loop {
-            let joined = self.joined.notified();
+            let joined = self.leader.joined.notified();
             if self
+                .leader
                 .farm()
                 .hosts
                 .values()
@@ -264,8 +273,8 @@ impl Leader {
         }
     }
 
-    pub fn hosts(&self) -> Vec<api::Host> {
-        let farm = self.farm();
+    pub fn list(self) -> Vec<api::Host> {
+        let farm = self.leader.farm();
         let mut work: HashMap<&str, (usize, f64)> = HashMap::new();
         for part in farm.clusters.values().flat_map(|cluster| &cluster.parts).filter(|part| !part.is_over()) {
             let (clusters, busy_cores) = work.entry(&part.host).or_default();
@@ -282,13 +291,13 @@ impl Leader {
         farm.hosts.iter().map(describe).collect()
     }
 
-    pub fn drain(&self, name: &str, drain: bool) -> Result<api::Host> {
-        if let Some(host) = self.farm().hosts.get_mut(name) {
+    pub fn drain(self, name: &str, drain: bool) -> Result<api::Host> {
+        if let Some(host) = self.leader.farm().hosts.get_mut(name) {
             host.record.draining = drain;
-            self.journal.write(host.save());
+            self.leader.journal.write(host.save());
         }
-        self.replan.notify_one();
-        let host = self.hosts().into_iter().find(|host| host.name == name);
+        self.leader.replan.notify_one();
+        let host = self.list().into_iter().find(|host| host.name == name);
         host.ok_or_else(|| ErrorKind::NotFound.because(format!("no host is named {name:?}")))
     }
 }

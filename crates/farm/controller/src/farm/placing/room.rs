@@ -29,7 +29,7 @@ impl Demand {
 
     /// The most descriptors that an agent keeps open for a part.
     fn descriptors(self) -> u64 {
-        16 + 4 * self.members as u64
+        8 + 6 * self.members as u64
     }
 }
 
@@ -88,6 +88,11 @@ impl Room {
         machine.used.memory_bytes += part.memory_bytes;
         machine.parts += 1;
         self.descriptors[host] += part.descriptors();
+    }
+
+    /// How many more such parts a host has the descriptors for.
+    pub fn most_parts(&self, host: usize, part: Demand) -> u64 {
+        self.offers[host].descriptors.saturating_sub(self.descriptors[host]) / part.descriptors()
     }
 
     /// The fewest hosts that could hold this much, or one if the farm has too few machines to help.
@@ -170,7 +175,7 @@ mod tests {
     fn idle_clusters_are_limited_by_memory_or_descriptors() {
         let idle = Demand { cores: 0.001, ..BUSY };
         assert_eq!(fill(&mut Room::new(vec![offer(0, 1)]), idle, 1).len(), 90);
-        assert_eq!(fill(&mut Room::new(vec![Offer { descriptors: 200, ..offer(0, 1) }]), idle, 1).len(), 10);
+        assert_eq!(fill(&mut Room::new(vec![Offer { descriptors: 140, ..offer(0, 1) }]), idle, 1).len(), 10);
     }
 
     #[test]

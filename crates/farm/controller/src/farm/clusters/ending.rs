@@ -1,14 +1,15 @@
 //! How a cluster ends: with a verdict, or with its episode back in the queue.
 
-use super::{
-    Farm, Leader,
-    cluster::{Cluster, Loss, Origin, Reached, Standing, ended_key},
+use super::{Cluster, Loss, Origin, Reached, Standing, stored::ended_key};
+use crate::{
+    farm::{Batches, Farm, Leader},
+    objects::Ending,
+    store::Write,
 };
-use crate::store::Write;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     self as api, ByteStream, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
-    link::{PartMember, PartState, ToAgent, Upload},
+    link::{Command, PartMember, PartState, ToAgent, Upload},
 };
 use std::{sync::Arc, time::Duration};
 use tokio_util::sync::CancellationToken;
@@ -28,7 +29,7 @@ fn is_failed(record: &Record) -> bool {
 
 impl Leader {
     /// Gives up on a cluster. Its remaining parts stop and hand in what they have.
-    pub(super) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
+    pub(in crate::farm) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         // A part's peers notice that it is gone before its lease runs out, but the lost host is the cause.
         if cluster.loss.as_ref().is_none_or(|known| loss.of_host && !known.of_host) {
@@ -39,7 +40,7 @@ impl Leader {
     }
 
     /// Ends a cluster if nothing more is to come from any of its parts.
-    pub(super) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
+    pub(in crate::farm) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.closing) else { return };
         if !cluster.parts.iter().all(|part| part.is_over()) {
             if records(cluster).any(is_failed) {
@@ -48,6 +49,24 @@ impl Leader {
             return;
         }
         cluster.closing = true;
+        if cluster.inherited && cluster.loss.is_some() {
+            return self.spawn(self.clone().adopt_ending(id, cluster.gone.clone()));
+        }
+        self.end(farm, id);
+    }
+
+    /// A cluster that its hosts no longer have may have ended under an earlier leader, which stopped before it kept the
+    /// verdict. Or it did keep it, and this is an older copy of the store. Either way that ending stands.
+    async fn adopt_ending(self: Arc<Self>, id: ClusterId, gone: CancellationToken) {
+        let Some(ending) = until_stored(id, &gone, || self.objects().ending(id)).await else { return };
+        match ending {
+            Some(ending) => self.keep_ending(id, &ending),
+            None => self.end(&mut self.farm(), id),
+        }
+    }
+
+    fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
+        let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
         let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::own));
@@ -61,21 +80,14 @@ impl Leader {
         let mut status = final_status(cluster, id, &record);
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
-            let (loss, source) = (loss.map(|loss| Loss { hosts: cluster.hosts(), ..loss }), cluster.source);
-            let is_own = loss.as_ref().is_some_and(|loss| !loss.of_host);
-            let Some(queue) = farm.queue_mut(&batch) else { return self.discard(farm, id, Vec::new()) };
-            retries = queue.retries(slot);
-            if let Some(write) = loss.and_then(|loss| queue.requeue(&batch, slot, loss)) {
-                tracing::warn!(cluster = %id, batch, reason = record.reason, "attempt lost");
-                self.controller.metrics.retries.inc();
-                if let Some(prefix) = source.filter(|_| is_own && !queue.suspects(slot.job).is_empty()) {
-                    farm.clusters.entry(prefix).and_modify(|prefix| prefix.shunned = true);
-                }
-                return self.discard(farm, id, vec![write]);
-            }
+            let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), ..loss });
+            let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
+            retries = lost;
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
-        status.report = Some(Report { bad_input, ..Report::new(status.name.clone(), &record, hosts, retries) });
+        let flaky = !is_failed(&record) && retries.iter().any(|loss| !loss.of_host);
+        let retries = retries.into_iter().map(|loss| loss.reason).collect();
+        status.report = Some(Report { bad_input, flaky, ..Report::new(status.name.clone(), &record, hosts, retries) });
         let (leader, cluster) = (self.clone(), &farm.clusters[&id]);
         let closing = cluster.store_results(leader.close(status, record, cluster.gone.clone()));
         self.spawn(closing.map(drop));
@@ -100,30 +112,60 @@ impl Leader {
 
     /// Stores how a cluster ended, and only then the verdict that points to it.
     async fn close(self: Arc<Self>, status: api::Cluster, record: Record, gone: CancellationToken) -> Result<()> {
-        let (id, outcome) = (status.id, record.outcome.unwrap_or(Outcome::ClusterFailed));
-        while let Err(error) = self.objects().put_ending(&status, &record, self.journal.term()).await {
-            tracing::warn!(cluster = %id, %error, "cannot store a report");
-            if gone.run_until_cancelled(tokio::time::sleep(STORE_RETRY_GAP)).await.is_none() {
-                return Err(error);
-            }
+        let (id, term) = (status.id, self.journal.term());
+        if until_stored(id, &gone, || self.objects().put_ending(&status, &record, term)).await.is_some() {
+            tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
+            self.keep_ending(id, &Ending { term, record });
         }
-        tracing::debug!(cluster = %id, name = status.name, ?outcome, "cluster ended");
+        Ok(())
+    }
+
+    fn keep_ending(self: &Arc<Self>, id: ClusterId, ending: &Ending) {
         let farm = &mut *self.farm();
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
-            None => return Ok(()),
-            Some(Origin::Batch { batch, slot }) => self.keep_verdict(farm, &batch, slot, id, outcome),
+            None => return,
+            Some(Origin::Batch { batch, slot }) => Batches::of(self).keep_verdicts(farm, &batch, slot, id, ending),
             Some(Origin::Caller { .. }) => {
-                let ended_at_s = super::date().as_secs();
+                let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);
                 self.retire(farm, id, vec![Write::put(ended_key(id), &ended_at_s)]);
             }
         }
-        self.controller.metrics.count(&record);
-        Ok(())
+        self.controller.metrics.count(&ending.record);
+    }
+}
+
+/// Keeps trying the object store, for as long as a cluster is in the farm.
+async fn until_stored<T, F>(id: ClusterId, gone: &CancellationToken, attempt: impl Fn() -> F) -> Option<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    loop {
+        match attempt().await {
+            Ok(done) => return Some(done),
+            Err(error) => tracing::warn!(cluster = %id, %error, "cannot store a report"),
+        }
+        gone.run_until_cancelled(tokio::time::sleep(STORE_RETRY_GAP)).await?;
     }
 }
 
 impl Farm {
+    /// Has a cluster end as incomplete, and hand in its output so far.
+    pub(in crate::farm) fn cut_off(&mut self, id: ClusterId, reason: &str) {
+        self.clusters.entry(id).and_modify(|cluster| cluster.cut_off = Some(reason.to_owned()));
+        self.ask_to_end(id);
+    }
+
+    /// This is done again with each report of a part's state, since the cluster may not have started, or a link be lost.
+    pub(super) fn ask_to_end(&self, id: ClusterId) {
+        let Some(cluster) = self.clusters.get(&id).filter(|cluster| !cluster.is_preparing()) else { return };
+        if let Some(reason) = cluster.cut_off.clone().filter(|_| cluster.parts[0].has_guests())
+            && let Ok(link) = self.link(&cluster.parts[0].host)
+        {
+            drop(link.call(id, Command::CutOff { reason }.into()));
+        }
+    }
+
     fn abort_parts(&self, id: ClusterId) {
         let parts = self.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
         parts.filter(|part| part.has_guests()).for_each(|part| self.tell(&part.host, ToAgent::Abort(id)));

@@ -1,0 +1,319 @@
+//! Batches.
+//!
+//! The queue itself is never stored: it is every slot of a submission that has neither a verdict nor a cluster. So
+//! submitting 40,000 episodes is one object and one key.
+
+mod attempts;
+mod queue;
+mod trunk;
+mod verdicts;
+
+pub use queue::{Open, Queue};
+pub use trunk::{Activity, Replica};
+pub use verdicts::{Verdicts, by_chunk};
+
+use super::{Farm, Leader, sweeper::uploads_of};
+use crate::{source::Fixed, store::Write};
+use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, Submission};
+use lockstep_episode::derive_seed;
+use queue::loss_folder;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, HashSet, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::watch;
+use tokio_util::task::TaskTracker;
+
+/// The most episodes in a batch, with each repeat and branch counted.
+const MAX_SLOTS: u64 = 1_000_000;
+/// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
+const CANCELLED: &str = "its batch was cancelled";
+const FOLDER: &str = "batch/";
+
+#[derive(Serialize, Deserialize)]
+pub struct BatchRecord {
+    pub submission: String,
+    /// How many episodes the submission lists.
+    files: u32,
+    repeat: u32,
+    slots: u64,
+    pub submitted_at_ns: u64,
+    /// A cancelled batch has ended only once its clusters have.
+    pub state: BatchState,
+    /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
+    outcomes: BTreeMap<Outcome, u64>,
+    /// What its source had heard by then.
+    progress: Option<String>,
+    /// How many verdicts are in chunks.
+    #[serde(default)]
+    packed: u64,
+    pub ended_at_s: Option<u64>,
+    /// Its results are being deleted, and callers no longer see it.
+    pub removed: bool,
+}
+
+pub struct Batch {
+    pub record: BatchRecord,
+    /// Until the batch ends.
+    pub queue: Option<Queue>,
+    /// The digests of its episodes' files. For a batch that ended under an earlier leader, the sweeper looks them up.
+    pub uploads: Option<HashSet<String>>,
+    /// Why it can neither go on nor end by itself.
+    damage: Option<Error>,
+    /// Told of each verdict, and of the end.
+    progress: watch::Sender<()>,
+    /// The writes to its folder that are under way.
+    pub storing: TaskTracker,
+}
+
+fn key(id: &str) -> String {
+    format!("{FOLDER}{id}")
+}
+
+fn unknown(id: &str) -> Error {
+    ErrorKind::NotFound.because(format!("no batch has the id {id:?}"))
+}
+
+impl Batch {
+    fn new(record: BatchRecord) -> Self {
+        Self {
+            record,
+            queue: None,
+            uploads: None,
+            damage: None,
+            progress: watch::Sender::default(),
+            storing: TaskTracker::new(),
+        }
+    }
+
+    /// Makes its queue. `later` has the verdicts that its record does not count.
+    fn open(&mut self, id: &str, mut submission: Submission, later: &[verdicts::VerdictRecord]) -> Result<&mut Queue> {
+        self.uploads = Some(uploads_of(&mut submission.episodes));
+        let (Submission { episodes, repeat, jobs, keep_warps }, date_ns) = (submission, self.record.submitted_at_ns);
+        let mut source = Fixed::new(episodes, repeat, derive_seed(date_ns, id), date_ns);
+        source.restore(self.record.progress.as_deref(), later.iter().map(|verdict| verdict.slot))?;
+        Ok(self.queue.insert(Queue::new(Box::new(source), jobs, keep_warps)))
+    }
+
+    pub fn kept(&self) -> u64 {
+        self.record.outcomes.values().sum()
+    }
+
+    fn is_stranded(&self) -> bool {
+        self.damage.is_some() && self.record.ended_at_s.is_none()
+    }
+
+    /// Its queue, if more is to be started from it.
+    pub fn running_queue(&self) -> Option<&Queue> {
+        self.queue.as_ref().filter(|_| self.record.state == BatchState::Running)
+    }
+
+    pub fn queued(&self) -> u64 {
+        self.running_queue().map_or(0, Queue::queued)
+    }
+
+    /// Its place in the object store. A later batch may have the same id.
+    pub fn folder(&self, id: &str) -> String {
+        format!("{id}-{}", self.record.submitted_at_ns)
+    }
+
+    fn save(&mut self, id: &str) -> Write {
+        self.record.progress = self.queue.as_ref().map(|queue| queue.source.save());
+        Write::put(key(id), &self.record)
+    }
+
+    /// The writes that take it out of the store.
+    pub fn erase(id: &str) -> Vec<Write> {
+        verdicts::folders(id).iter().map(|folder| Write::delete_under(folder)).chain([Write::Delete(key(id))]).collect()
+    }
+
+    fn describe(&self, id: &str) -> api::Batch {
+        let count = |outcome| self.record.outcomes.get(&outcome).copied().unwrap_or(0);
+        let damage = self.damage.as_ref().filter(|_| self.is_stranded());
+        let damage = damage.map(|error| format!("it cannot go on: {error}"));
+        api::Batch {
+            id: id.to_owned(),
+            state: self.record.state,
+            episodes: self.record.slots,
+            repeat: self.record.repeat,
+            queued: self.queued(),
+            running: self.queue.as_ref().map_or(0, Queue::running),
+            passed: count(Outcome::Pass),
+            failed: count(Outcome::Fail),
+            timed_out: count(Outcome::Timeout),
+            incomplete: count(Outcome::Incomplete),
+            cluster_failed: count(Outcome::ClusterFailed),
+            waiting_for: damage.or_else(|| self.running_queue()?.waiting_for.clone()),
+        }
+    }
+}
+
+impl Farm {
+    pub(super) fn queue_mut(&mut self, batch: &str) -> Option<&mut Queue> {
+        self.batches.get_mut(batch)?.queue.as_mut()
+    }
+
+    fn batch(&self, id: &str) -> Result<&Batch> {
+        self.batches.get(id).filter(|batch| !batch.record.removed).ok_or_else(|| unknown(id))
+    }
+}
+
+/// Accepts, describes and ends batches.
+#[derive(Clone, Copy)]
+pub struct Batches<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Batches<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
+    pub(super) async fn load(self) -> Result<BTreeMap<String, Batch>> {
+        let mut batches = BTreeMap::new();
+        for (id, record) in self.leader.store().all::<BatchRecord>(FOLDER).await? {
+            let mut batch = Batch::new(record);
+            match self.load_queue(&id, &mut batch).await {
+                // One lost object must not keep every controller from leading. A later leader may find it restored.
+                Err(error) if error.kind == ErrorKind::Damaged => {
+                    tracing::error!(batch = id, %error, "a batch cannot go on");
+                    batch.damage = Some(error);
+                }
+                loaded => loaded?,
+            }
+            batches.insert(id, batch);
+        }
+        Ok(batches)
+    }
+
+    async fn load_queue(self, id: &str, batch: &mut Batch) -> Result<()> {
+        if batch.record.ended_at_s.is_some() {
+            return Ok(());
+        }
+        let later = Verdicts::of(self.leader).loose_from(id, batch.kept()).await?;
+        later.iter().for_each(|verdict| *batch.record.outcomes.entry(verdict.outcome).or_default() += 1);
+        let queue = batch.open(id, self.leader.objects().value(&batch.record.submission).await?, &later)?;
+        queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));
+        Ok(())
+    }
+
+    pub async fn submit(self, id: &str, mut submission: Submission) -> Result<api::Batch> {
+        let refuse = |why: String| Err(ErrorKind::BadInput.because(why));
+        if !api::is_name(id) {
+            return refuse(format!("a batch's id must be {}", api::NAME_RULE));
+        }
+        let per_repeat: u64 = submission.episodes.iter().map(|episode| episode.branches.len().max(1) as u64).sum();
+        let slots = per_repeat.saturating_mul(submission.repeat.into());
+        if !(1..=MAX_SLOTS).contains(&slots) || submission.jobs == Some(0) {
+            return refuse(format!("a batch needs 1 to {MAX_SLOTS} episodes and at least one job; this has {slots}"));
+        }
+        if let Some(episode) = submission.episodes.iter().find(|episode| !episode.has_verdict()) {
+            return refuse(format!("{} has no verdict member, so it could only time out", episode.name));
+        }
+        let _accepting = self.leader.accepting.read().await;
+        self.leader.check_episodes(&mut submission.episodes).await?;
+        let mut batch = Batch::new(BatchRecord {
+            submission: self.leader.objects().put_value(&submission).await?,
+            files: submission.episodes.len() as u32,
+            repeat: submission.repeat,
+            slots,
+            submitted_at_ns: super::date().as_nanos() as u64,
+            state: BatchState::Running,
+            outcomes: BTreeMap::new(),
+            progress: None,
+            packed: 0,
+            ended_at_s: None,
+            removed: false,
+        });
+        batch.open(id, submission, &[])?;
+        match self.leader.farm().batches.entry(id.to_owned()) {
+            Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
+            Entry::Occupied(old) if old.get().record.removed => {
+                return Err(ErrorKind::Unavailable.because(format!("an earlier batch {id} is still being deleted")));
+            }
+            Entry::Occupied(old) if old.get().record.submission == batch.record.submission => {}
+            Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
+        }
+        self.leader.replan.notify_one();
+        self.describe(id)
+    }
+
+    pub fn describe(self, id: &str) -> Result<api::Batch> {
+        Ok(self.leader.farm().batch(id)?.describe(id))
+    }
+
+    /// Oldest first.
+    pub fn list(self) -> Vec<api::Batch> {
+        let farm = self.leader.farm();
+        let mut batches: Vec<_> = farm.batches.iter().filter(|(_, batch)| !batch.record.removed).collect();
+        batches.sort_by_key(|(_, batch)| batch.record.submitted_at_ns);
+        batches.into_iter().map(|(id, batch)| batch.describe(id)).collect()
+    }
+
+    /// Drops what is queued, and has what is running hand in its output so far.
+    pub async fn cancel(self, id: &str) -> Result<api::Batch> {
+        {
+            let farm = &mut *self.leader.farm();
+            if let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.state == BatchState::Running) {
+                batch.record.state = BatchState::Cancelled;
+                self.leader.journal.write([batch.save(id)]);
+                self.end_if_over(farm, id);
+            }
+        }
+        let _ = tokio::time::timeout(CANCEL_PATIENCE, Verdicts::of(self.leader).await_one(id, u64::MAX)).await;
+        self.describe(id)
+    }
+
+    pub fn remove(self, id: &str) -> Result<()> {
+        let farm = &mut *self.leader.farm();
+        farm.batch(id)?;
+        self.end(farm, id, BatchState::Cancelled);
+        if let Some(batch) = farm.batches.get_mut(id) {
+            batch.record.removed = true;
+            self.leader.journal.write([batch.save(id)]);
+        }
+        self.leader.sweep.notify_one();
+        Ok(())
+    }
+
+    /// Ends a batch whose source is done, and winds down one that was cancelled.
+    pub(super) fn end_if_over(self, farm: &mut Farm, id: &str) {
+        let Some(batch) = farm.batches.get(id) else { return };
+        if batch.running_queue().is_some_and(|queue| queue.source.is_done()) {
+            self.end(farm, id, BatchState::Finished);
+        } else if batch.record.state == BatchState::Cancelled && batch.record.ended_at_s.is_none() {
+            for cluster in farm.clusters_of(id) {
+                if !farm.has_output_to_give(cluster) {
+                    self.leader.discard(farm, cluster, Vec::new());
+                } else if farm.clusters[&cluster].cut_off.is_none() {
+                    farm.cut_off(cluster, CANCELLED);
+                }
+            }
+            if farm.clusters_of(id).is_empty() {
+                self.end(farm, id, BatchState::Cancelled);
+            }
+        }
+    }
+
+    /// Its clusters go first, so that the store never holds a cluster of a batch that has ended.
+    fn end(self, farm: &mut Farm, id: &str, state: BatchState) {
+        farm.clusters_of(id).into_iter().for_each(|cluster| self.leader.discard(farm, cluster, Vec::new()));
+        let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.ended_at_s.is_none()) else { return };
+        (batch.queue, batch.record.state, batch.record.ended_at_s) = (None, state, Some(super::date().as_secs()));
+        batch.progress.send_replace(());
+        self.leader.journal.write([batch.save(id), Write::delete_under(&loss_folder(id))]);
+        self.leader.packing.notify_one();
+    }
+}
+
+impl Farm {
+    /// Whether a cluster of a cancelled batch has run, and is not a trunk that only waits to be forked.
+    fn has_output_to_give(&self, id: api::ClusterId) -> bool {
+        let cluster = &self.clusters[&id];
+        // What an earlier leader placed counts as preparing until its hosts are heard from.
+        (cluster.inherited || !cluster.is_preparing()) && !self.replica(id).is_some_and(Replica::is_paused)
+    }
+}

@@ -1,0 +1,201 @@
+//! The jobs that a batch has taken from its source, until each of their slots has ended.
+
+use super::trunk::Replica;
+use crate::{
+    farm::clusters::Loss,
+    source::{Job, Slot, Source},
+    store::Write,
+};
+use lockstep_api::ClusterId;
+use lockstep_episode::Episode;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    sync::Arc,
+    time::Instant,
+};
+
+/// An episode that fails by itself this often, with all its hosts alive, always will.
+const MAX_OWN_FAILURES: usize = 4;
+/// After this many, the hosts may be to blame. Not sooner, since the queue waits for room on another.
+const SUSPECT_AFTER: usize = 2;
+/// An episode that loses a host this often is probably what kills them.
+const MAX_ATTEMPTS: usize = 30;
+/// After this many, it may be an agent that keeps dying and starting again.
+const SUSPECT_ANY_AFTER: usize = 10;
+
+/// A slot that waits for a cluster, after the time at which it forks.
+pub type Pending = (u64, Option<u32>);
+
+/// A job that is under way.
+pub struct Open {
+    pub job: Job,
+    pub pending: BTreeSet<Pending>,
+    /// How many slots have not ended.
+    unfinished: usize,
+    /// The clusters that run its trunk.
+    pub replicas: Vec<Replica>,
+}
+
+impl Open {
+    fn new(job: Job) -> Self {
+        let plain = job.branches.is_empty().then_some(None);
+        let slots = job.branches.iter().copied().map(Some).chain(plain);
+        let pending: BTreeSet<_> = slots.map(|branch| place_of(&job, branch)).collect();
+        Self { job, unfinished: pending.len(), pending, replicas: Vec::new() }
+    }
+
+    pub fn is_trunk(&self, slot: Slot) -> bool {
+        slot.branch.is_none() && !self.job.branches.is_empty()
+    }
+
+    pub fn slot(&self, (_, branch): Pending) -> Slot {
+        Slot { branch, ..self.job.root }
+    }
+}
+
+fn place_of(job: &Job, branch: Option<u32>) -> Pending {
+    (branch.map_or(0, |branch| job.episode.fork_time_ns(&job.episode.branches[branch as usize])), branch)
+}
+
+pub struct Queue {
+    pub source: Box<dyn Source>,
+    /// The most clusters at once.
+    pub jobs: usize,
+    pub keep_warps: bool,
+    pub since: Instant,
+    /// By root.
+    open: BTreeMap<Slot, Open>,
+    /// The roots that have something pending.
+    waiting: BTreeSet<Slot>,
+    pub losses: BTreeMap<Slot, Vec<Loss>>,
+    hopeless: HashSet<Slot>,
+    /// For each of the submitted episodes, the hosts that have said that they cannot run it.
+    pub unfit: HashMap<u32, HashSet<String>>,
+    pub waiting_for: Option<String>,
+}
+
+pub fn loss_folder(id: &str) -> String {
+    format!("loss/{id}/")
+}
+
+fn loss_key(id: &str, slot: Slot) -> String {
+    let trunk = if slot.trunk == 0 { String::new() } else { format!(".{}", slot.trunk) };
+    format!("{}{}.{}{trunk}", loss_folder(id), slot.job, slot.branch.map_or(0, |branch| branch + 1))
+}
+
+fn own_failures(losses: &[Loss]) -> usize {
+    losses.iter().filter(|loss| !loss.of_host).count()
+}
+
+impl Queue {
+    pub fn new(source: Box<dyn Source>, jobs: Option<u32>, keep_warps: bool) -> Self {
+        let (open, waiting, losses, hopeless, unfit, waiting_for) = Default::default();
+        let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
+        Self { source, jobs, keep_warps, since, open, waiting, losses, hopeless, unfit, waiting_for }
+    }
+
+    pub fn queued(&self) -> u64 {
+        self.source.left() + self.waiting().map(|open| open.pending.len() as u64).sum::<u64>()
+    }
+
+    pub fn running(&self) -> u64 {
+        self.open.values().map(|open| (open.unfinished - open.pending.len()) as u64).sum()
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Open> {
+        self.waiting.iter().map(|root| &self.open[root])
+    }
+
+    pub fn all_open(&mut self) -> impl Iterator<Item = &mut Open> {
+        self.open.values_mut()
+    }
+
+    pub fn open(&self, slot: Slot) -> Option<&Open> {
+        self.open.get(&slot.root())
+    }
+
+    pub fn open_mut(&mut self, slot: Slot) -> Option<&mut Open> {
+        self.open.get_mut(&slot.root())
+    }
+
+    fn add(&mut self, job: Job) -> Slot {
+        let root = job.root;
+        self.open.insert(root, Open::new(job));
+        self.waiting.insert(root);
+        root
+    }
+
+    /// Takes another job from the source, and gives its root.
+    pub fn open_next(&mut self) -> Option<Slot> {
+        self.source.next().map(|job| self.add(job))
+    }
+
+    /// Counts a cluster that an earlier leader placed, if it is still wanted.
+    pub fn inherit(&mut self, slot: Slot, cluster: ClusterId) -> Option<Arc<Episode>> {
+        if self.open(slot).is_none() {
+            self.source.resume(slot.root()).map(|job| self.add(job))?;
+        }
+        let open = self.open_mut(slot)?;
+        let episode = open.job.episode.clone();
+        match open.is_trunk(slot) {
+            true => open.replicas.push(Replica::inherited(cluster)),
+            false => self.claim(slot),
+        }
+        Some(episode)
+    }
+
+    /// Takes a slot out of the queue, for a cluster.
+    pub fn claim(&mut self, slot: Slot) {
+        let Some(open) = self.open_mut(slot) else { return };
+        open.pending.remove(&place_of(&open.job, slot.branch));
+        if open.pending.is_empty() {
+            self.waiting.remove(&slot.root());
+        }
+    }
+
+    /// Counts a claimed slot as ended, and gives the writes that forget the lost attempts which no longer matter.
+    pub fn finish(&mut self, id: &str, slot: Slot) -> Vec<Write> {
+        let Some(open) = self.open_mut(slot) else { return Vec::new() };
+        open.unfinished -= 1;
+        let is_last = open.unfinished == 0;
+        if is_last {
+            self.open.remove(&slot.root());
+        }
+        let over = [slot].into_iter().chain(is_last.then_some(slot.root()));
+        over.filter(|slot| self.losses.remove(slot).is_some()).map(|slot| Write::Delete(loss_key(id, slot))).collect()
+    }
+
+    /// Each attempt that a slot has lost, its trunk's included.
+    pub fn retries(&self, slot: Slot) -> Vec<Loss> {
+        let slots = slot.branch.map(|_| slot.root()).into_iter().chain([slot]);
+        slots.filter_map(|slot| self.losses.get(&slot)).flatten().cloned().collect()
+    }
+
+    /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.
+    pub fn suspects(&self, slot: Slot) -> HashSet<&str> {
+        let repeated = self.losses.range(slot.with_siblings()).map(|(_, losses)| losses);
+        let repeated =
+            repeated.filter(|losses| own_failures(losses) >= SUSPECT_AFTER || losses.len() >= SUSPECT_ANY_AFTER);
+        repeated.flatten().flat_map(|loss| &loss.hosts).map(String::as_str).collect()
+    }
+
+    /// Puts a slot back and gives the write that records why, unless it has had its last attempt.
+    pub fn requeue(&mut self, id: &str, slot: Slot, mut loss: Loss) -> Option<Write> {
+        loss.reason.truncate(loss.reason.floor_char_boundary(400));
+        let (open, losses) = (self.open.get_mut(&slot.root())?, self.losses.entry(slot).or_default());
+        losses.push(loss);
+        if losses.len() >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {
+            return None;
+        }
+        if !open.is_trunk(slot) {
+            open.pending.insert(place_of(&open.job, slot.branch));
+            self.waiting.insert(slot.root());
+        }
+        Some(Write::put(loss_key(id, slot), &(slot, &losses)))
+    }
+
+    /// Makes the attempt that is under way a slot's last.
+    pub fn give_up(&mut self, slot: Slot) {
+        self.hopeless.insert(slot);
+    }
+}

@@ -1,0 +1,193 @@
+//! Where verdicts are kept.
+//!
+//! A verdict begins as a key in the store, since it must be committed together with the end of its cluster's placement.
+//! A thousand at a time are then packed into a chunk in the object store, and one key with its digest takes their place.
+
+use super::Batch;
+use crate::{farm::Leader, source::Slot, store::Write};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, word};
+use serde::{Deserialize, Serialize};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+
+/// Only a batch's last chunk has fewer.
+pub const CHUNK_VERDICTS: u64 = 1000;
+const CHUNK_VERSION: u32 = 1;
+const REPORTS_AT_ONCE: usize = 32;
+const RANGES_AT_ONCE: usize = 4;
+const RETRY_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub struct VerdictRecord {
+    pub slot: Slot,
+    pub outcome: Outcome,
+    pub cluster: ClusterId,
+    /// Of the leader that stored the cluster's ending.
+    pub term: u64,
+    /// A branch whose trunk ended before the fork has the trunk's report, under this name.
+    pub name: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    version: u32,
+    verdicts: Vec<VerdictRecord>,
+}
+
+/// The keys of a batch's verdicts and chunks are in these.
+pub fn folders(id: &str) -> [String; 2] {
+    [format!("verdict/{id}/"), format!("chunk/{id}/")]
+}
+
+fn verdict_key(id: &str, seq: u64) -> String {
+    format!("verdict/{id}/{seq:07}")
+}
+
+fn verdict_keys(id: &str, seqs: &Range<u64>) -> Range<String> {
+    verdict_key(id, seqs.start)..verdict_key(id, seqs.end)
+}
+
+fn chunk_key(id: &str, seq: u64) -> String {
+    format!("chunk/{id}/{}", seq / CHUNK_VERDICTS)
+}
+
+/// Splits verdicts' numbers where chunks meet.
+pub fn by_chunk(seqs: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let chunks = seqs.start / CHUNK_VERDICTS..seqs.end.div_ceil(CHUNK_VERDICTS);
+    let within = move |chunk| seqs.start.max(chunk * CHUNK_VERDICTS)..seqs.end.min((chunk + 1) * CHUNK_VERDICTS);
+    chunks.map(within).filter(|seqs| !seqs.is_empty())
+}
+
+impl Batch {
+    /// Gives the write that keeps one more verdict.
+    pub(super) fn append(&mut self, id: &str, verdict: &VerdictRecord) -> Write {
+        let write = Write::put(verdict_key(id, self.kept()), verdict);
+        *self.record.outcomes.entry(verdict.outcome).or_default() += 1;
+        self.progress.send_replace(());
+        write
+    }
+
+    pub(super) fn has_chunk_to_pack(&self) -> bool {
+        let least = if self.record.ended_at_s.is_some() { 1 } else { CHUNK_VERDICTS };
+        !self.record.removed && !self.is_stranded() && self.kept() >= self.record.packed + least
+    }
+}
+
+/// Reads and packs batches' verdicts.
+#[derive(Clone, Copy)]
+pub struct Verdicts<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Verdicts<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
+    /// Returns once a batch has the verdict with this number, or never will.
+    pub async fn await_one(self, id: &str, seq: u64) -> Result<()> {
+        let subscribe = || {
+            let farm = self.leader.farm();
+            let batch = farm.batch(id).ok().filter(|batch| batch.kept() <= seq && batch.queue.is_some());
+            batch.map(|batch| batch.progress.subscribe())
+        };
+        while let Some(mut progress) = subscribe() {
+            self.leader.journal.check_writable()?;
+            let _ = progress.changed().await;
+        }
+        Ok(())
+    }
+
+    /// Some of the durable verdicts from number `from` on, or none if there are no more yet.
+    pub async fn read(self, id: &str, from: u64) -> Result<Vec<VerdictLine>> {
+        let (files, kept) = self.leader.farm().batch(id).map(|batch| (batch.record.files, batch.kept()))?;
+        let Some(seqs) = by_chunk(from..kept).next() else { return Ok(Vec::new()) };
+        let lost = |seq, what: String, error: &Error| {
+            VerdictLine::Lost(LostVerdict { seq, error: error.kind.because(format!("{what}: {error}")) })
+        };
+        let records = match self.records(id, seqs.clone()).await {
+            Err(error) if error.kind == ErrorKind::Damaged => {
+                return Ok(seqs.map(|seq| lost(seq, format!("verdict {seq}"), &error)).collect());
+            }
+            records => records?,
+        };
+        let read = |(record, seq): (VerdictRecord, u64)| async move {
+            let VerdictRecord { slot: Slot { job, branch, .. }, outcome, cluster, term, name } = record;
+            let (episode, repeat) = (job % files, job / files);
+            let status = match self.leader.objects().status_in_term(cluster, term).await {
+                Err(error) if error.kind == ErrorKind::Damaged => {
+                    let name = name.unwrap_or_else(|| format!("cluster {cluster}"));
+                    return Ok(lost(
+                        seq,
+                        format!("{name}, repeat {repeat}, whose outcome was {}", word(outcome)),
+                        &error,
+                    ));
+                }
+                status => status?,
+            };
+            let mut report =
+                status.report.ok_or_else(|| ErrorKind::Internal.because("a stored status has no report"))?;
+            report.name = name.unwrap_or(report.name);
+            Ok(VerdictLine::Intact(Box::new(Verdict { seq, episode, repeat, branch, cluster, report })))
+        };
+        stream::iter(records.into_iter().zip(seqs)).map(read).buffered(REPORTS_AT_ONCE).try_collect().await
+    }
+
+    /// Verdicts of one chunk that have been kept, from wherever they are by now.
+    pub(in crate::farm) async fn records(self, id: &str, seqs: Range<u64>) -> Result<Vec<VerdictRecord>> {
+        let (leader, count) = (self.leader, (seqs.end - seqs.start) as usize);
+        let folder = leader.farm().batches.get(id).map(|batch| batch.folder(id)).ok_or_else(|| super::unknown(id))?;
+        leader.journal.durable().await?;
+        let loose: Vec<VerdictRecord> = leader.store().values(verdict_keys(id, &seqs)).await?;
+        if loose.len() == count {
+            return Ok(loose);
+        }
+        let digest: Option<String> = leader.store().get(&chunk_key(id, seqs.start)).await?;
+        let digest = digest.ok_or_else(|| ErrorKind::Damaged.because("it is missing from the store"))?;
+        let Chunk { verdicts, .. } = leader.objects().in_batch(&folder, &digest).await?;
+        Ok(verdicts.into_iter().skip((seqs.start % CHUNK_VERDICTS) as usize).take(count).collect())
+    }
+
+    /// The verdicts from a number on, which must not have been packed.
+    pub(super) async fn loose_from(self, id: &str, from: u64) -> Result<Vec<VerdictRecord>> {
+        let read = |seqs| self.leader.store().values(verdict_keys(id, &seqs));
+        let mut ranges = stream::iter(by_chunk(from..u32::MAX.into())).map(read).buffered(RANGES_AT_ONCE);
+        let mut verdicts = Vec::new();
+        while let Some(more) = ranges.try_next().await?.filter(|more| !more.is_empty()) {
+            verdicts.extend(more);
+        }
+        Ok(verdicts)
+    }
+
+    pub(in crate::farm) async fn keep_packing(self) -> Infallible {
+        loop {
+            let due = |(id, batch): (&String, &Batch)| batch.has_chunk_to_pack().then(|| id.clone());
+            let due: Vec<_> = self.leader.farm().batches.iter().filter_map(due).collect();
+            if due.is_empty() {
+                self.leader.packing.notified().await;
+            }
+            for id in due {
+                if let Err(error) = self.pack(&id).await {
+                    tracing::warn!(batch = id, %error, "cannot pack verdicts");
+                    tokio::time::sleep(RETRY_GAP).await;
+                }
+            }
+        }
+    }
+
+    /// Packs a batch's next chunk.
+    pub(in crate::farm) async fn pack(self, id: &str) -> Result<()> {
+        let next = |batch: &Batch| {
+            Some((by_chunk(batch.record.packed..batch.kept()).next()?, batch.folder(id), batch.storing.token()))
+        };
+        let Some((seqs, folder, _storing)) = self.leader.farm().batch(id).ok().and_then(next) else { return Ok(()) };
+        let chunk = Chunk { version: CHUNK_VERSION, verdicts: self.records(id, seqs.clone()).await? };
+        let digest = self.leader.objects().put_in_batch(&folder, serde_json::to_vec(&chunk)?).await?;
+        if let Some(batch) = self.leader.farm().batches.get_mut(id) {
+            batch.record.packed = seqs.end;
+            let (chunk, loose) = (Write::put(chunk_key(id, seqs.start), &digest), verdict_keys(id, &seqs));
+            self.leader.journal.write([chunk, Write::DeleteRange(loose), batch.save(id)]);
+        }
+        Ok(())
+    }
+}

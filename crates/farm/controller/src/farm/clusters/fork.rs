@@ -1,0 +1,65 @@
+//! Forks, on all of a cluster's hosts or on none.
+//!
+//! Each step is under a lease that the agents time. If the controller dies half way, the source goes on and the copies
+//! that were not committed end.
+
+use super::{Cluster, Origin, Reached, launch::unexpected};
+use crate::farm::Leader;
+use futures_util::future::{join_all, try_join_all};
+use lockstep_api::{
+    ClusterId, Result,
+    link::{Answer, Command, PartStatus, Request},
+};
+
+const LEASE_MS: u64 = 10_000;
+const LEASE_MS_PER_COPY: u64 = 500;
+
+impl Leader {
+    /// Makes clusters that the farm already counts, and gives the status that they start with.
+    pub(in crate::farm) async fn copy(
+        &self,
+        source: ClusterId,
+        ids: &[ClusterId],
+        resume: bool,
+    ) -> Result<Vec<PartStatus>> {
+        let lease_ms = LEASE_MS + LEASE_MS_PER_COPY * ids.len() as u64;
+        let (parts, copies) = {
+            let farm = self.farm();
+            let branch = |copy: &Cluster| match &copy.origin {
+                Origin::Batch { slot, .. } => slot.branch.map(|branch| copy.episode.branches[branch as usize].clone()),
+                Origin::Caller { .. } => None,
+            };
+            let copies: Result<Vec<_>> = ids.iter().map(|id| Ok((*id, branch(farm.cluster(*id)?)))).collect();
+            (farm.cluster(source)?.parts.len(), copies?)
+        };
+        let Answer::Lease { lease, clock_ns } = self.call(source, 0, Command::ForkStop { lease_ms }).await? else {
+            return Err(unexpected());
+        };
+        // This is all that they will have reached if the source was paused, and it is stored while they are being made.
+        let known = self.farm().cluster(source)?.reached;
+        self.note_start(ids, known);
+        let fork = Request::Fork { lease, copies, lease_ms };
+        let forked = join_all((0..parts).map(|part| self.call(source, part, fork.clone()))).await;
+        let read_and_release = async {
+            let statuses = self.ask_statuses(source, parts, Some(lease)).await;
+            // The source goes on by itself if this is lost.
+            drop(self.call(source, 0, Command::Release { lease }));
+            statuses
+        };
+        let commit = async {
+            forked.into_iter().try_for_each(|answer| answer.map(drop))?;
+            try_join_all(ids.iter().map(|copy| self.call(*copy, 0, Command::Commit { resume }))).await
+        };
+        let (committed, statuses) = tokio::join!(commit, read_and_release);
+        let statuses = committed.and(statuses)?;
+        self.note_start(ids, Reached { clock_ns, warps: statuses[0].warps, offset_ns: statuses[0].offset_ns });
+        Ok(statuses)
+    }
+
+    fn note_start(&self, copies: &[ClusterId], reading: Reached) {
+        let mut farm = self.farm();
+        for id in copies {
+            farm.clusters.entry(*id).and_modify(|copy| self.note_reading(*id, copy, reading));
+        }
+    }
+}

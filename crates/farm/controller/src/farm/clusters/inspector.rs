@@ -1,0 +1,171 @@
+//! What callers read of a cluster.
+
+use super::{Cluster, Origin, Standing, launch::unexpected};
+use crate::farm::Leader;
+use futures_util::{StreamExt, future::try_join_all, stream};
+use lockstep_api::{
+    self as api, ClusterId, ClusterState, ErrorKind, MemberStatus, Record, Result,
+    link::{Answer, Command, PartMember, PartState, PartStatus, part_of},
+};
+use lockstep_episode::{Episode, member_address};
+use std::{sync::Arc, time::Duration};
+
+/// Longer than a host's lease, by which time a cluster that cannot answer has failed.
+const STATUS_PATIENCE: Duration = Duration::from_secs(15);
+const STATUS_RETRY_GAP: Duration = Duration::from_millis(100);
+const STATUS_STOP_MS: u64 = 2000;
+
+impl Cluster {
+    /// Its status, from all its parts' at one reading.
+    pub fn describe_at(&self, id: ClusterId, parts: &[PartStatus]) -> api::Cluster {
+        let members: Vec<_> = parts.iter().flat_map(|part| part.members.iter().copied()).collect();
+        let PartStatus { paused, clock_ns, warps, .. } = parts[0];
+        let state = if paused { ClusterState::Paused } else { ClusterState::Running };
+        api::Cluster { state, clock_ns, warps, ..self.describe(id, &members) }
+    }
+
+    /// Its status, with what is known of its members just now.
+    pub fn describe(&self, id: ClusterId, members: &[PartMember]) -> api::Cluster {
+        let (episode, reached) = (&self.episode, self.reached);
+        let (name, batch) = match &self.origin {
+            Origin::Batch { batch, slot } => (slot.name(episode), Some(batch.clone())),
+            Origin::Caller { .. } => (episode.name.clone(), None),
+        };
+        let state = match self.parts[0].standing {
+            Standing::Held(PartState::Preparing) => ClusterState::Starting,
+            _ if self.is_paused() => ClusterState::Paused,
+            _ => ClusterState::Running,
+        };
+        let members = episode.members.iter().zip(0..).map(|(member, index)| {
+            let unknown = PartMember { offset_ns: reached.offset_ns, ..PartMember::default() };
+            let PartMember { state, offset_ns, exit_code, .. } =
+                members.iter().find(|member| member.index == index).copied().unwrap_or(unknown);
+            let host = self.parts[part_of(index.into(), self.parts.len())].host.clone();
+            let address = member_address(index).to_string();
+            (member.name.clone(), MemberStatus { index, host, address, state, offset_ns, exit_code })
+        });
+        let (clock_ns, warps, limit_ns, source) = (reached.clock_ns, reached.warps, episode.limit_ns, self.source);
+        api::Cluster {
+            id,
+            name,
+            state,
+            clock_ns,
+            limit_ns,
+            warps,
+            members: members.collect(),
+            source,
+            batch,
+            report: None,
+        }
+    }
+}
+
+/// Reads clusters: live ones from their hosts, and ended ones from the object store.
+#[derive(Clone, Copy)]
+pub struct Inspector<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Inspector<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
+    /// The episode and number of parts of a cluster that is on hosts.
+    pub async fn live(self, id: ClusterId) -> Result<(Arc<Episode>, usize)> {
+        if let Ok(cluster) = self.leader.farm().cluster(id) {
+            return Ok((cluster.episode.clone(), cluster.parts.len()));
+        }
+        let reason = self.leader.objects().status(id).await?.report.and_then(|report| report.reason);
+        let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+        Err(ErrorKind::Conflict.because(format!("cluster {id} has ended{reason}")))
+    }
+
+    /// How many parts a cluster has, if it is on hosts.
+    pub fn parts(self, id: ClusterId) -> Option<usize> {
+        self.leader.farm().clusters.get(&id).map(|cluster| cluster.parts.len())
+    }
+
+    pub async fn member_names(self, id: ClusterId) -> Result<Vec<String>> {
+        if let Ok(cluster) = self.leader.farm().cluster(id) {
+            return Ok(cluster.episode.member_names());
+        }
+        let mut members: Vec<_> = self.leader.objects().status(id).await?.members.into_iter().collect();
+        members.sort_by_key(|(_, member)| member.index);
+        Ok(members.into_iter().map(|(name, _)| name).collect())
+    }
+
+    pub async fn wait(self, id: ClusterId) -> Result<api::Cluster> {
+        let gone = self.leader.farm().cluster(id).map(|cluster| cluster.gone.clone());
+        if let Ok(gone) = gone {
+            gone.cancelled().await;
+        }
+        self.leader.objects().status(id).await
+    }
+
+    /// It never answers from an old report. If a host is out of reach, it waits until it is back or lost.
+    pub async fn status(self, id: ClusterId) -> Result<api::Cluster> {
+        let read = async {
+            loop {
+                match self.read_status(id).await {
+                    Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(STATUS_RETRY_GAP).await,
+                    Err(_) => return self.wait(id).await,
+                    status => return status,
+                }
+            }
+        };
+        let silent = |_| ErrorKind::Unavailable.because(format!("the hosts of cluster {id} do not answer"));
+        tokio::time::timeout(STATUS_PATIENCE, read).await.map_err(silent)?
+    }
+
+    async fn read_status(self, id: ClusterId) -> Result<api::Cluster> {
+        let parts = {
+            let farm = self.leader.farm();
+            let cluster = farm.cluster(id)?;
+            cluster.parts.iter().try_for_each(|part| farm.link(&part.host).map(drop))?;
+            if cluster.loss.is_none() && cluster.is_preparing() {
+                return Ok(api::Cluster { state: ClusterState::Starting, ..cluster.describe(id, &[]) });
+            }
+            cluster.parts.len()
+        };
+        let mut stop = None;
+        if parts > 1 {
+            let Answer::Lease { lease, .. } =
+                self.leader.call(id, 0, Command::ForkStop { lease_ms: STATUS_STOP_MS }).await?
+            else {
+                return Err(unexpected());
+            };
+            stop = Some(lease);
+        }
+        let statuses = self.leader.ask_statuses(id, parts, stop).await;
+        if let Some(lease) = stop {
+            drop(self.leader.call(id, 0, Command::Release { lease }));
+        }
+        Ok(self.leader.farm().cluster(id)?.describe_at(id, &statuses?))
+    }
+
+    pub async fn record(self, id: ClusterId) -> Result<Record> {
+        let Some(parts) = self.parts(id) else {
+            return self.leader.objects().record(id).await;
+        };
+        let record = |answer| if let Answer::Record(record) = answer { Ok(*record) } else { Err(unexpected()) };
+        let answers = try_join_all((0..parts).map(|part| self.leader.call(id, part, Command::Record))).await?;
+        Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
+    }
+
+    pub async fn list(self) -> Result<Vec<api::Cluster>> {
+        let (mut clusters, ended): (Vec<_>, Vec<_>) = {
+            let farm = &mut *self.leader.farm();
+            let live = farm.clusters.iter_mut().map(|(id, cluster)| {
+                self.leader.note_reading(*id, cluster, cluster.reached);
+                cluster.describe(*id, &[])
+            });
+            (live.collect(), farm.ended.keys().copied().collect())
+        };
+        let ended = stream::iter(ended).map(|id| self.leader.objects().status(id)).buffer_unordered(16);
+        // One that was removed meanwhile is left out.
+        clusters.extend(ended.filter_map(|status| std::future::ready(status.ok())).collect::<Vec<_>>().await);
+        clusters.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
+        Ok(clusters)
+    }
+}

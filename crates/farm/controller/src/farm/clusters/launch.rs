@@ -1,0 +1,124 @@
+//! Starting a cluster on its hosts, and asking things of its parts.
+
+use super::Origin;
+use crate::farm::Leader;
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use lockstep_api::{
+    self as api, ClusterId, Error, ErrorKind, Result,
+    link::{Answer, Command, LaunchSpec, PartStatus, Request},
+};
+use lockstep_episode::{Episode, Source};
+use std::{collections::BTreeSet, time::Duration};
+
+const RETRY_GAP: Duration = Duration::from_millis(200);
+
+pub fn unexpected() -> Error {
+    ErrorKind::Internal.because("an agent gave the wrong kind of answer")
+}
+
+impl Leader {
+    /// Refuses episodes that could never start.
+    pub(in crate::farm) async fn check_episodes(&self, episodes: &mut [Episode]) -> Result<()> {
+        let (hosts, mut digests) = (self.farm().hosts.len(), BTreeSet::new());
+        for episode in episodes {
+            let name = episode.name.clone();
+            let refuse = |why: String| ErrorKind::BadInput.because(format!("episode {name:?}: {why}"));
+            episode.validate().map_err(|invalid| refuse(format!("{}; {}", invalid.message, invalid.help)))?;
+            if let Some(spread) = episode.spread.filter(|spread| hosts > 0 && usize::from(*spread) > hosts) {
+                return Err(refuse(format!("it asks to be spread over {spread} hosts, and the farm has {hosts}")));
+            }
+            for source in episode.sources_mut() {
+                match source {
+                    Source::Local(_) if self.controller.config.shares_files => {}
+                    Source::Stored(digest) if api::upload::is_digest(digest) => drop(digests.insert(digest.clone())),
+                    _ => return Err(refuse("its files must be uploaded, and named by digest".to_owned())),
+                }
+            }
+        }
+        let check = |digest: String| async move {
+            let missing = ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded"));
+            self.objects().file_date_s(&digest).await?.map(drop).ok_or(missing)
+        };
+        stream::iter(digests).map(check).buffer_unordered(16).try_collect().await
+    }
+
+    /// Prepares every part, and only then starts them, so that none waits for a peer's download.
+    /// A failure comes with the host that it happened on.
+    pub(in crate::farm) async fn launch(
+        &self,
+        id: ClusterId,
+        episode: Episode,
+        until_ns: Option<u64>,
+        keep_warps: bool,
+    ) -> Result<(), (String, Error)> {
+        let (hosts, spec) = {
+            let farm = self.farm();
+            let cluster = farm.cluster(id).map_err(|error| (String::new(), error))?;
+            let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
+            let epoch_ns = episode.date_ns.unwrap_or_default();
+            let steered = matches!(cluster.origin, Origin::Caller { .. });
+            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keep_warps, steered })
+        };
+        let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..spec.clone() }));
+        let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];
+        for step in steps {
+            let answers = join_all((0..hosts.len()).map(|part| self.call(id, part, step(part)))).await;
+            hosts
+                .iter()
+                .zip(answers)
+                .try_for_each(|(host, answer)| answer.map(drop).map_err(|error| (host.clone(), error)))?;
+        }
+        Ok(())
+    }
+
+    /// Sends a request to one part at once.
+    pub fn call<R: Into<Request>>(
+        &self,
+        id: ClusterId,
+        part: usize,
+        request: R,
+    ) -> impl Future<Output = Result<Answer>> + use<R> {
+        let farm = self.farm();
+        let link = farm.cluster(id).and_then(|cluster| farm.link(&cluster.parts[part].host));
+        let call = link.map(|link| link.call(id, request.into()));
+        async { call?.await }
+    }
+
+    /// Repeats a request to part 0 for as long as its host is out of reach, and the cluster has not failed for that.
+    pub(in crate::farm) async fn insist(&self, id: ClusterId, request: Request) -> Result<Answer> {
+        loop {
+            match self.call(id, 0, request.clone()).await {
+                Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(RETRY_GAP).await,
+                answer => return answer,
+            }
+        }
+    }
+
+    /// It fails if the cluster ends first.
+    pub(in crate::farm) async fn await_pause(&self, id: ClusterId) -> Result<()> {
+        self.insist(id, Request::Settle).await.map(drop)
+    }
+
+    /// Asks every part at once. The caller keeps the cluster still, so their readings differ only if its lease ran out.
+    pub(super) fn ask_statuses(
+        &self,
+        id: ClusterId,
+        parts: usize,
+        stop: Option<u64>,
+    ) -> impl Future<Output = Result<Vec<PartStatus>>> + use<> {
+        let request = stop.map_or(Command::Status, |lease| Command::StatusAt { lease });
+        let answers = try_join_all((0..parts).map(|part| self.call(id, part, request.clone())));
+        async move {
+            let status = |answer| if let Answer::Status(status) = answer { Ok(status) } else { Err(unexpected()) };
+            let statuses: Vec<PartStatus> = answers.await?.into_iter().map(status).collect::<Result<_>>()?;
+            match statuses.iter().all(|status| status.clock_ns == statuses[0].clock_ns) {
+                true => Ok(statuses),
+                false => Err(ErrorKind::Unavailable.because(format!("a host of cluster {id} stalled"))),
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Attempts that gave no verdict.
+
+use lockstep_api::{Error, ErrorKind};
+use serde::{Deserialize, Serialize};
+
+/// Why an attempt gave no verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    pub reason: String,
+    /// It was the farm's doing, so another attempt should fare better.
+    pub of_host: bool,
+    /// A host refused to start the episode as it is written.
+    pub bad_input: bool,
+    /// Where the attempt ran.
+    #[serde(default)]
+    pub hosts: Vec<String>,
+}
+
+impl Loss {
+    pub fn of_host(reason: String) -> Self {
+        Self { of_host: true, ..Self::own(reason) }
+    }
+
+    pub fn own(reason: String) -> Self {
+        Self { reason, of_host: false, bad_input: false, hosts: Vec::new() }
+    }
+}
+
+impl From<Error> for Loss {
+    fn from(error: Error) -> Self {
+        let Error { kind, message: reason } = error;
+        Self { of_host: kind == ErrorKind::Unavailable, bad_input: kind == ErrorKind::BadInput, ..Self::own(reason) }
+    }
+}

@@ -1,0 +1,193 @@
+//! A cluster that is on hosts, from its launch to its ending.
+
+mod discard;
+mod ending;
+mod fork;
+mod inspector;
+mod launch;
+mod loss;
+mod reached;
+mod steering;
+mod stored;
+
+pub use inspector::Inspector;
+pub use loss::Loss;
+pub use reached::Reached;
+pub use steering::Steering;
+
+use super::{
+    Farm,
+    placing::{Demand, Kind},
+};
+use crate::source::Slot;
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use lockstep_api::{
+    ClusterId, Error, ErrorKind, Owner, Result,
+    link::{PartLoad, PartState},
+};
+use lockstep_episode::Episode;
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+pub fn unknown_cluster(id: ClusterId) -> Error {
+    ErrorKind::NotFound.because(format!("no cluster has the id {id}"))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Origin {
+    /// Started or forked by a caller, from the episode with this digest.
+    Caller {
+        episode: String,
+    },
+    Batch {
+        batch: String,
+        slot: Slot,
+    },
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Standing {
+    Held(PartState),
+    Lost,
+}
+
+pub struct Part {
+    pub host: String,
+    pub standing: Standing,
+    pub load: PartLoad,
+}
+
+impl Part {
+    pub fn is_over(&self) -> bool {
+        matches!(self.standing, Standing::Lost | Standing::Held(PartState::Ended(_)))
+    }
+
+    pub fn has_guests(&self) -> bool {
+        matches!(self.standing, Standing::Held(PartState::Preparing | PartState::Running | PartState::Paused))
+    }
+}
+
+pub struct Cluster {
+    pub origin: Origin,
+    pub episode: Arc<Episode>,
+    pub kind: Kind,
+    pub source: Option<ClusterId>,
+    pub parts: Vec<Part>,
+    /// What it is charged until it has been measured.
+    pub expected: Demand,
+    pub reached: Reached,
+    /// What its record says that it has reached.
+    saved: Reached,
+    /// Ready once the store knows of it.
+    recorded: Shared<BoxFuture<'static, Result<()>>>,
+    /// The writes of its results that are under way.
+    pub storing: TaskTracker,
+    pub loss: Option<Loss>,
+    pub owner: Option<Owner>,
+    /// The time since its owner was heard from.
+    unrenewed: Duration,
+    /// Why it is to end now, with the output that it has.
+    pub cut_off: Option<String>,
+    /// An earlier leader placed it, and may have stored its ending.
+    pub inherited: bool,
+    /// Its ending is being stored.
+    pub closing: bool,
+    /// Cancelled when the cluster leaves the farm's state.
+    pub gone: CancellationToken,
+}
+
+impl Cluster {
+    pub fn new(origin: Origin, episode: Arc<Episode>, hosts: Vec<String>, expected: Demand) -> Self {
+        let part = |host| Part { host, standing: Standing::Held(PartState::Preparing), load: PartLoad::default() };
+        let (parts, gone) = (hosts.into_iter().map(part).collect(), CancellationToken::new());
+        Self {
+            origin,
+            kind: Kind::of(&episode),
+            episode,
+            source: None,
+            parts,
+            expected,
+            reached: Reached::default(),
+            saved: Reached::default(),
+            recorded: std::future::ready(Ok(())).boxed().shared(),
+            storing: TaskTracker::new(),
+            loss: None,
+            owner: None,
+            unrenewed: Duration::ZERO,
+            cut_off: None,
+            inherited: false,
+            closing: false,
+            gone,
+        }
+    }
+
+    /// Wraps a write of its results, so that it begins once the store knows of the cluster and ends before any deletion.
+    pub fn store_results<F>(&self, write: F) -> impl Future<Output = Result<()>> + use<F>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let recorded = self.recorded.clone();
+        self.storing.track_future(async {
+            recorded.await?;
+            write.await
+        })
+    }
+
+    pub fn forked_from(self, source: ClusterId) -> Self {
+        Self { source: Some(source), ..self }
+    }
+
+    pub fn batch(&self) -> Option<&str> {
+        if let Origin::Batch { batch, .. } = &self.origin { Some(batch) } else { None }
+    }
+
+    pub fn is_preparing(&self) -> bool {
+        self.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
+    }
+
+    pub fn hosts(&self) -> Vec<String> {
+        self.parts.iter().map(|part| part.host.clone()).collect()
+    }
+
+    pub fn part_on(&self, host: &str) -> Option<&Part> {
+        self.parts.iter().find(|part| part.host == host)
+    }
+
+    /// Its part on a host, unless that has been fenced.
+    pub fn part_on_mut(&mut self, host: &str) -> Option<&mut Part> {
+        self.parts.iter_mut().find(|part| part.host == host && part.standing != Standing::Lost)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.loss.is_none() && self.parts.iter().all(|part| part.standing == Standing::Held(PartState::Paused))
+    }
+
+    /// What it uses left to itself, once every part has been measured.
+    pub fn measured(&self) -> Option<Demand> {
+        let is_running = |part: &Part| part.standing == Standing::Held(PartState::Running);
+        if matches!(self.origin, Origin::Caller { .. }) || !self.parts.iter().all(is_running) {
+            return None;
+        }
+        let cores = self.parts.iter().map(|part| part.load.busy_cores).sum::<Option<f64>>()?;
+        Some(Demand {
+            cores,
+            memory_bytes: self.parts.iter().map(|part| part.load.memory_bytes).sum(),
+            ..self.expected
+        })
+    }
+}
+
+impl Farm {
+    /// Only the object store can say that an id is unknown. One that is not here may have ended a moment ago.
+    pub(super) fn cluster(&self, id: ClusterId) -> Result<&Cluster> {
+        self.clusters.get(&id).ok_or_else(|| ErrorKind::Conflict.because(format!("cluster {id} has ended")))
+    }
+
+    pub(super) fn clusters_of(&self, batch: &str) -> Vec<ClusterId> {
+        self.clusters.iter().filter(|(_, cluster)| cluster.batch() == Some(batch)).map(|(id, _)| *id).collect()
+    }
+}

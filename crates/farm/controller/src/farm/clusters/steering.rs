@@ -1,0 +1,241 @@
+//! What callers do to clusters.
+
+use super::{Cluster, Inspector, Origin, launch::unexpected};
+use crate::farm::{
+    Leader,
+    placing::{Demand, Refusal, too_few_hosts},
+};
+use lockstep_api::{
+    self as api, ClusterId, ClusterState, Error, ErrorKind, ForkRequest, Hold, Owner, Reading, Result, StartRequest,
+    link::{Answer, Command, Request},
+};
+use lockstep_episode::{Episode, derive_seed};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_LEASE_MS: u32 = 600_000;
+const OWNER_TICK: Duration = Duration::from_millis(500);
+const MAX_COPIES: u32 = 1000;
+
+fn of_a_batch(id: ClusterId, batch: &str) -> Error {
+    ErrorKind::Conflict.because(format!("batch {batch} runs cluster {id} and owns its results"))
+}
+
+fn reading(answer: Answer) -> Result<Reading> {
+    match answer {
+        Answer::At { clock_ns } | Answer::Lease { clock_ns, .. } => Ok(Reading { clock_ns }),
+        _ => Err(unexpected()),
+    }
+}
+
+fn checked_lease(lease_ms: u32) -> Result<u64> {
+    let lease_ms = Some(lease_ms).filter(|lease_ms| (1..=MAX_LEASE_MS).contains(lease_ms)).map(u64::from);
+    lease_ms.ok_or_else(|| ErrorKind::BadInput.because(format!("lease_ms must be from 1 to {MAX_LEASE_MS}")))
+}
+
+fn check_owner(owner: Option<&Owner>) -> Result<()> {
+    let Some(Owner { name, lease_ms }) = owner else { return Ok(()) };
+    if !api::is_name(name) {
+        return Err(ErrorKind::BadInput.because(format!("an owner's name must be {}", api::NAME_RULE)));
+    }
+    checked_lease(*lease_ms).map(drop)
+}
+
+/// Starts, steers and removes callers' own clusters.
+#[derive(Clone, Copy)]
+pub struct Steering<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Steering<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
+    fn inspector(self) -> Inspector<'a> {
+        Inspector::of(self.leader)
+    }
+
+    /// A batch's verdicts must follow from its files alone.
+    async fn check_steerable(self, id: ClusterId) -> Result<Arc<Episode>> {
+        let (episode, _) = self.inspector().live(id).await?;
+        match &self.leader.farm().cluster(id)?.origin {
+            Origin::Caller { .. } => Ok(episode),
+            Origin::Batch { batch, .. } => Err(of_a_batch(id, batch)),
+        }
+    }
+
+    /// A caller's cluster is mostly paused or held, and its caller is waiting, so only memory can keep it out.
+    pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
+        let StartRequest { mut episode, until_ns, owner } = request;
+        check_owner(owner.as_ref())?;
+        let accepting = self.leader.accepting.read().await;
+        self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
+        episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);
+        let (id, origin) =
+            (ClusterId::random(), Origin::Caller { episode: self.leader.objects().put_value(&episode).await? });
+        {
+            let farm = &mut *self.leader.farm();
+            let (expected, size_bytes) = (farm.demands.expected(&episode), farm.demands.size_bytes(&episode));
+            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size_bytes, |_| true);
+            let hosts = hosts.map_err(|refusal| match refusal {
+                Refusal::TooFewHosts => too_few_hosts(&episode),
+                Refusal::Full => ErrorKind::NoRoom.because(format!("no host has the memory for {}", episode.name)),
+            })?;
+            let cluster = Cluster::new(origin, Arc::new(episode.clone()), hosts, expected);
+            self.leader.add_cluster(farm, id, Cluster { owner, ..cluster });
+        }
+        drop(accepting);
+        // A caller that gets an error, or has gone, never learns the id.
+        let unclaimed = scopeguard::guard((), |()| self.leader.discard(&mut self.leader.farm(), id, Vec::new()));
+        self.leader.launch(id, episode, until_ns, true).await.map_err(|(_, error)| error)?;
+        let status = if until_ns.is_some() { self.settle(id).await? } else { self.inspector().status(id).await? };
+        scopeguard::ScopeGuard::into_inner(unclaimed);
+        Ok(status)
+    }
+
+    /// Waits until a cluster is paused or has a report.
+    async fn settle(self, id: ClusterId) -> Result<api::Cluster> {
+        match self.leader.await_pause(id).await {
+            Ok(()) => self.inspector().status(id).await,
+            Err(_) => self.inspector().wait(id).await,
+        }
+    }
+
+    /// The copies are removed if the caller has gone by the time that they exist.
+    pub async fn fork(self, source: ClusterId, request: ForkRequest) -> Result<Vec<api::Cluster>> {
+        if !(1..=MAX_COPIES).contains(&request.count) {
+            return Err(ErrorKind::BadInput.because(format!("a fork makes 1 to {MAX_COPIES} copies")));
+        }
+        check_owner(request.owner.as_ref())?;
+        self.check_steerable(source).await?;
+        let (leader, (answer, answered)) = (self.leader.clone(), oneshot::channel());
+        let copies = self.add_copies(source, &request)?;
+        self.leader.spawn(async move {
+            let state = if request.paused { ClusterState::Paused } else { ClusterState::Running };
+            let made = leader.copy(source, &copies, !request.paused).await.and_then(|statuses| {
+                let status = api::Cluster { state, ..leader.farm().cluster(source)?.describe_at(source, &statuses) };
+                Ok(copies.iter().map(|id| api::Cluster { id: *id, source: Some(source), ..status.clone() }).collect())
+            });
+            let discard = || copies.iter().for_each(|copy| leader.discard(&mut leader.farm(), *copy, Vec::new()));
+            if made.is_err() {
+                discard();
+            }
+            if let Err(Ok(_)) = answer.send(made) {
+                discard();
+            }
+        });
+        answered.await.map_err(|_| ErrorKind::Unavailable.because("the controller stopped leading"))?
+    }
+
+    fn add_copies(self, id: ClusterId, request: &ForkRequest) -> Result<Vec<ClusterId>> {
+        let farm = &mut *self.leader.farm();
+        let source = farm.cluster(id)?;
+        let expected = Demand { cores: if request.paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
+        let (origin, episode, hosts) = (source.origin.clone(), source.episode.clone(), source.hosts());
+        let (most, host) = farm.plan().most_copies(&hosts, expected);
+        if most < request.count.into() {
+            let why =
+                format!("host {host}'s limit on open files leaves room for {most} more copies; raise its agent's");
+            return Err(ErrorKind::NoRoom.because(why));
+        }
+        let copies: Vec<_> = (0..request.count).map(|_| ClusterId::random()).collect();
+        for copy in &copies {
+            let cluster = Cluster::new(origin.clone(), episode.clone(), hosts.clone(), expected).forked_from(id);
+            self.leader.add_cluster(farm, *copy, Cluster { owner: request.owner.clone(), ..cluster });
+        }
+        Ok(copies)
+    }
+
+    pub fn renew_owner(self, name: &str) {
+        let is_theirs = |cluster: &&mut Cluster| cluster.owner.as_ref().is_some_and(|owner| owner.name == name);
+        self.leader.farm().clusters.values_mut().filter(is_theirs).for_each(|own| own.unrenewed = Duration::ZERO);
+    }
+
+    /// Time is counted in ticks, so that a controller that was stalled, or has just taken over, blames nobody.
+    pub(in crate::farm) async fn keep_watching_owners(self) -> Infallible {
+        loop {
+            tokio::time::sleep(OWNER_TICK).await;
+            let (farm, mut expired) = (&mut *self.leader.farm(), Vec::new());
+            for (id, cluster) in &mut farm.clusters {
+                let Some(owner) = &cluster.owner else { continue };
+                if cluster.unrenewed.as_millis() >= owner.lease_ms.into() {
+                    tracing::info!(cluster = %id, owner = owner.name, "removed, since its owner's lease ran out");
+                    expired.push(*id);
+                }
+                cluster.unrenewed += OWNER_TICK;
+            }
+            expired.into_iter().for_each(|id| self.leader.discard(farm, id, Vec::new()));
+        }
+    }
+
+    /// A batch's cluster is only stopped. It gets the verdict `incomplete`, and the batch keeps its output.
+    pub async fn remove(self, id: ClusterId) -> Result<()> {
+        let live =
+            self.leader.farm().clusters.get(&id).map(|cluster| (cluster.batch().is_some(), cluster.gone.clone()));
+        let batch = match live {
+            Some((true, gone)) => {
+                self.leader.farm().cut_off(id, "it was removed");
+                gone.cancelled().await;
+                return Ok(());
+            }
+            Some((false, _)) => None,
+            None if self.leader.farm().ended.contains_key(&id) => None,
+            // The store does not list a caller's cluster whose report a deposed leader wrote after it was removed.
+            None => self.leader.objects().status(id).await?.batch,
+        };
+        if let Some(batch) = batch {
+            return Err(of_a_batch(id, &batch));
+        }
+        let removals: Vec<_> = {
+            let farm = &mut *self.leader.farm();
+            let parts = farm.clusters.get(&id).into_iter().flat_map(|cluster| &cluster.parts);
+            let links = parts.filter_map(|part| farm.link(&part.host).ok());
+            let removals = links.map(|link| link.call(id, Request::Remove)).collect();
+            self.leader.discard(farm, id, Vec::new());
+            removals
+        };
+        // A host that does not answer is told when it is next heard from.
+        let _ = tokio::time::timeout(REMOVAL_PATIENCE, futures_util::future::join_all(removals)).await;
+        Ok(())
+    }
+
+    pub async fn pause(self, id: ClusterId) -> Result<api::Cluster> {
+        self.check_steerable(id).await?;
+        self.leader.call(id, 0, Command::Pause).await?;
+        self.inspector().status(id).await
+    }
+
+    pub async fn resume(self, id: ClusterId, until_ns: Option<u64>) -> Result<api::Cluster> {
+        self.check_steerable(id).await?;
+        self.leader.call(id, 0, Command::Resume { until_ns }).await?;
+        if until_ns.is_some() { self.settle(id).await } else { self.inspector().status(id).await }
+    }
+
+    pub async fn fault(self, id: ClusterId, line: &str) -> Result<Reading> {
+        let episode = self.check_steerable(id).await?;
+        let action = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
+        reading(self.leader.call(id, 0, Command::Fault(action)).await?)
+    }
+
+    pub async fn hold(self, id: ClusterId, lease_ms: u32) -> Result<Hold> {
+        let lease_ms = checked_lease(lease_ms)?;
+        self.inspector().live(id).await?;
+        match self.leader.call(id, 0, Command::Hold { lease_ms }).await? {
+            Answer::Lease { lease, clock_ns } => Ok(Hold { id: lease, clock_ns }),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn renew(self, id: ClusterId, lease: u64, lease_ms: u32) -> Result<Reading> {
+        let lease_ms = checked_lease(lease_ms)?;
+        self.inspector().live(id).await?;
+        reading(self.leader.call(id, 0, Command::Renew { lease, lease_ms }).await?)
+    }
+
+    pub async fn release(self, id: ClusterId, lease: u64) -> Result<Reading> {
+        self.inspector().live(id).await?;
+        reading(self.leader.call(id, 0, Command::Release { lease }).await?)
+    }
+}

@@ -1,0 +1,142 @@
+//! The store's record of which clusters are where, and keeping the agents to it.
+
+use super::{Cluster, Origin, Reached, Standing};
+use crate::{
+    farm::{Farm, Leader, placing::first_guess},
+    store::Write,
+};
+use futures_util::FutureExt;
+use lockstep_api::{
+    ClusterId, ErrorKind, Owner, Result,
+    link::{PartState, ToAgent},
+};
+use lockstep_episode::Episode;
+use serde::{Deserialize, Serialize};
+use std::{collections::HashMap, sync::Arc};
+
+const FOLDER: &str = "cluster/";
+const ENDED_FOLDER: &str = "ended/";
+
+fn key(id: ClusterId) -> String {
+    format!("{FOLDER}{id}")
+}
+
+pub fn ended_key(id: ClusterId) -> String {
+    format!("{ENDED_FOLDER}{id}")
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClusterRecord {
+    origin: Origin,
+    hosts: Vec<String>,
+    source: Option<ClusterId>,
+    #[serde(default)]
+    reached: Reached,
+    owner: Option<Owner>,
+}
+
+impl Cluster {
+    fn save(&mut self, id: ClusterId) -> [Write; 1] {
+        self.saved = self.reached;
+        let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
+        [Write::put(key(id), &ClusterRecord { origin, hosts, source: self.source, reached: self.reached, owner })]
+    }
+}
+
+impl Leader {
+    pub(in crate::farm) async fn load_clusters(&self, farm: &mut Farm) -> Result<()> {
+        for (id, ended_at_s) in self.store().all(ENDED_FOLDER).await? {
+            farm.ended.insert(id.parse()?, ended_at_s);
+        }
+        let mut episodes: HashMap<String, Arc<Episode>> = HashMap::new();
+        for (id, ClusterRecord { origin, hosts, source, reached, owner }) in self.store().all(FOLDER).await? {
+            let id = id.parse()?;
+            let episode = match &origin {
+                Origin::Caller { episode: digest } if episodes.contains_key(digest) => Some(episodes[digest].clone()),
+                Origin::Caller { episode: digest } => match self.objects().value(digest).await {
+                    Err(error) if error.kind == ErrorKind::Damaged => None,
+                    episode => Some(episodes.entry(digest.clone()).or_insert(episode?).clone()),
+                },
+                Origin::Batch { batch, slot } => farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id)),
+            };
+            let Some(episode) = episode else {
+                self.journal.write([Write::Delete(key(id))]);
+                continue;
+            };
+            let expected = first_guess(&episode);
+            let cluster = Cluster::new(origin, episode, hosts, expected);
+            farm.clusters.insert(id, Cluster { source, reached, saved: reached, owner, inherited: true, ..cluster });
+        }
+        // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
+        // out again, or it comes back and says what it holds.
+        for part in farm.clusters.values().flat_map(|cluster| &cluster.parts) {
+            farm.hosts.entry(part.host.clone()).and_modify(|host| host.record.lost_at_s = None);
+        }
+        Ok(())
+    }
+
+    pub(in crate::farm) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, mut cluster: Cluster) {
+        self.journal.write(cluster.save(id));
+        cluster.recorded = self.journal.durable().boxed().shared();
+        farm.clusters.insert(id, cluster);
+    }
+
+    /// Notes a reading that a caller may be told. A caller's cluster is not run again, so if it fails, even under a later
+    /// leader, its report must not read lower.
+    pub(in crate::farm) fn note_reading(&self, id: ClusterId, cluster: &mut Cluster, reading: Reached) {
+        cluster.reached.raise(reading);
+        if matches!(cluster.origin, Origin::Caller { .. }) && cluster.reached != cluster.saved {
+            self.journal.write(cluster.save(id));
+        }
+    }
+
+    /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended part until they are durable.
+    pub(in crate::farm) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
+        writes.push(Write::Delete(key(id)));
+        self.journal.write(writes);
+        let Some(cluster) = farm.clusters.remove(&id) else { return };
+        cluster.gone.cancel();
+        if let Origin::Batch { batch, slot } = &cluster.origin
+            && let Some(open) = farm.queue_mut(batch).and_then(|queue| queue.open_mut(*slot))
+        {
+            open.replicas.retain(|replica| replica.cluster != id);
+        }
+        self.replan.notify_one();
+        let (leader, durable) = (self.clone(), self.journal.durable());
+        self.spawn(async move {
+            if durable.await.is_ok() {
+                let farm = leader.farm();
+                cluster.parts.iter().for_each(|part| farm.tell(&part.host, ToAgent::Remove(id)));
+            }
+        });
+    }
+
+    pub(in crate::farm) fn part_changed(
+        self: &Arc<Self>,
+        farm: &mut Farm,
+        host: &str,
+        id: ClusterId,
+        state: PartState,
+    ) {
+        let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(host)) else {
+            return self.disown(farm, host, id);
+        };
+        if !part.is_over() {
+            part.standing = Standing::Held(state);
+            self.replan.notify_one();
+            farm.ask_to_end(id);
+            self.review(farm, id);
+        }
+    }
+
+    /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
+    pub(in crate::farm) fn disown(&self, farm: &Farm, host: &str, id: ClusterId) {
+        let Ok(link) = farm.link(host).cloned() else { return };
+        let durable = self.journal.durable();
+        self.spawn(async move {
+            if durable.await.is_ok() {
+                link.send(ToAgent::Remove(id));
+            }
+        });
+    }
+}

@@ -1,0 +1,24 @@
+//! Which episode runs next, and where.
+
+mod demands;
+mod plan;
+mod replicas;
+mod room;
+mod round;
+
+pub use demands::{Demands, Kind, first_guess};
+pub use plan::too_few_hosts;
+pub use room::{Demand, Offer, Refusal};
+
+use super::Leader;
+use std::{convert::Infallible, sync::Arc};
+
+/// Holds a round whenever there may be new work or new room.
+pub async fn keep_placing(leader: &Arc<Leader>) -> Infallible {
+    loop {
+        round::hold(leader, &mut leader.farm());
+        // Reports that have already arrived are then served by one round.
+        tokio::task::yield_now().await;
+        leader.replan.notified().await;
+    }
+}

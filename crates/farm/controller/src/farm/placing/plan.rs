@@ -1,0 +1,90 @@
+//! The room that the farm's clusters leave, for one round of placing.
+
+use super::room::{Demand, Refusal, Room};
+use crate::farm::{
+    Farm,
+    clusters::{Origin, Standing},
+};
+use lockstep_api::{Error, ErrorKind};
+use lockstep_episode::Episode;
+use std::collections::HashMap;
+
+/// A cluster that is handing in its output leaves its core to the next, but not wholly, or short episodes would
+/// outrun the object store without end.
+const ENDING_CORES: f64 = 0.25;
+
+/// The room on every host, with their names in the same order.
+pub struct Plan {
+    room: Room,
+    names: Vec<String>,
+    /// How many clusters each batch has at work.
+    pub running: HashMap<String, usize>,
+}
+
+impl Plan {
+    fn index(&self, host: &str) -> Option<usize> {
+        self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
+    }
+
+    /// Takes room on these very hosts, if all of them have it. `idle` says that nothing would free any.
+    pub fn take_on(&mut self, hosts: &[String], demand: Demand, idle: bool) -> bool {
+        let hosts: Option<Vec<_>> = hosts.iter().map(|host| self.index(host)).collect();
+        hosts.is_some_and(|hosts| self.room.take_on(&hosts, demand, idle))
+    }
+
+    /// How many copies of a cluster its hosts have the descriptors for, and the host that has the fewest.
+    pub fn most_copies<'a>(&self, hosts: &'a [String], copy: Demand) -> (u64, &'a str) {
+        let most = |host: &'a String| Some((self.room.most_parts(self.index(host)?, copy.share(hosts.len())), &**host));
+        hosts.iter().filter_map(most).min().unwrap_or((u64::MAX, ""))
+    }
+
+    /// Chooses hosts. `size_bytes` decides whether a cluster that did not ask to be spread must be.
+    pub fn place(
+        &mut self,
+        episode: &Episode,
+        demand: Demand,
+        size_bytes: u64,
+        allowed: impl Fn(&str) -> bool,
+    ) -> Result<Vec<String>, Refusal> {
+        let spread =
+            episode.spread.map_or_else(|| self.room.hosts_needed(size_bytes, episode.members.len()), usize::from);
+        let hosts = self.room.take(demand, spread, |host| allowed(&self.names[host]))?;
+        Ok(hosts.into_iter().map(|host| self.names[host].clone()).collect())
+    }
+}
+
+impl Farm {
+    pub(in crate::farm) fn plan(&self) -> Plan {
+        let room = Room::new(self.hosts.values().map(|host| host.offer()).collect());
+        let mut plan = Plan { room, names: self.hosts.keys().cloned().collect(), running: HashMap::new() };
+        for (id, cluster) in &self.clusters {
+            // A trunk that has been told to move on is no longer paused, though its hosts have not said so yet.
+            let paused = cluster.is_paused() && self.replica(*id).is_none_or(|replica| replica.is_paused());
+            let expected = cluster.expected.share(cluster.parts.len());
+            for part in cluster.parts.iter().filter(|part| part.standing != Standing::Lost) {
+                let demand = match part.has_guests() {
+                    true => Demand {
+                        cores: if paused { 0.0 } else { part.load.busy_cores.unwrap_or(expected.cores) },
+                        memory_bytes: expected.memory_bytes.saturating_sub(part.load.memory_bytes),
+                        ..expected
+                    },
+                    false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
+                };
+                if let Some(host) = plan.index(&part.host) {
+                    plan.room.charge(host, demand);
+                }
+            }
+            if let Origin::Batch { batch, .. } = &cluster.origin
+                && !paused
+            {
+                *plan.running.entry(batch.clone()).or_default() += 1;
+            }
+        }
+        plan
+    }
+}
+
+pub fn too_few_hosts(episode: &Episode) -> Error {
+    let needed = episode.spread.unwrap_or(1);
+    ErrorKind::NoRoom.because(format!("{} needs {needed} host(s) that are up and have free disk", episode.name))
+}

@@ -1,0 +1,252 @@
+//! Deletes results, files and lost hosts once they are older than the farm's retention.
+
+use super::{
+    Batches, Farm, Leader, Verdicts,
+    batches::{Batch, by_chunk},
+    clusters::Origin,
+    hosts,
+};
+use crate::store::Write;
+use futures_util::future::try_join_all;
+use lockstep_api::{ErrorKind, Result, Submission};
+use lockstep_episode::{Episode, Source};
+use serde::{Deserialize, Serialize};
+use std::{collections::HashSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use tokio::sync::Mutex;
+
+const SWEEP_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+/// A file must outlive the time between its upload and its submission, even if dates differ by hours.
+const LEAST_FILE_AGE: Duration = Duration::from_secs(86_400);
+const MAX_STRAY_GAP: Duration = Duration::from_secs(86_400);
+const RETRY_GAP: Duration = Duration::from_secs(10);
+const FILES_AT_ONCE: usize = 64;
+const MARK_KEY: &str = "mark";
+const MARK_VERSION: u32 = 1;
+
+fn ago(age: Duration) -> u64 {
+    super::date().saturating_sub(age).as_secs()
+}
+
+/// Kept in both stores, and raised in the store first. An object that no key names is garbage only if they agree: to an
+/// empty store, an older copy or another farm's, every result looks like that.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    version: u32,
+    farm: u64,
+    sweeps: u64,
+    /// The date from which on this store has known of every object.
+    sure_since_s: u64,
+}
+
+impl Leader {
+    fn file_life(&self) -> Duration {
+        self.controller.config.retention.max(LEAST_FILE_AGE)
+    }
+
+    /// Whether a file is stored, and will still be when its caller submits. An old one is uploaded again.
+    pub async fn has_lasting_file(&self, digest: &str) -> Result<bool> {
+        let date_s = self.objects().file_date_s(digest).await?;
+        Ok(date_s.is_some_and(|date_s| date_s >= ago(self.file_life() / 2)))
+    }
+}
+
+pub struct Sweeper<'a> {
+    leader: &'a Arc<Leader>,
+    retention: Duration,
+    marking: Mutex<()>,
+}
+
+impl<'a> Sweeper<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader, retention: leader.controller.config.retention, marking: Mutex::new(()) }
+    }
+
+    pub async fn keep_sweeping(&self) -> Infallible {
+        loop {
+            while let Err(error) = self.sweep_once().await {
+                tracing::warn!(%error, "cannot delete old results");
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+            let gap = (self.retention / 4).clamp(SWEEP_GAPS.0, SWEEP_GAPS.1);
+            let _ = tokio::time::timeout(gap, self.leader.sweep.notified()).await;
+        }
+    }
+
+    /// A write that a paused leader had begun can land after its successor has deleted the rest, and no key names it.
+    /// Finding such results lists every object, so it is rare.
+    pub async fn keep_deleting_strays(&self) -> Infallible {
+        loop {
+            tokio::time::sleep((self.retention / 4).clamp(SWEEP_GAPS.0, MAX_STRAY_GAP)).await;
+            if let Err(error) = self.delete_strays(ago(self.retention)).await {
+                tracing::warn!(%error, "cannot delete stray results");
+            }
+        }
+    }
+
+    /// Raises the mark, and gives the dates before this one in which an object that no key names is surely garbage.
+    async fn sure_dates(&self, before_s: u64) -> Result<Range<u64>> {
+        let (leader, _alone, now_s) = (self.leader, self.marking.lock().await, ago(Duration::ZERO));
+        // A store from before there were marks has had terms already.
+        let sure_since_s = if leader.journal.term() == 1 { now_s } else { 0 };
+        let new = || Mark { version: MARK_VERSION, farm: rand::random(), sweeps: 0, sure_since_s };
+        let mut mark = leader.store().get(MARK_KEY).await?.unwrap_or_else(new);
+        let found = leader.objects().mark().await?.map(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
+        if let Some(found) = found
+            && found.as_ref().is_none_or(|found| found.farm != mark.farm || found.sweeps > mark.sweeps)
+        {
+            tracing::warn!("another store, or a later copy of this one, has used the object store; what it left stays");
+            (mark.sweeps, mark.sure_since_s) = (found.map_or(0, |found| found.sweeps).max(mark.sweeps), now_s + 1);
+        }
+        mark.sweeps += 1;
+        leader.journal.write([Write::put(MARK_KEY.to_owned(), &mark)]);
+        leader.journal.durable().await?;
+        leader.objects().put_mark(serde_json::to_vec(&mark)?).await?;
+        Ok(mark.sure_since_s..before_s)
+    }
+
+    pub async fn delete_strays(&self, before_s: u64) -> Result<()> {
+        let mut strays = self.leader.objects().results_from(&self.sure_dates(before_s).await?).await?;
+        let batches: Vec<_> = {
+            let farm = self.leader.farm();
+            strays.retain(|id| !farm.clusters.contains_key(id) && !farm.ended.contains_key(id));
+            farm.batches.iter().map(|(id, batch)| (id.clone(), batch.kept())).collect()
+        };
+        if strays.is_empty() {
+            return Ok(());
+        }
+        for (id, kept) in batches {
+            for seqs in by_chunk(0..kept) {
+                let verdicts = match Verdicts::of(self.leader).records(&id, seqs).await {
+                    Err(error) if error.kind == ErrorKind::NotFound => break,
+                    verdicts => verdicts?,
+                };
+                for verdict in verdicts {
+                    strays.remove(&verdict.cluster);
+                }
+            }
+        }
+        self.prove_lead().await?;
+        self.leader.objects().delete_results(strays.into_iter().collect()).await
+    }
+
+    /// A commit shows that this still leads, so that nothing that it has read so far is a later leader's.
+    async fn prove_lead(&self) -> Result<()> {
+        self.leader.journal.write([Write::put("swept".to_owned(), &ago(Duration::ZERO))]);
+        self.leader.journal.durable().await
+    }
+
+    async fn sweep_once(&self) -> Result<()> {
+        let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())).await?);
+        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(self.retention));
+        let (batches, clusters): (Vec<_>, Vec<_>) = {
+            let farm = &mut *leader.farm();
+            let in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
+            for (name, _) in
+                farm.hosts.extract_if(.., |name, host| is_old(host.record.lost_at_s) && !in_use.contains(name))
+            {
+                leader.journal.write([Write::Delete(hosts::key(&name))]);
+            }
+            let batches =
+                farm.batches.iter().filter(|(_, batch)| batch.record.removed || is_old(batch.record.ended_at_s));
+            let clusters = farm.ended.iter().filter(|(_, date_s)| is_old(Some(**date_s)));
+            (batches.map(|(id, _)| id.clone()).collect(), clusters.map(|(id, _)| *id).collect())
+        };
+        for id in clusters {
+            leader.discard(&mut leader.farm(), id, Vec::new());
+        }
+        for id in batches {
+            self.delete_batch(&id).await?;
+        }
+        leader.objects().delete_unfinished_files(file_dates_s.end).await?;
+        self.delete_files(&file_dates_s).await
+    }
+
+    async fn look_up_uploads(&self) -> Result<()> {
+        let unknown = |(id, batch): (&String, &Batch)| {
+            batch.uploads.is_none().then(|| (id.clone(), batch.record.submission.clone()))
+        };
+        let unknown: Vec<_> = self.leader.farm().batches.iter().filter_map(unknown).collect();
+        for (id, digest) in unknown {
+            let uploads = match self.leader.objects().value::<Submission>(&digest).await {
+                Err(error) if error.kind == ErrorKind::Damaged => HashSet::new(),
+                submission => uploads_of(&mut submission?.episodes),
+            };
+            self.leader.farm().batches.entry(id).and_modify(|batch| batch.uploads = Some(uploads));
+        }
+        Ok(())
+    }
+
+    async fn delete_files(&self, dates_s: &Range<u64>) -> Result<()> {
+        let leader = self.leader;
+        let old = leader.objects().files_from(dates_s).await?;
+        if !old.is_empty() {
+            self.look_up_uploads().await?;
+        }
+        for digests in old.chunks(FILES_AT_ONCE) {
+            let _no_submissions = leader.accepting.write().await;
+            let in_use = leader.farm().files_in_use();
+            let delete = async |digest: &String| {
+                // It may have been stored again since it was listed.
+                match leader.objects().file_date_s(digest).await? {
+                    Some(date_s) if dates_s.contains(&date_s) => {
+                        // A later leader's caller may have stored it again while this one was paused.
+                        leader.journal.still_leads().await?;
+                        leader.objects().delete_file(digest).await
+                    }
+                    _ => Ok(()),
+                }
+            };
+            try_join_all(digests.iter().filter(|digest| !in_use.contains(*digest)).map(delete)).await?;
+        }
+        Ok(())
+    }
+
+    /// The verdicts go last, since they are the list of what to delete if this is cut short.
+    pub async fn delete_batch(&self, id: &str) -> Result<()> {
+        let leader = self.leader;
+        // It is not found if a caller has removed it already.
+        let _ = Batches::of(leader).remove(id);
+        let found = leader.farm().batches.get(id).map(|batch| (batch.kept(), batch.folder(id), batch.storing.clone()));
+        let Some((kept, folder, storing)) = found else { return Ok(()) };
+        storing.close();
+        storing.wait().await;
+        for seqs in by_chunk(0..kept) {
+            let verdicts = match Verdicts::of(leader).records(id, seqs).await {
+                // Their results are strays from now on.
+                Err(error) if error.kind == ErrorKind::Damaged => continue,
+                verdicts => verdicts?,
+            };
+            // A later leader may have given the name to a new batch.
+            self.prove_lead().await?;
+            leader.objects().delete_results(verdicts.into_iter().map(|verdict| verdict.cluster).collect()).await?;
+        }
+        leader.objects().delete_batch(&folder).await?;
+        let mut farm = leader.farm();
+        farm.batches.remove(id);
+        leader.journal.write(Batch::erase(id));
+        Ok(())
+    }
+}
+
+pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
+    let sources = episodes.iter_mut().flat_map(Episode::sources_mut);
+    sources.filter_map(|source| if let Source::Stored(digest) = source { Some(digest.clone()) } else { None }).collect()
+}
+
+impl Farm {
+    /// A batch's files stay as long as its results, since a folder of results has a copy of them.
+    fn files_in_use(&self) -> HashSet<String> {
+        let mut digests = HashSet::new();
+        for batch in self.batches.values() {
+            digests.extend(batch.uploads.iter().flatten().chain([&batch.record.submission]).cloned());
+        }
+        for cluster in self.clusters.values() {
+            if let Origin::Caller { episode } = &cluster.origin
+                && digests.insert(episode.clone())
+            {
+                digests.extend(uploads_of(&mut [Episode::clone(&cluster.episode)]));
+            }
+        }
+        digests
+    }
+}

@@ -1,0 +1,140 @@
+//! What clusters leave behind.
+
+use super::{Objects, date_s, failed, found, missing, seal};
+use crate::farm::unknown_cluster;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result, link::Upload};
+use object_store::{ObjectMeta, path::Path};
+use serde::de::DeserializeOwned;
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+};
+
+const RESULTS: &str = "v1/results";
+const STATUS: &str = "status";
+const RECORD: &str = "record";
+const DELETIONS_AT_ONCE: usize = 16;
+
+/// How a cluster ended, as it is stored.
+pub struct Ending {
+    pub term: u64,
+    pub record: Record,
+}
+
+fn folder_of(cluster: ClusterId) -> Path {
+    Path::from(format!("{RESULTS}/{cluster}"))
+}
+
+fn sealed(cluster: ClusterId, kind: &str, number: u64) -> Path {
+    Path::from(format!("{}/{kind}-{number}.{}", folder_of(cluster), seal::EXTENSION))
+}
+
+/// A cluster's objects of one kind, by part or by term.
+fn numbered(objects: &[ObjectMeta], kind: &str) -> BTreeMap<u64, Path> {
+    let number = |path: &Path| path.filename()?.strip_prefix(kind)?.get(1..)?.split('.').next()?.parse().ok();
+    objects.iter().filter_map(|object| Some((number(&object.location)?, object.location.clone()))).collect()
+}
+
+impl Objects {
+    pub(crate) async fn put_upload(&self, cluster: ClusterId, kind: Upload, part: u16, body: ByteStream) -> Result<()> {
+        self.write_sealed(sealed(cluster, kind.as_str(), part.into()), body).await
+    }
+
+    /// What each part handed in, one after another. Only a cluster that failed may lack some.
+    pub(crate) async fn output(&self, cluster: ClusterId) -> Result<ByteStream> {
+        let (objects, kind) = (self.list(&folder_of(cluster)).await?, Upload::Output.as_str());
+        let (status, parts): (Cluster, _) = (self.latest(cluster, &objects, STATUS).await?, numbered(&objects, kind));
+        let hosts: HashSet<_> = status.members.values().map(|member| &member.host).collect();
+        let lacking = (0..hosts.len() as u64).find(|part| !parts.contains_key(part));
+        match lacking.filter(|_| status.state == ClusterState::Ended) {
+            Some(part) => Err(missing(&sealed(cluster, kind, part))),
+            None => self.read_in_turn(parts.into_values().collect()),
+        }
+    }
+
+    /// One part's warp log, if any was kept.
+    pub(crate) async fn warps(&self, cluster: ClusterId) -> Result<Option<ByteStream>> {
+        let log = numbered(&self.list(&folder_of(cluster)).await?, Upload::Warps.as_str()).pop_first();
+        log.map(|(_, path)| self.read_in_turn(vec![path])).transpose()
+    }
+
+    fn read_in_turn(&self, paths: Vec<Path>) -> Result<ByteStream> {
+        paths.iter().try_for_each(|path| self.check_not_altered(path))?;
+        let objects = self.clone();
+        let bodies = stream::iter(paths).then(move |path| {
+            let objects = objects.clone();
+            async move { objects.read_checked(path).await.map_err(std::io::Error::from) }
+        });
+        Ok(bodies.try_flatten().boxed())
+    }
+
+    pub(crate) async fn put_ending(&self, status: &Cluster, record: &Record, term: u64) -> Result<()> {
+        let paths = [STATUS, RECORD].map(|kind| sealed(status.id, kind, term));
+        let (status, record) = (serde_json::to_vec(status)?, serde_json::to_vec(record)?);
+        let (status, record) = (self.write_sealed_bytes(&paths[0], status), self.write_sealed_bytes(&paths[1], record));
+        tokio::try_join!(status, record).map(drop)
+    }
+
+    /// The last ending that a leader stored whole.
+    pub(crate) async fn ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
+        let objects = self.list(&folder_of(cluster)).await?;
+        let Some((term, _)) = numbered(&objects, STATUS).pop_last() else { return Ok(None) };
+        let Some(path) = numbered(&objects, RECORD).remove(&term) else { return Ok(None) };
+        match self.read_json(path).await {
+            Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
+            record => Ok(Some(Ending { term, record: record? })),
+        }
+    }
+
+    /// The status that a verdict points to.
+    pub(crate) async fn status_in_term(&self, cluster: ClusterId, term: u64) -> Result<Cluster> {
+        let path = sealed(cluster, STATUS, term);
+        if let Some(status) = found(self.read_json(path.clone()).await)? {
+            return Ok(status);
+        }
+        let unsealed = numbered(&self.list(&folder_of(cluster)).await?, STATUS).remove(&term);
+        self.read_json(unsealed.ok_or_else(|| missing(&path))?).await
+    }
+
+    pub(crate) async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
+        self.latest(cluster, &self.list(&folder_of(cluster)).await?, STATUS).await
+    }
+
+    pub(crate) async fn record(&self, cluster: ClusterId) -> Result<Record> {
+        self.latest(cluster, &self.list(&folder_of(cluster)).await?, RECORD).await
+    }
+
+    /// A leader ends a cluster only if no earlier one's ending was committed, so the latest is the one that counts.
+    async fn latest<T: DeserializeOwned>(&self, cluster: ClusterId, objects: &[ObjectMeta], kind: &str) -> Result<T> {
+        match (numbered(objects, kind).pop_last(), numbered(objects, STATUS).pop_last()) {
+            (Some((_, path)), _) => self.read_json(path).await,
+            (None, Some((term, _))) => Err(missing(&sealed(cluster, kind, term))),
+            (None, None) => Err(unknown_cluster(cluster)),
+        }
+    }
+
+    async fn read_json<T: DeserializeOwned>(&self, path: Path) -> Result<T> {
+        let bytes = self.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
+        serde_json::from_slice(&bytes)
+            .map_err(|error| ErrorKind::Damaged.because(format!("cannot read {path}: {error}")))
+    }
+
+    /// The clusters that have a result from between two dates.
+    pub(crate) async fn results_from(&self, dates_s: &Range<u64>) -> Result<HashSet<ClusterId>> {
+        let cluster_of = |object: ObjectMeta| {
+            let id = object.location.parts().nth(2).and_then(|id| id.as_ref().parse::<ClusterId>().ok());
+            std::future::ready(Ok(id.filter(|_| dates_s.contains(&date_s(&object)))))
+        };
+        self.store.list(Some(&RESULTS.into())).try_filter_map(cluster_of).try_collect().await.map_err(failed)
+    }
+
+    pub(crate) async fn delete_results(&self, clusters: Vec<ClusterId>) -> Result<()> {
+        if clusters.is_empty() {
+            return Ok(());
+        }
+        let delete = async |cluster| self.delete_folder(&folder_of(cluster)).await;
+        stream::iter(clusters).map(delete).buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await?;
+        self.flush_deletions(RESULTS).await
+    }
+}

@@ -1,0 +1,188 @@
+//! The episodes of a submission, each repeat and branch once.
+
+use super::{Job, Slot, Source};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use lockstep_api::{ClusterId, ErrorKind, Record, Result};
+use lockstep_episode::{Episode, derive_seed, repeat_seed, trunk_seed};
+use roaring::RoaringBitmap;
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
+
+/// Jobs count through the submission's episodes, repeat by repeat.
+pub struct Fixed {
+    episodes: Vec<Arc<Episode>>,
+    /// For each episode, the branches of each trunk.
+    trunks: Vec<BTreeMap<u16, Vec<u32>>>,
+    /// For each episode, how many slots of a repeat come before its own. The last is all of them.
+    offsets: Vec<u32>,
+    repeat: u32,
+    /// For the episodes that have none of their own. So every attempt has the same.
+    seed: u64,
+    date_ns: u64,
+    /// The slots that have a verdict, by [`Fixed::number`].
+    done: RoaringBitmap,
+    /// The first job and trunk that have not been given.
+    cursor: (u32, u32),
+    resumed: HashSet<Slot>,
+    /// How many slots have been given and not heard of.
+    under_way: u64,
+}
+
+impl Fixed {
+    pub fn new(episodes: Vec<Episode>, repeat: u32, seed: u64, date_ns: u64) -> Self {
+        let (mut trunks, mut offsets) = (Vec::new(), vec![0]);
+        for episode in &episodes {
+            let mut branches = BTreeMap::from([(0, Vec::new())]);
+            for (branch, index) in episode.branches.iter().zip(0..) {
+                branches.entry(branch.trunk).or_default().push(index);
+            }
+            trunks.push(branches);
+            offsets.push(offsets[offsets.len() - 1] + episode.branches.len().max(1) as u32);
+        }
+        let (episodes, (done, cursor, resumed)) = (episodes.into_iter().map(Arc::new).collect(), Default::default());
+        Self { episodes, trunks, offsets, repeat, seed, date_ns, done, cursor, resumed, under_way: 0 }
+    }
+
+    /// Takes in what [`Source::save`] gave, and the slots that got a verdict after that.
+    pub fn restore(&mut self, saved: Option<&str>, later: impl IntoIterator<Item = Slot>) -> Result<()> {
+        if let Some(saved) = saved {
+            let done =
+                BASE64_STANDARD.decode(saved).ok().and_then(|bytes| RoaringBitmap::deserialize_from(&*bytes).ok());
+            self.done = done.ok_or_else(|| ErrorKind::Damaged.because("its progress cannot be read"))?;
+        }
+        for slot in later {
+            self.done.insert(self.number(slot));
+        }
+        Ok(())
+    }
+
+    /// A job's repeat, and its place in the submission.
+    fn split(&self, job: u32) -> (u32, usize) {
+        (job / self.episodes.len() as u32, job as usize % self.episodes.len())
+    }
+
+    fn slots_of_a_repeat(&self) -> u32 {
+        self.offsets[self.episodes.len()]
+    }
+
+    fn number(&self, slot: Slot) -> u32 {
+        let (repeat, file) = self.split(slot.job);
+        repeat * self.slots_of_a_repeat() + self.offsets[file] + slot.branch.unwrap_or(0)
+    }
+
+    /// What is still to do of a root.
+    fn job(&mut self, root: Slot) -> Option<Job> {
+        let (repeat, file) = self.split(root.job);
+        let is_left = |branch| !self.done.contains(self.number(Slot { branch, ..root }));
+        let (episode, mut branches) = (&self.episodes[file], self.trunks[file].get(&root.trunk)?.clone());
+        branches.retain(|branch| is_left(Some(*branch)));
+        if branches.is_empty() && !(episode.branches.is_empty() && is_left(None)) {
+            return None;
+        }
+        let seed = episode.seed.unwrap_or_else(|| derive_seed(self.seed, &format!("episode {file}")));
+        let (seed, date_ns) =
+            (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
+        self.under_way += branches.len().max(1) as u64;
+        Some(Job { root, episode: episode.clone(), file: file as u32, seed, date_ns, branches })
+    }
+}
+
+impl Source for Fixed {
+    fn next(&mut self) -> Option<Job> {
+        loop {
+            let (job, least) = self.cursor;
+            let (_, file) = Some(self.split(job)).filter(|(repeat, _)| *repeat < self.repeat)?;
+            let next = u16::try_from(least).ok().and_then(|least| self.trunks[file].range(least..).next());
+            let Some((&trunk, _)) = next else {
+                self.cursor = (job + 1, 0);
+                continue;
+            };
+            self.cursor = (job, u32::from(trunk) + 1);
+            let root = Slot { job, trunk, branch: None };
+            if !self.resumed.contains(&root)
+                && let Some(job) = self.job(root)
+            {
+                return Some(job);
+            }
+        }
+    }
+
+    fn resume(&mut self, root: Slot) -> Option<Job> {
+        self.resumed.insert(root);
+        self.job(root)
+    }
+
+    fn hear(&mut self, slot: Slot, _: ClusterId, _: &Record) -> bool {
+        self.under_way -= 1;
+        self.done.insert(self.number(slot))
+    }
+
+    fn left(&self) -> u64 {
+        u64::from(self.repeat * self.slots_of_a_repeat()) - self.done.len() - self.under_way
+    }
+
+    fn is_done(&self) -> bool {
+        self.left() + self.under_way == 0
+    }
+
+    fn save(&self) -> String {
+        let (mut done, mut bytes) = (self.done.clone(), Vec::new());
+        done.optimize();
+        done.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        BASE64_STANDARD.encode(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::{Branch, Member};
+    use proptest::{collection::vec, sample::Index};
+
+    fn slots(job: &Job) -> Vec<Slot> {
+        let branches = job.branches.iter().map(|branch| Slot { branch: Some(*branch), ..job.root });
+        if job.branches.is_empty() { vec![job.root] } else { branches.collect() }
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn each_slot_is_heard_once_with_one_seed_wherever_the_leader_changes(
+            trunks in vec(vec(0..3u16, 0..6), 1..4),
+            repeat in 1..4u32,
+            cuts: [Index; 2],
+        ) {
+            let episode = |trunks: &Vec<u16>| Episode {
+                branches: trunks.iter().map(|&trunk| Branch { name: String::new(), faults: Vec::new(), trunk }).collect(),
+                ..Episode::new("e", vec![Member::new("m", ["true"])])
+            };
+            let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0);
+            let drain = |source: &mut Fixed, first: Option<Job>| -> Vec<_> {
+                let jobs = first.into_iter().chain(std::iter::from_fn(|| source.next()));
+                jobs.flat_map(|job| slots(&job).into_iter().map(move |slot| (slot, job.seed))).collect()
+            };
+            let hear = |source: &mut Fixed, slots: &[(Slot, u64)]| {
+                assert!(slots.iter().all(|(slot, _)| source.hear(*slot, ClusterId(0), &Record::default())));
+            };
+            let mut first = new();
+            let (expected, all) = (first.left(), drain(&mut first, None));
+            assert_eq!((all.len() as u64, first.left()), (expected, 0));
+            let roots: HashSet<_> = all.iter().map(|(slot, _)| slot.root()).collect();
+            assert_eq!(all.iter().map(|(_, seed)| seed).collect::<HashSet<_>>().len(), roots.len());
+
+            let heard = cuts[0].index(all.len());
+            let saved_at = cuts[1].index(heard + 1);
+            hear(&mut first, &all[..saved_at]);
+            let mut second = new();
+            second.restore(Some(&first.save()), all[saved_at..heard].iter().map(|(slot, _)| *slot)).unwrap();
+            let resumed = second.resume(all[all.len() - 1].0.root());
+            let mut rest = drain(&mut second, resumed);
+            rest.sort();
+            assert_eq!(rest, all[heard..]);
+            assert!(!second.is_done());
+            hear(&mut second, &rest);
+            assert!(second.is_done());
+        }
+    }
+}
