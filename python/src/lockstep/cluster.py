@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import subprocess
 import threading
@@ -211,6 +212,10 @@ class Cluster:
         with background(command, self._connection.env) as ready, self.hold():
             host, local_port = ready["address"].rsplit(":", 1)
             yield Address(host, int(local_port))
+
+    def core(self, member: str, pid: int, path: str | os.PathLike[str]) -> None:
+        """Saves a process as a core file, which gdb opens. A member's own command is process 2."""
+        self._connection.run("core", f"--out={os.fspath(path)}", "--", self.id, member, str(pid))
 
     def exec(
         self, member: str, command: Sequence[str], *, input: str = "", check: bool = True

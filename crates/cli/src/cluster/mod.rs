@@ -1,6 +1,7 @@
 //! Commands that work with one cluster on a farm.
 
 mod action;
+mod core;
 mod exec;
 mod forward;
 mod hold;
@@ -79,6 +80,10 @@ pub enum Command {
     ///
     /// A paused cluster runs on the stock clock while a connection is open, and is then paused again.
     Forward(forward::Forward),
+    /// Save a member's process as a core file, which gdb opens
+    ///
+    /// The cluster does not run meanwhile, and goes on as if nobody had asked.
+    Core(core::Core),
     /// Put a fault in force now
     #[command(after_help = action::EXAMPLES)]
     Fault {
@@ -138,6 +143,7 @@ impl Command {
             }
             Self::Exec(exec) => return exec.run(printer).await,
             Self::Hold(hold) => return hold.run(printer).await,
+            Self::Core(core) => core.run(printer).await?,
             Self::Forward(forward) => forward.run(printer).await?,
             Self::Fault { target, mut action, lose_unsynced } => {
                 action.extend(lose_unsynced.then(|| "lose_unsynced".to_owned()));

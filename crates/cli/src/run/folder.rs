@@ -1,6 +1,7 @@
 //! One episode's folder of results. [`lockstep_record`] lists the files that come from the cluster itself.
 
 use crate::exit::{Exit, Failure, Result};
+use itertools::Itertools;
 use lockstep_api::{
     Record, Report,
     results::{self, UPLOADS_FOLDER},
@@ -60,7 +61,8 @@ impl ResultFolder {
         for entry in fs::read_dir(&self.0)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let output = [".stdout", ".stderr", ".index", ".strace", ".pcap"].iter().any(|end| name.ends_with(end));
+            let output =
+                [".stdout", ".stderr", ".index", ".strace", ".pcap", ".core"].iter().any(|end| name.ends_with(end));
             if name == REPORT || ours && (output || [RECORD, BRANCH, EPISODE_FILE, "warps.jsonl"].contains(&&*name)) {
                 fs::remove_file(&path)?;
             } else if ours && ["results", recording::FOLDER, UPLOADS_FOLDER].contains(&&*name) {
@@ -128,6 +130,12 @@ impl ResultFolder {
     /// The episode that replays these results exactly. [`lockstep_api::Client::upload_replay`] readies a farm for it.
     pub fn replay(&self) -> Result<Episode> {
         Ok(Episode { name: self.record()?.0, ..results::read_replay(&self.0)? })
+    }
+
+    /// The core files that crashes left.
+    pub fn cores(&self) -> Vec<PathBuf> {
+        let paths = fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "core")).sorted().collect()
     }
 
     /// A member's lines. One whose host was lost has none.

@@ -112,7 +112,9 @@ impl Finished {
         self.suspects.iter().for_each(|member| lines.extend(self.last_words(member, LAST_LINES)));
         let typed = |path: &Path| shell_word(&path.to_string_lossy());
         lines.push(format!("all members' output: lockstep logs {}", typed(self.folder.path())));
+        lines.extend(self.folder.cores().iter().map(|path| format!("a crash's core: gdb PROGRAM {}", typed(path))));
         lines.push(match &self.report.not_replayable {
+            Some(_) if self.report.differed => "compare it with the output of the recorded run".to_owned(),
             None => format!("the same run again: lockstep replay {}", typed(self.folder.path())),
             Some(reason) => format!("it cannot be replayed: {reason}"),
         });

@@ -6,6 +6,7 @@ mod support;
 mod bad_input;
 mod callers;
 mod commands;
+mod cores;
 mod disk;
 mod examples;
 mod farm_failures;

@@ -195,6 +195,11 @@ pub enum Target {
         member: u16,
         port: u16,
     },
+    /// A process as a core file.
+    Core {
+        member: u16,
+        pid: u32,
+    },
     /// A [`crate::LogLine`] a line.
     Logs(LogQuery),
     /// A [`crate::WarpRecord`] a line.

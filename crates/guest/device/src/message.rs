@@ -27,6 +27,8 @@ pub enum ToGuest<'a> {
     Branched { entropy: [u8; 32], name: Option<&'a str> },
     /// The member is over its memory cap: its largest process is killed.
     OutOfMemory,
+    /// Asks for [`FromGuest::Core`]s, of which the last is empty.
+    DumpCore { pid: u32 },
     /// Opens a byte stream for an outside caller.
     Open { channel: u64, to: Channel },
     /// Input for a channel, within the credit given.
@@ -93,6 +95,13 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         path: &'a [u8],
     },
+    /// The next bytes of a process's core file.
+    Core {
+        pid: u32,
+        offset: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// The guest kernel hit a bug and cannot go on.
     Panic { text: &'a str },
 }
@@ -137,6 +146,8 @@ pub struct Boot {
     pub branch: String,
     pub guest_faults: bool,
     pub strace: bool,
+    /// A process that crashes leaves a core file.
+    pub dumps_cores: bool,
 }
 
 /// Copies bytes in one piece. Left to itself, serde takes them one at a time.

@@ -3,6 +3,7 @@
 
 extern crate alloc;
 
+pub mod core_file;
 mod unwind;
 
 pub use unwind::function_at;

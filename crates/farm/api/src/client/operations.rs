@@ -259,6 +259,11 @@ impl Client {
         self.get(&["clusters", &id.to_string(), "record"]).await
     }
 
+    /// A member's process as a core file. The run goes on as if nobody had asked.
+    pub async fn core(&self, id: ClusterId, member: &str, pid: u32) -> Result<ByteStream> {
+        self.download(&["clusters", &id.to_string(), "members", member, "cores", &pid.to_string()], &()).await
+    }
+
     /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
     pub async fn keep_recording(&self, id: ClusterId) -> Result<Episode> {
         self.ask_at_length(|| self.request(Method::POST, &["clusters", &id.to_string(), "recording"])).await

@@ -9,6 +9,7 @@ mod json;
 mod listener;
 mod output;
 mod proxy;
+mod replay;
 
 use crate::{Controller, Role, farm::Leader, metrics::Gauges, term::Journal};
 use axum::{
@@ -92,6 +93,7 @@ fn api() -> OpenApiRouter {
         .merge(hosts::routes())
         .merge(clusters::routes())
         .merge(output::routes())
+        .merge(replay::routes())
 }
 
 /// The API's OpenAPI description, in JSON.

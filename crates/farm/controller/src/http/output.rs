@@ -39,7 +39,7 @@ pub fn routes() -> OpenApiRouter {
 }
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
-async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
+pub(super) async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
     let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
     leader.streams.lock().insert(stream, sender);
     scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
@@ -47,7 +47,7 @@ async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) 
     tokio::time::timeout(SILENCE, socket).await.map_err(broken)?.map_err(broken)
 }
 
-fn bytes_of(socket: WebSocket) -> ByteStream {
+pub(super) fn bytes_of(socket: WebSocket) -> ByteStream {
     let chunks = stream::try_unfold(socket, async |mut socket| {
         loop {
             let message = socket.recv().await.ok_or_else(|| broken("the agent has gone"))?.map_err(broken)?;
@@ -63,7 +63,7 @@ fn bytes_of(socket: WebSocket) -> ByteStream {
 }
 
 /// The streams of a cluster's first `most` parts, or `None` once the object store has its output.
-async fn from_agents(
+pub(super) async fn from_agents(
     leader: &Arc<Leader>,
     id: ClusterId,
     most: usize,
@@ -77,7 +77,7 @@ async fn from_agents(
     }
 }
 
-fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
+pub(super) fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
     ErrorKind::NotFound.because(format!("no member is named {name:?}; the members are {}", members.join(", ")))
 }
 

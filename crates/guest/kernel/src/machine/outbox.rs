@@ -102,6 +102,11 @@ pub fn base_used(path: &[u8]) {
     send(&FromGuest::BaseUsed { path });
 }
 
+/// Sends the next bytes of a process's core file.
+pub fn send_core(pid: u32, offset: u64, bytes: &[u8]) {
+    send(&FromGuest::Core { pid, offset, bytes });
+}
+
 /// Adds a line to the member's trace of system calls.
 pub fn trace(line: &str) {
     send(&FromGuest::Trace { at_ns: clock::recent(), line: clipped(line) });

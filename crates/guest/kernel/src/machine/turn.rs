@@ -94,6 +94,7 @@ fn receive(message: ToGuest) {
             name.into_iter().for_each(power::set_branch);
         }
         ToGuest::OutOfMemory => process::kill_largest(),
+        ToGuest::DumpCore { pid } => process::dump_core(pid),
         ToGuest::Open { channel, to } => channel::open(channel, to),
         ToGuest::Input { channel, bytes } => channel::add_input(channel, bytes),
         ToGuest::InputEnd { channel } => channel::end_input(channel),

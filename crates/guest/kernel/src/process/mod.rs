@@ -4,6 +4,7 @@
 //! command is an ordinary process, without the special signal rules of an init.
 
 mod clone;
+mod core_dump;
 mod credentials;
 mod exec;
 mod exit;
@@ -24,6 +25,7 @@ mod usage;
 mod wait;
 
 pub use crate::ns::INIT_PID;
+pub use core_dump::dump_core;
 pub use credentials::{Credentials, Ids};
 pub use exit::{kill, notify_parent};
 pub use groups::{in_group, is_orphaned};

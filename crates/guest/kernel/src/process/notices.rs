@@ -48,6 +48,7 @@ pub fn report_crash(thread: &Thread, info: &Info) {
     };
     let (who, signal) = (describe(&thread.process), SignalName(info.signal));
     machine::notice(&format!("{who} crashed with {signal} at {}: {cause}", locate(registers.rip as usize)));
+    super::core_dump::dump_crash(thread, info);
 }
 
 /// A code address as a file and an offset, if it is in one.

@@ -2,10 +2,12 @@
 
 mod cap;
 mod console;
+mod cores;
 mod pcap;
 mod results;
 mod spool;
 
 pub use console::Console;
+pub use cores::{CoreFiles, crash_core_path};
 pub use pcap::Pcap;
 pub use results::Results;

@@ -51,6 +51,7 @@ impl Node {
                         }
                     }
                     Target::Warps => warps(&folder),
+                    Target::Core { member, pid } => upload::body_of(part.core(member, pid).await?),
                     Target::Recording => match part.command(Command::SaveRecording).await {
                         Ok(_) | Err(Error::Ended) => recording(folder),
                         Err(error) => return Err(error.into()),

@@ -146,6 +146,7 @@ impl PartRunner {
                 Request::Open(open) if self.world.plan.part == 0 => self.knock(open),
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
                 Request::Open(open) => self.ask(StopReason::Tick, Some(Waiter::Opener(open))),
+                Request::Core(core) => self.ask(StopReason::Tick, Some(Waiter::Dumper(core))),
                 Request::Channel { channel, act } => self.act_on_channel(channel, act),
             }
         }

@@ -119,9 +119,13 @@ impl PartRunner {
                 let guest =
                     slot.guest.fork(warp_page.as_fd(), *core, relay, cancelled).map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, slot.console.fork(folder)?))) {
-                    Ok((guest, console)) => {
-                        made.push(Slot { guest, console, memory: slot.memory, files: slot.files.clone() })
-                    }
+                    Ok((guest, console)) => made.push(Slot {
+                        guest,
+                        console,
+                        cores: Default::default(),
+                        memory: slot.memory,
+                        files: slot.files.clone(),
+                    }),
                     Err(error) => return Ok(Err(error)),
                 }
             }

@@ -5,6 +5,7 @@ use lockstep_episode::{Branch, Episode, Member};
 use rustix::event::{PollFd, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::{
+    fs::File,
     io,
     net::SocketAddr,
     path::PathBuf,
@@ -91,6 +92,7 @@ pub(crate) enum Request {
     Command(Command, Responder<Answer>),
     Fork(ForkRequest),
     Open(OpenRequest),
+    Core(CoreRequest),
     Channel { channel: u64, act: ChannelAct },
 }
 
@@ -100,6 +102,12 @@ pub(crate) enum ChannelAct {
     /// The caller has taken this many bytes of output.
     Taken(u32),
     Close,
+}
+
+pub(crate) struct CoreRequest {
+    pub member: u16,
+    pub pid: u32,
+    pub answer: Responder<File>,
 }
 
 pub(crate) struct OpenRequest {
@@ -213,6 +221,11 @@ impl Part {
     /// Opens a stream into one of this part's members. No warp happens while it is open.
     pub async fn open(&self, member: u16, to: ChannelTarget) -> Result<(ChannelInput, ChannelOutput), Error> {
         self.ask(|answer| Request::Open(OpenRequest { member, to, answer })).await
+    }
+
+    /// A core file of a process in one of this part's members. The run goes on as if nobody had asked.
+    pub async fn core(&self, member: u16, pid: u32) -> Result<File, Error> {
+        self.ask(|answer| Request::Core(CoreRequest { member, pid, answer })).await
     }
 
     /// Ends the part, and waits until it has let go of its guests and its files. Its peers see the cluster fail.

@@ -5,6 +5,7 @@
 //! one such job, and `run` has the loop that calls them.
 
 mod callers;
+mod cores;
 mod ending;
 mod fork;
 mod handle;
@@ -24,7 +25,7 @@ pub(crate) use start::spawn;
 
 use crate::{
     Host,
-    capture::{Console, Pcap},
+    capture::{Console, CoreFiles, Pcap},
     files::FileTree,
     guest::Guest,
     peer::{Peers, SpinWait},
@@ -63,6 +64,7 @@ pub(crate) struct PartRunner {
 struct Slot {
     guest: Guest,
     console: Console,
+    cores: CoreFiles,
     memory: upkeep::MemoryUse,
     /// Keeps the member's `files` on disk.
     files: Option<Arc<FileTree>>,

@@ -104,7 +104,13 @@ impl PartRunner {
             let base = member.image.as_ref().map(files::local).transpose()?;
             let files = tree.as_ref().map(|tree| tree.root());
             let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), claim.core)?;
-            Ok(Slot { guest, console: Console::new(&folder, member), memory: Default::default(), files: tree })
+            Ok(Slot {
+                guest,
+                console: Console::new(&folder, member),
+                cores: Default::default(),
+                memory: Default::default(),
+                files: tree,
+            })
         };
         Ok(Self {
             slots: world.members.iter().map(launch).collect::<io::Result<_>>()?,

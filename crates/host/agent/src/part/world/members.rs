@@ -170,6 +170,7 @@ impl World {
             branch: self.branch.clone().unwrap_or_default(),
             guest_faults: episode.guest_faults,
             strace: spec.strace,
+            dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
         (member.power, member.record.exit_code) = (Power::On, None);

@@ -1,0 +1,36 @@
+//! Saving a process as a core file.
+
+use super::Target;
+use crate::{
+    exit::{Failure, Result},
+    print::Printer,
+};
+use futures_util::TryStreamExt;
+use std::{fs::File, io::Write, path::PathBuf};
+
+#[derive(clap::Args)]
+pub struct Core {
+    #[command(flatten)]
+    target: Target,
+    #[arg(help_heading = None)]
+    member: String,
+    /// The process, as the member numbers it. The member's own command is process 2
+    #[arg(help_heading = None)]
+    pid: u32,
+    /// Where to write it [default: MEMBER.PID.core]
+    #[arg(long, short, value_name = "FILE", help_heading = None)]
+    out: Option<PathBuf>,
+}
+
+impl Core {
+    pub async fn run(self, printer: Printer) -> Result<()> {
+        let Self { target, member, pid, out } = self;
+        let mut bytes = target.client()?.core(target.id, &member, pid).await?;
+        let path = out.unwrap_or_else(|| format!("{member}.{pid}.core").into());
+        let mut file = File::create(&path).map_err(Failure::bad_path(&path))?;
+        while let Some(chunk) = bytes.try_next().await? {
+            file.write_all(&chunk).map_err(Failure::writing(&path))?;
+        }
+        printer.value(&serde_json::json!({ "path": path }), || path.display())
+    }
+}

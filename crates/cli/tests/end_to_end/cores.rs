@@ -1,0 +1,20 @@
+//! From a cluster, or from a folder of results, to a backtrace in gdb.
+
+use crate::support::{Farm, Scratch, programs::program_episode};
+
+fn backtraces(scratch: &Scratch, core: &str) -> String {
+    scratch.shell(&format!("gdb -nx -batch -ex 'thread apply all bt' -ex 'p *account' program {core} 2>&1 || true"))
+}
+
+#[test]
+fn a_live_process_is_saved_with_all_its_threads() {
+    let farm = Farm::up(1);
+    farm.compile("programs/crasher.c", &["-g", "-O0"]);
+    let id = farm.start(&program_episode("1m", &[]), &["--until", "5s"]);
+    assert_eq!(farm.lockstep(&["core", &id, "guest", "2"]).ok(), "guest.2.core");
+    let said = backtraces(&farm, "guest.2.core");
+    assert!(["sleep", "in settle", "in main", "in wait_for_work"].iter().all(|frame| said.contains(frame)), "{said}");
+    assert!(farm.path("guest.2.core").metadata().unwrap().len() < 4 << 20);
+    assert_eq!(farm.clock_ns(&id), 5_000_000_000);
+    assert!(farm.lockstep(&["core", &id, "guest", "99"]).stderr.contains("guest has no process 99"));
+}

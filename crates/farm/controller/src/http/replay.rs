@@ -1,0 +1,73 @@
+//! Recordings and core files: the ways from a failure back to its cause.
+
+use super::{
+    Failure, Leading, Reply,
+    clusters::Id,
+    output::{bytes_of, from_agents, open, unknown_member},
+    streamed,
+};
+use crate::farm::{Inspector, Leader};
+use axum::{Extension, Json, extract::Path, response::Response};
+use futures_util::{StreamExt, stream};
+use lockstep_api::{
+    ClusterId, ErrorKind, Result,
+    link::{Target, part_of},
+    results, upload,
+};
+use lockstep_episode::{Episode, Follow, Source};
+use lockstep_record::recording::FOLDER;
+use serde::Deserialize;
+use std::sync::Arc;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(keep_recording)).routes(routes!(get_core))
+}
+
+impl Leader {
+    /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
+    pub async fn keep_recording(self: &Arc<Self>, id: ClusterId) -> Result<Episode> {
+        let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {
+            Some(parts) => stream::iter(parts).flatten().boxed(),
+            None => self.objects().output(id).await?,
+        };
+        let folder = tempfile::tempdir()?;
+        upload::unpack_output(archives, folder.path().to_owned()).await?;
+        let pack = move || Ok((results::read_episode(folder.path())?, upload::pack(&folder.path().join(FOLDER))?));
+        let packed: Result<_> = tokio::task::spawn_blocking(pack).await?;
+        let (episode, (file, digest)) =
+            packed.map_err(|_| ErrorKind::Conflict.because(format!("cluster {id} left no recording")))?;
+        self.objects().put_file(&digest, upload::body_of(file)).await?;
+        Ok(Episode { follow: Some(Follow { recording: Source::Stored(digest), until_ns: None }), ..episode })
+    }
+}
+
+/// Store a cluster's recording, and get the episode that replays it
+///
+/// The cluster must be paused or have a verdict. Start or submit the episode as it is for an exact replay.
+#[utoipa::path(post, path = "/v1/clusters/{id}/recording", params(Id),
+    responses((status = 200, body = Episode), Failure))]
+async fn keep_recording(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Episode>> {
+    Ok(Json(leader.keep_recording(id).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct ProcessPath {
+    member: String,
+    /// As the member numbers it.
+    #[param(maximum = 4_194_304)]
+    pid: u32,
+}
+
+/// A member's process as a core file
+#[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/cores/{pid}", params(Id, ProcessPath),
+    responses((status = 200, content_type = "application/x-coredump"), Failure))]
+async fn get_core(Extension(leader): Leading, Id(id): Id, Path(path): Path<ProcessPath>) -> Reply<Response> {
+    let (episode, parts) = Inspector::of(&leader).live(id).await?;
+    let member =
+        episode.member_index(&path.member).ok_or_else(|| unknown_member(&path.member, &episode.member_names()))?;
+    let socket = open(&leader, id, part_of(member.into(), parts), Target::Core { member, pid: path.pid }).await?;
+    Ok(streamed("application/x-coredump", bytes_of(socket)))
+}

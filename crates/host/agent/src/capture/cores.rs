@@ -1,0 +1,63 @@
+//! The core files of one member's processes.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+#[derive(Default)]
+pub struct CoreFiles {
+    /// The one that is being written.
+    open: Option<File>,
+    /// A caller waits for the next one, which does not go among the results.
+    for_caller: bool,
+    written_bytes: u64,
+}
+
+/// Where a crashed process's core is, in a part's folder.
+pub fn crash_core_path(folder: &Path, member: &str, pid: u32) -> PathBuf {
+    folder.join(format!("{member}.{pid}.core"))
+}
+
+impl CoreFiles {
+    /// A core's bytes come in order. Returns false once crashes have left more than `most_bytes` in all.
+    pub fn write(
+        &mut self,
+        path: impl FnOnce() -> PathBuf,
+        offset: u64,
+        bytes: &[u8],
+        most_bytes: u64,
+    ) -> io::Result<bool> {
+        if bytes.is_empty() {
+            self.for_caller = false;
+        } else if !self.for_caller {
+            // A file takes a block, however short it is.
+            self.written_bytes += bytes.len().max(4096) as u64;
+            if self.written_bytes > most_bytes {
+                return Ok(false);
+            }
+            if offset == 0 {
+                self.open = Some(File::create(path())?);
+            }
+        }
+        let file = self.open.as_ref().filter(|_| offset < most_bytes);
+        file.map_or(Ok(()), |file| file.write_all_at(bytes, offset)).map(|()| true)
+    }
+
+    pub fn begin_for_caller(&mut self, folder: &Path) -> io::Result<()> {
+        (self.open, self.for_caller) = (Some(tempfile::tempfile_in(folder)?), true);
+        Ok(())
+    }
+
+    pub fn is_caller_waiting(&self) -> bool {
+        self.for_caller
+    }
+
+    /// Gives nothing if the kernel sent nothing.
+    pub fn end_for_caller(&mut self) -> Option<File> {
+        self.for_caller = false;
+        self.open.take().filter(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0))
+    }
+}
