@@ -21,6 +21,7 @@ mod images;
 mod inspect;
 mod kubernetes;
 mod members;
+mod mounts;
 mod network;
 mod programs;
 mod run;

@@ -7,6 +7,7 @@ mod devpts;
 mod disk;
 mod lockstep;
 mod mqueue;
+mod overlay;
 mod proc;
 mod sys;
 mod tmp;
@@ -19,4 +20,4 @@ pub use tmp::open_memory_file;
 use crate::vfs::FileSystem;
 
 pub static FILE_SYSTEMS: &[&FileSystem] =
-    &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &mqueue::MQUEUE, &disk::DISK];
+    &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &mqueue::MQUEUE, &overlay::OVERLAY, &disk::DISK];

@@ -1,6 +1,9 @@
 //! Who may do what to an inode.
 
-use super::tree::{Attributes, Inode, now_ns};
+use super::{
+    Path,
+    tree::{Attributes, Inode, now_ns},
+};
 use crate::prelude::*;
 use crate::process;
 use linux_raw_sys::general::*;
@@ -75,8 +78,9 @@ impl Credentials {
     }
 
     /// Fails unless names may be added to this folder.
-    pub fn require_writable(&self, folder: &Inode) -> Result<()> {
-        if folder.attributes().links == 0 || folder.directory()?.generator().is_some() {
+    pub fn require_writable(&self, path: &Path) -> Result<()> {
+        let folder = path.inode();
+        if path.dentry.is_nameless() || folder.directory()?.generator().is_some() {
             return Err(Errno::ENOENT);
         }
         if folder.volume.is_generated() {
@@ -86,11 +90,12 @@ impl Credentials {
     }
 
     /// Fails unless this entry may be taken out of its folder.
-    pub fn require_removable(&self, folder: &Inode, entry: &Inode) -> Result<()> {
+    pub fn require_removable(&self, path: &Path, entry: &Inode) -> Result<()> {
+        let folder = path.inode();
         if folder.directory()?.generator().is_some() {
             return Err(Errno::EPERM);
         }
-        self.require_writable(folder)?;
+        self.require_writable(path)?;
         if folder.attributes().mode & S_ISVTX != 0 {
             self.require_owner(entry).or_else(|_| self.require_owner(folder))?;
         }

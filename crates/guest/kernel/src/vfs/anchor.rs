@@ -15,6 +15,7 @@ use linux_raw_sys::general::{IN_CLOSE_NOWRITE, IN_CLOSE_WRITE, IN_OPEN, O_PATH, 
 
 /// Lives as long as its [`OpenFile`], and does the inode's share of the last close.
 pub struct Anchor {
+    /// Holds the locks.
     pub(super) inode: Rc<Inode>,
     /// `None` for a pipe, a socket or the like, whose inode was made up to hold its locks.
     path: Option<Path>,
@@ -25,10 +26,10 @@ pub struct Anchor {
 
 impl Anchor {
     pub(super) fn attach(open: Rc<OpenFile>, path: Path) -> Rc<OpenFile> {
-        let inode = path.inode().clone();
+        let inode = path.dentry.own_inode().clone();
         let mut close_event = 0;
         if !open.has_flag(O_PATH) {
-            inotify::event(&inode, IN_OPEN);
+            inotify::event(&path.dentry, IN_OPEN);
             close_event = if open.is_writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE };
         }
         let anchor = Self { inode, path: Some(path), id: new_inode_number(), close_event };
@@ -39,8 +40,8 @@ impl Anchor {
 
     /// A file that is open for writing keeps its mount from becoming read-only.
     fn count_writer(&self, change: i32) {
-        let writes = self.close_event == IN_CLOSE_WRITE && self.inode.kind() == S_IFREG;
-        for path in self.path.iter().filter(|_| writes) {
+        let writes = |path: &&Path| self.close_event == IN_CLOSE_WRITE && path.inode().kind() == S_IFREG;
+        for path in self.path.iter().filter(writes) {
             for writers in [&path.mount.writers, &path.mount.volume().writers] {
                 writers.update(|count| count.wrapping_add_signed(change));
             }
@@ -59,7 +60,7 @@ impl Drop for Anchor {
     fn drop(&mut self) {
         self.count_writer(-1);
         locks::release(&self.inode, Owner::Description(self.id));
-        inotify::event(&self.inode, self.close_event);
+        self.path.iter().for_each(|path| inotify::event(&path.dentry, self.close_event));
     }
 }
 
@@ -72,9 +73,9 @@ pub fn descriptor_closed(open: &OpenFile, table: &FdTable) {
 
 /// The inode that a file was opened from, or a stand-in if there is none.
 pub fn inode_of(open: &Rc<OpenFile>) -> Rc<Inode> {
-    match open.anchor.get() {
-        Some(anchor) if anchor.path.is_some() => anchor.inode.clone(),
-        _ => {
+    match open.anchor.get().and_then(|anchor| anchor.path.as_ref()) {
+        Some(path) => path.inode().clone(),
+        None => {
             let stat = open.file.stat().unwrap_or_default();
             let attributes =
                 Attributes { uid: super::access::Credentials::effective().uid, ..Attributes::new(stat.mode, 0) };

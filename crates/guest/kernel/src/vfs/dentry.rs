@@ -2,6 +2,7 @@
 
 use super::{
     Volume,
+    layers::{self, Layers},
     tree::{Inode, Name},
 };
 use crate::prelude::*;
@@ -36,6 +37,7 @@ impl Dentry {
 
     /// An entry for a nameless inode, which looks as if `name` had been removed from this folder.
     pub fn removed_child(self: &Rc<Self>, name: &[u8], inode: Rc<Inode>) -> Rc<Self> {
+        let inode = if self.layers().is_some() { layers::stack(self.volume(), Some(inode), Vec::new()) } else { inode };
         let child = Self::new(inode, Some((self.clone(), name.into())));
         child.removed.set(true);
         child
@@ -43,16 +45,13 @@ impl Dentry {
 
     /// Looks up one name, other than `.` and `..`, with no permission check and no regard for mounts.
     pub fn child(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
-        let Some(inode) = self.inode().find(name)? else { return Ok(None) };
+        let Some(inode) = self.inode.find(name)? else { return Ok(None) };
         let mut aliases = inode.aliases.0.borrow_mut();
         aliases.retain(|alias| alias.strong_count() > 0);
         if let Some(known) = aliases.iter().filter_map(Weak::upgrade).find(|alias| alias.is_at(self, name)) {
             return Ok(Some(known));
         }
-        // The lookup has just noted the name, so it need not be copied.
-        let name =
-            inode.place().map(|(_, noted)| noted).filter(|noted| **noted == *name).unwrap_or_else(|| name.into());
-        let child = Self::new(inode.clone(), Some((self.clone(), name)));
+        let child = Self::new(inode.clone(), Some((self.clone(), name.into())));
         aliases.push(Rc::downgrade(&child));
         Ok(Some(child))
     }
@@ -62,8 +61,30 @@ impl Dentry {
         !self.removed.get() && place.as_ref().is_some_and(|(parent, own)| parent.is(folder) && **own == *name)
     }
 
+    /// The inode that has its contents and attributes. For a file of layers that is the top one, which can change.
     pub fn inode(&self) -> &Rc<Inode> {
+        self.layers().map_or(&self.inode, Layers::top)
+    }
+
+    /// The inode that it is known by, which has its status, locks and watches, and a folder's entries.
+    pub fn own_inode(&self) -> &Rc<Inode> {
         &self.inode
+    }
+
+    pub fn layers(&self) -> Option<&Layers> {
+        self.inode.layers()
+    }
+
+    /// Whether its file has no name left. A lower layer keeps its own.
+    pub fn is_nameless(&self) -> bool {
+        self.inode().attributes().links == 0 || self.is_removed() && self.layers().is_some_and(|it| !it.is_copied_up())
+    }
+
+    /// Counts the open files of a regular file.
+    pub(super) fn count_open(&self, change: i32) {
+        let counts =
+            self.inode().regular().map(|file| &file.opens).into_iter().chain(self.layers().map(|it| &it.opens));
+        counts.for_each(|opens| opens.update(|opens| opens.wrapping_add_signed(change)));
     }
 
     pub fn volume(&self) -> &Rc<Volume> {
@@ -112,18 +133,10 @@ impl Dentry {
 
 impl Drop for Dentry {
     fn drop(&mut self) {
-        if self.place.get_mut().is_none() && !self.removed.get() && self.inode.is_directory() {
-            // No path leads into this volume any more.
-            self.inode.clone().dismantle();
-        }
-        // A path can be too deep to drop by recursion. Those cut loose here must not pass for roots.
-        let mut parent = self.place.take().map(|(parent, _)| parent);
-        while let Some(last) = parent.filter(|parent| Rc::strong_count(parent) == 1) {
-            parent = last.parent();
-            if parent.is_some() {
-                last.place.take();
-                last.removed.set(true);
-            }
+        // A path can be too deep to drop by recursion.
+        let mut place = self.place.take();
+        while let Some((parent, _)) = place.filter(|(parent, _)| Rc::strong_count(parent) == 1) {
+            place = parent.place.take();
         }
     }
 }

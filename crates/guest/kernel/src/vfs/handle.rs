@@ -26,7 +26,6 @@ use linux_raw_sys::{general::*, ioctl::FIONREAD};
 
 pub struct Handle {
     path: Path,
-    inode: Rc<Inode>,
     /// In bytes, or for a folder in entries.
     position: Cell<u64>,
     /// A generated file's text, as it was when reading began.
@@ -50,51 +49,55 @@ pub fn size_limit(needed: u64) -> Result<u64> {
 }
 
 /// Does what goes with any change of a file's contents by a program.
-pub fn note_modified(inode: &Rc<Inode>) {
+pub fn note_modified(path: &Path) {
+    let inode = path.inode();
     inode.touch();
     if inode.attributes().mode & (S_ISUID | S_ISGID) != 0 && !Credentials::effective().can(CAP_FSETID) {
         inode.edit(|attributes| attributes.mode &= !Credentials::effective().bits_to_drop(*attributes));
     }
-    inotify::event(inode, IN_MODIFY);
+    inotify::event(&path.dentry, IN_MODIFY);
 }
 
 impl Handle {
     pub fn new(path: Path) -> Rc<Self> {
-        let inode = path.inode().clone();
-        inode.regular().inspect(|file| file.opens.update(|opens| opens + 1));
+        path.dentry.count_open(1);
         let (position, text, seen_changes, entries) = Default::default();
-        let heard_errors = Cell::new(inode.regular().map_or(0, |file| file.errors.past()));
-        let handle = Self { heard_errors, path, inode, position, text, seen_changes, entries };
+        let heard_errors = Cell::new(path.inode().regular().map_or(0, |file| file.errors.past()));
+        let handle = Self { heard_errors, path, position, text, seen_changes, entries };
         handle.note_changes_seen();
         Rc::new(handle)
     }
 
+    fn inode(&self) -> &Rc<Inode> {
+        self.path.inode()
+    }
+
     /// Waits for the disk, after which a range of the file outlasts a power loss.
     pub fn flush(&self, range: &Range<u64>, metadata: Metadata) -> Result<()> {
-        if !self.inode.volume.is_disk() {
+        if !self.inode().volume.is_disk() {
             return Ok(());
         }
         machine::flush_disk()?;
-        let flushed = durability::flush(&self.inode, range, metadata);
-        self.inode.regular().map_or(Ok(()), |file| file.errors.report(&self.heard_errors)).and(flushed)
+        let flushed = durability::flush(self.inode(), range, metadata);
+        self.inode().regular().map_or(Ok(()), |file| file.errors.report(&self.heard_errors)).and(flushed)
     }
 
     /// Whether a read or a write goes past the cache, which it can only in whole sectors.
     fn is_direct(&self, open: &OpenFile, start: u64, is_aligned: impl FnOnce(usize) -> bool) -> Result<bool> {
-        let is_direct = open.has_flag(O_DIRECT) && self.inode.volume.is_disk();
+        let is_direct = open.has_flag(O_DIRECT) && self.inode().volume.is_disk();
         let is_whole = || start.is_multiple_of(SECTOR_BYTES) && is_aligned(SECTOR_BYTES as usize);
         if is_direct && !is_whole() { Err(Errno::EINVAL) } else { Ok(is_direct) }
     }
 
     fn read_regular(&self, file: &Regular, open: &OpenFile, start: u64, to: &mut Writer) -> Result {
         if start < file.size() && to.remaining() > 0 && self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
-            file.evict(&self.inode, &pages_around(&(start..start + to.remaining() as u64)))?;
+            file.evict(self.inode(), &pages_around(&(start..start + to.remaining() as u64)))?;
         }
         file.read(start, to)
     }
 
     fn changes(&self) -> Option<&Rc<Changes>> {
-        match &self.inode.body {
+        match &self.inode().body {
             Body::Text(text) => text.changes.as_ref(),
             _ => None,
         }
@@ -106,14 +109,15 @@ impl Handle {
 
     /// Offers entries, each with the position after it, until `take` declines one.
     pub fn list(&self, mut take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
-        self.inode.directory()?;
-        if self.inode.attributes().links == 0 {
+        self.inode().directory()?;
+        if self.path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
         }
         if self.position.get() == 0 || self.entries.borrow().is_none() {
             let dot = |name: &[u8], inode: &Inode| Listed { name: name.into(), number: inode.number, kind: S_IFDIR };
-            let dots = [dot(b".", &self.inode), dot(b"..", &self.inode.parent().unwrap_or(self.inode.clone()))];
-            self.entries.replace(Some(dots.into_iter().chain(self.inode.list()?).collect()));
+            let (own, above) = (self.path.dentry.own_inode(), self.path.dentry.parent());
+            let dots = [dot(b".", own), dot(b"..", above.as_ref().map_or(own, |above| above.own_inode()))];
+            self.entries.replace(Some(dots.into_iter().chain(own.list()?).collect()));
         }
         let entries = self.entries.borrow();
         for entry in entries.as_ref().and_then(|all| all.get(self.position.get() as usize..)).unwrap_or_default() {
@@ -123,7 +127,7 @@ impl Handle {
             self.position.update(|position| position + 1);
         }
         self.path.note_accessed();
-        inotify::event(&self.inode, IN_ACCESS);
+        inotify::event(&self.path.dentry, IN_ACCESS);
         Ok(())
     }
 
@@ -144,16 +148,16 @@ impl Handle {
         let start = if open.has_flag(O_APPEND) { file.size() } else { offset.unwrap_or(self.position.get()) };
         let room = size_limit(start.saturating_add(1))? - start;
         let is_direct = self.is_direct(open, start, |bytes| from.is_aligned(bytes))?;
-        let written = file.write(&self.inode, start, room.try_into().unwrap_or(usize::MAX), from)?;
+        let written = file.write(self.inode(), start, room.try_into().unwrap_or(usize::MAX), from)?;
         if offset.is_none() {
             self.position.set(start + written as u64);
         }
-        note_modified(&self.inode);
+        note_modified(&self.path);
         if open.has_flag(O_DSYNC) {
             let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };
             self.flush(&(start..start + written as u64), metadata)?;
         } else if is_direct {
-            durability::start_write_back(&self.inode);
+            durability::start_write_back(self.inode());
         }
         Ok(written)
     }
@@ -161,18 +165,18 @@ impl Handle {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.inode.regular().inspect(|file| file.opens.update(|opens| opens - 1));
-        if self.inode.regular().is_some_and(|file| file.was_emptied.take()) && self.inode.attributes().links > 0 {
-            durability::write_back_replacement(&self.inode);
+        self.path.dentry.count_open(-1);
+        if self.inode().regular().is_some_and(|file| file.was_emptied.take()) && self.inode().attributes().links > 0 {
+            durability::write_back_replacement(self.inode());
         }
-        durability::trim(&self.inode);
+        durability::trim(self.inode());
     }
 }
 
 impl File for Handle {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         let start = offset.unwrap_or(self.position.get());
-        let read = match &self.inode.body {
+        let read = match &self.inode().body {
             Body::Regular(file) => self.read_regular(file, open, start, to)?,
             Body::Text(text) => self.read_text(text, start, to)?,
             &Body::Device(device) => return dev::read(device, to),
@@ -185,13 +189,13 @@ impl File for Handle {
             self.path.note_accessed();
         }
         if read > 0 {
-            inotify::event(&self.inode, IN_ACCESS);
+            inotify::event(&self.path.dentry, IN_ACCESS);
         }
         Ok(read)
     }
 
     fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
-        match &self.inode.body {
+        match &self.inode().body {
             Body::Regular(file) => self.write_regular(file, open, offset, from),
             Body::Text(text) => text.write(from),
             &Body::Device(device) => dev::write(device, from),
@@ -202,11 +206,11 @@ impl File for Handle {
     fn seek(&self, offset: i64, whence: u32) -> Result<u64> {
         let from =
             |origin: u64| (origin as i64).checked_add(offset).and_then(|to| to.try_into().ok()).ok_or(Errno::EINVAL);
-        let position = match (whence, &self.inode.body) {
+        let position = match (whence, &self.inode().body) {
             (..=SEEK_MAX, Body::Device(_)) => 0,
             (SEEK_SET, _) => from(0)?,
             (SEEK_CUR, _) => from(self.position.get())?,
-            (SEEK_END, _) => from(self.inode.regular().map_or(0, Regular::size))?,
+            (SEEK_END, _) => from(self.inode().regular().map_or(0, Regular::size))?,
             (SEEK_DATA | SEEK_HOLE, Body::Regular(file)) if offset as u64 >= file.size() => return Err(Errno::ENXIO),
             (SEEK_DATA, Body::Regular(file)) => file.next_data(offset as u64).ok_or(Errno::ENXIO)?.start,
             (SEEK_HOLE, Body::Regular(file)) => {
@@ -228,14 +232,14 @@ impl File for Handle {
     }
 
     fn wait_queue(&self) -> Option<&WaitQueue> {
-        match self.inode.body {
+        match self.inode().body {
             Body::Device(device) => dev::wait_queue(device),
             _ => self.changes().map(|changes| &changes.pollers),
         }
     }
 
     fn stat(&self) -> Result<Stat> {
-        self.inode.stat()
+        self.path.stat()
     }
 
     fn name(&self) -> Vec<u8> {
@@ -243,13 +247,13 @@ impl File for Handle {
     }
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
-        let file = self.inode.regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
+        let file = self.inode().regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
         argument.cast().write(&(file.size().wrapping_sub(self.position.get()) as i32))?;
         Ok(0)
     }
 
     fn backing(&self, shared_write: bool) -> Result<(Backing, bool)> {
-        match &self.inode.body {
+        match &self.inode().body {
             Body::Regular(file) => file.backing(shared_write),
             Body::Device(dev::ZERO) => Ok((Backing::Zero, true)),
             _ => Err(Errno::ENODEV),

@@ -1,6 +1,7 @@
 //! inotify: queues of what happens to watched inodes.
 
 use super::{
+    Dentry,
     access::{Credentials, READ},
     at,
     tree::{Body, Inode, Name},
@@ -148,11 +149,11 @@ fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
         return Err(Errno::EINVAL);
     }
     let found = at::lookup(AT_FDCWD, path, if has(IN_DONT_FOLLOW) { AT_SYMLINK_NOFOLLOW } else { 0 }, 0)?;
-    let inode = found.inode();
     if has(IN_ONLYDIR) {
-        inode.directory()?;
+        found.inode().directory()?;
     }
-    Credentials::effective().require(inode, READ)?;
+    Credentials::effective().require(found.inode(), READ)?;
+    let inode = found.dentry.own_inode();
     let mut watches = inode.extras().watches.0.borrow_mut();
     match watches.iter_mut().find(|watch| watch.queue.as_ptr() == Rc::as_ptr(&queue)) {
         Some(_) if has(IN_MASK_CREATE) => Err(Errno::EEXIST),
@@ -193,17 +194,17 @@ fn deliver(watched: &Inode, mask: u32, cookie: u32, name: Option<&Name>, is_unli
     }
 }
 
-fn with_kind(inode: &Inode, mask: u32) -> u32 {
-    if inode.is_directory() { mask | IN_ISDIR } else { mask }
+fn with_kind(entry: &Dentry, mask: u32) -> u32 {
+    if entry.inode().is_directory() { mask | IN_ISDIR } else { mask }
 }
 
-/// Something happened to an inode, of which its folder's watchers hear too.
-pub fn event(inode: &Inode, mask: u32) {
-    let mask = with_kind(inode, mask);
-    if let Some((folder, name)) = inode.place() {
-        deliver(&folder, mask, 0, Some(&name), inode.attributes().links == 0);
+/// Something happened to a file, of which the watchers of the folder that it was reached through hear too.
+pub fn event(entry: &Dentry, mask: u32) {
+    let mask = with_kind(entry, mask);
+    if let Some((folder, name)) = entry.place() {
+        deliver(folder.own_inode(), mask, 0, Some(&name), entry.is_removed());
     }
-    own_event(inode, mask);
+    own_event(entry.own_inode(), mask);
 }
 
 /// Something happened that only the inode's own watchers hear of.
@@ -212,26 +213,24 @@ pub fn own_event(inode: &Inode, mask: u32) {
 }
 
 /// A name came or went.
-pub fn entry_event(entry: &Last, inode: &Inode, mask: u32, cookie: u32) {
-    deliver(entry.folder.inode(), with_kind(inode, mask), cookie, Some(&entry.name), false);
+pub fn entry_event(last: &Last, entry: &Dentry, mask: u32, cookie: u32) {
+    deliver(last.folder.dentry.own_inode(), with_kind(entry, mask), cookie, Some(&last.name), false);
 }
 
-/// An inode lost one of its names.
-pub fn unlinked(inode: &Inode) {
-    if !inode.is_directory() {
-        own_event(inode, IN_ATTRIB);
+/// A file lost this one of its names.
+pub fn unlinked(entry: &Dentry) {
+    if !entry.inode().is_directory() {
+        own_event(entry.own_inode(), IN_ATTRIB);
     }
-    if inode.attributes().links == 0 {
-        own_event(inode, IN_DELETE_SELF);
+    if entry.is_nameless() {
+        own_event(entry.own_inode(), IN_DELETE_SELF);
     }
 }
 
-pub fn moved(from: &Last, to: &Last, inode: &Inode, replaced: Option<&Rc<Inode>>) {
+pub fn moved(from: &Last, to: &Last, entry: &Dentry, replaced: Option<&Dentry>) {
     let cookie = new_inode_number() as u32;
-    entry_event(from, inode, IN_MOVED_FROM, cookie);
-    entry_event(to, inode, IN_MOVED_TO, cookie);
-    own_event(inode, IN_MOVE_SELF);
-    if let Some(replaced) = replaced {
-        unlinked(replaced);
-    }
+    entry_event(from, entry, IN_MOVED_FROM, cookie);
+    entry_event(to, entry, IN_MOVED_TO, cookie);
+    own_event(entry.own_inode(), IN_MOVE_SELF);
+    replaced.into_iter().for_each(unlinked);
 }

@@ -11,6 +11,7 @@ mod dentry;
 pub mod generated;
 mod handle;
 pub mod inotify;
+pub mod layers;
 mod locks;
 mod mount;
 mod names;
@@ -21,7 +22,7 @@ mod volume;
 mod walk;
 
 pub use access::Credentials;
-pub use anchor::{Anchor, descriptor_closed, inode_of, is_mounted_with, location_of, path_of};
+pub use anchor::{Anchor, descriptor_closed, is_mounted_with, location_of, path_of};
 pub use calls::contents::{admit_stores, punch_mapped, sync_mapped};
 pub use context::Context;
 pub use dentry::Dentry;
@@ -48,6 +49,11 @@ pub const CALLS: &[&[Call]] = &[
     mount::CALLS,
 ];
 
+/// Resolves a path for the calling thread.
+pub fn find(path: &[u8]) -> Result<Path> {
+    at::find(AT_FDCWD, path, 0)
+}
+
 /// Resolves an absolute path as the kernel, from the member's own root. It needs no thread.
 fn find_as_kernel(path: &[u8]) -> Result<Path> {
     let root = fs::initial_namespace().root();
@@ -67,7 +73,7 @@ pub fn open_null() -> Rc<OpenFile> {
 /// Makes the node that a Unix socket is bound to.
 pub fn bind_socket(path: &[u8]) -> Result<Rc<Inode>> {
     let (walk, last) = at::last(AT_FDCWD, path)?;
-    match names::create(&walk, &last, S_IFSOCK | 0o777, Body::Socket) {
+    match names::create(&walk, &last, S_IFSOCK | 0o777, |_| Body::Socket) {
         Err(Errno::EEXIST) => Err(Errno::EADDRINUSE),
         outcome => Ok(outcome?.inode().clone()),
     }
@@ -90,7 +96,7 @@ pub fn collect(path: &[u8]) -> Result<Vec<(Vec<u8>, Rc<OpenFile>)>> {
         if inode.regular().is_some() {
             files.push((path, open_path(found, O_RDONLY)?));
         } else if inode.is_directory() && !inode.volume.is_generated() {
-            for entry in inode.list()?.iter().rev() {
+            for entry in found.dentry.own_inode().list()?.iter().rev() {
                 let path = [path.strip_suffix(b"/").unwrap_or(&path), b"/", &entry.name].concat();
                 pending.extend(found.child(&entry.name)?.map(|child| (path, child.topmost())));
             }

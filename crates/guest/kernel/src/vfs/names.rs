@@ -1,9 +1,9 @@
 //! Making, removing and moving names.
 
 use super::{
-    Path, access,
+    Path, Volume, access,
     context::Context,
-    inotify,
+    inotify, layers,
     mount::is_mount_point,
     tree::{
         Body, Inode,
@@ -15,10 +15,6 @@ use crate::prelude::*;
 use linux_raw_sys::general::*;
 
 impl Last {
-    fn assign<'a>(&'a self, inode: Option<&'a Rc<Inode>>) -> Assignment<'a> {
-        Assignment { folder: self.folder.inode(), name: &self.name, inode }
-    }
-
     /// The entry itself, and not what is mounted on it.
     fn find(&self) -> Result<Option<Path>> {
         self.folder.child(&self.name)
@@ -26,7 +22,7 @@ impl Last {
 
     /// Fails unless an entry of this folder may be taken out of it.
     fn require_removable(&self, walk: &Walk, entry: &Path) -> Result<()> {
-        walk.who.require_removable(self.folder.inode(), entry.inode())?;
+        walk.who.require_removable(&self.folder, entry.inode())?;
         if is_mount_point(&entry.dentry) { Err(Errno::EBUSY) } else { Ok(()) }
     }
 
@@ -37,30 +33,48 @@ impl Last {
         if self.slash && !for_directory { Err(Errno::ENOENT) } else { self.folder.require_changeable() }
     }
 
-    fn add(&self, inode: &Rc<Inode>) {
-        journal::apply(&[self.assign(Some(inode))]);
-        inotify::entry_event(self, inode, IN_CREATE, 0);
+    fn add(&self, inode: &Rc<Inode>) -> Result<Path> {
+        assign([(self, Some(inode))]);
+        let entry = self.find()?.ok_or(Errno::ENOENT)?;
+        inotify::entry_event(self, &entry.dentry, IN_CREATE, 0);
+        Ok(entry)
     }
 }
 
-/// Makes an inode under a new name. The umask applies to `mode`, unless it is a link's.
-pub fn create(walk: &Walk, last: &Last, mode: u32, body: Body) -> Result<Path> {
-    let (folder, is_directory) = (last.folder.inode(), matches!(body, Body::Directory(_)));
+/// Points names at inodes or at nothing, as one change. What has layers must have been copied up.
+fn assign<const COUNT: usize>(changes: [(&Last, Option<&Rc<Inode>>); COUNT]) {
+    let stored = changes.map(|(last, inode)| match last.folder.dentry.layers() {
+        Some(layers) => (last, layers.assign(last.folder.dentry.volume(), &last.name, inode)),
+        None => (last, inode.cloned()),
+    });
+    journal::apply(&stored.each_ref().map(|(last, inode)| Assignment {
+        folder: last.folder.inode(),
+        name: &last.name,
+        inode: inode.as_ref(),
+    }));
+}
+
+/// Makes an inode under a new name, with a body for the volume that will keep it. The umask applies to `mode`, unless it is a link's.
+pub fn create(walk: &Walk, last: &Last, mode: u32, body: impl FnOnce(&Volume) -> Body) -> Result<Path> {
+    let (folder, is_directory) = (last.folder.inode(), mode & S_IFMT == S_IFDIR);
     last.require_vacant(is_directory)?;
     if let Some(generator) = folder.directory()?.generator().filter(|_| is_directory) {
         walk.who.require(folder, access::WRITE)?;
         generator.add_folder(&last.name)?;
         return last.find()?.ok_or(Errno::ENOENT);
     }
-    walk.who.require_writable(folder)?;
+    walk.who.require_writable(&last.folder)?;
+    let folder = last.folder.inode_to_change()?;
+    let body = body(&folder.volume);
     let mode = match body {
+        // Anyone may make a whiteout, but not where it would act as one.
+        _ if layers::is_whiteout(mode, &body) && last.folder.dentry.layers().is_some() => return Err(Errno::EPERM),
         Body::Symlink(_) => mode,
-        Body::Device(_) if !walk.who.can(CAP_MKNOD) => return Err(Errno::EPERM),
+        Body::Device(_) if !layers::is_whiteout(mode, &body) && !walk.who.can(CAP_MKNOD) => return Err(Errno::EPERM),
         _ => mode & !Context::current().umask(),
     };
     let inode = Inode::charged(&folder.volume, walk.who.attributes_in(folder, mode), body)?;
-    last.add(&inode);
-    last.find()?.ok_or(Errno::ENOENT)
+    last.add(&inode)
 }
 
 pub fn link(walk: &Walk, source: &Path, last: &Last) -> Result<()> {
@@ -69,16 +83,17 @@ pub fn link(walk: &Walk, source: &Path, last: &Last) -> Result<()> {
     if !Rc::ptr_eq(&source.mount, &last.folder.mount) {
         return Err(Errno::EXDEV);
     }
-    walk.who.require_writable(last.folder.inode())?;
+    walk.who.require_writable(&last.folder)?;
     if inode.is_directory() {
         return Err(Errno::EPERM);
     }
-    if inode.attributes().links == 0 && !inode.regular().is_some_and(|file| file.linkable.take()) {
+    if source.dentry.is_nameless() && !inode.regular().is_some_and(|file| file.linkable.take()) {
         return Err(Errno::ENOENT);
     }
-    inotify::own_event(inode, IN_ATTRIB);
-    last.add(inode);
-    Ok(())
+    source.inode_to_change()?;
+    last.folder.inode_to_change()?;
+    inotify::own_event(source.dentry.own_inode(), IN_ATTRIB);
+    last.add(source.dentry.own_inode()).map(drop)
 }
 
 /// `rmdir` or `unlink`.
@@ -102,19 +117,21 @@ pub fn remove(walk: &Walk, last: &Last, directory: bool) -> Result<()> {
         return generator.remove_folder(&last.name);
     }
     last.require_removable(walk, &entry)?;
-    require_replaceable(inode, directory)?;
-    journal::apply(&[last.assign(None)]);
+    require_replaceable(&entry, directory)?;
+    last.folder.inode_to_change()?;
+    assign([(last, None)]);
     entry.dentry.note_removed();
-    inotify::unlinked(inode);
-    inotify::entry_event(last, inode, IN_DELETE, 0);
+    inotify::unlinked(&entry.dentry);
+    inotify::entry_event(last, &entry.dentry, IN_DELETE, 0);
     Ok(())
 }
 
 /// Only an empty folder gives way to a call about folders, and only something else to any other.
-fn require_replaceable(inode: &Inode, directory: bool) -> Result<()> {
+fn require_replaceable(entry: &Path, directory: bool) -> Result<()> {
     match directory {
-        true if !inode.directory()?.is_empty() => Err(Errno::ENOTEMPTY),
-        false if inode.is_directory() => Err(Errno::EISDIR),
+        true if !entry.inode().is_directory() => Err(Errno::ENOTDIR),
+        true if !entry.dentry.own_inode().is_empty_folder()? => Err(Errno::ENOTEMPTY),
+        false if entry.inode().is_directory() => Err(Errno::EISDIR),
         _ => Ok(()),
     }
 }
@@ -147,7 +164,7 @@ pub fn rename(walk: &Walk, from: &Last, to: &Last, flags: u32) -> Result<()> {
             return Err(if exchange { Errno::EINVAL } else { Errno::ENOTEMPTY });
         }
         Some(displaced) => to.require_removable(walk, displaced)?,
-        None => walk.who.require_writable(to.folder.inode())?,
+        None => walk.who.require_writable(&to.folder)?,
     }
     from.require_removable(walk, &moved)?;
     for inode in swapped.into_iter().chain([&moved]).map(Path::inode) {
@@ -157,17 +174,22 @@ pub fn rename(walk: &Walk, from: &Last, to: &Last, flags: u32) -> Result<()> {
         }
     }
     let replaced = displaced.as_ref().filter(|_| !exchange);
-    if let Some(replaced) = replaced {
-        require_replaceable(replaced.inode(), moved.inode().is_directory())?;
+    let is_merged = |path: &Path| path.dentry.layers().is_some_and(|layers| layers.is_merged_folder());
+    match replaced.map_or(Ok(()), |replaced| require_replaceable(replaced, moved.inode().is_directory())) {
+        Ok(()) | Err(Errno::ENOTEMPTY) if swapped.into_iter().chain([&moved]).any(is_merged) => Err(Errno::EXDEV),
+        outcome => outcome,
+    }?;
+    for path in swapped.into_iter().chain([&moved, &to.folder]) {
+        path.inode_to_change()?;
     }
 
-    journal::apply(&[from.assign(swapped.map(Path::inode)), to.assign(Some(moved.inode()))]);
+    assign([(from, swapped.map(|swapped| swapped.dentry.own_inode())), (to, Some(moved.dentry.own_inode()))]);
     moved.dentry.note_moved(&to.folder.dentry, &to.name);
     replaced.inspect(|replaced| replaced.dentry.note_removed());
-    inotify::moved(from, to, moved.inode(), replaced.map(Path::inode));
+    inotify::moved(from, to, &moved.dentry, replaced.map(|replaced| &*replaced.dentry));
     if let Some(swapped) = swapped {
         swapped.dentry.note_moved(&from.folder.dentry, &from.name);
-        inotify::moved(to, from, swapped.inode(), None);
+        inotify::moved(to, from, &swapped.dentry, None);
     }
     Ok(())
 }

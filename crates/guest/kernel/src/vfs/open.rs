@@ -6,7 +6,7 @@ use super::{
     anchor::Anchor,
     context::Context,
     handle::{self, Handle},
-    names,
+    layers, names,
     tree::{Body, Inode, Regular},
     walk::Walk,
 };
@@ -33,19 +33,22 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
         true => find_or_create(&mut walk, start, path, flags, mode)?,
         false => (walk.resolve(start, path, !has(O_NOFOLLOW))?, false),
     };
-    let inode = found.inode();
     if has(O_DIRECTORY) {
-        inode.directory()?;
+        found.inode().directory()?;
     }
     if has(__O_TMPFILE) {
         return open_path(create_unnamed(&walk, &found, mode, !has(O_EXCL))?, flags);
     }
     if !is_new && !has(O_PATH) {
         check(&walk, &found, flags)?;
+        if has(O_ACCMODE | O_TRUNC) && found.inode().regular().is_some() {
+            layers::copy_up(&found.dentry, !has(O_TRUNC))?;
+        }
+        let inode = found.inode();
         if let Some(file) = inode.regular().filter(|_| has(O_TRUNC)) {
             file.resize(inode, 0)?;
             let open = open_path(found.clone(), flags);
-            handle::note_modified(inode);
+            handle::note_modified(&found);
             return open;
         }
     }
@@ -59,10 +62,7 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
         return Err(Errno::EISDIR);
     }
     let Some(found) = walk.step(&last.folder, &last.name)? else {
-        return Ok((
-            names::create(walk, &last, mode, Body::Regular(Regular::empty(&last.folder.inode().volume)))?,
-            true,
-        ));
+        return Ok((names::create(walk, &last, mode, |volume| Body::Regular(Regular::empty(volume)))?, true));
     };
     match &found.inode().body {
         _ if flags & O_EXCL != 0 => Err(Errno::EEXIST),
@@ -76,14 +76,13 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
 }
 
 fn create_unnamed(walk: &Walk, folder: &Path, mode: u32, linkable: bool) -> Result<Path> {
-    let (parent, name) = (folder.inode(), format!("#{}", new_inode_number()));
     folder.require_changeable()?;
-    walk.who.require_writable(parent)?;
+    walk.who.require_writable(folder)?;
+    let (parent, name) = (folder.inode_to_change()?, format!("#{}", new_inode_number()));
     let file = Regular::empty(&parent.volume);
     file.linkable.set(linkable);
     let attributes = walk.who.attributes_in(parent, mode & !Context::current().umask());
     let inode = Inode::new(&parent.volume, attributes, Body::Regular(file));
-    inode.set_place(Some((parent.clone(), name.as_bytes().into())));
     Ok(folder.with(folder.dentry.removed_child(name.as_bytes(), inode)))
 }
 

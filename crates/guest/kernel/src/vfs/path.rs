@@ -2,10 +2,11 @@
 
 use super::{
     dentry::Dentry,
+    layers,
     mount::{Flags, Mount},
     tree::{Inode, Name, now_ns},
 };
-use crate::prelude::*;
+use crate::{file::Stat, prelude::*};
 use linux_raw_sys::general::NAME_MAX;
 
 /// Under `relatime`, an access time is renewed at least this often.
@@ -51,14 +52,20 @@ impl Path {
 
     /// The inode, for a change of its contents or attributes.
     pub fn inode_to_change(&self) -> Result<&Rc<Inode>> {
-        self.require_changeable().map(|()| self.inode())
+        self.require_changeable()?;
+        layers::copy_up(&self.dentry, true).map(|()| self.inode())
+    }
+
+    pub fn stat(&self) -> Result<Stat> {
+        self.dentry.own_inode().stat()
     }
 
     /// Renews the access time, if the mount asks for that.
     pub fn note_accessed(&self) {
         let (flags, inode) = (self.mount.flags(), self.inode());
         let for_folders = if inode.is_directory() { Flags::NO_FOLDER_ACCESS_TIME } else { Flags::empty() };
-        if flags.intersects(Flags::READ_ONLY | Flags::NO_ACCESS_TIME | for_folders) {
+        let is_lower = self.dentry.layers().is_some_and(|layers| !layers.is_copied_up());
+        if flags.intersects(Flags::READ_ONLY | Flags::NO_ACCESS_TIME | for_folders) || is_lower {
             return;
         }
         inode.edit(|times| {

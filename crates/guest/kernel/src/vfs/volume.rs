@@ -15,6 +15,8 @@ use linux_raw_sys::general::{ANON_INODE_FS_MAGIC, S_IFDIR};
 pub enum Storage {
     Disk,
     Memory,
+    /// In other volumes.
+    Layers,
     /// Nowhere: the kernel makes them up.
     Generated,
 }
@@ -82,7 +84,7 @@ impl Volume {
         &VOLUME
     }
 
-    /// Makes the root folder. When the last path into it goes, so do the volume's files.
+    /// Makes the root folder.
     pub fn root(self: &Rc<Self>, permissions: u32, directory: Directory) -> Rc<Dentry> {
         let attributes = Attributes { links: 1, ..Attributes::new(S_IFDIR | permissions, now_ns()) };
         let body = Body::Directory(directory);

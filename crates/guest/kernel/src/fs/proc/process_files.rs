@@ -10,7 +10,7 @@ use crate::{
             Node::{Fixed, Made},
             Table,
         },
-        inode_of, path_of,
+        location_of, path_of,
     },
 };
 use core::ops::Range;
@@ -174,7 +174,7 @@ fn maps(thread: &Thread) -> Vec<u8> {
         let rights =
             String::from_iter([letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'), sharing]);
         let (offset, stat, name) = match &region.file {
-            Some(file) => (region.offset, inode_of(file).stat().unwrap_or_default(), path_of(file)),
+            Some(file) => (region.offset, location_of(file).stat().unwrap_or_default(), path_of(file)),
             None if region.end == STACK_TOP => (0, Default::default(), b"[stack]".into()),
             None if region.start < heap.end && heap.start < region.end => (0, Default::default(), b"[heap]".into()),
             None => Default::default(),

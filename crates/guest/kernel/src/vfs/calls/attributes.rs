@@ -6,7 +6,7 @@ use crate::{
         Path,
         access::{Credentials, WRITE},
         at, inotify,
-        tree::{Attributes, Body, Inode, journal, now_ns},
+        tree::{Attributes, Body, journal, now_ns},
     },
 };
 use linux_raw_sys::general::*;
@@ -34,10 +34,11 @@ const OMIT: i64 = UTIME_OMIT as i64;
 /// The access and the modification time, each as seconds and a fraction.
 type Times = [[i64; 2]; 2];
 
-fn change(inode: &Rc<Inode>, event: u32, edit: impl FnOnce(&mut Attributes)) -> Result<()> {
+fn change(target: &Path, event: u32, edit: impl FnOnce(&mut Attributes)) -> Result<()> {
+    let inode = target.inode_to_change()?;
     journal::note_attributes(inode);
     inode.change(edit);
-    inotify::event(inode, event);
+    inotify::event(&target.dentry, event);
     Ok(())
 }
 
@@ -46,14 +47,14 @@ fn fchmodat2(_: &Thread, fd: i32, path: Addr, mode: u32, flags: u32) -> Result<(
 }
 
 fn set_mode(target: &Path, mode: u32) -> Result<()> {
-    let inode = target.inode_to_change()?;
+    let inode = target.require_changeable().map(|()| target.inode())?;
     if matches!(inode.body, Body::Symlink(_) | Body::Portal(_)) {
         return Err(Errno::EOPNOTSUPP);
     }
     let who = Credentials::effective();
     who.require_owner(inode)?;
     let allowed = if who.in_group(inode.attributes().gid) || who.can(CAP_FSETID) { 0o7777 } else { 0o7777 & !S_ISGID };
-    change(inode, IN_ATTRIB, |attributes| attributes.mode = attributes.mode & S_IFMT | mode & allowed)
+    change(target, IN_ATTRIB, |attributes| attributes.mode = attributes.mode & S_IFMT | mode & allowed)
 }
 
 fn fchownat(_: &Thread, fd: i32, path: Addr, uid: u32, gid: u32, flags: u32) -> Result<()> {
@@ -61,7 +62,7 @@ fn fchownat(_: &Thread, fd: i32, path: Addr, uid: u32, gid: u32, flags: u32) -> 
 }
 
 fn set_owner(target: &Path, uid: u32, gid: u32) -> Result<()> {
-    let inode = target.inode_to_change()?;
+    let inode = target.require_changeable().map(|()| target.inode())?;
     let (who, before) = (Credentials::effective(), inode.attributes());
     let is_owner = who.uid == before.uid;
     let user_allowed = uid == UNCHANGED || is_owner && uid == before.uid;
@@ -73,7 +74,7 @@ fn set_owner(target: &Path, uid: u32, gid: u32) -> Result<()> {
     if dropped != 0 {
         who.require_owner(inode)?;
     }
-    change(inode, IN_ATTRIB, |attributes| {
+    change(target, IN_ATTRIB, |attributes| {
         attributes.uid = if uid == UNCHANGED { before.uid } else { uid };
         attributes.gid = if gid == UNCHANGED { before.gid } else { gid };
         attributes.mode &= !dropped;
@@ -107,7 +108,7 @@ fn set_times(thread: &Thread, fd: i32, path: Addr, times: Option<Times>, flags: 
         true => at::opened(thread, fd)?,
         false => at::lookup(fd, path, flags, 0)?,
     };
-    let inode = target.inode_to_change()?;
+    let inode = target.require_changeable().map(|()| target.inode())?;
     let resolve = |[seconds, nanos]: [i64; 2], before_ns: i128| match nanos {
         NOW => Ok(now_ns()),
         OMIT => Ok(before_ns),
@@ -125,5 +126,5 @@ fn set_times(thread: &Thread, fd: i32, path: Addr, times: Option<Times>, flags: 
         [_, OMIT] => IN_ACCESS,
         _ => IN_ATTRIB,
     };
-    change(inode, event, |attributes| (attributes.accessed_ns, attributes.modified_ns) = after_ns)
+    change(&target, event, |attributes| (attributes.accessed_ns, attributes.modified_ns) = after_ns)
 }

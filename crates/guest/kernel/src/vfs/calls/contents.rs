@@ -5,12 +5,13 @@ use crate::{
     machine,
     prelude::*,
     vfs::{
+        Path,
         access::{Credentials, WRITE},
-        anchor::inode_of,
+        anchor::{inode_of, location_of},
         at,
         handle::{Handle, note_modified, size_limit},
         tree::{
-            Body, Inode,
+            Body,
             durability::{self, Metadata, WHOLE_FILE},
         },
     },
@@ -35,13 +36,14 @@ const SEALS: u32 = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_
 /// `SYNC_FILE_RANGE_WAIT_BEFORE`, `SYNC_FILE_RANGE_WRITE` and `SYNC_FILE_RANGE_WAIT_AFTER`.
 const SYNC_RANGE_FLAGS: u32 = 7;
 
-fn resize(inode: &Rc<Inode>, size: u64) -> Result<()> {
+fn resize(target: &Path, size: u64) -> Result<()> {
+    let inode = target.inode();
     let file = inode.regular().ok_or(Errno::EINVAL)?;
     if size > file.size() {
         size_limit(size)?;
     }
     file.resize(inode, size)?;
-    note_modified(inode);
+    note_modified(target);
     Ok(())
 }
 
@@ -53,12 +55,13 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
     }
     inode.regular().ok_or(Errno::EINVAL)?;
     Credentials::effective().require(inode, WRITE)?;
-    resize(target.inode_to_change()?, size)
+    target.inode_to_change()?;
+    resize(&target, size)
 }
 
 fn ftruncate(thread: &Thread, fd: i32, size: i64) -> Result<()> {
     let (size, open) = (position(size)?, thread.files().get(fd)?);
-    if open.is_writable() { resize(&inode_of(&open), size) } else { Err(Errno::EINVAL) }
+    if open.is_writable() { resize(&location_of(&open), size) } else { Err(Errno::EINVAL) }
 }
 
 fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Result<()> {
@@ -85,7 +88,7 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     if allocates {
         file.allocate(&inode, range, keep_size)?;
     }
-    note_modified(&inode);
+    note_modified(&location_of(&open));
     Ok(())
 }
 
@@ -113,7 +116,7 @@ pub fn admit_stores(open: &Rc<OpenFile>, page: u64) -> Result<Range<u64>> {
 pub fn punch_mapped(open: &Rc<OpenFile>, range: Range<u64>) -> Result<()> {
     let inode = inode_of(open);
     inode.regular().ok_or(Errno::EINVAL)?.punch_hole(&inode, range)?;
-    note_modified(&inode);
+    note_modified(&location_of(open));
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use crate::{
     machine,
     prelude::*,
     vfs::{
-        at, names,
+        Volume, at, names,
         tree::{Body, Directory, Regular},
     },
 };
@@ -29,27 +29,27 @@ pub const CALLS: &[Call] = calls![
 
 fn mkdirat(_: &Thread, fd: i32, path: Addr, mode: u32) -> Result<()> {
     let (walk, last) = at::last(fd, &path.read_path()?)?;
-    names::create(&walk, &last, S_IFDIR | mode & 0o1777, Body::Directory(Directory::empty())).map(drop)
+    names::create(&walk, &last, S_IFDIR | mode & 0o1777, |_| Body::Directory(Directory::empty())).map(drop)
 }
 
 fn mknodat(_: &Thread, fd: i32, path: Addr, mode: u32, device: u32) -> Result<()> {
     let (walk, last) = at::last(fd, &path.read_path()?)?;
     let mode = (if mode & S_IFMT == 0 { S_IFREG } else { 0 } | mode) & (S_IFMT | 0o7777);
-    let body = match mode & S_IFMT {
-        S_IFREG => Body::Regular(Regular::empty(&last.folder.inode().volume)),
-        S_IFCHR | S_IFBLK => Body::Device(device.into()),
-        S_IFIFO => Body::Fifo(Default::default()),
-        S_IFSOCK => Body::Socket,
-        S_IFDIR => return Err(Errno::EPERM),
-        _ => return Err(Errno::EINVAL),
-    };
-    names::create(&walk, &last, mode, body).map(drop)
+    let create = |body: &dyn Fn(&Volume) -> Body| names::create(&walk, &last, mode, body).map(drop);
+    match mode & S_IFMT {
+        S_IFREG => create(&|volume| Body::Regular(Regular::empty(volume))),
+        S_IFCHR | S_IFBLK => create(&|_| Body::Device(device.into())),
+        S_IFIFO => create(&|_| Body::Fifo(Default::default())),
+        S_IFSOCK => create(&|_| Body::Socket),
+        S_IFDIR => Err(Errno::EPERM),
+        _ => Err(Errno::EINVAL),
+    }
 }
 
 fn symlinkat(_: &Thread, target: Addr, fd: i32, path: Addr) -> Result<()> {
     let target = Some(target.read_path()?).filter(|target| !target.is_empty()).ok_or(Errno::ENOENT)?;
     let (walk, last) = at::last(fd, &path.read_path()?)?;
-    names::create(&walk, &last, S_IFLNK | 0o777, Body::Symlink(target.into())).map(drop)
+    names::create(&walk, &last, S_IFLNK | 0o777, |_| Body::Symlink(target.into())).map(drop)
 }
 
 fn linkat(_: &Thread, from_fd: i32, from: Addr, to_fd: i32, to: Addr, flags: u32) -> Result<()> {

@@ -6,7 +6,7 @@ use crate::{
     vfs::{
         Flags, Path,
         access::Credentials,
-        anchor::{self, inode_of, location_of},
+        anchor::{self, location_of},
         at,
         context::Context,
         tree::Body,
@@ -95,11 +95,11 @@ fn subject(fd: i32, path: Addr, flags: u32) -> Result<Path> {
 }
 
 fn fstat(thread: &Thread, fd: i32, to: Ptr<Narrow>) -> Result<()> {
-    write_narrow(inode_of(&thread.files().descriptor(fd)?.open).stat()?, to)
+    write_narrow(location_of(&thread.files().descriptor(fd)?.open).stat()?, to)
 }
 
 fn newfstatat(_: &Thread, fd: i32, path: Addr, to: Ptr<Narrow>, flags: u32) -> Result<()> {
-    write_narrow(subject(fd, path, flags)?.inode().stat()?, to)
+    write_narrow(subject(fd, path, flags)?.stat()?, to)
 }
 
 fn statx(_: &Thread, fd: i32, path: Addr, flags: u32, mask: u32, to: Ptr<Wide>) -> Result<()> {
@@ -107,7 +107,7 @@ fn statx(_: &Thread, fd: i32, path: Addr, flags: u32, mask: u32, to: Ptr<Wide>) 
         return Err(Errno::EINVAL);
     }
     let found = subject(fd, path, flags)?;
-    let stat = found.inode().stat()?;
+    let stat = found.stat()?;
     let major_minor =
         |device: u64| [device >> 8 & 0xfff, device & 0xff | device >> 12 & 0xfff00].map(|part| part as u32);
     to.write(&Wide {

@@ -5,8 +5,7 @@ use crate::{
     vfs::{
         Path,
         access::{Credentials, READ, WRITE},
-        at, inotify,
-        tree::Inode,
+        at, inotify, layers,
     },
 };
 use linux_raw_sys::general::*;
@@ -37,8 +36,13 @@ fn itself(path: Addr) -> Result<Path> {
     at::lookup(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, 0)
 }
 
+fn is_private(target: &Path, name: &[u8]) -> bool {
+    target.dentry.layers().is_some() && name.starts_with(layers::PRIVATE_XATTRS)
+}
+
 /// Reads an attribute's name, and checks that the caller has `right` to it.
-fn checked_name(inode: &Inode, name: Addr, right: u32) -> Result<Vec<u8>> {
+fn checked_name(target: &Path, name: Addr, right: u32) -> Result<Vec<u8>> {
+    let inode = target.inode();
     let name = match name.read_string(XATTR_NAME_MAX as usize + 1) {
         Err(Errno::ENAMETOOLONG) => Vec::new(),
         name => name?,
@@ -47,7 +51,7 @@ fn checked_name(inode: &Inode, name: Addr, right: u32) -> Result<Vec<u8>> {
     let space = name.split_inclusive(|&byte| byte == b'.').next().ok_or(Errno::ERANGE)?;
     let is_sticky_folder = inode.is_directory() && inode.attributes().mode & S_ISVTX != 0;
     match space {
-        _ if inode.volume.is_generated() => return Err(Errno::EOPNOTSUPP),
+        _ if inode.volume.is_generated() || is_private(target, &name) => return Err(Errno::EOPNOTSUPP),
         b"user." if right == WRITE && is_sticky_folder && who.require_owner(inode).is_err() => return Err(refusal),
         b"user." if matches!(inode.kind(), S_IFREG | S_IFDIR) => who.require(inode, right)?,
         b"security." if right == READ => {}
@@ -67,9 +71,9 @@ fn answer(bytes: &[u8], to: Addr, len: usize) -> Result {
     }
 }
 
-fn note_change(inode: &Rc<Inode>) {
-    inode.change(|_| ());
-    inotify::event(inode, IN_ATTRIB);
+fn note_change(target: &Path) {
+    target.inode().change(|_| ());
+    inotify::event(&target.dentry, IN_ATTRIB);
 }
 
 fn set(target: Path, name: Addr, value: Addr, len: usize, flags: u32) -> Result<()> {
@@ -80,7 +84,7 @@ fn set(target: Path, name: Addr, value: Addr, len: usize, flags: u32) -> Result<
     if len > XATTR_SIZE_MAX as usize {
         return Err(Errno::E2BIG);
     }
-    let (name, value) = (checked_name(inode, name, WRITE)?, value.read_vec(len)?);
+    let (name, value) = (checked_name(&target, name, WRITE)?, value.read_vec(len)?);
     let mut all = inode.extras().xattrs.borrow_mut();
     let others: usize =
         all.iter().filter(|(other, _)| **other != name).map(|(name, value)| name.len() + value.len()).sum();
@@ -90,13 +94,13 @@ fn set(target: Path, name: Addr, value: Addr, len: usize, flags: u32) -> Result<
         _ if others + name.len() + len > MAX_TOTAL_BYTES => return Err(Errno::ENOSPC),
         _ => all.insert(name, value),
     };
-    note_change(inode);
+    note_change(&target);
     Ok(())
 }
 
 fn get(target: Path, name: Addr, to: Addr, len: usize) -> Result {
     let inode = target.inode();
-    let name = checked_name(inode, name, READ)?;
+    let name = checked_name(&target, name, READ)?;
     answer(inode.extras_if_any().ok_or(Errno::ENODATA)?.xattrs.borrow().get(&name).ok_or(Errno::ENODATA)?, to, len)
 }
 
@@ -104,14 +108,14 @@ fn list(target: Path, to: Addr, len: usize) -> Result {
     let inode = target.inode();
     let Some(extras) = inode.extras_if_any() else { return Ok(0) };
     let (all, trusted) = (extras.xattrs.borrow(), Credentials::effective().can(CAP_SYS_ADMIN));
-    let visible = all.keys().filter(|name| trusted || !name.starts_with(b"trusted."));
+    let visible = all.keys().filter(|name| (trusted || !name.starts_with(b"trusted.")) && !is_private(&target, name));
     answer(&visible.flat_map(|name| name.iter().copied().chain([0])).collect::<Vec<u8>>(), to, len)
 }
 
 fn remove(target: Path, name: Addr) -> Result<()> {
     let inode = target.inode_to_change()?;
-    let name = checked_name(inode, name, WRITE)?;
+    let name = checked_name(&target, name, WRITE)?;
     inode.extras().xattrs.borrow_mut().remove(&name).ok_or(Errno::ENODATA)?;
-    note_change(inode);
+    note_change(&target);
     Ok(())
 }

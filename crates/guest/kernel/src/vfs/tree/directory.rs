@@ -1,6 +1,6 @@
 //! Folders: names in memory, filled in from a read-only layer as they are asked for.
 
-use super::{Attributes, Inode, Name, lower::Lower, now_ns};
+use super::{Attributes, Body, Inode, Name, lower::Lower, now_ns};
 use crate::{prelude::*, vfs::generated::Generator};
 
 /// After this many absent names, a folder is listed, so that remembered misses take bounded memory.
@@ -67,7 +67,7 @@ impl Directory {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.fill();
         self.entries.borrow().is_empty()
     }
@@ -99,18 +99,15 @@ impl Directory {
 
 impl Inode {
     /// Looks up one name, other than `.` and `..`, with no permission check.
-    pub fn find(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
+    pub fn find(&self, name: &[u8]) -> Result<Option<Rc<Self>>> {
+        if let Some(layers) = self.layers() {
+            return layers.find(&self.volume, name);
+        }
         let directory = self.directory()?;
-        let is_listed = match directory.entries.borrow().get_key_value(name) {
-            Some((name, Entry::Present(inode))) => {
-                // It may have several names, and the one that it was last known by may be gone.
-                if !inode.is_directory() {
-                    inode.set_place(Some((self.clone(), name.clone())));
-                }
-                return Ok(Some(inode.clone()));
-            }
-            Some((_, Entry::Absent)) => return Ok(None),
-            Some((_, Entry::Listed { .. })) => true,
+        let is_listed = match directory.entries.borrow().get(name) {
+            Some(Entry::Present(inode)) => return Ok(Some(inode.clone())),
+            Some(Entry::Absent) => return Ok(None),
+            Some(Entry::Listed { .. }) => true,
             None => false,
         };
         match &directory.source {
@@ -127,27 +124,24 @@ impl Inode {
         }
     }
 
-    fn generate(self: &Rc<Self>, generator: &dyn Generator, name: &[u8]) -> Option<Rc<Self>> {
+    fn generate(&self, generator: &dyn Generator, name: &[u8]) -> Option<Rc<Self>> {
         let (mode, body) = generator.make(name)?;
         let (uid, gid) = generator.owner(name);
         // The same path gets the same number each time, far above those that are counted out.
         let seed = self.number ^ u64::from(self.volume.minor) << 32;
         let hash = hash_name(seed, name);
         let attributes = Attributes { uid, gid, links: 1, ..Attributes::new(mode, now_ns()) };
-        let inode = Self::numbered(hash >> 2 | Self::GENERATED, &self.volume, attributes, body);
-        inode.set_place(Some((self.clone(), name.into())));
-        Some(inode)
+        Some(Self::numbered(hash >> 2 | Self::GENERATED, &self.volume, attributes, body))
     }
 
-    fn insert(self: &Rc<Self>, name: Name, inode: &Rc<Self>) -> Option<Entry> {
+    fn insert(&self, name: Name, inode: &Rc<Self>) -> Option<Entry> {
         inode.edit(|attributes| attributes.links += 1);
-        inode.set_place(Some((self.clone(), name.clone())));
         self.directory().ok()?.entries.borrow_mut().insert(name, Entry::Present(inode.clone()))
     }
 
     /// Points a name of this folder at an inode or at nothing, and returns what it pointed at.
     /// It keeps link counts right, and checks nothing.
-    pub fn set_entry(self: &Rc<Self>, name: &Name, inode: Option<&Rc<Self>>) -> Option<Rc<Self>> {
+    pub fn set_entry(&self, name: &Name, inode: Option<&Rc<Self>>) -> Option<Rc<Self>> {
         let directory = self.directory().ok()?;
         let before = match inode {
             Some(inode) => self.insert(name.clone(), inode),
@@ -162,7 +156,10 @@ impl Inode {
     }
 
     /// Every name but `.` and `..`.
-    pub fn list(self: &Rc<Self>) -> Result<Vec<Listed>> {
+    pub fn list(&self) -> Result<Vec<Listed>> {
+        if let Some(layers) = self.layers() {
+            return layers.list(&self.volume);
+        }
         let directory = self.directory()?;
         let describe =
             |name: &Name, inode: &Self| Listed { name: name.clone(), number: inode.number, kind: inode.kind() };
@@ -183,17 +180,17 @@ impl Inode {
         Ok(entries.iter().filter_map(line).collect())
     }
 
-    /// Frees a whole subtree. Children and parents point at each other, so dropping it is not enough.
-    pub fn dismantle(self: Rc<Self>) {
-        let mut pending = vec![self];
-        while let Some(inode) = pending.pop() {
-            inode.set_place(None);
-            if let Ok(directory) = inode.directory() {
-                pending.extend(directory.entries.take().into_values().filter_map(|entry| match entry {
-                    Entry::Present(child) => Some(child),
-                    _ => None,
-                }));
-            }
+    pub fn is_empty_folder(&self) -> Result<bool> {
+        if self.layers().is_some() { Ok(self.list()?.is_empty()) } else { Ok(self.directory()?.is_empty()) }
+    }
+
+    /// Empties a folder that is being freed.
+    pub(super) fn take_children(&self) -> Vec<Rc<Self>> {
+        let present = |entry| if let Entry::Present(child) = entry { Some(child) } else { None };
+        match &self.body {
+            Body::Directory(directory) => directory.entries.take().into_values().filter_map(present).collect(),
+            Body::Layered(layers) => layers.children.take().into_values().collect(),
+            _ => Vec::new(),
         }
     }
 }

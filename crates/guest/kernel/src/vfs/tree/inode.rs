@@ -1,7 +1,7 @@
 //! The inode: one file, folder, link or device, whatever names it has.
 
 use super::{Directory, Regular, Volume, journal::Position};
-use crate::vfs::{Path, dentry::Aliases, generated::Text, inotify::Watches, locks::Locks};
+use crate::vfs::{Path, dentry::Aliases, generated::Text, inotify::Watches, layers::Layers, locks::Locks};
 use crate::{
     file::{OpenFile, Stat, new_inode_number},
     io::pipe::Fifo,
@@ -53,6 +53,8 @@ pub enum Body {
     Portal(Path),
     /// Stands for a pipe, a socket or the like, when it is reached through a portal.
     Foreign(Rc<OpenFile>),
+    /// Shows the inodes of other volumes. Only its own entry deals with it: see [`crate::vfs::Dentry::inode`].
+    Layered(Box<Layers>),
 }
 
 /// What few inodes have.
@@ -68,8 +70,6 @@ pub struct Inode {
     pub volume: Rc<Volume>,
     pub body: Body,
     attributes: Cell<Attributes>,
-    /// The folder and name under which it was last linked or looked up.
-    place: RefCell<Option<(Rc<Inode>, Name)>>,
     pub(in crate::vfs) aliases: Aliases,
     extras: OnceCell<Box<Extras>>,
     /// The journal's end after its last change there.
@@ -101,7 +101,6 @@ impl Inode {
             volume: volume.clone(),
             body,
             attributes,
-            place: RefCell::default(),
             aliases: Aliases::default(),
             extras: OnceCell::new(),
             journaled_at: Cell::new(0),
@@ -153,6 +152,7 @@ impl Inode {
             Body::Symlink(target) => Stat { size: target.len() as u64, ..stat },
             &Body::Device(special) => Stat { special, ..stat },
             Body::Foreign(open) => open.file.stat()?,
+            Body::Layered(layers) => Stat { device, inode: layers.number(inode), ..layers.top().stat()? },
             Body::Fifo(_) | Body::Socket | Body::Text(_) | Body::Portal(_) => stat,
         })
     }
@@ -188,16 +188,11 @@ impl Inode {
         }
     }
 
-    pub fn place(&self) -> Option<(Rc<Self>, Name)> {
-        self.place.borrow().clone()
-    }
-
-    pub fn set_place(&self, place: Option<(Rc<Self>, Name)>) {
-        self.place.replace(place);
-    }
-
-    pub fn parent(&self) -> Option<Rc<Self>> {
-        self.place.borrow().as_ref().map(|(parent, _)| parent.clone())
+    pub fn layers(&self) -> Option<&Layers> {
+        match &self.body {
+            Body::Layered(layers) => Some(layers),
+            _ => None,
+        }
     }
 
     pub fn extras(&self) -> &Extras {
@@ -214,10 +209,12 @@ impl Drop for Inode {
         if self.charged.get() {
             self.volume.quota.release_inode();
         }
-        // One open file can hold any number of removed folders above it, too many to drop by recursion.
-        let mut place = self.place.take();
-        while let Some(parent) = place.and_then(|(parent, _)| Rc::into_inner(parent)) {
-            place = parent.place.take();
+        // A tree can be too deep to drop by recursion.
+        let mut pending = self.take_children();
+        while let Some(child) = pending.pop() {
+            if Rc::strong_count(&child) == 1 {
+                pending.extend(child.take_children());
+            }
         }
     }
 }
