@@ -70,6 +70,37 @@ def test_faults_show_in_the_logs(cluster: Cluster) -> None:
     counter_is("unknown")
 
 
+def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text(
+        "vars = { word = 'no' }\nmember = [{ name = 'n', count = 2, command = ['sleep', '1h'] },"
+        "{ name = 'judge', verdict = true, command = ['sh', '-c', 'date -u +%Y-{word}; sleep 9'] }]"
+    )
+    with lockstep_farm.start(episode, until=1, seed=7, date="2031-06-01T00:00:00Z", vars={"word": "yes"}) as cluster:
+        cluster.crash("n")
+        cluster.relaunch("n0")
+        cluster.partition(["n0"], ["n1"], one_way=True)
+        cluster.link("n0", "n1", jitter=0.01, duplicate=0.5, bandwidth="1Mbit/s")
+        cluster.disk("n0", full=True, fail=0.25)
+        cluster.clock("n0", ahead=30)
+        cluster.throttle("n0", by=10)
+        cluster.kill("n0")
+        report = cluster.wait()
+        assert [line.text for line in cluster.logs()] == ["2031-yes"]
+    assert (report.outcome, report.seed) == ("pass", 7)
+    assert [fault.action.replace('"', "") for fault in report.faults] == [
+        "crash = n0",
+        "crash = n1",
+        "relaunch = n0",
+        "partition = [[n0], [n1]], one_way = true",
+        "link = { from = n0, to = n1, latency = 0s, loss = 0.0, jitter = 10ms, duplicate = 0.5, bandwidth = 1Mbit/s }",
+        "disk = { member = n0, full = true, fail = 0.25 }",
+        "clock = { member = n0, ahead = 30s }",
+        "throttle = { member = n0, by = 10.0 }",
+        "kill = n0",
+    ]
+
+
 def test_a_slow_disk_slows_a_flushed_write(cluster: Cluster) -> None:
     before = cluster.slow_disk("redis", flush=0.5)
     cluster.exec("redis", ["redis-cli", "incr", "counter"])

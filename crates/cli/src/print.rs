@@ -1,6 +1,8 @@
 //! Standard output, for people or as JSON.
 
 use crate::exit::Result;
+use itertools::Itertools;
+use lockstep_api::Report;
 use serde::Serialize;
 use std::{
     borrow::Cow,
@@ -63,6 +65,30 @@ pub fn seconds(seconds: f64) -> String {
 
 pub fn nanoseconds(ns: u64) -> String {
     seconds(ns as f64 / 1e9)
+}
+
+/// Such as `1 fault` or `1,200 faults`.
+pub fn counted(count: u64, thing: &str) -> String {
+    let ending = if count == 1 {
+        ""
+    } else if thing.ends_with("ch") {
+        "es"
+    } else {
+        "s"
+    };
+    format!("{} {thing}{ending}", indicatif::HumanCount(count))
+}
+
+/// A run's faults and notices, each with its cluster time, in order.
+pub fn happenings(report: &Report) -> impl Iterator<Item = (u64, String)> {
+    let faults = report.faults.iter().map(|fault| (fault.at_ns, fault.action.clone()));
+    let notices = report.notices.iter().map(|notice| (notice.at_ns, format!("{}: {}", notice.member, notice.text)));
+    faults.merge_by(notices, |fault, notice| fault.0 <= notice.0)
+}
+
+/// A line for each attempt that was lost before a run.
+pub fn retries(report: &Report) -> impl Iterator<Item = String> {
+    report.retries.iter().map(|reason| format!("an earlier attempt was lost: {reason}"))
 }
 
 /// A cluster time in seconds, to the microsecond, in a column of even width.

@@ -6,13 +6,14 @@ Arguments and attributes in cluster time are seconds, unless their name ends in 
 from .cluster import Address, Cluster
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .farm import Farm
-from .models import Host, LogLine, MemberStatus, Report, Status, Warp
+from .models import Fault, Host, LogLine, MemberStatus, Report, Status, Warp
 
 __all__ = [
     "Address",
     "Cluster",
     "ClusterEnded",
     "Farm",
+    "Fault",
     "Host",
     "LockstepError",
     "LogLine",

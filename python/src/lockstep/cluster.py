@@ -110,11 +110,19 @@ class Cluster:
         self._since_ns = int(self._call("POST", "/faults", {"action": action})["clock_ns"])
         return self._since_ns / 1e9
 
-    def kill(self, member: str, *, lose_unsynced: bool = False) -> float:
+    def kill(self, member: str, *, lose_unsynced: bool | None = None) -> float:
+        """A power loss. The seed chooses which recent writes it keeps, unless ``lose_unsynced`` says none or all."""
         return self.fault(_keys(kill=member, lose_unsynced=lose_unsynced))
 
-    def restart(self, member: str, *, lose_unsynced: bool = False) -> float:
+    def restart(self, member: str, *, lose_unsynced: bool | None = None) -> float:
         return self.fault(_keys(restart=member, lose_unsynced=lose_unsynced))
+
+    def crash(self, member: str) -> float:
+        """Kills the member's processes. Its kernel stays up, so peers get resets and no write is lost."""
+        return self.fault(_keys(crash=member))
+
+    def relaunch(self, member: str) -> float:
+        return self.fault(_keys(relaunch=member))
 
     def freeze(self, member: str) -> float:
         return self.fault(_keys(freeze=member))
@@ -122,19 +130,45 @@ class Cluster:
     def thaw(self, member: str) -> float:
         return self.fault(_keys(thaw=member))
 
-    def partition(self, *sides: list[str]) -> float:
-        return self.fault(_keys(partition=sides))
+    def partition(self, *sides: list[str], one_way: bool = False) -> float:
+        """With ``one_way``, only what a side sends to the sides after it is lost."""
+        return self.fault(_keys(partition=sides, one_way=one_way))
 
     def heal(self) -> float:
         return self.fault(_keys(heal=True))
 
-    def link(self, source: str, to: str, *, latency: float = 0, loss: float = 0) -> float:
-        """Replaces the conditions of one direction."""
-        settings = {"from": source, "to": to, "latency": f"{nanoseconds(latency)}ns", "loss": loss}
-        return self.fault(f"link = {{ {_keys(**settings)} }}")
+    def link(
+        self,
+        source: str,
+        to: str,
+        *,
+        latency: float = 0,
+        loss: float = 0,
+        jitter: float = 0,
+        duplicate: float = 0,
+        bandwidth: str | None = None,
+    ) -> float:
+        """Replaces the conditions of one direction. A bandwidth is written as ``"10Mbit/s"``."""
+        ends, delays = {"from": source, "to": to}, {"latency": _duration(latency), "jitter": _duration(jitter)}
+        return self._table("link", **ends, **delays, loss=loss, duplicate=duplicate, bandwidth=bandwidth)
+
+    def disk(self, member: str, *, flush: float = 0, full: bool = False, fail: float = 0) -> float:
+        """Replaces the conditions of a disk, so with none it is sound again."""
+        return self._table("disk", member=member, flush=_duration(flush), full=full, fail=fail)
 
     def slow_disk(self, member: str, *, flush: float) -> float:
-        return self.fault(f"disk = {{ {_keys(member=member, flush=f'{nanoseconds(flush)}ns')} }}")
+        return self.disk(member, flush=flush)
+
+    def clock(self, member: str, *, ahead: float) -> float:
+        """Steps the member's date forward."""
+        return self._table("clock", member=member, ahead=_duration(ahead))
+
+    def throttle(self, member: str, *, by: float) -> float:
+        """Makes the member's CPU this many times slower than usual."""
+        return self._table("throttle", member=member, by=by)
+
+    def _table(self, action: str, **settings: object) -> float:
+        return self.fault(f"{action} = {{ {_keys(**settings)} }}")
 
     # Output
 
@@ -238,5 +272,9 @@ def _still_going(status: Status) -> Status:
 
 
 def _keys(**values: object) -> str:
-    """TOML keys. These values are written the same way in JSON."""
-    return ", ".join(f"{key} = {json.dumps(value)}" for key, value in values.items())
+    """TOML keys, for the values that are given. These values are written the same way in JSON."""
+    return ", ".join(f"{key} = {json.dumps(value)}" for key, value in values.items() if value is not None)
+
+
+def _duration(seconds: float) -> str:
+    return f"{nanoseconds(seconds)}ns"

@@ -3,8 +3,8 @@
 import contextlib
 import os
 import tempfile
-from collections.abc import Iterator
-from typing import Self
+from collections.abc import Iterator, Mapping
+from typing import Literal, Self
 
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, program
@@ -37,16 +37,33 @@ class Farm:
     def __exit__(self, *_: object) -> None:
         self._connection.close()
 
-    def start(self, episode: str | os.PathLike[str], *, until: float = 0, spread: int | None = None) -> Cluster:
-        """Starts an episode file's cluster, and returns with it paused at ``until``."""
-        return self._start("start", episode, until, spread)
+    def start(
+        self,
+        episode: str | os.PathLike[str],
+        *,
+        until: float = 0,
+        spread: int | None = None,
+        seed: int | None = None,
+        date: str | None = None,
+        computing: Literal["charged", "free"] | None = None,
+        real_limit: float | None = None,
+        vars: Mapping[str, object] | None = None,
+    ) -> Cluster:
+        """Starts an episode file's cluster, and returns with it paused at ``until``. The rest overrides the file."""
+        limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
+        given = {"seed": seed, "date": date, "computing": computing, "real-limit": limit}
+        flags = [f"--{flag}={value}" for flag, value in given.items() if value is not None]
+        flags += [f"--set={name}={value}" for name, value in (vars or {}).items()]
+        return self._start("start", episode, until, spread, *flags)
 
     def replay(self, results: str | os.PathLike[str], *, until: float = 0, spread: int | None = None) -> Cluster:
         """Starts an exact replay of a folder of results, and returns with it paused at ``until``."""
         return self._start("replay", results, until, spread)
 
-    def _start(self, command: str, path: str | os.PathLike[str], until: float, spread: int | None) -> Cluster:
-        flags = [f"--until={nanoseconds(until)}ns"] + ([] if spread is None else [f"--spread={spread}"])
+    def _start(
+        self, command: str, path: str | os.PathLike[str], until: float, spread: int | None, *more: str
+    ) -> Cluster:
+        flags = [*more, f"--until={nanoseconds(until)}ns"] + ([] if spread is None else [f"--spread={spread}"])
         status = Status.model_validate_json(self._connection.run(command, "--json", *flags, "--", os.fspath(path)))
         cluster = Cluster(self._connection, status.id)
         if status.report:

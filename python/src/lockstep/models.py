@@ -21,6 +21,14 @@ class Notice(BaseModel, frozen=True):
     text: str
 
 
+class Fault(BaseModel, frozen=True):
+    """A fault that happened, as an episode file spells it."""
+
+    at_ns: int
+    action: str
+    source: Literal["episode", "guest", "caller"] | None = None
+
+
 class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
@@ -43,6 +51,7 @@ class Report(BaseModel, frozen=True):
     hosts: dict[str, str]
     unsupported_calls: dict[str, dict[str, int]]
     notices: list[Notice]
+    faults: list[Fault] = []
     seed: int | None = None
     date: str | None = None
     digest: str | None = None

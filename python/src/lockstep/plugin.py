@@ -4,7 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import os
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Mapping
 from pathlib import Path
 
 import pytest
@@ -25,6 +25,8 @@ class _Prefix:
     until: float = 0
     setup: Callable[[Cluster], object] | None = None
     spread: int | None = None
+    seed: int | None = None
+    vars: Mapping[str, object] | None = dataclasses.field(default=None, hash=False)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -35,7 +37,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line(
         "markers",
-        "episode(file, until=0, setup=None, spread=None): the `cluster` fixture is a fork of this episode, "
+        "episode(file, until=0, setup=None, spread=None, seed=None, vars=None): "
+        "the `cluster` fixture is a fork of this episode, "
         "made after it has run to `until` seconds and been passed to `setup`",
     )
 
@@ -54,7 +57,10 @@ def _lockstep_boot(lockstep_farm: Farm) -> Iterator[Callable[[_Prefix], Cluster]
 
     def boot(prefix: _Prefix) -> Cluster:
         if prefix not in booted:
-            source = clusters.enter_context(lockstep_farm.start(prefix.file, until=prefix.until, spread=prefix.spread))
+            source = lockstep_farm.start(
+                prefix.file, until=prefix.until, spread=prefix.spread, seed=prefix.seed, vars=prefix.vars
+            )
+            clusters.enter_context(source)
             if prefix.setup:
                 prefix.setup(source)
                 source.pause()

@@ -3,13 +3,23 @@
 use itertools::Itertools;
 use serde_json::Value;
 
+/// Keys that mean `true` when they stand alone.
+const SWITCHES: [&str; 4] = ["heal", "lose_unsynced", "one_way", "full"];
+const NUMBERS: [&str; 4] = ["loss", "duplicate", "fail", "by"];
+/// The keys of tables whose values are text.
+const TEXTS: [&str; 8] = ["member", "from", "to", "latency", "jitter", "bandwidth", "flush", "ahead"];
+
 pub const EXAMPLES: &str = "Examples:
   lockstep fault ID kill etcd0
   lockstep fault ID restart etcd0 lose_unsynced
   lockstep fault ID partition etcd0,etcd1 etcd2
+  lockstep fault ID partition etcd0 etcd1,etcd2 one_way
   lockstep fault ID heal
   lockstep fault ID link from=etcd0 to=etcd1 latency=80ms loss=0.05
   lockstep fault ID disk member=etcd0 flush=50ms
+  lockstep fault ID disk etcd0 full
+  lockstep fault ID clock etcd0 ahead=30s
+  lockstep fault ID throttle etcd0 by=10
   lockstep fault ID 'kill = \"etcd0\"'";
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
@@ -19,15 +29,21 @@ pub fn to_line(arguments: &[String]) -> String {
     let typed = arguments.join(" ").replace(['"', '\'', '{', '}', '='], " ");
     let (action, rest) = typed.trim().split_once(' ').unwrap_or((typed.trim(), ""));
     let (given, needed): (_, &[&str]) = match action {
-        "partition" => return format!("partition = {}", Value::from_iter(sides(rest))),
+        "partition" => {
+            let (listed, options) = rest.split_at(rest.find("one_way").unwrap_or(rest.len()));
+            return format!("partition = {}, {}", Value::from_iter(sides(listed)), pairs(&words(options)));
+        }
         "heal" => return pairs(&words(&typed)),
         "link" => (words(rest), &["from", "to", "latency"]),
         "disk" => (words(rest), &["member", "flush"]),
+        "clock" => (words(rest), &["member", "ahead"]),
+        "throttle" => (words(rest), &["member", "by"]),
         _ if rest.is_empty() => return format!("{action} = \"\""),
         _ => return pairs(&words(&typed)),
     };
     // Values that come before any key go in this order.
-    let unnamed = given.iter().take_while(|word| !needed.contains(word) && **word != "loss").count().min(needed.len());
+    let is_key = |word: &&str| SWITCHES.contains(word) || NUMBERS.contains(word) || TEXTS.contains(word);
+    let unnamed = given.iter().take_while(|word| !is_key(word)).count().min(needed.len());
     let named = needed.iter().interleave_shortest(&given[..unnamed]).take(2 * unnamed).chain(&given[unnamed..]);
     format!("{action} = {{ {} }}", pairs(&named.copied().collect_vec()))
 }
@@ -42,13 +58,18 @@ fn sides(text: &str) -> impl Iterator<Item = Vec<&str>> {
     text.split(marks).map(words).filter(|side| !side.is_empty())
 }
 
-/// Keys and values in turn. A last key with no value is a switch.
+/// Keys and values in turn. A switch needs no value.
 fn pairs(words: &[&str]) -> String {
-    let pair = |pair: &[&str]| match (pair[0], *pair.get(1).unwrap_or(&"true")) {
-        (key @ ("heal" | "loss" | "lose_unsynced"), value) => format!("{key} = {value}"),
-        (key, value) => format!("{key} = {}", Value::from(value)),
+    let mut words = words.iter().copied().peekable();
+    let pair = || {
+        let key = words.next()?;
+        Some(match SWITCHES.contains(&key) {
+            true => format!("{key} = {}", words.next_if(|value| ["true", "false"].contains(value)).unwrap_or("true")),
+            false if NUMBERS.contains(&key) => format!("{key} = {}", words.next().unwrap_or("true")),
+            false => format!("{key} = {}", Value::from(words.next().unwrap_or("true"))),
+        })
     };
-    words.chunks(2).map(pair).join(", ")
+    std::iter::from_fn(pair).join(", ")
 }
 
 #[cfg(test)]
@@ -75,6 +96,16 @@ mod tests {
             ("link a b loss=0.5", "link = { from = 'a', to = 'b', loss = 0.5 }"),
             ("link a b 1s", "link = { from = 'a', to = 'b', latency = '1s' }"),
             ("disk c flush=1s", "disk = { member = 'c', flush = '1s' }"),
+            ("crash a", "crash = 'a'"),
+            ("kill a lose_unsynced=false", "kill = 'a', lose_unsynced = false"),
+            ("partition a b,c one_way", "partition = [['a'], ['b', 'c']], one_way = true"),
+            ("partition = [['a'], ['b']], one_way = true", "partition = [['a'], ['b']], one_way = true"),
+            ("link a b jitter=5ms duplicate=0.5", "link = { from = 'a', to = 'b', jitter = '5ms', duplicate = 0.5 }"),
+            ("link a b bandwidth=1Mbit/s", "link = { from = 'a', to = 'b', bandwidth = '1Mbit/s' }"),
+            ("disk a full fail=0.1", "disk = { member = 'a', full = true, fail = 0.1 }"),
+            ("disk a", "disk = { member = 'a' }"),
+            ("clock a 30s", "clock = { member = 'a', ahead = '30s' }"),
+            ("throttle member=a by=10", "throttle = { member = 'a', by = 10 }"),
             ("heal", "heal = true"),
             ("heal = true", "heal = true"),
             ("partition a,b c", "partition = [['a', 'b'], ['c']]"),

@@ -4,14 +4,15 @@ use super::Results;
 use crate::{
     connection::Connection,
     exit::{Exit, Result},
-    print::{Printer, harmless, stamp},
+    print::{Printer, happenings, harmless, retries, stamp},
 };
 use futures_util::{FutureExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{LogQuery, Record};
+use lockstep_api::{LogQuery, Record, Report};
 use lockstep_episode::units;
 use lockstep_record::output::{self, Stream};
 use std::{
+    collections::VecDeque,
     io::{self, BufWriter, IsTerminal, Write},
     ops::Range,
     path::PathBuf,
@@ -126,10 +127,32 @@ struct Terminal {
     name_width: Option<usize>,
     /// A pipe or a file gets a guest's control characters as they are.
     escape: bool,
+    /// The faults, notices and retries that are still to be shown, and how many have been.
+    happenings: VecDeque<(u64, String)>,
+    happenings_shown: usize,
+}
+
+impl Terminal {
+    fn expect_happenings(&mut self, report: &Report, window: Window) {
+        let all = retries(report).map(|text| (0, text)).chain(happenings(report));
+        self.happenings =
+            all.filter(|(at_ns, _)| window.range_ns().contains(at_ns)).skip(self.happenings_shown).collect();
+    }
+
+    /// They have `!` where a member's line has its name and `|`.
+    fn show_happenings(&mut self, until_ns: u64) -> Result<()> {
+        let width = self.name_width.unwrap_or(0);
+        while let Some((at_ns, text)) = self.happenings.pop_front_if(|(at_ns, _)| *at_ns <= until_ns) {
+            writeln!(self.out, "{} {:width$} ! {}", stamp(at_ns), "", harmless(&text))?;
+            self.happenings_shown += 1;
+        }
+        Ok(())
+    }
 }
 
 impl LineSink for Terminal {
     fn line(&mut self, line: Line) -> Result<()> {
+        self.show_happenings(line.at_ns)?;
         if self.json {
             serde_json::to_writer(&mut self.out, &line)?;
         } else {
@@ -156,8 +179,19 @@ impl Logs {
             json: printer.json,
             name_width: (self.member.is_none() || self.timestamps).then_some(widest),
             escape: io::stdout().is_terminal(),
+            happenings: VecDeque::new(),
+            happenings_shown: 0,
         };
         let query = LogQuery { member: self.member, follow: self.follow, since_ns: 0 };
-        results.read_lines(&record, &query, self.window, &mut terminal).await
+        let tells_story = query.member.is_none() && !printer.json;
+        if tells_story {
+            terminal.expect_happenings(&results.report().await?, self.window);
+        }
+        results.read_lines(&record, &query, self.window, &mut terminal).await?;
+        if tells_story && self.follow {
+            terminal.expect_happenings(&results.report().await?, self.window);
+        }
+        terminal.show_happenings(u64::MAX)?;
+        terminal.pause()
     }
 }

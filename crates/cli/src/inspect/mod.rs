@@ -11,7 +11,7 @@ use crate::{
     print::Printer,
     run::ResultFolder,
 };
-use lockstep_api::{Client, ClusterId, Record};
+use lockstep_api::{Client, ClusterId, Record, Report};
 use std::path::Path;
 
 #[derive(clap::Subcommand)]
@@ -60,6 +60,17 @@ impl Results {
             }
             _ => Ok(found.remove(0)),
         }
+    }
+
+    /// The episode's report, or as much of it as its record gives so far.
+    async fn report(&self) -> Result<Report> {
+        let (name, record) = self.record().await?;
+        let whole = match self {
+            Self::Folder(folder) => folder.report(),
+            Self::Farm(client, id) => client.status(*id).await?.report,
+        };
+        let so_far = Report::new(name, &record, Default::default(), Vec::new());
+        Ok(Report { retries: whole.map(|whole| whole.retries).unwrap_or_default(), ..so_far })
     }
 
     /// The episode's name and record.

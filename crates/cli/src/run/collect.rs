@@ -8,12 +8,15 @@ use super::{
 };
 use crate::{
     exit::{Exit, Failure, Result},
+    interrupt::Interrupt,
     print::Printer,
 };
 use futures_util::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use lockstep_api::{Batch, Client, ErrorKind, Outcome, Record, Verdict, pipe::write_json_line, word};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, units};
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{BufWriter, Write},
     path::{Path, PathBuf},
@@ -57,6 +60,10 @@ impl Destination {
         }
         Ok(())
     }
+
+    pub fn write_junit(&self, cases: junit::Cases) -> Result<()> {
+        self.junit.as_ref().map_or(Ok(()), |path| cases.write(path).map_err(Failure::writing(path)))
+    }
 }
 
 pub struct Collection<'a> {
@@ -71,38 +78,93 @@ pub struct Collection<'a> {
     pub follow: bool,
     /// Save warp logs too.
     pub warps: bool,
+    /// Nobody else knows the batch, so an interrupt cancels it.
+    pub cancels: bool,
+}
+
+/// One episode of a batch: its place in the submission, its repeat and its branch.
+type Slot = (u32, u32, Option<u32>);
+
+/// What has been collected so far.
+struct Tally {
+    summary: Summary,
+    /// With the episodes that they are of, if JUnit is wanted.
+    cases: Option<(junit::Cases, HashSet<Slot>)>,
 }
 
 enum Saved {
-    Whole(Box<Finished>),
+    Whole(Slot, Box<Finished>),
     /// Which episode the farm no longer has as it was written, and why.
     Damaged(String),
 }
 
 impl Collection<'_> {
-    pub async fn run(self, printer: Printer) -> Result<Exit> {
+    /// However it ends, it sums up what it has, and JUnit gets an error for each episode that is missing.
+    pub async fn run(self, printer: Printer, interrupt: &mut Interrupt) -> Result<Exit> {
+        let cases = self.destination.junit.is_some().then(Default::default);
+        let mut tally = Tally { summary: Summary::new(printer, self.batch.episodes), cases };
+        let collected = {
+            let mut collecting = pin!(self.collect(&mut tally));
+            match interrupt.or(&mut collecting).await {
+                Err(failure) if failure.exit == Exit::INTERRUPTED && self.cancels => {
+                    printer.waiting("stopping, and saving the output so far; interrupt again to leave at once");
+                    let cancelling = async { Ok(self.client.cancel(&self.batch.id).await?) };
+                    let _ = interrupt.or(async { tokio::try_join!(cancelling, collecting) }).await;
+                    Err(failure)
+                }
+                collected => collected,
+            }
+        };
+        if let Some((mut cases, heard)) = tally.cases {
+            let why = collected
+                .as_ref()
+                .err()
+                .map_or("the batch was cancelled or is still running, or its results are lost", |failure| {
+                    &failure.message
+                });
+            self.missing(&heard).for_each(|name| cases.add_error(&name, &format!("it has no verdict: {why}")));
+            self.destination.write_junit(cases)?;
+        }
+        let exit = tally.summary.finish(&self.destination.out);
+        collected.and(exit)
+    }
+
+    async fn collect(&self, tally: &mut Tally) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
-        let mut summary = Summary::new(printer, self.batch.episodes);
-        let mut cases = self.destination.junit.as_ref().map(|path| (path, junit::Cases::default()));
         let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow);
         let uploads = Uploads::new(self.client, &self.destination.out);
         let mut saved = pin!(verdicts.map(|verdict| self.save(verdict, &uploads)).buffer_unordered(DOWNLOADS_AT_ONCE));
         while let Some(saved) = saved.try_next().await? {
-            let finished = match saved {
-                Saved::Whole(finished) => finished,
-                Saved::Damaged(why) => {
-                    progress.count(|| summary.add_damaged(&why))?;
-                    continue;
+            match saved {
+                Saved::Damaged(why) => progress.count(|| tally.summary.add_damaged(&why))?,
+                Saved::Whole(slot, finished) => {
+                    progress.count(|| tally.summary.add(&finished))?;
+                    if let Some((cases, heard)) = &mut tally.cases {
+                        cases.add(&finished);
+                        heard.insert(slot);
+                    }
                 }
-            };
-            progress.count(|| summary.add(&finished))?;
-            cases.iter_mut().for_each(|(_, cases)| cases.add(&finished));
+            }
         }
-        drop(progress);
-        if let Some((path, cases)) = cases {
-            cases.write(path).map_err(Failure::writing(path))?;
-        }
-        summary.finish(&self.destination.out)
+        Ok(())
+    }
+
+    /// The names of the episodes that were not heard of. A command that did not submit them can only count them.
+    fn missing(&self, heard: &HashSet<Slot>) -> impl Iterator<Item = String> {
+        let slots =
+            (0..).zip(self.episodes).cartesian_product(0..self.batch.repeat).flat_map(|((index, episode), repeat)| {
+                let branches =
+                    (0..).zip(&episode.branches).map(|(nth, branch)| (Some(nth), episode.branch_name(branch)));
+                let whole = episode.branches.is_empty().then(|| (None, episode.name.clone()));
+                branches.chain(whole).map(move |(branch, name)| ((index, repeat, branch), name))
+            });
+        let named = slots.filter(|(slot, _)| !heard.contains(slot)).map(|(slot, name)| self.title(&name, slot.1));
+        let counted = (1..).map(|nth| format!("{}: missing episode {nth}", self.batch.id));
+        named.chain(counted).take((self.batch.episodes as usize).saturating_sub(heard.len()))
+    }
+
+    fn title(&self, name: &str, repeat: u32) -> String {
+        if self.numbered { format!("{name}-{repeat}") } else { name.to_owned() }
     }
 
     async fn save(&self, verdict: lockstep_api::Result<Verdict>, uploads: &Uploads<'_>) -> Result<Saved> {
@@ -111,7 +173,7 @@ impl Collection<'_> {
             verdict => verdict?,
         };
         let report = &verdict.report;
-        let name = if self.numbered { format!("{}-{}", report.name, verdict.repeat) } else { report.name.clone() };
+        let name = self.title(&report.name, verdict.repeat);
         let folder = ResultFolder::make(&self.destination.out, &name)?;
         let passed = report.outcome == Outcome::Pass;
         if !(passed && self.destination.brief) {
@@ -128,10 +190,13 @@ impl Collection<'_> {
         let episode = self.episodes.get(verdict.episode as usize);
         let branch = episode.zip(verdict.branch).filter(|_| !passed);
         let replay = branch.map(|(episode, branch)| episode.only_branch(&episode.branches[branch as usize]));
+        let date_ns = report.date.as_deref().and_then(|date| units::parse_date(date).ok());
+        let replay = replay.map(|episode| Episode { seed: report.seed, date_ns, ..episode });
         let replay = replay.map(|episode| folder.write_episode(&episode)).transpose()?;
         // Written last, so that a folder with a report is whole.
         folder.write_report(report)?;
-        Ok(Saved::Whole(Box::new(Finished::new(name, verdict, folder, episode, replay))))
+        let slot = (verdict.episode, verdict.repeat, verdict.branch);
+        Ok(Saved::Whole(slot, Box::new(Finished::new(name, verdict, folder, episode, replay))))
     }
 
     async fn download(&self, verdict: &Verdict, folder: &ResultFolder) -> lockstep_api::Result<Record> {

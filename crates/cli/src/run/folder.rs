@@ -115,6 +115,11 @@ impl ResultFolder {
         self.write(BRANCH, episode.to_toml())
     }
 
+    /// A folder that is not whole has none.
+    pub fn report(&self) -> Option<Report> {
+        serde_json::from_slice(&fs::read(self.0.join(REPORT)).ok()?).ok()
+    }
+
     /// The episode's name and record.
     pub fn record(&self) -> Result<(String, Record)> {
         let path = self.0.join(RECORD);

@@ -2,7 +2,7 @@
 
 use super::summary::Finished;
 use lockstep_api::{Outcome, word};
-use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestRerun, TestSuite};
 use std::{
     error::Error,
     fs::File,
@@ -24,11 +24,29 @@ impl Cases {
         };
         if report.outcome != Outcome::Pass {
             status.set_type(word(report.outcome));
-            status.set_message(report.reason.clone().unwrap_or_default()).set_description(finished.details());
+            status.set_message(report.reason.clone().unwrap_or_default()).set_description(finished.details(usize::MAX));
+        }
+        for reason in &report.retries {
+            let mut rerun = TestRerun::new(NonSuccessKind::Error);
+            rerun.set_type(if report.flaky { "flaky" } else { "lost-attempt" }).set_message(reason.as_str());
+            status.add_rerun(rerun);
         }
         let mut case = TestCase::new(finished.title.as_str(), status);
         case.set_classname("lockstep").set_time(Duration::try_from_secs_f64(report.wall_seconds).unwrap_or_default());
         case.add_property(("cluster_seconds".to_owned(), report.cluster_seconds.to_string()));
+        case.add_properties(report.seed.map(|seed| ("seed".to_owned(), seed.to_string())));
+        if report.outcome == Outcome::Pass {
+            case.system_out = Some(finished.details(usize::MAX)).filter(|text| !text.is_empty()).map(Into::into);
+        }
+        self.0.push(case);
+    }
+
+    /// A case with no run behind it.
+    pub fn add_error(&mut self, name: &str, why: &str) {
+        let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
+        status.set_type("no-verdict").set_message(why);
+        let mut case = TestCase::new(name, status);
+        case.set_classname("lockstep");
         self.0.push(case);
     }
 

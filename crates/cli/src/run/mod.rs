@@ -94,9 +94,17 @@ impl Command {
                 destination.prepare()?;
                 let (numbered, follow) = (batch.repeat > 1, !no_wait);
                 let (destination, episodes) = (&destination, &[]);
-                let collection =
-                    Collection { client: &client, batch, destination, episodes, numbered, follow, warps: false };
-                Interrupt::catch()?.or(collection.run(printer)).await
+                let collection = Collection {
+                    client: &client,
+                    batch,
+                    destination,
+                    episodes,
+                    numbered,
+                    follow,
+                    warps: false,
+                    cancels: false,
+                };
+                collection.run(printer, &mut Interrupt::catch()?).await
             }
             Self::Replay(replay) => replay.run(printer).await,
             Self::Bench(bench) => bench.run(printer).await,
@@ -118,7 +126,7 @@ impl Run {
         self.destination.prepare()?;
         let mut interrupt = Interrupt::catch()?;
         let farm = interrupt.or(async { Ok(LocalFarm::start(hosts.into()).await?) }).await?;
-        interrupt.or(self.submit_and_collect(farm.client(), "run", &episodes, printer)).await
+        self.submit_and_collect(farm.client(), "run", &episodes, printer, &mut interrupt).await
     }
 
     async fn on_farm(&self, printer: Printer) -> Result<Exit> {
@@ -130,14 +138,7 @@ impl Run {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
         self.destination.prepare()?;
-        let mut interrupt = Interrupt::catch()?;
-        match interrupt.or(self.submit_and_collect(&client, &id, &episodes, printer)).await {
-            Err(failure) if failure.exit == Exit::INTERRUPTED && self.batch.is_none() => {
-                // Nobody knows this batch's name, so nobody could collect it. A second Ctrl-C does not wait.
-                printer.waiting(format_args!("cancelling batch {id}; interrupt again to leave it"));
-                interrupt.or(async { Ok(client.cancel(&id).await.ok()) }).await?;
-                Err(failure)
-            }
+        match self.submit_and_collect(&client, &id, &episodes, printer, &mut Interrupt::catch()?).await {
             Err(mut failure) if failure.exit != Exit::BAD_INPUT => {
                 failure.message += &format!("\n help: if the farm accepted the batch, try `lockstep collect {id}`");
                 Err(failure)
@@ -159,9 +160,20 @@ impl Run {
         id: &str,
         episodes: &[Episode],
         printer: Printer,
+        interrupt: &mut Interrupt,
     ) -> Result<Exit> {
-        let batch = self.submit(client, id, episodes).await?;
+        let cancels = self.batch.is_none();
+        let batch = match interrupt.or(self.submit(client, id, episodes)).await {
+            // The farm may have accepted it all the same.
+            Err(failure) if failure.exit == Exit::INTERRUPTED && cancels => {
+                interrupt.or(async { Ok(client.cancel(id).await.ok()) }).await?;
+                return Err(failure);
+            }
+            batch => batch?,
+        };
         let (destination, numbered, warps) = (&self.destination, self.repeat.is_some(), self.keep_warps);
-        Collection { client, batch, destination, episodes, numbered, follow: true, warps }.run(printer).await
+        Collection { client, batch, destination, episodes, numbered, follow: true, warps, cancels }
+            .run(printer, interrupt)
+            .await
     }
 }

@@ -36,7 +36,7 @@ pub struct Overrides {
     /// Use slack mode, and let timers be this late
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
     slack: Option<u64>,
-    /// Run only this branch, from the start and with no fork
+    /// Run only this branch, from the start
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
     #[command(flatten)]

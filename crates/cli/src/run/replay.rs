@@ -14,6 +14,7 @@ use crate::{
     print::Printer,
 };
 use clap::value_parser;
+use futures_util::TryFutureExt;
 use lockstep_api::{Client, StartRequest, Submission, random_name};
 use lockstep_episode::{Episode, units};
 use std::path::PathBuf;
@@ -49,13 +50,12 @@ impl Replay {
         if let Some(until_ns) = self.until {
             return interrupt.or(self.start(&folders, episodes, until_ns, printer)).await;
         }
-        let replay = async |client: &Client| self.replay(client, &folders, episodes, printer).await;
         if self.farm.is_given() {
-            return interrupt.or(replay(&self.farm.client()?)).await;
+            return self.replay(&self.farm.client()?, &folders, episodes, printer, &mut interrupt).await;
         }
         let hosts = self.hosts.or(self.spread).unwrap_or(1);
         let farm = interrupt.or(async { Ok(LocalFarm::start(hosts.into()).await?) }).await?;
-        interrupt.or(replay(farm.client())).await
+        self.replay(farm.client(), &folders, episodes, printer, &mut interrupt).await
     }
 
     fn load(&self, folder: &ResultFolder) -> Result<Episode> {
@@ -75,16 +75,18 @@ impl Replay {
         folders: &[ResultFolder],
         mut episodes: Vec<Episode>,
         printer: Printer,
+        interrupt: &mut Interrupt,
     ) -> Result<Exit> {
         let destination = &Destination::at(self.out.clone());
         destination.prepare()?;
         for (folder, episode) in folders.iter().zip(&mut episodes) {
-            client.upload_replay(folder.path(), episode).await?;
+            interrupt.or(client.upload_replay(folder.path(), episode).err_into()).await?;
         }
         let submission = Submission { episodes, repeat: 1, jobs: None, keep_warps: false };
-        let (batch, episodes) = (client.submit(&random_name(), &submission).await?, &submission.episodes);
-        Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false }
-            .run(printer)
+        let (batch, episodes) =
+            (interrupt.or(client.submit(&random_name(), &submission).err_into()).await?, &submission.episodes);
+        Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false, cancels: true }
+            .run(printer, interrupt)
             .await
     }
 

@@ -3,11 +3,11 @@
 use super::ResultFolder;
 use crate::{
     exit::{Exit, Result},
-    print::{Printer, harmless, nanoseconds, seconds, shell_word, stamp},
+    print::{Printer, counted, happenings, harmless, nanoseconds, retries, seconds, shell_word, stamp},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, Notice, Outcome, Report, Verdict, word};
+use lockstep_api::{ClusterId, Outcome, Report, Verdict, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
 use std::{
@@ -17,13 +17,14 @@ use std::{
     time::Instant,
 };
 
-/// In a larger batch, episodes that pass get no line of their own.
+/// In a larger batch, episodes that pass get no line of their own, but for the first few with a notice or a retry.
 const PASSES_LISTED: u64 = 100;
 /// Later episodes with the same outcome get only a line.
 const DETAILED: u64 = 5;
 const LAST_LINES: usize = 15;
 const LINE_CHARS: usize = 300;
-const NOTICES_SHOWN: usize = 5;
+/// Of an episode's faults and notices, this many first and last ones are shown on a terminal.
+const HAPPENINGS_SHOWN: usize = 8;
 const SUSPECTS_SHOWN: usize = 3;
 
 /// An episode whose results have been saved. With `--json`, this is its line.
@@ -68,26 +69,36 @@ impl Finished {
     fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, warps, .. } = self.report;
         let outcome = if outcome == Outcome::Pass { word(outcome) } else { word(outcome).to_uppercase() };
+        let outcome = if self.report.flaky { outcome + " (flaky)" } else { outcome };
         let (covered, took) = (seconds(cluster_seconds), seconds(wall_seconds));
         let speed = cluster_seconds / wall_seconds.max(1e-6);
         let speed = if speed < 10.0 { format!("{speed:.1}") } else { HumanCount(speed as u64).to_string() };
-        let plural = if warps == 1 { "" } else { "s" };
-        format!("{outcome}  {}  {covered} in {took} ({speed}x), {} warp{plural}", self.title, HumanCount(warps))
+        let report = &self.report;
+        let others =
+            [(report.faults.len(), "fault"), (report.notices.len(), "notice"), (report.retries.len(), "lost attempt")];
+        let others =
+            others.into_iter().filter(|(count, _)| *count > 0).map(|(count, what)| counted(count as u64, what));
+        let counts = std::iter::once(counted(warps, "warp")).chain(others).join(", ");
+        format!("{outcome}  {}  {covered} in {took} ({speed}x), {counts}", self.title)
     }
 
-    /// For a pass, what went wrong all the same. Otherwise also why it did not pass, and where to look next.
-    pub fn details(&self) -> String {
+    /// For a pass, its faults and what went wrong all the same. Otherwise also why it did not pass, and where to look next.
+    ///
+    /// It gives at most this many of the first faults and notices, and as many of the last.
+    pub fn details(&self, happenings_shown: usize) -> String {
         let report = &self.report;
         let mut lines = Vec::from_iter(report.reason.iter().flat_map(|reason| reason.lines()).map(str::to_owned));
         if report.bad_input {
             // It never started, so there is no more to tell.
             return lines.iter().map(|line| harmless(line)).join("\n");
         }
-        lines.extend(report.retries.iter().map(|reason| format!("an earlier attempt was lost: {reason}")));
-        let notices = report.notices.iter().take(NOTICES_SHOWN);
-        lines.extend(
-            notices.map(|Notice { member, at_ns, text }| format!("{member} at {}: {text}", nanoseconds(*at_ns))),
-        );
+        lines.extend(retries(report));
+        let mut happened =
+            Vec::from_iter(happenings(report).map(|(at_ns, text)| format!("at {}: {text}", nanoseconds(at_ns))));
+        if let left_out @ 2.. = happened.len().saturating_sub(happenings_shown.saturating_mul(2)) {
+            happened.splice(happenings_shown..happenings_shown + left_out, [format!("... and {left_out} more ...")]);
+        }
+        lines.extend(happened);
         if report.outcome != Outcome::Pass {
             lines.extend(self.clues());
         }
@@ -144,6 +155,13 @@ pub struct Summary {
     started: Instant,
     /// Why the first episode that no host would start was refused.
     refusal: Option<String>,
+    /// Episodes that passed with a notice, and that had more than one attempt.
+    with_notices: u64,
+    retried: u64,
+    /// Those whose earlier attempt failed by itself, with all its hosts alive.
+    flaky: u64,
+    /// Passes with a notice or a retry.
+    remarkable: u64,
 }
 
 impl Summary {
@@ -156,6 +174,10 @@ impl Summary {
             cluster_seconds: 0.0,
             started: Instant::now(),
             refusal: None,
+            with_notices: 0,
+            retried: 0,
+            flaky: 0,
+            remarkable: 0,
         }
     }
 
@@ -168,11 +190,19 @@ impl Summary {
                 finished.report.reason.as_ref().map(|why| harmless(&format!("{}: {why}", finished.title)).to_string());
         }
         self.cluster_seconds += finished.report.cluster_seconds;
-        if outcome == Outcome::Pass && self.expected > PASSES_LISTED && !self.printer.json {
+        let (passed, is_large) = (outcome == Outcome::Pass, self.expected > PASSES_LISTED);
+        let (noticed, retried) = (passed && !finished.report.notices.is_empty(), !finished.report.retries.is_empty());
+        self.with_notices += u64::from(noticed);
+        self.retried += u64::from(retried);
+        self.flaky += u64::from(finished.report.flaky);
+        let remarkable = passed && (noticed || retried);
+        self.remarkable += u64::from(remarkable);
+        let is_detailed = if remarkable { self.remarkable } else { *count } <= DETAILED;
+        if passed && is_large && !(remarkable && is_detailed) && !self.printer.json {
             return Ok(());
         }
         self.printer.value(finished, || {
-            let details = (*count <= DETAILED).then(|| finished.details());
+            let details = is_detailed.then(|| finished.details(HAPPENINGS_SHOWN));
             std::iter::once(&*finished.headline()).chain(details.iter().flat_map(|text| text.lines())).join("\n    ")
         })
     }
@@ -187,13 +217,19 @@ impl Summary {
     pub fn finish(self, out: &Path) -> Result<Exit> {
         let done: u64 = self.counts.values().sum();
         if !self.printer.json && done > 0 {
-            let mut counts = self.counts.iter().map(|(outcome, count)| match outcome {
+            let counts = self.counts.iter().map(|(outcome, count)| match outcome {
+                Outcome::Pass if self.with_notices > 0 => {
+                    format!("{count} passed ({} with notices)", self.with_notices)
+                }
                 Outcome::Pass => format!("{count} passed"),
                 Outcome::Fail => format!("{count} failed"),
                 Outcome::Timeout => format!("{count} timed out"),
                 Outcome::Incomplete => format!("{count} incomplete"),
                 Outcome::ClusterFailed => format!("{count} could not be finished"),
             });
+            let attempts =
+                [(self.retried, "retried"), (self.flaky, "flaky")].into_iter().filter(|(count, _)| *count > 0);
+            let mut counts = counts.chain(attempts.map(|(count, what)| format!("{count} {what}")));
             let (covered, took) = (seconds(self.cluster_seconds), seconds(self.started.elapsed().as_secs_f64()));
             let (counts, out) = (counts.join(", "), out.display());
             writeln!(io::stdout(), "{counts}: {covered} of cluster time in {took}. Results are in {out}")?;

@@ -24,6 +24,7 @@ mod members;
 mod mounts;
 mod network;
 mod programs;
+mod reports;
 mod run;
 mod timers;
 mod verdicts;

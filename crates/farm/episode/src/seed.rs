@@ -20,6 +20,12 @@ pub fn repeat_seed(seed: u64, repeat: u32) -> u64 {
 }
 
 /// The seed with which a trunk boots. The first has the episode's own.
+///
+/// A trunk's seed is marked as such and stays as it is, so that `--branch` gives the same run with the seed that was
+/// submitted and with the one that was reported.
 pub fn trunk_seed(seed: u64, trunk: u16) -> u64 {
-    if trunk == 0 { seed } else { derive_seed(seed, &format!("trunk {trunk}")) }
+    const MARK: u64 = (1 << 20) - 1;
+    let label = format!("trunk {trunk}");
+    let mark = derive_seed(0, &label) & MARK;
+    if trunk == 0 || seed & MARK == mark { seed } else { derive_seed(seed, &label) & !MARK | mark }
 }

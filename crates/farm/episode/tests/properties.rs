@@ -129,3 +129,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_branch_alone_boots_the_same_with_the_submitted_seed_and_the_reported_one() {
+    let episode = overlapping(3, 1, 0);
+    let boot = |seed, branch: usize| Episode { seed, ..episode.clone() }.only_branch(&episode.branches[branch]).seed;
+    let reported = boot(Some(7), 1);
+    assert_eq!([boot(Some(7), 0), boot(reported, 1)], [Some(7), reported]);
+    assert!(reported != Some(7) && reported != boot(Some(8), 1));
+}

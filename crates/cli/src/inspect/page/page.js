@@ -22,7 +22,7 @@ function outages(record, index) {
   for (const { at_ns, kind, member, text } of record.events) {
     if (member !== index) continue;
     const verb = kind === "fault" ? text.split(" ")[0] : kind;
-    const next = { boot: "on", exit: "off", kill: "off", freeze: "frozen", thaw: "on" }[verb];
+    const next = { boot: "on", exit: "off", kill: "off", crash: "off", freeze: "frozen", thaw: "on" }[verb];
     if (!next || (state === "off" && verb !== "boot")) continue;
     spans.push([state, since, at_ns]);
     [state, since] = [next, at_ns];
