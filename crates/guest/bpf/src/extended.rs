@@ -126,7 +126,9 @@ impl Step {
                 });
             }
             Self::Load { to, base, offset, bytes } => {
-                if known[base] != Known::Context || offset % bytes != 0 || offset + bytes > context_bytes {
+                // As on Linux, only the first word may be read in parts.
+                let end = if bytes < 4 { context_bytes.min(4) } else { context_bytes };
+                if known[base] != Known::Context || offset % bytes != 0 || offset + bytes > end {
                     return Err(Refusal::Unsafe);
                 }
                 known[to] = Known::Number((1 << (bytes * 8)) - 1);

@@ -10,6 +10,7 @@
 
 extern crate alloc;
 
+mod cgroup;
 mod entropy;
 mod errno;
 mod file;

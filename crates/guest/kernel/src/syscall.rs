@@ -1,6 +1,6 @@
 //! The system call table, and how registers become a handler's typed arguments.
 
-use crate::{futex, io, ipc, machine, mm, net, prelude::*, process, signal, system, time, vfs};
+use crate::{cgroup, futex, io, ipc, machine, mm, net, ns, prelude::*, process, signal, system, time, vfs};
 
 const TABLE_LEN: usize = 512;
 
@@ -98,11 +98,13 @@ handlers!(() (A 0) (A 0 B 1) (A 0 B 1 C 2) (A 0 B 1 C 2 D 3) (A 0 B 1 C 2 D 3 E 
 /// Each family's `CALLS` is a list of lists, one for each of its files.
 const FAMILIES: &[&[&[Call]]] = &[
     vfs::CALLS,
+    cgroup::CALLS,
     futex::CALLS,
     io::CALLS,
     ipc::CALLS,
     mm::CALLS,
     net::CALLS,
+    ns::CALLS,
     process::CALLS,
     signal::CALLS,
     system::CALLS,

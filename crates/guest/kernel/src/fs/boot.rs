@@ -1,6 +1,6 @@
 //! The tree that a member boots into: its disk, the usual mounts, and the member's `files`.
 
-use super::{dev, devpts, disk, lockstep, proc, sys, tmp::TMPFS};
+use super::{cgroup, dev, devpts, disk, lockstep, proc, sys, tmp::TMPFS};
 use crate::{
     entropy, machine,
     prelude::*,
@@ -16,6 +16,7 @@ use lockstep_platform::base::Layer;
 static MOUNTS: &[(&str, &str, &FileSystem, &str)] = &[
     ("proc", "/proc", &proc::PROC, ""),
     ("sysfs", "/sys", &sys::SYSFS, ""),
+    ("cgroup2", "/sys/fs/cgroup", &cgroup::CGROUP2, ""),
     ("tmpfs", "/dev", &TMPFS, "mode=755"),
     ("devpts", "/dev/pts", &devpts::DEVPTS, "gid=5,mode=620"),
     ("shm", "/dev/shm", &TMPFS, ""),

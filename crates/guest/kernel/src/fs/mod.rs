@@ -2,6 +2,7 @@
 //! [`boot`] says which are mounted when a member starts.
 
 mod boot;
+mod cgroup;
 pub mod dev;
 mod devpts;
 mod disk;
@@ -13,11 +14,21 @@ mod sys;
 mod tmp;
 
 pub use boot::{initial_namespace, power_off, power_on, working_folder};
+pub use cgroup::cgroup_of;
 pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
+pub use proc::process_of_folder;
 pub use tmp::open_memory_file;
 
 use crate::vfs::FileSystem;
 
-pub static FILE_SYSTEMS: &[&FileSystem] =
-    &[&sys::SYSFS, &tmp::TMPFS, &proc::PROC, &devpts::DEVPTS, &mqueue::MQUEUE, &overlay::OVERLAY, &disk::DISK];
+pub static FILE_SYSTEMS: &[&FileSystem] = &[
+    &sys::SYSFS,
+    &tmp::TMPFS,
+    &proc::PROC,
+    &cgroup::CGROUP2,
+    &devpts::DEVPTS,
+    &mqueue::MQUEUE,
+    &overlay::OVERLAY,
+    &disk::DISK,
+];

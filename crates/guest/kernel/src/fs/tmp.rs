@@ -27,7 +27,7 @@ fn mount(options: &mut Options) -> Result<Rc<Dentry>> {
 }
 
 /// A number with a suffix such as `k` or `G`.
-fn parse_amount(text: &str) -> Option<u64> {
+pub(super) fn parse_amount(text: &str) -> Option<u64> {
     let digits = text.trim_end_matches(|letter: char| letter.is_ascii_alphabetic());
     let power =
         ["", "k", "m", "g", "t", "p", "e"].iter().position(|unit| text[digits.len()..].eq_ignore_ascii_case(unit))?;

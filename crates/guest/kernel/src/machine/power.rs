@@ -2,7 +2,7 @@
 
 use super::{channel, command, outbox, requests};
 use crate::{
-    entropy, fs, net, ns,
+    cgroup, entropy, fs, net, ns,
     prelude::*,
     process,
     sched::{self, TaskKind, clock},
@@ -55,6 +55,7 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
         net::power_off();
         end_all_processes();
         ns::power_off();
+        cgroup::power_off();
         report_wakeups();
     }
     if BOOT.borrow().is_some() {

@@ -3,13 +3,17 @@
 //! Each boot starts with one of every kind, the [`initial`] set. What a namespace holds belongs to its family of
 //! calls, and goes when the last thread or file that refers to it does.
 
+mod any;
 mod calls;
+mod cgroup;
 mod ipc;
 mod net;
 mod pid;
 mod uts;
 
+pub use any::{Identity, Namespace};
 pub use calls::{FLAGS, unshared};
+pub use cgroup::CgroupNamespace;
 pub use ipc::IpcNamespace;
 pub use net::NetNamespace;
 pub use pid::{INIT_PID, Pid, PidNamespace};
@@ -17,9 +21,12 @@ pub use uts::UtsNamespace;
 
 use crate::{fs, machine, prelude::*, process, vfs::MountNamespace};
 
+pub const CALLS: &[&[Call]] = &[calls::CALLS];
+
 /// One namespace of each kind. Threads share a set until one of them changes a member, which copies it.
 #[derive(Clone)]
 pub struct Namespaces {
+    pub cgroup: Rc<CgroupNamespace>,
     pub ipc: Rc<IpcNamespace>,
     pub mount: Rc<MountNamespace>,
     pub net: Rc<NetNamespace>,
@@ -46,9 +53,10 @@ pub fn current() -> Rc<Namespaces> {
 
 pub fn power_on() {
     let boot = machine::boot();
-    let uts = Rc::new(UtsNamespace::new(boot.members[usize::from(boot.index)].as_bytes()));
+    let uts = UtsNamespace::new(boot.members[usize::from(boot.index)].as_bytes(), b"(none)");
     let net = Rc::new(NetNamespace::of_machine());
     INITIAL.replace(Some(Rc::new(Namespaces {
+        cgroup: CgroupNamespace::new(crate::cgroup::root()),
         ipc: Rc::default(),
         mount: fs::initial_namespace(),
         net,

@@ -3,6 +3,7 @@
 //! A thread has a *number* in its own namespace and in each one above. That in the initial namespace is its *id*, by
 //! which the kernel knows it. Programs see only numbers, so each call translates on the way in and out.
 
+use super::Identity;
 use crate::{prelude::*, process::Process};
 use smallvec::SmallVec;
 
@@ -13,6 +14,7 @@ const MAX_LEVEL: usize = 32;
 
 #[derive(Default)]
 pub struct PidNamespace {
+    pub(super) identity: Identity,
     parent: Option<Rc<Self>>,
     level: usize,
     taken: RefCell<BTreeMap<u32, Weak<Numbers>>>,
@@ -47,6 +49,10 @@ impl PidNamespace {
 
     pub fn is_initial(&self) -> bool {
         self.level == 0
+    }
+
+    pub fn has_had_init(&self) -> bool {
+        self.last_number.get() > 0
     }
 
     /// Itself, and then those above it.
@@ -121,15 +127,8 @@ impl Pid {
 
     /// Zero where it cannot be seen.
     pub fn number_in(&self, viewer: &PidNamespace) -> u32 {
-        self.numbers_below(viewer).first().map_or(0, |&number| number)
-    }
-
-    /// Its numbers from `viewer` down to its own namespace.
-    pub fn numbers_below(&self, viewer: &PidNamespace) -> &[u32] {
-        match self.namespace() {
-            Some(own) if viewer.contains(own) => &self.numbers()[viewer.level..],
-            _ => &[],
-        }
+        let is_seen = self.namespace().is_some_and(|own| viewer.contains(own));
+        if is_seen { self.numbers()[viewer.level] } else { 0 }
     }
 
     fn numbers(&self) -> &[u32] {

@@ -6,7 +6,8 @@ use super::{
     pidfd,
 };
 use crate::{
-    machine,
+    cgroup::Cgroup,
+    fs, machine,
     mm::AddressSpace,
     ns::{self, Pid},
     prelude::*,
@@ -53,8 +54,8 @@ impl Request {
     }
 
     fn check(&self, thread: &Thread) -> Result<()> {
-        if self.has(CLONE_INTO_CGROUP) || self.chosen_id_count > 0 {
-            return Err(machine::unsupported("clone with a cgroup or a chosen id", Errno::EINVAL));
+        if self.chosen_id_count > 0 {
+            return Err(machine::unsupported("clone with a chosen id", Errno::EINVAL));
         }
         let bears_in_own_namespace = Rc::ptr_eq(&thread.namespaces().pid, thread.process.pid_namespace());
         let contradictory = (self.has(CLONE_THREAD) && (!self.has(CLONE_SIGHAND) || self.has(CLONE_PIDFD)))
@@ -63,7 +64,7 @@ impl Request {
             || (self.has(CLONE_PARENT) && thread.process.is_init())
             || (self.has(CLONE_NEWNS) && self.has(CLONE_FS))
             || (self.has(CLONE_NEWIPC) && self.has(CLONE_SYSVSEM))
-            || self.has(!(u64::from(u32::MAX) | CLONE_CLEAR_SIGHAND))
+            || self.has(!(u64::from(u32::MAX) | CLONE_CLEAR_SIGHAND | CLONE_INTO_CGROUP))
             || self.exit_signal > LAST_SIGNAL.into();
         if contradictory { Err(Errno::EINVAL) } else { Ok(()) }
     }
@@ -95,10 +96,13 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
     if model::thread_count() >= MAX_THREADS || user_is_at_limit(thread) {
         return Err(Errno::EAGAIN);
     }
-    let inheritance = inherit(thread, &request)?;
+    let group = destination(thread, &request)?;
+    group.require_room()?;
+    let inheritance = inherit(thread, &request, &group)?;
     let pid = inheritance.namespaces.pid.new_pid()?;
     let (tid, own_tid) = (pid.number_in(thread.process.pid_namespace()), pid.number());
-    let process = if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, &pid, &request)? };
+    let process =
+        if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, &pid, &request, &group)? };
     let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
     let child = Thread::spawn(pid, process, inheritance, move |_| _ = told.write_optional(&own_tid));
     child.scheduling.set(thread.scheduling.get().for_child());
@@ -119,6 +123,22 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
     Ok(tid)
 }
 
+/// The group that the child is born in.
+fn destination(thread: &Thread, request: &Request) -> Result<Rc<Cgroup>> {
+    if !request.has(CLONE_INTO_CGROUP) {
+        return Ok(thread.process.cgroup());
+    }
+    let group = fs::cgroup_of(&thread.files().descriptor(request.cgroup.try_into().or(Err(Errno::EINVAL))?)?.open)?;
+    // Root owns every group's files.
+    if thread.credentials().uid.fs != 0 && !thread.credentials().can(CAP_DAC_OVERRIDE) {
+        return Err(Errno::EACCES);
+    }
+    if request.has(CLONE_THREAD) && !Rc::ptr_eq(&group, &thread.process.cgroup()) {
+        return Err(Errno::EOPNOTSUPP);
+    }
+    group.require_welcome().and(Ok(group))
+}
+
 /// `RLIMIT_NPROC`, which does not bind root.
 fn user_is_at_limit(thread: &Thread) -> bool {
     let (uid, limit) = (thread.credentials().uid.real, thread.process.limit(RLIMIT_NPROC).soft as usize);
@@ -128,9 +148,9 @@ fn user_is_at_limit(thread: &Thread) -> bool {
         && owned().map(|process| process.threads().len().max(1)).sum::<usize>() >= limit
 }
 
-fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
+fn inherit(thread: &Thread, request: &Request, group: &Rc<Cgroup>) -> Result<Inheritance> {
     let fs = if request.has(CLONE_FS) { thread.fs() } else { Rc::new(vfs::Context::clone(&thread.fs())) };
-    let namespaces = ns::unshared(thread, request.flags as u32, &fs)?;
+    let namespaces = ns::unshared(thread, request.flags as u32, &fs, group)?;
     let mut context = thread.context.borrow_mut().duplicate();
     context.registers().rax = 0;
     if request.stack != 0 {
@@ -151,7 +171,7 @@ fn inherit(thread: &Thread, request: &Request) -> Result<Inheritance> {
     })
 }
 
-fn new_process(thread: &Thread, pid: &Pid, request: &Request) -> Result<Rc<Process>> {
+fn new_process(thread: &Thread, pid: &Pid, request: &Request, group: &Rc<Cgroup>) -> Result<Rc<Process>> {
     let source = &thread.process;
     let (parent, exit_signal) = match request.has(CLONE_PARENT) {
         true => (source.parent(), source.exit_signal.get()),
@@ -164,6 +184,8 @@ fn new_process(thread: &Thread, pid: &Pid, request: &Request) -> Result<Rc<Proce
         session: source.session.clone(),
         exit_signal: exit_signal.into(),
         program: source.program.clone(),
+        oom_adjustment: source.oom_adjustment.clone(),
+        lineage: source.lineage_of_child(request.has(CLONE_VM), group).into(),
         limits: source.limits.clone(),
         ..Process::new(pid.clone())
     });
@@ -176,6 +198,7 @@ fn new_process(thread: &Thread, pid: &Pid, request: &Request) -> Result<Rc<Proce
         let fd = pidfd::install(thread, process.clone(), 0)?;
         request.pidfd.write(&fd).inspect_err(|_| _ = thread.files().close(fd))?;
     }
+    group.admit(&process);
     if let Some(parent) = parent {
         parent.adopt(&process);
     }
@@ -187,7 +210,7 @@ fn unshare(thread: &Thread, flags: u32) -> Result<()> {
         return Err(Errno::EINVAL);
     }
     let fs = vfs::Context::clone(&thread.fs());
-    thread.set_namespaces(ns::unshared(thread, flags, &fs)?);
+    thread.set_namespaces(ns::unshared(thread, flags, &fs, &thread.process.cgroup())?);
     if flags & CLONE_FILES != 0 {
         thread.unshare_files();
     }

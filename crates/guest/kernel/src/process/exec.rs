@@ -89,6 +89,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     process.options.is_undumpable.set(false);
     process.program.replace(Some(Rc::new(program)));
     process.exit_signal.set(SIGCHLD);
+    process.lineage.take();
     process.has_execed.set(true);
     Ok(())
 }

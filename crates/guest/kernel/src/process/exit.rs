@@ -2,6 +2,7 @@
 
 use super::{Process, State, Status, groups};
 use crate::{
+    cgroup,
     file::FdTable,
     futex, io, ipc,
     ns::{self, PidNamespace},
@@ -62,6 +63,7 @@ pub(super) fn end_thread(thread: &Thread) {
     thread.leave_space();
     thread.files.replace(FdTable::new(0));
     thread.task.set_space(None);
+    cgroup::cpu::settle(thread);
     process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
     process.threads.borrow_mut().retain(|other| other.tid() != thread.tid());
     if thread.tid() != process.pid {
@@ -85,6 +87,7 @@ fn end_process(process: &Rc<Process>, status: Status) {
         namespace.is_closed.set(true);
         namespace.processes().iter().for_each(|other| kill(other, Status::Killed(SIGKILL)));
     }
+    process.cgroup().note_ended();
     process.program.take();
     process.detach(|_| true);
     process.signals.stop_timers();
@@ -162,6 +165,7 @@ impl Process {
             parent.children.borrow_mut().retain(|child| child.pid != self.pid);
         }
         self.numbers.set_thread(None);
+        self.cgroup().note_reaped(self);
         self.endings.notify(Events::IN | Events::HUP);
         self.pid_namespace().ancestry().for_each(release_init);
     }

@@ -19,9 +19,10 @@ pub(super) struct Attachment {
 }
 
 impl Thread {
-    /// Keeps it off the CPU while its process is stopped or another is attached to it.
+    /// Keeps it off the CPU while its process is stopped, frozen or throttled, or another is attached to it.
     pub fn update_hold(&self) {
-        self.task.set_held(!self.is_ending() && (self.is_attached.get() || self.process.state() == State::Stopped));
+        let is_stopped = self.is_attached.get() || self.process.state() == State::Stopped;
+        self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
     }
 }
 

@@ -6,6 +6,7 @@ use super::{
     model::{ExitHook, Inheritance},
 };
 use crate::{
+    cgroup,
     file::{FdTable, OpenFile},
     machine, ns,
     prelude::*,
@@ -33,6 +34,7 @@ pub fn launch(launch: Launch) -> u32 {
     let namespaces = ns::initial();
     let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
     let process = Rc::new(Process { on_exit: Cell::new(Some(on_exit)), ..Process::new(pid.clone()) });
+    cgroup::root().admit(&process);
     let inheritance = Inheritance {
         context: UserContext::new(0, 0),
         space: None,

@@ -1,7 +1,8 @@
 //! Threads, processes, and the tables that name them.
 
-use super::{Credentials, Program, inspect::Attachment, limits::Limits, run};
+use super::{Credentials, Program, inspect::Attachment, limits::Limits, memory::Lineage, oom::Adjustment, run};
 use crate::{
+    cgroup::Cgroup,
     file::FdTable,
     futex::FutexState,
     ipc,
@@ -71,6 +72,9 @@ pub struct Process {
     pub started_ns: u64,
     pub signals: ProcessSignals,
     pub options: Options,
+    /// Set by [`Cgroup::admit`] before it has a thread.
+    pub cgroup: RefCell<Option<Rc<Cgroup>>>,
+    pub oom_adjustment: Cell<Adjustment>,
     pub state: Cell<State>,
     /// The latest change, until the parent has waited for it.
     pub unreported: Cell<Option<Status>>,
@@ -88,6 +92,7 @@ pub struct Process {
     pub(super) attachments: RefCell<Vec<Attachment>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
+    pub(super) lineage: RefCell<Lineage>,
     pub(super) peak_bytes: Cell<usize>,
     /// Its mapped and resident bytes, and the CPU time until which those figures stand.
     pub(super) memory_sample: Cell<((usize, usize), u64)>,
@@ -109,6 +114,10 @@ impl Process {
 
     pub fn state(&self) -> State {
         self.state.get()
+    }
+
+    pub fn cgroup(&self) -> Rc<Cgroup> {
+        self.cgroup.borrow().clone().expect("a process is born in a group")
     }
 
     /// Whether it may still run its program.
@@ -177,6 +186,8 @@ pub struct Thread {
     pub signals: ThreadSignals,
     pub scheduling: Cell<Scheduling>,
     pub seccomp: RefCell<Seccomp>,
+    /// How much of its CPU time its cgroups have been charged.
+    pub settled_cpu_ns: Cell<u64>,
     pub futex: FutexState,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
@@ -217,6 +228,7 @@ impl Thread {
                 signals: ThreadSignals::default(),
                 scheduling: Cell::default(),
                 seccomp: RefCell::default(),
+                settled_cpu_ns: Cell::new(0),
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),
@@ -238,6 +250,7 @@ impl Thread {
             thread.task.set_name(&alloc::format!("{} thread {number}", String::from_utf8_lossy(&from.name)));
         }
         numbers.set_thread(Some(thread.clone()));
+        thread.update_hold();
         thread
     }
 
@@ -266,6 +279,10 @@ impl Thread {
 
     pub fn fs(&self) -> Rc<vfs::Context> {
         self.fs.borrow().clone()
+    }
+
+    pub fn shares_fs(&self) -> bool {
+        Rc::strong_count(&self.fs.borrow()) > 1
     }
 
     pub fn space(&self) -> Option<Rc<AddressSpace>> {

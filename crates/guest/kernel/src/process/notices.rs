@@ -1,6 +1,6 @@
 //! Deaths that the report explains.
 
-use super::{Process, Status, all, kill};
+use super::Process;
 use crate::{
     machine,
     mm::{AddressSpace, STACK_TOP},
@@ -14,9 +14,11 @@ use linux_raw_sys::general::*;
 const ON_WRITE: u64 = 2;
 const ON_FETCH: u64 = 16;
 
-fn describe(process: &Process) -> String {
-    let name = process.leader().map(|leader| leader.name()).unwrap_or_default();
-    format!("{} (process {})", String::from_utf8_lossy(&name), process.pid)
+impl Process {
+    pub fn describe(&self) -> String {
+        let name = self.leader().map(|leader| leader.name()).unwrap_or_default();
+        format!("{} (process {})", String::from_utf8_lossy(&name), self.pid)
+    }
 }
 
 /// Reports the running thread's death by a signal that would dump core on Linux.
@@ -46,7 +48,7 @@ pub fn report_crash(thread: &Thread, info: &Info) {
         (SIGXFSZ, _) => "it wrote past its limit on file size".into(),
         _ => "it has no handler for that".into(),
     };
-    let (who, signal) = (describe(&thread.process), SignalName(info.signal));
+    let (who, signal) = (thread.process.describe(), SignalName(info.signal));
     machine::notice(&format!("{who} crashed with {signal} at {}: {cause}", locate(registers.rip as usize)));
     super::core_dump::dump_crash(thread, info);
 }
@@ -58,18 +60,4 @@ fn locate(address: usize) -> String {
         Some(format!("{}+{offset:#x}", String::from_utf8_lossy(&region.file?.file.name())))
     });
     in_file.unwrap_or_else(|| format!("{address:#x}"))
-}
-
-/// Kills the process that uses the most memory, with a notice.
-pub fn kill_largest() {
-    let living = all().into_iter().filter(|process| process.is_alive());
-    if let Some((bytes, victim)) = living.map(|process| (process.resident_bytes(), process)).max_by_key(|pair| pair.0) {
-        machine::notice(&format!(
-            "out of memory: {} was killed while using {} MiB; raise the member's `memory`, which is {} MiB",
-            describe(&victim),
-            bytes >> 20,
-            machine::boot().memory_bytes >> 20,
-        ));
-        kill(&victim, Status::Killed(SIGKILL));
-    }
 }

@@ -3,9 +3,9 @@
 use super::{Process, State, find};
 use crate::{
     file::{File, OpenFile, Stat, anonymous_stat, install_anonymous},
+    fs,
     prelude::*,
     sched::{Events, WaitQueue},
-    vfs,
 };
 use linux_raw_sys::general::{CAP_SYS_PTRACE, O_CLOEXEC, O_NONBLOCK};
 
@@ -41,17 +41,13 @@ pub(super) fn install(thread: &Thread, process: Rc<Process>, flags: u32) -> Resu
     install_anonymous(thread, Rc::new(PidFile { process }), flags | O_CLOEXEC)
 }
 
-pub(super) fn process_of_pidfd(open: &OpenFile) -> Result<Rc<Process>> {
+pub fn process_of_pidfd(open: &OpenFile) -> Result<Rc<Process>> {
     Ok(open.downcast::<PidFile>().ok_or(Errno::EBADF)?.process.clone())
 }
 
 /// As [`process_of_pidfd`], but a process's folder in `/proc` will do too.
 pub fn process_to_signal(open: &Rc<OpenFile>) -> Result<Rc<Process>> {
-    process_of_pidfd(open).or_else(|error| {
-        let path = vfs::path_of(open);
-        let pid = path.strip_prefix(b"/proc/").and_then(|name| str::from_utf8(name).ok()?.parse().ok());
-        find(pid.ok_or(error)?).ok_or(Errno::ESRCH)
-    })
+    process_of_pidfd(open).or_else(|_| fs::process_of_folder(open))
 }
 
 fn pidfd_open(thread: &Thread, pid: i32, flags: u32) -> Result<i32> {

@@ -2,7 +2,7 @@
 
 use super::{exit, trace};
 use crate::{
-    machine,
+    cgroup, machine,
     prelude::*,
     sched, signal, syscall,
     trap::{self, Event},
@@ -29,7 +29,9 @@ pub(super) fn run(thread: &Thread) {
         let number = registers.rax;
         let arguments = [registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9];
         drop(context);
+        cgroup::enforce(thread);
         match event {
+            _ if thread.is_ending() => {}
             Event::Call => {
                 let serve = if traced { trace::dispatch } else { syscall::dispatch };
                 let value = match serve(thread, number, &arguments) {

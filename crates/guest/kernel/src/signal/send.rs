@@ -34,6 +34,11 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
     };
     match signals.effect(signal) {
         Effect::Nothing if !is_held() => return Ok(()),
+        // A frozen process would not get to take it.
+        Effect::Kill if !is_held() && !SignalSet::CRASHES.has(signal) && process.cgroup().is_frozen() => {
+            process::kill(process, Status::Killed(signal));
+            return Ok(());
+        }
         Effect::Stop if !is_held() => {
             stop(process, signal);
             return Ok(());

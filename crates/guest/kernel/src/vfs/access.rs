@@ -80,8 +80,11 @@ impl Credentials {
     /// Fails unless names may be added to this folder.
     pub fn require_writable(&self, path: &Path) -> Result<()> {
         let folder = path.inode();
-        if path.dentry.is_nameless() || folder.directory()?.generator().is_some() {
+        if path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
+        }
+        if folder.directory()?.generator().is_some() {
+            return Err(if folder.volume.kind.magic == PROC_SUPER_MAGIC { Errno::ENOENT } else { Errno::EACCES });
         }
         if folder.volume.is_generated() {
             return Err(Errno::EPERM);

@@ -11,7 +11,7 @@ use crate::{
 use linux_raw_sys::general::{IN_MODIFY, S_IFDIR, S_IFLNK, S_IFREG};
 
 /// Makes up a folder's entries each time that they are wanted.
-pub trait Generator {
+pub trait Generator: core::any::Any {
     fn names(&self) -> Vec<Name>;
     /// The mode and body of an entry.
     fn make(&self, name: &[u8]) -> Option<(u32, Body)>;
@@ -98,6 +98,13 @@ impl Text {
         let accept = self.accept.as_ref().filter(|_| from.remaining() <= PAGE).ok_or(Errno::EINVAL)?;
         let bytes = from.read_vec(PAGE)?;
         accept(str::from_utf8(&bytes).map_err(|_| Errno::EINVAL)?).map(|()| bytes.len())
+    }
+}
+
+impl Inode {
+    /// What makes up this folder, if that is a `T`.
+    pub fn generator<T: Generator>(&self) -> Option<&T> {
+        (self.directory().ok()?.generator()? as &dyn core::any::Any).downcast_ref()
     }
 }
 

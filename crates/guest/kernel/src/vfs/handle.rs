@@ -180,6 +180,7 @@ impl File for Handle {
             Body::Regular(file) => self.read_regular(file, open, start, to)?,
             Body::Text(text) => self.read_text(text, start, to)?,
             &Body::Device(device) => return dev::read(device, to),
+            Body::Namespace(_) => return Err(Errno::EINVAL),
             _ => return Err(Errno::EISDIR),
         };
         if offset.is_none() {

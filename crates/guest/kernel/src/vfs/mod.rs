@@ -29,7 +29,7 @@ pub use dentry::Dentry;
 pub use locks::lock_command;
 pub use mount::{Flags, Mount, MountNamespace, Options, Propagation};
 pub use open::{open_executable, open_path};
-pub use path::Path;
+pub use path::{Path, join};
 pub use volume::{FileSystem, Settings, Storage, Volume};
 pub use walk::Walk;
 

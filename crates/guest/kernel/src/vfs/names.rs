@@ -11,6 +11,7 @@ use super::{
     },
     walk::{Last, Walk},
 };
+use crate::cgroup;
 use crate::prelude::*;
 use linux_raw_sys::general::*;
 
@@ -73,6 +74,9 @@ pub fn create(walk: &Walk, last: &Last, mode: u32, body: impl FnOnce(&Volume) ->
         Body::Device(_) if !layers::is_whiteout(mode, &body) && !walk.who.can(CAP_MKNOD) => return Err(Errno::EPERM),
         _ => mode & !Context::current().umask(),
     };
+    if let Body::Device(device) = body {
+        cgroup::require_device(mode, device, cgroup::DeviceAccess::MAKE)?;
+    }
     let inode = Inode::charged(&folder.volume, walk.who.attributes_in(folder, mode), body)?;
     last.add(&inode)
 }

@@ -11,6 +11,7 @@ use super::{
     walk::Walk,
 };
 use crate::{
+    cgroup::{self, DeviceAccess},
     file::{File, OpenFile, new_inode_number},
     fs::dev,
     io::pipe,
@@ -99,6 +100,10 @@ fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
         Body::Device(_) if found.mount.has(Flags::NO_DEVICES) => return Err(Errno::EACCES),
         Body::Text(text) if writes != 0 && !text.is_writable() => return Err(Errno::EACCES),
         _ => walk.who.require(inode, reads | writes)?,
+    }
+    if let Body::Device(device) = inode.body {
+        let access = [(reads, DeviceAccess::READ), (writes, DeviceAccess::WRITE)].into_iter().filter(|it| it.0 != 0);
+        cgroup::require_device(inode.kind(), device, access.map(|(_, access)| access).collect())?;
     }
     if flags & O_NOATIME != 0 { walk.who.require_owner(inode) } else { Ok(()) }
 }

@@ -1,12 +1,14 @@
 //! `/proc`, and its folder for each process and thread.
 
 pub mod machine_files;
+mod namespaces;
 mod process_files;
 
 use crate::{
-    file::FdTable,
+    file::{FdTable, OpenFile},
+    ns::{self, PidNamespace},
     prelude::*,
-    process::{self, INIT_PID},
+    process::{self, INIT_PID, Process},
     vfs::{
         FileSystem, Path, Storage, Volume,
         generated::{Generator, Text, folder, link, name_of, number_in, text},
@@ -15,22 +17,29 @@ use crate::{
     },
 };
 use linux_raw_sys::general::{O_CLOEXEC, PROC_SUPER_MAGIC, S_IFLNK, SEEK_CUR};
+use process_files::View;
 
 pub static PROC: FileSystem = FileSystem {
     name: "proc",
     magic: PROC_SUPER_MAGIC,
     storage: Storage::Generated,
-    mount: |_| Ok(Volume::generated(&PROC, 0o555, Root)),
+    mount: |_| {
+        let namespace = process::try_current().map(|thread| thread.process.pid_namespace().clone());
+        Ok(Volume::generated(&PROC, 0o555, Root(namespace)))
+    },
 };
 
-struct Root;
+/// Shows the PID namespace of whoever mounted it. The boot's mount has none, and shows the initial one.
+struct Root(Option<Rc<PidNamespace>>);
+
+/// The folder of process 1 in the initial namespace, which is the kernel.
+struct Kernel;
 
 /// A thread that may have gone since its folder was opened.
 #[derive(Clone)]
 struct Subject {
     thread: Weak<Thread>,
-    /// The folder is that of the thread's whole process.
-    is_process: bool,
+    view: View,
 }
 
 /// The `task` folder.
@@ -39,39 +48,69 @@ struct Threads(Subject);
 /// The `fd` folder, or with `true` the `fdinfo` folder.
 struct Descriptors(Subject, bool);
 
+impl Root {
+    fn namespace(&self) -> Rc<PidNamespace> {
+        self.0.clone().unwrap_or_else(|| ns::initial().pid.clone())
+    }
+}
+
 impl Generator for Root {
     fn names(&self) -> Vec<Name> {
-        let links = ["self", "thread-self"].map(name_of);
-        let processes = process::all().into_iter().map(|process| name_of(process.pid));
-        machine_files::PROC.names().into_iter().chain(links).chain([name_of(INIT_PID)]).chain(processes).collect()
+        let (links, namespace) = (["self", "thread-self"].map(name_of), self.namespace());
+        let processes = namespace.processes().into_iter().map(|process| process.numbers.number_in(&namespace));
+        let numbers = namespace.is_initial().then_some(INIT_PID).into_iter().chain(processes).map(name_of);
+        machine_files::PROC.names().into_iter().chain(links).chain(numbers).collect()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        let namespace = self.namespace();
+        let own = || {
+            let thread = process::try_current().filter(|thread| namespace.contains(thread.process.pid_namespace()))?;
+            Some([&thread.process.numbers, &thread.numbers()].map(|numbers| numbers.number_in(&namespace)))
+        };
         match (name, number_in(name)) {
-            (_, Some(INIT_PID)) => Some(folder(process_files::INIT)),
-            (_, Some(tid)) => {
-                Some(folder(Subject { thread: Rc::downgrade(&process::find_thread(tid)?), is_process: true }))
+            (_, Some(INIT_PID)) if namespace.is_initial() => Some(folder(Kernel)),
+            (_, Some(number)) => {
+                let thread = Rc::downgrade(&namespace.find(number).thread()?);
+                Some(folder(Subject { thread, view: View { namespace, is_process: true } }))
             }
-            (b"self", _) => Some(link(&process::try_current()?.process.pid.to_string())),
-            (b"thread-self", _) => {
-                process::try_current().map(|thread| link(&format!("{}/task/{}", thread.process.pid, thread.tid())))
-            }
+            (b"self", _) => own().map(|[pid, _]| link(&pid.to_string())),
+            (b"thread-self", _) => own().map(|[pid, tid]| link(&format!("{pid}/task/{tid}"))),
             _ => machine_files::PROC.make(name),
         }
     }
 
     fn owner(&self, name: &[u8]) -> (u32, u32) {
-        owner_of(number_in(name).and_then(process::find_thread))
+        owner_of(number_in(name).and_then(|number| self.namespace().find(number).thread()))
     }
+}
+
+impl Generator for Kernel {
+    fn names(&self) -> Vec<Name> {
+        process_files::INIT.names().into_iter().chain(["mountinfo", "mounts", "ns", "root"].map(name_of)).collect()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        let mounts = &ns::initial().mount;
+        match name {
+            b"mountinfo" => Some(mounts.info_file(mounts.root()).entry()),
+            b"mounts" => Some(mounts.mounts_file(mounts.root()).entry()),
+            b"ns" => Some(folder(namespaces::Links(|| Some((ns::initial(), ns::initial().pid.clone()))))),
+            b"root" => Some(portal(mounts.root())),
+            _ => process_files::INIT.make(name),
+        }
+    }
+}
+
+/// The process whose folder is open.
+pub fn process_of_folder(open: &Rc<OpenFile>) -> Result<Rc<Process>> {
+    let place = location_of(open);
+    let subject = place.inode().generator::<Subject>().filter(|subject| subject.view.is_process).ok_or(Errno::EBADF)?;
+    Ok(subject.thread.upgrade().ok_or(Errno::ESRCH)?.process.clone())
 }
 
 fn owner_of(thread: Option<Rc<Thread>>) -> (u32, u32) {
     thread.map(|thread| thread.credentials()).map_or((0, 0), |who| (who.uid.effective, who.gid.effective))
-}
-
-fn rename_current(name: &str) -> Result<()> {
-    process::current().set_name(name.as_bytes());
-    Ok(())
 }
 
 fn portal(target: Path) -> (u32, Body) {
@@ -82,7 +121,11 @@ impl Subject {
     /// A thread that still has its files and folders. A process's first thread may end before the others.
     fn living(&self) -> Option<Rc<Thread>> {
         let thread = self.thread.upgrade()?;
-        if self.is_process && thread.is_ending() { thread.process.threads().first().cloned() } else { Some(thread) }
+        if self.view.is_process && thread.is_ending() {
+            thread.process.threads().first().cloned()
+        } else {
+            Some(thread)
+        }
     }
 
     fn files(&self) -> Option<Rc<FdTable>> {
@@ -92,7 +135,7 @@ impl Subject {
 
 impl Generator for Subject {
     fn names(&self) -> Vec<Name> {
-        let others = ["cwd", "exe", "fd", "fdinfo", "mountinfo", "mounts", "net", "root", "task"];
+        let others = ["cwd", "exe", "fd", "fdinfo", "mountinfo", "mounts", "net", "ns", "root", "task"];
         process_files::FILES.iter().map(|(name, _)| *name).chain(others).map(name_of).collect()
     }
 
@@ -107,13 +150,22 @@ impl Generator for Subject {
             b"mountinfo" => self.living().map(|it| it.namespaces().mount.info_file(it.fs().root()))?.entry(),
             b"mounts" => self.living().map(|it| it.namespaces().mount.mounts_file(it.fs().root()))?.entry(),
             b"net" => folder(machine_files::Network),
-            b"task" if self.is_process => folder(Threads(self.clone())),
+            b"ns" => {
+                let subject = self.clone();
+                folder(namespaces::Links(move || {
+                    subject.living().map(|it| (it.namespaces(), it.process.pid_namespace().clone()))
+                }))
+            }
+            b"task" if self.view.is_process => folder(Threads(self.clone())),
             _ => {
                 let (_, make) = process_files::FILES.iter().find(|(other, _)| other.as_bytes() == name)?;
-                let Self { thread, is_process } = self.clone();
-                let is_own = process::try_current().is_some_and(|caller| thread.as_ptr() == Rc::as_ptr(&caller));
-                let file = Text::new(move || Ok(make(&*thread.upgrade().ok_or(Errno::ESRCH)?, is_process)));
-                if name == b"comm" && is_own { file.writable(rename_current) } else { file }.entry()
+                let (Self { thread: weak, view }, present) = (self.clone(), self.thread.clone());
+                let file = Text::new(move || Ok(make(&*weak.upgrade().ok_or(Errno::ESRCH)?, &view)));
+                match process_files::writer(name, &thread) {
+                    Some(write) => file.writable(move |text| write(&*present.upgrade().ok_or(Errno::ESRCH)?, text)),
+                    None => file,
+                }
+                .entry()
             }
         })
     }
@@ -125,13 +177,23 @@ impl Generator for Subject {
 
 impl Generator for Threads {
     fn names(&self) -> Vec<Name> {
-        self.0.thread.upgrade().iter().flat_map(|any| any.process.threads()).map(|each| name_of(each.tid())).collect()
+        self.0
+            .thread
+            .upgrade()
+            .iter()
+            .flat_map(|any| any.process.threads())
+            .map(|each| name_of(each.numbers().number_in(&self.0.view.namespace)))
+            .collect()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let pid = self.0.thread.upgrade()?.process.pid;
-        let thread = process::find_thread(number_in(name)?).filter(|thread| thread.process.pid == pid)?;
-        Some(folder(Subject { thread: Rc::downgrade(&thread), is_process: false }))
+        let thread =
+            self.0.view.namespace.find(number_in(name)?).thread().filter(|thread| thread.process.pid == pid)?;
+        Some(folder(Subject {
+            thread: Rc::downgrade(&thread),
+            view: View { is_process: false, ..self.0.view.clone() },
+        }))
     }
 
     fn owner(&self, name: &[u8]) -> (u32, u32) {

@@ -1,9 +1,11 @@
 //! The files that describe one process or thread.
 
 use crate::{
+    fs::cgroup,
     mm::{Region, STACK_TOP},
+    ns::PidNamespace,
     prelude::*,
-    process::{Ids, Program, State, TICK_NS},
+    process::{self, Ids, Program, State, TICK_NS},
     sched::clock,
     vfs::{
         generated::{
@@ -16,33 +18,63 @@ use crate::{
 use core::ops::Range;
 use linux_raw_sys::general::*;
 
-/// Takes a thread, and whether it stands for its whole process.
-type Describe = fn(&Thread, bool) -> Vec<u8>;
+/// How a folder shows its thread.
+#[derive(Clone)]
+pub struct View {
+    /// Whose numbers it gives.
+    pub namespace: Rc<PidNamespace>,
+    /// The thread stands for its whole process.
+    pub is_process: bool,
+}
+
+type Describe = fn(&Thread, &View) -> Vec<u8>;
+type Write = fn(&Thread, &str) -> Result<()>;
 
 pub const FILES: &[(&str, Describe)] = &[
     ("auxv", |thread, _| thread.process.program().map(|program| program.auxv.as_bytes().into()).unwrap_or_default()),
-    ("cgroup", |_, _| CONTROL_GROUP.into()),
-    ("children", |thread, _| {
-        thread.process.children().iter().map(|child| format!("{} ", child.pid)).collect::<String>().into()
+    ("cgroup", |thread, _| cgroup::membership(&thread.process.cgroup())),
+    ("children", |thread, view| {
+        thread
+            .process
+            .children()
+            .iter()
+            .map(|child| format!("{} ", view.namespace.number_of(child.pid)))
+            .collect::<String>()
+            .into()
     }),
     ("cmdline", |thread, _| memory_of(thread, |program| &program.args)),
     ("comm", |thread, _| [&thread.name()[..], b"\n"].concat()),
     ("environ", |thread, _| memory_of(thread, |program| &program.env)),
     ("limits", |thread, _| limits(thread).into()),
     ("maps", |thread, _| maps(thread)),
+    ("oom_score", |thread, _| format!("{}\n", thread.process.oom_score()).into()),
+    ("oom_score_adj", |thread, _| format!("{}\n", thread.process.oom_adjustment.get().value).into()),
     ("stat", stat),
     ("statm", |thread, _| {
         let (mapped, resident) = thread.process.recent_memory_bytes();
         format!("{} {} 0 0 0 0 0\n", mapped / PAGE, resident / PAGE).into()
     }),
-    ("status", |thread, _| status(thread).into()),
+    ("status", |thread, view| status(thread, view).into()),
 ];
 
-const CONTROL_GROUP: &str = "0::/\n";
+/// What a write to one of a thread's [`FILES`] does, if the running thread may make one.
+pub fn writer(name: &[u8], thread: &Thread) -> Option<Write> {
+    match name {
+        b"comm" if process::try_current()?.process.pid == thread.process.pid => Some(|thread, name| {
+            thread.set_name(name.as_bytes());
+            Ok(())
+        }),
+        b"oom_score_adj" => Some(|thread, text| {
+            let value = text.trim_end_matches('\0').trim().parse().or(Err(Errno::EINVAL))?;
+            thread.process.adjust_oom_score(&process::current(), value)
+        }),
+        _ => None,
+    }
+}
 
 /// Process 1 is the kernel itself.
 pub const INIT: Table = Table(&[
-    ("cgroup", Fixed(CONTROL_GROUP)),
+    ("cgroup", Made(|| String::from_utf8_lossy(&cgroup::membership(&crate::cgroup::root())).into())),
     ("cmdline", Fixed("")),
     ("comm", Fixed("init\n")),
     ("stat", Made(|| format!("1 (init) S 0 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1{}\n", " 0".repeat(32)))),
@@ -93,17 +125,18 @@ fn state(thread: &Thread) -> &'static str {
     }
 }
 
-fn stat(thread: &Thread, is_process: bool) -> Vec<u8> {
+fn stat(thread: &Thread, view: &View) -> Vec<u8> {
     let (process, scheduling) = (&thread.process, thread.scheduling.get());
     let (mapped, resident) = process.recent_memory_bytes();
-    let family = format!("{} {} {}", process.parent_pid(), process.group(), process.session());
-    let cpu_ns = if is_process { process.cpu_ns() } else { thread.cpu_ns() };
+    let [tid, parent, group, session] =
+        [thread.tid(), process.parent_pid(), process.group(), process.session()].map(|id| view.namespace.number_of(id));
+    let cpu_ns = if view.is_process { process.cpu_ns() } else { thread.cpu_ns() };
     let (ticks, children_ticks) = (cpu_ns / TICK_NS, process.children_cpu_ns() / TICK_NS);
     let (nice, threads) = (scheduling.nice, process.threads().len().max(1));
     let started = process.started_ns.saturating_sub(clock::boot_ns()) / TICK_NS;
     let stack = process.program().map_or(0, |program| program.stack_pointer);
     let rest = format!(
-        ") {} {family} 0 -1 0 0 0 0 0 {ticks} 0 {children_ticks} 0 {} {nice} {threads} 0 {started} {mapped} {} {} 0 0 \
+        ") {} {parent} {group} {session} 0 -1 0 0 0 0 0 {ticks} 0 {children_ticks} 0 {} {nice} {threads} 0 {started} {mapped} {} {} 0 0 \
          {stack} 0 0 0 0 0 0 0 0 0 {SIGCHLD} 0 {} {} 0 0 0 0 0 0 0 0 0 0 0\n",
         &state(thread)[..1],
         nice + 20,
@@ -112,25 +145,35 @@ fn stat(thread: &Thread, is_process: bool) -> Vec<u8> {
         scheduling.priority,
         scheduling.policy & !SCHED_RESET_ON_FORK,
     );
-    [format!("{} (", thread.tid()).as_bytes(), &thread.name(), rest.as_bytes()].concat()
+    [format!("{tid} (").as_bytes(), &thread.name(), rest.as_bytes()].concat()
 }
 
-fn status(thread: &Thread) -> String {
+fn status(thread: &Thread, view: &View) -> String {
     let (process, who) = (&thread.process, thread.credentials());
     let (mapped, resident) = process.recent_memory_bytes();
     let ids = |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.fs);
     let (kib, bits) = (|bytes: usize| format!("{:>8} kB", bytes >> 10), |bits: u64| format!("{bits:016x}"));
+    let number = |id| view.namespace.number_of(id).to_string();
+    let levels = || process.pid_namespace().ancestry().filter(|level| view.namespace.contains(level));
+    let at_each_level = |id| {
+        let numbers: Vec<_> = levels().map(|level| level.number_of(id).to_string()).collect();
+        numbers.into_iter().rev().collect::<Vec<_>>().join("\t")
+    };
     let lines = [
         ("Name", String::from_utf8_lossy(&thread.name()).into()),
         ("Umask", format!("{:04o}", thread.fs().umask())),
         ("State", state(thread).into()),
-        ("Tgid", process.pid.to_string()),
-        ("Pid", thread.tid().to_string()),
-        ("PPid", process.parent_pid().to_string()),
+        ("Tgid", number(process.pid)),
+        ("Pid", number(thread.tid())),
+        ("PPid", number(process.parent_pid())),
         ("TracerPid", "0".into()),
         ("Uid", ids(who.uid)),
         ("Gid", ids(who.gid)),
         ("Groups", who.groups.iter().map(|gid| format!("{gid} ")).collect()),
+        ("NStgid", at_each_level(process.pid)),
+        ("NSpid", at_each_level(thread.tid())),
+        ("NSpgid", at_each_level(process.group())),
+        ("NSsid", at_each_level(process.session())),
         ("VmSize", kib(mapped)),
         ("VmLck", kib(process.space().map_or(0, |space| space.locked_bytes()))),
         ("VmRSS", kib(resident)),

@@ -13,6 +13,7 @@ use alloc::collections::BTreeSet;
 use linux_raw_sys::general::NSFS_MAGIC;
 
 pub struct MountNamespace {
+    pub identity: crate::ns::Identity,
     /// Lies unseen under `/`, so that the root too has a place that `pivot_root` can give to another mount.
     pub(super) base: Rc<Mount>,
     pub(super) changes: Rc<Changes>,
@@ -26,7 +27,8 @@ impl MountNamespace {
     }
 
     fn of_tree(base: Rc<Mount>) -> Rc<Self> {
-        let namespace = Rc::new(Self { base, changes: Rc::new(Changes::cleared_by_polling()) });
+        let namespace =
+            Rc::new(Self { identity: Default::default(), base, changes: Rc::new(Changes::cleared_by_polling()) });
         namespace.adopt(&namespace.base);
         namespace
     }
@@ -54,7 +56,6 @@ impl MountNamespace {
     }
 
     /// Moves a context that no other thread shares to this namespace's root, as `setns` does.
-    #[expect(dead_code, reason = "there is no `setns` yet")]
     pub fn enter(&self, context: &Context) {
         context.relocate(|_| Some(self.root()));
     }

@@ -55,6 +55,8 @@ pub enum Body {
     Foreign(Rc<OpenFile>),
     /// Shows the inodes of other volumes. Only its own entry deals with it: see [`crate::vfs::Dentry::inode`].
     Layered(Box<Layers>),
+    /// What a link in `/proc/PID/ns` leads to.
+    Namespace(crate::ns::Namespace),
 }
 
 /// What few inodes have.
@@ -153,7 +155,7 @@ impl Inode {
             &Body::Device(special) => Stat { special, ..stat },
             Body::Foreign(open) => open.file.stat()?,
             Body::Layered(layers) => Stat { device, inode: layers.number(inode), ..layers.top().stat()? },
-            Body::Fifo(_) | Body::Socket | Body::Text(_) | Body::Portal(_) => stat,
+            Body::Fifo(_) | Body::Socket | Body::Text(_) | Body::Portal(_) | Body::Namespace(_) => stat,
         })
     }
 
@@ -184,6 +186,7 @@ impl Inode {
     pub fn object_name(&self) -> Option<Vec<u8>> {
         match &self.body {
             Body::Foreign(open) => Some(open.file.name()),
+            Body::Namespace(namespace) => Some(namespace.name()),
             _ => None,
         }
     }

@@ -8,8 +8,10 @@ use super::{
     unflushed::Fate,
 };
 use crate::{
+    cgroup::memory::FileCharge,
     mm::{Backing, Extent, overlap, pages_around, pages_inside},
     prelude::*,
+    vfs::Storage,
 };
 use core::ops::Range;
 use linux_raw_sys::general::{F_SEAL_FUTURE_WRITE, F_SEAL_GROW, F_SEAL_SEAL, F_SEAL_SHRINK, F_SEAL_WRITE};
@@ -29,6 +31,8 @@ pub struct Regular {
     allocated: RefCell<RangeSet<u64>>,
     quota: Rc<Quota>,
     charged_bytes: Cell<u64>,
+    /// `None` on a disk, whose pages Linux could reclaim.
+    in_memory: Option<FileCharge>,
     /// Only the journal holds it, so it does not count against the cap.
     is_removed: Cell<bool>,
     /// It was cut to nothing since it was last closed.
@@ -49,6 +53,7 @@ impl Regular {
             allocated: RefCell::default(),
             quota: volume.quota.clone(),
             charged_bytes: Cell::new(0),
+            in_memory: (volume.kind.storage == Storage::Memory).then(FileCharge::default),
             is_removed: Cell::new(false),
             was_emptied: Cell::new(false),
             opens: Cell::new(0),
@@ -217,6 +222,7 @@ impl Regular {
         if new_bytes > 0 {
             self.quota.charge(new_bytes)?;
             self.charged_bytes.update(|charged| charged + new_bytes);
+            self.in_memory.iter().for_each(|charge| charge.set(self.charged_bytes.get()));
             self.allocated.borrow_mut().insert(pages_around(range));
         }
         Ok(())
@@ -241,6 +247,7 @@ impl Regular {
 
     fn recount(&self) {
         self.charge(self.allocated.borrow().iter().map(|pages| pages.end - pages.start).sum());
+        self.in_memory.iter().for_each(|charge| charge.set(self.charged_bytes.get()));
     }
 
     fn charge(&self, bytes: u64) {

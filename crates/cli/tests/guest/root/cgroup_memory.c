@@ -1,0 +1,122 @@
+// What a control group counts as its memory, and who is killed when that is too much.
+#include "cgroups.h"
+#include <sys/inotify.h>
+#include <sys/mman.h>
+
+#define MIB (1 << 20)
+#define ABOUT(bytes, mib) ({ long long bytes_ = (bytes); \
+    if (bytes_ < (mib) * MIB - MIB || bytes_ > (mib) * MIB + 2 * MIB) FAIL("%s is %lld, not %d MiB", #bytes, bytes_, mib); })
+
+static int ready[2];
+
+static char *fill(int mib, int sharing) {
+    char *memory = OK(mmap(NULL, mib * MIB, PROT_READ | PROT_WRITE, sharing | MAP_ANONYMOUS, -1, 0));
+    OK(madvise(memory, mib * MIB, MADV_NOHUGEPAGE));
+    for (int at = 0; at < mib * MIB; at += 4096) ((volatile char *)memory)[at] = 1;
+    return memory;
+}
+
+static void make(const char *group, const char *max) {
+    OK(mkdir(group, 0755));
+    PUT(format("%s/memory.max", group), max);
+}
+
+// Starts a member that holds this much, with this adjustment of its score.
+static pid_t holder(const char *group, int mib, int adjustment) {
+    pid_t child = CHILD_IN(group, PUT("/proc/self/oom_score_adj", "%d", adjustment); fill(mib, MAP_PRIVATE); OK(write(ready[1], "", 1)); pause());
+    EQ(read(ready[0], &(char){0}, 1), 1);
+    return child;
+}
+
+static long long current(void) { return atoll(get("count/memory.current")); }
+
+static void pages_are_counted_once(void) {
+    make("count", "60M");
+    join("count");
+    OK(mmap(NULL, 1 << 30, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+    ABOUT(current(), 0);
+    char *own = fill(24, MAP_PRIVATE), *shared = fill(8, MAP_SHARED);
+    ABOUT(current(), 32);
+    pid_t first = CHILD(pause()), second = CHILD(pause());
+    ABOUT(current(), 32);
+    end(first), end(second);
+    OK(munmap(shared, 8 * MIB));
+    ABOUT(field("count/memory.stat", "anon"), 24);
+    OK(madvise(own, 24 * MIB, MADV_DONTNEED));
+    ABOUT(current(), 0);
+}
+
+static void files_in_memory_outlive_their_writer(void) {
+    EQ(wait_status(CHILD_IN("count", OK(fallocate(OK(creat("/dev/shm/file", 0600)), 0, 0, 16 * MIB)))), 0);
+    ABOUT(current(), 16);
+    OK(unlink("/dev/shm/file"));
+    ABOUT(current(), 0);
+    EQ(wait_status(CHILD_IN("count", int fd = OK(memfd_create("", 0)); static char page[MIB]; for (int mib = 0; mib < 80; mib++) write(fd, page, MIB))), SIGKILL);
+}
+
+static void the_one_over_its_limit_dies_and_its_neighbour_lives(void) {
+    OK(mkdir("node", 0755));
+    PUT("node/cgroup.subtree_control", "+memory");
+    make("node/greedy", "16M"), make("node/modest", "16M");
+    int watcher = OK(inotify_init());
+    OK(inotify_add_watch(watcher, "node/greedy/memory.events", IN_MODIFY));
+    pid_t neighbour = holder("node/modest", 12, 0);
+    // Even if it gives the memory back with its very next call.
+    EQ(wait_status(CHILD_IN("node/greedy", munmap(fill(20, MAP_PRIVATE), 20 * MIB))), SIGKILL);
+    CHECK(read(watcher, (char[256]){0}, 256) > 0);
+    EQ(field("node/greedy/memory.events", "oom_kill"), 1), EQ(field("node/memory.events", "oom_kill"), 1);
+    CHECK(field("node/greedy/memory.events", "oom") > 0 && field("node/greedy/memory.events", "max") > 0);
+    EQ(field("node/modest/memory.events", "oom_kill"), 0);
+    // Or makes no call at all.
+    EQ(wait_status(CHILD_IN("node/greedy", fill(20, MAP_PRIVATE); for (;;);)), SIGKILL);
+    EQ(waitpid(neighbour, NULL, WNOHANG), 0);
+    PUT("node/memory.max", "8M");
+    EQ(wait_status(neighbour), SIGKILL);
+}
+
+static void the_victim_is_the_largest_after_adjustment(void) {
+    make("choice", "32M");
+    pid_t large = holder("choice", 20, 0), small = holder("choice", 16, 0);
+    EQ(wait_status(large), SIGKILL);
+    pid_t willing = holder("choice", 1, 1000), exempt = holder("choice", 20, -1000);
+    EQ(wait_status(willing), SIGKILL), EQ(wait_status(small), SIGKILL);
+    READS(format("/proc/%d/oom_score", exempt), "0\n");
+    PUT("choice/memory.oom.group", "1");
+    pid_t bystander = holder("choice", 1, 0);
+    EQ(wait_status(CHILD_IN("choice", fill(16, MAP_PRIVATE))), SIGKILL);
+    EQ(wait_status(bystander), SIGKILL);
+    EQ(field("choice/memory.events", "oom_group_kill"), 1);
+    EQ(waitpid(exempt, NULL, WNOHANG), 0);
+    end(exempt);
+}
+
+static void adjustments(void) {
+    const char *path = "/proc/self/oom_score_adj";
+    EQ(write(OK(open(path, O_WRONLY)), "-5", 3), 3);
+    EQ(wait_status(CHILD(READS(path, "-5\n"))), 0);
+    FAILS(put(path, "1001"), EINVAL), FAILS(put(path, "x"), EINVAL);
+    int fd = OK(open(path, O_WRONLY));
+    OK(setuid(1000));
+    OK(write(fd, "7", 1)), OK(write(fd, "-5", 2));
+    FAILS(write(fd, "-6", 2), EACCES);
+}
+
+static void growth_past_high_is_slow(void) {
+    make("slow", "max");
+    PUT("slow/memory.high", "8M");
+    long long start_ns = now_ns(CLOCK_MONOTONIC);
+    EQ(wait_status(CHILD_IN("slow", fill(9, MAP_PRIVATE))), 0);
+    CHECK(now_ns(CLOCK_MONOTONIC) - start_ns > 500 * MS);
+    CHECK(field("slow/memory.events", "high") > 0);
+}
+
+int main(void) {
+    start_in_root();
+    OK(pipe(ready));
+    RUN_APART(pages_are_counted_once);
+    RUN(files_in_memory_outlive_their_writer);
+    RUN(the_one_over_its_limit_dies_and_its_neighbour_lives);
+    RUN(the_victim_is_the_largest_after_adjustment);
+    RUN_APART(adjustments);
+    RUN(growth_past_high_is_slow);
+}

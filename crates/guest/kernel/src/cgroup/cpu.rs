@@ -1,0 +1,146 @@
+//! A group's share of the CPU: its weight against its siblings, and its quota in each period.
+
+use super::Cgroup;
+use crate::{
+    prelude::*,
+    sched::{Timer, clock},
+};
+
+pub const DEFAULT_WEIGHT: u64 = 100;
+
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub weight: u64,
+    pub quota_ns: Option<u64>,
+    pub period_ns: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    /// Here and below.
+    pub used_ns: u64,
+    /// The periods in which it ran, while it had a quota.
+    pub periods: u64,
+    pub throttled_periods: u64,
+    pub throttled_ns: u64,
+}
+
+#[derive(Default)]
+pub struct Share {
+    settings: Cell<Settings>,
+    counts: Cell<Counts>,
+    /// Of the quota. A thread runs on to the end of its slice, and the excess is owed to the next period.
+    spent_ns: Cell<u64>,
+    period_end_ns: Cell<u64>,
+    /// Since when it has been throttled, and what ends that. An idle group has no timer, so it costs no warps.
+    throttle: RefCell<Option<(u64, Timer)>>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { weight: DEFAULT_WEIGHT, quota_ns: None, period_ns: 100_000_000 }
+    }
+}
+
+impl Share {
+    pub fn settings(&self) -> Settings {
+        self.settings.get()
+    }
+
+    pub(super) fn is_throttled(&self) -> bool {
+        self.throttle.borrow().is_some()
+    }
+
+    fn count(&self, change: impl FnOnce(&mut Counts)) {
+        let mut counts = self.counts.get();
+        change(&mut counts);
+        self.counts.set(counts);
+    }
+
+    /// Adds to what is spent, and says whether the quota is gone.
+    fn spend(&self, ran_ns: u64, now_ns: u64) -> bool {
+        let Settings { quota_ns: Some(quota_ns), period_ns, .. } = self.settings() else { return false };
+        if let Some(late_ns) = now_ns.checked_sub(self.period_end_ns.get()) {
+            let periods = late_ns / period_ns + 1;
+            self.period_end_ns.update(|end_ns| end_ns + periods * period_ns);
+            self.spent_ns.update(|spent_ns| spent_ns.saturating_sub(quota_ns.saturating_mul(periods)));
+            self.count(|counts| counts.periods += 1);
+        }
+        self.spent_ns.update(|spent_ns| spent_ns + ran_ns);
+        self.spent_ns.get() >= quota_ns
+    }
+}
+
+/// Charges a thread's groups with the CPU time that it has had since the last call.
+pub fn settle(thread: &Thread) {
+    let cpu_ns = thread.task.cpu_ns();
+    thread.process.cgroup().charge_cpu(cpu_ns - thread.settled_cpu_ns.replace(cpu_ns));
+}
+
+impl Cgroup {
+    pub fn cpu_counts(self: &Rc<Self>) -> Counts {
+        self.all_living().iter().flat_map(|process| process.threads()).for_each(|thread| settle(&thread));
+        self.cpu.counts.get()
+    }
+
+    pub fn set_cpu_settings(self: &Rc<Self>, new: Settings) {
+        let old = self.cpu.settings.replace(new);
+        if (old.quota_ns, old.period_ns) != (new.quota_ns, new.period_ns) {
+            self.cpu.spent_ns.set(0);
+            self.cpu.period_end_ns.set(clock::recent());
+            self.set_throttled(false);
+        }
+    }
+
+    pub(super) fn forget_cpu_settings(self: &Rc<Self>) {
+        self.set_cpu_settings(Settings::default());
+    }
+
+    /// One of its threads has had the CPU for this long.
+    fn charge_cpu(self: &Rc<Self>, ran_ns: u64) {
+        for group in core::iter::successors(Some(self), |group| group.parent.as_ref()) {
+            group.cpu.count(|counts| counts.used_ns += ran_ns);
+            if group.cpu.spend(ran_ns, clock::recent()) && !group.cpu.is_throttled() {
+                group.set_throttled(true);
+            }
+        }
+    }
+
+    fn set_throttled(self: &Rc<Self>, throttled: bool) {
+        let new = throttled.then(|| {
+            let this = Rc::downgrade(self);
+            let timer = Timer::new(move || {
+                this.upgrade().inspect(|group| group.set_throttled(group.cpu.spend(0, clock::recent())));
+            });
+            timer.set(self.cpu.period_end_ns.get());
+            self.cpu.count(|counts| counts.throttled_periods += 1);
+            (clock::recent(), timer)
+        });
+        if let Some((since_ns, _)) = self.cpu.throttle.replace(new) {
+            self.cpu.count(|counts| counts.throttled_ns += clock::recent() - since_ns);
+        }
+        self.update_all_holds();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_quota(quota_ns: u64) -> Share {
+        Share { settings: Settings { quota_ns: Some(quota_ns), period_ns: 100, weight: 1 }.into(), ..Share::default() }
+    }
+
+    #[test]
+    fn an_excess_is_owed_to_later_periods() {
+        let share = with_quota(10);
+        assert_eq!([(25, 25), (0, 100), (0, 200)].map(|(ran, now)| share.spend(ran, now)), [true, true, false]);
+    }
+
+    #[test]
+    fn idle_periods_are_not_saved_up() {
+        let share = with_quota(10);
+        assert_eq!([(1, 1), (9, 950), (1, 951)].map(|(ran, now)| share.spend(ran, now)), [false, false, true]);
+        assert_eq!((share.counts.get().periods, share.period_end_ns.get()), (2, 1000));
+    }
+}

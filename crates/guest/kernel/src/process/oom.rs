@@ -1,0 +1,71 @@
+//! Choosing a process to kill when memory runs out.
+
+use super::{Process, all};
+use crate::{cgroup, machine, prelude::*};
+use linux_raw_sys::general::CAP_SYS_RESOURCE;
+
+/// The adjustment that exempts a process. Each step is a thousandth of the memory that ran out.
+const EXEMPT: i64 = -1000;
+
+/// `oom_score_adj`.
+#[derive(Clone, Copy, Default)]
+pub struct Adjustment {
+    pub value: i64,
+    /// The least that may be set without privilege.
+    floor: i64,
+}
+
+/// How a process's memory is measured.
+type Measure = fn(&Process) -> usize;
+
+impl Process {
+    pub fn may_be_killed_for_memory(&self) -> bool {
+        self.is_alive() && self.oom_adjustment.get().value != EXEMPT
+    }
+
+    fn badness(&self, bytes: usize, out_of_bytes: u64) -> i64 {
+        bytes as i64 + self.oom_adjustment.get().value * (out_of_bytes / 1000) as i64
+    }
+
+    /// From 0 to 1333, as `/proc` gives it.
+    pub fn oom_score(&self) -> i64 {
+        let total = machine::boot().memory_bytes;
+        let score = (1000 + self.badness(self.recent_memory_bytes().1, total) * 1000 / total as i64) * 2 / 3;
+        if self.may_be_killed_for_memory() { score } else { 0 }
+    }
+
+    pub fn adjust_oom_score(&self, caller: &Thread, value: i64) -> Result<()> {
+        let (floor, is_privileged) = (self.oom_adjustment.get().floor, caller.credentials().can(CAP_SYS_RESOURCE));
+        if !(EXEMPT..=-EXEMPT).contains(&value) {
+            return Err(Errno::EINVAL);
+        }
+        if value < floor && !is_privileged {
+            return Err(Errno::EACCES);
+        }
+        self.oom_adjustment.set(Adjustment { value, floor: if is_privileged { value } else { floor } });
+        Ok(())
+    }
+}
+
+/// The one that Linux would kill when these have run out of this much memory, and what it uses.
+pub fn choose_victim(among: &[Rc<Process>], out_of_bytes: u64, measure: Measure) -> Option<(usize, Rc<Process>)> {
+    let candidates = among.iter().filter(|process| process.may_be_killed_for_memory());
+    let measured = candidates.map(|process| (measure(process), process.clone()));
+    measured.max_by_key(|(bytes, process)| process.badness(*bytes, out_of_bytes))
+}
+
+/// The member is over its memory. Kills a process, with a notice.
+pub fn kill_largest() {
+    let (processes, memory_bytes) = (all(), machine::boot().memory_bytes);
+    // Linux would panic if all were exempt. The host needs its memory back regardless.
+    let any = || processes.iter().find(|process| process.is_alive()).map(|it| (it.resident_bytes(), it.clone()));
+    if let Some((bytes, victim)) = choose_victim(&processes, memory_bytes, Process::resident_bytes).or_else(any) {
+        machine::notice(&format!(
+            "out of memory: {} was killed while using {} MiB; raise the member's `memory`, which is {} MiB",
+            victim.describe(),
+            bytes >> 20,
+            memory_bytes >> 20,
+        ));
+        cgroup::root().kill_for_memory(&victim);
+    }
+}
