@@ -23,6 +23,7 @@ mod kubernetes;
 mod members;
 mod mounts;
 mod network;
+mod power_loss;
 mod programs;
 mod reports;
 mod run;

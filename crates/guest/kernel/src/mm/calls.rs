@@ -4,7 +4,7 @@ use super::{
     AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, rdtsc, region::Wishes,
     space::map_on_host,
 };
-use crate::{machine, prelude::*, user::Sink, vfs};
+use crate::{prelude::*, user::Sink, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
 use lockstep_platform::map;
@@ -112,11 +112,9 @@ fn mprotect(_: &Thread, address: usize, len: usize, protection: u32) -> Result<(
 
 fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, target: usize) -> Result {
     let (space, mut old, new_len) = (AddressSpace::current(), pages(address, len)?, page_ceil(new_len));
-    if flags & MREMAP_DONTUNMAP != 0 {
-        return Err(machine::unsupported("mremap with MREMAP_DONTUNMAP", Errno::EINVAL));
-    }
-    let (may_move, fixed) = (flags & MREMAP_MAYMOVE != 0, flags & MREMAP_FIXED != 0);
-    if flags & !(MREMAP_MAYMOVE | MREMAP_FIXED) != 0 || (fixed && !may_move) || new_len == 0 {
+    let [may_move, fixed, keeps_old] = [MREMAP_MAYMOVE, MREMAP_FIXED, MREMAP_DONTUNMAP].map(|flag| flags & flag != 0);
+    let is_known = flags & !(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP) == 0;
+    if !is_known || (fixed || keeps_old) && !may_move || new_len == 0 || keeps_old && new_len != old.len() {
         return Err(Errno::EINVAL);
     }
     if fixed && pages(target, new_len).is_ok_and(|new| new.start < old.end && old.start < new.end) {
@@ -133,7 +131,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     if new_len <= old.len() {
         space.unmap(address + new_len..old.end)?;
         old.end = address + new_len;
-        if !fixed {
+        if !fixed && !keeps_old {
             return Ok(address);
         }
     }
@@ -144,7 +142,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     let grown = |start: usize| Region { start, end: start + new_len, ..region.clone() };
     let tail_of = |start: usize| grown(start).clipped(&(start + old.len()..usize::MAX));
     space.check_growth(&region, new_len - old.len())?;
-    if !fixed && space.place(Placement::Exactly(old.end), new_len - old.len()).is_ok() {
+    if !fixed && !keeps_old && space.place(Placement::Exactly(old.end), new_len - old.len()).is_ok() {
         space.install(tail_of(address))?;
         return Ok(address);
     }
@@ -161,7 +159,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
         map_on_host(&tail_of(start))?;
     }
     space.record(grown(start));
-    space.unmap(old)?;
+    if keeps_old { map_on_host(&region) } else { space.unmap(old) }?;
     Ok(start)
 }
 
@@ -252,10 +250,8 @@ fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {
         for start in (part.start..part.end).step_by(PAGE * PAGE) {
             let mut resident = vec![0; PAGE.min((part.end - start) / PAGE)];
             if let Backing::File(extent) = &part.backing {
-                let offset = part.offset_of(start);
-                for data in extent.data_in(&(offset..offset + (resident.len() * PAGE) as u64)) {
-                    resident[(data.start - offset) as usize / PAGE..(data.end - offset) as usize / PAGE].fill(1);
-                }
+                let in_file = extent.mappable_bytes().saturating_sub(part.offset_of(start)) as usize / PAGE;
+                resident.iter_mut().take(in_file).for_each(|page| *page = 1);
             } else {
                 map::residency(start, Sink::Kernel(&mut resident))?;
             }

@@ -30,7 +30,10 @@ pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
         Ok::<_, Errno>(map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?)
     };
     let guarded = if region.shared { region.protection & !PROT_WRITE | readable(region) } else { region.protection };
-    extent.was_borrowed.update(|before| before || region.borrows);
+    if region.borrows {
+        extent.was_borrowed.set(true);
+        extent.close(&region.offsets())?;
+    }
     if let Some(base) = extent.pristine() {
         // The host itself has nothing past the end of this one.
         return show(&region.offsets(), guarded, Pages::Base(base, region.offset));

@@ -24,6 +24,7 @@ const HAS_FS_BASE_INSTRUCTIONS: u64 = 2;
 /// What a process runs.
 pub struct Program {
     pub file: Rc<OpenFile>,
+    _running: vfs::Running,
     /// Where its arguments and its environment are in its memory.
     pub args: Range<usize>,
     pub env: Range<usize>,
@@ -160,7 +161,17 @@ pub(super) fn load(
     stack.pointer -= (stack.pointer - size_of_val(&*table)) % 16;
     let context = UserContext::new(entry, stack.push(table.as_bytes())?);
     let (file, args, env) = (executable.file.clone(), args_start..args_end, args_end..env_end);
-    Ok((Program { file, args, env, auxv: auxv.to_vec(), stack_pointer: stack.pointer }, context))
+    Ok((
+        Program {
+            _running: vfs::Running::new(&file),
+            file,
+            args,
+            env,
+            auxv: auxv.to_vec(),
+            stack_pointer: stack.pointer,
+        },
+        context,
+    ))
 }
 
 struct Stack {

@@ -22,6 +22,8 @@ pub struct Anchor {
     /// Owns the description's locks.
     pub(super) id: u64,
     close_event: u32,
+    /// False for the descriptor that `memfd_create` gives, which does not keep its file from being run.
+    had_name: bool,
 }
 
 impl Anchor {
@@ -32,17 +34,19 @@ impl Anchor {
             inotify::event(&path.dentry, IN_OPEN);
             close_event = if open.is_writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE };
         }
-        let anchor = Self { inode, path: Some(path), id: new_inode_number(), close_event };
+        let had_name = !path.dentry.is_removed();
+        let anchor = Self { had_name, inode, path: Some(path), id: new_inode_number(), close_event };
         anchor.count_writer(1);
         open.anchor.get_or_init(|| anchor);
         open
     }
 
-    /// A file that is open for writing keeps its mount from becoming read-only.
+    /// A file that is open for writing keeps its mount from becoming read-only, and cannot be run.
     fn count_writer(&self, change: i32) {
         let writes = |path: &&Path| self.close_event == IN_CLOSE_WRITE && path.inode().kind() == S_IFREG;
         for path in self.path.iter().filter(writes) {
-            for writers in [&path.mount.writers, &path.mount.volume().writers] {
+            let of_file = path.inode().regular().filter(|_| self.had_name).map(|file| &file.writers);
+            for writers in [&path.mount.writers, &path.mount.volume().writers].into_iter().chain(of_file) {
                 writers.update(|count| count.wrapping_add_signed(change));
             }
         }
@@ -51,7 +55,7 @@ impl Anchor {
     pub(super) fn for_locks(open: &OpenFile) -> &Self {
         open.anchor.get_or_init(|| {
             let inode = Inode::new(Volume::anonymous(), Attributes::new(0, 0), Body::Socket);
-            Self { inode, path: None, id: new_inode_number(), close_event: 0 }
+            Self { inode, path: None, id: new_inode_number(), close_event: 0, had_name: false }
         })
     }
 }
@@ -61,6 +65,23 @@ impl Drop for Anchor {
         self.count_writer(-1);
         locks::release(&self.inode, Owner::Description(self.id));
         self.path.iter().for_each(|path| inotify::event(&path.dentry, self.close_event));
+    }
+}
+
+/// Keeps a program's file from being written while it runs.
+pub struct Running(Rc<Inode>);
+
+impl Running {
+    pub fn new(program: &Rc<OpenFile>) -> Self {
+        let inode = inode_of(program);
+        inode.regular().inspect(|file| file.runners.update(|count| count + 1));
+        Self(inode)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.regular().inspect(|file| file.runners.update(|count| count - 1));
     }
 }
 

@@ -22,7 +22,7 @@ mod volume;
 mod walk;
 
 pub use access::Credentials;
-pub use anchor::{Anchor, descriptor_closed, is_mounted_with, location_of, path_of};
+pub use anchor::{Anchor, Running, descriptor_closed, is_mounted_with, location_of, path_of};
 pub use calls::contents::{admit_stores, punch_mapped, sync_mapped};
 pub use context::Context;
 pub use dentry::Dentry;

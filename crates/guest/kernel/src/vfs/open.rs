@@ -105,6 +105,7 @@ fn check(walk: &Walk, found: &Path, flags: u32) -> Result<()> {
         let access = [(reads, DeviceAccess::READ), (writes, DeviceAccess::WRITE)].into_iter().filter(|it| it.0 != 0);
         cgroup::require_device(inode.kind(), device, access.map(|(_, access)| access).collect())?;
     }
+    inode.regular().filter(|_| writes != 0).map_or(Ok(()), Regular::refuse_if_running)?;
     if flags & O_NOATIME != 0 { walk.who.require_owner(inode) } else { Ok(()) }
 }
 
@@ -138,6 +139,9 @@ pub fn open_executable(folder_fd: i32, path: &[u8], at_flags: u32) -> Result<Rc<
         Body::Regular(_) if !found.mount.has(Flags::NO_EXEC) => Walk::current().who.require(found.inode(), EXECUTE)?,
         Body::Symlink(_) | Body::Portal(_) => return Err(Errno::ELOOP),
         _ => return Err(Errno::EACCES),
+    }
+    if found.inode().regular().is_some_and(|file| file.writers.get() > 0) {
+        return Err(Errno::ETXTBSY);
     }
     open_path(found, O_RDONLY)
 }

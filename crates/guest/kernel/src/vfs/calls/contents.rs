@@ -53,7 +53,7 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
     if inode.is_directory() {
         return Err(Errno::EISDIR);
     }
-    inode.regular().ok_or(Errno::EINVAL)?;
+    inode.regular().ok_or(Errno::EINVAL)?.refuse_if_running()?;
     Credentials::effective().require(inode, WRITE)?;
     target.inode_to_change()?;
     resize(&target, size)

@@ -39,6 +39,9 @@ pub struct Regular {
     pub was_emptied: Cell<bool>,
     /// How many open file descriptions it has.
     pub opens: Cell<u32>,
+    /// How many of those may write, and how many processes run it. As on Linux, each kind keeps out the other.
+    pub writers: Cell<u32>,
+    pub runners: Cell<u32>,
     pub seals: Cell<u32>,
     /// It was made with `O_TMPFILE`, and may yet be given a name.
     pub linkable: Cell<bool>,
@@ -57,6 +60,8 @@ impl Regular {
             is_removed: Cell::new(false),
             was_emptied: Cell::new(false),
             opens: Cell::new(0),
+            writers: Cell::new(0),
+            runners: Cell::new(0),
             seals: Cell::new(F_SEAL_SEAL),
             linkable: Cell::new(false),
         }
@@ -198,6 +203,10 @@ impl Regular {
             writable?;
         }
         Ok((Backing::File(self.extent.clone()), writable.is_ok()))
+    }
+
+    pub fn refuse_if_running(&self) -> Result<()> {
+        if self.runners.get() == 0 { Ok(()) } else { Err(Errno::ETXTBSY) }
     }
 
     pub fn may_be_stored_to(&self) -> bool {

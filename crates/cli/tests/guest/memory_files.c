@@ -1,0 +1,182 @@
+// Mappings of files, locked memory and the limits on both.
+#include "files.h"
+#include <setjmp.h>
+#include <sys/resource.h>
+
+#define PAGE 4096
+#define RW (PROT_READ | PROT_WRITE)
+
+static sigjmp_buf escape;
+static void caught(int number) { siglongjmp(escape, number); }
+
+// The signal that a statement raises, or 0.
+#define SIGNAL_OF(statement) ({ \
+    signal(SIGBUS, caught), signal(SIGSEGV, caught); \
+    int signal_ = sigsetjmp(escape, 1); \
+    if (!signal_) { statement; } \
+    signal_; })
+
+static int sized(const char *name, off_t size) {
+    int fd = OK(open(name, O_RDWR | O_CREAT | O_TRUNC, 0755));
+    OK(ftruncate(fd, size));
+    return fd;
+}
+
+static volatile char *view(int fd, size_t pages, int protection, int flags) {
+    return OK(mmap(NULL, pages * PAGE, protection, flags, fd, 0));
+}
+
+static void the_end_of_a_file(void) {
+    for (int kind = 0; kind < 4; kind++) {
+        int fd = kind < 2 ? sized("file", 0) : OK(memfd_create("file", 0)), ends[2];
+        OK(ftruncate(fd, PAGE + 10));
+        volatile char *at = view(fd, 4, RW, kind % 2 ? MAP_SHARED : MAP_PRIVATE);
+        EQ(SIGNAL_OF(at[2 * PAGE - 1] = 1), 0);
+        EQ(SIGNAL_OF(at[2 * PAGE] = 1), SIGBUS);
+        EQ(SIGNAL_OF((void)at[3 * PAGE]), SIGBUS);
+        OK(pipe(ends));
+        FAILS(write(ends[1], (char *)at + 2 * PAGE, 1), EFAULT);
+        FAILS(pread(fd, (char *)at + 2 * PAGE, 1, 0), EFAULT);
+        // Another process moves the end.
+        EQ(wait_status(CHILD(OK(pwrite(fd, "x", 1, 2 * PAGE)))), 0);
+        EQ(at[2 * PAGE], 'x');
+        at[2 * PAGE] = 'y';
+        EQ(wait_status(CHILD(OK(ftruncate(fd, 1)))), 0);
+        EQ(SIGNAL_OF((void)at[PAGE]), SIGBUS);
+        OK(mprotect((char *)at, 4 * PAGE, PROT_READ));
+        EQ(SIGNAL_OF((void)at[PAGE]), SIGBUS);
+        EQ(SIGNAL_OF(at[PAGE] = 1), SIGSEGV);
+        OK(ftruncate(fd, 4 * PAGE));
+        EQ(at[2 * PAGE], 0);
+    }
+}
+
+static void the_kernel_stores_through_a_mapping(void) {
+    int fd = sized("file", 64 * PAGE), ends[2];
+    char *at = (char *)view(fd, 64, RW, MAP_SHARED), text[4] = "";
+    OK(pipe(ends));
+    OK(write(ends[1], "abc", 3));
+    EQ(read(ends[0], at + PAGE - 1, 3), 3);
+    OK(fsync(fd));
+    EQ(pread(fd, at + 32 * PAGE, 30 * PAGE, PAGE - 1), 30 * PAGE);
+    OK(pread(fd, text, 3, 32 * PAGE));
+    SAME(text, "abc");
+    OK(clock_gettime(CLOCK_REALTIME, (struct timespec *)(at + 8 * PAGE)));
+    CHECK(*(long *)(at + 8 * PAGE) > 0);
+}
+
+static void a_store_is_a_change(void) {
+    int fd = sized("file", 100 * PAGE);
+    OK(futimens(fd, (struct timespec[]){{1}, {1}}));
+    view(fd, 100, RW, MAP_SHARED)[50 * PAGE] = 1;
+    OK(fsync(fd));
+    CHECK(status_of(fd).st_mtime > 1 && status_of(fd).st_blocks > 0);
+}
+
+static void private_views(void) {
+    int fd = sized("file", 2 * PAGE);
+    volatile char *reader = view(fd, 2, PROT_READ, MAP_PRIVATE), *writer = view(fd, 2, RW, MAP_PRIVATE);
+    writer[0] = 'w';
+    OK(pwrite(fd, "ab", 2, 0));
+    CHECK(reader[0] == 'a' && writer[0] == 'w' && writer[1] == 0);
+    OK(mprotect((char *)reader, PAGE, RW));
+    reader[0] = 'r';
+    OK(madvise((char *)writer, PAGE, MADV_DONTNEED));
+    CHECK(reader[1] == 'b' && writer[0] == 'a' && get("file")[0] == 'a');
+}
+
+static void seals(void) {
+    int fd = OK(memfd_create("sealed", MFD_ALLOW_SEALING));
+    OK(ftruncate(fd, PAGE));
+    char *at = (char *)view(fd, 1, PROT_READ, MAP_SHARED);
+    FAILS(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE), EBUSY);
+    OK(munmap(at, PAGE));
+    view(fd, 1, RW, MAP_PRIVATE);
+    OK(fcntl(fd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE));
+    FAILS(mmap(NULL, PAGE, RW, MAP_SHARED, fd, 0), EPERM);
+    FAILS(mprotect((char *)view(fd, 1, PROT_READ, MAP_SHARED), PAGE, RW), EACCES);
+    OK(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE));
+}
+
+static void a_program_is_not_written_while_it_runs(void) {
+    EQ(system("cp /bin/cat program"), 0);
+    int input[2], started[2], writer = OK(open("program", O_WRONLY));
+    FAILS(execl("./program", "cat", NULL), ETXTBSY);
+    OK(close(writer));
+    OK(pipe2(input, O_CLOEXEC));
+    OK(pipe2(started, O_CLOEXEC));
+    pid_t child = CHILD(dup2(input[0], 0), OK(execl("./program", "cat", NULL)));
+    OK(close(started[1]));
+    EQ(read(started[0], &writer, 1), 0);
+    FAILS(open("program", O_RDWR), ETXTBSY);
+    FAILS(truncate("program", 0), ETXTBSY);
+    OK(close(input[1]));
+    EQ(wait_status(child), 0);
+    OK(truncate("program", 0));
+}
+
+static void a_mapping_grows_down(void) {
+    char *at = OK(mmap((void *)0x200000000, PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN | MAP_FIXED_NOREPLACE, -1, 0));
+    EQ(SIGNAL_OF(((volatile char *)at)[-1] = 1), 0);
+    CHECK(getcwd(at - 3 * PAGE, PAGE));
+    EQ(SIGNAL_OF(((volatile char *)at)[-(1L << 31)] = 1), SIGSEGV);
+}
+
+static void pages_leave_their_mapping_behind(void) {
+    char *at = OK(mmap(NULL, PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    at[0] = 1;
+    FAILS(mremap(at, PAGE, 2 * PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL), EINVAL);
+    char *moved = OK(mremap(at, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL));
+    CHECK(moved[0] == 1 && at[0] == 0);
+}
+
+static void locked_memory(void) {
+    char *at = OK(mmap(NULL, 3 * PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    unsigned char resident[3];
+    OK(setrlimit(RLIMIT_MEMLOCK, &(struct rlimit){2 * PAGE, 2 * PAGE}));
+    // Root has no limit.
+    if (!getuid() && setuid(65534)) return;
+    FAILS(mlockall(0), EINVAL);
+    FAILS(mlockall(MCL_CURRENT | 64), EINVAL);
+    FAILS(mlockall(MCL_CURRENT), ENOMEM);
+    FAILS(mlock(at, 3 * PAGE), ENOMEM);
+    OK(mlock(at, 2 * PAGE));
+    OK(mincore(at, 3 * PAGE, resident));
+    CHECK(resident[0] & resident[1] & 1);
+    FAILS(madvise(at, PAGE, MADV_DONTNEED), EINVAL);
+    OK(mlockall(MCL_FUTURE));
+    FAILS(mmap(NULL, PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), EAGAIN);
+    OK(munlockall());
+    OK(madvise(at, PAGE, MADV_DONTNEED));
+}
+
+static void the_limit_on_data(void) {
+    OK(setrlimit(RLIMIT_DATA, &(struct rlimit){64 << 20, 64 << 20}));
+    FAILS(mmap(NULL, 65 << 20, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), ENOMEM);
+    FAILS(sbrk(65 << 20), ENOMEM);
+    OK(mmap(NULL, 65 << 20, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    char *at = OK(mmap(NULL, 65 << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    FAILS(mprotect(at, 65 << 20, RW), ENOMEM);
+    OK(mprotect(at, 60 << 20, RW));
+}
+
+static void protection_changes_up_to_a_hole(void) {
+    volatile char *at = OK(mmap(NULL, 3 * PAGE, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    OK(munmap((char *)at + PAGE, PAGE));
+    FAILS(mprotect((char *)at, 3 * PAGE, PROT_READ), ENOMEM);
+    CHECK(SIGNAL_OF(at[0] = 1) == SIGSEGV && SIGNAL_OF(at[2 * PAGE] = 1) == 0);
+}
+
+int main(void) {
+    RUN(the_end_of_a_file);
+    RUN(the_kernel_stores_through_a_mapping);
+    RUN(a_store_is_a_change);
+    RUN(private_views);
+    RUN(seals);
+    RUN(a_program_is_not_written_while_it_runs);
+    RUN(a_mapping_grows_down);
+    RUN(pages_leave_their_mapping_behind);
+    RUN_APART(locked_memory);
+    RUN_APART(the_limit_on_data);
+    RUN(protection_changes_up_to_a_hole);
+}
