@@ -151,7 +151,7 @@ impl Run {
         let mut episodes = episodes.to_vec();
         client.upload(&mut episodes).await?;
         let (repeat, jobs, keep_warps) = (self.repeat.unwrap_or(1), self.jobs, self.keep_warps);
-        Ok(client.submit(id, &Submission { episodes, repeat, jobs, keep_warps }).await?)
+        Ok(client.submit(id, &Submission { episodes, repeat, jobs, keep_warps, search: None }).await?)
     }
 
     async fn submit_and_collect(

@@ -82,7 +82,7 @@ impl Replay {
         for (folder, episode) in folders.iter().zip(&mut episodes) {
             interrupt.or(client.upload_replay(folder.path(), episode).err_into()).await?;
         }
-        let submission = Submission { episodes, repeat: 1, jobs: None, keep_warps: false };
+        let submission = Submission { episodes, repeat: 1, jobs: None, keep_warps: false, search: None };
         let (batch, episodes) =
             (interrupt.or(client.submit(&random_name(), &submission).err_into()).await?, &submission.episodes);
         Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false, cancels: true }

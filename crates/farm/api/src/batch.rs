@@ -1,6 +1,6 @@
 //! Batches: episodes that the farm queues, runs and keeps a verdict for.
 
-use crate::{ClusterId, Error, Report};
+use crate::{ClusterId, Error, Report, SearchSettings};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,6 +18,9 @@ pub struct Submission {
     /// Also store each warp log, which can take megabytes.
     #[serde(default)]
     pub keep_warps: bool,
+    /// Search the one episode, or shrink it. Such a batch has findings and no verdicts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub search: Option<SearchSettings>,
 }
 
 /// A batch's progress. Each branch of each repeat counts as one episode.
@@ -35,6 +38,9 @@ pub struct Batch {
     pub timed_out: u64,
     pub incomplete: u64,
     pub cluster_failed: u64,
+    /// Set for a search, which counts only its queued and running episodes here.
+    #[serde(default)]
+    pub search: Option<SearchSettings>,
     /// Why nothing is starting, if the reason is not just that the farm is busy.
     pub waiting_for: Option<String>,
 }

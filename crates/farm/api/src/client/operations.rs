@@ -103,6 +103,11 @@ impl Client {
         self.get(&["batches", id]).await
     }
 
+    /// How a search is going, as last stored. Once its batch is no longer running, this is how it went.
+    pub async fn search(&self, id: &str) -> Result<SearchStatus> {
+        self.get(&["batches", id, "search"]).await
+    }
+
     /// Stops what is running and drops what is queued. Verdicts so far are kept, and each episode that was
     /// stopped gets the verdict `incomplete`, with its output.
     pub async fn cancel(&self, id: &str) -> Result<Batch> {

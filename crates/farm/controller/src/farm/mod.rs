@@ -9,6 +9,7 @@
 //! | agents' links and leases | [`Hosts`] |
 //! | accepting and ending batches | [`Batches`] |
 //! | reading and packing verdicts | [`Verdicts`] |
+//! | storing searches | [`Searches`] |
 //! | moving episodes from the queue to hosts | [`placing`] |
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
@@ -23,7 +24,7 @@ mod sweeper;
 #[cfg(test)]
 mod tests;
 
-pub use batches::{Batches, Verdicts};
+pub use batches::{Batches, Searches, Verdicts};
 pub use clusters::{Inspector, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
 
@@ -53,6 +54,8 @@ struct Farm {
     ended: HashMap<ClusterId, u64>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     discarded: HashMap<ClusterId, TaskTracker>,
+    /// Clusters that an earlier leader placed, and that nothing wants.
+    orphans: Vec<ClusterId>,
     demands: placing::Demands,
 }
 
@@ -66,6 +69,8 @@ pub struct Leader {
     sweep: Notify,
     /// Told when a batch has verdicts to pack.
     packing: Notify,
+    /// Told when a search is done, or is cancelled.
+    search_over: Notify,
     /// Told when a cluster is discarded.
     discarding: Notify,
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
@@ -85,7 +90,7 @@ fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
-        let (replan, sweep, packing, discarding, accepting, joined, streams, deposed) = Default::default();
+        let (replan, sweep, packing, search_over, discarding, accepting, joined, streams, deposed) = Default::default();
         let leader = Arc::new(Self {
             controller,
             journal,
@@ -93,6 +98,7 @@ impl Leader {
             replan,
             sweep,
             packing,
+            search_over,
             discarding,
             accepting,
             joined,
@@ -114,6 +120,7 @@ impl Leader {
             never = Hosts::of(self).keep_watching_leases() => never,
             never = Steering::of(self).keep_watching_owners() => never,
             never = Verdicts::of(self).keep_packing() => never,
+            never = Searches::of(self).keep_saving() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,

@@ -1,7 +1,7 @@
 //! Deletes results, files and lost hosts once they are older than the farm's retention.
 
 use super::{
-    Batches, Farm, Leader, Verdicts,
+    Batches, Farm, Leader, Searches, Verdicts,
     batches::{Batch, by_chunk},
     clusters::Origin,
     hosts,
@@ -109,12 +109,17 @@ impl<'a> Sweeper<'a> {
         let batches: Vec<_> = {
             let farm = self.leader.farm();
             strays.retain(|id| !farm.clusters.contains_key(id) && !farm.ended.contains_key(id));
-            farm.batches.iter().map(|(id, batch)| (id.clone(), batch.kept())).collect()
+            farm.batches.iter().map(|(id, batch)| (id.clone(), batch.kept(), batch.record.search.is_some())).collect()
         };
         if strays.is_empty() {
             return Ok(());
         }
-        for (id, kept) in batches {
+        for (id, kept, is_search) in batches {
+            if is_search {
+                for run in Searches::of(self.leader).kept_runs(&id).await? {
+                    strays.remove(&run);
+                }
+            }
             for seqs in by_chunk(0..kept) {
                 let verdicts = match Verdicts::of(self.leader).records(&id, seqs).await {
                     Err(error) if error.kind == ErrorKind::NotFound => break,
@@ -220,6 +225,11 @@ impl<'a> Sweeper<'a> {
             self.prove_lead().await?;
             leader.objects().delete_results(verdicts.into_iter().map(|verdict| verdict.cluster).collect()).await?;
         }
+        let runs = Searches::of(leader).kept_runs(id).await?;
+        if !runs.is_empty() {
+            self.prove_lead().await?;
+            leader.objects().delete_results(runs).await?;
+        }
         leader.objects().delete_batch(&folder).await?;
         let mut farm = leader.farm();
         farm.batches.remove(id);
@@ -239,6 +249,7 @@ impl Farm {
         let mut digests = HashSet::new();
         for batch in self.batches.values() {
             digests.extend(batch.uploads.iter().flatten().chain([&batch.record.submission]).cloned());
+            digests.extend(batch.stored.uploads().cloned());
         }
         for cluster in self.clusters.values() {
             if let Origin::Caller { episode } = &cluster.origin

@@ -97,7 +97,7 @@ async fn add(leader: &Leader, id: ClusterId, origin: Origin) {
 }
 
 async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
-    let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false };
+    let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search: None };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
     leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));

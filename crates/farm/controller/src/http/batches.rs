@@ -1,7 +1,7 @@
 //! Batches and their verdicts.
 
 use super::{Failure, JSON_LINES, Leading, Reply, json::Exact, leader_changed, streamed};
-use crate::farm::{Batches, Verdicts};
+use crate::farm::{Batches, Searches, Verdicts};
 use axum::{
     Extension, Json,
     extract::{Path, Query},
@@ -9,7 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use lockstep_api::{Batch, Submission, VerdictLine, link, pipe};
+use lockstep_api::{Batch, SearchStatus, Submission, VerdictLine, link, pipe};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -20,6 +20,7 @@ pub fn routes() -> OpenApiRouter {
         .routes(routes!(submit_batch, get_batch, remove_batch))
         .routes(routes!(cancel_batch))
         .routes(routes!(list_verdicts))
+        .routes(routes!(get_search))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -69,6 +70,15 @@ async fn remove_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -
     responses((status = 200, body = Batch), Failure))]
 async fn cancel_batch(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<Batch>> {
     Ok(Json(Batches::of(&leader).cancel(&path.id).await?))
+}
+
+/// What a search has found
+///
+/// It is as last stored, about a second ago. A finding's cluster can be read until a smaller one takes its place.
+#[utoipa::path(get, path = "/v1/batches/{id}/search", params(BatchPath),
+    responses((status = 200, body = SearchStatus), Failure))]
+async fn get_search(Extension(leader): Leading, Path(path): Path<BatchPath>) -> Reply<Json<SearchStatus>> {
+    Ok(Json(Searches::of(&leader).status(&path.id).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -101,6 +101,10 @@ impl Objects {
         self.read_by_digest(&folder_of(batch), digest).await
     }
 
+    pub(crate) async fn delete_in_batch(&self, batch: &str, digest: &str) -> Result<()> {
+        self.delete(&format!("{}/{digest}", folder_of(batch)).into()).await
+    }
+
     pub(crate) async fn delete_batch(&self, batch: &str) -> Result<()> {
         self.delete_folder(&folder_of(batch)).await?;
         self.flush_deletions(BATCHES).await

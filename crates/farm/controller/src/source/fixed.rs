@@ -45,7 +45,15 @@ impl Fixed {
         Self { episodes, trunks, offsets, repeat, seed, date_ns, done, cursor, resumed, under_way: 0 }
     }
 
-    /// Takes in what [`Source::save`] gave, and the slots that got a verdict after that.
+    /// Which slots have a verdict, for a later leader.
+    pub fn save(&self) -> String {
+        let (mut done, mut bytes) = (self.done.clone(), Vec::new());
+        done.optimize();
+        done.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        BASE64_STANDARD.encode(bytes)
+    }
+
+    /// Takes in what [`Fixed::save`] gave, and the slots that got a verdict after that.
     pub fn restore(&mut self, saved: Option<&str>, later: impl IntoIterator<Item = Slot>) -> Result<()> {
         if let Some(saved) = saved {
             let done =
@@ -85,7 +93,7 @@ impl Fixed {
         let (seed, date_ns) =
             (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
         self.under_way += branches.len().max(1) as u64;
-        Some(Job { root, episode: episode.clone(), file: file as u32, seed, date_ns, branches })
+        Some(Job { root, episode: episode.clone(), file: file as u32, seed, date_ns, branches, ancestor: None })
     }
 }
 
@@ -119,19 +127,12 @@ impl Source for Fixed {
         self.done.insert(self.number(slot))
     }
 
-    fn left(&self) -> u64 {
-        u64::from(self.repeat * self.slots_of_a_repeat()) - self.done.len() - self.under_way
+    fn left(&self) -> Option<u64> {
+        Some(u64::from(self.repeat * self.slots_of_a_repeat()) - self.done.len() - self.under_way)
     }
 
     fn is_done(&self) -> bool {
-        self.left() + self.under_way == 0
-    }
-
-    fn save(&self) -> String {
-        let (mut done, mut bytes) = (self.done.clone(), Vec::new());
-        done.optimize();
-        done.serialize_into(&mut bytes).expect("a vector takes any bytes");
-        BASE64_STANDARD.encode(bytes)
+        self.left() == Some(0) && self.under_way == 0
     }
 }
 
@@ -167,7 +168,7 @@ mod tests {
             };
             let mut first = new();
             let (expected, all) = (first.left(), drain(&mut first, None));
-            assert_eq!((all.len() as u64, first.left()), (expected, 0));
+            assert_eq!((Some(all.len() as u64), first.left()), (expected, Some(0)));
             let roots: HashSet<_> = all.iter().map(|(slot, _)| slot.root()).collect();
             assert_eq!(all.iter().map(|(_, seed)| seed).collect::<HashSet<_>>().len(), roots.len());
 

@@ -1,13 +1,16 @@
 //! Where a batch's episodes come from. A source does no I/O.
 
 mod fixed;
+mod search;
 
 pub use fixed::Fixed;
+pub use search::{Searching, Snapshot};
 
 use lockstep_api::{ClusterId, Record};
 use lockstep_episode::Episode;
+use lockstep_search::Ancestor;
 use serde::{Deserialize, Serialize};
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{any::Any, ops::RangeInclusive, sync::Arc};
 
 /// One episode of a batch, or one trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,24 +50,23 @@ pub struct Job {
     pub date_ns: u64,
     /// Those of the episode's branches that are to run. With none, the episode itself does.
     pub branches: Vec<u32>,
+    /// An earlier run whose recording it follows at first.
+    pub ancestor: Option<Ancestor>,
 }
 
-pub trait Source: Send {
+pub trait Source: Any + Send {
     /// The next job, when the farm has room for it. There may be more once more has been heard.
     fn next(&mut self) -> Option<Job>;
 
     /// A job that an earlier leader began, if it is still wanted. [`Source::next`] will not give it.
     fn resume(&mut self, root: Slot) -> Option<Job>;
 
-    /// Takes in how a slot ended, and says whether to keep that as a verdict.
+    /// Takes in how a slot ended, and says whether to keep its results.
     fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> bool;
 
-    /// How many episodes it has still to give, as far as it knows.
-    fn left(&self) -> u64;
+    /// How many episodes it has still to give, if it knows.
+    fn left(&self) -> Option<u64>;
 
     /// Nothing that is queued or running is of any more use.
     fn is_done(&self) -> bool;
-
-    /// What a later leader needs to go on from here.
-    fn save(&self) -> String;
 }

@@ -2,7 +2,7 @@
 
 use super::{Batches, queue::Open, verdicts::VerdictRecord};
 use crate::{
-    farm::{Farm, clusters::Loss},
+    farm::{Farm, clusters::Loss, placing},
     objects::Ending,
     source::Slot,
 };
@@ -28,8 +28,13 @@ impl Batches<'_> {
         if queue.open(slot)?.is_trunk(slot) && record.outcome == Some(Outcome::Pass) {
             (record.outcome, record.reason) = (Some(Outcome::Incomplete), Some("it ended before its fork".to_owned()));
         }
+        if queue.open_mut(slot)?.can_spare(cluster, loss.as_ref()) {
+            tracing::info!(%cluster, batch = id, reason = record.reason, "a trunk's replica was lost");
+            self.leader.discard(farm, cluster, Vec::new());
+            return None;
+        }
         // A second try at a replay could hide the difference.
-        let is_final = is_cut_off || record.differed && queue.open(slot)?.job.episode.follow.is_some();
+        let is_final = is_cut_off || record.differed;
         let Some(loss) = loss.filter(|_| !is_final) else { return Some(retries) };
         let is_own = !loss.of_host;
         let Some(write) = queue.requeue(id, slot, loss) else { return Some(retries) };
@@ -67,15 +72,28 @@ impl Batches<'_> {
         let mut forgotten = Vec::new();
         for (slot, name) in heirs {
             let Some(queue) = &mut batch.queue else { break };
+            queue.last_end_ns = Some(ending.record.clock_ns);
             queue.claim(slot);
             forgotten.extend(queue.finish(id, slot));
-            if queue.source.hear(slot, cluster, &ending.record) {
+            if !queue.source.hear(slot, cluster, &ending.record) {
+                continue;
+            }
+            if batch.record.search.is_some() {
+                commits.extend(batch.stored.keep(id, cluster));
+            } else {
                 let verdict = VerdictRecord { slot, outcome, cluster, term: ending.term, name: Some(name) };
                 commits.push(batch.append(id, &verdict));
             }
         }
         if batch.has_chunk_to_pack() {
             self.leader.packing.notify_one();
+        }
+        if let Some(open) = batch.queue.as_mut().and_then(|queue| queue.open_mut(slot))
+            && open.is_trunk(slot)
+            && !commits.is_empty()
+            && open.wants_recording()
+        {
+            placing::take_recording(self.leader, id, open, cluster, ending.record.clock_ns.saturating_sub(1));
         }
         let mut commits = commits.into_iter();
         match commits.next() {

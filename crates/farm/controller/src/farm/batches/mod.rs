@@ -5,17 +5,23 @@
 
 mod attempts;
 mod queue;
+mod searches;
 mod trunk;
 mod verdicts;
 
 pub use queue::{Open, Queue};
-pub use trunk::{Activity, Replica};
+pub use searches::Searches;
+pub use trunk::{Activity, Recording, Replica};
 pub use verdicts::{Verdicts, by_chunk};
 
 use super::{Farm, Leader, sweeper::uploads_of};
-use crate::{source::Fixed, store::Write};
-use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, Submission};
+use crate::{
+    source::{Fixed, Searching, Source},
+    store::Write,
+};
+use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
 use lockstep_episode::derive_seed;
+use lockstep_search::Search;
 use queue::loss_folder;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -45,7 +51,8 @@ pub struct BatchRecord {
     pub state: BatchState,
     /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
     outcomes: BTreeMap<Outcome, u64>,
-    /// What its source had heard by then.
+    pub search: Option<SearchSettings>,
+    /// Which slots had a verdict by then, or the digest of its search's last snapshot.
     progress: Option<String>,
     /// How many verdicts are in chunks.
     #[serde(default)]
@@ -61,6 +68,7 @@ pub struct Batch {
     pub queue: Option<Queue>,
     /// The digests of its episodes' files. For a batch that ended under an earlier leader, the sweeper looks them up.
     pub uploads: Option<HashSet<String>>,
+    pub stored: searches::Stored,
     /// Why it can neither go on nor end by itself.
     damage: Option<Error>,
     /// Told of each verdict, and of the end.
@@ -73,6 +81,13 @@ fn key(id: &str) -> String {
     format!("{FOLDER}{id}")
 }
 
+fn search_refusal(submission: &Submission, settings: SearchSettings) -> Option<&'static str> {
+    match &submission.episodes[..] {
+        [episode] if submission.repeat == 1 => Search::refusal(episode, settings),
+        _ => Some("a search takes one episode, and a repeat of 1"),
+    }
+}
+
 fn unknown(id: &str) -> Error {
     ErrorKind::NotFound.because(format!("no batch has the id {id:?}"))
 }
@@ -83,19 +98,22 @@ impl Batch {
             record,
             queue: None,
             uploads: None,
+            stored: Default::default(),
             damage: None,
             progress: watch::Sender::default(),
             storing: TaskTracker::new(),
         }
     }
 
-    /// Makes its queue. `later` has the verdicts that its record does not count.
-    fn open(&mut self, id: &str, mut submission: Submission, later: &[verdicts::VerdictRecord]) -> Result<&mut Queue> {
-        self.uploads = Some(uploads_of(&mut submission.episodes));
-        let (Submission { episodes, repeat, jobs, keep_warps }, date_ns) = (submission, self.record.submitted_at_ns);
-        let mut source = Fixed::new(episodes, repeat, derive_seed(date_ns, id), date_ns);
-        source.restore(self.record.progress.as_deref(), later.iter().map(|verdict| verdict.slot))?;
-        Ok(self.queue.insert(Queue::new(Box::new(source), jobs, keep_warps)))
+    fn open(&mut self, id: &str, submission: Submission) -> &mut Queue {
+        let Submission { mut episodes, repeat, jobs, keep_warps, search } = submission;
+        let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
+        self.uploads = Some(uploads_of(&mut episodes));
+        let source: Box<dyn Source> = match search {
+            Some(settings) => Box::new(Searching::new(episodes.remove(0), settings, seed, date_ns)),
+            None => Box::new(Fixed::new(episodes, repeat, seed, date_ns)),
+        };
+        self.queue.insert(Queue::new(source, jobs, keep_warps))
     }
 
     pub fn kept(&self) -> u64 {
@@ -108,7 +126,7 @@ impl Batch {
 
     /// Its queue, if more is to be started from it.
     pub fn running_queue(&self) -> Option<&Queue> {
-        self.queue.as_ref().filter(|_| self.record.state == BatchState::Running)
+        self.queue.as_ref().filter(|queue| self.record.state == BatchState::Running && !queue.source.is_done())
     }
 
     pub fn queued(&self) -> u64 {
@@ -121,13 +139,16 @@ impl Batch {
     }
 
     fn save(&mut self, id: &str) -> Write {
-        self.record.progress = self.queue.as_ref().map(|queue| queue.source.save());
+        if self.record.search.is_none() {
+            self.record.progress = self.queue.as_mut().and_then(Queue::source_as::<Fixed>).map(|fixed| fixed.save());
+        }
         Write::put(key(id), &self.record)
     }
 
     /// The writes that take it out of the store.
     pub fn erase(id: &str) -> Vec<Write> {
-        verdicts::folders(id).iter().map(|folder| Write::delete_under(folder)).chain([Write::Delete(key(id))]).collect()
+        let folders = verdicts::folders(id).into_iter().chain([searches::kept_folder(id)]);
+        folders.map(|folder| Write::delete_under(&folder)).chain([Write::Delete(key(id))]).collect()
     }
 
     fn describe(&self, id: &str) -> api::Batch {
@@ -136,7 +157,12 @@ impl Batch {
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
         api::Batch {
             id: id.to_owned(),
-            state: self.record.state,
+            // What a search has found is not final until then.
+            state: if self.record.search.is_some() && self.queue.is_some() {
+                BatchState::Running
+            } else {
+                self.record.state
+            },
             episodes: self.record.slots,
             repeat: self.record.repeat,
             queued: self.queued(),
@@ -146,6 +172,7 @@ impl Batch {
             timed_out: count(Outcome::Timeout),
             incomplete: count(Outcome::Incomplete),
             cluster_failed: count(Outcome::ClusterFailed),
+            search: self.record.search,
             waiting_for: damage.or_else(|| self.running_queue()?.waiting_for.clone()),
         }
     }
@@ -180,7 +207,7 @@ impl<'a> Batches<'a> {
                 // One lost object must not keep every controller from leading. A later leader may find it restored.
                 Err(error) if error.kind == ErrorKind::Damaged => {
                     tracing::error!(batch = id, %error, "a batch cannot go on");
-                    batch.damage = Some(error);
+                    (batch.queue, batch.damage) = (None, Some(error));
                 }
                 loaded => loaded?,
             }
@@ -195,7 +222,18 @@ impl<'a> Batches<'a> {
         }
         let later = Verdicts::of(self.leader).loose_from(id, batch.kept()).await?;
         later.iter().for_each(|verdict| *batch.record.outcomes.entry(verdict.outcome).or_default() += 1);
-        let queue = batch.open(id, self.leader.objects().value(&batch.record.submission).await?, &later)?;
+        let (folder, progress) = (batch.folder(id), batch.record.progress.clone());
+        let queue = batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
+        if let Some(searching) = queue.source_as::<Searching>() {
+            if let Some(digest) = progress {
+                searching.restore(self.leader.objects().in_batch(&folder, &digest).await?);
+            }
+            // Its jobs' numbers are given out again, so their losses are forgotten.
+            return Ok(());
+        }
+        if let Some(fixed) = queue.source_as::<Fixed>() {
+            fixed.restore(progress.as_deref(), later.iter().map(|verdict| verdict.slot))?;
+        }
         queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));
         Ok(())
     }
@@ -215,11 +253,15 @@ impl<'a> Batches<'a> {
         }
         let _accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
+        if let Some(why) = submission.search.and_then(|settings| search_refusal(&submission, settings)) {
+            return refuse(why.to_owned());
+        }
         let mut batch = Batch::new(BatchRecord {
             submission: self.leader.objects().put_value(&submission).await?,
             files: submission.episodes.len() as u32,
             repeat: submission.repeat,
-            slots,
+            slots: if submission.search.is_some() { 0 } else { slots },
+            search: submission.search,
             submitted_at_ns: super::date().as_nanos() as u64,
             state: BatchState::Running,
             outcomes: BTreeMap::new(),
@@ -228,7 +270,7 @@ impl<'a> Batches<'a> {
             ended_at_s: None,
             removed: false,
         });
-        batch.open(id, submission, &[])?;
+        batch.open(id, submission);
         match self.leader.farm().batches.entry(id.to_owned()) {
             Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
             Entry::Occupied(old) if old.get().record.removed => {
@@ -279,12 +321,18 @@ impl<'a> Batches<'a> {
         Ok(())
     }
 
-    /// Ends a batch whose source is done, and winds down one that was cancelled.
+    /// Ends a batch whose source is done, and winds down one that was cancelled. A search is stored first.
     pub(super) fn end_if_over(self, farm: &mut Farm, id: &str) {
         let Some(batch) = farm.batches.get(id) else { return };
-        if batch.running_queue().is_some_and(|queue| queue.source.is_done()) {
+        if batch.running_queue().is_some() || batch.record.ended_at_s.is_some() {
+            return;
+        }
+        if batch.record.search.is_some() && batch.queue.is_some() {
+            farm.clusters_of(id).into_iter().for_each(|cluster| self.leader.discard(farm, cluster, Vec::new()));
+            self.leader.search_over.notify_one();
+        } else if batch.record.state == BatchState::Running && batch.queue.is_some() {
             self.end(farm, id, BatchState::Finished);
-        } else if batch.record.state == BatchState::Cancelled && batch.record.ended_at_s.is_none() {
+        } else if batch.record.state == BatchState::Cancelled {
             for cluster in farm.clusters_of(id) {
                 if !farm.has_output_to_give(cluster) {
                     self.leader.discard(farm, cluster, Vec::new());

@@ -1,6 +1,6 @@
 //! The jobs that a batch has taken from its source, until each of their slots has ended.
 
-use super::trunk::Replica;
+use super::trunk::{Recording, Replica};
 use crate::{
     farm::clusters::Loss,
     source::{Job, Slot, Source},
@@ -9,6 +9,7 @@ use crate::{
 use lockstep_api::ClusterId;
 use lockstep_episode::Episode;
 use std::{
+    any::Any,
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::Instant,
@@ -34,6 +35,9 @@ pub struct Open {
     unfinished: usize,
     /// The clusters that run its trunk.
     pub replicas: Vec<Replica>,
+    pub recording: Recording,
+    /// The hosts that could not follow that recording.
+    pub refused: HashSet<String>,
 }
 
 impl Open {
@@ -41,7 +45,14 @@ impl Open {
         let plain = job.branches.is_empty().then_some(None);
         let slots = job.branches.iter().copied().map(Some).chain(plain);
         let pending: BTreeSet<_> = slots.map(|branch| place_of(&job, branch)).collect();
-        Self { job, unfinished: pending.len(), pending, replicas: Vec::new() }
+        Self {
+            job,
+            unfinished: pending.len(),
+            pending,
+            replicas: Vec::new(),
+            recording: Recording::None,
+            refused: HashSet::new(),
+        }
     }
 
     pub fn is_trunk(&self, slot: Slot) -> bool {
@@ -72,6 +83,8 @@ pub struct Queue {
     /// For each of the submitted episodes, the hosts that have said that they cannot run it.
     pub unfit: HashMap<u32, HashSet<String>>,
     pub waiting_for: Option<String>,
+    /// The cluster time at which its last episode ended.
+    pub last_end_ns: Option<u64>,
 }
 
 pub fn loss_folder(id: &str) -> String {
@@ -89,13 +102,21 @@ fn own_failures(losses: &[Loss]) -> usize {
 
 impl Queue {
     pub fn new(source: Box<dyn Source>, jobs: Option<u32>, keep_warps: bool) -> Self {
-        let (open, waiting, losses, hopeless, unfit, waiting_for) = Default::default();
+        let (open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns) = Default::default();
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
-        Self { source, jobs, keep_warps, since, open, waiting, losses, hopeless, unfit, waiting_for }
+        Self { source, jobs, keep_warps, since, open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns }
+    }
+
+    pub fn source_as<T: Source>(&mut self) -> Option<&mut T> {
+        (&mut *self.source as &mut dyn Any).downcast_mut()
+    }
+
+    pub fn may_have_work(&self) -> bool {
+        !self.waiting.is_empty() || self.source.left() != Some(0)
     }
 
     pub fn queued(&self) -> u64 {
-        self.source.left() + self.waiting().map(|open| open.pending.len() as u64).sum::<u64>()
+        self.source.left().unwrap_or(0) + self.waiting().map(|open| open.pending.len() as u64).sum::<u64>()
     }
 
     pub fn running(&self) -> u64 {
@@ -169,6 +190,10 @@ impl Queue {
     pub fn retries(&self, slot: Slot) -> Vec<Loss> {
         let slots = slot.branch.map(|_| slot.root()).into_iter().chain([slot]);
         slots.filter_map(|slot| self.losses.get(&slot)).flatten().cloned().collect()
+    }
+
+    pub fn is_fit(&self, job: &Job, host: &str) -> bool {
+        self.unfit.get(&job.file).is_none_or(|unfit| !unfit.contains(host))
     }
 
     /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.

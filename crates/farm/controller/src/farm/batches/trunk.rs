@@ -1,8 +1,31 @@
 //! A trunk is the run that branches have in common. A replica of it goes from one branch's fork to the next.
+//!
+//! The first replica is the *head*, which goes where no other has been. Others on other hosts follow its recording.
 
 use super::queue::{Open, Pending};
-use crate::farm::{Farm, clusters::Origin};
+use crate::farm::{
+    Farm,
+    clusters::{Loss, Origin},
+};
 use lockstep_api::ClusterId;
+use lockstep_episode::Source;
+
+/// If this many hosts cannot follow a recording, it is the recording that is at fault.
+const MAX_REFUSALS: usize = 3;
+
+/// What other hosts need to run a trunk.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Recording {
+    None,
+    /// The head must stay where it is meanwhile.
+    Taking,
+    Stored {
+        upload: Source,
+        until_ns: u64,
+    },
+    /// The trunk cannot be replayed, so its branches stay where it ran.
+    Impossible,
+}
 
 /// A cluster that runs a trunk.
 #[derive(Clone, Copy, Debug)]
@@ -10,6 +33,8 @@ pub struct Replica {
     pub cluster: ClusterId,
     /// Where it is paused, or will be.
     pub at_ns: u64,
+    /// Where the recording that it follows ends. A head has none.
+    pub horizon_ns: Option<u64>,
     pub activity: Activity,
     /// Its branches keep failing on its hosts, so the trunk is to run on others.
     pub shunned: bool,
@@ -26,11 +51,15 @@ pub enum Activity {
 
 impl Replica {
     pub fn heading_for(cluster: ClusterId, at_ns: u64) -> Self {
-        Self { cluster, at_ns, activity: Activity::Moving, shunned: false }
+        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false }
     }
 
     pub fn inherited(cluster: ClusterId) -> Self {
         Self { activity: Activity::Unknown, ..Self::heading_for(cluster, 0) }
+    }
+
+    fn can_reach(&self, at_ns: u64) -> bool {
+        (self.at_ns..=self.horizon_ns.unwrap_or(u64::MAX)).contains(&at_ns)
     }
 
     pub fn is_paused(&self) -> bool {
@@ -59,7 +88,7 @@ impl Open {
 
     /// The pending branches that a replica can still get to.
     fn ahead_of(&self, replica: &Replica) -> impl Iterator<Item = Pending> {
-        self.pending.range((replica.at_ns, None)..).copied()
+        self.pending.range((replica.at_ns, None)..).copied().take_while(|(at_ns, _)| replica.can_reach(*at_ns))
     }
 
     /// The branch that an idle replica should fork now, or move on to. It leaves a time to a replica that is there first.
@@ -69,11 +98,129 @@ impl Open {
     }
 
     pub fn is_spent(&self, replica: &Replica) -> bool {
-        replica.activity == Activity::Idle && (replica.shunned || self.ahead_of(replica).next().is_none())
+        let is_recorded = replica.horizon_ns.is_none() && self.recording == Recording::Taking;
+        replica.activity == Activity::Idle
+            && !is_recorded
+            && (replica.shunned || self.ahead_of(replica).next().is_none())
     }
 
-    /// Whether the first of what is pending needs a cluster booted for it.
+    /// The head that is furthest on.
+    pub fn head(&self) -> Option<Replica> {
+        self.replicas.iter().filter(|replica| replica.horizon_ns.is_none()).max_by_key(|head| head.at_ns).copied()
+    }
+
+    pub fn is_recorded_until(&self, at_ns: u64) -> bool {
+        matches!(self.recording, Recording::Stored { until_ns, .. } if until_ns >= at_ns)
+    }
+
+    pub fn may_be_recorded(&self) -> bool {
+        matches!(self.recording, Recording::None | Recording::Stored { .. })
+    }
+
+    /// The time of the first of what is pending, if no replica can get to it.
+    fn left_behind(&self) -> Option<u64> {
+        let at_ns = self.pending.first()?.0;
+        (!self.replicas.iter().any(|replica| replica.can_reach(at_ns))).then_some(at_ns)
+    }
+
+    /// Whether the head has gone past a branch that is pending, as when that has lost an attempt.
+    pub fn wants_recording(&self) -> bool {
+        self.may_be_recorded()
+            && self.head().is_some()
+            && self.left_behind().is_some_and(|at_ns| !self.is_recorded_until(at_ns))
+    }
+
+    /// Whether the first of what is pending needs a cluster booted for it, with no recording to wait for.
     pub fn needs_boot(&self) -> bool {
-        self.pending.first().is_some_and(|(at_ns, _)| self.replicas.iter().all(|replica| replica.at_ns > *at_ns))
+        self.left_behind().is_some() && !self.wants_recording() && self.recording != Recording::Taking
+    }
+
+    /// Whether it pays for the head to run past every pending branch, so that other hosts can have the recording. That
+    /// run and the replay of it must take less time than its own `cores` would need for branches that end at `end_ns`.
+    pub fn is_worth_scouting(&self, cores: usize, end_ns: u64) -> bool {
+        let work_ns: u128 = self.pending.iter().map(|(at_ns, _)| u128::from(end_ns.saturating_sub(*at_ns))).sum();
+        self.pending.last().is_some_and(|(last_ns, _)| work_ns > 2 * u128::from(*last_ns) * cores as u128)
+    }
+
+    /// Whether a replica that has ended leaves the branches as they were, with no verdict and no attempt lost.
+    pub fn can_spare(&mut self, cluster: ClusterId, loss: Option<&Loss>) -> bool {
+        let Some(replica) = self.replica_mut(cluster).copied() else { return false };
+        if replica.horizon_ns.is_none() {
+            return loss.is_some_and(|loss| loss.of_host) && self.replicas.len() > 1;
+        }
+        match loss {
+            Some(loss) if loss.of_host && !loss.bad_input => {}
+            Some(loss) if self.refused.len() + 1 < MAX_REFUSALS => self.refused.extend(loss.hosts.iter().cloned()),
+            _ => self.recording = Recording::Impossible,
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        farm::batches::Queue,
+        source::{Fixed, Slot},
+    };
+    use lockstep_episode::{Action, Branch, Episode, Fault, Member};
+
+    const ROOT: Slot = Slot { job: 0, trunk: 0, branch: None };
+
+    /// A trunk whose branches fork late, at these times.
+    fn queue(times_ns: &[u64]) -> Queue {
+        let fault = |at_ns| Fault { at_ns, action: Action::Heal, optional: false };
+        let branch = |at_ns: &u64| Branch { name: String::new(), faults: vec![fault(*at_ns)], trunk: 0 };
+        let branches = times_ns.iter().map(branch).collect();
+        let episode = Episode { branches, ..Episode::new("e", vec![Member::new("m", ["true"])]) };
+        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0)), None, false);
+        queue.open_next();
+        queue
+    }
+
+    fn idle(id: u64, at_ns: u64, horizon_ns: Option<u64>) -> Replica {
+        Replica { horizon_ns, activity: Activity::Idle, ..Replica::heading_for(ClusterId(id), at_ns) }
+    }
+
+    #[test]
+    fn replicas_take_branches_in_time_order_and_leave_each_other_theirs() {
+        let mut queue = queue(&[30, 10, 20, 40]);
+        let open = queue.open_mut(ROOT).unwrap();
+        open.replicas = vec![idle(0, 10, None), idle(1, 5, Some(30)), idle(2, 31, Some(39))];
+        let next: Vec<_> = open.replicas.iter().map(|replica| open.next_for(replica)).collect();
+        assert_eq!(next, [Some((10, Some(1))), Some((20, Some(2))), None]);
+        assert!(open.is_spent(&open.replicas[2]) && !open.needs_boot());
+    }
+
+    #[test]
+    fn a_branch_that_was_left_behind_waits_for_the_recording_unless_there_can_be_none() {
+        let mut queue = queue(&[10]);
+        let open = queue.open_mut(ROOT).unwrap();
+        assert!(open.needs_boot());
+        open.replicas = vec![idle(0, 20, None)];
+        assert!(open.wants_recording() && !open.needs_boot());
+        open.recording = Recording::Taking;
+        assert!(!open.is_spent(&open.replicas[0]) && !open.needs_boot());
+        for recording in
+            [Recording::Impossible, Recording::Stored { upload: Source::Stored(String::new()), until_ns: 20 }]
+        {
+            open.recording = recording;
+            assert!(open.is_spent(&open.replicas[0]) && open.needs_boot());
+        }
+    }
+
+    #[test]
+    fn a_follower_that_fails_gives_no_verdict_and_three_end_the_sharing() {
+        let mut queue = queue(&[10]);
+        let open = queue.open_mut(ROOT).unwrap();
+        open.replicas = vec![idle(0, 10, None), idle(1, 10, Some(10))];
+        assert!(!open.can_spare(ClusterId(0), None));
+        for host in ["a", "b", "c"] {
+            assert_eq!(open.recording, Recording::None);
+            assert!(open.can_spare(ClusterId(1), Some(&Loss::of_host(String::new()))));
+            assert!(open.can_spare(ClusterId(1), Some(&Loss { hosts: vec![host.into()], ..Loss::own(String::new()) })));
+        }
+        assert_eq!(open.recording, Recording::Impossible);
     }
 }

@@ -60,7 +60,7 @@ impl Leader {
         Ok(())
     }
 
-    pub(in crate::farm) async fn keep_deleting_discarded(&self) -> Infallible {
+    pub(in crate::farm) async fn keep_deleting_discarded(self: &Arc<Self>) -> Infallible {
         loop {
             match self.delete_discarded().await {
                 Ok(()) => self.discarding.notified().await,
@@ -72,7 +72,16 @@ impl Leader {
         }
     }
 
-    async fn delete_discarded(&self) -> Result<()> {
+    async fn delete_discarded(self: &Arc<Self>) -> Result<()> {
+        let orphans = self.farm().orphans.clone();
+        for id in orphans {
+            match self.objects().ending(id).await? {
+                // A later copy of the store may have confirmed it.
+                Some(_) => self.retire(&mut self.farm(), id, Vec::new()),
+                None => self.discard(&mut self.farm(), id, Vec::new()),
+            }
+        }
+        self.farm().orphans.clear();
         let discarded = self.farm().discarded.clone();
         self.journal.durable().await?;
         for storing in discarded.values() {

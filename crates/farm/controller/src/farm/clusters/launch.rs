@@ -12,7 +12,7 @@ use lockstep_api::{
     link::{Answer, Command, LaunchSpec, PartStatus, Request},
 };
 use lockstep_episode::{Episode, Source};
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
@@ -73,6 +73,11 @@ impl Leader {
                 .try_for_each(|(host, answer)| answer.map(drop).map_err(|error| (host.clone(), error)))?;
         }
         Ok(())
+    }
+
+    /// Stores the recording of a cluster that is paused or has a verdict.
+    pub(in crate::farm) async fn upload_recording(self: &Arc<Self>, id: ClusterId) -> Result<Source> {
+        self.keep_recording(id).await?.follow.map(|follow| follow.recording).ok_or_else(unexpected)
     }
 
     /// Sends a request to one part at once.

@@ -60,7 +60,7 @@ impl Leader {
                 Origin::Batch { batch, slot } => farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id)),
             };
             let Some(episode) = episode else {
-                self.journal.write([Write::Delete(key(id))]);
+                farm.orphans.push(id);
                 continue;
             };
             let expected = first_guess(&episode);

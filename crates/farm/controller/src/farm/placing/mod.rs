@@ -1,5 +1,6 @@
 //! Which episode runs next, and where.
 
+mod boot;
 mod demands;
 mod plan;
 mod replicas;
@@ -8,6 +9,7 @@ mod round;
 
 pub use demands::{Demands, Kind, first_guess};
 pub use plan::too_few_hosts;
+pub use replicas::take_recording;
 pub use room::{Demand, Offer, Refusal};
 
 use super::Leader;

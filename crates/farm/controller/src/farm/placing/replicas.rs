@@ -1,7 +1,13 @@
 //! What a trunk's replica does between two rounds of placing. If it ends meanwhile, its ending takes it away.
 
-use crate::farm::{Inspector, Leader, batches::Activity};
-use lockstep_api::{ClusterId, link::Command};
+use crate::farm::{
+    Inspector, Leader,
+    batches::{Activity, Open, Recording},
+};
+use lockstep_api::{
+    ClusterId, ErrorKind, Result,
+    link::{Command, HEARTBEAT},
+};
 use std::sync::Arc;
 
 fn make_idle(leader: &Leader, id: ClusterId, at_ns: Option<u64>) {
@@ -38,4 +44,36 @@ pub async fn fork(leader: Arc<Leader>, id: ClusterId, copies: Vec<ClusterId>) {
         copies.iter().for_each(|copy| leader.fail(&mut leader.farm(), *copy, error.clone().into()));
     }
     make_idle(&leader, id, None);
+}
+
+/// Stores the recording of a head that is paused or has ended.
+pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: ClusterId, until_ns: u64) {
+    let before = std::mem::replace(&mut open.recording, Recording::Taking);
+    let (task, batch, root) = (leader.clone(), batch.to_owned(), open.job.root);
+    leader.spawn(async move {
+        let take = async || -> Result<_> {
+            Ok(match Inspector::of(&task).record(head).await?.not_replayable {
+                Some(reason) => {
+                    tracing::info!(batch, reason, "a trunk cannot be replayed, so its branches stay on its hosts");
+                    Recording::Impossible
+                }
+                None => Recording::Stored { upload: task.upload_recording(head).await?, until_ns },
+            })
+        };
+        let recording = match take().await {
+            Ok(recording) => recording,
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                tokio::time::sleep(HEARTBEAT).await;
+                before
+            }
+            Err(error) => {
+                tracing::warn!(batch, %error, "cannot store a trunk's recording");
+                Recording::Impossible
+            }
+        };
+        if let Some(open) = task.farm().queue_mut(&batch).and_then(|queue| queue.open_mut(root)) {
+            open.recording = recording;
+        }
+        task.replan.notify_one();
+    });
 }

@@ -1,19 +1,24 @@
 //! One round of moving episodes from the queue to hosts.
 
-use super::{Demand, Refusal, plan::Plan, replicas, too_few_hosts};
+use super::{
+    Demand, Refusal,
+    boot::{Boot, Past},
+    plan::Plan,
+    replicas, too_few_hosts,
+};
 use crate::{
     farm::{
         Batches, Farm, Leader,
-        batches::{Activity, Open, Queue, Replica},
-        clusters::{Cluster, Loss, Origin},
+        batches::{Activity, Open, Queue, Recording, Replica},
+        clusters::{Cluster, Origin},
     },
-    source::Slot,
+    source::{Job, Slot},
 };
-use lockstep_api::{ClusterId, ErrorKind, HostState};
-use lockstep_episode::Episode;
+use lockstep_api::{ClusterId, HostState};
+use lockstep_episode::Follow;
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::{BinaryHeap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -25,6 +30,14 @@ struct Round<'a> {
     forks: HashMap<ClusterId, Vec<ClusterId>>,
 }
 
+/// The steps that put a trunk on another host, from the last to the first.
+enum Share {
+    Follow,
+    Record(Replica),
+    /// The head runs on to the last fork, and leaves the branches before that to followers.
+    Scout(Replica, u64),
+}
+
 /// Each free place goes to the batch with the fewest clusters, so a small batch starts as soon as any cluster ends.
 pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
     let live: Vec<_> =
@@ -33,7 +46,8 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
         tend_replicas(leader, farm, id);
         Batches::of(leader).end_if_over(farm, id);
     }
-    let waiting: Vec<_> = live.into_iter().filter(|id| farm.batches[id].queued() > 0).collect();
+    let waiting: Vec<_> =
+        live.into_iter().filter(|id| farm.batches[id].running_queue().is_some_and(Queue::may_have_work)).collect();
     if waiting.is_empty() {
         return;
     }
@@ -74,6 +88,9 @@ fn tend_replicas(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
             replica.activity = Activity::Moving;
             leader.spawn(replicas::locate(leader.clone(), replica.cluster));
         }
+        if let Some(head) = open.head().filter(|head| head.is_paused() && open.wants_recording()) {
+            replicas::take_recording(leader, batch, open, head.cluster, head.at_ns);
+        }
         spent.extend(open.replicas.iter().filter(|replica| open.is_spent(replica)).map(|replica| replica.cluster));
     }
     spent.into_iter().for_each(|replica| leader.discard(farm, replica, Vec::new()));
@@ -98,7 +115,8 @@ impl Round<'_> {
             let is_there = next.0 == replica.at_ns;
             let needed = if is_there { demand } else { Demand { cores: demand.cores, ..Demand::default() } };
             let is_heard = |host: &String| matches!(farm.hosts[host].state(), HostState::Up | HostState::Draining);
-            let may = (is_there || !forks.contains_key(&replica.cluster)) && hosts.iter().all(is_heard);
+            let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
+            let may = (is_there || !is_needed_here) && hosts.iter().all(is_heard);
             (may && plan.take_on(&hosts, needed, idle)).then(|| (*replica, next.0, open.slot(next), demand))
         };
         let found =
@@ -123,19 +141,19 @@ impl Round<'_> {
         }
     }
 
-    /// Boots a plain episode, or a trunk that no replica runs.
+    /// Boots a plain episode or a trunk, or else gives a trunk that has more branches than room another replica.
     fn boot_next(&mut self, batch: &str) -> Result<(), Refusal> {
         let queue = self.queue(batch);
         let root = queue.waiting().find(|open| open.needs_boot()).map(|open| open.job.root);
-        let root = root.or_else(|| queue.open_next()).ok_or(Refusal::TooFewHosts)?;
+        let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch) };
         let (farm, plan) = (&*self.farm, &mut self.plan);
         let queue = queue_of(farm, batch);
-        let job = &queue.open(root).expect("it is waiting").job;
+        let open = queue.open(root).expect("it is waiting");
+        let (job, suspects) = (&open.job, queue.suspects(root));
         let (demand, size_bytes) = (farm.demands.expected(&job.episode), farm.demands.size_bytes(&job.episode));
         let mut place = |allowed: &dyn Fn(&str) -> bool| plan.place(&job.episode, demand, size_bytes, allowed);
-        let is_fit = |host: &str| queue.unfit.get(&job.file).is_none_or(|unfit| !unfit.contains(host));
-        let suspects = queue.suspects(root);
-        let hosts = match place(&|host| is_fit(host) && !suspects.contains(host)) {
+        let is_fit = |host: &str| queue.is_fit(job, host);
+        let hosts = match place(&|host| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host)) {
             Err(Refusal::TooFewHosts) => place(&is_fit),
             hosts => hosts,
         };
@@ -150,37 +168,85 @@ impl Round<'_> {
         Ok(())
     }
 
-    fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
-        let (id, queue) = (ClusterId::random(), self.queue(batch));
-        let (since, keep_warps, open) = (queue.since, queue.keep_warps, queue.open_mut(root).expect("it is waiting"));
-        let (episode, file, seed, date_ns) = (open.job.episode.clone(), open.job.file, open.job.seed, open.job.date_ns);
-        let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
-        match until_ns {
-            Some(fork_ns) => open.replicas.push(Replica::heading_for(id, fork_ns)),
-            None => queue.claim(root),
-        }
-        self.leader.add_cluster(self.farm, id, Cluster::new(origin(batch, root), episode.clone(), hosts, demand));
-        let (leader, batch) = (self.leader.clone(), batch.to_owned());
-        self.leader.spawn(async move {
-            let episode = Episode { seed: Some(seed), date_ns: Some(date_ns), ..Episode::clone(&episode) };
-            let Err((host, error)) = leader.launch(id, episode, until_ns, keep_warps).await else {
-                leader.controller.metrics.queue_waits.record(since.elapsed());
-                if until_ns.is_some() {
-                    replicas::arrive(&leader, id).await;
-                }
-                return;
-            };
-            let farm = &mut *leader.farm();
-            let mut loss = Loss::from(error.clone());
-            if let Some(queue) = farm.queue_mut(&batch).filter(|_| error.kind == ErrorKind::BadInput) {
-                loss.of_host = true;
-                queue.unfit.entry(file).or_default().insert(host);
-                if last_resort {
-                    queue.give_up(root);
-                }
+    /// Takes the next step to put a trunk on a machine that has room. It never keeps room from another batch.
+    fn share(&mut self, batch: &str) -> Result<(), Refusal> {
+        let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
+        let agents_of = |replica: &Replica| {
+            farm.clusters[&replica.cluster].parts.iter().map(|part| &farm.hosts[&part.host].record.agent)
+        };
+        let cores_of = |replica: &Replica| agents_of(replica).map(|agent| agent.cores).min().unwrap_or(1);
+        // A machine that has a replica will fill up from that one.
+        let replicas = queue.waiting().flat_map(|open| &open.replicas);
+        let taken: HashSet<_> = replicas.flat_map(agents_of).map(|agent| agent.machine).collect();
+        let excess = |open: &Open| open.pending.len().saturating_sub(open.replicas.iter().map(cores_of).sum());
+        let end_ns = |open: &Open| queue.last_end_ns.unwrap_or(open.job.episode.limit_ns);
+        let step = |open: &Open| match (open.pending.last()?.0, open.head()) {
+            (last_ns, _) if open.is_recorded_until(last_ns) => Some(Share::Follow),
+            (_, Some(head)) if !open.may_be_recorded() || !head.is_paused() => None,
+            (last_ns, Some(head)) if head.at_ns >= last_ns => Some(Share::Record(head)),
+            (last_ns, Some(head)) if head.activity == Activity::Idle && !self.forks.contains_key(&head.cluster) => {
+                open.is_worth_scouting(cores_of(&head), end_ns(open)).then_some(Share::Scout(head, last_ns))
             }
-            leader.fail(farm, id, loss);
-        });
+            _ => None,
+        };
+        let steps = queue.waiting().filter(|open| excess(open) > 0).filter_map(|open| Some((open, step(open)?)));
+        let (open, step) = steps.max_by_key(|(open, _)| excess(open)).ok_or(Refusal::TooFewHosts)?;
+        let (episode, root) = (&open.job.episode, open.job.root);
+        let is_free = |host: &str| {
+            queue.is_fit(&open.job, host)
+                && !open.refused.contains(host)
+                && !taken.contains(&farm.hosts[host].record.agent.machine)
+        };
+        let (demand, size_bytes) = (farm.demands.expected(episode), farm.demands.size_bytes(episode));
+        let hosts = self.plan.place(episode, demand, size_bytes, is_free).map_err(|_| Refusal::TooFewHosts)?;
+        match step {
+            Share::Follow => self.boot(batch, root, hosts, demand, false),
+            Share::Scout(head, to_ns) => self.send(head.cluster, to_ns),
+            Share::Record(head) => {
+                let (leader, open) = (self.leader, self.queue(batch).open_mut(root).expect("it is waiting"));
+                replicas::take_recording(leader, batch, open, head.cluster, head.at_ns);
+            }
+        }
+        Ok(())
+    }
+
+    fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
+        let (cluster, queue) = (ClusterId::random(), self.queue(batch));
+        let (queued_since, keep_warps) = (queue.since, queue.keep_warps);
+        let open = queue.open_mut(root).expect("it is waiting");
+        let Job { ref episode, file, seed, date_ns, ancestor, .. } = open.job;
+        let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
+        let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
+        if let Some(fork_ns) = until_ns {
+            let mut replica = Replica::heading_for(cluster, fork_ns);
+            if let Recording::Stored { upload, until_ns } = &open.recording
+                && *until_ns >= fork_ns
+                && !hosts.iter().any(|host| open.refused.contains(host))
+            {
+                replica.horizon_ns = Some(*until_ns);
+                past = Past::Head(Follow { recording: upload.clone(), until_ns: replica.horizon_ns });
+            }
+            open.replicas.push(replica);
+        } else {
+            queue.claim(root);
+        }
+        self.leader.add_cluster(self.farm, cluster, Cluster::new(origin(batch, root), episode.clone(), hosts, demand));
+        let batch = batch.to_owned();
+        let boot = Boot {
+            cluster,
+            batch,
+            root,
+            episode,
+            file,
+            seed,
+            date_ns,
+            past,
+            until_ns,
+            keep_warps,
+            queued_since,
+            last_resort,
+        };
+        self.leader.spawn(boot.run(self.leader.clone()));
     }
 }
 

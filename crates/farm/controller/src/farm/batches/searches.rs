@@ -1,0 +1,175 @@
+//! Storing searches, and the runs that they keep.
+//!
+//! A search's whole state is stored as a snapshot about once a second, and a later leader goes on from the last one.
+//! Each run that it keeps has a key, from its end until a snapshot that does without it is durable.
+
+use super::{Batch, Batches};
+use crate::{
+    farm::{Farm, Leader},
+    source::{Searching, Snapshot},
+    store::Write,
+};
+use lockstep_api::{BatchState, ClusterId, ErrorKind, Result, SearchStatus};
+use lockstep_episode::Source;
+use serde::de::IgnoredAny;
+use std::{
+    collections::{HashMap, HashSet},
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::sync::OnceCell;
+
+const SNAPSHOT_GAP: Duration = Duration::from_secs(1);
+/// A large search is stored less often, so that this takes at most one part in so many of the leader's time.
+const SNAPSHOT_SHARE: u32 = 10;
+
+pub fn kept_folder(id: &str) -> String {
+    format!("kept/{id}/")
+}
+
+fn kept_key(id: &str, cluster: ClusterId) -> String {
+    format!("{}{cluster}", kept_folder(id))
+}
+
+/// What this leader has stored for a search. It deletes nothing that an earlier one stored, until the batch goes: this may
+/// be an older copy of the store, and a later one may have that as a finding.
+#[derive(Default)]
+pub struct Stored {
+    runs: HashSet<ClusterId>,
+    /// The runs that the search has let go of since the last snapshot.
+    released: Vec<ClusterId>,
+    /// The uploads that jobs follow, by the run that they were taken from.
+    recordings: HashMap<ClusterId, Arc<OnceCell<Source>>>,
+    /// The last snapshot's digest and status.
+    snapshot: Option<(String, SearchStatus)>,
+}
+
+impl Stored {
+    /// Gives the write that keeps a run's results.
+    pub fn keep(&mut self, id: &str, cluster: ClusterId) -> Option<Write> {
+        self.runs.insert(cluster).then(|| Write::put(kept_key(id, cluster), &()))
+    }
+
+    pub fn uploads(&self) -> impl Iterator<Item = &String> {
+        self.recordings.values().filter_map(|recording| digest_of(recording))
+    }
+}
+
+fn digest_of(recording: &OnceCell<Source>) -> Option<&String> {
+    if let Source::Stored(digest) = recording.get()? { Some(digest) } else { None }
+}
+
+#[derive(Clone, Copy)]
+pub struct Searches<'a> {
+    leader: &'a Arc<Leader>,
+}
+
+impl<'a> Searches<'a> {
+    pub fn of(leader: &'a Arc<Leader>) -> Self {
+        Self { leader }
+    }
+
+    pub async fn status(self, id: &str) -> Result<SearchStatus> {
+        let (folder, digest) = {
+            let farm = self.leader.farm();
+            let batch = farm.batch(id)?;
+            match (batch.record.search, &batch.stored.snapshot, &batch.record.progress) {
+                (None, ..) => return Err(ErrorKind::NotFound.because(format!("batch {id} is not a search"))),
+                (_, Some((_, status)), _) => return Ok(status.clone()),
+                (_, _, None) => return Ok(SearchStatus::default()),
+                (_, _, Some(digest)) => (batch.folder(id), digest.clone()),
+            }
+        };
+        Ok(self.leader.objects().in_batch::<Snapshot<IgnoredAny>>(&folder, &digest).await?.status)
+    }
+
+    /// The recording of a run that a search has kept, as an upload.
+    pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Source> {
+        let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
+        let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| super::unknown(id))?;
+        cell.get_or_try_init(|| self.leader.upload_recording(run)).await.cloned()
+    }
+
+    /// The runs that are kept for a batch, by any leader.
+    pub(in crate::farm) async fn kept_runs(self, id: &str) -> Result<Vec<ClusterId>> {
+        self.leader.journal.durable().await?;
+        self.leader.store().all::<()>(&kept_folder(id)).await?.iter().map(|(run, ())| run.parse()).collect()
+    }
+
+    pub(in crate::farm) async fn keep_saving(self) -> Infallible {
+        loop {
+            let live =
+                |(id, batch): (&String, &Batch)| batch.record.search.and(batch.queue.as_ref()).map(|_| id.clone());
+            let (live, began): (Vec<_>, _) =
+                (self.leader.farm().batches.iter().filter_map(live).collect(), Instant::now());
+            for id in live {
+                if let Err(error) = self.save(&id).await {
+                    tracing::warn!(batch = id, %error, "cannot store a search");
+                    tokio::time::sleep(SNAPSHOT_GAP).await;
+                }
+            }
+            let gap = (began.elapsed() * SNAPSHOT_SHARE).clamp(SNAPSHOT_GAP, SNAPSHOT_GAP * SNAPSHOT_SHARE);
+            let _ = tokio::time::timeout(gap, self.leader.search_over.notified()).await;
+        }
+    }
+
+    /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
+    async fn save(self, id: &str) -> Result<()> {
+        let (folder, json, status, is_last, _storing) = {
+            let farm = &mut *self.leader.farm();
+            let Some(batch) = farm.batches.get_mut(id) else { return Ok(()) };
+            let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none());
+            let Some(searching) = batch.queue.as_mut().and_then(|queue| queue.source_as::<Searching>()) else {
+                return Ok(());
+            };
+            batch.stored.released.extend(searching.search.take_released());
+            let snapshot = searching.snapshot(is_last);
+            (folder, serde_json::to_vec(&snapshot)?, snapshot.status, is_last, batch.storing.token())
+        };
+        let digest = self.leader.objects().put_in_batch(&folder, json).await?;
+        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, status), is_last);
+        self.leader.journal.durable().await?;
+        if let Some(earlier) = earlier {
+            self.leader.objects().delete_in_batch(&folder, &earlier).await?;
+        }
+        for digest in uploads {
+            self.leader.objects().delete_file(&digest).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the snapshot and the uploads that are to be deleted once this is durable.
+    fn commit(
+        self,
+        farm: &mut Farm,
+        id: &str,
+        snapshot: (String, SearchStatus),
+        is_last: bool,
+    ) -> (Option<String>, Vec<String>) {
+        let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else {
+            return Default::default();
+        };
+        batch.record.progress = Some(snapshot.0.clone());
+        let (stored, is_cancelled) = (&mut batch.stored, batch.record.state == BatchState::Cancelled);
+        let mut released = std::mem::take(&mut stored.released);
+        let mut unused: Vec<_> = released.iter().filter_map(|run| stored.recordings.remove(run)).collect();
+        if is_last {
+            let is_finding = |run: &&ClusterId| snapshot.1.findings.iter().any(|finding| finding.cluster == **run);
+            released.extend(stored.runs.iter().filter(|run| !is_finding(run)));
+            unused.extend(stored.recordings.drain().map(|(_, recording)| recording));
+        }
+        released.retain(|run| stored.runs.remove(run));
+        let earlier = stored.snapshot.replace(snapshot).map(|(digest, _)| digest);
+        match is_last {
+            true => Batches::of(self.leader).end(
+                farm,
+                id,
+                if is_cancelled { BatchState::Cancelled } else { BatchState::Finished },
+            ),
+            false => self.leader.journal.write([batch.save(id)]),
+        }
+        released.into_iter().for_each(|run| self.leader.discard(farm, run, vec![Write::Delete(kept_key(id, run))]));
+        (earlier, unused.iter().filter_map(|recording| digest_of(recording).cloned()).collect())
+    }
+}

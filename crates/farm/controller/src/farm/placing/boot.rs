@@ -1,0 +1,86 @@
+//! Booting a batch's cluster once it has its hosts.
+
+use super::replicas;
+use crate::{
+    farm::{Leader, Searches, clusters::Loss},
+    source::Slot,
+};
+use lockstep_api::{ClusterId, Error, ErrorKind};
+use lockstep_episode::{Episode, Follow};
+use lockstep_search::Ancestor;
+use std::{sync::Arc, time::Instant};
+
+pub struct Boot {
+    pub cluster: ClusterId,
+    pub batch: String,
+    pub root: Slot,
+    pub episode: Arc<Episode>,
+    pub file: u32,
+    pub seed: u64,
+    pub date_ns: u64,
+    pub past: Past,
+    /// Where a trunk's replica is to pause.
+    pub until_ns: Option<u64>,
+    pub keep_warps: bool,
+    pub queued_since: Instant,
+    /// Its hosts have refused it before, and no other is left.
+    pub last_resort: bool,
+}
+
+/// What a cluster follows at first.
+pub enum Past {
+    /// Whatever its episode says.
+    AsSubmitted,
+    Ancestor(Ancestor),
+    Head(Follow),
+}
+
+impl Boot {
+    pub async fn run(self, leader: Arc<Leader>) {
+        match self.launch(&leader).await {
+            Ok(()) => {
+                leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
+                if self.until_ns.is_some() {
+                    replicas::arrive(&leader, self.cluster).await;
+                }
+            }
+            Err((host, error)) => self.fail(&leader, host, error),
+        }
+    }
+
+    async fn launch(&self, leader: &Arc<Leader>) -> Result<(), (String, Error)> {
+        let follow = match &self.past {
+            Past::AsSubmitted => self.episode.follow.clone(),
+            Past::Head(follow) => Some(follow.clone()),
+            Past::Ancestor(Ancestor { cluster, until_ns }) => {
+                let recording = Searches::of(leader).recording(&self.batch, *cluster).await;
+                Some(Follow {
+                    recording: recording.map_err(|error| (String::new(), error))?,
+                    until_ns: Some(*until_ns),
+                })
+            }
+        };
+        let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
+        let episode = Episode { seed, date_ns, follow, ..Episode::clone(&self.episode) };
+        leader.launch(self.cluster, episode, self.until_ns, self.keep_warps).await
+    }
+
+    fn fail(self, leader: &Arc<Leader>, host: String, error: Error) {
+        let (farm, mut loss) = (&mut *leader.farm(), Loss::from(error.clone()));
+        if let Some(queue) = farm.queue_mut(&self.batch).filter(|_| error.kind == ErrorKind::BadInput) {
+            loss.of_host = true;
+            match self.past {
+                Past::AsSubmitted => {
+                    queue.unfit.entry(self.file).or_default().insert(host);
+                    if self.last_resort {
+                        queue.give_up(self.root);
+                    }
+                }
+                // It may be only this recording that the host cannot follow, and the search has others.
+                Past::Ancestor(_) => queue.give_up(self.root),
+                Past::Head(_) => {}
+            }
+        }
+        leader.fail(farm, self.cluster, loss);
+    }
+}
