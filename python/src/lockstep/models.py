@@ -29,6 +29,17 @@ class Fault(BaseModel, frozen=True):
     source: Literal["episode", "guest", "caller"] | None = None
 
 
+class Assertion(BaseModel, frozen=True):
+    """One that a member declared or reached. ``broken`` means that it failed the episode."""
+
+    kind: Literal["always", "always_or_unreachable", "sometimes", "reachable", "unreachable"]
+    message: str
+    location: str | None = None
+    first_reached_ns: int | None = None
+    first_true_ns: int | None = None
+    broken: bool
+
+
 class Report(BaseModel, frozen=True):
     """How an episode went, as in ``report.json``."""
 
@@ -52,6 +63,7 @@ class Report(BaseModel, frozen=True):
     unsupported_calls: dict[str, dict[str, int]]
     notices: list[Notice]
     faults: list[Fault] = []
+    assertions: list[Assertion] = []
     seed: int | None = None
     date: str | None = None
     digest: str | None = None

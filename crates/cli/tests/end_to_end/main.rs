@@ -3,6 +3,7 @@
 
 mod support;
 
+mod assertions;
 mod bad_input;
 mod callers;
 mod commands;

@@ -1,7 +1,7 @@
 //! `report.json`: how one episode went.
 
 use lockstep_episode::units::format_date;
-use lockstep_record::{Declined, EventKind, FaultSource, Histogram, Outcome, Record};
+use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -58,6 +58,9 @@ pub struct Report {
     /// Each fault that happened, in order.
     #[serde(default)]
     pub faults: Vec<AppliedFault>,
+    /// Each assertion that a member declared or reached.
+    #[serde(default)]
+    pub assertions: Vec<Assertion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -133,6 +136,7 @@ impl Report {
                 .or_else(|| digest.is_none().then(|| "it has no verdict".to_owned())),
             digest,
             differed: record.differed,
+            assertions: record.assertions.clone(),
             faults: record
                 .events
                 .iter()

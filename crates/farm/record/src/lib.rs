@@ -13,6 +13,7 @@
 //! | `recording/<part>` | its share of the [`recording`] |
 //! | `episode.json` | the episode as it ran, from part 0 |
 
+mod assertion;
 mod histogram;
 pub mod output;
 mod record;
@@ -21,6 +22,7 @@ pub mod signs;
 mod timeline;
 mod trail;
 
+pub use assertion::{Assertion, AssertionKind};
 pub use histogram::Histogram;
 pub use record::{Declined, Event, EventKind, FaultSource, MemberRecord, Notice, Outcome, Record, Wakeups};
 pub use timeline::Timeline;

@@ -1,6 +1,6 @@
 //! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
 
-use crate::{Histogram, Timeline, signs::Signs};
+use crate::{Assertion, Histogram, Timeline, signs::Signs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -65,6 +65,9 @@ pub struct Record {
     pub members: Vec<MemberRecord>,
     /// In time order. Past a limit, later ones are left out.
     pub events: Vec<Event>,
+    /// By kind, and then by message.
+    #[serde(default)]
+    pub assertions: Vec<Assertion>,
     pub timeline: Timeline,
     /// Why it cannot be replayed, if it cannot.
     #[serde(default)]
@@ -221,6 +224,7 @@ impl Record {
         }
         self.members.extend(other.members);
         self.events.extend(other.events);
+        other.assertions.into_iter().for_each(|assertion| assertion.add_to(&mut self.assertions));
         self.timeline.merge(other.timeline);
         self
     }

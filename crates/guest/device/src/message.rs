@@ -68,6 +68,13 @@ pub enum FromGuest<'a> {
     Fault { id: u64, line: &'a str },
     /// The member's command ended by itself, with 128 plus the signal if it was killed. The member stays on.
     Exited { code: i32 },
+    /// The next piece of what a thread wrote to `/run/lockstep/assertions`.
+    Assertions {
+        thread: u32,
+        at_ns: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// A program made a call that the kernel lacks.
     Unsupported { call: &'a str },
     /// A crash, a full disk or the like, in words for the report.

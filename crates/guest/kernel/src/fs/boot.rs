@@ -62,7 +62,7 @@ pub fn power_on() {
         place(&devices, name.as_bytes(), mode, body);
     }
     make_folders(b"run/lock", 0o1777);
-    let files = Body::Directory(Directory::generated(lockstep::FILES));
+    let files = Body::Directory(Directory::generated(lockstep::Files));
     place(&make_folders(b"run", 0o755), b"lockstep", S_IFDIR | 0o755, files);
     if is_first {
         disk::format(&boot);

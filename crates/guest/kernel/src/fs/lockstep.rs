@@ -3,11 +3,36 @@
 use crate::{
     machine,
     prelude::*,
-    vfs::generated::{Node, Table},
+    vfs::{
+        Credentials,
+        generated::{Generator, Text, text},
+        tree::{Body, Name},
+    },
 };
 
-pub const FILES: Table =
-    Table(&[("branch", Node::Made(branch)), ("fault", Node::Control(String::new, request_faults))]);
+pub struct Files;
+
+impl Generator for Files {
+    fn names(&self) -> Vec<Name> {
+        ["assertions", "branch", "fault"].map(|name| name.as_bytes().into()).into()
+    }
+
+    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
+        let empty = Text::new(|| Ok(Vec::new()));
+        match name {
+            b"assertions" => Some(empty.streamed_to(machine::report_assertions).entry()),
+            b"branch" => Some(text(|| Ok(branch().into()))),
+            b"fault" => Some(empty.writable(request_faults).entry()),
+            _ => None,
+        }
+    }
+
+    /// Whoever runs a program may use them, and some of Antithesis's SDKs set the mode of their file.
+    fn owner(&self, _name: &[u8]) -> (u32, u32) {
+        let who = Credentials::effective();
+        (who.uid, who.gid)
+    }
+}
 
 /// Empty until the cluster has been forked into a branch.
 fn branch() -> String {

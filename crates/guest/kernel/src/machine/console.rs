@@ -1,4 +1,4 @@
-//! The standard output and error of the member's command.
+//! The standard output and error of the member's command, and its programs' assertions.
 
 use super::outbox;
 use crate::{
@@ -20,18 +20,29 @@ pub(super) fn open(stream: Stream) -> Rc<OpenFile> {
     OpenFile::new(Rc::new(Console { stream, inode: new_inode_number(), never_changes: WaitQueue::default() }), O_WRONLY)
 }
 
+/// The agent makes lines of them, and may end the episode for one.
+pub fn report_assertions(from: &mut Reader) -> Result {
+    let thread = crate::process::current().tid();
+    send_in_pieces(from, |bytes| outbox::send_in_flight(&FromGuest::Assertions { thread, at_ns: clock::now(), bytes }))
+}
+
+fn send_in_pieces(from: &mut Reader, send: impl Fn(&[u8])) -> Result {
+    let wanted = from.remaining();
+    while from.remaining() > 0 && super::power::is_on() {
+        send(&from.read_vec(MAX_CHUNK_BYTES)?);
+        if from.remaining() > 0 {
+            sched::preempt_point();
+        }
+    }
+    Ok(wanted)
+}
+
 impl File for Console {
     fn write(&self, _: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
         no_offset(offset)?;
-        let wanted = from.remaining();
-        while from.remaining() > 0 && super::power::is_on() {
-            let bytes = from.read_vec(MAX_CHUNK_BYTES)?;
-            outbox::send(&FromGuest::Output { stream: self.stream, at_ns: clock::now(), bytes: &bytes });
-            if from.remaining() > 0 {
-                sched::preempt_point();
-            }
-        }
-        Ok(wanted)
+        send_in_pieces(from, |bytes| {
+            outbox::send(&FromGuest::Output { stream: self.stream, at_ns: clock::now(), bytes })
+        })
     }
 
     fn poll(&self) -> Events {

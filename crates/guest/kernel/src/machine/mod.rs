@@ -8,6 +8,7 @@ mod power;
 mod requests;
 mod turn;
 
+pub use console::report_assertions;
 pub use outbox::{base_used, notice, panicked, send_core, send_packet, trace, unsupported};
 pub use power::{boot, branch};
 pub use requests::{flush_disk, request_fault};

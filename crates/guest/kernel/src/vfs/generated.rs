@@ -29,7 +29,7 @@ pub trait Generator: core::any::Any {
     }
 }
 
-type Accept = Box<dyn Fn(&str) -> Result<()>>;
+type Accept = Box<dyn Fn(&mut Reader) -> Result>;
 
 /// A file whose contents are made when it is read. Its state is whatever its closures hold.
 pub struct Text {
@@ -72,7 +72,18 @@ impl Text {
         Self { make: Box::new(make), accept: None, changes: None }
     }
 
+    /// Each write is one whole request, of a page at most.
     pub fn writable(self, accept: impl Fn(&str) -> Result<()> + 'static) -> Self {
+        self.streamed_to(move |from| {
+            if from.remaining() > PAGE {
+                return Err(Errno::EINVAL);
+            }
+            let bytes = from.read_vec(PAGE)?;
+            accept(str::from_utf8(&bytes).map_err(|_| Errno::EINVAL)?).map(|()| bytes.len())
+        })
+    }
+
+    pub fn streamed_to(self, accept: impl Fn(&mut Reader) -> Result + 'static) -> Self {
         Self { accept: Some(Box::new(accept)), ..self }
     }
 
@@ -93,11 +104,8 @@ impl Text {
         self.accept.is_some()
     }
 
-    /// Each write is one whole request, of a page at most.
     pub fn write(&self, from: &mut Reader) -> Result {
-        let accept = self.accept.as_ref().filter(|_| from.remaining() <= PAGE).ok_or(Errno::EINVAL)?;
-        let bytes = from.read_vec(PAGE)?;
-        accept(str::from_utf8(&bytes).map_err(|_| Errno::EINVAL)?).map(|()| bytes.len())
+        self.accept.as_ref().ok_or(Errno::EINVAL)?(from)
     }
 }
 
@@ -134,8 +142,6 @@ pub fn number_in<T: core::str::FromStr + ToString>(name: &[u8]) -> Option<T> {
 pub enum Node {
     Fixed(&'static str),
     Made(fn() -> String),
-    /// It can be written too.
-    Control(fn() -> String, fn(&str) -> Result<()>),
     Link(&'static str),
     Folder(&'static [(&'static str, Node)]),
 }
@@ -152,7 +158,6 @@ impl Generator for Table {
         Some(match self.0.iter().find(|(other, _)| other.as_bytes() == name)?.1 {
             Node::Fixed(contents) => text(move || Ok(contents.into())),
             Node::Made(make) => text(move || Ok(make().into())),
-            Node::Control(make, accept) => Text::new(move || Ok(make().into())).writable(accept).entry(),
             Node::Link(target) => link(target),
             Node::Folder(entries) => folder(Table(entries)),
         })

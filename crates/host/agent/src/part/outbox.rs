@@ -70,6 +70,11 @@ impl PartRunner {
                     self.ask(reason, None);
                 }
             }
+            FromGuest::Assertions { thread, at_ns, bytes } => {
+                if let Some(reason) = self.world.hear_assertions(slot, thread, at_ns.min(now_ns), bytes) {
+                    self.ask(reason, None);
+                }
+            }
             FromGuest::Unsupported { call } => *validate::entry(&mut member.record.unsupported, call) += 1,
             FromGuest::Notice { at_ns, text } => member.add_notice(at_ns, text),
             FromGuest::Wakeups { owner, count, busy_ns } => {

@@ -36,6 +36,7 @@ impl PartRunner {
 
     pub(super) fn snapshot(&self) -> Record {
         let mut record = Record {
+            assertions: self.world.assertions.clone(),
             events: self.world.events.clone(),
             members: self.world.members.iter().map(|member| member.record.clone()).collect(),
             ..self.cluster_record()

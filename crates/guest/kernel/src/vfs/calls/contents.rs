@@ -38,6 +38,10 @@ const SYNC_RANGE_FLAGS: u32 = 7;
 
 fn resize(target: &Path, size: u64) -> Result<()> {
     let inode = target.inode();
+    // As in Linux's /proc, a generated file has no size to change.
+    if matches!(inode.body, Body::Text(_)) {
+        return Ok(());
+    }
     let file = inode.regular().ok_or(Errno::EINVAL)?;
     if size > file.size() {
         size_limit(size)?;

@@ -1,6 +1,6 @@
 //! This part's members: their power, their disks' flushes and what waits for them.
 
-use super::{Ending, StopReason, World, verdict::Failure};
+use super::{Ending, StopReason, World, assertions::AssertionLines, verdict::Failure};
 use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
@@ -28,6 +28,7 @@ pub struct Member {
     pub forked: bool,
     pub inbox: Inbox,
     pub activity: Activity,
+    pub(super) assertion_lines: AssertionLines,
     /// How long each flush takes.
     pub flush_ns: u64,
     /// Each slow flush's end and id, in order.
@@ -43,6 +44,7 @@ impl Member {
             forked: false,
             inbox: Inbox::default(),
             activity: Activity::default(),
+            assertion_lines: AssertionLines::default(),
             flush_ns: 0,
             flushes: VecDeque::new(),
         }
@@ -83,6 +85,7 @@ impl Member {
     pub fn power_off(&mut self, lose_unsynced: Option<bool>, at_ns: u64) {
         (self.power, self.frozen) = (Power::Off, false);
         self.flushes.clear();
+        self.assertion_lines.forget_unfinished();
         // What waited for a frozen member must not be answered now.
         self.inbox.discard_packets();
         self.inbox.push(at_ns, &ToGuest::PowerOff { lose_unsynced });
@@ -155,6 +158,7 @@ impl World {
         let mut env = spec.env.clone();
         env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
         env.entry("HOME".to_owned()).or_insert_with(|| "/root".to_owned());
+        env.entry("ANTITHESIS_SDK_LOCAL_OUTPUT".to_owned()).or_insert_with(|| "/run/lockstep/assertions".to_owned());
         let boot = Boot {
             index,
             members: self.plan.names.clone(),

@@ -4,6 +4,7 @@
 //! stops, which all parts see at the same readings and in the same order. So each part keeps its own copy of that, and
 //! none has to ask another.
 
+mod assertions;
 mod control;
 mod faults;
 mod lineage;
@@ -23,7 +24,7 @@ pub use verdict::Ending;
 use control::Control;
 use lineage::Lineage;
 use lockstep_episode::{Branch, Fault};
-use lockstep_record::{Event, EventKind, FaultSource};
+use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use std::{collections::VecDeque, sync::Arc};
 use switch::Switch;
 use verdict::Findings;
@@ -40,6 +41,8 @@ pub struct World {
     pub switch: Switch,
     pub control: Control,
     pub events: Vec<Event>,
+    /// Those of this part's members, in order.
+    pub assertions: Vec<Assertion>,
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
     findings: Findings,
@@ -58,6 +61,7 @@ impl World {
             switch: Switch::new(episode.members.len(), episode.latency_ns, lineage.entropy("links")),
             control: Control::new(until_ns),
             events: Vec::new(),
+            assertions: Vec::new(),
             faults: episode.faults.iter().cloned().collect(),
             findings: Findings::new(episode.members.len()),
             lineage,

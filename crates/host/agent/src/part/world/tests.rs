@@ -51,6 +51,10 @@ fn world_of(episode: &Episode, until_ns: Option<u64>) -> World {
     World::new(Plan::new(episode.clone(), Vec::new(), 0, &placement, 0, false), until_ns)
 }
 
+pub(super) fn world_with_faults(faults: &[(u64, Action)]) -> World {
+    world_of(&episode(faults), None)
+}
+
 fn outcome(world: &World, now_ns: u64) -> Option<Outcome> {
     world.ending(now_ns).map(|ending| ending.outcome)
 }
@@ -58,7 +62,7 @@ fn outcome(world: &World, now_ns: u64) -> Option<Outcome> {
 #[test]
 fn a_restart_that_overtakes_an_exit_undoes_a_success_and_never_a_failure() {
     for (again, code, expected) in [(RESTART, 0, None), (RELAUNCH, 0, None), (RESTART, 1, Some(Outcome::Fail))] {
-        let mut world = world_of(&episode(&[(10, again)]), None);
+        let mut world = world_with_faults(&[(10, again)]);
         let news = world.exited(0, code, 9).unwrap();
         stop(&mut world, 10, news);
         assert_eq!(outcome(&world, 10), expected);
@@ -69,7 +73,7 @@ fn a_restart_that_overtakes_an_exit_undoes_a_success_and_never_a_failure() {
 
 #[test]
 fn a_member_that_fails_by_itself_fails_the_episode_unless_it_may_crash() {
-    let mut world = world_of(&episode(&[]), None);
+    let mut world = world_with_faults(&[]);
     assert_eq!([exit(&mut world.clone(), 5, 1, 0), exit(&mut world, 5, 2, 139)], [None, None]);
     assert_eq!(world.members[2].record.notices[0].text, "its command exited with 139");
     assert_eq!(exit(&mut world.clone(), 6, 0, 0), Some(Outcome::Pass));
@@ -88,7 +92,7 @@ fn a_cluster_with_no_verdict_member_runs_on_after_a_failure_and_ends_with_it() {
 #[test]
 fn a_failure_that_the_end_overtook_counts_unless_it_came_after_the_verdict() {
     for (failed_ns, expected) in [(9, Outcome::Fail), (11, Outcome::Pass)] {
-        let mut world = world_of(&episode(&[]), None);
+        let mut world = world_with_faults(&[]);
         let news = world.exited(0, 0, 10).unwrap();
         world.exited(1, 1, failed_ns);
         stop(&mut world, 12, news);
@@ -119,7 +123,7 @@ fn a_pass_needs_the_fork_whether_or_not_it_makes_a_copy() {
 #[test]
 fn a_cut_off_is_incomplete_and_hides_no_failure() {
     for (code, expected) in [(0, Outcome::Incomplete), (1, Outcome::Fail)] {
-        let mut world = world_of(&episode(&[]), None);
+        let mut world = world_with_faults(&[]);
         world.exited(1, code, 4);
         stop(&mut world, 5, StopReason::CutOff("it was cancelled".to_owned()));
         assert_eq!(world.settle(world.ending(5).unwrap()).outcome, expected);
@@ -128,10 +132,10 @@ fn a_cut_off_is_incomplete_and_hides_no_failure() {
 
 #[test]
 fn a_crash_is_no_failure_of_the_member_and_only_a_machine_that_is_on_can_relaunch() {
-    let mut world = world_of(&episode(&[(10, Action::Crash { member: 1 }), (10, CRASH), (20, RELAUNCH)]), None);
+    let mut world = world_with_faults(&[(10, Action::Crash { member: 1 }), (10, CRASH), (20, RELAUNCH)]);
     assert_eq!([exit(&mut world, 10, 1, 137), exit(&mut world, 30, 0, 0)], [None, Some(Outcome::Pass)]);
 
-    let mut world = world_of(&episode(&[(10, KILL), (20, RELAUNCH)]), None);
+    let mut world = world_with_faults(&[(10, KILL), (20, RELAUNCH)]);
     stop(&mut world, 20, StopReason::Tick);
     assert_eq!((world.members[0].power, outcome(&world, 20)), (Power::Off, Some(Outcome::Fail)));
     assert!(world.members[0].record.notices[0].text.contains("did nothing"));
@@ -165,7 +169,7 @@ fn a_member_killed_in_the_prefix_fails_only_the_branches_that_do_not_restart_it(
 fn a_paused_cluster_runs_until_its_last_visitor_leaves_unless_a_caller_overrules_them() {
     let visit = |channel| StopReason::Visit { channel };
     let leave = |channel| StopReason::Leave { channel };
-    let mut world = world_of(&episode(&[]), None);
+    let mut world = world_with_faults(&[]);
     let steps = [
         vec![(visit(1), false), (leave(1), false), (StopReason::Pause, true)],
         vec![(visit(2), false), (visit(3), false), (leave(2), false), (leave(3), true)],
@@ -180,7 +184,7 @@ fn a_paused_cluster_runs_until_its_last_visitor_leaves_unless_a_caller_overrules
 
 #[test]
 fn parts_that_fork_before_and_after_another_fork_stop_make_the_same_copy() {
-    let mut world = world_of(&episode(&[]), None);
+    let mut world = world_with_faults(&[]);
     let copies = [StopReason::ForkStop, StopReason::ForkStop, StopReason::Pause].map(|reason| {
         stop(&mut world, 5, reason);
         format!("{:?}", world.fork(None, "copy", 5).control)

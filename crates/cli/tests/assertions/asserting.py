@@ -1,0 +1,17 @@
+"""Uses Antithesis's Python SDK. Its argument is the balance."""
+
+import sys
+import time
+
+from antithesis.assertions import always, reachable, sometimes, unreachable  # type: ignore[import-untyped]
+
+balance = int(sys.argv[1])
+sometimes(False, "a retry works", {})
+time.sleep(10)
+sometimes(True, "a retry works", {})
+always(balance >= 0, "no overdraft", {"balance": balance, "rate": float("nan"), "padding": "x" * 100_000})
+if balance == 1:
+    unreachable("a lone coin", {})
+elif balance == 2:
+    reachable("a pair", {})
+time.sleep(10)

@@ -1,0 +1,73 @@
+//! Programs that use Antithesis's SDKs.
+
+use crate::support::{BINARY, Scratch, members::*, repository};
+use serde_json::Value;
+use std::path::Path;
+
+/// A member, `bank`, with no verdict of its own. It does not run as root.
+fn bank(language: &str, balance: i64) -> String {
+    let (program, files) = if language == "rust" {
+        ("/bank", format!("'/bank' = {:?}", Path::new(BINARY).with_file_name("examples/asserting")))
+    } else {
+        // The SDK reads its own package's metadata, so both folders go in.
+        let folders = Scratch::new().shell(&format!("ls -d {:?}/lib/*/site-packages/antithesis*", repository(".venv")));
+        let sdk = folders.lines().map(|folder| format!(", '/app/{}' = {folder:?}", folder.rsplit('/').next().unwrap()));
+        let script = repository("crates/cli/tests/assertions/asserting.py");
+        ("python3 /app/bank.py", format!("'/app/bank.py' = {script:?}{}", sdk.collect::<String>()))
+    };
+    let command = format!("exec setpriv --reuid 1000 {program} {balance}");
+    format!("{}files = {{ {files} }}\n", member("bank", &["sh", "-c", &command]))
+}
+
+fn assertion<'a>(report: &'a Value, message: &str) -> Option<&'a Value> {
+    report["assertions"].as_array().unwrap().iter().find(|assertion| assertion["message"] == message)
+}
+
+#[test]
+fn the_report_lists_each_assertion_once_for_all_members() {
+    for language in ["rust", "python"] {
+        on_one_host_and_on(2, &(judge(60) + &bank(language, 5) + "count = 2\n"), |run| {
+            let report = run.report("episode");
+            let retry = assertion(&report, "a retry works").unwrap();
+            let [reached_ns, true_ns] = ["first_reached_ns", "first_true_ns"].map(|key| retry[key].as_u64().unwrap());
+            assert!(retry["kind"] == "sometimes" && true_ns >= reached_ns + 10 * SECOND_NS, "{retry}");
+            assert!(retry["location"].as_str().unwrap().contains(".rs:") == (language == "rust"), "{retry}");
+            assert_eq!(assertion(&report, "no overdraft").unwrap()["broken"], false);
+            // Only the Rust SDK declares its assertions by itself.
+            let unreached = assertion(&report, "a pair").map(|pair| &pair["first_reached_ns"]);
+            assert_eq!(unreached, (language == "rust").then_some(&Value::Null));
+            assert_eq!(report["assertions"].as_array().unwrap().len(), if language == "rust" { 4 } else { 2 });
+        });
+    }
+}
+
+#[test]
+fn a_broken_always_or_a_reached_unreachable_fails_the_episode_there() {
+    let cases = [(-1, "broke the assertion", "no overdraft"), (1, "reached the unreachable", "a lone coin")];
+    for (language, (balance, verb, message)) in itertools::iproduct!(["rust", "python"], cases) {
+        let scratch = Scratch::new();
+        let printed = scratch.run(&(judge(600) + &bank(language, balance)), &[]).exits(1).stdout;
+        let report = scratch.report("episode");
+        assert_eq!([&report["outcome"], &report["reason"]], ["fail", &format!("bank {verb} {message:?}")]);
+        assert_eq!(assertion(&report, message).unwrap()["broken"], true);
+        assert!(
+            report["exit_codes"].get("bank").is_none() && printed.contains("balance") == (balance < 0),
+            "{printed}"
+        );
+    }
+}
+
+#[test]
+fn bad_lines_are_harmless_and_a_failure_just_before_the_verdict_counts() {
+    let good =
+        r#"{"antithesis_assert":{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}"#;
+    // Some SDKs empty their file, or set its mode.
+    let noise = "exec 3> $ANTITHESIS_SDK_LOCAL_OUTPUT; truncate -s 0 /dev/fd/3; chmod 644 /dev/fd/3; \
+                 head -c 1M /dev/urandom >&3; echo '{\"antithesis_assert\": 1}' >&3";
+    for (last, code) in [("{}", 0), (good, 1)] {
+        let scratch = Scratch::new();
+        scratch.run(&verdict_member("m", &["sh", "-ec", &format!("{noise}; echo '{last}' >&3")]), &[]).exits(code);
+        let report = scratch.report("episode");
+        assert_eq!(report["notices"].as_array().unwrap().len(), 1 + code as usize, "{report}");
+    }
+}

@@ -1,0 +1,52 @@
+//! What became of the assertions that members reported.
+
+use serde::{Deserialize, Serialize};
+
+/// As Antithesis's SDKs have them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum AssertionKind {
+    Always,
+    AlwaysOrUnreachable,
+    Sometimes,
+    Reachable,
+    Unreachable,
+}
+
+/// Its kind and message name it, whichever members report it. One that was only declared has no times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Assertion {
+    pub kind: AssertionKind,
+    pub message: String,
+    /// As `FILE:LINE`.
+    pub location: Option<String>,
+    pub first_reached_ns: Option<u64>,
+    pub first_true_ns: Option<u64>,
+    /// It fails the episode: an `always` was false, or an `unreachable` was reached.
+    pub broken: bool,
+}
+
+impl Assertion {
+    pub fn key(&self) -> (AssertionKind, &str) {
+        (self.kind, &self.message)
+    }
+
+    /// Adds it to a list that is in the order of keys. The order in which they are added does not show.
+    pub fn add_to(self, list: &mut Vec<Self>) {
+        fn least<T: Ord>(first: Option<T>, second: Option<T>) -> Option<T> {
+            first.into_iter().chain(second).min()
+        }
+        match list.binary_search_by_key(&self.key(), Self::key) {
+            Err(place) => list.insert(place, self),
+            Ok(place) => {
+                let known = &mut list[place];
+                known.location = least(known.location.take(), self.location);
+                known.first_reached_ns = least(known.first_reached_ns, self.first_reached_ns);
+                known.first_true_ns = least(known.first_true_ns, self.first_true_ns);
+                known.broken |= self.broken;
+            }
+        }
+    }
+}
