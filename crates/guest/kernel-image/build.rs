@@ -18,6 +18,7 @@ fn main() {
     {
         println!("cargo::rerun-if-changed={source}");
     }
+    println!("cargo::rerun-if-changed=../../../python/src/lockstep_guest.py");
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
     let target = out.ancestors().nth(4).expect("OUT_DIR is inside the target folder").join("kernel");
     let profile = if env::var("PROFILE").as_deref() == Ok("release") { "guest" } else { "guest-dev" };

@@ -9,6 +9,8 @@ import sys
 import time
 from typing import Any
 
+from lockstep_guest import History, fault, wait_for
+
 WRITE_EVERY_S = 0.5
 LONGEST_OUTAGE_S = 30
 CATCH_UP_S = 30
@@ -41,20 +43,18 @@ class Member:
         status = self.call("maintenance/status")
         return bool(status.get("leader") == status["header"]["member_id"])
 
-    def keys(self) -> set[str]:
-        """What this member itself has stored, without asking the leader."""
-        found = self.call("kv/range", key=encode("\0"), range_end=encode("\0"), serializable=True, keys_only=True)
-        return {base64.b64decode(pair["key"]).decode() for pair in found.get("kvs", [])}
+    def contents(self, *, local: bool = False) -> dict[str, str]:
+        """With `local`, what this member itself has stored, without asking the leader."""
+        found = self.call("kv/range", key=encode("\0"), range_end=encode("\0"), serializable=local)
+        return {decode(pair["key"]): decode(pair["value"]) for pair in found.get("kvs", [])}
 
 
 def encode(text: str) -> str:
     return base64.b64encode(text.encode()).decode()
 
 
-def fault(action: str, member: Member) -> None:
-    print(action, member.name)
-    with open("/run/lockstep/fault", "w") as request:
-        request.write(f'{action} = "{member.name}"\n')
+def decode(text: str) -> str:
+    return base64.b64decode(text).decode()
 
 
 class Writer:
@@ -63,6 +63,7 @@ class Writer:
     def __init__(self, members: list[Member]) -> None:
         self.members = itertools.cycle(members)
         self.member = next(self.members)
+        self.history = History()
         self.acknowledged: set[str] = set()
         self.last_success = time.monotonic()
 
@@ -73,7 +74,7 @@ class Writer:
 
     def write(self, key: str) -> None:
         try:
-            self.member.call("kv/put", key=encode(key), value=encode(key))
+            self.history.write(key, key, lambda: self.member.call("kv/put", key=encode(key), value=encode(key)))
         except Unavailable as error:
             print("a write failed at", error)
             if time.monotonic() - self.last_success > LONGEST_OUTAGE_S:
@@ -86,18 +87,12 @@ class Writer:
             print(len(self.acknowledged), "writes acknowledged")
 
 
-def check(member: Member, acknowledged: set[str]) -> None:
-    for _ in range(CATCH_UP_S):
-        try:
-            missing = acknowledged - member.keys()
-        except Unavailable as error:
-            problem = str(error)
-        else:
-            if not missing:
-                return
-            problem = f"{member.name} lacks {len(missing)} acknowledged writes, such as {min(missing)}"
-        time.sleep(1)
-    sys.exit(problem)
+def check(member: Member, writer: Writer) -> None:
+    def has_every_write() -> bool:
+        return writer.acknowledged <= member.contents(local=True).keys()
+
+    wait_for(f"{member.name} holds every acknowledged write", has_every_write, within=CATCH_UP_S, ignoring=Unavailable)
+    writer.history.read_all(member.contents)
 
 
 def main() -> None:
@@ -112,12 +107,13 @@ def main() -> None:
     if options.leader_off:
         writer.write_until(options.leader_off[0])
         leader = next(member for member in members if member.leads())
-        fault("kill", leader)
+        fault(kill=leader.name)
         writer.write_until(options.leader_off[1])
-        fault("restart", leader)
+        fault(restart=leader.name)
     writer.write_until(options.seconds)
     for member in members:
-        check(member, writer.acknowledged)
+        check(member, writer)
+    writer.history.check()
     print(f"all {len(members)} members hold all {len(writer.acknowledged)} acknowledged writes")
 
 

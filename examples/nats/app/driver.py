@@ -5,8 +5,9 @@ import itertools
 import json
 import socket
 import time
-from pathlib import Path
 from typing import Any
+
+from lockstep_guest import branch, fault
 
 SERVERS = ["nats0", "nats1", "nats2"]
 FAULT_AT, REPAIR_AT, END_AT = 30, 70, 100
@@ -51,11 +52,6 @@ class Client:
         raise ConnectionError("the server hung up")
 
 
-def fault(line: str) -> None:
-    print(f"{time.monotonic():.1f}s: {line}")
-    Path("/run/lockstep/fault").write_text(line + "\n")
-
-
 def main() -> None:
     client = Client()
     acknowledged: dict[int, str] = {}
@@ -75,14 +71,20 @@ def main() -> None:
     publish_until(FAULT_AT)
 
     leader, before, client.failures = cluster()["leader"], len(acknowledged), 0
-    restart = Path("/run/lockstep/branch").read_text().strip() == "restart"
+    restart = branch() == "restart"
     others = [server for server in SERVERS if server != leader]
-    fault(f'kill = "{leader}"' if restart else f"partition = {json.dumps([[leader], [*others, 'driver']])}")
+    if restart:
+        fault(kill=leader)
+    else:
+        fault(partition=[[leader], [*others, "driver"]])
     publish_until(REPAIR_AT)
     assert client.failures > 0, "the fault went unnoticed"
     assert cluster()["leader"] in others and len(acknowledged) > before, "no other server took over"
 
-    fault(f'restart = "{leader}"' if restart else "heal = true")
+    if restart:
+        fault(restart=leader)
+    else:
+        fault(heal=True)
     publish_until(END_AT)
     replicas = cluster()["replicas"]
     assert len(replicas) == 2 and all(replica["current"] for replica in replicas), replicas

@@ -2,16 +2,15 @@
 
 import itertools
 import time
-from collections.abc import Callable
 from contextlib import closing
-from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import psycopg2  # type: ignore[import-untyped]
 
+from lockstep_guest import branch, fault, wait_for
+
 SERVERS = ["pg0", "pg1", "pg2"]
 BYSTANDERS = ["etcd0", "etcd1", "etcd2", "driver"]
-T = TypeVar("T")
 
 row_ids = itertools.count()
 acknowledged: set[int] = set()
@@ -29,15 +28,6 @@ def query(server: str, sql: str) -> list[Any] | None:
         return None
 
 
-def wait_for(what: str, probe: Callable[[], T | None]) -> T:
-    began = time.monotonic()
-    while not (found := probe()):
-        assert time.monotonic() - began < 180, f"gave up waiting for {what}"
-        time.sleep(2)
-    print(f"{what} after {time.monotonic() - began:.0f} s", flush=True)
-    return found
-
-
 def is_primary(server: str) -> bool:
     return query(server, "SELECT pg_is_in_recovery()") == [False]
 
@@ -52,34 +42,31 @@ def has_every_row(server: str) -> bool:
     return acknowledged <= set(query(server, "SELECT id FROM rows") or [])
 
 
-def fault(line: str) -> None:
-    print(line, flush=True)
-    Path("/run/lockstep/fault").write_text(line + "\n")
-
-
 def main() -> None:
-    old = wait_for("a primary", lambda: next(filter(is_primary, SERVERS), None))
+    old = wait_for("a primary", lambda: next(filter(is_primary, SERVERS), None), within=180, every=2)
     standby = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
-    wait_for("a synchronous replica", lambda: query(old, standby))
+    wait_for("a synchronous replica", lambda: query(old, standby), within=180, every=2)
     assert query(old, "CREATE TABLE rows (id int PRIMARY KEY)") is not None
     write_row(old)
-    while not (branch := Path("/run/lockstep/branch").read_text().strip()):
+    while not branch():
         write_row(old)
         time.sleep(2)
 
     others = [server for server in SERVERS if server != old]
-    harm, repair = {
-        "cut-off": (f"partition = {[[old], others + BYSTANDERS]}", "heal = true"),
-        "power-loss": (f'kill = "{old}", lose_unsynced = true', f'restart = "{old}"'),
-    }[branch]
-    fault(harm)
-    new = wait_for("a promotion", lambda: next(filter(is_primary, others), None))
+    if branch() == "cut-off":
+        fault(partition=[[old], others + BYSTANDERS])
+    else:
+        fault(kill=old, lose_unsynced=True)
+    new = wait_for("a promotion", lambda: next(filter(is_primary, others), None), within=180, every=2)
     assert has_every_row(new), f"{new} lost acknowledged rows"
     for _ in range(10):
         write_row(new)
 
-    fault(repair)
-    wait_for("every row on every server", lambda: all(map(has_every_row, SERVERS)))
+    if branch() == "cut-off":
+        fault(heal=True)
+    else:
+        fault(restart=old)
+    wait_for("every row on every server", lambda: all(map(has_every_row, SERVERS)), within=180, every=2)
     assert list(filter(is_primary, SERVERS)) == [new], "there must be exactly one primary"
     print(f"PASS: {new} took over from {old}, with all {len(acknowledged)} rows")
 

@@ -2,14 +2,16 @@
 
 import socket
 import subprocess
-import time
-from collections.abc import Callable
-from pathlib import Path
+from functools import partial
+
+from lockstep_guest import branch, sleep_until, wait_for
 
 KEYS = 1000
 SAVE_STARTS_AT_SECONDS = 20
 SAVE_SECONDS = 20
 SENTINELS = ["sentinel0", "sentinel1", "sentinel2"]
+
+await_that = partial(wait_for, within=180)
 
 
 def redis(host: str, *commands: str, port: int = 6379) -> list[str]:
@@ -36,15 +38,6 @@ def write_all(value: str) -> None:
     assert redis("master", f"MSET {pairs}", "WAIT 2 2000") == ["OK", "2"]
 
 
-def await_that(what: str, holds: Callable[[], bool]) -> None:
-    for _ in range(180):
-        if holds():
-            print(f"{time.monotonic():.0f} s: {what}", flush=True)
-            return
-        time.sleep(1)
-    raise AssertionError(f"it never happened that {what}")
-
-
 def check_failover() -> None:
     old = socket.gethostbyname("master")
     await_that("the sentinels agree on a new master", lambda: len(found := masters()) == 1 and old not in found)
@@ -65,17 +58,15 @@ def check_power_blip(first_run: str) -> None:
 def main() -> None:
     await_that("both replicas are in step", lambda: redis("master", "SET ready 1", "WAIT 2 500") == ["OK", "2"])
     write_all("before")
-    time.sleep(SAVE_STARTS_AT_SECONDS - time.monotonic())
+    sleep_until(SAVE_STARTS_AT_SECONDS)
     slow_down = f"CONFIG SET rdb-key-save-delay {SAVE_SECONDS * 1_000_000 // KEYS}"
     assert redis("master", slow_down, "BGSAVE") == ["OK", "Background saving started"]
     write_all("after")
     first_run = info("master")["run_id"]
 
-    branch = Path("/run/lockstep/branch")
-    while not branch.read_text():
-        time.sleep(0.1)
+    wait_for("the fork", branch, every=0.1)
     assert info("master")["rdb_bgsave_in_progress"] == "1", "the fork was meant to catch the save"
-    if branch.read_text().strip() == "failover":
+    if branch() == "failover":
         check_failover()
     else:
         check_power_blip(first_run)

@@ -3,18 +3,17 @@
 import socket
 import sys
 import time
-from collections.abc import Callable
-from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from kazoo.client import KazooClient  # type: ignore[import-not-found]
 from kazoo.handlers.threading import SequentialThreadingHandler  # type: ignore[import-not-found]
 from kazoo.retry import KazooRetry  # type: ignore[import-not-found]
 
+from lockstep_guest import branch, fault, wait_for
+
 SERVERS = ["zk0", "zk1", "zk2"]
 SESSION_SECONDS = 30
 TICK_SECONDS = 2
-T = TypeVar("T")
 
 
 class Handler(SequentialThreadingHandler):  # type: ignore[misc]
@@ -33,15 +32,6 @@ def connect(servers: list[str]) -> KazooClient:
     return client
 
 
-def wait_for(what: str, probe: Callable[[], T | None], seconds: float = 90) -> T:
-    began = time.monotonic()
-    while not (found := probe()):
-        assert time.monotonic() - began < seconds, f"still waiting for {what} after {seconds} s"
-        time.sleep(0.25)
-    print(f"{what} after {time.monotonic() - began:.2f} s", flush=True)
-    return found
-
-
 def has_mode(server: str, mode: str) -> bool:
     try:
         with socket.create_connection((server, 2181), timeout=1) as connection:
@@ -55,11 +45,6 @@ def leader_among(servers: list[str]) -> str:
     return wait_for("a leader", lambda: next((server for server in servers if has_mode(server, "leader")), None))
 
 
-def fault(line: str) -> None:
-    print(line, flush=True)
-    Path("/run/lockstep/fault").write_text(line + "\n")
-
-
 def write(client: KazooClient, keys: range) -> None:
     for key in keys:
         client.retry(client.ensure_path, f"/keys/{key}")
@@ -67,10 +52,10 @@ def write(client: KazooClient, keys: range) -> None:
 
 def lose_leader(client: KazooClient, session: int) -> None:
     leader = leader_among(SERVERS)
-    fault(f'kill = "{leader}"')
+    fault(kill=leader)
     leader_among([server for server in SERVERS if server != leader])
     write(client, range(50, 100))
-    fault(f'restart = "{leader}"')
+    fault(restart=leader)
     wait_for("the old leader follows", lambda: has_mode(leader, "follower"))
     rejoined = connect([leader])
     rejoined.sync("/keys")
@@ -79,13 +64,13 @@ def lose_leader(client: KazooClient, session: int) -> None:
 
 
 def expire_session(client: KazooClient, session: int) -> None:
-    fault('partition = [["owner"], ["zk0", "zk1", "zk2"]]')
+    fault(partition=[["owner"], SERVERS])
     cut = time.monotonic()
-    wait_for("the ephemeral node is gone", lambda: not client.exists("/owner"))
+    wait_for("the ephemeral node is gone", lambda: not client.exists("/owner"), every=0.25)
     lasted = time.monotonic() - cut
     # The owner was last heard at most a second before the cut, and expiry is rounded up to a tick.
     assert SESSION_SECONDS - 2 <= lasted <= SESSION_SECONDS + 2 * TICK_SECONDS, f"the session lasted {lasted} s"
-    fault("heal = true")
+    fault(heal=True)
     assert wait_for("the owner is back", lambda: client.exists("/owner")).ephemeralOwner != session
 
 
@@ -93,8 +78,8 @@ def drive() -> None:
     client = connect(SERVERS)
     write(client, range(50))
     session = wait_for("the owner's node", lambda: client.retry(client.exists, "/owner")).ephemeralOwner
-    branch = wait_for("the fork", lambda: Path("/run/lockstep/branch").read_text().strip())
-    {"leader-loss": lose_leader, "session-expiry": expire_session}[branch](client, session)
+    name = wait_for("the fork", branch)
+    {"leader-loss": lose_leader, "session-expiry": expire_session}[name](client, session)
     print("ok")
 
 

@@ -71,3 +71,29 @@ fn bad_lines_are_harmless_and_a_failure_just_before_the_verdict_counts() {
         assert_eq!(report["notices"].as_array().unwrap().len(), 1 + code as usize, "{report}");
     }
 }
+
+#[test]
+fn the_driver_library_finds_the_writes_that_a_power_loss_took() {
+    let driver = script("driver", "driver.py", &[]) + "verdict = true\nenv = { PYTHONPATH = '/run/lockstep' }\n";
+    for (fsync, code) in [("always", 0), ("no", 1)] {
+        let redis = ["redis-server", "--protected-mode", "no", "--appendonly", "yes", "--appendfsync", fsync];
+        let scratch = Scratch::new();
+        let episode = format!("guest_faults = true\n{driver}{}", member("redis", &redis));
+        let printed = scratch.run(&episode, &[]).exits(code).stdout;
+        assert_eq!(assertion(&scratch.report("episode"), "redis is linearizable").unwrap()["broken"], code == 1);
+        assert_eq!(printed.contains(r#""action":{"read":null}"#), code == 1, "{printed}");
+    }
+}
+
+#[test]
+fn a_history_that_is_too_hard_to_check_is_no_pass() {
+    let operation = |action: String, at| format!(r#"{{"action":{{{action}}},"call_ns":{at},"return_ns":{}}}"#, at + 1);
+    let writes = (0..40).map(|value| operation(format!(r#""write":{value}"#), 0));
+    let operations = writes.chain([operation(r#""read":-1"#.to_owned(), 5)]).collect::<Vec<_>>().join(",");
+    let line = format!(r#"{{"lockstep_history":{{"name":"h","key":"k","operations":[{operations}]}}}}"#);
+    let scratch = Scratch::new();
+    scratch
+        .run(&verdict_member("m", &["sh", "-c", &format!("echo '{line}' > /run/lockstep/assertions")]), &[])
+        .exits(1);
+    assert_eq!(scratch.report("episode")["outcome"], "incomplete");
+}

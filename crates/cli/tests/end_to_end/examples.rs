@@ -17,7 +17,9 @@ fn etcd_keeps_every_write_through_the_loss_of_its_leader() {
     let scratch = Scratch::new();
     scratch.run_example("etcd", "etcd", &[]).ok();
     let said = scratch.stdout("etcd", "driver");
-    assert!(said.contains("kill etcd") && said.contains("all 7 members hold all"), "{said}");
+    assert!(said.contains("kill = \"etcd") && said.contains("all 7 members hold all"), "{said}");
+    let checked = &scratch.report("etcd")["assertions"][0];
+    assert!(checked["message"] == "the history is linearizable" && checked["broken"] == false, "{checked}");
 }
 
 #[test]

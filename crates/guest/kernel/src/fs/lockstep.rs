@@ -10,11 +10,13 @@ use crate::{
     },
 };
 
+const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
+
 pub struct Files;
 
 impl Generator for Files {
     fn names(&self) -> Vec<Name> {
-        ["assertions", "branch", "fault"].map(|name| name.as_bytes().into()).into()
+        ["assertions", "branch", "fault", "lockstep_guest.py"].map(|name| name.as_bytes().into()).into()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
@@ -23,6 +25,7 @@ impl Generator for Files {
             b"assertions" => Some(empty.streamed_to(machine::report_assertions).entry()),
             b"branch" => Some(text(|| Ok(branch().into()))),
             b"fault" => Some(empty.writable(request_faults).entry()),
+            b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),
             _ => None,
         }
     }

@@ -71,7 +71,7 @@ impl PartRunner {
                 }
             }
             FromGuest::Assertions { thread, at_ns, bytes } => {
-                if let Some(reason) = self.world.hear_assertions(slot, thread, at_ns.min(now_ns), bytes) {
+                for reason in self.world.hear_assertions(slot, thread, at_ns.min(now_ns), bytes) {
                     self.ask(reason, None);
                 }
             }

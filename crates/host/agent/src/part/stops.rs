@@ -39,7 +39,9 @@ impl Stops {
     pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, Option<Waiter>)> {
         self.unanswered.values().filter_map(|(reason, waiter)| match (reason, waiter) {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), Some(Waiter::Guest { slot, id }))),
-            (StopReason::Succeeded { .. } | StopReason::Failed(_), _) => Some((reason.clone(), None)),
+            (StopReason::Succeeded { .. } | StopReason::Failed(_), _) | (StopReason::CutOff(_), None) => {
+                Some((reason.clone(), None))
+            }
             _ => None,
         })
     }

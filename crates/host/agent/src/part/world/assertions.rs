@@ -1,9 +1,16 @@
-//! Reads the JSON lines in which Antithesis's SDKs report assertions.
+//! Reads the JSON lines in which Antithesis's SDKs report assertions, and those that hand over a history.
 
-use super::{StopReason, World, verdict::Failure};
+use super::{
+    StopReason, World,
+    history::{Finding, History},
+    verdict::Failure,
+};
 use lockstep_record::{Assertion, AssertionKind};
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde_json::{
+    json,
+    value::{RawValue, to_raw_value},
+};
 use std::{collections::BTreeMap, mem};
 
 const MAX_ASSERTIONS: usize = 10_000;
@@ -26,6 +33,7 @@ pub struct AssertionLines {
 #[derive(Deserialize)]
 struct Line {
     antithesis_assert: Option<Report>,
+    lockstep_history: Option<History>,
 }
 
 #[derive(Deserialize)]
@@ -121,11 +129,12 @@ impl AssertionLines {
 
 impl World {
     /// Takes a piece of what a thread wrote to the file of assertions. Returns what the cluster must stop to hear of.
-    pub fn hear_assertions(&mut self, slot: usize, thread: u32, at_ns: u64, bytes: &[u8]) -> Option<StopReason> {
-        let mut news = None;
+    pub fn hear_assertions(&mut self, slot: usize, thread: u32, at_ns: u64, bytes: &[u8]) -> Vec<StopReason> {
+        let mut news = Vec::new();
         for line in self.members[slot].assertion_lines.add(thread, bytes) {
             match line {
-                Some(Line { antithesis_assert: Some(report) }) => news = self.note(slot, at_ns, &report).or(news),
+                Some(Line { antithesis_assert: Some(report), .. }) => news.extend(self.note(slot, at_ns, &report)),
+                Some(Line { lockstep_history: Some(history), .. }) => news.extend(self.check(slot, at_ns, &history)),
                 Some(_) => {}
                 None => self.complain(
                     slot,
@@ -135,6 +144,32 @@ impl World {
             }
         }
         news
+    }
+
+    /// A history counts as an `always`.
+    fn check(&mut self, slot: usize, at_ns: u64, history: &History) -> Option<StopReason> {
+        let (name, key) = (clipped(&history.name), clipped(&history.key));
+        let details = match history.check() {
+            Finding::Linearizable => None,
+            Finding::NotLinearizable(misfit) => {
+                to_raw_value(&json!({ "key": key, "impossible": misfit })).expect("it is plain data").into()
+            }
+            Finding::TooHard => {
+                return Some(StopReason::CutOff(format!(
+                    "{name} has too many operations on {key:?} at once to be checked"
+                )));
+            }
+        };
+        let report = Report {
+            assert_type: AssertType::Always,
+            message: format!("{name} is linearizable"),
+            hit: true,
+            must_hit: true,
+            condition: details.is_none(),
+            location: None,
+            details,
+        };
+        self.note(slot, at_ns, &report)
     }
 
     fn note(&mut self, slot: usize, at_ns: u64, report: &Report) -> Option<StopReason> {
@@ -187,7 +222,7 @@ mod tests {
     }
 
     fn fails(text: &str) -> bool {
-        world_with_faults(&[]).hear_assertions(1, 7, 5, text.as_bytes()).is_some()
+        world_with_faults(&[]).hear_assertions(1, 7, 5, text.as_bytes()).len() == 1
     }
 
     #[test]
@@ -209,13 +244,13 @@ mod tests {
     #[test]
     fn an_endless_line_and_endless_assertions_take_bounded_room_and_hide_no_failure() {
         let mut world = world_with_faults(&[]);
-        (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, 7, 5, &[b'x'; 32 << 10]), None));
+        (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, 7, 5, &[b'x'; 32 << 10]), []));
         assert!(world.members[1].assertion_lines.unfinished[&7].len() <= MAX_UNFINISHED_BYTES);
         for nth in 0..MAX_ASSERTIONS + 10 {
             let line = line("sometimes", [true; 3], "null").replace("\"m\"", &format!("\"{nth:05}\""));
             world.hear_assertions(1, 8, 5, line.as_bytes());
         }
-        assert!(world.hear_assertions(1, 8, 6, line("always", [true, true, false], "null").as_bytes()).is_some());
+        assert!(world.hear_assertions(1, 8, 6, line("always", [true, true, false], "null").as_bytes()).len() == 1);
         assert_eq!(world.assertions.len(), MAX_ASSERTIONS + 1);
     }
 

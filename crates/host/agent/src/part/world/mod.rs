@@ -7,6 +7,7 @@
 mod assertions;
 mod control;
 mod faults;
+mod history;
 mod lineage;
 mod members;
 mod plan;

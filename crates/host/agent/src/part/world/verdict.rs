@@ -48,7 +48,7 @@ pub(super) struct Findings {
     failure: Option<Failure>,
     /// The earliest of this part's members. The episode may end before the others hear of it.
     own_failure: Option<Failure>,
-    /// Why a caller or the real limit ends the episode.
+    /// Why the episode ends with no verdict, as when a caller cancels it.
     pub cut_off: Option<String>,
 }
 
@@ -166,7 +166,7 @@ impl World {
         if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {
             return Some(failure.clone().into());
         }
-        if !decided && !at_limit {
+        if cut_off.is_some() || (!decided && !at_limit) {
             return cut_off.clone().map(|reason| Ending::new(Outcome::Incomplete, reason, None));
         }
         Some(if let Some((index, _)) = self.judges().find(|(_, command)| *command == Command::Killed) {
