@@ -13,6 +13,7 @@ PERIOD_NS = 100_000_000
 def main() -> None:
     with open("/boots", "a") as boots:
         boots.write("x")
+    os.sync()
     print("boot", time.time_ns(), time.monotonic_ns(), os.path.getsize("/boots"), flush=True)
     line = socket.socket(type=socket.SOCK_DGRAM)
     line.bind(("", PORT))
