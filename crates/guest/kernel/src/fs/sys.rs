@@ -17,6 +17,7 @@ pub static SYSFS: FileSystem = FileSystem {
 };
 
 const ROOT: Table = Table(&[
+    ("block", Folder(&[])),
     ("devices", Folder(&[("system", Folder(&[("cpu", Folder(CPUS))]))])),
     ("fs", Folder(&[("cgroup", Folder(&[]))])),
     ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(HUGE_PAGES))]))])),

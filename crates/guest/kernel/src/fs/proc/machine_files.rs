@@ -24,6 +24,7 @@ use crate::{
 pub const PROC: Table = Table(&[
     ("cmdline", Fixed("\n")),
     ("cpuinfo", Made(crate::system::cpu_info)),
+    ("diskstats", Fixed("")),
     ("filesystems", Made(file_systems)),
     ("loadavg", Fixed("0.00 0.00 0.00 1/1 1\n")),
     ("meminfo", Made(memory_info)),
@@ -58,12 +59,16 @@ const SYS_FS: &[(&str, Node)] = &[
     ("pipe-max-size", Fixed("1048576\n")),
 ];
 
+/// The settings for keys and panics have the values that the kubelet insists on.
 const SYS_KERNEL: &[(&str, Node)] = &[
     ("cap_last_cap", Made(|| format!("{}\n", linux_raw_sys::general::CAP_LAST_CAP))),
     ("hostname", Made(|| format!("{}\n", String::from_utf8_lossy(&system::host_name())))),
+    ("keys", Folder(&[("root_maxbytes", Fixed("25000000\n")), ("root_maxkeys", Fixed("1000000\n"))])),
     ("ngroups_max", Fixed("65536\n")),
     ("osrelease", Made(|| format!("{}\n", system::RELEASE))),
     ("ostype", Fixed("Linux\n")),
+    ("panic", Fixed("10\n")),
+    ("panic_on_oops", Fixed("1\n")),
     ("pid_max", Fixed("4194304\n")),
     (
         "random",
@@ -80,8 +85,12 @@ const SYS_NET: &[(&str, Node)] = &[
     ("ipv4", Folder(&[("ip_local_port_range", Fixed("32768\t60999\n"))])),
 ];
 
-const SYS_VM: &[(&str, Node)] =
-    &[("max_map_count", Fixed("65530\n")), ("mmap_min_addr", Fixed("65536\n")), ("overcommit_memory", Fixed("1\n"))];
+const SYS_VM: &[(&str, Node)] = &[
+    ("max_map_count", Fixed("65530\n")),
+    ("mmap_min_addr", Fixed("65536\n")),
+    ("overcommit_memory", Fixed("1\n")),
+    ("panic_on_oom", Fixed("0\n")),
+];
 
 pub static BOOT_ID: Global<Cell<u128>> = Global::new(Cell::new(0));
 
