@@ -1,40 +1,51 @@
 //! Joins the packet captures of a cluster's hosts into one.
 
 use itertools::Itertools;
-use pcap_file::{
-    PcapResult,
-    pcap::{PcapPacket, PcapReader, PcapWriter},
-};
+use pcap_file::pcap::{PcapPacket, PcapReader, PcapWriter};
 use std::{
     error::Error,
     fs::{self, File},
     io::{BufWriter, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-/// Replaces a folder's `capture-<part>.pcap` files, if it has any, with one `capture.pcap` in time order.
+const FILE_HEADER_BYTES: u64 = 24;
+const PACKET_HEADER_BYTES: u64 = 16;
+
+/// Replaces a folder's `capture-<part>.pcap` files, if it has any, with one `capture.pcap`.
+///
+/// Hosts hear from their members in no fixed order. The whole is by time and then by sender, so a replay gives the same.
 pub fn join_parts(folder: &Path) -> Result<(), Box<dyn Error>> {
     let is_part = |name: &str| name.starts_with("capture-") && name.ends_with(".pcap");
     let entries = fs::read_dir(folder)?.filter_ok(|entry| is_part(&entry.file_name().to_string_lossy()));
-    let parts: Vec<PathBuf> = entries.map_ok(|entry| entry.path()).try_collect()?;
-    let whole = folder.join("capture.pcap");
-    match parts.as_slice() {
-        [] => return Ok(()),
-        [only] => return Ok(fs::rename(only, whole)?),
-        _ => {}
+    let paths: Vec<PathBuf> = entries.map_ok(|entry| entry.path()).try_collect()?;
+    let parts: Vec<File> = paths.iter().map(File::open).try_collect()?;
+    let (mut header, mut places) = (None, Vec::new());
+    for (part, file) in parts.iter().enumerate() {
+        let (mut reader, mut offset) = (PcapReader::new(file)?, FILE_HEADER_BYTES);
+        header = Some(reader.header());
+        while let Some(packet) = reader.next_packet().transpose()? {
+            places.push((packet.timestamp, sender(&packet.data), part, offset + PACKET_HEADER_BYTES, packet.orig_len));
+            offset += PACKET_HEADER_BYTES + packet.data.len() as u64;
+        }
     }
-    let mut readers = Vec::new();
-    for part in &parts {
-        readers.push(PcapReader::new(File::open(part)?)?);
-    }
-    let mut writer = PcapWriter::with_header(BufWriter::new(File::create(whole)?), readers[0].header())?;
-    let stamp = |packet: &PcapResult<PcapPacket>| packet.as_ref().ok().map(|packet| packet.timestamp);
-    let packets = readers.into_iter().map(|mut reader| {
-        std::iter::from_fn(move || reader.next_packet().map(|packet| packet.map(PcapPacket::into_owned)))
-    });
-    for packet in packets.kmerge_by(|one, other| stamp(one) < stamp(other)) {
-        writer.write_packet(&packet?)?;
+    let Some(header) = header else { return Ok(()) };
+    places.sort_unstable();
+
+    let mut writer = PcapWriter::with_header(BufWriter::new(File::create(folder.join("capture.pcap"))?), header)?;
+    let mut bytes = Vec::new();
+    for (timestamp, _, part, offset, len) in places {
+        bytes.resize(len as usize, 0);
+        parts[part].read_exact_at(&mut bytes, offset)?;
+        writer.write_packet(&PcapPacket::new(timestamp, len, &bytes))?;
     }
     writer.into_writer().flush()?;
-    Ok(parts.iter().try_for_each(fs::remove_file)?)
+    Ok(paths.iter().try_for_each(fs::remove_file)?)
+}
+
+/// The end of an IP packet's source address, which tells members apart.
+fn sender(packet: &[u8]) -> Option<[u8; 4]> {
+    let at = if packet.first()? >> 4 == 4 { 12 } else { 20 };
+    packet.get(at..)?.first_chunk().copied()
 }
