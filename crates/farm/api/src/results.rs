@@ -8,11 +8,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// Where a folder of results keeps its uploads.
-pub const UPLOADS_FOLDER: &str = "uploads";
+pub const UPLOADS_FOLDER: &str = Source::PACKED_FOLDER;
 
 pub fn upload_path(folder: &Path, digest: &str) -> PathBuf {
-    folder.join(UPLOADS_FOLDER).join(format!("{digest}.tar"))
+    folder.join(Source::packed_path(digest))
 }
 
 /// The episode as it ran, with no branches and with callers' faults among its own.

@@ -2,7 +2,11 @@
 
 use crate::{Action, Fault, FaultError, Sweep, limits, trunk_seed};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, net::Ipv4Addr, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+};
 
 /// The value of [`Episode::version`] that this build writes. Earlier ones are upgraded as they are read.
 pub const FORMAT_VERSION: u32 = 2;
@@ -168,6 +172,22 @@ pub enum Source {
     Local(PathBuf),
     /// The digest of an upload to the farm.
     Stored(String),
+}
+
+impl Source {
+    /// Where a folder of results keeps its uploads.
+    pub const PACKED_FOLDER: &str = "uploads";
+
+    /// Where a folder of results keeps this upload. An episode file may name that in place of the file or folder itself.
+    pub fn packed_path(digest: &str) -> PathBuf {
+        Path::new(Self::PACKED_FOLDER).join(format!("{digest}.tar"))
+    }
+
+    /// Its digest, if it is such a path.
+    pub fn packed_digest(&self) -> Option<&str> {
+        let Self::Local(path) = self else { return None };
+        path.file_stem()?.to_str().filter(|digest| digest.len() == 64 && path.ends_with(Self::packed_path(digest)))
+    }
 }
 
 /// One continuation of the cluster after the fork.

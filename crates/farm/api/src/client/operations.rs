@@ -25,13 +25,17 @@ impl Client {
     /// Uploads every local file and image that the farm lacks, and makes the episodes name them by digest.
     pub async fn upload(&self, episodes: &mut [Episode]) -> Result<()> {
         let images = episodes.iter().flat_map(|episode| &episode.members).filter_map(|member| member.image.clone());
-        let in_place: HashSet<_> = images.filter(|_| self.shares_files).collect();
+        let in_place: HashSet<_> =
+            images.filter(|image| self.shares_files && image.packed_digest().is_none()).collect();
         let mut digests = HashMap::new();
         for source in episodes.iter_mut().flat_map(Episode::sources_mut).filter(|source| !in_place.contains(source)) {
-            let Source::Local(path) = source else { continue };
+            let Source::Local(path) = &*source else { continue };
             let digest = match digests.entry(path.clone()) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new.insert(self.patiently(|| self.upload_one(path.clone())).await?),
+                Entry::Vacant(new) => new.insert(match source.packed_digest() {
+                    Some(digest) => self.patiently(|| self.upload_archive(path.clone(), digest)).await?,
+                    None => self.patiently(|| self.upload_one(path.clone())).await?,
+                }),
             };
             *source = Source::Stored(digest.clone());
         }
@@ -63,14 +67,16 @@ impl Client {
         self.upload(std::slice::from_mut(episode)).await
     }
 
-    async fn upload_archive(&self, path: PathBuf, digest: &str) -> Result<()> {
+    async fn upload_archive(&self, path: PathBuf, digest: &str) -> Result<String> {
         if self.has_file(digest).await? {
-            return Ok(());
+            return Ok(digest.to_owned());
         }
         let bad = |why: &dyn Display| ErrorKind::BadInput.because(format!("{}: {why}", path.display()));
         let file = File::open(&path).map_err(|error| bad(&error))?;
         match tokio::task::spawn_blocking(|| upload::digest_of(&file).map(|found| (found, file))).await?? {
-            (found, file) if found == digest => self.put_stream(&["files", digest], upload::body_of(file)).await,
+            (found, file) if found == digest => {
+                self.put_stream(&["files", digest], upload::body_of(file)).await.map(|()| found)
+            }
             _ => Err(bad(&"it has changed since the run")),
         }
     }

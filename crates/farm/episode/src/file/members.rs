@@ -125,6 +125,9 @@ impl Programs {
         let (Self::OnThisMachine, None, Some(program)) = (self, &member.image, member.command.first()) else {
             return Ok(());
         };
+        if member.files.iter().any(|file| file.source.packed_digest().is_some()) {
+            return Ok(());
+        }
         let search = member.env.get("PATH").map_or(DEFAULT_PATH, String::as_str);
         let folders: Vec<_> = if program.contains('/') { vec![""] } else { search.split(':').collect() };
         let start = Path::new(member.working_dir.as_deref().unwrap_or("/"));

@@ -113,7 +113,7 @@ impl Keys {
 fn location(source: &Source) -> Value {
     match source {
         Source::Local(path) => path.to_string_lossy().as_ref().into(),
-        Source::Stored(digest) => digest.as_str().into(),
+        Source::Stored(digest) => Source::packed_path(digest).to_string_lossy().as_ref().into(),
     }
 }
 
