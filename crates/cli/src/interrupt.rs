@@ -1,21 +1,34 @@
 //! Ctrl-C and its kin.
 
 use crate::exit::{Exit, Result};
+use std::time::{Duration, Instant};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+/// Signals this close together are one interrupt: `timeout` signals its child, and then its whole process group.
+const ECHO: Duration = Duration::from_millis(500);
+
 /// From its making, SIGINT and SIGTERM no longer end the process, so that a command can clean up.
-pub struct Interrupt([Signal; 2]);
+pub struct Interrupt {
+    signals: [Signal; 2],
+    last: Option<Instant>,
+}
 
 impl Interrupt {
     pub fn catch() -> std::io::Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+        Ok(Self { signals: [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?], last: None })
     }
 
     pub async fn arrived(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+        let [interrupt, terminate] = &mut self.signals;
+        loop {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            if self.last.is_none_or(|last| last.elapsed() >= ECHO) {
+                self.last = Some(Instant::now());
+                return;
+            }
         }
     }
 

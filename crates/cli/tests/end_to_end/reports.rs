@@ -51,7 +51,9 @@ fn an_interrupt_keeps_the_output_and_gives_each_episode_an_error() {
         let cluster = farm.lockstep(&["status", "--json"]).json_lines().pop()?;
         farm.lockstep(&["logs", cluster["id"].as_str()?]).stdout.contains("the clue").then_some(())
     });
+    // Two at once, as from `timeout`, are one interrupt.
     run.signal(Signal::TERM);
+    run.signal(Signal::INT);
     assert_eq!(run.0.wait().unwrap().code(), Some(130));
     assert_eq!(farm.stdout("episode-0", "m"), "the clue\n");
     assert_eq!(farm.report("episode-0")["outcome"], "incomplete");
