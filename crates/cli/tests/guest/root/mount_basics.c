@@ -3,6 +3,7 @@
 #include <linux/magic.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
@@ -281,6 +282,19 @@ static void pivot_root_as_runc_does(void) {
     EQ(status("/proc").st_ino, 1);
 }
 
+// The kubelet learns of its pods' control groups so.
+static void a_generated_folder_can_be_watched(void) {
+    FOLDERS("/sys/fs/cgroup/outer");
+    int queue = OK(inotify_init1(IN_NONBLOCK)), watch = OK(inotify_add_watch(queue, "/sys/fs/cgroup/outer", IN_CREATE));
+    EQ(inotify_add_watch(queue, "/sys/fs/cgroup/outer", IN_CREATE | IN_DELETE), watch);
+    FOLDERS("/sys/fs/cgroup/outer/inner");
+    OK(rmdir("/sys/fs/cgroup/outer/inner"));
+    struct { uint32_t watch, mask, cookie, length; char name[16]; } events[3];
+    EQ(read(queue, events, sizeof events), 2 * sizeof *events);
+    CHECK(events[0].mask == (IN_CREATE | IN_ISDIR) && events[1].mask == (IN_DELETE | IN_ISDIR));
+    SAME(events[1].name, "inner");
+}
+
 static void the_kernels_log_keeps_what_is_written(void) {
     int log = OK(open("/dev/kmsg", O_RDWR | O_NONBLOCK));
     char record[1024] = {0};
@@ -304,5 +318,6 @@ int main(int, char **arguments) {
     RUN_ALONE(the_table_can_be_polled);
     RUN_ALONE(a_namespace_keeps_its_mounts);
     RUN_ALONE(pivot_root_as_runc_does);
+    RUN_ALONE(a_generated_folder_can_be_watched);
     RUN_ALONE(the_kernels_log_keeps_what_is_written);
 }

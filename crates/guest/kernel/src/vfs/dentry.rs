@@ -9,6 +9,10 @@ use crate::prelude::*;
 use smallvec::SmallVec;
 
 static LAST_KEY: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// Entries of the disk's folders, each in the slot for its key, so that most walks allocate nothing on their way.
+static RECENT: Global<[Cell<Option<Rc<Dentry>>>; RECENT_SLOTS]> =
+    Global::new([const { Cell::new(None) }; RECENT_SLOTS]);
+const RECENT_SLOTS: usize = 1024;
 
 pub struct Dentry {
     inode: Rc<Inode>,
@@ -47,13 +51,20 @@ impl Dentry {
     pub fn child(self: &Rc<Self>, name: &[u8]) -> Result<Option<Rc<Self>>> {
         let Some(inode) = self.inode.find(name)? else { return Ok(None) };
         let mut aliases = inode.aliases.0.borrow_mut();
-        aliases.retain(|alias| alias.strong_count() > 0);
         if let Some(known) = aliases.iter().filter_map(Weak::upgrade).find(|alias| alias.is_at(self, name)) {
             return Ok(Some(known));
         }
         let child = Self::new(inode.clone(), Some((self.clone(), name.into())));
+        aliases.retain(|alias| alias.strong_count() > 0);
         aliases.push(Rc::downgrade(&child));
+        if inode.is_directory() && inode.volume.is_disk() {
+            child.slot().set(Some(child.clone()));
+        }
         Ok(Some(child))
+    }
+
+    fn slot(&self) -> &'static Cell<Option<Rc<Self>>> {
+        &RECENT[self.key as usize % RECENT_SLOTS]
     }
 
     fn is_at(&self, folder: &Self, name: &[u8]) -> bool {
@@ -75,9 +86,10 @@ impl Dentry {
         self.inode.layers()
     }
 
-    /// Whether its file has no name left. A lower layer keeps its own.
+    /// Whether its file has no name left. A lower layer keeps its own, and a generated inode counts none.
     pub fn is_nameless(&self) -> bool {
-        self.inode().attributes().links == 0 || self.is_removed() && self.layers().is_some_and(|it| !it.is_copied_up())
+        self.inode().attributes().links == 0
+            || self.is_removed() && (self.inode.is_generated() || self.layers().is_some_and(|it| !it.is_copied_up()))
     }
 
     /// Counts the open files of a regular file.
@@ -123,6 +135,7 @@ impl Dentry {
 
     pub fn note_removed(&self) {
         self.removed.set(true);
+        self.slot().take();
         super::mount::unmount_everywhere(self);
     }
 

@@ -25,6 +25,9 @@ pub const MAX_QUEUED_EVENTS: usize = 16_384;
 pub const MAX_WATCHES: usize = 65_536;
 const HEADER_BYTES: usize = size_of::<inotify_event>();
 
+/// The watched folders among those that are made anew at each lookup, by number.
+static GENERATED_FOLDERS: Global<RefCell<BTreeMap<u64, Weak<Inode>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
 #[derive(PartialEq)]
 struct Event {
     watch: i32,
@@ -153,7 +156,7 @@ fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
         found.inode().directory()?;
     }
     Credentials::effective().require(found.inode(), READ)?;
-    let inode = found.dentry.own_inode();
+    let inode = &watched_twin(found.dentry.own_inode()).unwrap_or_else(|| found.dentry.own_inode().clone());
     let mut watches = inode.extras().watches.0.borrow_mut();
     match watches.iter_mut().find(|watch| watch.queue.as_ptr() == Rc::as_ptr(&queue)) {
         Some(_) if has(IN_MASK_CREATE) => Err(Errno::EEXIST),
@@ -169,6 +172,11 @@ fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
             if let Body::Text(text) = &inode.body {
                 text.changes.iter().for_each(|changes| changes.watch(inode));
             }
+            if inode.is_generated() && inode.is_directory() {
+                let mut folders = GENERATED_FOLDERS.borrow_mut();
+                folders.retain(|_, folder| folder.strong_count() > 0);
+                folders.insert(inode.number, Rc::downgrade(inode));
+            }
             watches.push(Watch { queue: Rc::downgrade(&queue), id, mask });
             Ok(id)
         }
@@ -179,9 +187,15 @@ fn remove_watch(thread: &Thread, fd: i32, id: i32) -> Result<()> {
     queue_of(thread, fd)?.forget(id)
 }
 
+/// The inode that holds a generated folder's watches.
+fn watched_twin(inode: &Inode) -> Option<Rc<Inode>> {
+    inode.is_generated().then(|| GENERATED_FOLDERS.borrow().get(&inode.number)?.upgrade()).flatten()
+}
+
 /// Tells the watchers of `watched` about itself or, with a name, about an entry.
 fn deliver(watched: &Inode, mask: u32, cookie: u32, name: Option<&Name>, is_unlinked: bool) {
-    let Some(extras) = watched.extras_if_any() else { return };
+    let twin = watched_twin(watched);
+    let Some(extras) = twin.as_deref().unwrap_or(watched).extras_if_any() else { return };
     let watches = extras.watches.0.borrow().clone();
     for (queue, watch) in watches.iter().filter_map(|watch| Some((watch.queue.upgrade()?, watch))) {
         let wanted = watch.mask & mask & IN_ALL_EVENTS != 0 && !(is_unlinked && watch.mask & IN_EXCL_UNLINK != 0);

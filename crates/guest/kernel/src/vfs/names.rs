@@ -36,6 +36,11 @@ impl Last {
 
     fn add(&self, inode: &Rc<Inode>) -> Result<Path> {
         assign([(self, Some(inode))]);
+        self.announce()
+    }
+
+    /// Tells watchers that the name has been made.
+    fn announce(&self) -> Result<Path> {
         let entry = self.find()?.ok_or(Errno::ENOENT)?;
         inotify::entry_event(self, &entry.dentry, IN_CREATE, 0);
         Ok(entry)
@@ -62,7 +67,7 @@ pub fn create(walk: &Walk, last: &Last, mode: u32, body: impl FnOnce(&Volume) ->
     if let Some(generator) = folder.directory()?.generator().filter(|_| is_directory) {
         walk.who.require(folder, access::WRITE)?;
         generator.add_folder(&last.name)?;
-        return last.find()?.ok_or(Errno::ENOENT);
+        return last.announce();
     }
     walk.who.require_writable(&last.folder)?;
     let folder = last.folder.inode_to_change()?;
@@ -118,12 +123,13 @@ pub fn remove(walk: &Walk, last: &Last, directory: bool) -> Result<()> {
     if let Some(generator) = folder.directory()?.generator().filter(|_| directory) {
         inode.directory()?;
         walk.who.require(folder, access::WRITE)?;
-        return generator.remove_folder(&last.name);
+        generator.remove_folder(&last.name)?;
+    } else {
+        last.require_removable(walk, &entry)?;
+        require_replaceable(&entry, directory)?;
+        last.folder.inode_to_change()?;
+        assign([(last, None)]);
     }
-    last.require_removable(walk, &entry)?;
-    require_replaceable(&entry, directory)?;
-    last.folder.inode_to_change()?;
-    assign([(last, None)]);
     entry.dentry.note_removed();
     inotify::unlinked(&entry.dentry);
     inotify::entry_event(last, &entry.dentry, IN_DELETE, 0);
