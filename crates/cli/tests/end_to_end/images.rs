@@ -19,10 +19,16 @@ fn with_images() -> Scratch {
 }
 
 fn pack_image(scratch: &Scratch) {
-    let sums = scratch.shell("for l in root upper; do tar -cf $l.tar -C $l .; sha256sum $l.tar; gzip -f $l.tar; done");
+    pack_image_as(scratch, "--owner 0 --group 0", "");
+}
+
+fn pack_image_as(scratch: &Scratch, owners: &str, user: &str) {
+    let sums = scratch.shell(&format!(
+        "for l in root upper; do tar -cf $l.tar {owners} -C $l .; sha256sum $l.tar; gzip -f $l.tar; done"
+    ));
     let digests: Vec<_> = sums.lines().map(|line| format!("sha256:{}", &line[..64])).collect();
     let settings = json!({"Entrypoint": ["sh", "-c"], "Cmd": ["echo $A $B $PWD $(ls) $(cat greeting)"],
-        "Env": ["A=image", "B=image"], "WorkingDir": "/srv"});
+        "Env": ["A=image", "B=image"], "WorkingDir": "/srv", "User": user});
     let rootfs = json!({"type": "layers", "diff_ids": digests});
     let config = json!({"architecture": "amd64", "os": "linux", "config": settings, "rootfs": rootfs});
     let manifest = json!([{"Config": "config.json", "Layers": ["root.tar.gz", "upper.tar.gz"]}]);
@@ -53,6 +59,22 @@ fn an_archive_gives_the_files_command_and_environment_on_every_host() {
     for member in ["box0", "box1"] {
         assert_eq!(scratch.stdout("episode", member), format!("image {member} /srv greeting upper\n"));
     }
+}
+
+#[test]
+fn an_image_keeps_its_owners_and_its_user_unless_the_member_names_another() {
+    let scratch = with_images();
+    scratch.write("root/etc/passwd", "app:x:1001:50::/data:/bin/sh\n").write("upper/data/state", "");
+    pack_image_as(&scratch, "--owner 1001 --group 50", "app");
+    let script =
+        "busybox id -u; echo $HOME; busybox stat -c %u:%g /data/state; echo x > /data/new && echo wrote > /dev/stdout";
+    let members = [("own", ""), ("other", "user = '7:7'"), ("absent", "user = 'nobody'")].map(|(name, user)| {
+        format!("[[member]]\nname = '{name}'\nimage = 'image.tar'\ncommand = ['sh', '-c', '{script}']\nmay_crash = true\n{user}\n")
+    });
+    scratch.run(&(members.concat() + &verdict_member("judge", &["sleep", "1"])), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "own"), "1001\n/data\n1001:50\nwrote\n");
+    assert_eq!(scratch.stdout("episode", "other"), "7\n/\n1001:50\n");
+    assert!(scratch.read("out/episode/absent.stderr").contains("its user `nobody` is not in /etc/passwd"));
 }
 
 #[test]

@@ -75,6 +75,26 @@ print('slept', time.time_ns() - before[0], time.monotonic_ns() - before[1])";
 }
 
 #[test]
+fn pipes_and_sockets_count_against_a_members_memory() {
+    let fills = [
+        "os.write(os.pipe()[1], block)",
+        "held.append(socket.socketpair()); held[-1][0].send(block)",
+        "held.append((socket.create_connection(server.getsockname()), server.accept())); held[-1][0].send(block)",
+    ];
+    for fill in fills {
+        let program = format!(
+            "import os, resource, socket\n\
+             resource.setrlimit(resource.RLIMIT_NOFILE, (9999, 9999))\n\
+             block, held, server = bytes(65536), [], socket.create_server(('127.0.0.1', 0))\n\
+             for _ in range(600): {fill}"
+        );
+        let scratch = Scratch::new();
+        scratch.run(&(verdict(&["python3", "-c", &program]) + "memory = '32MiB'\n"), &[]).exits(1);
+        assert!(scratch.record("episode").members[0].notices[0].text.contains("MiB in pipes and sockets"));
+    }
+}
+
+#[test]
 fn a_member_past_its_memory_loses_its_largest_process_and_the_report_says_so() {
     let scratch = Scratch::new();
     let hog = "python3 -c 'hoard = []\nwhile True: hoard.append(b\"x\" * 1000000)'; echo survived $?";

@@ -66,3 +66,14 @@ static inline void sleep_ms(long long ms) {
     struct timespec left = timespec_of(ms * MS);
     OK(TEMP_FAILURE_RETRY(nanosleep(&left, &left)));
 }
+
+// Waits until a process has been seen asleep twice, some time apart.
+static inline void await_sleep(pid_t process) {
+    char path[32], state;
+    sprintf(path, "/proc/%d/stat", process);
+    for (int seen = 0; seen < 2; seen = state == 'S' ? seen + 1 : 0) {
+        sleep_ms(2);
+        FILE *stat = fopen(path, "r");
+        CHECK(stat && fscanf(stat, "%*d %*s %c", &state) == 1 && !fclose(stat));
+    }
+}

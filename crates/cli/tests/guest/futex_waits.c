@@ -130,6 +130,20 @@ static void spinning_lets_others_run(void) {
     }
 }
 
+static void a_wait_for_any_word_names_the_one_that_was_woken(void) {
+    uint32_t *words = OK(mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    struct futex_waitv list[] = {{0, (uintptr_t)&words[0], FUTEX_32}, {0, (uintptr_t)&words[1], FUTEX_32}};
+    FAILS(syscall(SYS_futex_waitv, list, 2, 0, &(struct timespec){0, 1}, CLOCK_MONOTONIC), ETIMEDOUT);
+    pid_t child = CHILD(EQ(syscall(SYS_futex_waitv, list, 2, 0, NULL, 0), 1));
+    while (!OK(syscall(SYS_futex, &words[1], FUTEX_WAKE, 1))) sleep_ms(1);
+    EQ(wait_status(child), 0);
+    EQ(syscall(SYS_futex, &words[0], FUTEX_WAKE, 1), 0);
+    words[1] = 1;
+    FAILS(syscall(SYS_futex_waitv, list, 2, 0, NULL, 0), EAGAIN);
+    OK(munmap(words, 4096));
+    FAILS(syscall(SYS_futex, words, FUTEX_WAKE, 1), EFAULT);
+}
+
 int main(void) {
     RUN(refusals_and_deadlines);
     RUN(bitsets_requeue_and_wake_op);
@@ -137,4 +151,5 @@ int main(void) {
     RUN(mutexes_exclude_and_outlive_their_owner);
     RUN(a_signal_does_not_open_a_mutex);
     RUN(spinning_lets_others_run);
+    RUN(a_wait_for_any_word_names_the_one_that_was_woken);
 }

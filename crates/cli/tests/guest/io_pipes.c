@@ -1,9 +1,11 @@
 // Pipes, FIFOs and eventfds.
 #include "check.h"
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 static char buffer[1 << 20];
 
@@ -138,6 +140,27 @@ static void a_pipe_signals_its_owner(void) {
     FAILS(sigtimedwait(&both, &info, &(struct timespec){0}), EAGAIN);
 }
 
+static void packets_keep_their_bounds(void) {
+    int ends[2];
+    char got[8];
+    OK(pipe2(ends, O_DIRECT | O_NONBLOCK));
+    for (int round = 0; round < 16; round++) EQ(write(ends[1], "abc", 3), 3);
+    FAILS(write(ends[1], "abc", 3), EAGAIN);
+    EQ(read(ends[0], got, sizeof got), 3);
+    EQ(read(ends[0], got, 2), 2);
+    EQ(read(ends[0], got, sizeof got), 3);
+    EQ(got[0], 'a');
+}
+
+static void errors_come_in_linuxs_order(void) {
+    int ends[2];
+    struct iovec halves[] = {{"\1\0\0", 4}, {"\0\0\0", 4}};
+    OK(pipe(ends));
+    FAILS(pwritev(ends[0], halves, 1, 0), ESPIPE);
+    FAILS(splice(ends[0], NULL, OK(epoll_create1(0)), NULL, 1, 0), EINVAL);
+    FAILS(writev(OK(eventfd(0, 0)), halves, 2), EINVAL);
+}
+
 int main(void) {
     RUN(a_pipe_fills_and_ends);
     RUN_APART(a_pipe_with_no_reader_signals);
@@ -146,4 +169,6 @@ int main(void) {
     RUN(the_ends_of_a_fifo_meet);
     RUN_APART(a_pipe_signals_its_owner);
     RUN(an_eventfd_counts);
+    RUN(packets_keep_their_bounds);
+    RUN(errors_come_in_linuxs_order);
 }

@@ -150,6 +150,37 @@ static void a_mask_lasts_for_the_wait(void) {
     EQ(handled, 4);
 }
 
+static void one_event_wakes_one_exclusive_waiter(void) {
+    int ends[2], woken[2];
+    pid_t waiters[4];
+    char marks[4];
+    OK(pipe(ends));
+    OK(pipe(woken));
+    for (int index = 0; index < 4; index++) {
+        waiters[index] = CHILD(
+            int set = OK(epoll_create1(0));
+            struct epoll_event event = {EPOLLIN | EPOLLET | EPOLLEXCLUSIVE};
+            OK(epoll_ctl(set, EPOLL_CTL_ADD, ends[0], &event));
+            EQ(epoll_wait(set, &event, 1, -1), 1);
+            EQ(write(woken[1], "x", 1), 1);
+            pause());
+        await_sleep(waiters[index]);
+    }
+    EQ(write(ends[1], "x", 1), 1);
+    for (int index = 0; index < 4; index++) await_sleep(waiters[index]);
+    EQ(read(woken[0], marks, 4), 1);
+    for (int index = 0; index < 4; index++) kill(waiters[index], SIGKILL), wait_status(waiters[index]);
+}
+
+static void a_stop_ends_a_wait_for_events(void) {
+    pid_t child = CHILD(FAILS(epoll_wait(OK(epoll_create1(0)), &(struct epoll_event){}, 1, -1), EINTR));
+    await_sleep(child);
+    OK(kill(child, SIGSTOP));
+    OK(waitpid(child, NULL, WUNTRACED));
+    OK(kill(child, SIGCONT));
+    EQ(wait_status(child), 0);
+}
+
 int main(void) {
     RUN(poll_reports_each_entry);
     RUN(select_fills_its_sets);
@@ -160,4 +191,6 @@ int main(void) {
     RUN(epolls_nest_but_do_not_loop);
     RUN(bad_requests_are_refused);
     RUN_APART(a_mask_lasts_for_the_wait);
+    RUN(one_event_wakes_one_exclusive_waiter);
+    RUN(a_stop_ends_a_wait_for_events);
 }

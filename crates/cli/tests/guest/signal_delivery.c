@@ -193,6 +193,20 @@ static void a_process_signal_finds_a_willing_thread(void) {
     EQ(calls, 1);
 }
 
+static void a_full_queue_takes_only_what_kill_sends(void) {
+    sigset_t all;
+    sigfillset(&all);
+    OK(sigprocmask(SIG_BLOCK, &all, NULL));
+    OK(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){0, 0}));
+    FAILS(tgkill(getpid(), gettid(), SIGRTMIN), EAGAIN);
+    OK(kill(getpid(), SIGRTMIN));
+    OK(kill(getpid(), SIGRTMIN));
+    siginfo_t other = {.si_signo = SIGUSR1, .si_code = SI_QUEUE};
+    FAILS(syscall(SYS_pidfd_send_signal, OK(syscall(SYS_pidfd_open, getpid(), 0)), SIGUSR2, &other, 0), EINVAL);
+    EQ(sigtimedwait(&all, NULL, &(struct timespec){}), SIGRTMIN);
+    FAILS(sigtimedwait(&all, NULL, &(struct timespec){}), EAGAIN);
+}
+
 int main(void) {
     RUN_APART(flags_and_masks);
     RUN_APART(only_realtime_signals_queue);
@@ -202,4 +216,5 @@ int main(void) {
     RUN_APART(a_loop_with_no_calls_keeps_its_registers);
     RUN_APART(faults);
     RUN_APART(a_process_signal_finds_a_willing_thread);
+    RUN_APART(a_full_queue_takes_only_what_kill_sends);
 }

@@ -75,6 +75,8 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
+    /// What pipes, sockets and message queues hold now, to within 1 MiB.
+    Buffers { bytes: u64 },
     /// A program made a call that the kernel lacks.
     Unsupported { call: &'a str },
     /// A crash, a full disk or the like, in words for the report.
@@ -138,7 +140,9 @@ pub struct Boot {
     /// Every member's host name. The one at index `i` has the address 10.0.0.0 + `i` + 1.
     pub members: Vec<String>,
     pub command: Vec<String>,
-    /// The whole environment, as `NAME=value`.
+    /// `USER` or `USER:GROUP`, if commands do not run as root.
+    pub user: Option<String>,
+    /// The environment, as `NAME=value`. Unless it has `HOME`, the user's is added.
     pub env: Vec<String>,
     pub working_dir: String,
     /// `CLOCK_REALTIME` at cluster time zero.

@@ -172,8 +172,14 @@ struct Cursor {
 }
 
 impl Cursor {
+    /// A buffer at the very end of memory is moved down, so that it keeps its length and still gives `EFAULT`.
+    fn span(start: usize, len: usize) -> Range<usize> {
+        let start = start.min(usize::MAX - MAX_TRANSFER);
+        start..start + len
+    }
+
     fn single(start: usize, len: usize) -> Self {
-        let span = start..start.saturating_add(len.min(MAX_TRANSFER));
+        let span = Self::span(start, len.min(MAX_TRANSFER));
         Self { remaining: span.len(), rest: smallvec![span], done: 0 }
     }
 
@@ -185,7 +191,7 @@ impl Cursor {
         for index in 0..count {
             let IoVec { base, len } = vectors.at(index).read()?;
             isize::try_from(len).map_err(|_| Errno::EINVAL)?;
-            let span = base.address..base.address.saturating_add(len.min(MAX_TRANSFER - cursor.remaining));
+            let span = Self::span(base.address, len.min(MAX_TRANSFER - cursor.remaining));
             cursor.remaining += span.len();
             cursor.rest.push(span);
         }
@@ -253,6 +259,11 @@ impl<'a> Reader<'a> {
     /// Whether each of a program's buffers starts and ends at a multiple of `bytes`.
     pub fn is_aligned(&self, bytes: usize) -> bool {
         self.cursor.is_aligned(bytes)
+    }
+
+    /// How many bytes are left in the present buffer.
+    pub fn contiguous(&self) -> usize {
+        self.cursor.rest.iter().rev().map(Range::len).find(|&len| len > 0).unwrap_or(0)
     }
 
     /// How many bytes have been taken.

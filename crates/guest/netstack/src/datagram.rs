@@ -20,7 +20,28 @@ pub struct Datagram {
     pub from: SocketAddr,
     pub to: IpAddr,
     pub marks: Marks,
+    pub arrived_ns: u64,
     pub data: Vec<u8>,
+}
+
+impl Datagram {
+    pub(crate) fn new(now_ns: u64, from: SocketAddr, packet: &IpPacket, data: &[u8]) -> Self {
+        Self { from, to: packet.to, marks: Marks::of(packet), arrived_ns: now_ns, data: data.to_vec() }
+    }
+
+    fn cost_bytes(&self) -> usize {
+        self.data.len() + OVERHEAD_BYTES
+    }
+}
+
+/// How to send a datagram.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Envelope {
+    /// The connected peer, if none is given.
+    pub to: Option<SocketAddr>,
+    /// One of the member's addresses, in place of the socket's.
+    pub source: Option<IpAddr>,
+    pub marks: Marks,
 }
 
 #[derive(Default)]
@@ -30,11 +51,17 @@ pub(crate) struct Mailbox {
     /// A bit for each type of ICMP message that the socket does not want.
     pub icmp_filter: [u8; 32],
     queue: VecDeque<Datagram>,
-    queued_bytes: usize,
+    /// The start of each datagram that was refused, with its destination in `from`.
+    refused: VecDeque<Datagram>,
+    /// What both queues cost.
+    pub queued_bytes: usize,
     groups: Vec<IpAddr>,
     read_shut: bool,
     write_shut: bool,
 }
+
+/// Picks one of a mailbox's queues.
+type Queue = fn(&mut Mailbox) -> &mut VecDeque<Datagram>;
 
 impl Mailbox {
     pub fn next_len(&self) -> usize {
@@ -46,7 +73,7 @@ impl Mailbox {
         ready.set(Ready::READ, self.read_shut || !self.queue.is_empty());
         ready.set(Ready::READ_HANG_UP, self.read_shut);
         ready.set(Ready::HANG_UP, self.read_shut && self.write_shut);
-        ready.set(Ready::ERROR, self.error.is_some());
+        ready.set(Ready::ERROR, self.error.is_some() || !self.refused.is_empty());
         ready
     }
 
@@ -87,22 +114,22 @@ impl Stack {
         Ok(())
     }
 
-    /// Sends one datagram, to the connected peer unless `to` is given. It never blocks.
-    pub fn send_datagram(
-        &mut self,
-        id: SocketId,
-        now_ns: u64,
-        to: Option<SocketAddr>,
-        marks: Marks,
-        data: &[u8],
-    ) -> Result<(), Error> {
-        let protocol = self.sockets[id].protocol;
+    /// Sends one datagram. It never blocks.
+    pub fn send_datagram(&mut self, id: SocketId, now_ns: u64, envelope: Envelope, data: &[u8]) -> Result<(), Error> {
+        let (protocol, Envelope { to, marks, .. }) = (self.sockets[id].protocol, envelope);
         if protocol == Protocol::Udp && to.is_some_and(|to| to.port() == 0) {
             return Err(Error::Invalid);
         }
         let to = to.or(self.mailbox(id)?.peer).ok_or(Error::DestinationRequired)?;
         let (source, to) = self.address_datagram(id, now_ns, to)?;
         let route = self.link.host.route(to.ip())?;
+        let source = envelope.source.filter(|ip| ip.is_ipv4() == to.is_ipv4()).unwrap_or(source);
+        if envelope.source == Some(source) && self.link.host.route(source) != Ok(Route::Local) {
+            return Err(if source.is_ipv4() { Error::NetworkUnreachable } else { Error::Invalid });
+        }
+        if source.is_loopback() && matches!(route, Route::Member(_)) {
+            return Err(Error::Invalid);
+        }
         let uncounted = if to.is_ipv6() && route == Route::Local { IPV6_HEADER_LEN } else { 0 };
         let ip_header = if to.is_ipv4() { IPV4_HEADER_LEN } else { IPV6_HEADER_LEN };
         if ip_header + UDP_HEADER_LEN + data.len() > MTU + uncounted {
@@ -122,7 +149,9 @@ impl Stack {
         if route == Route::Everyone && (socket.options.multicast_loop || !to.ip().is_multicast()) {
             self.link.send(Route::Local, packet.clone());
         }
-        self.link.send(route, packet);
+        if route != Route::Everyone || !(source.is_loopback() || marks.hop_limit == 0) {
+            self.link.send(route, packet);
+        }
         self.loop_back(now_ns);
         Ok(())
     }
@@ -139,8 +168,47 @@ impl Stack {
         if peek {
             return Ok(mailbox.queue.front().cloned());
         }
-        mailbox.queued_bytes -= mailbox.next_len() + OVERHEAD_BYTES;
-        Ok(mailbox.queue.pop_front())
+        Ok(self.dequeue(id, |mailbox| &mut mailbox.queue))
+    }
+
+    /// The next entry of the error queue: the start of a datagram that was refused, with its destination in `from`.
+    pub fn take_refused(&mut self, id: SocketId) -> Option<Datagram> {
+        let refused = self.dequeue(id, |mailbox| &mut mailbox.refused)?;
+        let mailbox = self.mailbox(id).ok()?;
+        mailbox.error = mailbox.refused.front().map(|_| Error::Refused);
+        Some(refused)
+    }
+
+    fn dequeue(&mut self, id: SocketId, queue: Queue) -> Option<Datagram> {
+        let mailbox = self.mailbox(id).ok()?;
+        let datagram = queue(mailbox).pop_front()?;
+        mailbox.queued_bytes -= datagram.cost_bytes();
+        self.buffered_bytes -= datagram.cost_bytes();
+        Some(datagram)
+    }
+
+    /// Returns false if the socket's buffer is full.
+    fn enqueue(&mut self, id: SocketId, queue: Queue, datagram: Datagram) -> bool {
+        let (capacity, cost_bytes) = (self.sockets[id].options.receive_buffer_bytes, datagram.cost_bytes());
+        let Some(mailbox) = self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity) else {
+            return false;
+        };
+        mailbox.queued_bytes += cost_bytes;
+        queue(mailbox).push_back(datagram);
+        self.buffered_bytes += cost_bytes;
+        true
+    }
+
+    /// Tells a socket that nothing received its datagram, if it listens for that.
+    pub(crate) fn post_refusal(&mut self, id: SocketId, refused: Datagram) {
+        let socket = &self.sockets[id];
+        if socket.options.receive_errors {
+            self.enqueue(id, |mailbox| &mut mailbox.refused, refused);
+        } else if socket.peer().is_none() {
+            return;
+        }
+        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.error = Some(Error::Refused));
+        self.events.push_back((id, Ready::ERROR));
     }
 
     /// Joins or leaves a multicast group.
@@ -165,11 +233,8 @@ impl Stack {
     }
 
     /// Queues a datagram, or drops it if the socket's buffer is full.
-    pub(crate) fn post(&mut self, id: SocketId, from: SocketAddr, packet: &IpPacket, data: &[u8]) {
-        let capacity = self.sockets[id].options.receive_buffer_bytes;
-        if let Some(mailbox) = self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity) {
-            mailbox.queued_bytes += data.len() + OVERHEAD_BYTES;
-            mailbox.queue.push_back(Datagram { from, to: packet.to, marks: Marks::of(packet), data: data.to_vec() });
+    pub(crate) fn post(&mut self, id: SocketId, datagram: Datagram) {
+        if self.enqueue(id, |mailbox| &mut mailbox.queue, datagram) {
             self.events.push_back((id, Ready::READ));
         }
     }
@@ -179,12 +244,12 @@ impl Stack {
         self.users(Protocol::Udp, port).filter(move |&id| self.sockets[id].peer().is_none_or(|peer| peer == from))
     }
 
-    pub(crate) fn receive_udp(&mut self, packet: &IpPacket, route: Route, back: Route) {
+    pub(crate) fn receive_udp(&mut self, now_ns: u64, packet: &IpPacket, route: Route, back: Route) {
         let Some((from, to, data)) = packet.udp() else { return };
         let receivers = self.udp_receivers(from, to.port());
         if route == Route::Local {
             match self.best_match(receivers, from, to.ip()) {
-                Some(id) => self.post(id, from, packet, data),
+                Some(id) => self.post(id, Datagram::new(now_ns, from, packet, data)),
                 None if to == (NAME_SERVER, DNS_PORT).into() => {
                     let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
                     reply.into_iter().for_each(|reply| self.link.send(back, reply));
@@ -195,8 +260,12 @@ impl Stack {
         }
         let receivers: Vec<_> = receivers.filter(|&id| self.sockets[id].covers(to.ip())).collect();
         for id in receivers {
-            if !to.ip().is_multicast() || self.mailbox(id).is_ok_and(|mailbox| mailbox.groups.contains(&to.ip())) {
-                self.post(id, from, packet, data);
+            let hears_all = self.sockets[id].options.multicast_all;
+            if !to.ip().is_multicast()
+                || self.mailbox(id).is_ok_and(|mailbox| mailbox.groups.contains(&to.ip()))
+                || (hears_all && self.groups().any(|group| group == to.ip()))
+            {
+                self.post(id, Datagram::new(now_ns, from, packet, data));
             }
         }
     }

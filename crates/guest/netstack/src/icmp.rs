@@ -1,7 +1,7 @@
 //! Echoes and "port unreachable". Both versions of ICMP lay these out alike, with different numbers.
 
 use crate::{
-    Error, Protocol, Ready, SocketId, Stack,
+    Datagram, Error, Protocol, SocketId, Stack,
     address::Route,
     wire::{self, IpPacket},
 };
@@ -10,6 +10,8 @@ use core::net::IpAddr;
 use smoltcp::wire::{Icmpv4Packet, Icmpv6Packet, IpProtocol};
 
 const HEADER_BYTES: usize = 8;
+/// As much of a refused datagram's data as Linux sends back over IPv4.
+const QUOTED_BYTES: usize = 520;
 
 /// The type and code of each message.
 struct Numbers {
@@ -50,10 +52,13 @@ pub fn from_program(from: IpAddr, to: IpAddr, identifier: Option<u16>, message: 
     Ok(build(from, to, header, body))
 }
 
-/// The answer to a UDP datagram that nothing receives. It quotes the datagram without its data.
+/// The answer to a UDP datagram that nothing receives. It quotes the start of the datagram.
 pub fn port_unreachable(packet: &IpPacket) -> Vec<u8> {
     let [kind, code] = numbers(packet.to).port_unreachable;
-    let quoted = packet.udp().map(|(from, to, _)| wire::udp(from, to, &[])).unwrap_or_default();
+    let quoted = packet
+        .udp()
+        .map(|(from, to, data)| wire::udp(from, to, &data[..data.len().min(QUOTED_BYTES)]))
+        .unwrap_or_default();
     build(packet.to, packet.from, [kind, code, 0, 0, 0, 0, 0, 0], &quoted)
 }
 
@@ -64,22 +69,34 @@ impl Stack {
         Ok(())
     }
 
-    pub(crate) fn receive_icmp(&mut self, packet: &IpPacket, back: Route) {
+    pub(crate) fn receive_icmp(&mut self, now_ns: u64, packet: &IpPacket, back: Route) {
         let Some((&(mut header), body)) = packet.payload.split_first_chunk::<HEADER_BYTES>() else { return };
         // A raw socket gets the IP header too, but only of IPv4.
-        self.post_to_all(Protocol::RawIcmp, 0, packet, if packet.to.is_ipv4() { packet.whole } else { packet.payload });
+        self.post_to_all(
+            now_ns,
+            Protocol::RawIcmp,
+            0,
+            packet,
+            if packet.to.is_ipv4() { packet.whole } else { packet.payload },
+        );
         let numbers = numbers(packet.to);
         if header[..2] == numbers.echo_request {
             header[..2].copy_from_slice(&numbers.echo_reply);
             self.link.send(back, build(packet.to, packet.from, header, body));
         } else if header[..2] == numbers.echo_reply {
-            self.post_to_all(Protocol::Ping, u16::from_be_bytes([header[4], header[5]]), packet, packet.payload);
+            self.post_to_all(
+                now_ns,
+                Protocol::Ping,
+                u16::from_be_bytes([header[4], header[5]]),
+                packet,
+                packet.payload,
+            );
         } else if header[..2] == numbers.port_unreachable {
-            self.report_refusal(body);
+            self.report_refusal(now_ns, packet, body);
         }
     }
 
-    fn post_to_all(&mut self, protocol: Protocol, port: u16, packet: &IpPacket, data: &[u8]) {
+    fn post_to_all(&mut self, now_ns: u64, protocol: Protocol, port: u16, packet: &IpPacket, data: &[u8]) {
         let receivers = self.users(protocol, port).filter(|&id| {
             let socket = &self.sockets[id];
             socket.covers(packet.to) && socket.local.is_ipv4() == packet.to.is_ipv4()
@@ -87,19 +104,15 @@ impl Stack {
         for id in receivers.collect::<Vec<_>>() {
             let kind = usize::from(packet.payload[0]);
             if self.mailbox(id).is_ok_and(|mailbox| mailbox.icmp_filter[kind / 8] & 1 << (kind % 8) == 0) {
-                self.post(id, (packet.from, 0).into(), packet, data);
+                self.post(id, Datagram::new(now_ns, (packet.from, 0).into(), packet, data));
             }
         }
     }
 
-    fn report_refusal(&mut self, quoted: &[u8]) -> Option<()> {
-        let (local, remote, _) = IpPacket::parse(quoted)?.udp()?;
+    fn report_refusal(&mut self, now_ns: u64, packet: &IpPacket, quoted: &[u8]) -> Option<()> {
+        let (local, remote, data) = IpPacket::parse(quoted)?.udp()?;
         let id = self.best_match(self.udp_receivers(remote, local.port()), remote, local.ip())?;
-        let socket = &self.sockets[id];
-        if socket.peer().is_some() || socket.options.receive_errors {
-            self.mailbox(id).ok()?.error = Some(Error::Refused);
-            self.events.push_back((id, Ready::ERROR));
-        }
+        self.post_refusal(id, Datagram::new(now_ns, remote, packet, data));
         Some(())
     }
 }

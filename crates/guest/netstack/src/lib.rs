@@ -18,7 +18,7 @@ mod stack;
 mod tcp;
 mod wire;
 
-pub use datagram::Datagram;
+pub use datagram::{Datagram, Envelope};
 pub use socket::{Error, Family, Options, Protocol, Ready, SocketId, Summary};
 pub use stack::Stack;
 pub use tcp::{State, TcpInfo};

@@ -14,6 +14,10 @@ const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
 impl Stack {
     pub fn bind(&mut self, id: SocketId, now_ns: u64, address: SocketAddr) -> Result<(), Error> {
+        self.bind_address(id, now_ns, address, self.sockets[id].options.defers_port)
+    }
+
+    fn bind_address(&mut self, id: SocketId, now_ns: u64, address: SocketAddr, may_defer: bool) -> Result<(), Error> {
         self.reap(now_ns);
         let ip = address.ip().to_canonical();
         let socket = &mut self.sockets[id];
@@ -27,6 +31,10 @@ impl Stack {
         let before = socket.local;
         socket.local.set_ip(ip);
         let port = match address.port() {
+            0 if may_defer => {
+                socket.bound_ip = ip;
+                return Ok(());
+            }
             0 => self.pick_port(|stack, port| !stack.conflicts(id, port, |_| false)),
             port => Some(port).filter(|&port| !self.conflicts(id, port, |other| self.may_share(id, other))),
         };
@@ -42,7 +50,7 @@ impl Stack {
     /// Gives a port to a socket that has none.
     pub(crate) fn ensure_bound(&mut self, id: SocketId, now_ns: u64) -> Result<(), Error> {
         match self.sockets[id] {
-            Socket { claim: Claim::None, bound_ip, .. } => self.bind(id, now_ns, (bound_ip, 0).into()),
+            Socket { claim: Claim::None, bound_ip, .. } => self.bind_address(id, now_ns, (bound_ip, 0).into(), false),
             _ => Ok(()),
         }
     }

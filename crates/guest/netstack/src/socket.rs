@@ -79,14 +79,28 @@ pub struct Options {
     pub reuse_port: bool,
     pub v6_only: bool,
     pub free_bind: bool,
+    /// Binding to port zero leaves the choice of a port until one is needed.
+    pub defers_port: bool,
     pub broadcast: bool,
     pub multicast_loop: bool,
-    /// Unconnected datagram sockets hear of ICMP errors too.
+    /// It hears the groups that any socket has joined, and not only its own.
+    pub multicast_all: bool,
+    /// Unconnected datagram sockets hear of ICMP errors too, and each error is queued.
     pub receive_errors: bool,
     pub send_buffer_bytes: usize,
     pub receive_buffer_bytes: usize,
     pub receive_low_water_bytes: usize,
+    /// Writing waits while this much has yet to be sent. Zero is no limit.
+    pub unsent_low_water_bytes: usize,
+    /// The largest window to offer. Zero is no limit.
+    pub window_clamp_bytes: usize,
     pub no_delay: bool,
+    /// A last, short segment waits for more data, for one timeout at most.
+    pub corked: bool,
+    /// A handshake ends only with data, until its SYN-ACK has been repeated this often.
+    pub defer_accept_retries: u32,
+    /// How long a closed socket waits for its peer's FIN. `None` resets the connection instead.
+    pub fin_wait_ns: Option<u64>,
     /// Zero leaves the segment size to the link.
     pub max_segment_bytes: usize,
     /// `Some(0)` makes a close reset the connection. Waiting out other values is left to the caller.
@@ -110,13 +124,20 @@ impl Options {
             reuse_port: false,
             v6_only: false,
             free_bind: false,
+            defers_port: false,
             broadcast: false,
             multicast_loop: true,
+            multicast_all: true,
             receive_errors: false,
             send_buffer_bytes,
             receive_buffer_bytes,
             receive_low_water_bytes: 1,
+            unsent_low_water_bytes: 0,
+            window_clamp_bytes: 0,
             no_delay: false,
+            corked: false,
+            defer_accept_retries: 0,
+            fin_wait_ns: Some(60 * SECOND),
             max_segment_bytes: 0,
             linger_ns: None,
             keep_alive: false,
@@ -199,6 +220,14 @@ impl Socket {
             Role::Connection(connection) => Some(connection.remote),
             Role::Datagrams(mailbox) => mailbox.peer,
             Role::Fresh | Role::Listener(_) => None,
+        }
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        match &self.role {
+            Role::Connection(connection) => connection.buffered_bytes(),
+            Role::Datagrams(mailbox) => mailbox.queued_bytes,
+            Role::Fresh | Role::Listener(_) => 0,
         }
     }
 

@@ -28,6 +28,7 @@ pub struct Stack {
     pub(crate) events: VecDeque<(SocketId, Ready)>,
     pub(crate) names: Vec<String>,
     pub(crate) random: fastrand::Rng,
+    pub(crate) buffered_bytes: usize,
 }
 
 impl Stack {
@@ -35,7 +36,12 @@ impl Stack {
     pub fn new(index: u16, names: Vec<String>, seed: u64) -> Self {
         let (sockets, ports, tcp, events) = Default::default();
         let link = Link::new(Host { index, members: names.len() as u16 });
-        Self { sockets, ports, tcp, link, events, names, random: fastrand::Rng::with_seed(seed) }
+        Self { sockets, ports, tcp, link, events, names, random: fastrand::Rng::with_seed(seed), buffered_bytes: 0 }
+    }
+
+    /// What all the sockets' buffers hold.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffered_bytes
     }
 
     /// Takes in a packet from another member.
@@ -84,8 +90,10 @@ impl Stack {
         let Ok(back @ (Route::Local | Route::Member(_))) = host.route(packet.from) else { return };
         match (packet.protocol, host.route(packet.to)) {
             (IpProtocol::Tcp, Ok(Route::Local)) => self.receive_tcp(now_ns, &packet, back),
-            (IpProtocol::Udp, Ok(route @ (Route::Local | Route::Everyone))) => self.receive_udp(&packet, route, back),
-            (IpProtocol::Icmp | IpProtocol::Icmpv6, Ok(Route::Local)) => self.receive_icmp(&packet, back),
+            (IpProtocol::Udp, Ok(route @ (Route::Local | Route::Everyone))) => {
+                self.receive_udp(now_ns, &packet, route, back)
+            }
+            (IpProtocol::Icmp | IpProtocol::Icmpv6, Ok(Route::Local)) => self.receive_icmp(now_ns, &packet, back),
             _ => {}
         }
     }
@@ -112,7 +120,7 @@ impl Stack {
 
     pub(crate) fn remove(&mut self, id: SocketId) {
         self.release_port(id);
-        self.sockets.remove(id);
+        self.buffered_bytes -= self.sockets.remove(id).buffered_bytes();
         self.events.retain(|&(other, _)| other != id);
     }
 
@@ -206,6 +214,8 @@ impl Stack {
         if let Role::Connection(_) = self.sockets[id].role {
             self.drive(id, now_ns, |connection, context| connection.options_changed(context, &before));
             self.loop_back(now_ns);
+        } else if !options.receive_errors {
+            while self.take_refused(id).is_some() {}
         }
     }
 

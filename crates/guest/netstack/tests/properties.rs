@@ -14,6 +14,8 @@ struct Program {
     written: usize,
     read: Vec<u8>,
     may: Ready,
+    /// Some of its writes say that more follows.
+    corks: bool,
     shut: bool,
     at_end: bool,
 }
@@ -26,7 +28,7 @@ impl Program {
         let size = random.usize(1..=100_000) >> random.u8(..12) | 1;
         if self.may.contains(Ready::WRITE) && random.bool() {
             let rest = &self.data[self.written..];
-            match stack.send(self.id, now_ns, &rest[..size.min(rest.len())]) {
+            match stack.send(self.id, now_ns, &rest[..size.min(rest.len())], self.corks && random.bool()) {
                 Err(Error::WouldBlock) => self.may -= Ready::WRITE,
                 Err(Error::BrokenPipe) if self.shut => self.may -= Ready::WRITE,
                 sent => self.written += sent.unwrap(),
@@ -50,17 +52,23 @@ impl Program {
 }
 
 /// Sends a stream each way, closes, and returns how many timers fired.
-fn exchange(seed: u64, buffer_bytes: usize, no_delay: bool, link: impl FnMut() -> Vec<u64> + 'static) -> usize {
+fn exchange(
+    seed: u64,
+    buffer_bytes: usize,
+    [no_delay, corks]: [bool; 2],
+    link: impl FnMut() -> Vec<u64> + 'static,
+) -> usize {
     let (mut pair, mut random) = (Pair::new(seed), Rng::with_seed(seed));
     let ends = pair.connect(|options| {
         (options.send_buffer_bytes, options.receive_buffer_bytes) = (2 * buffer_bytes, buffer_bytes);
         options.no_delay = no_delay;
+        options.unsent_low_water_bytes = if seed.is_multiple_of(3) { buffer_bytes / 2 } else { 0 };
     });
     pair.link = Box::new(link);
     let mut programs = ends.map(|id| {
         let mut data = vec![0; random.usize(..buffer_bytes.min(50_000) * 20)];
         random.fill(&mut data);
-        Program { id, data, written: 0, read: Vec::new(), may: Ready::all(), shut: false, at_end: false }
+        Program { id, data, written: 0, read: Vec::new(), may: Ready::all(), corks, shut: false, at_end: false }
     });
     while !programs.iter().all(|program| program.at_end) {
         for side in [CLIENT, SERVER] {
@@ -79,6 +87,7 @@ fn exchange(seed: u64, buffer_bytes: usize, no_delay: bool, link: impl FnMut() -
     pair.run_for(1000 * SECOND);
     pair.expect_silence();
     assert!(pair.stacks.iter_mut().all(|stack| stack.summaries(pair.now_ns).count() == 0));
+    assert_eq!(pair.stacks.each_ref().map(Stack::buffered_bytes), [0, 0]);
     pair.timers_fired
 }
 
@@ -91,10 +100,10 @@ proptest! {
 
     #[test]
     fn streams_survive_loss_reordering_and_duplicates(
-        seed: u64, buffer_bytes in buffer_sizes(), no_delay: bool, loss in 0.0..0.15, jitter_ns in 1..20 * MS,
+        seed: u64, buffer_bytes in buffer_sizes(), options: [bool; 2], loss in 0.0..0.15, jitter_ns in 1..20 * MS,
     ) {
         let mut random = Rng::with_seed(seed);
-        exchange(seed, buffer_bytes, no_delay, move || {
+        exchange(seed, buffer_bytes, options, move || {
             let copies = if random.f64() < loss { 0 } else { 1 + usize::from(random.f64() < loss) };
             (0..copies).map(|_| random.u64(..jitter_ns)).collect()
         });
@@ -102,7 +111,7 @@ proptest! {
 
     #[test]
     fn a_healthy_link_fires_no_timer(seed: u64, buffer_bytes in buffer_sizes(), no_delay: bool) {
-        prop_assert_eq!(exchange(seed, buffer_bytes, no_delay, || vec![0]), 0);
+        prop_assert_eq!(exchange(seed, buffer_bytes, [no_delay, false], || vec![0]), 0);
     }
 
     #[test]
@@ -113,7 +122,7 @@ proptest! {
         pair.stacks[SERVER].open(Family::V4, Protocol::RawIcmp);
         for _ in 0..200 {
             let side = random.usize(..2);
-            let _ = pair.stacks[side].send(ends[side], pair.now_ns, b"data");
+            let _ = pair.stacks[side].send(ends[side], pair.now_ns, b"data", false);
             if random.u8(..10) == 0 {
                 pair.dial(|_| {});
             }

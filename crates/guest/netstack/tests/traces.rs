@@ -2,7 +2,7 @@
 
 mod support;
 
-use lockstep_netstack::{Error, Family, Marks, Protocol, Ready, State};
+use lockstep_netstack::{Envelope, Error, Family, Protocol, Ready, State};
 use support::*;
 
 #[test]
@@ -124,7 +124,7 @@ fn a_restarted_peer_resets_an_old_connection() {
     pair.run_for(0);
     pair.expect(&["0 > . 1", "0 < R"]);
     assert_eq!(pair.read(CLIENT, client, 9), Err(Error::Reset));
-    assert_eq!(pair.stacks[CLIENT].send(client, pair.now_ns, b"x"), Err(Error::BrokenPipe));
+    assert_eq!(pair.stacks[CLIENT].send(client, pair.now_ns, b"x", false), Err(Error::BrokenPipe));
 }
 
 #[test]
@@ -202,9 +202,57 @@ fn a_datagram_to_a_closed_port_is_refused() {
     let mut pair = Pair::new(1);
     let id = pair.stacks[CLIENT].open(Family::V4, Protocol::Udp);
     pair.stacks[CLIENT].connect(id, pair.now_ns, server_address()).unwrap();
-    pair.stacks[CLIENT].send_datagram(id, pair.now_ns, None, Marks::default(), b"x").unwrap();
+    pair.stacks[CLIENT].send_datagram(id, pair.now_ns, Envelope::default(), b"x").unwrap();
     pair.run_for(0);
     pair.expect(&["0 > UDP", "0 < ICMP"]);
     assert_eq!(pair.stacks[CLIENT].next_event(), Some((id, Ready::ERROR)));
     assert_eq!(pair.stacks[CLIENT].receive_datagram(id, false), Err(Error::Refused));
+}
+
+#[test]
+fn a_cork_holds_a_short_segment_for_one_timeout() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|options| options.corked = true);
+    pair.send(CLIENT, client, b"ab");
+    pair.send(CLIENT, client, b"cd");
+    pair.run_for(SECOND);
+    pair.expect(&["204 > . 4", "204 < ."]);
+    pair.send(CLIENT, client, b"e");
+    pair.set(CLIENT, client, |options| options.corked = false);
+    pair.run_for(0);
+    pair.expect(&["1000 > . 1", "1000 < ."]);
+    pair.expect_silence();
+}
+
+#[test]
+fn a_deferred_accept_waits_for_data_or_for_its_retries() {
+    let mut pair = Pair::new(1);
+    let listener = pair.listen(2, |options| options.defer_accept_retries = 2);
+    let [talker, _] = [(); 2].map(|()| pair.dial(|_| {}));
+    pair.run_for(500 * MS);
+    assert_eq!(pair.stacks[SERVER].accept(listener), Err(Error::WouldBlock));
+    pair.send(CLIENT, talker, b"x");
+    for (wait_ns, accepted) in [(0, true), (2500 * MS - 1, false), (1, true)] {
+        pair.run_for(wait_ns);
+        assert_eq!(pair.stacks[SERVER].accept(listener).is_ok(), accepted);
+    }
+    pair.expect_silence();
+}
+
+#[test]
+fn data_that_was_only_late_is_not_all_sent_again() {
+    let mut pair = Pair::new(1);
+    let [client, _] = pair.connect(|options| options.max_segment_bytes = 1000);
+    let mut queued = 0;
+    pair.link = Box::new(move || {
+        queued += 1;
+        vec![queued * 300 * MS]
+    });
+    pair.send(CLIENT, client, &[0; 10_000]);
+    pair.collect(CLIENT, true);
+    pair.link = Box::new(|| vec![3 * SECOND]);
+    pair.run_for(20 * SECOND);
+    let segments = pair.take_trace().iter().filter(|line| line.ends_with(" 1000")).count();
+    assert!(segments <= 15, "{segments} segments carried ten");
+    pair.expect_silence();
 }

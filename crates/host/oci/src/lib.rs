@@ -32,6 +32,7 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
         }
         let working_dir = settings.working_dir().clone().filter(|folder| !folder.is_empty());
         member.working_dir = member.working_dir.take().or(working_dir);
+        member.user = member.user.take().or(settings.user().clone().filter(|user| !user.is_empty()));
     }
     check_program(member, &Tree::new(&root))?;
     member.image = Some(Source::Local(root));

@@ -11,7 +11,7 @@ use crate::{
     vfs::Anchor,
 };
 use core::{any::Any, cell::OnceCell};
-use linux_raw_sys::general::{O_ACCMODE, O_CLOEXEC, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY};
+use linux_raw_sys::general::{O_ACCMODE, O_CLOEXEC, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_WRONLY, SEEK_CUR};
 
 /// What the `stat` family reports. Times are `CLOCK_REALTIME` in nanoseconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -128,11 +128,17 @@ impl OpenFile {
     }
 
     pub fn read(&self, offset: Option<u64>, to: &mut Writer) -> Result {
-        if self.is_readable() { self.file.read(self, offset, to) } else { Err(Errno::EBADF) }
+        if self.is_readable() { self.file.read(self, offset, to) } else { Err(self.wrong_way(offset)) }
     }
 
     pub fn write(&self, offset: Option<u64>, from: &mut Reader) -> Result {
-        if self.is_writable() { self.file.write(self, offset, from) } else { Err(Errno::EBADF) }
+        if self.is_writable() { self.file.write(self, offset, from) } else { Err(self.wrong_way(offset)) }
+    }
+
+    /// The error for a transfer that the access mode forbids. Linux first asks whether there are positions.
+    fn wrong_way(&self, offset: Option<u64>) -> Errno {
+        let is_stream = !self.has_flag(O_PATH) && self.file.seek(0, SEEK_CUR) == Err(Errno::ESPIPE);
+        if offset.is_some() && is_stream { Errno::ESPIPE } else { Errno::EBADF }
     }
 }
 

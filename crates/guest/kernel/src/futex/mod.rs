@@ -15,7 +15,7 @@ use crate::{
 use linux_raw_sys::general::*;
 use table::{ANY, Key};
 
-pub const CALLS: &[&[Call]] = &[calls![__NR_futex => futex], owned::CALLS];
+pub const CALLS: &[&[Call]] = &[calls![__NR_futex => futex, __NR_futex_waitv => wait_for_any], owned::CALLS];
 
 /// The fourth argument is a timeout for some operations, and a second count for others.
 fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, other: Ptr<u32>, last: u32) -> Result {
@@ -38,7 +38,7 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
         FUTEX_WAIT | FUTEX_WAIT_BITSET => {
             let (deadline_ns, key) = (deadline_ns()?, key_of(word)?);
             expect(word, value)?;
-            match table::wait(thread, key, if command == FUTEX_WAIT { ANY } else { last }, deadline_ns) {
+            match table::wait(thread, &[key], if command == FUTEX_WAIT { ANY } else { last }, deadline_ns) {
                 Err(Errno::ERESTARTSYS) if fourth != 0 => Err(Errno::ERESTARTNOHAND),
                 outcome => outcome.and(Ok(0)),
             }
@@ -63,6 +63,36 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
         FUTEX_UNLOCK_PI => owned::unlock(thread, word, key_of(word)?),
         _ => Err(machine::unsupported(&format!("futex operation {command}"), Errno::ENOSYS)),
     }
+}
+
+/// Linux's `futex_waitv`.
+#[derive(FromBytes, IntoBytes)]
+#[repr(C)]
+struct Watched {
+    value: u64,
+    word: Ptr<u32>,
+    flags: u32,
+    reserved: u32,
+}
+
+fn wait_for_any(thread: &Thread, list: Ptr<Watched>, len: u32, flags: u32, until: Ptr<Timespec>, clock: u32) -> Result {
+    if flags != 0 || list.is_null() || !(1..=FUTEX_WAITV_MAX).contains(&len) {
+        return Err(Errno::EINVAL);
+    }
+    let deadline_ns = match (until.read_optional()?, clock) {
+        (None, _) => NEVER,
+        (Some(time), CLOCK_REALTIME) => Clock::Real.deadline_ns(time.to_ns()?),
+        (Some(time), CLOCK_MONOTONIC) => Clock::Monotonic.deadline_ns(time.to_ns()?),
+        _ => return Err(Errno::EINVAL),
+    };
+    let list = list.read_vec(len as usize)?;
+    let key_of = |watched: &Watched| match (watched.flags & !FUTEX_PRIVATE_FLAG, watched.reserved) {
+        (FUTEX_32, 0) => Key::new(thread, watched.word, watched.flags & FUTEX_PRIVATE_FLAG != 0),
+        _ => Err(Errno::EINVAL),
+    };
+    let keys = list.iter().map(key_of).collect::<Result<Vec<_>>>()?;
+    list.iter().try_for_each(|watched| expect(watched.word, watched.value as u32))?;
+    table::wait(thread, &keys, ANY, deadline_ns)
 }
 
 fn expect(word: Ptr<u32>, value: u32) -> Result<()> {

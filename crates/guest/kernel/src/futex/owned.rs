@@ -23,11 +23,11 @@ pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline_ns: Optio
             owner => thread.process.find_thread(owner).ok_or(Errno::ESRCH)?,
         };
         word.write(&(value | FUTEX_WAITERS))?;
-        match table::wait(thread, key, ANY, deadline_ns.ok_or(Errno::EAGAIN)?) {
+        match table::wait(thread, &[key], ANY, deadline_ns.ok_or(Errno::EAGAIN)?) {
             // glibc would take `EINTR` to mean that it has the lock.
             Err(Errno::ERESTARTSYS) => return Err(Errno::ERESTARTNOINTR),
             outcome => outcome?,
-        }
+        };
     }
 }
 

@@ -10,7 +10,7 @@ const BUCKET_BITS: u32 = 6;
 pub(super) const ANY: u32 = u32::MAX;
 
 /// Waiters by the hash of their key, oldest first. Buckets keep their room, so a wait allocates nothing.
-type Bucket = RefCell<Vec<Rc<Thread>>>;
+type Bucket = RefCell<Vec<Waiter>>;
 static BUCKETS: Global<[Bucket; 1 << BUCKET_BITS]> = Global::new([const { RefCell::new(Vec::new()) }; _]);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,6 +26,9 @@ impl Key {
             return Err(Errno::EINVAL);
         }
         let space = thread.space().ok_or(Errno::EFAULT)?;
+        if !is_private {
+            word.read()?;
+        }
         Ok(match if is_private { None } else { space.shared_key(word.address) } {
             Some(place) => Self { space: 0, place },
             None => Self { space: Rc::as_ptr(&space).addr(), place: word.address as u64 },
@@ -38,10 +41,20 @@ impl Key {
     }
 }
 
+/// One word that a thread waits on.
+struct Waiter {
+    key: Key,
+    bitset: u32,
+    /// The word's place among all that the thread waits on.
+    index: usize,
+    thread: Rc<Thread>,
+}
+
 pub struct FutexState {
-    /// What the thread waits on, until it is woken.
-    key: Cell<Option<Key>>,
-    bitset: Cell<u32>,
+    /// The index of the word through which the thread was woken, until it has noticed.
+    woken_by: Cell<Option<usize>>,
+    /// A requeue has moved it, so it may be in any bucket.
+    was_moved: Cell<bool>,
     pub(super) robust_list: Cell<usize>,
     /// The word that is zeroed and woken when the thread ends, which is how it is joined.
     pub clear_on_exit: Cell<Ptr<u32>>,
@@ -50,40 +63,46 @@ pub struct FutexState {
 impl Default for FutexState {
     fn default() -> Self {
         Self {
-            key: Cell::new(None),
-            bitset: Cell::new(0),
+            woken_by: Cell::new(None),
+            was_moved: Cell::new(false),
             robust_list: Cell::new(0),
             clear_on_exit: Cell::new(Ptr::NULL),
         }
     }
 }
 
-pub(super) fn wait(thread: &Thread, key: Key, bitset: u32, deadline_ns: u64) -> Result<()> {
-    thread.futex.key.set(Some(key));
-    thread.futex.bitset.set(bitset);
-    key.bucket().borrow_mut().push(thread.to_rc());
-    loop {
-        let woken = sched::block(deadline_ns);
-        let Some(key) = thread.futex.key.get() else { return Ok(()) };
-        let error = match woken {
-            Woken::Notified => continue,
-            Woken::TimedOut => Errno::ETIMEDOUT,
-            Woken::Interrupted => Errno::ERESTARTSYS,
-        };
-        key.bucket().borrow_mut().retain(|waiter| !core::ptr::eq(&**waiter, thread));
-        return Err(error);
+/// Sleeps until one of the words is woken, and gives its index.
+pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline_ns: u64) -> Result {
+    for (index, &key) in keys.iter().enumerate() {
+        key.bucket().borrow_mut().push(Waiter { key, bitset, index, thread: thread.to_rc() });
     }
+    let outcome = loop {
+        match (sched::block(deadline_ns), thread.futex.woken_by.take()) {
+            (_, Some(index)) => break Ok(index),
+            (Woken::Notified, None) => {}
+            (Woken::TimedOut, None) => break Err(Errno::ETIMEDOUT),
+            (Woken::Interrupted, None) => break Err(Errno::ERESTARTSYS),
+        }
+    };
+    let leave = |bucket: &Bucket| bucket.borrow_mut().retain(|waiter| !core::ptr::eq(&*waiter.thread, thread));
+    match thread.futex.was_moved.take() {
+        _ if outcome.is_ok() && keys.len() == 1 => {}
+        true => BUCKETS.iter().for_each(leave),
+        false => keys.iter().map(|key| key.bucket()).for_each(leave),
+    }
+    outcome
 }
 
 /// Returns how many it woke. A stopped or dying waiter cannot use a wake-up, so it does not count.
 pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
     let mut count = 0;
     key.bucket().borrow_mut().retain(|waiter| {
-        let chosen = count < most && waiter.futex.key.get() == Some(key) && waiter.futex.bitset.get() & bitset != 0;
-        if chosen {
-            waiter.futex.key.set(None);
-            waiter.task.wake();
-            count += usize::from(!waiter.task.is_held() && !waiter.is_ending());
+        let thread = &waiter.thread;
+        let chosen = count < most && waiter.key == key && waiter.bitset & bitset != 0;
+        if chosen && thread.futex.woken_by.get().is_none() {
+            thread.futex.woken_by.set(Some(waiter.index));
+            thread.task.wake();
+            count += usize::from(!thread.task.is_held() && !thread.is_ending());
         }
         !chosen
     });
@@ -91,9 +110,9 @@ pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
 }
 
 pub(super) fn requeue(from: Key, to: Key, most: usize) -> usize {
-    let is_waiting = |waiter: &mut Rc<Thread>| waiter.futex.key.get() == Some(from);
-    let moved: Vec<_> = from.bucket().borrow_mut().extract_if(.., is_waiting).take(most).collect();
-    moved.iter().for_each(|waiter| waiter.futex.key.set(Some(to)));
-    to.bucket().borrow_mut().extend_from_slice(&moved);
-    moved.len()
+    let moved: Vec<_> = from.bucket().borrow_mut().extract_if(.., |waiter| waiter.key == from).take(most).collect();
+    moved.iter().for_each(|waiter| waiter.thread.futex.was_moved.set(true));
+    let count = moved.len();
+    to.bucket().borrow_mut().extend(moved.into_iter().map(|waiter| Waiter { key: to, ..waiter }));
+    count
 }

@@ -77,7 +77,7 @@ fn fcntl(thread: &Thread, fd: i32, command: u32, argument: usize) -> Result {
         _ if open.has_flag(O_PATH) => Err(Errno::EBADF),
         F_SETFL => set_flags(fd, &open, STATUS_FLAGS, number),
         F_GETPIPE_SZ => Ok(pipe::of(&open).ok_or(Errno::EBADF)?.capacity()),
-        F_SETPIPE_SZ => pipe::of(&open).ok_or(Errno::EBADF)?.resize(number as usize),
+        F_SETPIPE_SZ => pipe::of(&open).ok_or(Errno::EBADF)?.resize(thread, number as usize),
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS | F_GET_SEALS => {
             vfs::lock_command(&open, command, argument)
         }
@@ -96,6 +96,11 @@ fn control(thread: &Thread, fd: i32, request: u32, argument: Addr) -> Result {
         ioctl::FIOCLEX | ioctl::FIONCLEX => thread.files().set_close_on_exec(fd, request == ioctl::FIOCLEX).map(|()| 0),
         ioctl::FIONBIO => switch(O_NONBLOCK),
         ioctl::FIOASYNC => switch(FASYNC),
-        _ => open.file.ioctl(&open, request, argument),
+        // Programs try a terminal's requests on any file, to learn whether it is one.
+        _ if request >> 8 & 0xff == u32::from(b'T') => open.file.ioctl(&open, request, argument),
+        _ => open.file.ioctl(&open, request, argument).map_err(|error| match error {
+            Errno::ENOTTY => machine::unsupported(&format!("ioctl {request:#x}"), error),
+            _ => error,
+        }),
     }
 }

@@ -85,6 +85,12 @@ impl Watcher for Item {
             epoll.queue.notify(Events::IN);
         }
     }
+
+    /// An exclusive item does if it would wake a waiter.
+    fn claims_event(&self) -> bool {
+        let is_asleep = |epoll: Rc<Epoll>| epoll.queue.is_watched() && epoll.candidates.borrow().is_empty();
+        self.interest.get() & EPOLLEXCLUSIVE != 0 && self.epoll.upgrade().is_some_and(is_asleep)
+    }
 }
 
 impl Epoll {
@@ -206,7 +212,6 @@ fn control(thread: &Thread, epoll_fd: i32, operation: u32, fd: i32, event: Ptr<E
     let (outer, open) = (files.get(epoll_fd)?, files.get(fd)?);
     let queue = open.file.wait_queue().ok_or(Errno::EPERM)?;
     let epoll = outer.downcast::<Epoll>().filter(|_| !Rc::ptr_eq(&outer, &open)).ok_or(Errno::EINVAL)?;
-    // Waking every waiter is one of the behaviours that EPOLLEXCLUSIVE allows, so only its rules need keeping.
     let with_exclusive = EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | MODES & !EPOLLONESHOT;
     if event.events & EPOLLEXCLUSIVE != 0
         && (operation != EPOLL_CTL_ADD || event.events & !with_exclusive != 0 || open.downcast::<Epoll>().is_some())
@@ -233,8 +238,10 @@ fn wait(thread: &Thread, fd: i32, to: Ptr<Event>, most: i32, timeout_ns: u64) ->
     let collect = || epoll.collect(to, most as usize);
     // The clock is read only if there is a wait.
     let outcome = match (collect(), timeout_ns) {
-        (Err(Errno::EAGAIN), NEVER) => epoll.queue.retry(Events::IN, NEVER, collect),
-        (Err(Errno::EAGAIN), 1..) => epoll.queue.retry(Events::IN, time::deadline_after(timeout_ns), collect),
+        (Err(Errno::EAGAIN), 1..) => {
+            let deadline_ns = if timeout_ns == NEVER { NEVER } else { time::deadline_after(timeout_ns) };
+            signal::until_stopped(thread, || epoll.queue.retry(Events::IN, deadline_ns, collect))
+        }
         (outcome, _) => outcome,
     };
     match outcome {

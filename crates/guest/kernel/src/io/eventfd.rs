@@ -36,7 +36,9 @@ impl File for EventFd {
     fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
         no_offset(offset)?;
         let mut added = 0;
-        if from.read(u64::as_mut_bytes(&mut added))? < size_of::<u64>() || added > MAX_COUNT {
+        if from.contiguous() < size_of::<u64>()
+            || from.read(u64::as_mut_bytes(&mut added)).map(|_| added > MAX_COUNT)?
+        {
             return Err(Errno::EINVAL);
         }
         self.queue.retry(Events::OUT, open.deadline_ns(), || {

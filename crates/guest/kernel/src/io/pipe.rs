@@ -2,13 +2,16 @@
 
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
-    machine,
     prelude::*,
     sched::{Events, NEVER, WaitQueue},
     signal,
+    system::Buffered,
 };
+use core::ops::Range;
 use linux_raw_sys::{
-    general::{O_ACCMODE, O_CLOEXEC, O_DIRECT, O_NONBLOCK, O_RDONLY, O_RDWR, O_WRONLY, S_IFIFO, SIGPIPE},
+    general::{
+        CAP_SYS_RESOURCE, O_ACCMODE, O_CLOEXEC, O_DIRECT, O_NONBLOCK, O_RDONLY, O_RDWR, O_WRONLY, S_IFIFO, SIGPIPE,
+    },
     ioctl::FIONREAD,
 };
 
@@ -22,6 +25,11 @@ const MAX_CAPACITY: usize = 1 << 20;
 
 pub struct Pipe {
     bytes: RefCell<VecDeque<u8>>,
+    /// How many bytes have left it.
+    consumed: Cell<usize>,
+    /// What was written under `O_DIRECT` and is not yet read, as places in all that was ever written.
+    packets: RefCell<VecDeque<Range<usize>>>,
+    buffered: Buffered,
     capacity: Cell<usize>,
     readers: Side,
     writers: Side,
@@ -39,8 +47,9 @@ struct Side {
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, readers, writers, queue) = Default::default();
-        Self { bytes, capacity: Cell::new(DEFAULT_CAPACITY), readers, writers, inode: new_inode_number(), queue }
+        let (bytes, consumed, packets, buffered, readers, writers, queue) = Default::default();
+        let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
+        Self { bytes, consumed, packets, buffered, capacity, readers, writers, inode, queue }
     }
 }
 
@@ -49,10 +58,10 @@ impl Pipe {
         self.capacity.get()
     }
 
-    pub(super) fn resize(&self, bytes: usize) -> Result {
+    pub(super) fn resize(&self, thread: &Thread, bytes: usize) -> Result {
         match bytes.max(PAGE).next_power_of_two() {
             _ if bytes > 1 << 31 => Err(Errno::EINVAL),
-            capacity if capacity > MAX_CAPACITY => Err(Errno::EPERM),
+            capacity if capacity > MAX_CAPACITY && !thread.credentials().can(CAP_SYS_RESOURCE) => Err(Errno::EPERM),
             capacity if capacity < self.len() => Err(Errno::EBUSY),
             capacity => {
                 self.capacity.set(capacity);
@@ -66,8 +75,9 @@ impl Pipe {
         self.bytes.borrow().len()
     }
 
+    /// A packet takes a page, however short it is.
     fn room(&self) -> usize {
-        self.capacity().saturating_sub(self.len())
+        self.capacity().saturating_sub(self.len().max(self.packets.borrow().len() * PAGE))
     }
 
     /// Waits for data. Gives how much there is, which is zero at the end.
@@ -98,6 +108,9 @@ impl Pipe {
     pub(super) fn consume(&self, most: usize) {
         let (was_full, len) = (self.room() < PIPE_BUF, most.min(self.len()));
         self.bytes.borrow_mut().drain(..len);
+        self.consumed.update(|consumed| consumed + len);
+        while self.packets.borrow_mut().pop_front_if(|packet| packet.end <= self.consumed.get()).is_some() {}
+        self.buffered.set(self.len().next_multiple_of(PAGE));
         if was_full {
             self.queue.notify(Events::OUT);
         }
@@ -106,6 +119,7 @@ impl Pipe {
     /// Adds bytes whether or not they fit.
     pub(super) fn push(&self, bytes: &[u8]) {
         self.bytes.borrow_mut().extend(bytes);
+        self.buffered.set(self.len().next_multiple_of(PAGE));
         self.queue.notify(Events::IN);
     }
 
@@ -114,22 +128,30 @@ impl Pipe {
             return Ok(0);
         }
         let bytes = self.bytes.borrow();
-        let (front, back) = bytes.as_slices();
-        let mut len = to.write(front)?;
+        // A read ends with the first packet that it reaches, and what does not fit of that is lost.
+        let offset = |place: usize| place.saturating_sub(self.consumed.get());
+        let packet = self.packets.borrow().front().map(|packet| offset(packet.start)..offset(packet.end));
+        let (end, (front, back)) = (packet.as_ref().map_or(bytes.len(), |packet| packet.end), bytes.as_slices());
+        let mut len = to.write(&front[..end.min(front.len())])?;
         if len == front.len() {
-            len += to.write(back).unwrap_or(0);
+            len += to.write(&back[..end - len]).unwrap_or(0);
         }
         drop(bytes);
-        self.consume(len);
+        self.consume(packet.filter(|packet| len > packet.start).map_or(len, |packet| packet.end));
         Ok(len)
     }
 
-    pub(super) fn write(&self, from: &mut Reader, deadline_ns: u64) -> Result {
+    fn write(&self, from: &mut Reader, in_packets: bool, deadline_ns: u64) -> Result {
         let total = from.remaining();
-        let least = if total <= PIPE_BUF { total } else { 1 };
+        let least = if total <= PIPE_BUF || in_packets { total.min(PIPE_BUF) } else { 1 };
+        let most = if in_packets { PIPE_BUF } else { usize::MAX };
         while from.remaining() > 0 {
-            match self.await_room(least, deadline_ns).and_then(|room| from.read_vec(room)) {
-                Ok(bytes) => self.push(&bytes),
+            match self.await_room(least, deadline_ns).and_then(|room| from.read_vec(room.min(most))) {
+                Ok(bytes) => {
+                    let start = self.consumed.get() + self.len();
+                    self.packets.borrow_mut().extend(in_packets.then(|| start..start + bytes.len()));
+                    self.push(&bytes);
+                }
                 Err(error) if from.remaining() == total => return Err(error),
                 Err(_) => break,
             }
@@ -168,6 +190,7 @@ impl Drop for End {
         self.sides().for_each(|side| side.open.update(|count| count - 1));
         match (self.pipe.readers.open.get(), self.pipe.writers.open.get()) {
             (0, 0) => {
+                self.pipe.consume(usize::MAX);
                 self.pipe.bytes.take();
                 self.pipe.capacity.set(DEFAULT_CAPACITY);
             }
@@ -185,7 +208,7 @@ impl File for End {
 
     fn write(&self, open: &OpenFile, offset: Option<u64>, from: &mut Reader) -> Result {
         no_offset(offset)?;
-        self.pipe.write(from, open.deadline_ns())
+        self.pipe.write(from, open.has_flag(O_DIRECT), open.deadline_ns())
     }
 
     fn poll(&self) -> Events {
@@ -267,13 +290,12 @@ fn create_plain(thread: &Thread, to: Ptr<[i32; 2]>) -> Result<()> {
 }
 
 fn create(thread: &Thread, to: Ptr<[i32; 2]>, flags: u32) -> Result<()> {
-    match flags & !(O_CLOEXEC | O_NONBLOCK) {
-        0 => {}
-        O_DIRECT => return Err(machine::unsupported("pipes in packet mode", Errno::EINVAL)),
-        _ => return Err(Errno::EINVAL),
+    if flags & !(O_CLOEXEC | O_NONBLOCK | O_DIRECT) != 0 {
+        return Err(Errno::EINVAL);
     }
-    let files = thread.files();
-    let fds = pair(flags & O_NONBLOCK).map(|end| files.install(end, flags & O_CLOEXEC != 0));
+    let (files, ends) = (thread.files(), pair(flags & O_NONBLOCK));
+    ends[1].flags.update(|own| own | flags & O_DIRECT);
+    let fds = ends.map(|end| files.install(end, flags & O_CLOEXEC != 0));
     let outcome = fds[0].and_then(|read| to.write(&[read, fds[1]?]));
     outcome.inspect_err(|_| fds.into_iter().flatten().for_each(|fd| _ = files.close(fd)))
 }

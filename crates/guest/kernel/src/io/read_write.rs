@@ -2,6 +2,7 @@
 
 use crate::{
     file::{OpenFile, position},
+    machine,
     prelude::*,
     user::IoVec,
 };
@@ -69,7 +70,7 @@ fn with_flags(thread: &Thread, fd: i32, offset: i64, flags: u32) -> Result<(Rc<O
     let offset = (offset != -1).then(|| position(offset)).transpose()?;
     let open = thread.files().get(fd)?;
     if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND) != 0 {
-        return Err(Errno::EOPNOTSUPP);
+        return Err(machine::unsupported(&format!("read or write with the flags {flags:#x}"), Errno::EOPNOTSUPP));
     }
     let added = [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND)]
         .iter()

@@ -130,7 +130,8 @@ fn fill(from: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result 
 
 /// Writes once from a pipe to a file. The bytes leave the pipe only once they are taken.
 fn drain(pipe: &pipe::Pipe, to: &Side, len: usize, deadline_ns: u64) -> Result {
-    if to.open.has_flag(O_APPEND) {
+    // An `anon_inode` file has no type, and takes no splice.
+    if to.open.has_flag(O_APPEND) || to.open.file.stat()?.mode & S_IFMT == 0 {
         return Err(Errno::EINVAL);
     }
     if pipe.await_data(deadline_ns)? == 0 {

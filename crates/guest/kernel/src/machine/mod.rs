@@ -9,7 +9,7 @@ mod requests;
 mod turn;
 
 pub use console::report_assertions;
-pub use outbox::{base_used, notice, panicked, send_core, send_packet, trace, unsupported};
+pub use outbox::{base_used, notice, panicked, report_buffers, send_core, send_packet, trace, unsupported};
 pub use power::{boot, branch};
 pub use requests::{flush_disk, request_fault};
 pub use turn::run;

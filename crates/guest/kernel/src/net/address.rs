@@ -21,7 +21,9 @@ pub fn read(from: Addr, len: i32) -> Result<Address> {
 /// Writes as much as `*len` allows, and sets it to the whole length.
 pub fn write(address: &[u8], to: Addr, len: Ptr<i32>) -> Result<()> {
     let room = usize::try_from(len.read()?).map_err(|_| Errno::EINVAL)?;
-    to.write_slice(&address[..address.len().min(room)])?;
+    if room > 0 && !address.is_empty() {
+        to.write_slice(&address[..address.len().min(room)])?;
+    }
     len.write(&(address.len() as i32))
 }
 

@@ -119,6 +119,10 @@ pub fn ioctl(request: u32, argument: Addr) -> Result<()> {
         SIOCGIFNETMASK => |interface| socket_address(netmask(interface.v4.1)),
         SIOCGIFBRDADDR => |interface| socket_address(interface.broadcast.unwrap_or(Ipv4Addr::UNSPECIFIED)),
         SIOCGIFHWADDR => |interface| [interface.hardware_kind.as_bytes(), &interface.hardware_address].concat(),
+        SIOCSIFFLAGS | SIOCSIFADDR | SIOCSIFNETMASK | SIOCSIFMTU | SIOCSIFHWADDR => {
+            argument.cast::<Request>().read()?;
+            return Err(machine::unsupported("changing a network interface", Errno::EPERM));
+        }
         _ => return Err(Errno::ENOTTY),
     };
     let asked: Request = argument.cast().read()?;

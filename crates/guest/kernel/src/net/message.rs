@@ -14,7 +14,7 @@ use crate::{
     user::{IoVec, MAX_VECTORS},
 };
 use core::mem::offset_of;
-use linux_raw_sys::net::{MSG_CMSG_CLOEXEC, MSG_DONTWAIT, MSG_TRUNC};
+use linux_raw_sys::net::{MSG_CMSG_CLOEXEC, MSG_DONTWAIT, MSG_ERRQUEUE, MSG_TRUNC, SOCK_STREAM};
 
 pub const CALLS: &[Call] = calls![
     __NR_sendto => sendto,
@@ -54,7 +54,11 @@ fn member<S, T>(structure: Ptr<S>, offset: usize) -> Ptr<T> {
 }
 
 fn read_header(header: Ptr<Header>) -> Result<Header> {
-    Some(header.read()?).filter(|header| header.vector_count <= MAX_VECTORS).ok_or(Errno::EMSGSIZE)
+    match header.read()? {
+        header if header.name_len < 0 && !header.name.is_null() => Err(Errno::EINVAL),
+        header if header.vector_count > MAX_VECTORS => Err(Errno::EMSGSIZE),
+        header => Ok(header),
+    }
 }
 
 fn destination(address: Addr, len: i32) -> Result<Address> {
@@ -110,8 +114,9 @@ fn receive_message(thread: &Thread, open: &OpenFile, socket: &SocketFile, at: Pt
     let (control, control_flags) = message.control.encode(thread, room, flags & MSG_CMSG_CLOEXEC != 0);
     header.control.write_slice(&control)?;
     member(at, offset_of!(Header, control_len)).write(&control.len())?;
-    let truncated = if message.len > data.done() { MSG_TRUNC } else { 0 };
-    member(at, offset_of!(Header, flags)).write(&(control_flags | truncated | flags & MSG_CMSG_CLOEXEC))?;
+    let truncated = if message.len > data.done() && socket.common.kind.kind != SOCK_STREAM { MSG_TRUNC } else { 0 };
+    member(at, offset_of!(Header, flags))
+        .write(&(control_flags | truncated | flags & (MSG_CMSG_CLOEXEC | MSG_ERRQUEUE)))?;
     Ok(count)
 }
 

@@ -17,13 +17,18 @@ pub use network::{Network, flush, power_off, receive};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;
 
-use crate::{file::OpenFile, prelude::*};
+use crate::{file::OpenFile, prelude::*, process};
 use core::net::SocketAddr;
 use linux_raw_sys::{general::O_RDWR, net};
 use lockstep_netstack::address::member_v4;
 use socket::{Kind, SocketFile};
 
 pub const CALLS: &[&[Call]] = &[calls::CALLS, message::CALLS, options::CALLS];
+
+/// Whether the running thread has a capability. The kernel's own tasks have all.
+fn may(capability: u32) -> bool {
+    process::try_current().is_none_or(|thread| thread.credentials().can(capability))
+}
 
 /// Opens a blocking TCP connection to one of this member's own ports, for a task that has no thread.
 pub fn connect_local(port: u16) -> Result<Rc<OpenFile>> {

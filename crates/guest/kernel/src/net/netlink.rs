@@ -9,7 +9,7 @@ use super::{
 use crate::{machine, prelude::*, process, sched::Events};
 use core::net::IpAddr;
 use linux_raw_sys::{
-    net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC, MSG_PEEK, SOCK_DGRAM, SOCK_RAW},
+    net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC, MSG_PEEK, SOCK_DGRAM, SOCK_RAW, SOL_NETLINK},
     netlink::{rt_class_t::RT_TABLE_MAIN, rt_scope_t::*, rtattr_type_t::*, *},
 };
 
@@ -32,16 +32,23 @@ struct Netlink {
     /// Zero until it is bound.
     port: Cell<u32>,
     replies: RefCell<VecDeque<Vec<u8>>>,
+    /// A reply was dropped for want of room, and the program has yet to hear of it.
+    overran: Cell<bool>,
 }
 
 pub fn open(kind: Kind) -> Result<Rc<SocketFile>> {
     match (kind.kind, kind.protocol) {
         (SOCK_RAW | SOCK_DGRAM, NETLINK_ROUTE) => {}
-        (SOCK_RAW | SOCK_DGRAM, _) => return Err(Errno::EPROTONOSUPPORT),
+        (SOCK_RAW | SOCK_DGRAM, number) => {
+            return Err(machine::unsupported(&format!("netlink protocol {number}"), Errno::EPROTONOSUPPORT));
+        }
         _ => return Err(Errno::ESOCKTNOSUPPORT),
     }
     let common = Common::new(kind, Settings::default());
-    Ok(SocketFile::new(common.clone(), Rc::new(Netlink { common, port: Cell::new(0), replies: RefCell::default() })))
+    Ok(SocketFile::new(
+        common.clone(),
+        Rc::new(Netlink { common, port: Cell::new(0), replies: RefCell::default(), overran: Cell::new(false) }),
+    ))
 }
 
 fn netlink_address(port: u32) -> Address {
@@ -193,7 +200,11 @@ impl Netlink {
 impl Family for Netlink {
     fn bind(&self, address: &[u8]) -> Result<()> {
         self.connect(address)?;
-        self.port.set(field(address, 4)?);
+        let port = field(address, 4)?;
+        if self.port.get() != 0 && self.port.get() != port {
+            return Err(Errno::EINVAL);
+        }
+        self.port.set(port);
         self.port();
         Ok(())
     }
@@ -220,17 +231,19 @@ impl Family for Netlink {
         while let Ok(header) = field::<Header>(rest, 0)
             && let Some(body) = rest.get(HEADER_BYTES..header.len as usize)
         {
-            if self.replies.borrow().len() >= MAX_QUEUED_REPLIES {
-                return Err(Errno::ENOBUFS);
+            if self.replies.borrow().len() < MAX_QUEUED_REPLIES {
+                self.reply(header, body);
+            } else if !self.common.settings.borrow().is_set((SOL_NETLINK, NETLINK_NO_ENOBUFS)) {
+                self.overran.set(true);
             }
-            self.reply(header, body);
-            self.common.queue.notify(Events::IN);
+            self.common.queue.notify(self.poll() - Events::OUT);
             rest = rest.get((header.len as usize).next_multiple_of(4)..).unwrap_or_default();
         }
         Ok(())
     }
 
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
+        self.take_error().map_or(Ok(()), Err)?;
         let mut replies = self.replies.borrow_mut();
         let reply =
             if flags & MSG_PEEK == 0 { replies.pop_front() } else { replies.front().cloned() }.ok_or(Errno::EAGAIN)?;
@@ -239,7 +252,14 @@ impl Family for Netlink {
     }
 
     fn poll(&self) -> Events {
-        if self.replies.borrow().is_empty() { Events::OUT } else { Events::IN | Events::OUT }
+        let mut events = Events::OUT;
+        events.set(Events::IN, !self.replies.borrow().is_empty());
+        events.set(Events::ERR, self.overran.get());
+        events
+    }
+
+    fn take_error(&self) -> Option<Errno> {
+        self.overran.take().then_some(Errno::ENOBUFS)
     }
 
     fn queued(&self) -> (usize, usize) {

@@ -5,6 +5,7 @@ use crate::{
     prelude::*,
     process,
     sched::{Events, NEVER, Timer, WaitQueue, clock},
+    system::Buffered,
 };
 use lockstep_netstack::{Error, SocketId, Stack};
 
@@ -17,6 +18,7 @@ pub struct Network {
     /// Within a turn the timer only moves earlier, since most deadlines are gone again by its end.
     timer_ns: Cell<u64>,
     on: Cell<bool>,
+    buffered: Buffered,
 }
 
 /// The stack was used since the last flush.
@@ -50,7 +52,8 @@ impl Network {
             }
         });
         let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
-        Rc::new(Self { stack, held: RefCell::default(), timer, timer_ns: Cell::new(NEVER), on: Cell::new(true) })
+        let (held, buffered) = Default::default();
+        Rc::new(Self { stack, held, timer, timer_ns: Cell::new(NEVER), on: Cell::new(true), buffered })
     }
 
     /// Runs a call on the stack, and then sends its packets and wakes its waiters.
@@ -63,6 +66,7 @@ impl Network {
             }
         }
         self.set_timer(stack.deadline_ns().unwrap_or(NEVER).min(self.timer_ns.get()));
+        self.buffered.set(stack.buffered_bytes());
         drop(stack);
         USED.set(true);
         while let Some((queue, events)) = self.next_wake_up() {

@@ -1,9 +1,15 @@
 //! Socket options, apart from those that a family keeps itself.
 
-use super::{address::field, calls::find, control::Credentials, socket::SocketFile};
+use super::{
+    address::field,
+    calls::find,
+    control::Credentials,
+    inet::{UDP_CORK, UDP_GRO, UDP_SEGMENT},
+    socket::SocketFile,
+};
 use crate::{machine, prelude::*, time::Timeval};
 use core::ops::RangeInclusive;
-use linux_raw_sys::net::*;
+use linux_raw_sys::{general::CAP_NET_ADMIN, net::*, netlink::*};
 
 pub const CALLS: &[Call] = calls![__NR_getsockopt => getsockopt, __NR_setsockopt => setsockopt];
 
@@ -12,40 +18,59 @@ pub type Name = (u32, u32);
 
 /// The default size of a buffer, which is also the most that a program may ask for.
 pub const BUFFER_BYTES: i32 = 212_992;
+/// The most that root may ask for. A Unix datagram of this size must still fit the kernel's heap.
+const MAX_FORCED_BYTES: i32 = 32 << 20;
 const MAX_VALUE_BYTES: usize = 256;
 
 enum Values {
     Flag,
     /// Where it starts at -1, that value restores the default.
     Range(RangeInclusive<i32>),
-    /// A buffer's size, which Linux doubles and keeps above this.
-    Size(i32),
+    /// A buffer's size, which Linux keeps below the range's end, doubles, and keeps above its start.
+    Size(RangeInclusive<i32>),
 }
 
 /// An integer option that is only stored, with its default. Whatever it governs looks it up.
-/// Most of these tune hardware, routers or congestion, which a cluster does not have.
 fn plain(name: Name) -> Option<(i32, Values)> {
     Some(match name {
-        (SOL_SOCKET, SO_SNDBUF) => (BUFFER_BYTES, Values::Size(4608)),
-        (SOL_SOCKET, SO_RCVBUF) => (BUFFER_BYTES, Values::Size(2304)),
-        (SOL_SOCKET, SO_INCOMING_NAPI_ID) => (0, Values::Range(0..=0)),
+        (SOL_SOCKET, SO_SNDBUF) => (BUFFER_BYTES, Values::Size(4608..=BUFFER_BYTES)),
+        (SOL_SOCKET, SO_RCVBUF) => (BUFFER_BYTES, Values::Size(2304..=BUFFER_BYTES)),
+        (SOL_SOCKET, SO_SNDBUFFORCE) => (BUFFER_BYTES, Values::Size(4608..=MAX_FORCED_BYTES)),
+        (SOL_SOCKET, SO_RCVBUFFORCE) => (BUFFER_BYTES, Values::Size(2304..=MAX_FORCED_BYTES)),
         (SOL_SOCKET, SO_RCVLOWAT) => (1, Values::Range(0..=i32::MAX)),
-        (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
-        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST | SO_PASSCRED | SO_TIMESTAMP_OLD)
-        | (SOL_SOCKET, SO_DEBUG | SO_DONTROUTE | SO_OOBINLINE | SO_NO_CHECK)
-        | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS | IP_BIND_ADDRESS_NO_PORT | IP_RETOPTS)
-        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS | IPV6_DONTFRAG)
-        | (SOL_TCP, TCP_CORK)
-        | (SOL_NETLINK, _) => (0, Values::Flag),
-        (SOL_IP, IP_MULTICAST_ALL) | (SOL_IPV6, IPV6_MULTICAST_ALL) | (SOL_TCP, TCP_QUICKACK) => (1, Values::Flag),
+        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST | SO_PASSCRED)
+        | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS)
+        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS)
+        | (SOL_NETLINK, NETLINK_NO_ENOBUFS)
+        | (SOL_UDP, UDP_CORK) => (0, Values::Flag),
+        (SOL_UDP, UDP_SEGMENT) => (0, Values::Range(0..=u16::MAX.into())),
         (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_UNICAST_HOPS) => (64, Values::Range(-1..=255)),
         (SOL_IP, IP_MULTICAST_TTL) | (SOL_IPV6, IPV6_MULTICAST_HOPS) => (1, Values::Range(-1..=255)),
         (SOL_IP, IP_TOS) | (SOL_IPV6, IPV6_TCLASS | IPV6_MULTICAST_IF) => (0, Values::Range(-1..=255)),
-        (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => (1, Values::Range(0..=5)),
         (SOL_IP, IP_MULTICAST_IF) => (0, Values::Range(i32::MIN..=i32::MAX)),
-        (SOL_TCP, TCP_DEFER_ACCEPT | TCP_FASTOPEN | TCP_NOTSENT_LOWAT | TCP_WINDOW_CLAMP) => {
-            (0, Values::Range(0..=i32::MAX))
-        }
+        _ => return hint(name),
+    })
+}
+
+/// An option that governs nothing, and so gives one of the behaviours that Linux allows under it.
+fn hint(name: Name) -> Option<(i32, Values)> {
+    Some(match name {
+        // There are no routers, firewall rules, device queues or other CPUs.
+        (SOL_SOCKET, SO_INCOMING_NAPI_ID) => (0, Values::Range(0..=0)),
+        (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
+        (SOL_SOCKET, SO_DEBUG | SO_DONTROUTE | SO_NO_CHECK) => (0, Values::Flag),
+        // No packet is too large for a link, and none has IP options or urgent data.
+        (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => (1, Values::Range(0..=5)),
+        (SOL_IPV6, IPV6_DONTFRAG) | (SOL_IP, IP_RETOPTS) | (SOL_SOCKET, SO_OOBINLINE) => (0, Values::Flag),
+        // Acknowledgements are always quick, and datagrams need not be merged.
+        (SOL_TCP, TCP_QUICKACK) => (1, Values::Flag),
+        (SOL_UDP, UDP_GRO) => (0, Values::Flag),
+        // By default Linux's servers give out no cookies, so every handshake is an ordinary one.
+        (SOL_TCP, TCP_FASTOPEN) => (0, Values::Range(0..=i32::MAX)),
+        (SOL_TCP, TCP_FASTOPEN_CONNECT) => (0, Values::Flag),
+        // No route changes, and no reply has more to say.
+        (SOL_NETLINK, NETLINK_ADD_MEMBERSHIP | NETLINK_DROP_MEMBERSHIP | NETLINK_BROADCAST_ERROR)
+        | (SOL_NETLINK, NETLINK_CAP_ACK | NETLINK_EXT_ACK) => (0, Values::Flag),
         _ => return None,
     })
 }
@@ -56,6 +81,8 @@ pub struct Settings {
     /// Zero is no time-out.
     pub receive_timeout_ns: u64,
     pub send_timeout_ns: u64,
+    /// The kind of control message that tells when data arrived, if the program wants one.
+    pub stamp: Option<u32>,
     linger: [i32; 2],
     plain: BTreeMap<Name, i32>,
 }
@@ -64,6 +91,10 @@ impl Settings {
     /// The value of a [`plain`] option.
     pub fn get(&self, name: Name) -> i32 {
         self.plain.get(&name).copied().or_else(|| Some(plain(name)?.0)).unwrap_or(0)
+    }
+
+    pub fn set(&mut self, name: Name, value: i32) {
+        self.plain.insert(name, value);
     }
 
     pub fn is_set(&self, name: Name) -> bool {
@@ -76,7 +107,9 @@ pub fn check_plain(name: Name, value: &[u8]) -> Result<i32> {
     let (default, values) = plain(name).ok_or_else(|| unknown(name))?;
     match (values, integer(name, value)?) {
         (Values::Flag, value) => Ok((value != 0).into()),
-        (Values::Size(least), value) => Ok((value.cast_unsigned().min(BUFFER_BYTES as u32) as i32 * 2).max(least)),
+        (Values::Size(range), value) => {
+            Ok((value.cast_unsigned().min(*range.end() as u32) as i32 * 2).max(*range.start()))
+        }
         (Values::Range(range), -1) if *range.start() == -1 => Ok(default),
         (Values::Range(range), value) => Some(value).filter(|value| range.contains(value)).ok_or(Errno::EINVAL),
     }
@@ -99,6 +132,7 @@ fn has_level(socket: &SocketFile, level: u32) -> Result<()> {
     match (level, kind.domain) {
         (SOL_SOCKET, _) | (SOL_NETLINK, AF_NETLINK) | (SOL_IP, AF_INET | AF_INET6) | (SOL_IPV6, AF_INET6) => Ok(()),
         (SOL_TCP, AF_INET | AF_INET6) if kind.kind == SOCK_STREAM => Ok(()),
+        (SOL_UDP, AF_INET | AF_INET6) if kind.protocol == IPPROTO_UDP as u32 => Ok(()),
         (SOL_RAW | SOL_ICMPV6, AF_INET | AF_INET6) if kind.kind == SOCK_RAW => Ok(()),
         (_, AF_UNIX) => Err(Errno::EOPNOTSUPP),
         _ => Err(Errno::ENOPROTOOPT),
@@ -108,7 +142,8 @@ fn has_level(socket: &SocketFile, level: u32) -> Result<()> {
 fn getsockopt(thread: &Thread, fd: i32, level: u32, number: u32, to: Addr, len: Ptr<i32>) -> Result<()> {
     let (_, socket) = find(thread, fd)?;
     let room = usize::try_from(len.read()?).map_err(|_| Errno::EINVAL)?;
-    has_level(&socket, level)?;
+    has_level(&socket, level)
+        .map_err(|error| if socket.common.kind.domain == AF_INET { Errno::EOPNOTSUPP } else { error })?;
     let mut value = socket.family.option((level, number)).map_or_else(|| get(&socket, (level, number)), Ok)?;
     value.truncate(room);
     to.write_slice(&value)?;
@@ -125,11 +160,12 @@ fn get(socket: &SocketFile, name: Name) -> Result<Vec<u8>> {
         (SOL_SOCKET, SO_LINGER) => return Ok(settings.linger.as_bytes().to_vec()),
         (SOL_SOCKET, SO_PEERCRED) => return Ok(socket.family.peer_credentials().unwrap_or_else(nobody).encode()),
         (SOL_SOCKET, SO_BINDTODEVICE) | (SOL_IP, IP_OPTIONS) => return Ok(Vec::new()),
-        (SOL_SOCKET, SO_PEERSEC) => return Err(Errno::ENOPROTOOPT),
+        (SOL_SOCKET, SO_PEERSEC | SO_SNDBUFFORCE | SO_RCVBUFFORCE) => return Err(Errno::ENOPROTOOPT),
         (SOL_SOCKET, SO_DOMAIN) => kind.domain,
         (SOL_SOCKET, SO_TYPE) => kind.kind,
         (SOL_SOCKET, SO_PROTOCOL) => kind.protocol,
         (SOL_SOCKET, SO_SNDLOWAT) => 1,
+        (SOL_SOCKET, SO_TIMESTAMP_OLD | SO_TIMESTAMPNS_OLD) => (settings.stamp == Some(name.1)).into(),
         (SOL_SOCKET, SO_ACCEPTCONN) => socket.family.is_listening().into(),
         (SOL_SOCKET, SO_ERROR) => socket.family.take_error().map_or(0, |error| error.0),
         _ => plain(name).map(|_| settings.get(name).cast_unsigned()).ok_or_else(|| unknown(name))?,
@@ -141,11 +177,10 @@ fn setsockopt(thread: &Thread, fd: i32, level: u32, number: u32, from: Addr, len
     let (_, socket) = find(thread, fd)?;
     let value = from.read_vec(usize::try_from(len).map_err(|_| Errno::EINVAL)?.min(MAX_VALUE_BYTES))?;
     has_level(&socket, level)?;
-    let name = match (level, number) {
-        (SOL_SOCKET, SO_SNDBUFFORCE) => (level, SO_SNDBUF),
-        (SOL_SOCKET, SO_RCVBUFFORCE) => (level, SO_RCVBUF),
-        name => name,
-    };
+    let name = (level, number);
+    if matches!(name, (SOL_SOCKET, SO_SNDBUFFORCE | SO_RCVBUFFORCE | SO_MARK)) {
+        thread.credentials().require(CAP_NET_ADMIN)?;
+    }
     if let Some(result) = socket.family.set_option(name, &value) {
         return result;
     }
@@ -155,7 +190,12 @@ fn setsockopt(thread: &Thread, fd: i32, level: u32, number: u32, from: Addr, len
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout_ns = timeout_ns(&value)?,
         (SOL_SOCKET, SO_LINGER) => settings.linger = field(&value, 0)?,
         (SOL_SOCKET, SO_TYPE | SO_DOMAIN | SO_PROTOCOL | SO_ERROR | SO_SNDLOWAT) => return Err(Errno::ENOPROTOOPT),
-        _ => _ = settings.plain.insert(name, check_plain(name, &value)?),
+        (SOL_SOCKET, SO_SNDBUFFORCE) => settings.set((level, SO_SNDBUF), check_plain(name, &value)?),
+        (SOL_SOCKET, SO_RCVBUFFORCE) => settings.set((level, SO_RCVBUF), check_plain(name, &value)?),
+        (SOL_SOCKET, SO_TIMESTAMP_OLD | SO_TIMESTAMPNS_OLD) => {
+            settings.stamp = (integer(name, &value)? != 0).then_some(number)
+        }
+        _ => settings.set(name, check_plain(name, &value)?),
     }
     Ok(())
 }

@@ -9,16 +9,22 @@ use super::{
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
-    sched::{self, Events, NEVER, WaitQueue},
+    process,
+    sched::{self, Events, NEVER, WaitQueue, clock},
     signal,
-    time::deadline_after,
+    time::{Clock, Timespec, Timeval, deadline_after},
 };
 use core::any::Any;
 use linux_raw_sys::{
     general::{O_NONBLOCK, S_IFSOCK, SIGPIPE},
-    ioctl::{FIONREAD, TIOCOUTQ},
-    net::{AF_UNIX, MSG_DONTWAIT, MSG_ERRQUEUE, MSG_NOSIGNAL, MSG_OOB, MSG_PEEK, MSG_TRUNC, MSG_WAITALL, SOCK_STREAM},
+    ioctl::{FIONREAD, SIOCATMARK, TIOCOUTQ},
+    net::*,
 };
+
+const MSG_FASTOPEN: u32 = 0x2000_0000;
+const SIOCGSTAMP_OLD: u32 = 0x8906;
+const SIOCGSTAMPNS_OLD: u32 = 0x8907;
+const SIOCOUTQNSD: u32 = 0x894b;
 
 /// The three arguments of `socket`, without flags.
 #[derive(Clone, Copy)]
@@ -43,6 +49,7 @@ pub struct Incoming {
     pub len: usize,
     pub from: Address,
     pub control: Control,
+    pub arrived_ns: Option<u64>,
 }
 
 impl Incoming {
@@ -78,6 +85,11 @@ pub trait Family: Any {
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming>;
     fn poll(&self) -> Events;
 
+    /// Reads the error queue.
+    fn receive_error(&self, _data: &mut Writer) -> Result<Incoming> {
+        Err(Errno::EAGAIN)
+    }
+
     fn listen(&self, _backlog: usize) -> Result<()> {
         Err(Errno::EOPNOTSUPP)
     }
@@ -106,6 +118,11 @@ pub trait Family: Any {
     /// The bytes that a read would get, and those sent that the peer has yet to take.
     fn queued(&self) -> (usize, usize);
 
+    /// The part of those sent that has yet to leave, for a family that can tell.
+    fn unsent_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// The value of an option that the family keeps itself.
     fn option(&self, _name: Name) -> Option<Vec<u8>> {
         None
@@ -120,11 +137,13 @@ pub trait Family: Any {
 pub struct SocketFile {
     pub common: Rc<Common>,
     pub family: Rc<dyn Family>,
+    /// When the last datagram that was read had arrived.
+    last_arrival_ns: Cell<Option<u64>>,
 }
 
 impl SocketFile {
     pub fn new(common: Rc<Common>, family: Rc<dyn Family>) -> Rc<Self> {
-        Rc::new(Self { common, family })
+        Rc::new(Self { common, family, last_arrival_ns: Cell::new(None) })
     }
 
     fn deadline_ns(&self, open: &OpenFile, flags: u32, interest: Events) -> u64 {
@@ -136,15 +155,21 @@ impl SocketFile {
         }
     }
 
-    /// A call with a time-out is never restarted after a signal.
+    /// A call with a time-out is never restarted after a signal or a stop.
     fn retry<T>(&self, interest: Events, deadline_ns: u64, attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        match self.common.queue.retry(interest, deadline_ns, attempt) {
+        let wait = || self.common.queue.retry(interest, deadline_ns, attempt);
+        let thread = if matches!(deadline_ns, 0 | NEVER) { None } else { process::try_current() };
+        match if let Some(thread) = thread { signal::until_stopped(&thread, wait) } else { wait() } {
             Err(Errno::ERESTARTSYS) if deadline_ns != NEVER => Err(Errno::EINTR),
             result => result,
         }
     }
 
     pub fn connect(&self, open: &OpenFile, address: &[u8]) -> Result<()> {
+        self.connect_by(self.deadline_ns(open, 0, Events::OUT), address)
+    }
+
+    fn connect_by(&self, deadline_ns: u64, address: &[u8]) -> Result<()> {
         let mut unfinished = None;
         let mut attempt = || match self.family.connect(address) {
             Err(error @ (Errno::EINPROGRESS | Errno::EALREADY)) => {
@@ -153,7 +178,6 @@ impl SocketFile {
             }
             result => result,
         };
-        let deadline_ns = self.deadline_ns(open, 0, Events::OUT);
         // A handshake over loopback is done by the time that the first attempt returns.
         let result = match attempt() {
             Err(Errno::EAGAIN) if deadline_ns != 0 => self.retry(Events::OUT, deadline_ns, attempt),
@@ -177,6 +201,9 @@ impl SocketFile {
             return Err(if kind == SOCK_STREAM { urgent_data() } else { Errno::EOPNOTSUPP });
         }
         let (deadline_ns, before) = (self.deadline_ns(open, message.flags, Events::OUT), data.done());
+        if message.flags & MSG_FASTOPEN != 0 && self.is_tcp() {
+            self.connect_by(deadline_ns, &message.to)?;
+        }
         let result = self.retry(Events::OUT, deadline_ns, || {
             loop {
                 // An error is left for the next call, which has no count to report.
@@ -204,7 +231,7 @@ impl SocketFile {
     pub fn receive(&self, open: &OpenFile, flags: u32, data: &mut Writer) -> Result<Incoming> {
         let stream = self.common.kind.kind == SOCK_STREAM;
         if flags & MSG_ERRQUEUE != 0 {
-            return Err(Errno::EAGAIN);
+            return self.family.receive_error(data).map(|message| self.stamped(message));
         }
         if flags & MSG_OOB != 0 && (stream || self.common.kind.domain == AF_UNIX) {
             return Err(if stream { Errno::EINVAL } else { Errno::EOPNOTSUPP });
@@ -212,10 +239,13 @@ impl SocketFile {
         let (deadline_ns, before) = (self.deadline_ns(open, flags, Events::IN), data.done());
         let flags = if deadline_ns == 0 { flags | MSG_DONTWAIT } else { flags };
         let next = |data: &mut Writer| self.retry(Events::IN, deadline_ns, || self.family.receive(flags, data));
-        let mut message = next(data)?;
         if !stream {
-            return Ok(message);
+            return next(data).inspect(|it| self.last_arrival_ns.set(it.arrived_ns)).map(|it| self.stamped(it));
         }
+        if deadline_ns != 0 {
+            self.await_bytes(self.least_bytes(flags).min(data.remaining()), deadline_ns)?;
+        }
+        let mut message = next(data)?;
         let wait_for_all = flags & (MSG_WAITALL | MSG_PEEK | MSG_TRUNC) == MSG_WAITALL && message.len > 0;
         while wait_for_all && data.remaining() > 0 && message.control.rights.is_empty() {
             // An error or the end of the stream is left for the next call.
@@ -226,8 +256,46 @@ impl SocketFile {
             let Ok(more) = more else { break };
             message = Incoming { len: data.done() - before, ..more };
         }
-        Ok(message)
+        Ok(self.stamped(message))
     }
+
+    fn is_tcp(&self) -> bool {
+        self.common.kind.kind == SOCK_STREAM && self.common.kind.domain != AF_UNIX
+    }
+
+    /// How much a blocking read of a stream waits for before it takes any.
+    fn least_bytes(&self, flags: u32) -> usize {
+        match (self.is_tcp(), flags & MSG_WAITALL != 0 && flags & (MSG_PEEK | MSG_TRUNC) != 0) {
+            (true, true) => usize::MAX,
+            (false, _) if flags & MSG_PEEK != 0 => 1,
+            _ => self.common.settings.borrow().get((SOL_SOCKET, SO_RCVLOWAT)) as usize,
+        }
+    }
+
+    /// Waits until this much can be read, or no more may come. After a time-out or a signal, less will do.
+    fn await_bytes(&self, least: usize, deadline_ns: u64) -> Result<()> {
+        let is_ended = || self.family.poll().intersects(Events::ERR | Events::HUP | Events::RDHUP);
+        let check = || if self.family.queued().0 >= least || is_ended() { Ok(()) } else { Err(Errno::EAGAIN) };
+        if least <= 1 || self.family.is_listening() {
+            return Ok(());
+        }
+        self.retry(Events::IN, deadline_ns, check)
+            .or_else(|error| if self.family.queued().0 > 0 { Ok(()) } else { Err(error) })
+    }
+
+    /// Puts the time of arrival first among the control messages, if the program asked for it.
+    fn stamped(&self, mut message: Incoming) -> Incoming {
+        if let Some((kind, ns)) = self.common.settings.borrow().stamp.zip(message.arrived_ns) {
+            message.control.others.insert(0, ((SOL_SOCKET, kind), stamp(ns, kind == SO_TIMESTAMPNS_OLD)));
+        }
+        message
+    }
+}
+
+/// A cluster time as a date, in a `timespec` or a `timeval`.
+fn stamp(ns: u64, is_fine: bool) -> Vec<u8> {
+    let date_ns = Clock::Real.now_ns() - clock::recent().saturating_sub(ns);
+    if is_fine { Timespec::from_ns(date_ns).as_bytes().into() } else { Timeval::from_ns(date_ns).as_bytes().into() }
 }
 
 fn urgent_data() -> Errno {
@@ -267,10 +335,15 @@ impl File for SocketFile {
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
         let count = match request {
-            FIONREAD | TIOCOUTQ if self.family.is_listening() => return Err(Errno::EINVAL),
+            FIONREAD | TIOCOUTQ | SIOCOUTQNSD if self.family.is_listening() => return Err(Errno::EINVAL),
             FIONREAD => self.family.queued().0,
             TIOCOUTQ => self.family.queued().1,
-            linux_raw_sys::ioctl::SIOCATMARK => 0,
+            SIOCOUTQNSD => self.family.unsent_bytes().ok_or(Errno::ENOTTY)?,
+            SIOCATMARK if self.common.kind.kind == SOCK_STREAM => 0,
+            SIOCGSTAMP_OLD | SIOCGSTAMPNS_OLD if self.common.kind.domain != AF_UNIX => {
+                let ns = self.last_arrival_ns.get().ok_or(Errno::ENOENT)?;
+                return argument.write_slice(&stamp(ns, request == SIOCGSTAMPNS_OLD)).map(|()| 0);
+            }
             _ => return interfaces::ioctl(request, argument).map(|()| 0),
         };
         argument.cast().write(&(count as i32)).map(|()| 0)

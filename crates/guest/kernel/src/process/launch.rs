@@ -1,9 +1,12 @@
 //! Commands that the machine starts and ends.
 
 use super::{
-    Credentials, Process, Status, all, exec, kill,
+    Credentials, Process, Status, all,
+    credentials::Ids,
+    exec, kill,
     loader::Invocation,
     model::{ExitHook, Inheritance},
+    user::User,
 };
 use crate::{
     cgroup,
@@ -69,18 +72,41 @@ fn start(
     for open in [stdin.unwrap_or_else(vfs::open_null)].into_iter().chain(outputs) {
         thread.files().install(open, false).map_err(other)?;
     }
+    let home = boot.user.as_deref().map_or(Ok("/root".to_owned()), |user| become_user(thread, user))?;
+    let mut env = boot.env.clone();
+    if !env.iter().any(|entry| entry.starts_with("HOME=")) {
+        env.push(format!("HOME={home}"));
+    }
     let (path, file) = search(command.first().map_or("", String::as_str), &boot.env).map_err(|error| match error {
         Errno::ENOENT => "there is no such program in the member's PATH, base system or `files`".to_owned(),
         Errno::EACCES => "it is not an executable file; try `chmod +x`".to_owned(),
         _ => other(error),
     })?;
     let bytes = |strings: &[String]| strings.iter().map(|string| string.as_bytes().to_vec()).collect();
-    let invocation = Invocation { path: path.into_bytes(), args: bytes(command), env: bytes(&boot.env) };
+    let invocation = Invocation { path: path.into_bytes(), args: bytes(command), env: bytes(&env) };
     exec::exec(thread, file, invocation).map_err(|error| match error {
         Errno::ENOENT => "its `#!` interpreter or its dynamic linker is missing (CRLF line ends cause this too)".into(),
         Errno::ENOEXEC => "it is neither an x86-64 Linux program nor a script that starts with `#!`".into(),
         _ => other(error),
     })
+}
+
+/// Gives the user's home folder.
+fn become_user(thread: &Thread, name: &str) -> core::result::Result<String, String> {
+    const MAX_FILE_BYTES: usize = 1 << 20;
+    let read = |path: &[u8]| -> Result<String> {
+        let (_, open) = vfs::collect(path)?.pop().ok_or(Errno::ENOENT)?;
+        let mut bytes = vec![0; MAX_FILE_BYTES.min(open.file.stat()?.size as usize)];
+        open.read(None, &mut Writer::kernel(&mut bytes))?;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    };
+    let [passwd, group] = [&b"/etc/passwd"[..], b"/etc/group"].map(|path| read(path).unwrap_or_default());
+    let User { uid, gid, groups, home } = User::resolve(name, &passwd, &group)?;
+    let only = |id| Ids { real: id, effective: id, saved: id, fs: id };
+    let mut credentials = Credentials { gid: only(gid), groups, ..Credentials::root() };
+    credentials.set_uid(only(uid));
+    thread.credentials.replace(Rc::new(credentials));
+    Ok(home)
 }
 
 /// Finds a program as `execvp` does.

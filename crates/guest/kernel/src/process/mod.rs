@@ -23,6 +23,7 @@ mod pidfd;
 mod run;
 mod trace;
 mod usage;
+mod user;
 mod wait;
 
 pub use crate::ns::INIT_PID;

@@ -60,8 +60,12 @@ pub fn kill_largest() {
     // Linux would panic if all were exempt. The host needs its memory back regardless.
     let any = || processes.iter().find(|process| process.is_alive()).map(|it| (it.resident_bytes(), it.clone()));
     if let Some((bytes, victim)) = choose_victim(&processes, memory_bytes, Process::resident_bytes).or_else(any) {
+        let buffers = match crate::system::buffered_bytes() >> 20 {
+            0 => String::new(),
+            mebibytes => format!(", beside {mebibytes} MiB in pipes and sockets"),
+        };
         machine::notice(&format!(
-            "out of memory: {} was killed while using {} MiB; raise the member's `memory`, which is {} MiB",
+            "out of memory: {} was killed while using {} MiB{buffers}; raise the member's `memory`, which is {} MiB",
             victim.describe(),
             bytes >> 20,
             memory_bytes >> 20,

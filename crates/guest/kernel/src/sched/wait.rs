@@ -22,6 +22,11 @@ bitflags::bitflags! {
 /// Something to tell when an object changes. It must not block.
 pub trait Watcher {
     fn notify(self: Rc<Self>, events: Events);
+
+    /// Of the watchers that say so, only the first hears of an event, unless that is an error or a hang-up.
+    fn claims_event(&self) -> bool {
+        false
+    }
 }
 
 impl Watcher for Task {
@@ -62,7 +67,18 @@ impl WaitQueue {
         let interested = watchers.iter().filter(|(interest, _)| interest.intersects(events));
         let interested: SmallVec<[_; 4]> = interested.filter_map(|(_, watcher)| watcher.upgrade()).collect();
         drop(watchers);
-        interested.into_iter().for_each(|watcher| watcher.notify(events));
+        let mut is_claimed = false;
+        for watcher in interested {
+            let claims = !events.intersects(Events::ERR | Events::HUP) && watcher.claims_event();
+            if !(claims && is_claimed) {
+                watcher.notify(events);
+            }
+            is_claimed |= claims;
+        }
+    }
+
+    pub fn is_watched(&self) -> bool {
+        !self.0.borrow().is_empty()
     }
 
     /// Repeats `attempt` until it gives anything but `EAGAIN`, sleeping between tries.

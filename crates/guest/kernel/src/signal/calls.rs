@@ -109,7 +109,7 @@ fn sigtimedwait(
             (Some(info), _) => break to.write_optional(&info).and(Ok(info.signal)),
             (None, Woken::TimedOut) => break Err(Errno::EAGAIN),
             (None, Woken::Interrupted) => break Err(Errno::EINTR),
-            (None, Woken::Notified) => woken = sched::block(deadline_ns),
+            (None, Woken::Notified) => woken = send::until_stopped(thread, || sched::block(deadline_ns)),
         }
     };
     thread.signals.awaited.take();
@@ -199,6 +199,7 @@ fn pidfd_send_signal(sender: &Thread, pidfd: i32, signal: u32, info: Ptr<Info>, 
     }
     let info = match info.is_null() {
         true => Info::of_sender(signal, SI_USER as i32, sender),
+        false if info.read()?.signal != signal => return Err(Errno::EINVAL),
         false => read_info(sender, target.pid, signal, info)?,
     };
     send_as(sender, &target, None, info)

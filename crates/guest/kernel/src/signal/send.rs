@@ -46,18 +46,25 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         _ => {}
     }
     let pending = thread.map_or(&signals.pending, |thread| &thread.signals.pending);
-    if pending.set().has(signal) && info.timer().is_none() {
-        if signal < SIGRTMIN {
+    if info.timer().is_none() {
+        let merges = match signal >= SIGRTMIN && is_queue_full(process) {
+            true if info.code != SI_USER as i32 => return Err(Errno::EAGAIN),
+            is_full => is_full || signal < SIGRTMIN,
+        };
+        if merges && pending.set().has(signal) {
             return Ok(());
-        }
-        if pending.queue.borrow().len() as u64 >= process.limit(RLIMIT_SIGPENDING).soft.min(1 << 16) {
-            return Err(Errno::EAGAIN);
         }
     }
     pending.push(info);
     signalfd::ARRIVALS.notify(Events::IN);
     retarget(process);
     Ok(())
+}
+
+fn is_queue_full(process: &Process) -> bool {
+    let of_threads: usize = process.threads.borrow().iter().map(|it| it.signals.pending.queue.borrow().len()).sum();
+    let queued = of_threads + process.signals.pending.queue.borrow().len();
+    queued as u64 >= process.limit(RLIMIT_SIGPENDING).soft.min(1 << 16)
 }
 
 /// Zero sends nothing.
@@ -87,7 +94,8 @@ pub fn retarget(process: &Process) {
     for thread in living() {
         let (own, open) = (thread.signals.pending(), !thread.signals.blocked());
         let awaited = (own | process.signals.pending()) & thread.signals.awaited.get();
-        thread.task.set_interrupted(!((own | unclaimed) & open | awaited).is_empty());
+        let was_stopped = thread.signals.was_stopped.get() == Some(true);
+        thread.task.set_interrupted(was_stopped || !((own | unclaimed) & open | awaited).is_empty());
         unclaimed = unclaimed & !open;
     }
 }
@@ -115,6 +123,17 @@ pub(super) fn discard(process: &Process, unwanted: impl Fn(&Info) -> bool) {
     retarget(process);
 }
 
+/// Runs one of the few waits that Linux interrupts when their process is stopped, though no handler runs.
+#[inline]
+pub fn until_stopped<T>(thread: &Thread, wait: impl FnOnce() -> T) -> T {
+    thread.signals.was_stopped.set(Some(false));
+    let outcome = wait();
+    if thread.signals.was_stopped.take() == Some(true) {
+        retarget(&thread.process);
+    }
+    outcome
+}
+
 pub(super) fn stop(process: &Process, signal: u32) {
     if signal == SIGSTOP || !process::is_orphaned(process.group()) {
         set_stopped(process, Status::Stopped(signal));
@@ -126,7 +145,11 @@ fn set_stopped(process: &Process, status: Status) {
     let (from, to) = if stopped { (State::Running, State::Stopped) } else { (State::Stopped, State::Running) };
     if process.state() == from {
         process.state.set(to);
-        process.threads.borrow().iter().for_each(|thread| thread.update_hold());
+        for thread in process.threads.borrow().iter() {
+            thread.signals.was_stopped.update(|waiting| waiting.and(Some(true)));
+            thread.update_hold();
+        }
+        retarget(process);
         // The running thread may be one of them.
         clock::request_reschedule();
         process::notify_parent(process, status);

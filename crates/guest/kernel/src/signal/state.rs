@@ -165,6 +165,8 @@ pub struct ThreadSignals {
     pub(super) blocked: Cell<SignalSet>,
     /// What `sigtimedwait` is waiting for. These interrupt the thread though they are blocked.
     pub(super) awaited: Cell<SignalSet>,
+    /// Set during a wait that a stop ends, to whether there has been one.
+    pub(super) was_stopped: Cell<Option<bool>>,
     /// The mask to go back to, after a call that waited under another.
     pub(super) saved_mask: Cell<Option<SignalSet>>,
     pub(super) pending: Pending,

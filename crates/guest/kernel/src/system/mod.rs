@@ -1,11 +1,13 @@
 //! What a program can learn and set about its machine and its own place on it.
 
+mod buffers;
 mod cpu;
 mod identity;
 mod options;
 mod scheduling;
 pub mod seccomp;
 
+pub use buffers::{Buffered, buffered_bytes};
 pub use cpu::{cpu_info, emulate_cpuid};
 pub use identity::{RELEASE, host_name};
 pub use options::Options;

@@ -34,9 +34,6 @@ impl Stack {
         let (source, remote) = self.endpoints(id, to)?;
         let route = Some(self.link.host.route(remote.ip())?).filter(|&route| route != Route::Everyone);
         let route = route.ok_or(Error::NetworkUnreachable)?;
-        if remote.port() == 0 {
-            return Err(Error::Refused);
-        }
         // Like Linux, we let a loopback connection take the place of one in TIME_WAIT.
         let is_free = |stack: &Self, port: u16| {
             let old = stack.tcp.find((source, port).into(), remote);
@@ -60,7 +57,12 @@ impl Stack {
         self.add_connection(id, remote, route);
         self.drive(id, now_ns, |connection, context| {
             connection.connecting = true;
-            connection.start(context);
+            // Nothing can listen on port zero, and no stack would parse the segment.
+            if remote.port() == 0 {
+                connection.finish(context, Some(Error::Refused))
+            } else {
+                connection.start(context)
+            }
         });
         Ok(())
     }
@@ -68,6 +70,7 @@ impl Stack {
     /// Resets the connection, and leaves the socket fit to connect again.
     pub(crate) fn forget_connection(&mut self, id: SocketId, now_ns: u64) {
         self.drive(id, now_ns, |connection, context| connection.abort(context, None));
+        self.buffered_bytes -= self.sockets[id].buffered_bytes();
         self.sockets[id].role = Role::Fresh;
     }
 
@@ -79,10 +82,10 @@ impl Stack {
         }
     }
 
-    /// Takes as much of `data` as fits in the send buffer.
-    pub fn send(&mut self, id: SocketId, now_ns: u64, data: &[u8]) -> Result<usize, Error> {
+    /// Takes as much of `data` as fits in the send buffer. With `more`, it waits for the next write as under a cork.
+    pub fn send(&mut self, id: SocketId, now_ns: u64, data: &[u8], more: bool) -> Result<usize, Error> {
         self.connection(id).ok_or(Error::BrokenPipe)?;
-        let result = self.drive(id, now_ns, |connection, context| connection.write(context, data));
+        let result = self.drive(id, now_ns, |connection, context| connection.write(context, data, more));
         self.loop_back(now_ns);
         result
     }

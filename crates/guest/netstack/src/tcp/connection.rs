@@ -38,6 +38,12 @@ pub struct TcpInfo {
     pub round_trip_variance_ns: u64,
     pub segment_bytes: usize,
     pub unsent_bytes: usize,
+    pub unacknowledged_segments: usize,
+    pub acknowledged_bytes: u64,
+    pub received_bytes: u64,
+    /// When data last came, and when anything did.
+    pub received_ns: u64,
+    pub heard_ns: u64,
 }
 
 /// A place in one direction's stream. The SYN is at 0, data starts at 1, and it never wraps.
@@ -83,6 +89,10 @@ pub struct Sender {
     pub short_end: Position,
     /// Holes below this have been sent again since the last timeout.
     pub repaired: Position,
+    /// The last write said that more follows.
+    pub more: bool,
+    /// No cork holds back the data below this.
+    pub pushed: Position,
     /// The program has no more to send.
     pub shut: bool,
 }
@@ -101,9 +111,16 @@ pub struct Receiver {
     /// The peer's last timestamp, until a segment echoes it.
     pub echo: Option<u32>,
     pub owes_ack: bool,
+    pub received_ns: u64,
     pub ignores_probes_until_ns: u64,
     /// The program or the peer ended this direction.
     pub shut: bool,
+}
+
+impl Receiver {
+    pub fn forget_early(&mut self) {
+        (self.early, self.early_bytes) = Default::default();
+    }
 }
 
 pub struct Connection {
@@ -163,7 +180,16 @@ impl Connection {
     }
 
     pub(super) fn has_room(&self, options: &Options) -> bool {
-        self.outgoing.len() <= options.send_buffer_bytes / 3 * 2
+        let limit = options.unsent_low_water_bytes;
+        self.outgoing.len() <= options.send_buffer_bytes / 3 * 2 && (limit == 0 || 2 * self.unsent_bytes() < limit)
+    }
+
+    fn unsent_bytes(&self) -> usize {
+        (self.data_end() - self.send.highest.max(1)).max(0) as usize
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.outgoing.len() + self.incoming.len() + self.receive.early_bytes
     }
 
     pub fn ready(&self, options: &Options) -> Ready {
@@ -179,16 +205,22 @@ impl Connection {
 
     /// How many bytes a write would take now.
     pub fn room(&mut self, options: &Options) -> Result<usize, Error> {
-        match options.send_buffer_bytes.saturating_sub(self.outgoing.len()) {
+        // Like Linux, it passes the mark by up to a segment.
+        let below_mark = match options.unsent_low_water_bytes {
+            0 => usize::MAX,
+            limit => limit.saturating_sub(self.unsent_bytes()).next_multiple_of(MAX_SEGMENT_BYTES),
+        };
+        match options.send_buffer_bytes.saturating_sub(self.outgoing.len()).min(below_mark) {
             _ if self.send.shut => Err(self.error.take().unwrap_or(Error::BrokenPipe)),
             room if room == 0 || self.in_handshake() => Err(Error::WouldBlock),
             room => Ok(room),
         }
     }
 
-    pub fn write(&mut self, context: &mut Context, data: &[u8]) -> Result<usize, Error> {
+    pub fn write(&mut self, context: &mut Context, data: &[u8], more: bool) -> Result<usize, Error> {
         let len = self.room(context.options)?.min(data.len());
         self.outgoing.extend_from_slice(&data[..len]);
+        self.send.more = more;
         self.transmit(context);
         Ok(len)
     }
@@ -240,8 +272,14 @@ impl Connection {
         if context.options.keep_alive && !before.keep_alive {
             self.timer.keep_alive_from_ns = context.now_ns;
         }
-        if context.options.send_buffer_bytes > before.send_buffer_bytes {
+        if context.options.send_buffer_bytes > before.send_buffer_bytes || !self.has_room(before) {
             context.wake |= self.ready(context.options) & Ready::WRITE;
+        }
+        if context.options.receive_low_water_bytes < before.receive_low_water_bytes {
+            context.wake |= self.ready(context.options) & Ready::READ;
+        }
+        if (context.options.no_delay && !before.no_delay) || (before.corked && !context.options.corked) {
+            self.send.pushed = self.data_end();
         }
         self.transmit(context);
         self.reopen_window(context);
@@ -261,7 +299,7 @@ impl Connection {
         self.error = error.or(self.error);
         (self.send.shut, self.receive.shut, self.receive.owes_ack) = (true, true, false);
         self.outgoing = BytesMut::new();
-        self.receive.early.clear();
+        self.receive.forget_early();
         self.timer.stop();
         context.wake |= self.ready(context.options);
     }
@@ -274,7 +312,13 @@ impl Connection {
             round_trip_ns: self.round_trip.mean_ns.unwrap_or(0),
             round_trip_variance_ns: self.round_trip.deviation_ns,
             segment_bytes: self.send.segment_bytes,
-            unsent_bytes: (self.data_end() - self.send.highest.max(1)).max(0) as usize,
+            unsent_bytes: self.unsent_bytes(),
+            unacknowledged_segments: ((self.send.highest - self.send.unacknowledged) as usize)
+                .div_ceil(self.send.segment_bytes),
+            acknowledged_bytes: self.send.unacknowledged as u64,
+            received_bytes: (self.receive.next - 1).max(0) as u64,
+            received_ns: self.receive.received_ns,
+            heard_ns: self.timer.heard_ns,
         }
     }
 }

@@ -41,7 +41,7 @@ impl Connection {
 
     fn establish(&mut self, context: &mut Context) {
         self.state = State::Established;
-        self.timer.keep_alive_from_ns = context.now_ns;
+        (self.timer.keep_alive_from_ns, self.receive.received_ns) = (context.now_ns, context.now_ns);
         context.wake |= Ready::WRITE;
     }
 
@@ -71,6 +71,9 @@ impl Connection {
             (_, None) => {}
             (_, Some(ack)) if self.state == State::SynReceived && ack != 1 => return Err(Stray),
             _ if self.state == State::SynReceived && !may_establish => {}
+            _ if self.parent.is_some()
+                && segment.is_empty()
+                && self.timer.retransmits < context.options.defer_accept_retries => {}
             (_, Some(ack)) if ack > self.send.highest => {}
             (_, Some(ack)) if in_window || (start < self.receive.next && self.receive.next < end) => {
                 if self.state == State::SynReceived {
@@ -135,11 +138,15 @@ impl Connection {
             if let Some(stamp) = segment.timestamp.filter(|stamp| stamp.tsecr != 0) {
                 let micros = timestamp(context.now_ns).wrapping_sub(stamp.tsecr).cast_signed();
                 self.round_trip.sample(u64::try_from(micros).unwrap_or(0) * 1000);
+                // The first copy arrived after all, so the rest is only late too, as behind a narrow link (RFC 3522).
+                if self.timer.troubled_ns.is_some_and(|ns| stamp.tsecr.wrapping_sub(timestamp(ns)).cast_signed() < 0) {
+                    self.send.next = self.send.highest;
+                }
             }
             self.advance(context, ack);
         }
         if let Some((sacked, _)) = segment.sack_ranges[0] {
-            // Links keep packets in order, so what was sent before a delivered segment is lost.
+            // What was sent before a delivered segment is taken for lost. If it was only overtaken, it arrives twice.
             let hole_end = self.send.origin.position(TcpSeqNumber(sacked.cast_signed()), ack).min(self.send.next);
             self.send.repaired = self.send.repaired.max(ack);
             while self.send.repaired < hole_end {
@@ -150,15 +157,11 @@ impl Connection {
 
     /// Drops what the peer has newly acknowledged.
     fn advance(&mut self, context: &mut Context, ack: Position) {
-        let had_room = self.has_room(context.options);
         let fin_acknowledged = ack > self.data_end();
         let data_start = ack.min(self.data_end());
         self.outgoing.advance((data_start - self.send.data_start) as usize);
         (self.send.data_start, self.send.unacknowledged, self.send.next) = (data_start, ack, self.send.next.max(ack));
         self.timer.stop();
-        if !had_room && self.has_room(context.options) {
-            context.wake |= Ready::WRITE;
-        }
         if !fin_acknowledged {
             return;
         }
@@ -202,6 +205,7 @@ impl Connection {
             self.append(start, &data);
         }
         if self.receive.next > before {
+            self.receive.received_ns = context.now_ns;
             context.wake |= self.ready(context.options) & Ready::READ;
         }
         self.owe_ack(context);
@@ -220,7 +224,7 @@ impl Connection {
     fn take_fin(&mut self, context: &mut Context) {
         self.receive.next += 1;
         self.receive.shut = true;
-        self.receive.early.clear();
+        self.receive.forget_early();
         self.state = match self.state {
             State::Established => State::CloseWait,
             State::FinWait1 => State::Closing,

@@ -32,8 +32,15 @@ pub fn segment_limit(options: &Options) -> usize {
     if options.max_segment_bytes == 0 { MAX_SEGMENT_BYTES } else { options.max_segment_bytes }
 }
 
+fn largest_window(options: &Options) -> usize {
+    match options.window_clamp_bytes {
+        0 => options.receive_buffer_bytes,
+        clamp => clamp.min(options.receive_buffer_bytes),
+    }
+}
+
 impl Connection {
-    /// Sends what the window and Nagle's rule allow, and arms the timer for it.
+    /// Sends what the window, Nagle's rule and a cork allow, and arms the timer for it.
     pub(super) fn transmit(&mut self, context: &mut Context) {
         if self.in_handshake() || !self.has_undelivered() {
             return;
@@ -48,8 +55,9 @@ impl Connection {
                 // After a timeout one segment tests the path. And a sliver of window is not worth a segment.
                 start > self.send.unacknowledged || (end == start && end < data_end)
             } else {
-                let nagle = !context.options.no_delay && !self.send.shut && start >= highest;
-                short && nagle && self.send.short_end > self.send.unacknowledged
+                let nagle = !context.options.no_delay && self.send.short_end > self.send.unacknowledged;
+                let corked = (context.options.corked || self.send.more) && start >= self.send.pushed;
+                short && (nagle || corked) && !self.send.shut && start >= highest
             };
             if wait {
                 break;
@@ -127,13 +135,13 @@ impl Connection {
 
     /// How far the peer could be allowed to send now.
     fn possible_window_end(&self, options: &Options) -> Position {
-        let free = options.receive_buffer_bytes.saturating_sub(self.incoming.len());
+        let free = options.receive_buffer_bytes.saturating_sub(self.incoming.len()).min(largest_window(options));
         self.receive.next + (free >> WINDOW_SHIFT << WINDOW_SHIFT) as Position
     }
 
     /// Tells the peer of freed space, if the window that it knows could hold it up.
     pub(super) fn reopen_window(&mut self, context: &mut Context) {
-        let capacity = context.options.receive_buffer_bytes as Position;
+        let capacity = largest_window(context.options) as Position;
         let known = self.receive.window_end - self.receive.next;
         let possible = self.possible_window_end(context.options) - self.receive.next;
         let open = matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);

@@ -13,7 +13,7 @@ use crate::{
 };
 use alloc::{
     boxed::Box,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
 };
 use core::net::{IpAddr, SocketAddr};
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
@@ -30,8 +30,8 @@ pub struct Tables {
     connections: BTreeMap<Key, SocketId>,
     pub(super) listeners: BTreeSet<(u16, SocketId)>,
     deadlines: BTreeSet<(u64, SocketId)>,
-    /// Connections that end in silence at these times, earliest first. An entry may be stale.
-    lapsing: VecDeque<(u64, SocketId)>,
+    /// Connections that end in silence at these times. An entry may be stale.
+    lapsing: BTreeSet<(u64, SocketId)>,
 }
 
 impl Tables {
@@ -79,7 +79,12 @@ impl Stack {
         };
         let (was_closed, lapses_ns) = (connection.state == State::Closed, connection.timer.lapses_ns);
         let mut context = Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() };
+        let (had_room, had_bytes) = (connection.has_room(options), connection.buffered_bytes());
         let result = step(connection, &mut context);
+        self.buffered_bytes = self.buffered_bytes + connection.buffered_bytes() - had_bytes;
+        if !had_room && connection.has_room(options) {
+            context.wake |= Ready::WRITE;
+        }
         if connection.route == Route::Local {
             connection.acknowledge(&mut context);
         }
@@ -121,7 +126,8 @@ impl Stack {
 
     /// Ends the connections that have lapsed. It comes before whatever could notice one.
     pub(crate) fn reap(&mut self, now_ns: u64) {
-        while let Some((at_ns, id)) = self.tcp.lapsing.pop_front_if(|&mut (at_ns, _)| at_ns <= now_ns) {
+        while let Some(&(at_ns, id)) = self.tcp.lapsing.first().filter(|&&(at_ns, _)| at_ns <= now_ns) {
+            self.tcp.lapsing.pop_first();
             if self.connection(id).is_some_and(|connection| connection.timer.lapses_ns == Some(at_ns)) {
                 self.drive(id, now_ns, |connection, context| connection.finish(context, None));
             }

@@ -13,7 +13,7 @@ const SYN_ACK_RETRIES: u32 = 5;
 /// `tcp_retries2`.
 const RETRIES: u32 = 15;
 const ORPHAN_RETRIES: u32 = 8;
-/// The length of TIME_WAIT, and of an orphan's FIN_WAIT2.
+/// The length of TIME_WAIT.
 const WAIT_OUT_NS: u64 = 60 * SECOND;
 /// Linux's timers run on ticks, and its timeouts come out this much above their nominal value.
 const TICK_NS: u64 = 4 * MILLISECOND;
@@ -56,8 +56,8 @@ pub struct Timer {
     pub probes: u32,
     backoff: u32,
     /// When the present run of timeouts or window probes began.
-    troubled_ns: Option<u64>,
-    heard_ns: u64,
+    pub troubled_ns: Option<u64>,
+    pub heard_ns: u64,
     probed_ns: u64,
     pub keep_alive_from_ns: u64,
     /// When the connection lapses. Nothing is sent then, so no timer is armed for it.
@@ -94,8 +94,10 @@ impl Connection {
         self.arm_for(context, Action::Retransmit);
     }
 
-    pub(super) fn wait_out(&mut self, context: &Context) {
-        self.timer.lapses_ns = Some(context.now_ns + WAIT_OUT_NS);
+    pub(super) fn wait_out(&mut self, context: &mut Context) {
+        let wait_ns = if self.state == State::FinWait2 { context.options.fin_wait_ns } else { Some(WAIT_OUT_NS) };
+        let Some(wait_ns) = wait_ns else { return self.abort(context, None) };
+        self.timer.lapses_ns = Some(context.now_ns + wait_ns);
         if self.orphan {
             self.receive.shut = true;
             self.incoming = BytesMut::new();
@@ -157,6 +159,12 @@ impl Connection {
             self.resend(context, last.max(self.send.unacknowledged), self.send.highest);
             return self.arm_for(context, Action::Retransmit);
         }
+        // With the window open, it was a cork that held the data.
+        if action == Action::ProbeWindow && self.send.window_end > self.send.next {
+            self.timer.stop();
+            self.send.pushed = self.data_end();
+            return self.transmit(context);
+        }
         let since_ns = *self.timer.troubled_ns.get_or_insert(context.now_ns);
         if self.gives_up(context.options, action, context.now_ns - since_ns) {
             return self.finish(context, Some(Error::TimedOut));
@@ -187,7 +195,9 @@ impl Connection {
                 retransmits >= options.syn_retries + LINEAR_SYN_RETRIES
                     || elapsed_ns >= limit_ns(patience_ns(options.syn_retries, FIRST_TIMEOUT_NS))
             }
-            State::SynReceived => retransmits >= SYN_ACK_RETRIES || elapsed_ns >= limit_ns(u64::MAX),
+            State::SynReceived => {
+                retransmits >= SYN_ACK_RETRIES.max(options.defer_accept_retries) || elapsed_ns >= limit_ns(u64::MAX)
+            }
             _ if self.orphan && self.timeout_ns() == MAX_TIMEOUT_NS => true,
             _ if action == Action::ProbeWindow => probes >= retries || elapsed_ns >= limit_ns(u64::MAX),
             _ => elapsed_ns >= limit_ns(patience_ns(retries, MIN_TIMEOUT_NS)),

@@ -83,7 +83,7 @@ impl Pair {
     }
 
     pub fn send(&mut self, side: usize, id: SocketId, data: &[u8]) {
-        assert_eq!(self.stacks[side].send(id, self.now_ns, data), Ok(data.len()));
+        assert_eq!(self.stacks[side].send(id, self.now_ns, data, false), Ok(data.len()));
     }
 
     pub fn read(&mut self, side: usize, id: SocketId, most: usize) -> Result<Vec<u8>, Error> {

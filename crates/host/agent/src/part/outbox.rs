@@ -75,6 +75,7 @@ impl PartRunner {
                     self.ask(reason, None);
                 }
             }
+            FromGuest::Buffers { bytes } => self.slots[slot].memory.buffered_bytes = bytes,
             FromGuest::Unsupported { call } => *validate::entry(&mut member.record.unsupported, call) += 1,
             FromGuest::Notice { at_ns, text } => member.add_notice(at_ns, text),
             FromGuest::Wakeups { owner, count, busy_ns } => {

@@ -43,6 +43,8 @@ pub(super) struct Upkeep {
 pub(super) struct MemoryUse {
     /// As last measured.
     pub bytes: u64,
+    /// What its kernel last said that pipes and sockets hold.
+    pub buffered_bytes: u64,
     /// Real time that the member has run since then.
     unmeasured_ns: u64,
     /// Every measurement since then has found it far past its caps.
@@ -165,7 +167,8 @@ impl PartRunner {
         let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
         let spec = &self.world.plan.episode.members[usize::from(member.record.index)];
         let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
-        if private_bytes > spec.memory_bytes {
+        let room_bytes = spec.memory_bytes.saturating_sub(memory.buffered_bytes);
+        if private_bytes > room_bytes {
             // The quick figure counts a page once for each process that shares it.
             private_bytes = guest.processes.distinct_bytes()?;
         }
@@ -180,7 +183,7 @@ impl PartRunner {
         if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
             return Err(member.lost(format_args!("it took {}, far past its caps", format_size(memory.bytes))));
         }
-        Ok(private_bytes > spec.memory_bytes || memory.bytes > whole_cap_bytes)
+        Ok(private_bytes > room_bytes || memory.bytes > whole_cap_bytes)
     }
 
     /// Makes the part's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.

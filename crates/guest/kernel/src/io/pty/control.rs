@@ -11,7 +11,9 @@ use linux_raw_sys::{
 const TERMIOS_BYTES: usize = 36;
 
 /// Requests that stop a job in the background.
-const CHANGES: [u32; 10] = [TCSETS, TCSETSW, TCSETSF, TCSETS2, TCSETSW2, TCSETSF2, TCSBRK, TCFLSH, TCXONC, TIOCSPGRP];
+const CHANGES: [u32; 13] = [
+    TCSETA, TCSETAW, TCSETAF, TCSETS, TCSETSW, TCSETSF, TCSETS2, TCSETSW2, TCSETSF2, TCSBRK, TCFLSH, TCXONC, TIOCSPGRP,
+];
 
 impl End {
     pub(super) fn control(&self, request: u32, argument: Addr) -> Result {
@@ -27,6 +29,7 @@ impl End {
             TCGETS | TCGETS2 | TCSETS | TCSETSW | TCSETSF | TCSETS2 | TCSETSW2 | TCSETSF2 => {
                 self.settings(request, argument)
             }
+            TCGETA | TCSETA | TCSETAW | TCSETAF => self.short_settings(request, argument),
             TIOCGWINSZ => argument.cast().write(&terminal.size.get()),
             TIOCSWINSZ => argument.cast().read().map(|size| {
                 if terminal.size.replace(size) != size {
@@ -61,7 +64,23 @@ impl End {
             return argument.write_slice(bytes);
         }
         argument.read_slice(bytes)?;
-        if let TCSETSF | TCSETSF2 = request {
+        self.configure(request, settings)
+    }
+
+    /// System V's `termio` has the low halves of the four sets of flags, and the first few bytes after them.
+    fn short_settings(&self, request: u32, argument: Addr) -> Result<()> {
+        const PLACES: [usize; 17] = [0, 1, 4, 5, 8, 9, 12, 13, 16, 17, 18, 19, 20, 21, 22, 23, 24];
+        let mut settings = self.terminal.discipline.borrow().settings();
+        let bytes = settings.as_mut_bytes();
+        if request == TCGETA {
+            return argument.write_slice(&PLACES.map(|place| bytes[place]));
+        }
+        PLACES.into_iter().zip(argument.read_vec(PLACES.len())?).for_each(|(place, byte)| bytes[place] = byte);
+        self.configure(request, settings)
+    }
+
+    fn configure(&self, request: u32, settings: Settings) -> Result<()> {
+        if let TCSETSF | TCSETSF2 | TCSETAF = request {
             self.terminal.discipline.borrow_mut().discard_input();
         }
         self.terminal.discipline.borrow_mut().configure(settings);

@@ -2,42 +2,84 @@
 
 use super::Inet;
 use crate::{
+    machine,
     net::{
-        address::{self, as_v6},
+        address::{as_v6, field},
         control::Control,
         interfaces,
         options::check_plain,
         socket::{Incoming, Outgoing},
     },
     prelude::*,
-    sched::clock,
-    time::Timeval,
 };
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use linux_raw_sys::net::*;
-use lockstep_netstack::{Datagram, MTU, Marks};
+use lockstep_netstack::{Datagram, Envelope, MTU, Marks};
+
+pub const UDP_CORK: u32 = 1;
+pub const UDP_SEGMENT: u32 = 103;
+pub const UDP_GRO: u32 = 104;
+/// Linux's `UDP_MAX_SEGMENTS`.
+const MAX_SEGMENTS: usize = 64;
+
+/// A datagram that waits under a cork for more data.
+pub struct Unsent {
+    envelope: Envelope,
+    /// Unless zero, it leaves as several datagrams of this size.
+    segment_bytes: usize,
+    bytes: Vec<u8>,
+}
 
 impl Inet {
     pub(super) fn send_datagram(&self, message: &Outgoing, data: &mut Reader) -> Result<()> {
-        if data.remaining() > MTU {
+        let mut unsent = self.unsent.take().map_or_else(|| self.address(message), Ok)?;
+        if unsent.bytes.len() + data.remaining() > MTU {
             return Err(Errno::EMSGSIZE);
         }
-        let to = Some(&message.to).filter(|to| !to.is_empty()).map(|to| self.decode_destination(to)).transpose()?;
-        let marks = self.marks(&message.control)?;
         let bytes = data.read_vec(MTU)?;
         if data.remaining() > 0 {
             return Err(Errno::EFAULT);
         }
-        self.act(|stack, id, now_ns| stack.send_datagram(id, now_ns, to, marks, &bytes))
+        unsent.bytes = if unsent.bytes.is_empty() { bytes } else { [unsent.bytes, bytes].concat() };
+        self.unsent.set(Some(unsent));
+        let is_corked = message.flags & MSG_MORE != 0 || self.common.settings.borrow().is_set((SOL_UDP, UDP_CORK));
+        if is_corked && self.is_udp() { Ok(()) } else { self.uncork() }
     }
 
-    fn marks(&self, control: &Control) -> Result<Marks> {
-        let (hops, class) = match self.common.kind.domain {
-            AF_INET => ((SOL_IP, IP_TTL), (SOL_IP, IP_TOS)),
-            _ => ((SOL_IPV6, IPV6_UNICAST_HOPS), (SOL_IPV6, IPV6_TCLASS)),
+    pub(super) fn uncork(&self) -> Result<()> {
+        let Some(Unsent { envelope, segment_bytes, bytes }) = self.unsent.take() else { return Ok(()) };
+        let send = |part: &[u8]| self.act(|stack, id, now_ns| stack.send_datagram(id, now_ns, envelope, part));
+        match segment_bytes {
+            size if size == 0 || bytes.is_empty() => send(&bytes),
+            size if bytes.len() > size * MAX_SEGMENTS => Err(Errno::EINVAL),
+            size => bytes.chunks(size).try_for_each(send),
+        }
+    }
+
+    /// Starts a datagram, as the socket's options and the message's own say.
+    fn address(&self, message: &Outgoing) -> Result<Unsent> {
+        let to = Some(&message.to).filter(|to| !to.is_empty()).map(|to| self.decode_destination(to)).transpose()?;
+        let destination = to.or_else(|| self.stack().summary(self.id).peer).ok_or(Errno::EDESTADDRREQ)?;
+        let destination = destination.ip().to_canonical();
+        let (hops, class) = match (destination.is_ipv4(), destination.is_multicast()) {
+            (true, false) => ((SOL_IP, IP_TTL), (SOL_IP, IP_TOS)),
+            (true, true) => ((SOL_IP, IP_MULTICAST_TTL), (SOL_IP, IP_TOS)),
+            (false, false) => ((SOL_IPV6, IPV6_UNICAST_HOPS), (SOL_IPV6, IPV6_TCLASS)),
+            (false, true) => ((SOL_IPV6, IPV6_MULTICAST_HOPS), (SOL_IPV6, IPV6_TCLASS)),
         };
         let settings = self.common.settings.borrow();
         let mut marks = Marks { hop_limit: settings.get(hops) as u8, traffic_class: settings.get(class) as u8 };
-        for (name, value) in &control.others {
+        let mut segment_bytes = settings.get((SOL_UDP, UDP_SEGMENT)) as usize;
+        let mut source: IpAddr = match destination {
+            IpAddr::V4(to) if to.is_multicast() => settings.get((SOL_IP, IP_MULTICAST_IF)).to_ne_bytes().into(),
+            IpAddr::V6(to)
+                if to.is_multicast() && settings.get((SOL_IPV6, IPV6_MULTICAST_IF)) as u32 == interfaces::LOOPBACK =>
+            {
+                Ipv6Addr::LOCALHOST.into()
+            }
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        for (name, value) in &message.control.others {
             let byte = |option| match value.len() {
                 1 | 4 => check_plain(option, value).map(|value| value as u8),
                 _ => Err(Errno::EINVAL),
@@ -45,21 +87,45 @@ impl Inet {
             match *name {
                 (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_HOPLIMIT) => marks.hop_limit = byte(hops)?,
                 (SOL_IP, IP_TOS) | (SOL_IPV6, IPV6_TCLASS) => marks.traffic_class = byte(class)?,
-                // A member has one source address for each destination, so there is none to choose.
-                (SOL_IP, IP_PKTINFO) | (SOL_IPV6, IPV6_PKTINFO) => {}
-                (SOL_IP | SOL_IPV6 | SOL_UDP, _) => return Err(Errno::EINVAL),
+                (SOL_IP, IP_PKTINFO) => source = field::<[u8; 4]>(value, 4)?.into(),
+                (SOL_IPV6, IPV6_PKTINFO) => source = IpAddr::from(field::<[u8; 16]>(value, 0)?).to_canonical(),
+                (SOL_UDP, UDP_SEGMENT) => segment_bytes = field::<u16>(value, 0)?.into(),
+                (level @ (SOL_IP | SOL_IPV6 | SOL_UDP), kind) => {
+                    return Err(machine::unsupported(
+                        &format!("control message {kind} of level {level}"),
+                        Errno::EINVAL,
+                    ));
+                }
                 _ => {}
             }
         }
-        Ok(marks)
+        let source = Some(source).filter(|source| !source.is_unspecified());
+        Ok(Unsent { envelope: Envelope { to, source, marks }, segment_bytes, bytes: Vec::new() })
     }
 
     pub(super) fn receive_datagram(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
-        let Some(datagram) = self.stack().receive_datagram(self.id, flags & MSG_PEEK != 0)? else {
+        let Some(datagram) = self.network.with(|stack| stack.receive_datagram(self.id, flags & MSG_PEEK != 0))? else {
             return Incoming::after_shutdown(flags);
         };
+        self.hand_over(&datagram, data)
+    }
+
+    /// Reads the error queue, whose every entry is an ICMP "port unreachable".
+    pub(super) fn receive_refusal(&self, data: &mut Writer) -> Result<Incoming> {
+        let refused = self.network.with(|stack| stack.take_refused(self.id)).ok_or(Errno::EAGAIN)?;
+        let mut message = self.hand_over(&refused, data)?;
+        // The origin, the type and the code of a `sock_extended_err`.
+        let cause: [u8; 4] = if refused.from.is_ipv4() { [2, 3, 3, 0] } else { [3, 1, 4, 0] };
+        let offender = self.encode(SocketAddr::new(refused.from.ip(), 0));
+        let name = if self.common.kind.domain == AF_INET { (SOL_IP, IP_RECVERR) } else { (SOL_IPV6, IPV6_RECVERR) };
+        message.control.others.push((name, [Errno::ECONNREFUSED.0.as_bytes(), &cause, &[0; 8], &offender].concat()));
+        Ok(message)
+    }
+
+    fn hand_over(&self, datagram: &Datagram, data: &mut Writer) -> Result<Incoming> {
         data.write(&datagram.data)?;
-        Ok(Incoming { len: datagram.data.len(), from: self.encode(datagram.from), control: self.describe(&datagram) })
+        let (from, control) = (self.encode(datagram.from), self.describe(datagram));
+        Ok(Incoming { len: datagram.data.len(), from, control, arrived_ns: Some(datagram.arrived_ns) })
     }
 
     /// The control messages that the program asked for.
@@ -70,14 +136,15 @@ impl Inet {
                 control.others.push(((level, kind), fields.concat()));
             }
         };
-        let stamp = Timeval::from_ns(clock::epoch_ns() + clock::recent());
-        offer(SOL_SOCKET, SO_TIMESTAMP_OLD, SO_TIMESTAMP_OLD, &[stamp.as_bytes()]);
         let index = if to.is_loopback() { interfaces::LOOPBACK } else { interfaces::ETHERNET };
         offer(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, &[&as_v6(*to).octets(), index.as_bytes()]);
         let hop_limit = u32::from(marks.hop_limit);
-        if to.is_ipv4() {
-            let to = address::octets(*to);
-            offer(SOL_IP, IP_PKTINFO, IP_PKTINFO, &[index.as_bytes(), &to, &to]);
+        if let IpAddr::V4(to) = *to {
+            // A reply goes from the second field, so a broadcast's holds the interface's own address.
+            let ethernet = &interfaces::all()[1];
+            let is_shared = to.is_multicast() || to.is_broadcast() || Some(to) == ethernet.broadcast;
+            let own = if is_shared { ethernet.v4.0 } else { to };
+            offer(SOL_IP, IP_PKTINFO, IP_PKTINFO, &[index.as_bytes(), &own.octets(), &to.octets()]);
             offer(SOL_IP, IP_RECVTTL, IP_TTL, &[hop_limit.as_bytes()]);
             offer(SOL_IP, IP_RECVTOS, IP_TOS, &[&[marks.traffic_class]]);
         } else {

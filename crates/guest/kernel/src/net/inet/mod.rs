@@ -3,6 +3,8 @@
 mod datagram;
 mod options;
 
+pub use datagram::{UDP_CORK, UDP_GRO, UDP_SEGMENT};
+
 use super::{
     address::{self, Address},
     network::{self, Network},
@@ -10,21 +12,28 @@ use super::{
     socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
 };
 use crate::{
+    machine,
     prelude::*,
     sched::{self, Events, clock},
     time::deadline_after,
 };
 use core::net::SocketAddr;
-use linux_raw_sys::net::*;
+use linux_raw_sys::{
+    general::{CAP_NET_BIND_SERVICE, CAP_NET_RAW},
+    net::*,
+};
 use lockstep_netstack::{self as netstack, Protocol, SocketId, Stack, State};
 
 /// The most that is copied from a program for one step of the stack.
 const CHUNK_BYTES: usize = 256 * 1024;
+/// `ip_unprivileged_port_start`.
+const FIRST_FREE_PORT: u16 = 1024;
 
 struct Inet {
     common: Rc<Common>,
     network: Rc<Network>,
     id: SocketId,
+    unsent: Cell<Option<datagram::Unsent>>,
 }
 
 pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
@@ -39,8 +48,13 @@ pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
         (SOCK_STREAM, 0 | TCP) => (Protocol::Tcp, TCP),
         (SOCK_DGRAM, 0 | UDP) => (Protocol::Udp, UDP),
         (SOCK_DGRAM, number) if number == icmp => (Protocol::Ping, icmp),
+        (SOCK_RAW, 0) | (SOCK_STREAM, UDP) | (SOCK_DGRAM, TCP) => return Err(Errno::EPROTONOSUPPORT),
+        (SOCK_RAW, _) if !super::may(CAP_NET_RAW) => return Err(Errno::EPERM),
         (SOCK_RAW, number) if number == icmp => (Protocol::RawIcmp, icmp),
-        (SOCK_STREAM | SOCK_DGRAM | SOCK_RAW, _) => return Err(Errno::EPROTONOSUPPORT),
+        (SOCK_STREAM | SOCK_DGRAM | SOCK_RAW, number) => {
+            let what = format!("IP protocol {number} in a socket of type {}", kind.kind);
+            return Err(machine::unsupported(&what, Errno::EPROTONOSUPPORT));
+        }
         _ => return Err(Errno::ESOCKTNOSUPPORT),
     };
     let network = network::current()?;
@@ -51,7 +65,7 @@ pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
 impl Inet {
     fn adopt(common: Rc<Common>, network: Rc<Network>, id: SocketId) -> Rc<SocketFile> {
         network.set_holder(id, Some((common.queue.clone(), common.inode)));
-        SocketFile::new(common.clone(), Rc::new(Self { common, network, id }))
+        SocketFile::new(common.clone(), Rc::new(Self { common, network, id, unsent: Cell::new(None) }))
     }
 
     fn stack(&self) -> core::cell::RefMut<'_, Stack> {
@@ -71,6 +85,10 @@ impl Inet {
         self.common.kind.kind == SOCK_STREAM
     }
 
+    fn is_udp(&self) -> bool {
+        self.common.kind.protocol == IPPROTO_UDP as u32
+    }
+
     fn encode(&self, address: SocketAddr) -> Address {
         address::encode(address, self.common.kind.domain)
     }
@@ -85,10 +103,10 @@ impl Inet {
         if named == own { Ok(decoded) } else { Err(Errno::EAFNOSUPPORT) }
     }
 
-    fn send_stream(&self, data: &mut Reader) -> Result<()> {
+    fn send_stream(&self, flags: u32, data: &mut Reader) -> Result<()> {
         let room = self.stack().send_room(self.id)?;
         let bytes = data.read_vec(room.min(CHUNK_BYTES))?;
-        self.act(|stack, id, now_ns| stack.send(id, now_ns, &bytes)).map(drop)
+        self.act(|stack, id, now_ns| stack.send(id, now_ns, &bytes, flags & MSG_MORE != 0)).map(drop)
     }
 
     fn receive_stream(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
@@ -96,11 +114,12 @@ impl Inet {
         let bytes = stack.peek(self.id)?;
         // With MSG_TRUNC, TCP throws the data away.
         let len = if flags & MSG_TRUNC == 0 { data.write(bytes)? } else { bytes.len().min(data.remaining()) };
+        let arrived_ns = (len > 0).then(|| stack.tcp_info(self.id).received_ns);
         drop(stack);
         if flags & MSG_PEEK == 0 && len > 0 {
             self.network.with(|stack| stack.consume(self.id, clock::recent(), len));
         }
-        Ok(Incoming { len, ..Incoming::default() })
+        Ok(Incoming { len, arrived_ns, ..Incoming::default() })
     }
 
     /// Waits for the peer to confirm all that was sent, for as long as `SO_LINGER` says.
@@ -142,6 +161,10 @@ impl Family for Inet {
             named if named != own => return Err(Errno::EAFNOSUPPORT),
             _ => {}
         }
+        let has_ports = self.is_stream() || self.is_udp();
+        if has_ports && (1..FIRST_FREE_PORT).contains(&decoded.port()) && !super::may(CAP_NET_BIND_SERVICE) {
+            return Err(Errno::EACCES);
+        }
         self.act(|stack, id, now_ns| stack.bind(id, now_ns, decoded))
     }
 
@@ -163,11 +186,15 @@ impl Family for Inet {
     }
 
     fn send(&self, message: &mut Outgoing, data: &mut Reader) -> Result<()> {
-        if self.is_stream() { self.send_stream(data) } else { self.send_datagram(message, data) }
+        if self.is_stream() { self.send_stream(message.flags, data) } else { self.send_datagram(message, data) }
     }
 
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
         if self.is_stream() { self.receive_stream(flags, data) } else { self.receive_datagram(flags, data) }
+    }
+
+    fn receive_error(&self, data: &mut Writer) -> Result<Incoming> {
+        self.receive_refusal(data)
     }
 
     fn poll(&self) -> Events {
@@ -200,6 +227,10 @@ impl Family for Inet {
     fn queued(&self) -> (usize, usize) {
         let summary = self.stack().summary(self.id);
         (summary.receive_queue, summary.send_queue)
+    }
+
+    fn unsent_bytes(&self) -> Option<usize> {
+        self.is_stream().then(|| self.stack().tcp_info(self.id).unsent_bytes)
     }
 
     fn option(&self, name: Name) -> Option<Vec<u8>> {

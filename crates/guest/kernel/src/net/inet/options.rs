@@ -1,9 +1,11 @@
 //! The socket options that the network stack acts on.
 
-use super::Inet;
+use super::{Inet, UDP_CORK};
 use crate::{
+    machine,
     net::{
         address::field,
+        interfaces,
         options::{Name, check_plain, integer},
     },
     prelude::*,
@@ -19,12 +21,16 @@ const MILLISECOND_NS: u64 = 1_000_000;
 const ICMP_FILTER: u32 = 1;
 /// The size of `tcp_info`.
 const INFO_BYTES: usize = 232;
+/// Those of a stock Linux, with its default first. They act alike, since the stack has no congestion window.
+const CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
 
 /// Where an integer option is kept.
 enum Slot<'a> {
     Flag(&'a mut bool),
     /// The stored value is checked as for other families.
     Bytes(&'a mut usize),
+    /// Zero for none, or else raised to this least value.
+    Limit(&'a mut usize, u32),
     /// With the highest value.
     Count(&'a mut u32, i32),
     /// With the unit and the lowest and highest values.
@@ -44,6 +50,11 @@ fn slot(options: &mut Options, name: Name) -> Option<Slot<'_>> {
         (SOL_IP, IP_FREEBIND) | (SOL_IPV6, IPV6_FREEBIND) => Slot::Flag(&mut options.free_bind),
         (SOL_IP, IP_RECVERR) | (SOL_IPV6, IPV6_RECVERR) => Slot::Flag(&mut options.receive_errors),
         (SOL_IP, IP_MULTICAST_LOOP) | (SOL_IPV6, IPV6_MULTICAST_LOOP) => Slot::Flag(&mut options.multicast_loop),
+        (SOL_IP, IP_MULTICAST_ALL) | (SOL_IPV6, IPV6_MULTICAST_ALL) => Slot::Flag(&mut options.multicast_all),
+        (SOL_IP, IP_BIND_ADDRESS_NO_PORT) => Slot::Flag(&mut options.defers_port),
+        (SOL_TCP, TCP_CORK) => Slot::Flag(&mut options.corked),
+        (SOL_TCP, TCP_NOTSENT_LOWAT) => Slot::Limit(&mut options.unsent_low_water_bytes, 1),
+        (SOL_TCP, TCP_WINDOW_CLAMP) => Slot::Limit(&mut options.window_clamp_bytes, 1152),
         (SOL_TCP, TCP_NODELAY) => Slot::Flag(&mut options.no_delay),
         (SOL_TCP, TCP_KEEPCNT) => Slot::Count(&mut options.keep_count, 127),
         (SOL_TCP, TCP_SYNCNT) => Slot::Count(&mut options.syn_retries, 127),
@@ -52,6 +63,30 @@ fn slot(options: &mut Options, name: Name) -> Option<Slot<'_>> {
         (SOL_TCP, TCP_USER_TIMEOUT) => Slot::Time(&mut options.user_timeout_ns, MILLISECOND_NS, 0, i32::MAX),
         _ => return None,
     })
+}
+
+/// How long a handshake takes in which the SYN-ACK is repeated this often.
+fn deferred_seconds(retries: u32) -> u32 {
+    (0..retries).map(|retry| (1 << retry.min(7)).min(120)).sum()
+}
+
+/// The place in [`CONGESTION_CONTROLS`] of a name.
+fn congestion_control(name: &[u8]) -> Result<i32> {
+    let name = String::from_utf8_lossy(name.split(|&byte| byte == 0).next().unwrap_or_default());
+    let found = CONGESTION_CONTROLS.iter().position(|known| *known == name);
+    found
+        .map(|index| index as i32)
+        .ok_or_else(|| machine::unsupported(&format!("TCP_CONGESTION {name}"), Errno::ENOENT))
+}
+
+/// The address, as `in_addr` holds it, that an `in_addr`, an `ip_mreq` or an `ip_mreqn` picks.
+fn multicast_source(request: &[u8]) -> Result<i32> {
+    let address = match field(request, 8) {
+        Ok(index @ 1..) => interfaces::numbered(index).or(Err(Errno::EADDRNOTAVAIL))?.v4.0,
+        _ => Ipv4Addr::from_octets(field(request, 4).or_else(|_| field(request, 0))?),
+    };
+    let is_ours = address.is_unspecified() || interfaces::all().iter().any(|interface| interface.v4.0 == address);
+    is_ours.then(|| i32::from_ne_bytes(address.octets())).ok_or(Errno::EADDRNOTAVAIL)
 }
 
 impl Inet {
@@ -63,7 +98,12 @@ impl Inet {
                 return Some(linger.as_bytes().to_vec());
             }
             (SOL_TCP, TCP_INFO) => return Some(self.tcp_info()),
-            (SOL_TCP, TCP_CONGESTION) => return Some(b"reno\0\0\0\0\0\0\0\0\0\0\0\0".to_vec()),
+            (SOL_TCP, TCP_CONGESTION) => {
+                let name = CONGESTION_CONTROLS[self.common.settings.borrow().get(name) as usize];
+                return Some(format!("{name:\0<16}").into());
+            }
+            (SOL_TCP, TCP_DEFER_ACCEPT) => deferred_seconds(options.defer_accept_retries),
+            (SOL_TCP, TCP_LINGER2) => options.fin_wait_ns.map_or(u32::MAX, |ns| (ns / SECOND_NS) as u32),
             (SOL_TCP, TCP_MAXSEG) => match (self.stack().tcp_info(self.id).segment_bytes, options.max_segment_bytes) {
                 (0, 0) => 536,
                 (0, bytes) | (bytes, _) => bytes as u32,
@@ -71,7 +111,7 @@ impl Inet {
             (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => MTU as u32,
             _ => match slot(&mut options, name)? {
                 Slot::Flag(flag) => (*flag).into(),
-                Slot::Bytes(bytes) => *bytes as u32,
+                Slot::Bytes(bytes) | Slot::Limit(bytes, _) => *bytes as u32,
                 Slot::Count(count, _) => *count,
                 Slot::Time(ns, unit_ns, ..) => (*ns / unit_ns) as u32,
             },
@@ -95,8 +135,23 @@ impl Inet {
             }
             (SOL_IPV6, IPV6_V6ONLY) if self.stack().summary(self.id).local.port() != 0 => return Err(Errno::EINVAL),
             (SOL_RAW | SOL_ICMPV6, ICMP_FILTER) => self.stack().set_icmp_filter(self.id, value)?,
-            // There is no congestion to control, and ICMP always has its checksum.
-            (SOL_TCP, TCP_CONGESTION) | (SOL_RAW, IPV6_CHECKSUM) => {}
+            // ICMP always has its checksum.
+            (SOL_RAW, IPV6_CHECKSUM) => {}
+            (SOL_TCP, TCP_CONGESTION) => self.common.settings.borrow_mut().set(name, congestion_control(value)?),
+            (SOL_IP, IP_MULTICAST_IF) => self.common.settings.borrow_mut().set(name, multicast_source(value)?),
+            (SOL_UDP, UDP_CORK) if integer(name, value)? == 0 => return self.uncork().or(Ok(())).map(|()| false),
+            (SOL_TCP, TCP_DEFER_ACCEPT) => {
+                let seconds = integer(name, value)?.max(0).cast_unsigned();
+                options.defer_accept_retries =
+                    (0..255).find(|&count| deferred_seconds(count) >= seconds).unwrap_or(255);
+            }
+            (SOL_TCP, TCP_LINGER2) => {
+                let seconds = u64::try_from(integer(name, value)?).ok();
+                options.fin_wait_ns =
+                    seconds.map(|seconds| if seconds == 0 { 60 } else { seconds.min(120) } * SECOND_NS);
+            }
+            (SOL_SOCKET, SO_SNDBUFFORCE) => options.send_buffer_bytes = check_plain(name, value)? as usize,
+            (SOL_SOCKET, SO_RCVBUFFORCE) => options.receive_buffer_bytes = check_plain(name, value)? as usize,
             (SOL_TCP, TCP_MAXSEG) => options.max_segment_bytes = within(88, 32_767).or_else(|_| within(0, 0))? as usize,
             (SOL_SOCKET, SO_LINGER) => {
                 let [on, seconds]: [u32; 2] = field(value, 0)?;
@@ -105,7 +160,15 @@ impl Inet {
             _ => match slot(&mut options, name) {
                 None => return Ok(false),
                 Some(Slot::Flag(flag)) => *flag = integer(name, value)? != 0,
-                Some(Slot::Bytes(bytes)) => *bytes = check_plain(name, value)?.max(1) as usize,
+                Some(Slot::Bytes(bytes)) => {
+                    *bytes = check_plain(name, value)?.max(1) as usize;
+                    self.common.settings.borrow_mut().set(name, *bytes as i32);
+                }
+                Some(Slot::Limit(bytes, least)) => {
+                    *bytes = Some(integer(name, value)?.cast_unsigned())
+                        .filter(|&it| it != 0)
+                        .map_or(0, |it| it.max(least)) as usize;
+                }
                 Some(Slot::Count(count, most)) => *count = within(1, most)? as u32,
                 Some(Slot::Time(ns, unit_ns, least, most)) => *ns = within(least, most)? as u64 * unit_ns,
             },
@@ -129,9 +192,15 @@ impl Inet {
         put(core::mem::offset_of!(tcp_info, tcpi_rtt), info.round_trip_ns / 1000);
         put(core::mem::offset_of!(tcp_info, tcpi_rttvar), info.round_trip_variance_ns / 1000);
         put(core::mem::offset_of!(tcp_info, tcpi_notsent_bytes), info.unsent_bytes as u64);
-        if state == State::Listen {
-            put(core::mem::offset_of!(tcp_info, tcpi_unacked), summary.receive_queue as u64);
+        let unacknowledged = if state == State::Listen { summary.receive_queue } else { info.unacknowledged_segments };
+        put(core::mem::offset_of!(tcp_info, tcpi_unacked), unacknowledged as u64);
+        if summary.peer.is_some() {
+            let ms_since = |ns: u64| clock::now().saturating_sub(ns) / MILLISECOND_NS;
+            put(core::mem::offset_of!(tcp_info, tcpi_last_data_recv), ms_since(info.received_ns));
+            put(core::mem::offset_of!(tcp_info, tcpi_last_ack_recv), ms_since(info.heard_ns));
         }
+        let counts = [info.acknowledged_bytes, info.received_bytes];
+        bytes[core::mem::offset_of!(tcp_info, tcpi_bytes_acked)..][..16].copy_from_slice(counts.as_bytes());
         bytes
     }
 }

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     ns::{self, NetNamespace},
     prelude::*,
-    sched::Events,
+    sched::{Events, clock},
 };
 use core::{any::Any, fmt::Write};
 use linux_raw_sys::net::*;
@@ -267,12 +267,15 @@ impl Family for Unix {
         if receiver.incoming.borrow().charge() >= buffer_bytes {
             return Err(self.wait_for(&receiver));
         }
-        let data = data.read_vec(if stream { (buffer_bytes / 2).min(36 * 1024) } else { buffer_bytes })?;
+        let bytes = data.read_vec(if stream { (buffer_bytes / 2).min(36 * 1024) } else { buffer_bytes })?;
+        if !stream && data.remaining() > 0 {
+            return Err(Errno::EFAULT);
+        }
         let mut control = core::mem::take(&mut message.control);
         message.control.credentials = Some(control.credentials.get_or_insert_with(Credentials::real).clone());
         control.others.clear();
         let from = if self.name.borrow().is_empty() { Address::new() } else { self.local_address() };
-        receiver.incoming.borrow_mut().push(Message { data, from, control });
+        receiver.incoming.borrow_mut().push(Message { data: bytes, from, control, arrived_ns: clock::recent() });
         receiver.common.queue.notify(Events::IN);
         Ok(())
     }

@@ -7,6 +7,7 @@ use crate::{
         socket::Incoming,
     },
     prelude::*,
+    system::Buffered,
 };
 
 /// What a message costs of its sender's buffer beyond its data. About as many fit as on Linux.
@@ -16,6 +17,7 @@ pub struct Message {
     pub data: Vec<u8>,
     pub from: Address,
     pub control: Control,
+    pub arrived_ns: u64,
 }
 
 #[derive(Default)]
@@ -24,6 +26,7 @@ pub struct Queue {
     /// How much of a stream's first message has been read.
     offset: usize,
     data_bytes: usize,
+    buffered: Buffered,
 }
 
 /// A socket that waits here may hold another, and so on for thousands, too many to close by recursion.
@@ -66,19 +69,22 @@ impl Queue {
     pub fn push(&mut self, message: Message) {
         self.data_bytes += message.data.len();
         self.messages.push_back(message);
+        self.buffered.set(self.charge());
     }
 
     fn pop(&mut self) {
         self.data_bytes -= self.first_len();
         self.offset = 0;
         self.messages.pop_front();
+        self.buffered.set(self.charge());
     }
 
     /// The queue is not empty. The result holds the rights, so that no file closes in here.
     pub fn read_datagram(&mut self, peek: bool, to: &mut Writer) -> Result<Incoming> {
-        let Message { data, from, control } = &self.messages[0];
+        let Message { data, from, control, arrived_ns } = &self.messages[0];
         to.write(data)?;
-        let incoming = Incoming { len: data.len(), from: from.clone(), control: control.clone() };
+        let incoming =
+            Incoming { len: data.len(), from: from.clone(), control: control.clone(), arrived_ns: Some(*arrived_ns) };
         if !peek {
             self.pop();
         }

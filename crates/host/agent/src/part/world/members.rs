@@ -157,12 +157,12 @@ impl World {
         let spec = &episode.members[usize::from(index)];
         let mut env = spec.env.clone();
         env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
-        env.entry("HOME".to_owned()).or_insert_with(|| "/root".to_owned());
         env.entry("ANTITHESIS_SDK_LOCAL_OUTPUT".to_owned()).or_insert_with(|| "/run/lockstep/assertions".to_owned());
         let boot = Boot {
             index,
             members: self.plan.names.clone(),
             command: spec.command.clone(),
+            user: spec.user.clone(),
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             epoch_ns: self.plan.epoch_ns,
