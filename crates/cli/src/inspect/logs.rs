@@ -38,7 +38,7 @@ pub struct Logs {
 }
 
 /// The part of cluster time whose lines are wanted.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Window {
     /// Leave out lines before this cluster time
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]

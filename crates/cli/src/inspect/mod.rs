@@ -5,6 +5,8 @@ mod logs;
 mod perfetto;
 mod picture;
 
+pub use picture::page_of_findings;
+
 use crate::{
     connection::Connection,
     exit::{Exit, Failure, Result},

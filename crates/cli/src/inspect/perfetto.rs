@@ -13,7 +13,7 @@ fn micros(ns: u64) -> f64 {
     ns as f64 / 1e3
 }
 
-fn events(number: usize, Picture { name, record, lines }: &Picture) -> Vec<Value> {
+fn events(number: usize, Picture { name, record, lines, .. }: &Picture) -> Vec<Value> {
     // Thread ids must differ between processes. The process's own id is the thread of the whole cluster.
     let pid = number * 1000;
     let tid = |member: Option<usize>| pid + member.map_or(0, |member| member + 1);

@@ -9,6 +9,7 @@ use crate::{
     connection::Connection,
     exit::{Exit, Failure, Result},
     print::Printer,
+    run::ResultFolder,
 };
 use lockstep_api::{LogQuery, Record};
 use serde::Serialize;
@@ -46,6 +47,18 @@ pub struct Picture {
     pub record: Record,
     /// In cluster time.
     pub lines: Vec<KeptLine>,
+    /// What a search has to say of it.
+    notes: Vec<String>,
+}
+
+impl Picture {
+    /// It is one of `count` on a page.
+    async fn of(results: &Results, window: Window, count: usize) -> Result<Self> {
+        let (name, record) = results.record().await?;
+        let mut sample = Sample::new(&record, LINES / count);
+        results.read_lines(&record, &LogQuery::default(), window, &mut sample).await?;
+        Ok(Self { name, record, lines: sample.finish(), notes: Vec::new() })
+    }
 }
 
 /// A cluster time, a member's place in the record, and its text.
@@ -118,14 +131,11 @@ impl Timeline {
         }
         let mut pictures = Vec::new();
         for results in &found {
-            let (name, record) = results.record().await?;
-            let mut sample = Sample::new(&record, LINES / found.len());
-            results.read_lines(&record, &LogQuery::default(), self.window, &mut sample).await?;
-            pictures.push(Picture { name, record, lines: sample.finish() });
+            pictures.push(Picture::of(results, self.window, found.len()).await?);
         }
         let (default_name, contents) = match self.perfetto {
             true => ("timeline.json", perfetto::trace(&pictures).to_string()),
-            false => ("timeline.html", page(&pictures)?),
+            false => ("timeline.html", page("Lockstep timeline", &[], &pictures)?),
         };
         let path = self.out.unwrap_or_else(|| default_name.into());
         std::fs::write(&path, contents).map_err(Failure::bad_path(&path))?;
@@ -133,10 +143,27 @@ impl Timeline {
     }
 }
 
+/// A search's page: its summary, and each failure with its notes.
+pub async fn page_of_findings(
+    name: &str,
+    summary: &[String],
+    failures: Vec<(ResultFolder, [String; 2])>,
+) -> Result<String> {
+    let (mut pictures, count) = (Vec::new(), failures.len());
+    for (folder, notes) in failures {
+        pictures.push(Picture {
+            notes: notes.into(),
+            ..Picture::of(&Results::Folder(folder), Window::default(), count).await?
+        });
+    }
+    page(&format!("Search of {name}"), summary, &pictures)
+}
+
 /// The page's script takes all text from the data, and only ever sets it as text.
-fn page(pictures: &[Picture]) -> Result<String> {
+fn page(title: &str, summary: &[String], pictures: &[Picture]) -> Result<String> {
     // With no `<` in it, nothing in the data can end its element.
-    let data = serde_json::to_string(pictures)?.replace('<', "\\u003c");
+    let data = serde_json::to_string(&serde_json::json!({ "title": title, "summary": summary, "pictures": pictures }))?
+        .replace('<', "\\u003c");
     Ok(format!(
         include_str!("page/page.html"),
         style = include_str!("page/page.css"),

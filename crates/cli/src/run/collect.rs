@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{Batch, Client, ErrorKind, Outcome, Record, Verdict, pipe::write_json_line, word};
+use lockstep_api::{Batch, Client, ClusterId, ErrorKind, Outcome, Record, Verdict, pipe::write_json_line, word};
 use lockstep_episode::{Episode, units};
 use std::{
     collections::HashSet,
@@ -31,7 +31,7 @@ const DOWNLOADS_AT_ONCE: usize = 32;
 pub struct Destination {
     /// Write each episode's results to a folder in here
     #[arg(long, short, value_name = "DIR", default_value = "out")]
-    out: PathBuf,
+    pub out: PathBuf,
     /// Also write a JUnit XML report
     #[arg(long, value_name = "FILE")]
     junit: Option<PathBuf>,
@@ -41,8 +41,8 @@ pub struct Destination {
 }
 
 impl Destination {
-    pub fn at(out: PathBuf) -> Self {
-        Self { out, junit: None, brief: false }
+    pub fn at(out: PathBuf, junit: Option<PathBuf>) -> Self {
+        Self { out, junit, brief: false }
     }
 
     /// Finds out before anything runs whether the results have somewhere to go.
@@ -196,14 +196,11 @@ impl Collection<'_> {
         // Written last, so that a folder with a report is whole.
         folder.write_report(report)?;
         let slot = (verdict.episode, verdict.repeat, verdict.branch);
-        Ok(Saved::Whole(slot, Box::new(Finished::new(name, verdict, folder, episode, replay))))
+        Ok(Saved::Whole(slot, Box::new(Finished::new(name, verdict.report, verdict.cluster, folder, episode, replay))))
     }
 
     async fn download(&self, verdict: &Verdict, folder: &ResultFolder) -> lockstep_api::Result<Record> {
-        let id = verdict.cluster;
-        let (record, output) = tokio::join!(self.client.record(id), self.client.save_output(id, folder.path()));
-        let record = output.and(record)?;
-        capture::join_parts(folder.path()).map_err(|error| ErrorKind::Internal.because(error))?;
+        let record = download(self.client, verdict.cluster, folder).await?;
         if self.warps {
             self.download_warps(verdict, &folder.path().join("warps.jsonl")).await?;
         }
@@ -227,4 +224,12 @@ impl Collection<'_> {
             saved => saved,
         }
     }
+}
+
+/// Saves a cluster's output in a folder, and gives its record.
+pub async fn download(client: &Client, id: ClusterId, folder: &ResultFolder) -> lockstep_api::Result<Record> {
+    let (record, output) = tokio::join!(client.record(id), client.save_output(id, folder.path()));
+    let record = output.and(record)?;
+    capture::join_parts(folder.path()).map_err(|error| ErrorKind::Internal.because(error))?;
+    Ok(record)
 }

@@ -115,6 +115,14 @@ impl ResultFolder {
         self.write(BRANCH, episode.to_toml())
     }
 
+    /// Lengthens a name if results that are written under it in `out` would take the place of these.
+    pub fn spare(&self, out: &Path, name: &mut String, ending: &str) -> Result<()> {
+        if out.join(&name).canonicalize().ok() == Some(self.0.canonicalize()?) {
+            *name = format!("{name}.{ending}");
+        }
+        Ok(())
+    }
+
     /// A folder that is not whole has none.
     pub fn report(&self) -> Option<Report> {
         serde_json::from_slice(&fs::read(self.0.join(REPORT)).ok()?).ok()

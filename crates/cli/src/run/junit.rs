@@ -41,6 +41,13 @@ impl Cases {
         self.0.push(case);
     }
 
+    /// A case that stands for many runs, none of which failed.
+    pub fn add_pass(&mut self, name: &str, summary: &str) {
+        let mut case = TestCase::new(name, TestCaseStatus::success());
+        case.set_classname("lockstep").set_system_out(summary);
+        self.0.push(case);
+    }
+
     /// A case with no run behind it.
     pub fn add_error(&mut self, name: &str, why: &str) {
         let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);

@@ -8,6 +8,7 @@ mod junit;
 mod plan;
 mod progress;
 mod replay;
+mod search;
 mod summary;
 mod uploads;
 
@@ -16,13 +17,14 @@ pub use plan::Overrides;
 
 use crate::{
     connection::Connection,
-    exit::{Exit, Result},
+    exit::{Exit, Failure, Result},
     interrupt::Interrupt,
     nodes::LocalFarm,
     print::Printer,
 };
 use clap::value_parser;
 use collect::{Collection, Destination};
+use futures_util::TryFutureExt;
 use lockstep_api::{Batch, Client, Submission};
 use lockstep_episode::{Episode, Programs};
 use std::path::PathBuf;
@@ -33,7 +35,13 @@ pub enum Command {
     ///
     /// It uses the farm that --server names. Without one, it starts a temporary farm on this machine.
     Run(Run),
-    /// Fetch the results of a batch that was submitted with `run --detach`
+    /// Look for failures with the faults that an episode's sweeps allow, and shrink each
+    ///
+    /// It exits with 1 if it found any. Each distinct failure gets a folder of results that `replay` runs again.
+    Search(search::Search),
+    /// Find the fewest and shortest faults with which a run still fails the same way
+    Shrink(search::Shrink),
+    /// Fetch the results of a batch or a search that was submitted with --detach
     Collect {
         batch: String,
         /// Take the verdicts so far, and do not wait for the rest
@@ -86,14 +94,20 @@ pub struct Run {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Run(run) if run.farm.is_given() => run.on_farm(printer).await,
-            Self::Run(run) => run.on_this_machine(printer).await,
+            Self::Run(run) => run.run(printer).await,
+            Self::Search(search) => search.run(printer).await,
+            Self::Shrink(shrink) => shrink.run(printer).await,
             Self::Collect { batch, no_wait, destination, farm } => {
                 let client = farm.client()?;
                 let batch = client.batch(&batch).await?;
                 destination.prepare()?;
                 let (numbered, follow) = (batch.repeat > 1, !no_wait);
                 let (destination, episodes) = (&destination, &[]);
+                if batch.search.is_some() {
+                    let findings =
+                        search::Findings { client: &client, id: &batch.id, destination, follow, cancels: false };
+                    return findings.run(printer, &mut Interrupt::catch()?).await;
+                }
                 let collection = Collection {
                     client: &client,
                     batch,
@@ -113,67 +127,76 @@ impl Command {
 }
 
 impl Run {
-    async fn on_this_machine(&self, printer: Printer) -> Result<Exit> {
-        if self.detach || self.batch.is_some() {
-            return Err(Exit::BAD_INPUT.because("--detach and --batch need a farm that stays up: give --server"));
+    async fn run(self, printer: Printer) -> Result<Exit> {
+        let programs = if self.farm.is_given() { Programs::OnTheFarm } else { Programs::OnThisMachine };
+        let episodes = &plan::load_all(&self.files, &self.overrides, programs)?;
+        if !self.detach {
+            self.destination.prepare()?;
         }
-        let episodes = plan::load_all(&self.files, &self.overrides, Programs::OnThisMachine)?;
-        let hosts = self.hosts.unwrap_or(1);
-        if let Some(spread) = episodes.iter().filter_map(|episode| episode.spread).max().filter(|&most| most > hosts) {
-            let message = format!("a spread of {spread} needs more hosts than {hosts}; add --hosts {spread}");
-            return Err(Exit::BAD_INPUT.because(message));
-        }
-        self.destination.prepare()?;
-        let mut interrupt = Interrupt::catch()?;
-        let farm = interrupt.or(async { Ok(LocalFarm::start(hosts.into()).await?) }).await?;
-        self.submit_and_collect(farm.client(), "run", &episodes, printer, &mut interrupt).await
-    }
-
-    async fn on_farm(&self, printer: Printer) -> Result<Exit> {
-        let episodes = plan::load_all(&self.files, &self.overrides, Programs::OnTheFarm)?;
-        let client = self.farm.client()?;
-        let id = self.batch.clone().unwrap_or_else(lockstep_api::random_name);
+        let (interrupt, mut temporary) = (&mut Interrupt::catch()?, None);
+        let client = &match self.farm.is_given() {
+            true => self.farm.client()?,
+            false => {
+                let stays = self.detach || self.batch.is_some();
+                temporary.insert(temporary_farm(self.hosts, stays, episodes, interrupt).await?).client().clone()
+            }
+        };
+        let (repeat, jobs, keep_warps) = (self.repeat.unwrap_or(1), self.jobs, self.keep_warps);
+        let mut submission = Submission { episodes: episodes.clone(), repeat, jobs, keep_warps, search: None };
+        interrupt.or(client.upload(&mut submission.episodes).err_into()).await?;
+        let batch = submit(client, self.batch.as_deref(), &submission, interrupt).await?;
         if self.detach {
-            let batch = self.submit(&client, &id, &episodes).await?;
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        self.destination.prepare()?;
-        match self.submit_and_collect(&client, &id, &episodes, printer, &mut Interrupt::catch()?).await {
-            Err(mut failure) if failure.exit != Exit::BAD_INPUT => {
-                failure.message += &format!("\n help: if the farm accepted the batch, try `lockstep collect {id}`");
-                Err(failure)
-            }
-            result => result,
+        let (destination, numbered, cancels) = (&self.destination, self.repeat.is_some(), self.batch.is_none());
+        let id = batch.id.clone();
+        let collection =
+            Collection { client, batch, destination, episodes, numbered, follow: true, warps: keep_warps, cancels };
+        let collected = collection.run(printer, interrupt).await;
+        if self.farm.is_given() { collected.map_err(|failure| with_help(failure, &id)) } else { collected }
+    }
+}
+
+/// Starts a farm for the length of a command. `stays` says that the command asked for one that outlasts it.
+async fn temporary_farm(
+    hosts: Option<u16>,
+    stays: bool,
+    episodes: &[Episode],
+    interrupt: &mut Interrupt,
+) -> Result<LocalFarm> {
+    if stays {
+        return Err(Exit::BAD_INPUT.because("--detach and --batch need a farm that stays up: give --server"));
+    }
+    let hosts = hosts.unwrap_or(1);
+    if let Some(spread) = episodes.iter().filter_map(|episode| episode.spread).max().filter(|&most| most > hosts) {
+        let message = format!("a spread of {spread} needs more hosts than {hosts}; add --hosts {spread}");
+        return Err(Exit::BAD_INPUT.because(message));
+    }
+    interrupt.or(LocalFarm::start(hosts.into()).err_into()).await
+}
+
+/// Submits a batch, under a random name unless it is given one.
+async fn submit(
+    client: &Client,
+    name: Option<&str>,
+    submission: &Submission,
+    interrupt: &mut Interrupt,
+) -> Result<Batch> {
+    let id = name.map_or_else(lockstep_api::random_name, str::to_owned);
+    match interrupt.or(client.submit(&id, submission).err_into()).await {
+        // The farm may have accepted it all the same, and nobody knows its name.
+        Err(failure) if failure.exit == Exit::INTERRUPTED && name.is_none() => {
+            interrupt.or(async { Ok(client.cancel(&id).await.ok()) }).await?;
+            Err(failure)
         }
+        submitted => submitted.map_err(|failure| with_help(failure, &id)),
     }
+}
 
-    async fn submit(&self, client: &Client, id: &str, episodes: &[Episode]) -> Result<Batch> {
-        let mut episodes = episodes.to_vec();
-        client.upload(&mut episodes).await?;
-        let (repeat, jobs, keep_warps) = (self.repeat.unwrap_or(1), self.jobs, self.keep_warps);
-        Ok(client.submit(id, &Submission { episodes, repeat, jobs, keep_warps, search: None }).await?)
+/// A farm keeps a batch that it has accepted, whatever becomes of the command.
+fn with_help(mut failure: Failure, id: &str) -> Failure {
+    if failure.exit != Exit::BAD_INPUT {
+        failure.message += &format!("\n help: if the farm accepted the batch, try `lockstep collect {id}`");
     }
-
-    async fn submit_and_collect(
-        &self,
-        client: &Client,
-        id: &str,
-        episodes: &[Episode],
-        printer: Printer,
-        interrupt: &mut Interrupt,
-    ) -> Result<Exit> {
-        let cancels = self.batch.is_none();
-        let batch = match interrupt.or(self.submit(client, id, episodes)).await {
-            // The farm may have accepted it all the same.
-            Err(failure) if failure.exit == Exit::INTERRUPTED && cancels => {
-                interrupt.or(async { Ok(client.cancel(id).await.ok()) }).await?;
-                return Err(failure);
-            }
-            batch => batch?,
-        };
-        let (destination, numbered, warps) = (&self.destination, self.repeat.is_some(), self.keep_warps);
-        Collection { client, batch, destination, episodes, numbered, follow: true, warps, cancels }
-            .run(printer, interrupt)
-            .await
-    }
+    failure
 }

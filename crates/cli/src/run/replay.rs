@@ -4,18 +4,18 @@ use super::{
     ResultFolder,
     collect::{Collection, Destination},
     plan::Tracing,
+    submit, temporary_farm,
 };
 use crate::{
     cluster::check_reached,
     connection::Connection,
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
-    nodes::LocalFarm,
     print::Printer,
 };
 use clap::value_parser;
 use futures_util::TryFutureExt;
-use lockstep_api::{Client, StartRequest, Submission, random_name};
+use lockstep_api::{Client, StartRequest, Submission};
 use lockstep_episode::{Episode, units};
 use std::path::PathBuf;
 
@@ -53,18 +53,14 @@ impl Replay {
         if self.farm.is_given() {
             return self.replay(&self.farm.client()?, &folders, episodes, printer, &mut interrupt).await;
         }
-        let hosts = self.hosts.or(self.spread).unwrap_or(1);
-        let farm = interrupt.or(async { Ok(LocalFarm::start(hosts.into()).await?) }).await?;
+        let farm = temporary_farm(self.hosts.or(self.spread), false, &episodes, &mut interrupt).await?;
         self.replay(farm.client(), &folders, episodes, printer, &mut interrupt).await
     }
 
     fn load(&self, folder: &ResultFolder) -> Result<Episode> {
         let mut episode = folder.replay()?;
         episode.spread = self.spread;
-        // The new results must not take the place of the old.
-        if self.out.join(&episode.name).canonicalize().ok() == Some(folder.path().canonicalize()?) {
-            episode.name += ".replay";
-        }
+        folder.spare(&self.out, &mut episode.name, "replay")?;
         self.tracing.apply(&mut episode).map_err(Failure::bad_path(folder.path()))?;
         Ok(episode)
     }
@@ -77,14 +73,13 @@ impl Replay {
         printer: Printer,
         interrupt: &mut Interrupt,
     ) -> Result<Exit> {
-        let destination = &Destination::at(self.out.clone());
+        let destination = &Destination::at(self.out.clone(), None);
         destination.prepare()?;
         for (folder, episode) in folders.iter().zip(&mut episodes) {
             interrupt.or(client.upload_replay(folder.path(), episode).err_into()).await?;
         }
         let submission = Submission { episodes, repeat: 1, jobs: None, keep_warps: false, search: None };
-        let (batch, episodes) =
-            (interrupt.or(client.submit(&random_name(), &submission).err_into()).await?, &submission.episodes);
+        let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
         Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false, cancels: true }
             .run(printer, interrupt)
             .await

@@ -7,7 +7,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{ClusterId, Outcome, Report, Verdict, word};
+use lockstep_api::{ClusterId, Outcome, Report, word};
 use lockstep_episode::Episode;
 use lockstep_record::KILLED_CODE;
 use std::{
@@ -24,7 +24,7 @@ const DETAILED: u64 = 5;
 const LAST_LINES: usize = 15;
 const LINE_CHARS: usize = 300;
 /// Of an episode's faults and notices, this many first and last ones are shown on a terminal.
-const HAPPENINGS_SHOWN: usize = 8;
+pub const HAPPENINGS_SHOWN: usize = 8;
 const SUSPECTS_SHOWN: usize = 3;
 
 /// An episode whose results have been saved. With `--json`, this is its line.
@@ -34,7 +34,7 @@ pub struct Finished {
     pub report: Report,
     cluster: ClusterId,
     #[serde(serialize_with = "path_of")]
-    folder: ResultFolder,
+    pub folder: ResultFolder,
     /// Its name, with the number of its repeat.
     #[serde(skip)]
     pub title: String,
@@ -53,12 +53,12 @@ fn path_of<S: serde::Serializer>(folder: &ResultFolder, serializer: S) -> Result
 impl Finished {
     pub fn new(
         title: String,
-        verdict: Verdict,
+        report: Report,
+        cluster: ClusterId,
         folder: ResultFolder,
         episode: Option<&Episode>,
         replay: Option<PathBuf>,
     ) -> Self {
-        let Verdict { report, cluster, .. } = verdict;
         let members = episode.iter().flat_map(|episode| &episode.members);
         let unfinished = members.filter(|member| member.verdict && report.exit_codes.get(&member.name) != Some(&0));
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
@@ -66,7 +66,7 @@ impl Finished {
         Self { report, cluster, folder, title, suspects, replay }
     }
 
-    fn headline(&self) -> String {
+    pub fn headline(&self) -> String {
         let Report { outcome, cluster_seconds, wall_seconds, warps, .. } = self.report;
         let outcome = if outcome == Outcome::Pass { word(outcome) } else { word(outcome).to_uppercase() };
         let outcome = if self.report.flaky { outcome + " (flaky)" } else { outcome };

@@ -13,10 +13,11 @@ pub struct SearchSettings {
     pub for_ns: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Goal {
     /// Find as many distinct failures as time allows, with the faults that the episode's sweeps allow.
+    #[default]
     All,
     /// Stop at the first.
     First,
@@ -29,6 +30,7 @@ pub enum Goal {
 pub struct SearchStatus {
     /// The episode's name.
     pub name: String,
+    pub goal: Goal,
     /// How many branches have ended.
     pub branches: u64,
     /// How many of them ended before any drawn fault.
@@ -77,6 +79,8 @@ pub struct FailureKind {
     pub member: Option<String>,
     /// The member's exit code, if its command had ended.
     pub status: Option<i32>,
+    /// The message of the assertion that it broke.
+    pub assertion: Option<String>,
     /// As in the run's report.
     pub reason: String,
     /// The member's last words, if its exit is the failure.

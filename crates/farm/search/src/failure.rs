@@ -7,12 +7,14 @@ use lockstep_record::{Outcome, Record, signs::shape};
 pub fn of(record: &Record) -> Option<FailureKind> {
     let outcome = record.outcome.filter(|outcome| matches!(outcome, Outcome::Fail | Outcome::Timeout))?;
     let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
+    let broken = record.assertions.iter().find(|assertion| assertion.broken);
     // What a member printed last says nothing of why it hangs, or of which assertion it broke.
-    let exited = culprit.filter(|member| outcome == Outcome::Fail && member.exit_code.is_some());
+    let exited = culprit.filter(|member| outcome == Outcome::Fail && broken.is_none() && member.exit_code.is_some());
     Some(FailureKind {
         outcome,
         member: record.culprit.clone(),
         status: exited.and_then(|member| member.exit_code),
+        assertion: broken.map(|assertion| assertion.message.clone()),
         reason: record.reason.clone().unwrap_or_default(),
         message: exited
             .and_then(|member| member.signs.as_ref())
@@ -24,7 +26,14 @@ pub fn of(record: &Record) -> Option<FailureKind> {
 /// The same failure, though perhaps of another member of the same table.
 pub fn alike(one: &FailureKind, other: &FailureKind) -> bool {
     let [one, other] = [one, other].map(|kind| {
-        (kind.outcome, kind.member.as_deref().map(table), kind.status, shape(&kind.reason), shape(&kind.message))
+        (
+            kind.outcome,
+            kind.member.as_deref().map(table),
+            kind.status,
+            &kind.assertion,
+            shape(&kind.reason),
+            shape(&kind.message),
+        )
     });
     one == other
 }

@@ -11,19 +11,20 @@ mod shrink;
 pub use run::{Ancestor, Job};
 
 use explore::Explorer;
-use lockstep_api::{ClusterId, FailureKind, Finding, Goal, SearchSettings, SearchStatus};
+use lockstep_api::{ClusterId, Finding, Goal, SearchSettings, SearchStatus};
 use lockstep_episode::Episode;
-use lockstep_record::{Outcome, Record};
+use lockstep_record::{Assertion, AssertionKind, Outcome, Record};
 use oorandom::Rand64;
 use run::{Plan, Run};
 use serde::{Deserialize, Serialize};
-use shrink::Shrinker;
+use shrink::{Failed, Shrinker, Ticket};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 const MAX_FINDINGS: usize = 50;
+const MAX_ASSERTIONS: usize = 10_000;
 /// However short the search, shrinking may go on for this long after it.
 const LEAST_OVERTIME: Duration = Duration::from_secs(60);
 /// An episode that is to be shrunk, and has no recording, may take this many runs to fail again.
@@ -42,6 +43,8 @@ pub struct Search {
     under_way: BTreeMap<u32, UnderWay>,
     explorer: Explorer,
     found: Vec<Found>,
+    /// Over all branches, in the order of their keys.
+    assertions: Vec<Assertion>,
     /// Its counts are up to date, and [`Search::status`] fills in the rest.
     status: SearchStatus,
     /// The runs whose results the driver has been told to keep.
@@ -66,7 +69,7 @@ enum Purpose {
     Confirm,
     Shrink {
         finding: usize,
-        round: u32,
+        ticket: Ticket,
     },
 }
 
@@ -83,7 +86,7 @@ impl Search {
         let explorer = Explorer::new(&episode);
         (episode.branches, episode.sweeps, episode.fork_at_ns, episode.signs) = (Vec::new(), Vec::new(), None, true);
         Self {
-            status: SearchStatus { name: episode.name.clone(), ..SearchStatus::default() },
+            status: SearchStatus { name: episode.name.clone(), goal: settings.goal, ..SearchStatus::default() },
             base: episode,
             settings,
             seed,
@@ -92,6 +95,7 @@ impl Search {
             under_way: BTreeMap::new(),
             explorer,
             found: Vec::new(),
+            assertions: Vec::new(),
             kept: BTreeSet::new(),
         }
     }
@@ -121,8 +125,8 @@ impl Search {
 
     fn next_shrink(&mut self) -> Option<(Purpose, Job, Vec<Plan>)> {
         self.found.iter_mut().enumerate().find_map(|(finding, found)| {
-            let (round, job, plan) = found.shrinker.next(&self.base)?;
-            Some((Purpose::Shrink { finding, round }, job, vec![plan]))
+            let (ticket, job, plan) = found.shrinker.next(&self.base)?;
+            Some((Purpose::Shrink { finding, ticket }, job, vec![plan]))
         })
     }
 
@@ -150,23 +154,28 @@ impl Search {
             self.status.lost_runs += 1;
             self.status.last_loss.clone_from(&record.reason);
         }
-        let keep = match (purpose, failure::of(record)) {
-            (Purpose::Shrink { finding, round }, failure) => {
+        let keep = match purpose {
+            Purpose::Shrink { finding, ticket } => {
                 self.status.shrink_runs += 1;
-                self.found[finding].shrinker.hear(&self.base, round, run, failure, record.differed)
+                self.found[finding].shrinker.hear(&self.base, ticket, run, record)
             }
             _ if lost => {
                 ancestor.into_iter().for_each(|ancestor| self.explorer.distrust(ancestor, record.differed));
                 false
             }
-            (purpose, failure) => {
+            _ => {
                 self.status.branches += 1;
                 self.status.branches_without_faults += u64::from(run.faults_that_happened() == 0);
-                match (failure, purpose) {
-                    (Some(failure), Purpose::Confirm) => self.add_failure(failure, run),
-                    (Some(failure), _) => self.add_failure(failure, run.with_faults_of(&self.base)),
-                    (None, Purpose::Explore { sweep }) => self.explorer.hear(sweep, run, record),
-                    (None, _) => false,
+                for assertion in &record.assertions {
+                    assertion.clone().add_to(&mut self.assertions);
+                    self.assertions.truncate(MAX_ASSERTIONS);
+                }
+                match purpose {
+                    Purpose::Explore { sweep } => match Failed::of(run.clone().with_faults_of(&self.base), record) {
+                        Some(failed) => self.add_failure(failed),
+                        None => self.explorer.hear(sweep, run, record),
+                    },
+                    _ => Failed::of(run, record).is_some_and(|failed| self.add_failure(failed)),
                 }
             }
         };
@@ -176,10 +185,11 @@ impl Search {
         self.kept.contains(&cluster)
     }
 
-    fn add_failure(&mut self, failure: FailureKind, run: Run) -> bool {
-        if let Some(found) = self.found.iter_mut().find(|found| failure::alike(&found.finding.failure, &failure)) {
+    fn add_failure(&mut self, failed: Failed) -> bool {
+        let Failed { run, failure, .. } = &failed;
+        if let Some(found) = self.found.iter_mut().find(|found| failure::alike(&found.finding.failure, failure)) {
             found.finding.count += 1;
-            return found.shrinker.offer(&self.base, run, failure);
+            return found.shrinker.offer(&self.base, failed);
         }
         if self.found.len() >= if self.settings.goal == Goal::All { MAX_FINDINGS } else { 1 } {
             self.status.other_failures += 1;
@@ -196,14 +206,14 @@ impl Search {
             faults,
             shrunk: false,
         };
-        self.found.push(Found { finding, shrinker: Shrinker::new(&self.base, run, failure) });
+        self.found.push(Found { finding, shrinker: Shrinker::new(&self.base, failed) });
         true
     }
 
     /// The runs that were to be kept, and are no longer needed. A state that was stored earlier may still need them.
     pub fn take_released(&mut self) -> Vec<ClusterId> {
         let ancestors = self.under_way.values().filter_map(|job| job.ancestor);
-        let smallest = self.found.iter().map(|found| found.shrinker.best().cluster);
+        let smallest = self.found.iter().map(|found| found.shrinker.best().run.cluster);
         let needed: BTreeSet<_> = ancestors.chain(smallest).chain(self.explorer.runs()).collect();
         self.kept.extract_if(.., |cluster| !needed.contains(cluster)).collect()
     }
@@ -237,13 +247,23 @@ impl Search {
 
     pub fn status(&self) -> SearchStatus {
         let finding = |Found { finding, shrinker }: &Found| Finding {
-            cluster: shrinker.best().cluster,
-            failure: shrinker.failure().clone(),
-            faults: shrinker.best().faults_that_happened() as u32,
+            cluster: shrinker.best().run.cluster,
+            failure: shrinker.best().failure.clone(),
+            faults: shrinker.best().run.faults_that_happened() as u32,
             shrunk: shrinker.is_done(),
             ..*finding
         };
+        let messages = |kinds: &[AssertionKind], missed: fn(&Assertion) -> bool| {
+            let missed =
+                self.assertions.iter().filter(|assertion| kinds.contains(&assertion.kind) && missed(assertion));
+            missed.map(|assertion| assertion.message.clone()).collect()
+        };
+        let to_reach = [AssertionKind::Always, AssertionKind::Sometimes, AssertionKind::Reachable];
         SearchStatus {
+            never_reached: messages(&to_reach, |assertion| assertion.first_reached_ns.is_none()),
+            never_true: messages(&[AssertionKind::Sometimes], |assertion| {
+                assertion.first_reached_ns.is_some() && assertion.first_true_ns.is_none()
+            }),
             signs: self.explorer.signs() as u64,
             states: self.explorer.runs().count() as u64,
             findings: self.found.iter().map(finding).collect(),

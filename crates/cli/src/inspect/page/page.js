@@ -1,7 +1,7 @@
 // Draws each episode's panel. Guests wrote much of the data, so it is only ever set as text.
 "use strict";
 
-const pictures = JSON.parse(document.getElementById("data").textContent);
+const { title, summary, pictures } = JSON.parse(document.getElementById("data").textContent);
 const wholeNs = Math.max(1, ...pictures.map((picture) => picture.record.clock_ns));
 const LANE = 24, GAP = 4, LABELS = 30, AXIS = 20, RIGHT = 8, ROW = 18, LEAST_DRAG = 5;
 /** The part of cluster time that all panels show. */
@@ -13,6 +13,10 @@ function duration(ns) {
   const units = [[86400e9, "d"], [3600e9, "h"], [1e9, "s"], [1e6, "ms"], [1e3, "µs"]];
   const [size, unit] = units.find(([size]) => ns >= size) ?? [1e9, "s"];
   return `${Number((ns / size).toPrecision(ns >= 1e12 ? 4 : 3))}${unit}`;
+}
+
+function fillList(list, texts) {
+  list.append(...texts.filter(Boolean).map((textContent) => Object.assign(document.createElement("li"), { textContent })));
 }
 
 /** The spans in which a member was off or frozen. */
@@ -31,7 +35,7 @@ function outages(record, index) {
 }
 
 class Panel {
-  constructor({ name, record, lines }) {
+  constructor({ name, record, lines, notes }) {
     const section = document.querySelector("template").content.firstElementChild.cloneNode(true);
     const part = (selector) => section.querySelector(selector);
     const outcome = record.outcome ?? "unfinished";
@@ -43,6 +47,11 @@ class Panel {
       `${duration(record.clock_ns)} of cluster time in ${duration(record.wall_ns)}, ` +
       `${record.warps.toLocaleString("en")} warps, ` +
       `${((100 * record.skipped_ns) / Math.max(1, record.clock_ns)).toFixed(1)}% skipped`;
+    const faults = record.events.filter(({ kind }) => kind === "fault");
+    fillList(part(".notes"), notes);
+    fillList(part(".faults"), faults.map(({ at_ns, text }) => `${(at_ns / 1e9).toFixed(6).padStart(11)}s  ${text}`));
+    part("summary").textContent = `Faults (${faults.length})`;
+    part("details").open = notes.length > 0;
     document.querySelector("main").append(section);
 
     Object.assign(this, { record, lines, canvas: part("canvas"), log: part(".log") });
@@ -223,7 +232,9 @@ function zoom(range) {
 }
 
 const panels = pictures.map((picture) => new Panel(picture));
-document.title = `${pictures[0].name} - Lockstep timeline`;
+document.querySelector("h1").textContent = title;
+document.title = summary.length ? title : `${pictures[0].name} - ${title}`;
+fillList(document.querySelector(".summary"), summary);
 document.getElementById("reset").addEventListener("click", () => zoom([0, wholeNs]));
 document.getElementById("filter").addEventListener("input", ({ target }) => {
   panels.forEach((panel) => panel.filter(target.value));

@@ -143,7 +143,7 @@ impl Aim<'_> {
         let dropped_ns = self.run.plan.spans.get(self.faults).map_or(u64::MAX, |span| span.start.at_ns);
         let until_ns = self.rules.until_ns.min(self.run.end_ns).max(from_ns);
         let chance = random.rand_float();
-        if chance < 0.5 && sign.at_ns == from_ns {
+        if chance < 0.35 && sign.at_ns == from_ns {
             return sign;
         }
         let later = self.later.iter().filter(|(_, later)| (from_ns..until_ns.min(dropped_ns)).contains(&later.at_ns));
@@ -161,8 +161,8 @@ impl Aim<'_> {
     fn branch(&self, base: &Episode, target: Moment, from_ns: u64, random: &mut Rand64) -> Option<Vec<Span>> {
         let (rules, sweep) = (self.rules, &self.rules.sweep);
         let anyone = sweep.members[random.rand_range(0..sweep.members.len() as u64) as usize];
-        let hits_printer = sweep.members.contains(&target.member) && random.rand_float() < 0.5;
-        let action = sweep.action(random, if hits_printer { target.member } else { anyone }, base.latency_ns);
+        let printer = target.member.filter(|member| sweep.members.contains(member) && random.rand_float() < 0.5);
+        let action = sweep.action(random, printer.unwrap_or(anyone), base.latency_ns);
         let delay_ns = match random.rand_float() {
             ..0.6 if target.quiet_ns > 0 => skewed(random, [0, target.quiet_ns]),
             _ => of_any_size(random, DELAY_NS),

@@ -98,7 +98,7 @@ impl Sign {
             Kind::Number { .. } => 0.2,
             Kind::Repeat | Kind::Interruption => 0.03,
         };
-        worth / f64::from(self.hits.max(1)).sqrt() / (16.0 + f64::from(self.tries))
+        worth / f64::from(self.hits.max(1)) / (16.0 + f64::from(self.tries))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{failure::table, run::Run};
 use lockstep_record::{
-    EventKind, MemberRecord, Record,
+    Assertion, EventKind, MemberRecord, Record,
     signs::{FIRST_LINES, MAX_SMALL_NUMBER, hash, shape},
 };
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,8 @@ pub type Key = u32;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Moment {
     pub key: Key,
-    pub member: u16,
+    /// An assertion is the whole cluster's.
+    pub member: Option<u16>,
     pub at_ns: u64,
     /// How long the member then printed nothing. Whatever it announced may take that long.
     pub quiet_ns: u64,
@@ -53,6 +54,7 @@ impl Shown {
             shown.add_lines(member, run);
             shown.add_events(member, record);
         }
+        record.assertions.iter().for_each(|assertion| shown.add_assertion(assertion));
         shown.moments.sort_by_key(|(_, moment)| moment.at_ns);
         let mut counts = HashMap::<Key, u32>::new();
         let events = shown.moments.iter().filter(|(kind, _)| *kind == Kind::Event);
@@ -72,7 +74,7 @@ impl Shown {
             (hash(table(&member.name).bytes()), member.signs.as_ref().map_or(&[][..], |signs| &signs.lines));
         for line in lines {
             let (at_ns, quiet_ns) = (line.at_ns, line.quiet_ns);
-            let moment = Moment { key: key(&[table, line.shape]), member: member.index, at_ns, quiet_ns };
+            let moment = Moment { key: key(&[table, line.shape]), member: Some(member.index), at_ns, quiet_ns };
             self.moments.push((Kind::Event, moment));
             for (nth, &number) in (0..).zip(&line.numbers) {
                 let place = key(&[table, line.shape, nth]);
@@ -89,7 +91,7 @@ impl Shown {
             let last = lines[..lines.partition_point(|line| line.at_ns < at_ns)].last();
             if let Some(last) = last.filter(|_| action.members().first() == Some(&member.index)) {
                 let key = key(&[table, last.shape, u32::MAX, hash(action.name().bytes())]);
-                self.moments.push((Kind::Interruption, Moment { key, member: member.index, at_ns, quiet_ns: 0 }));
+                self.moments.push((Kind::Interruption, Moment { key, member: Some(member.index), at_ns, quiet_ns: 0 }));
             }
         }
     }
@@ -97,8 +99,10 @@ impl Shown {
     fn add_events(&mut self, member: &MemberRecord, record: &Record) {
         let table = hash(table(&member.name).bytes());
         let mut add = |what: u32, at_ns| {
-            self.moments
-                .push((Kind::Event, Moment { key: key(&[table, what]), member: member.index, at_ns, quiet_ns: 0 }));
+            self.moments.push((
+                Kind::Event,
+                Moment { key: key(&[table, what]), member: Some(member.index), at_ns, quiet_ns: 0 },
+            ));
         };
         for event in record.events.iter().filter(|event| event.member == Some(member.index)) {
             if matches!(event.kind, EventKind::Boot | EventKind::Exit) {
@@ -106,5 +110,12 @@ impl Shown {
             }
         }
         member.notices.iter().for_each(|notice| add(shape(&notice.text), notice.at_ns));
+    }
+
+    fn add_assertion(&mut self, assertion: &Assertion) {
+        for (nth, at_ns) in (0..).zip([assertion.first_reached_ns, assertion.first_true_ns]) {
+            let key = key(&[hash(assertion.message.bytes()), nth]);
+            self.moments.extend(at_ns.map(|at_ns| (Kind::Event, Moment { key, member: None, at_ns, quiet_ns: 0 })));
+        }
     }
 }

@@ -92,7 +92,7 @@ fn failures_that_differ_only_in_numbers_are_one() {
     let ladder = Ladder { depth: 1, ..PLAIN };
     let status = Farm::new(episode(SWEEP), Goal::All, 500, 1).finish(|episode| {
         let mut record = ladder.run(episode);
-        if record.clock_ns > 30 * SECOND {
+        if (record.clock_ns / (5 * SECOND)).is_multiple_of(2) {
             record.members[3].exit_code = Some(2);
         }
         record

@@ -3,12 +3,16 @@
 //! It goes in rounds. A round tries some edits of the best run so far, a few times each, and ends as soon as one of them
 //! fails the same way. Each try follows the best run's recording up to its first edit.
 
+mod cues;
+
 use crate::{
     failure,
     run::{Job, Plan, Run},
 };
+use cues::Cue;
 use lockstep_api::FailureKind;
 use lockstep_episode::{Computing, Episode, Span};
+use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 
 const MILLISECOND_NS: u64 = 1_000_000;
@@ -23,17 +27,36 @@ const TRIES: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Shrinker {
-    best: Run,
-    failure: FailureKind,
+    best: Failed,
     step: Step,
     round: u32,
-    /// The edited faults that this round tries, and how many tries have been given out and heard of.
-    edits: Vec<Vec<Span>>,
+    /// This round's tries, and how many have been given out and heard of.
+    tries: Vec<Try>,
     given: usize,
     heard: usize,
     /// A fault has been shortened since all drops were last tried.
     shortened: bool,
 }
+
+/// A run that failed.
+#[derive(Serialize, Deserialize)]
+pub struct Failed {
+    pub run: Run,
+    pub failure: FailureKind,
+    /// For each of its faults.
+    cues: Vec<Option<Cue>>,
+}
+
+/// The faults to try. If it has cues for them and they miss one, it is tried again.
+#[derive(Clone, Serialize, Deserialize)]
+struct Try {
+    spans: Vec<Span>,
+    cues: Vec<Option<Cue>>,
+}
+
+/// Names a try: its round, and its place in that.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ticket(u32, usize);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Step {
@@ -49,59 +72,65 @@ enum Step {
     Done,
 }
 
+impl Failed {
+    pub fn of(run: Run, record: &Record) -> Option<Self> {
+        let failure = failure::of(record)?;
+        Some(Self { cues: run.plan.spans.iter().map(|span| Cue::of(span, record)).collect(), run, failure })
+    }
+}
+
 impl Shrinker {
-    pub fn new(base: &Episode, best: Run, failure: FailureKind) -> Self {
-        let step = Step::Done;
-        let mut new = Self { best, failure, step, round: 0, edits: Vec::new(), given: 0, heard: 0, shortened: false };
+    pub fn new(base: &Episode, best: Failed) -> Self {
+        let mut new =
+            Self { best, step: Step::Done, round: 0, tries: Vec::new(), given: 0, heard: 0, shortened: false };
         new.begin(base, Step::Drop { count: usize::MAX });
         new
     }
 
-    pub fn best(&self) -> &Run {
+    pub fn best(&self) -> &Failed {
         &self.best
-    }
-
-    pub fn failure(&self) -> &FailureKind {
-        &self.failure
     }
 
     pub fn is_done(&self) -> bool {
         self.step == Step::Done
     }
 
-    /// A try and its round, unless all of this round's are under way.
-    pub fn next(&mut self, base: &Episode) -> Option<(u32, Job, Plan)> {
-        if self.given >= self.tries(base) {
-            return None;
-        }
-        let plan = Plan { spans: self.edits[self.given % self.edits.len()].clone(), ..self.best.plan.clone() };
+    /// A try, unless all of this round's are under way.
+    pub fn next(&mut self, base: &Episode) -> Option<(Ticket, Job, Plan)> {
+        let (best, ticket) = (&self.best.run, Ticket(self.round, self.given));
+        let plan = Plan { spans: self.tries.get(self.given)?.spans.clone(), ..best.plan.clone() };
         self.given += 1;
-        let (before, faults) = (Span::flatten(&self.best.plan.spans), Span::flatten(&plan.spans));
+        let (before, faults) = (Span::flatten(&best.plan.spans), Span::flatten(&plan.spans));
         let same = before.iter().zip(&faults).take_while(|(one, other)| one == other).count();
         let edited_ns = [&before, &faults].iter().filter_map(|faults| Some(faults.get(same)?.at_ns)).min();
         let episode = Episode { faults, seed: plan.seed, as_branch: plan.forks.clone(), follow: None, ..base.clone() };
-        let follow = self.best.follow_until(edited_ns.unwrap_or(0));
-        Some((self.round, Job { episode, follow }, plan))
+        Some((ticket, Job { episode, follow: best.follow_until(edited_ns.unwrap_or(0)) }, plan))
     }
 
-    /// Hears how a try ended, and says whether it is now the best. `differed` says that it left the recording early.
-    pub fn hear(&mut self, base: &Episode, round: u32, run: Run, failure: Option<FailureKind>, differed: bool) -> bool {
-        match failure.filter(|failure| failure::same(failure, &self.failure)) {
-            Some(failure) if round == self.round => {
+    /// Hears how a try ended, and says whether it is now the best.
+    pub fn hear(&mut self, base: &Episode, Ticket(round, nth): Ticket, run: Run, record: &Record) -> bool {
+        match Failed::of(run, record).filter(|failed| failure::same(&failed.failure, &self.best.failure)) {
+            Some(failed) if round == self.round => {
                 self.shortened |= matches!(self.step, Step::Shorten { .. });
-                (self.best, self.failure) = (run, failure);
+                self.best = failed;
                 self.begin(base, self.step);
                 return true;
             }
-            Some(failure) => return self.offer(base, run, failure),
+            Some(failed) => return self.offer(base, failed),
             None if round != self.round => {}
-            None if differed && self.best.replayable => {
-                self.best.replayable = false;
+            None if record.differed && self.best.run.replayable => {
+                self.best.run.replayable = false;
                 self.begin(base, self.step);
             }
             None => {
+                let mut again =
+                    Try { spans: self.tries[nth].spans.clone(), cues: std::mem::take(&mut self.tries[nth].cues) };
+                let moved = cues::follow(&mut again.spans, &mut again.cues, record).is_some();
+                if moved && again.spans.iter().all(|span| span.end_ns() < base.limit_ns) {
+                    self.tries.insert(self.given, again);
+                }
                 self.heard += 1;
-                if self.heard == self.tries(base) {
+                if self.heard == self.tries.len() {
                     self.begin(base, self.step_after());
                 }
             }
@@ -110,10 +139,10 @@ impl Shrinker {
     }
 
     /// Starts again from another run that failed alike, if it had fewer faults. Says whether it did.
-    pub fn offer(&mut self, base: &Episode, run: Run, failure: FailureKind) -> bool {
-        let smaller = run.faults_that_happened() < self.best.faults_that_happened();
+    pub fn offer(&mut self, base: &Episode, failed: Failed) -> bool {
+        let smaller = failed.run.faults_that_happened() < self.best.run.faults_that_happened();
         if smaller {
-            (self.best, self.failure, self.shortened) = (run, failure, false);
+            (self.best, self.shortened) = (failed, false);
             self.begin(base, Step::Drop { count: usize::MAX });
         }
         smaller
@@ -124,27 +153,22 @@ impl Shrinker {
         (self.given, self.heard) = (0, 0);
     }
 
-    fn tries(&self, base: &Episode) -> usize {
-        let repeats = base.computing == Computing::Free && self.best.replayable;
-        let dropping = self.step == Step::Drop { count: 1 };
-        self.edits.len() * if dropping && !repeats { TRIES } else { 1 }
-    }
-
     /// Starts a round at this step, or at the first after it that has anything to try.
     fn begin(&mut self, base: &Episode, step: Step) {
-        let faults = self.best.faults_that_happened();
+        let faults = self.best.run.faults_that_happened();
         self.step = match step {
             Step::Drop { count } => Step::Drop { count: if faults > FEW_FAULTS { count.min(faults / 2) } else { 1 } },
             step => step,
         };
         (self.round, self.given, self.heard) = (self.round + 1, 0, 0);
+        let repeats = base.computing == Computing::Free && self.best.run.replayable;
         loop {
-            self.edits = match self.step {
-                Step::Drop { count } => self.drops(count),
+            self.tries = match self.step {
+                Step::Drop { count } => self.drops(count, if count == 1 && !repeats { TRIES } else { 1 }),
                 Step::Shorten { span, too_short_ns } => self.shortenings(span, too_short_ns),
                 Step::Done => Vec::new(),
             };
-            if self.tries(base) > 0 || self.is_done() {
+            if !self.tries.is_empty() || self.is_done() {
                 return;
             }
             self.step = self.step_after();
@@ -159,7 +183,7 @@ impl Shrinker {
             Step::Drop { .. } => Step::Shorten { span: 0, too_short_ns: 0 },
             Step::Shorten { span, too_short_ns } => match self.length_to_try(span, too_short_ns) {
                 Some(too_short_ns) => Step::Shorten { span, too_short_ns },
-                None if span + 1 < self.best.plan.spans.len() => Step::Shorten { span: span + 1, too_short_ns: 0 },
+                None if span + 1 < self.best.run.plan.spans.len() => Step::Shorten { span: span + 1, too_short_ns: 0 },
                 None if self.shortened => Step::Drop { count: 1 },
                 None => Step::Done,
             },
@@ -168,36 +192,48 @@ impl Shrinker {
     }
 
     /// Faults that came after the end go first. Then later ones go before earlier ones, since less changes.
-    fn drops(&self, count: usize) -> Vec<Vec<Span>> {
-        let all = &self.best.plan.spans;
-        let spans = &all[..self.best.faults_that_happened()];
-        let without = |first: usize| [&spans[..first], &spans[spans.len().min(first + count)..]].concat();
-        let trimmed = (spans.len() < all.len()).then(|| spans.to_vec());
-        trimmed.into_iter().chain((0..spans.len()).step_by(count).rev().map(without)).collect()
+    fn drops(&self, count: usize, times: usize) -> Vec<Try> {
+        let (all, happened) = (&self.best.run.plan.spans, self.best.run.faults_that_happened());
+        let trimmed = (happened < all.len()).then_some(happened);
+        let firsts = trimmed.into_iter().chain((0..happened).step_by(count).rev());
+        let without = |(first, follows_cues): (usize, bool)| {
+            let kept = (0..first).chain(first + count..happened);
+            let cues = kept.clone().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
+            Try { spans: kept.map(|nth| all[nth].clone()).collect(), cues }
+        };
+        (0..times).flat_map(|time| firsts.clone().map(move |first| (first, time == 0))).map(without).collect()
     }
 
     /// Later faults may depend on the time, or on what the undoing sets off. So they stay, or move up with it.
-    fn shortenings(&self, span: usize, too_short_ns: u64) -> Vec<Vec<Span>> {
+    fn shortenings(&self, span: usize, too_short_ns: u64) -> Vec<Try> {
         let Some(length_ns) = self.length_to_try(span, too_short_ns) else { return Vec::new() };
-        let mut alone = self.best.plan.spans.clone();
+        let mut alone = self.best.run.plan.spans.clone();
         let (old_ns, new_ns) = (alone[span].end_ns(), alone[span].start.at_ns + length_ns);
         alone[span].end.iter_mut().for_each(|end| end.at_ns = new_ns);
         let mut together = alone.clone();
-        let faults = together.iter_mut().flat_map(|span| std::iter::once(&mut span.start).chain(&mut span.end));
-        faults.filter(|fault| fault.at_ns >= old_ns).for_each(|fault| fault.at_ns -= old_ns - new_ns);
+        shift(&mut together, old_ns, new_ns);
         together.sort_by_key(|span| span.start.at_ns);
-        vec![alone, together]
+        [together, alone].map(|spans| Try { spans, cues: Vec::new() }).into()
     }
 
     /// The next length to try for a fault, unless it is short enough.
     fn length_to_try(&self, span: usize, too_short_ns: u64) -> Option<u64> {
-        let span = self.best.plan.spans.get(span)?;
-        let length_ns = span.end_ns().min(self.best.end_ns).saturating_sub(span.start.at_ns);
+        let span = self.best.run.plan.spans.get(span)?;
+        let length_ns = span.end_ns().min(self.best.run.end_ns).saturating_sub(span.start.at_ns);
         if length_ns <= too_short_ns + (length_ns / PRECISION).max(2 * SHORTEST_NS) {
             return None;
         }
         // Many faults need not last at all. Otherwise the right length may be of any size, so halve the ratio.
         let middle_ns = (u128::from(too_short_ns) * u128::from(length_ns)).isqrt() as u64;
         Some(middle_ns.next_multiple_of(MILLISECOND_NS).max(too_short_ns + SHORTEST_NS))
+    }
+}
+
+/// Moves all that happens from one time on, so that it happens from another. Nothing is undone before it has begun.
+fn shift(spans: &mut [Span], old_ns: u64, new_ns: u64) {
+    let moved = |at_ns: u64| at_ns.checked_sub(old_ns).map_or(at_ns, |after_ns| new_ns + after_ns);
+    for Span { start, end } in spans {
+        start.at_ns = moved(start.at_ns);
+        end.iter_mut().for_each(|end| end.at_ns = moved(end.at_ns).max(start.at_ns));
     }
 }
