@@ -101,6 +101,19 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
     ]
 
 
+def test_a_search_gives_its_findings_and_raises_if_it_could_not_look(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text(
+        "member = [{ name = 'once', command = ['sh', '-c', 'mkdir /booted && sync && sleep 1h'] },"
+        "{ name = 'judge', verdict = true, command = ['sleep', '60'] }]"
+    )
+    search = lockstep_farm.search(episode, seconds=600, out=tmp_path, first=True)
+    assert [(found.failure.member, found.faults) for found in search.findings] == [("once", 1)]
+    assert search.folders == [tmp_path / "episode.failure-1"]
+    with pytest.raises(LockstepError, match="no branch ended in time"):
+        lockstep_farm.search(episode, seconds=0, out=tmp_path)
+
+
 def test_a_slow_disk_slows_a_flushed_write(cluster: Cluster) -> None:
     before = cluster.slow_disk("redis", flush=0.5)
     cluster.exec("redis", ["redis-cli", "incr", "counter"])

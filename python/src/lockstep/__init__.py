@@ -6,7 +6,7 @@ Arguments and attributes in cluster time are seconds, unless their name ends in 
 from .cluster import Address, Cluster
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .farm import Farm
-from .models import Fault, Host, LogLine, MemberStatus, Report, Status, Warp
+from .models import Fault, Finding, Host, LogLine, MemberStatus, Report, Search, Status, Warp
 
 __all__ = [
     "Address",
@@ -14,12 +14,14 @@ __all__ = [
     "ClusterEnded",
     "Farm",
     "Fault",
+    "Finding",
     "Host",
     "LockstepError",
     "LogLine",
     "LogTimeout",
     "MemberStatus",
     "Report",
+    "Search",
     "Status",
     "Warp",
 ]

@@ -54,10 +54,13 @@ class Connection:
     def close(self) -> None:
         self._http.close()
 
-    def run(self, *args: str, input: bytes = b"") -> bytes:
-        """Runs the ``lockstep`` program against this farm, and gives its output."""
+    def run(self, *args: str, input: bytes = b"", strict: bool = False) -> bytes:
+        """Runs the ``lockstep`` program against this farm, and gives its output.
+
+        It raises if there is none, and with ``strict`` also if an error followed it.
+        """
         done = subprocess.run([program(), *args], env=self.env, input=input, capture_output=True)
-        if not done.stdout:
+        if not done.stdout or (strict and b'"error":' in done.stderr):
             message = done.stderr.decode(errors="replace").strip()
             with contextlib.suppress(ValueError):
                 message = json.loads(message)["error"]

@@ -4,12 +4,13 @@ import contextlib
 import os
 import tempfile
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Literal, Self
 
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, program
 from .errors import ClusterEnded, LockstepError
-from .models import Host, Status
+from .models import Host, Search, Status
 
 
 class Farm:
@@ -51,10 +52,30 @@ class Farm:
     ) -> Cluster:
         """Starts an episode file's cluster, and returns with it paused at ``until``. The rest overrides the file."""
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
-        given = {"seed": seed, "date": date, "computing": computing, "real-limit": limit}
-        flags = [f"--{flag}={value}" for flag, value in given.items() if value is not None]
-        flags += [f"--set={name}={value}" for name, value in (vars or {}).items()]
+        flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit)
         return self._start("start", episode, until, spread, *flags)
+
+    def search(
+        self,
+        episode: str | os.PathLike[str],
+        *,
+        seconds: float,
+        out: str | os.PathLike[str],
+        first: bool = False,
+        seed: int | None = None,
+        vars: Mapping[str, object] | None = None,
+    ) -> Search:
+        """Searches for this much real time, and writes each distinct failure, shrunk, to a folder in ``out``."""
+        flags = [f"--for={nanoseconds(seconds)}ns", *_flags(vars, seed=seed), *(["--first"] if first else [])]
+        return self._search("search", episode, out, *flags)
+
+    def shrink(self, results: str | os.PathLike[str], *, out: str | os.PathLike[str]) -> Path:
+        """Writes the smallest run that fails as a folder of results did, and gives its folder in ``out``."""
+        return self._search("shrink", results, out).folders[0]
+
+    def _search(self, command: str, path: str | os.PathLike[str], out: str | os.PathLike[str], *more: str) -> Search:
+        args = [command, "--json", f"--out={os.fspath(out)}", *more, "--", os.fspath(path)]
+        return Search.model_validate_json(self._connection.run(*args, strict=True))
 
     def replay(self, results: str | os.PathLike[str], *, until: float = 0, spread: int | None = None) -> Cluster:
         """Starts an exact replay of a folder of results, and returns with it paused at ``until``."""
@@ -80,3 +101,12 @@ class Farm:
 
     def hosts(self) -> list[Host]:
         return [Host.model_validate(host) for host in self._connection.call("GET", "hosts")]
+
+
+def _flags(vars: Mapping[str, object] | None, **values: object) -> list[str]:
+    """The flags that override an episode file."""
+    flags = [f"--{flag.replace('_', '-')}={value}" for flag, value in values.items() if value is not None]
+    return flags + [
+        f"--set={name}={str(value).lower() if isinstance(value, bool) else value}"
+        for name, value in (vars or {}).items()
+    ]

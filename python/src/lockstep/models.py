@@ -1,5 +1,6 @@
 """What the farm answers. Fields that a later farm adds are ignored."""
 
+from pathlib import Path
 from typing import Literal
 
 from pydantic import BaseModel
@@ -56,6 +57,7 @@ class Report(BaseModel, frozen=True):
     skipped_seconds: float
     exit_codes: dict[str, int]
     retries: list[str]
+    flaky: bool = False
     declined: dict[str, int]
     pause_us: Pauses
     cross_host_pause_us: Pauses
@@ -119,3 +121,35 @@ class Host(BaseModel, frozen=True):
     pid: int
     state: Literal["up", "draining", "silent", "lost"]
     clusters: int
+
+
+class Failure(BaseModel, frozen=True):
+    """How a run failed. ``message`` is the member's last words, if its exit is the failure."""
+
+    outcome: Literal["fail", "timeout"]
+    member: str | None
+    status: int | None
+    assertion: str | None
+    reason: str
+    message: str
+
+
+class Finding(BaseModel, frozen=True):
+    """One distinct failure, and how far it was shrunk. A fault and its undoing count as one."""
+
+    failure: Failure
+    count: int
+    faults_found: int
+    faults: int
+    shrunk: bool
+
+
+class Search(BaseModel, frozen=True):
+    """How a search went, as in ``search.json``. Each finding has the folder of results at its place in ``folders``."""
+
+    branches: int
+    lost_runs: int
+    findings: list[Finding]
+    folders: list[Path]
+    never_reached: list[str]
+    never_true: list[str]

@@ -1,7 +1,7 @@
 //! Durations, sizes, rates and dates as people write them.
 
 use crate::limits::{MAX_CAP_BYTES, MAX_DATE_NS, MAX_DURATION_NS};
-use chrono::{DateTime, SecondsFormat};
+use chrono::{DateTime, FixedOffset, SecondsFormat};
 
 const SECOND: u64 = 1_000_000_000;
 const TIME_UNITS: [(&str, u64); 8] = [
@@ -77,7 +77,8 @@ pub fn parse_rate(text: &str) -> Result<u64, UnitError> {
 /// Reads `2027-01-05T12:00:00Z` as nanoseconds from the Unix epoch.
 pub fn parse_date(text: &str) -> Result<u64, UnitError> {
     let error = |what, help| UnitError { message: format!("`{text}` is {what}"), help };
-    let date = DateTime::parse_from_rfc3339(text)
+    let date = text
+        .parse::<DateTime<FixedOffset>>()
         .map_err(|_| error("not a date", "write a day, a time and a zone, such as \"2027-01-05T12:00:00Z\""))?;
     let ns = date.timestamp_nanos_opt().and_then(|ns| at_most(ns.try_into().ok()?, MAX_DATE_NS));
     ns.ok_or_else(|| error("out of range", "use a date from 1970 to 2199"))

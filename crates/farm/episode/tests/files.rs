@@ -68,6 +68,7 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("start = '5 parsecs'", 5, "not a duration", "90s"),
         ("start = 5", 5, "integer", "with a unit"),
         ("start = 5s", 5, "", ""),
+        ("```", 5, "", "Markdown fence"),
         ("user = 'a b'", 5, "not a user", "nobody"),
         ("seed = 1", 5, "unknown key `seed`", "top of the file"),
         ("[vars]\nip = 'x'", 6, "its own {ip}", "another name"),
@@ -188,7 +189,9 @@ fn variables_are_filled_once_and_shell_variables_never() {
 
 #[test]
 fn a_date_is_read_with_or_without_quotes() {
-    for date in ["'2027-01-05T12:00:00Z'", "2027-01-05T13:00:00+01:00", "'2027-01-05 12:00:00Z'"] {
+    for date in
+        ["'2027-01-05T12:00:00Z'", "2027-01-05T13:00:00+01:00", "'2027-01-05T13:00:00+0100'", "'2027-01-05 12:00:00Z'"]
+    {
         assert_eq!(read(&format!("date = {date}\n{MEMBERS}")).unwrap().date_ns, Some(1_799_150_400 * SECOND));
     }
     for date in ["'2027-01-05'", "'1969-01-01T00:00:00Z'", "'2300-01-01T00:00:00Z'", "5"] {

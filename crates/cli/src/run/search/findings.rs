@@ -21,6 +21,15 @@ use std::{fs, time::Duration};
 
 const POLL: Duration = Duration::from_millis(500);
 
+/// `search.json`, and the line of `--json`.
+#[derive(serde::Serialize)]
+struct Saved<'a> {
+    #[serde(flatten)]
+    status: &'a SearchStatus,
+    /// For each finding.
+    folders: Vec<String>,
+}
+
 pub struct Findings<'a> {
     pub client: &'a Client,
     pub id: &'a str,
@@ -104,6 +113,8 @@ impl Findings<'_> {
             cases.add(&finished);
             drawn.push((finished.folder, [harmless(&finding.failure.message).into_owned(), note]));
         }
+        let folders = drawn.iter().map(|(folder, _)| folder.path().to_string_lossy().into_owned()).collect();
+        let saved = Saved { status: &status, folders };
         let mut lines = vec![counts(&status)];
         lines.extend(remarks(&status));
         if is_search {
@@ -112,13 +123,12 @@ impl Findings<'_> {
                 ResultFolder::make(out, &name)?.abandon()?;
             }
             let page = inspect::page_of_findings(&status.name, &lines, drawn).await?;
-            for (name, text) in [("search.html", page), ("search.json", serde_json::to_string_pretty(&status)? + "\n")]
-            {
+            for (name, text) in [("search.html", page), ("search.json", serde_json::to_string_pretty(&saved)? + "\n")] {
                 fs::write(out.join(name), text).map_err(Failure::writing(out))?;
             }
         }
         lines[0] += &format!(". Results are in {}", out.display());
-        printer.value(&status, || lines.iter().map(|line| harmless(line)).join("\n"))?;
+        printer.value(&saved, || lines.iter().map(|line| harmless(line)).join("\n"))?;
         let exit = conclude(&status, state)?;
         if status.findings.is_empty() {
             cases.add_pass(&status.name, &lines.join("\n"));

@@ -70,8 +70,9 @@ impl Problem {
         let offset = self.key_offset(text).or(self.span.map(|span| span.start));
         let line = offset.map(|offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1);
         let excerpt = line.and_then(|line| text.lines().nth(line - 1)).unwrap_or_default();
+        let help = if excerpt.starts_with("```") { "remove the Markdown fence".to_owned() } else { self.help };
         let excerpt = excerpt.chars().take(EXCERPT_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect();
-        FileError { path: path.to_owned(), line, excerpt, message: self.message, help: self.help }
+        FileError { path: path.to_owned(), line, excerpt, message: self.message, help }
     }
 
     /// Parses the text again to find the key, so that the tables need not keep a place for each of their values.

@@ -51,7 +51,7 @@ pub fn parse(text: &str, path: &Path, programs: Programs) -> Result<Episode, Fil
 
 fn parse_with(text: &str, path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
     // A script in a multi-line string must not get a carriage return because of the editor that saved it.
-    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
     toml::from_str(&text)
         .map_err(Problem::from)
         .and_then(|file| resolve(&file, &Vars::of(&file, set, &text)?, path, programs))
