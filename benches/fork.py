@@ -6,6 +6,7 @@ It uses the Python client, so run it with `.venv/bin/python`.
 import os
 import statistics
 import time
+from pathlib import Path
 
 from harness import GUESTS, REPOSITORY, descendants, flags, memory_kib
 from lockstep import Cluster, Farm
@@ -21,8 +22,9 @@ def guest_mib(farm: Farm) -> float:
     for pid in (pid for host in farm.hosts() for pid in descendants(host.pid)):
         if os.readlink(f"/proc/{pid}/exe").startswith("/memfd:guest"):
             kib += memory_kib(pid, "Pss_Anon")
-            file = os.stat(f"/proc/{pid}/fd/3")
-            memory_files[file.st_ino] = file.st_blocks // 2
+            for link in Path(f"/proc/{pid}/fd").iterdir():
+                if os.readlink(link).startswith("/memfd:"):
+                    memory_files[link.stat().st_ino] = link.stat().st_blocks // 2
     return (kib + sum(memory_files.values())) / 1024
 
 
@@ -36,7 +38,7 @@ def fork(connection: Connection, source: Cluster, count: int, *, paused: bool) -
 def time_forks(label: str, farm: Farm, source: Cluster, rounds: int) -> None:
     connection, times_ms = Connection(farm.server, farm.token), []
     before_mib = guest_mib(farm)
-    (copy,), _ = fork(connection, source, 1, paused=True)
+    (copy,), first_ms = fork(connection, source, 1, paused=True)
     copy_mib = guest_mib(farm) - before_mib
     copy.remove()
     for _ in range(rounds):
@@ -46,7 +48,7 @@ def time_forks(label: str, farm: Farm, source: Cluster, rounds: int) -> None:
         times_ms.append(took_ms)
         copy.remove()
     print(
-        f"{label}: median {statistics.median(times_ms):.1f} ms, from {min(times_ms):.1f} to {max(times_ms):.1f};",
+        f"{label}: first {first_ms:.1f} ms, then median {statistics.median(times_ms):.1f} ms, from {min(times_ms):.1f} to {max(times_ms):.1f};",
         f"a fresh copy takes {copy_mib:.1f} MiB, {copy_mib / before_mib:.0%} of its source's {before_mib:.0f} MiB",
     )
 

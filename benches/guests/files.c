@@ -3,6 +3,7 @@
 #include <assert.h>
 #include <fcntl.h>
 #include <stdio.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
@@ -32,5 +33,9 @@ int main(void) {
     TIME("append 4 KiB and flush", write(fd, block, sizeof block) > 0 && fdatasync(fd) == 0);
     TIME("overwrite 4 KiB and flush", pwrite(fd, block, sizeof block, i * sizeof block) > 0 && fdatasync(fd) == 0);
     TIME("read 4 KiB", pread(fd, block, sizeof block, i * sizeof block) > 0);
+    volatile char *view = mmap(NULL, BLOCKS * sizeof block, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    TIME("store to each page in turn", ++view[i * sizeof block]);
+    fsync(fd);
+    TIME("store and msync", ++view[i * sizeof block] && msync((char *)view + i * sizeof block, 1, MS_SYNC) == 0);
     return unlink("data");
 }
