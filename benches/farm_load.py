@@ -57,7 +57,8 @@ class Batch:
         with tempfile.TemporaryDirectory() as out:
             command = [self.lockstep, "collect", self.name, "--json", "--brief", "--out", out]
             with subprocess.Popen(command, stdout=subprocess.PIPE) as collector:
-                return [(self.now(), json.loads(line)) for line in collector.stdout or []]
+                verdicts = [(self.now(), json.loads(line)) for line in collector.stdout or []]
+        return [(at, report) for at, report in verdicts if "cancelled" not in (report["reason"] or "")]
 
 
 def summarize(batch: Batch, verdicts: list[tuple[float, Any]]) -> dict[str, Any]:

@@ -199,3 +199,30 @@ def test_a_failed_test_shows_the_clusters_last_lines(pytester: pytest.Pytester) 
     result = pytester.runpytest_subprocess()
     result.assert_outcomes(failed=1)
     result.stdout.fnmatch_lines(["*Last lines of the cluster*", "* a | a clue"])
+
+
+def test_a_killed_process_takes_its_clusters_with_it_unless_it_kept_them(lockstep_farm: Farm, tmp_path: Path) -> None:
+    (tmp_path / "one.toml").write_text("[[member]]\nname = 'a'\ncommand = ['sleep', '9999']")
+    script = """if True:
+        import lockstep, sys, time
+        lockstep.connection.OWNER_LEASE_S = 4
+        farm = lockstep.Farm(*sys.argv[1:])
+        source = farm.start("one.toml")
+        clusters = [source, source.fork(), source.fork(keep=True), farm.start("one.toml", keep=True)]
+        time.sleep(6)
+        print(*(cluster.status().id for cluster in clusters), flush=True)
+        time.sleep(9999)
+    """
+    command = [sys.executable, "-c", script, lockstep_farm.server, lockstep_farm.token]
+    env = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with subprocess.Popen(command, cwd=tmp_path, env=env, stdout=subprocess.PIPE, text=True) as caller:
+        assert caller.stdout
+        source, fork, *kept = caller.stdout.readline().split()
+        caller.kill()
+    deadline = time.monotonic() + 120
+    while {source, fork} & {status.id for status in lockstep_farm.clusters()}:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    for id in kept:
+        with lockstep_farm.cluster(id) as cluster:
+            assert cluster.status().state == "paused"

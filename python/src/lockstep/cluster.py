@@ -68,9 +68,10 @@ class Cluster:
             if error.kind != "not_found":
                 raise
 
-    def fork(self) -> "Cluster":
-        """A paused copy of the whole cluster, at the same time."""
-        (copy,) = self._call("POST", "/forks", {"count": 1, "paused": True})
+    def fork(self, *, keep: bool = False) -> "Cluster":
+        """A paused copy of the whole cluster, at the same time. Only with ``keep`` does it outlive this process."""
+        owner = None if keep else self._connection.owner()
+        (copy,) = self._call("POST", "/forks", {"count": 1, "paused": True, "owner": owner})
         return Cluster(self._connection, copy["id"], since_ns=copy["clock_ns"])
 
     # Time

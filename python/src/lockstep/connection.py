@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import secrets
 import shutil
 import ssl
 import subprocess
+import threading
 from collections.abc import Iterator
 from typing import Any
 
@@ -15,6 +17,8 @@ from .errors import LockstepError
 
 # A farm's certificate comes from its token, and has this name whatever its address.
 SERVER_NAME = "lockstep.invalid"
+# The farm removes a process's clusters this long after it last heard from it.
+OWNER_LEASE_S = 30.0
 
 
 def program() -> str:
@@ -50,8 +54,30 @@ class Connection:
         timeout = httpx.Timeout(None, connect=5)
         headers = {"Authorization": f"Bearer {token}"}
         self._http = httpx.Client(headers=headers, verify=trust, timeout=timeout, trust_env=False)
+        self._owner = secrets.token_hex(16)
+        self._closed = threading.Event()
+        self._renewer: threading.Thread | None = None
+
+    def owner(self) -> dict[str, object]:
+        """What makes a new cluster last only as long as this connection, however the process ends."""
+        if self._renewer is None:
+            self._renewer = threading.Thread(target=self._keep_renewing, name="lockstep-owner", daemon=True)
+            self._renewer.start()
+        return {"name": self._owner, "lease_ms": round(OWNER_LEASE_S * 1000)}
+
+    def _keep_renewing(self) -> None:
+        gap = OWNER_LEASE_S / 10
+        while not self._closed.wait(gap):
+            for server in self._servers:
+                url, extensions = f"{server}/v1/owners/{self._owner}", {"sni_hostname": SERVER_NAME}
+                with contextlib.suppress(httpx.HTTPError):
+                    if self._http.put(url, timeout=gap, extensions=extensions).is_success:
+                        break
 
     def close(self) -> None:
+        self._closed.set()
+        if self._renewer:
+            self._renewer.join()
         self._http.close()
 
     def run(self, *args: str, input: bytes = b"", strict: bool = False) -> bytes:

@@ -1,6 +1,7 @@
 """A farm, and starting clusters on it."""
 
 import contextlib
+import json
 import os
 import tempfile
 from collections.abc import Iterator, Mapping
@@ -49,11 +50,15 @@ class Farm:
         computing: Literal["charged", "free"] | None = None,
         real_limit: float | None = None,
         vars: Mapping[str, object] | None = None,
+        keep: bool = False,
     ) -> Cluster:
-        """Starts an episode file's cluster, and returns with it paused at ``until``. The rest overrides the file."""
+        """Starts an episode file's cluster, and returns with it paused at ``until``.
+
+        Only with ``keep`` does it outlive this process. The other arguments override the file.
+        """
         limit = None if real_limit is None else f"{nanoseconds(real_limit)}ns"
         flags = _flags(vars, seed=seed, date=date, computing=computing, real_limit=limit)
-        return self._start("start", episode, until, spread, *flags)
+        return self._start("start", episode, until, spread, keep, *flags)
 
     def search(
         self,
@@ -77,14 +82,17 @@ class Farm:
         args = [command, "--json", f"--out={os.fspath(out)}", *more, "--", os.fspath(path)]
         return Search.model_validate_json(self._connection.run(*args, strict=True))
 
-    def replay(self, results: str | os.PathLike[str], *, until: float = 0, spread: int | None = None) -> Cluster:
+    def replay(
+        self, results: str | os.PathLike[str], *, until: float = 0, spread: int | None = None, keep: bool = False
+    ) -> Cluster:
         """Starts an exact replay of a folder of results, and returns with it paused at ``until``."""
-        return self._start("replay", results, until, spread)
+        return self._start("replay", results, until, spread, keep)
 
     def _start(
-        self, command: str, path: str | os.PathLike[str], until: float, spread: int | None, *more: str
+        self, command: str, path: str | os.PathLike[str], until: float, spread: int | None, keep: bool, *more: str
     ) -> Cluster:
         flags = [*more, f"--until={nanoseconds(until)}ns"] + ([] if spread is None else [f"--spread={spread}"])
+        flags += [] if keep else [f"--owner={json.dumps(self._connection.owner())}"]
         status = Status.model_validate_json(self._connection.run(command, "--json", *flags, "--", os.fspath(path)))
         cluster = Cluster(self._connection, status.id)
         if status.report:

@@ -93,3 +93,25 @@ async fn serve(
     let (input, output) = local.split();
     relay(channel, input, output, tokio::io::sink()).await.map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::process::Stdio;
+
+    #[tokio::test]
+    async fn a_connection_belongs_to_the_user_who_has_it_open() {
+        let own = rustix::process::geteuid().as_raw();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connect = format!("exec cat 3<>/dev/tcp/127.0.0.1/{}", listener.local_addr().unwrap().port());
+        // Only root can be somebody else.
+        for user in [own].into_iter().chain((own == 0).then_some(65534)) {
+            let mut command = tokio::process::Command::new("bash");
+            let mut client = command.args(["-c", &connect]).uid(user).stdin(Stdio::piped()).spawn().unwrap();
+            let (stream, _) = listener.accept().await.unwrap();
+            assert_eq!(peer_user(&stream).unwrap(), Some(user));
+            client.wait().await.unwrap();
+            assert_eq!(peer_user(&stream).unwrap(), None);
+        }
+    }
+}

@@ -33,6 +33,13 @@ impl Target {
     }
 }
 
+#[derive(clap::Args)]
+pub struct Ownership {
+    /// Remove the cluster once this caller stops renewing its lease through the API. The Python client gives it
+    #[arg(long, value_name = "JSON", hide = true, value_parser = |text: &str| serde_json::from_str::<Owner>(text))]
+    pub owner: Option<Owner>,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a cluster on a farm, and print its id
@@ -41,9 +48,8 @@ pub enum Command {
         /// Return with the cluster paused at this cluster time
         #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
         until: Option<u64>,
-        /// Remove it once this caller stops renewing its lease through the API. The Python client gives it
-        #[arg(long, value_name = "JSON", hide = true, value_parser = |text: &str| serde_json::from_str::<Owner>(text))]
-        owner: Option<Owner>,
+        #[command(flatten)]
+        ownership: Ownership,
         #[command(flatten)]
         overrides: Overrides,
         #[command(flatten)]
@@ -122,7 +128,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Start { file, until, owner, overrides, farm } => {
+            Self::Start { file, until, ownership: Ownership { owner }, overrides, farm } => {
                 let mut episodes = [overrides.load(&file, Programs::OnTheFarm)?];
                 let client = farm.client()?;
                 client.upload(&mut episodes).await?;

@@ -7,6 +7,7 @@ use super::{
     submit, temporary_farm,
 };
 use crate::{
+    cluster::Ownership,
     cluster::check_reached,
     connection::Connection,
     exit::{Exit, Failure, Result},
@@ -36,6 +37,8 @@ pub struct Replay {
     /// How many agents the temporary farm has [default: as many as --spread]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
     hosts: Option<u16>,
+    #[command(flatten)]
+    ownership: Ownership,
     #[command(flatten)]
     tracing: Tracing,
     #[command(flatten)]
@@ -95,7 +98,9 @@ impl Replay {
         let several = |_| Failure::bad_path(&self.folder)("it holds several episodes' results, and --until takes one");
         let ([mut episode], client) = (episodes.try_into().map_err(several)?, self.farm.client()?);
         client.upload_replay(folders[0].path(), &mut episode).await?;
-        let cluster = client.start(&StartRequest { episode, until_ns: Some(until_ns), owner: None }).await?;
+        let cluster = client
+            .start(&StartRequest { episode, until_ns: Some(until_ns), owner: self.ownership.owner.clone() })
+            .await?;
         printer.value(&cluster, || cluster.id)?;
         check_reached(&cluster, Some(until_ns)).map(|()| Exit::PASSED)
     }

@@ -105,6 +105,7 @@ pub enum MemberState {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct StartRequest {
     /// Its files and images must have been uploaded.
     pub episode: Episode,
@@ -116,6 +117,7 @@ pub struct StartRequest {
 
 /// A caller whose clusters are removed when it stops renewing its lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Owner {
     /// Chosen by the caller, such as a random one.
     #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$")]
@@ -126,12 +128,14 @@ pub struct Owner {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ResumeRequest {
     /// Answer only once the cluster is paused at this cluster time, or has ended.
     pub until_ns: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ForkRequest {
     /// All copies start from one reading of the clock.
     #[schema(minimum = 1, maximum = 1000)]
@@ -144,6 +148,7 @@ pub struct ForkRequest {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct FaultRequest {
     /// One action as an episode file has it, such as `kill = "etcd3"`.
     pub action: String,
@@ -156,6 +161,7 @@ pub struct Reading {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct HoldRequest {
     /// The hold ends after this much real time, unless it is renewed.
     #[schema(minimum = 1, maximum = 600_000)]

@@ -33,6 +33,7 @@ pub enum HostState {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct DrainRequest {
     /// False gives the host work again.
     pub drain: bool,

@@ -1,6 +1,6 @@
 //! Batches and their verdicts.
 
-use super::{Failure, JSON_LINES, Leading, Reply, json::Exact, leader_changed, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, streamed};
 use crate::farm::{Batches, Searches, Verdicts};
 use axum::{
     Extension, Json,
@@ -45,7 +45,7 @@ async fn list_batches(Extension(leader): Leading) -> Json<Vec<Batch>> {
 async fn submit_batch(
     Extension(leader): Leading,
     Path(path): Path<BatchPath>,
-    Exact(submission): Exact<Submission>,
+    Json(submission): Json<Submission>,
 ) -> Reply<Json<Batch>> {
     Ok(Json(Batches::of(&leader).submit(&path.id, submission).await?))
 }

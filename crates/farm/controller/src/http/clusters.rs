@@ -1,6 +1,6 @@
 //! Starting and steering clusters.
 
-use super::{Failure, Leading, Reply, json::Exact};
+use super::{Failure, Leading, Reply};
 use crate::farm::{Inspector, Steering};
 use axum::{
     Extension, Json,
@@ -62,7 +62,7 @@ struct HoldPath {
 /// It is not run again if it loses a host.
 #[utoipa::path(post, path = "/v1/clusters", request_body = StartRequest,
     responses((status = 200, body = Cluster), Failure))]
-async fn start_cluster(Extension(leader): Leading, Exact(request): Exact<StartRequest>) -> Reply<Json<Cluster>> {
+async fn start_cluster(Extension(leader): Leading, Json(request): Json<StartRequest>) -> Reply<Json<Cluster>> {
     Ok(Json(Steering::of(&leader).start(request).await?))
 }
 
@@ -111,7 +111,7 @@ async fn pause_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Clu
 async fn resume_cluster(
     Extension(leader): Leading,
     Id(id): Id,
-    Exact(request): Exact<ResumeRequest>,
+    Json(request): Json<ResumeRequest>,
 ) -> Reply<Json<Cluster>> {
     Ok(Json(Steering::of(&leader).resume(id, request.until_ns).await?))
 }
@@ -124,7 +124,7 @@ async fn resume_cluster(
 async fn fork_cluster(
     Extension(leader): Leading,
     Id(id): Id,
-    Exact(request): Exact<ForkRequest>,
+    Json(request): Json<ForkRequest>,
 ) -> Reply<Json<Vec<Cluster>>> {
     Ok(Json(Steering::of(&leader).fork(id, request).await?))
 }
@@ -135,7 +135,7 @@ async fn fork_cluster(
 async fn apply_fault(
     Extension(leader): Leading,
     Id(id): Id,
-    Exact(request): Exact<FaultRequest>,
+    Json(request): Json<FaultRequest>,
 ) -> Reply<Json<Reading>> {
     Ok(Json(Steering::of(&leader).fault(id, &request.action).await?))
 }
@@ -145,7 +145,7 @@ async fn apply_fault(
 /// It answers once no warp can begin.
 #[utoipa::path(post, path = "/v1/clusters/{id}/holds", params(Id), request_body = HoldRequest,
     responses((status = 200, body = Hold), Failure))]
-async fn take_hold(Extension(leader): Leading, Id(id): Id, Exact(request): Exact<HoldRequest>) -> Reply<Json<Hold>> {
+async fn take_hold(Extension(leader): Leading, Id(id): Id, Json(request): Json<HoldRequest>) -> Reply<Json<Hold>> {
     Ok(Json(Steering::of(&leader).hold(id, request.lease_ms).await?))
 }
 
@@ -158,7 +158,7 @@ async fn renew_hold(
     Extension(leader): Leading,
     Id(id): Id,
     Path(path): Path<HoldPath>,
-    Exact(request): Exact<HoldRequest>,
+    Json(request): Json<HoldRequest>,
 ) -> Reply<Json<Reading>> {
     Ok(Json(Steering::of(&leader).renew(id, path.hold, request.lease_ms).await?))
 }

@@ -1,6 +1,6 @@
 //! Hosts, as callers see them.
 
-use super::{Failure, Leading, Reply, json::Exact};
+use super::{Failure, Leading, Reply};
 use crate::farm::Hosts;
 use axum::{
     Extension, Json,
@@ -39,7 +39,7 @@ async fn list_hosts(Extension(leader): Leading, Query(query): Query<HostQuery>) 
 async fn drain_host(
     Extension(leader): Leading,
     Path(name): Path<String>,
-    Exact(request): Exact<DrainRequest>,
+    Json(request): Json<DrainRequest>,
 ) -> Reply<Json<Host>> {
     Ok(Json(Hosts::of(&leader).drain(&name, request.drain)?))
 }

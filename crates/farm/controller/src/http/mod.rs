@@ -5,7 +5,6 @@ mod batches;
 mod clusters;
 mod files;
 mod hosts;
-mod json;
 mod listener;
 mod output;
 mod proxy;

@@ -110,7 +110,11 @@ impl Batch {
         let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
         self.uploads = Some(uploads_of(&mut episodes));
         let source: Box<dyn Source> = match search {
-            Some(settings) => Box::new(Searching::new(episodes.remove(0), settings, seed, date_ns)),
+            Some(settings) => {
+                let searching = Searching::new(episodes.remove(0), settings, seed, date_ns);
+                self.stored.at_first = searching.search.status();
+                Box::new(searching)
+            }
             None => Box::new(Fixed::new(episodes, repeat, seed, date_ns)),
         };
         self.queue.insert(Queue::new(source, jobs, keep_warps))

@@ -41,6 +41,8 @@ pub struct Stored {
     released: Vec<ClusterId>,
     /// The uploads that jobs follow, by the run that they were taken from.
     recordings: HashMap<ClusterId, Arc<OnceCell<Source>>>,
+    /// The status before there is a snapshot.
+    pub at_first: SearchStatus,
     /// The last snapshot's digest and status.
     snapshot: Option<(String, SearchStatus)>,
 }
@@ -77,7 +79,7 @@ impl<'a> Searches<'a> {
             match (batch.record.search, &batch.stored.snapshot, &batch.record.progress) {
                 (None, ..) => return Err(ErrorKind::NotFound.because(format!("batch {id} is not a search"))),
                 (_, Some((_, status)), _) => return Ok(status.clone()),
-                (_, _, None) => return Ok(SearchStatus::default()),
+                (_, _, None) => return Ok(batch.stored.at_first.clone()),
                 (_, _, Some(digest)) => (batch.folder(id), digest.clone()),
             }
         };

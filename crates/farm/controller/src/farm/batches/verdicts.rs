@@ -67,9 +67,14 @@ impl Batch {
         write
     }
 
+    /// The verdicts that fill chunks, and once it has ended all that are left.
+    fn to_pack(&self) -> Range<u64> {
+        let rest = if self.record.ended_at_s.is_some() { 0 } else { self.kept() % CHUNK_VERDICTS };
+        self.record.packed..self.kept() - rest
+    }
+
     pub(super) fn has_chunk_to_pack(&self) -> bool {
-        let least = if self.record.ended_at_s.is_some() { 1 } else { CHUNK_VERDICTS };
-        !self.record.removed && !self.is_stranded() && self.kept() >= self.record.packed + least
+        !self.record.removed && !self.is_stranded() && !self.to_pack().is_empty()
     }
 }
 
@@ -175,15 +180,23 @@ impl<'a> Verdicts<'a> {
         }
     }
 
-    /// Packs a batch's next chunk.
+    /// Packs what a batch has so far. It waits for the store only once, so that it keeps up however busy that is.
     pub(in crate::farm) async fn pack(self, id: &str) -> Result<()> {
-        let next = |batch: &Batch| {
-            Some((by_chunk(batch.record.packed..batch.kept()).next()?, batch.folder(id), batch.storing.token()))
+        let due = |batch: &Batch| (batch.to_pack(), batch.folder(id), batch.storing.token());
+        let Ok((all, folder, _storing)) = self.leader.farm().batch(id).map(due) else { return Ok(()) };
+        self.leader.journal.durable().await?;
+        let store = async |seqs: Range<u64>| {
+            let verdicts: Vec<VerdictRecord> = self.leader.store().values(verdict_keys(id, &seqs)).await?;
+            if verdicts.len() as u64 != seqs.end - seqs.start {
+                return Err(ErrorKind::Damaged.because("some are missing from the store"));
+            }
+            let chunk = serde_json::to_vec(&Chunk { version: CHUNK_VERSION, verdicts })?;
+            Ok((seqs, self.leader.objects().put_in_batch(&folder, chunk).await?))
         };
-        let Some((seqs, folder, _storing)) = self.leader.farm().batch(id).ok().and_then(next) else { return Ok(()) };
-        let chunk = Chunk { version: CHUNK_VERSION, verdicts: self.records(id, seqs.clone()).await? };
-        let digest = self.leader.objects().put_in_batch(&folder, serde_json::to_vec(&chunk)?).await?;
-        if let Some(batch) = self.leader.farm().batches.get_mut(id) {
+        let mut chunks = stream::iter(by_chunk(all)).map(store).buffered(RANGES_AT_ONCE);
+        while let Some((seqs, digest)) = chunks.try_next().await? {
+            let mut farm = self.leader.farm();
+            let Some(batch) = farm.batches.get_mut(id) else { break };
             batch.record.packed = seqs.end;
             let (chunk, loose) = (Write::put(chunk_key(id, seqs.start), &digest), verdict_keys(id, &seqs));
             self.leader.journal.write([chunk, Write::DeleteRange(loose), batch.save(id)]);

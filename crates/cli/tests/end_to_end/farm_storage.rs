@@ -1,0 +1,182 @@
+//! What a farm has confirmed stays, whatever happens to its two stores, and what it cannot give back it names.
+
+use crate::support::nodes::{Nodes, TOKEN, napper, spawn};
+use crate::support::{Running, eventually, repository};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::{fs, io::Write, net::TcpStream, path::PathBuf, process::Stdio};
+
+const DATA: &[&str] = &["--data", "data"];
+
+fn files_in(folder: PathBuf) -> Vec<PathBuf> {
+    let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
+}
+
+fn result_file(nodes: &Nodes, report: &Value, kind: &str) -> PathBuf {
+    let files = files_in(nodes.path("data/objects/v1/results").join(report["cluster"].as_str().unwrap()));
+    files.into_iter().find(|file| file.file_name().unwrap().to_str().unwrap().starts_with(kind)).unwrap()
+}
+
+/// Replaces some text with as many bytes.
+fn alter(path: PathBuf, text: &str, with: &str) {
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(text.len()).rposition(|window| window == text.as_bytes()).unwrap();
+    bytes[at..at + text.len()].copy_from_slice(with.as_bytes());
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_boot_on_an_older_copy_of_the_store_changes_nothing_that_was_confirmed() {
+    let nodes = Nodes::new(1);
+    let (controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 4));
+    let waiter = "warp = 'off'\n[[member]]\nname = 'm'\nverdict = true\n\
+                  command = ['sh', '-c', 'echo confirmed; until [ -e /go ]; do sleep 0.05; done']";
+    nodes.submit("batch", waiter, &[]);
+    let started = nodes.start(waiter);
+    let ids = eventually("both are running", || {
+        let running =
+            nodes.lockstep(&["status", "--json"]).json_lines().into_iter().filter(|it| it["state"] == "running");
+        Some(running.map(|it| it["id"].as_str().unwrap().to_owned()).collect::<Vec<_>>()).filter(|ids| ids.len() == 2)
+    });
+    let swap_store = |controller: Running, from: &str, to: &str| {
+        drop(controller);
+        fs::copy(nodes.path("data/store.redb"), nodes.path(to)).unwrap();
+        fs::copy(nodes.path(from), nodes.path("data/store.redb")).unwrap();
+        let controller = nodes.controller(0, DATA);
+        nodes.await_host("a", "state", "up");
+        controller
+    };
+    let controller = swap_store(controller, "old", "old");
+    for id in &ids {
+        nodes.lockstep(&["exec", id, "m", "--", "touch", "/go"]);
+    }
+    let confirmed = || {
+        let [report] = &nodes.collect("batch", 0)[..] else { panic!() };
+        assert_eq!(nodes.stdout("batch", "m"), "confirmed\n");
+        (report.clone(), nodes.lockstep(&["wait", &started, "--json"]).json(), nodes.lockstep(&["logs", &started]).ok())
+    };
+    let before = confirmed();
+    eventually("the agent has let go", || files_in(nodes.parts_folder("a")).is_empty().then_some(()));
+
+    let controller = swap_store(controller, "old", "right");
+    assert_eq!(confirmed(), before);
+    let _controller = swap_store(controller, "right", "old");
+    assert_eq!(confirmed(), before);
+}
+
+#[test]
+fn collect_gives_all_that_is_intact_and_names_the_rest() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 2));
+    nodes.submit("batch", &napper("e", 0.0, 0), &["--repeat", "10"]);
+    let reports = nodes.collect("batch", 0);
+    fs::remove_dir_all(nodes.path("out")).unwrap();
+
+    fs::remove_dir_all(result_file(&nodes, &reports[0], "output").parent().unwrap()).unwrap();
+    fs::remove_file(result_file(&nodes, &reports[1], "output")).unwrap();
+    fs::remove_file(result_file(&nodes, &reports[2], "record")).unwrap();
+    alter(result_file(&nodes, &reports[3], "output"), "woke\n", "wake\n");
+    alter(result_file(&nodes, &reports[4], "output"), "m.stdout", "n.stdout");
+    alter(result_file(&nodes, &reports[5], "status"), "pass", "fail");
+    fs::copy(result_file(&nodes, &reports[9], "output"), result_file(&nodes, &reports[6], "output")).unwrap();
+
+    let collected = nodes.lockstep(&["collect", "batch", "--junit", "junit.xml"]).exits(3);
+    for (index, report) in reports.iter().enumerate() {
+        let (folder, cluster) = (report["folder"].as_str().unwrap(), report["cluster"].as_str().unwrap());
+        let output = fs::read_to_string(nodes.path(folder).join("m.stdout")).ok();
+        assert_eq!(output.as_deref(), (index >= 7).then_some("woke\n"), "{index}");
+        assert_eq!(collected.stderr.contains(cluster), index < 7, "{index}: {}", collected.stderr);
+    }
+    assert!(nodes.read("junit.xml").contains("errors=\"7\""), "{}", nodes.read("junit.xml"));
+    nodes.lockstep(&["logs", reports[3]["cluster"].as_str().unwrap()]).exits(3);
+
+    let chunk = eventually("the verdicts are packed", || files_in(nodes.path("data/objects/v1/batches")).pop());
+    alter(chunk, "pass", "fail");
+    eventually("the chunk is read", || {
+        nodes.lockstep(&["collect", "batch"]).exits(3).stderr.contains("verdict 9").then_some(())
+    });
+    nodes.lockstep(&["cancel", "batch", "--delete"]).ok();
+    eventually("the chunk has gone", || files_in(nodes.path("data/objects/v1/batches")).is_empty().then_some(()));
+}
+
+/// The archive has what `lockstep up` of that commit left when it was stopped: a batch and a cluster that had ended, and
+/// a batch with two verdicts, two lost attempts, a paused trunk, two running branches and two queued ones.
+#[test]
+fn the_store_and_queue_of_3e5d2b2_open_whole() {
+    let nodes = Nodes::new(1);
+    let archive = repository("crates/cli/tests/stored/farm-3e5d2b2.tar.gz");
+    nodes.shell(&format!("mkdir data && tar -xzmf '{}' -C data", archive.display()));
+    // The second leader finds what the first has packed.
+    for _ in 0..2 {
+        let (_controller, _agent) =
+            (nodes.controller(0, &["--data", "data", "--retention", "3650d"]), nodes.agent("host0", 2));
+        let mut ended: Vec<_> =
+            nodes.collect("ended", 1).iter().map(|it| format!("{} {}", it["name"], it["outcome"])).collect();
+        ended.sort();
+        assert_eq!(ended, [r#""early.x" "fail""#, r#""early.y" "fail""#, r#""good" "pass""#]);
+        assert_eq!([nodes.stdout("good", "m"), nodes.stdout("early.y", "m")], ["from a file\n", "too soon\n"]);
+        assert!(nodes.lockstep(&["logs", "a43ecafafd91569d"]).ok().contains("from a file"));
+
+        let half = nodes.collect("half", 0);
+        assert_eq!(half.len(), 6);
+        for (report, branch) in half.iter().map(|it| (it, it["name"].as_str().unwrap().replace("forked.", ""))) {
+            let output = nodes.read(&format!("{}/m.stdout", report["folder"].as_str().unwrap()));
+            assert_eq!(output.trim_end(), format!("from a file\n{branch}"));
+        }
+        eventually("both are packed", || (files_in(nodes.path("data/objects/v1/batches")).len() == 2).then_some(()));
+    }
+}
+
+#[test]
+fn a_full_etcd_says_so_and_the_farm_goes_on_once_it_has_room() {
+    let nodes = Nodes::new(1);
+    let (url, peer) = (nodes.etcd_url(0), format!("http://{}:2480", nodes.address));
+    let urls = ["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer];
+    let mut etcd = nodes.other_command("etcd", &[&urls[..], &["--quota-backend-bytes", "4000000"]].concat());
+    etcd.stderr(Stdio::null());
+    let _etcd = spawn(etcd);
+    let flags = ["--etcd", &url, "--objects", "objects"];
+    let (controller, _agent) = (nodes.controller(0, &flags), nodes.agent("a", 2));
+    let etcdctl = format!("etcdctl --command-timeout=60s --endpoints={url}");
+    let fill =
+        |key: &str| nodes.shell(&format!("while head -c 400000 /dev/zero | {etcdctl} put {key}; do :; done 2>&1"));
+    nodes.submit("before", &napper("before", 0.0, 0), &[]);
+    nodes.collect("before", 0);
+
+    // History that is all the farm's own goes by itself.
+    fill("/lockstep/filler");
+    nodes.write("e.toml", napper("e", 0.0, 0));
+    eventually("the farm works", || (nodes.lockstep(&["run", "e.toml"]).code == Some(0)).then_some(()));
+
+    drop(controller);
+    fill("/theirs");
+    let _controller =
+        spawn(nodes.command(&[&["controller", "--listen", &nodes.controller_address(0)], &flags[..]].concat()));
+    eventually("it knows", || nodes.get(0, "/readyz").filter(|answer| answer.contains("the store is full")));
+    let refusal = nodes.lockstep(&["run", "e.toml"]).exits(3);
+    assert!(refusal.stderr.contains("the store is full"), "{}", refusal.stderr);
+    assert_eq!(nodes.collect("before", 0).len(), 1);
+
+    // As the manual has it. The compaction would fail if the farm had done one.
+    nodes.shell(&format!(
+        "revision=$({etcdctl} endpoint status -w fields | sed -n 's/^\"Revision\" : //p') && \
+         {etcdctl} compact --physical $revision && {etcdctl} defrag && {etcdctl} alarm disarm"
+    ));
+    nodes.leader(&[0]);
+    nodes.lockstep(&["run", "e.toml"]).ok();
+}
+
+#[test]
+fn a_controller_that_is_stopped_leaves_no_half_of_an_upload() {
+    let nodes = Nodes::new(1);
+    let mut controller = nodes.controller(0, DATA);
+    let (mut upload, digest) = (TcpStream::connect(nodes.controller_address(0)).unwrap(), "0".repeat(64));
+    let head =
+        format!("PUT /v1/files/{digest} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\nContent-Length: 99000000\r\n\r\n");
+    upload.write_all(&[head.as_bytes(), &vec![0; 12 << 20]].concat()).unwrap();
+    eventually("its first part is stored", || files_in(nodes.path("data/objects/v1/files")).pop());
+    controller.signal(Signal::TERM);
+    controller.0.wait().unwrap();
+    assert_eq!(files_in(nodes.path("data/objects/v1/files")), [] as [PathBuf; 0]);
+}
