@@ -161,7 +161,7 @@ impl Aim<'_> {
     fn branch(&self, base: &Episode, target: Moment, from_ns: u64, random: &mut Rand64) -> Option<Vec<Span>> {
         let (rules, sweep) = (self.rules, &self.rules.sweep);
         let anyone = sweep.members[random.rand_range(0..sweep.members.len() as u64) as usize];
-        let printer = target.member.filter(|member| sweep.members.contains(member) && random.rand_float() < 0.5);
+        let printer = target.member.filter(|member| sweep.members.contains(member) && random.rand_float() < 0.6);
         let action = sweep.action(random, printer.unwrap_or(anyone), base.latency_ns);
         let delay_ns = match random.rand_float() {
             ..0.6 if target.quiet_ns > 0 => skewed(random, [0, target.quiet_ns]),

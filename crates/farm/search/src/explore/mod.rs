@@ -12,7 +12,7 @@ use aim::{Aim, Rules};
 use lockstep_api::ClusterId;
 use lockstep_episode::{Episode, Sweep, derive_seed};
 use lockstep_record::Record;
-use moments::{Key, Kind, Moment, Shown};
+use moments::{Key, Kind, Moment, Shown, TASK_NS};
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -69,6 +69,8 @@ struct State {
     sweep: usize,
     /// The events from its first sign on, in time order.
     moments: Vec<Moment>,
+    /// As in [`Shown`].
+    interrupted: Vec<(usize, Key)>,
     losses: u32,
     /// It has been run again without the faults that came after this many.
     calmed: BTreeSet<usize>,
@@ -99,6 +101,15 @@ impl Sign {
             Kind::Repeat | Kind::Interruption => 0.03,
         };
         worth / f64::from(self.hits.max(1)) / (16.0 + f64::from(self.tries))
+    }
+}
+
+impl State {
+    /// How much likelier than usual a moment is to be a weak one, after this many of the run's faults.
+    fn promise(&self, moment: &Moment, faults: usize) -> f64 {
+        let begins_a_task = TASK_NS.contains(&moment.quiet_ns);
+        let led_here = self.interrupted.iter().any(|(nth, key)| *nth < faults && *key == moment.key);
+        [begins_a_task, led_here].map(|holds| if holds { 4.0 } else { 1.0 }).iter().product()
     }
 }
 
@@ -154,8 +165,9 @@ impl Explorer {
         let signs =
             owned.iter().filter(|sign| sign.cost.faults_before == faults).map(|sign| (sign.weight(), sign.moment));
         // Lines that few runs print, and that few faults were aimed at, are the more promising moments.
-        let later =
-            state.moments.iter().filter_map(|moment| Some((self.signs.get(&moment.key)?.weight().sqrt(), *moment)));
+        let later = state.moments.iter().filter_map(|moment| {
+            Some((self.signs.get(&moment.key)?.weight().sqrt() * state.promise(moment, faults), *moment))
+        });
         let aim = Aim { rules, run: &state.run, faults, signs: signs.collect(), later: later.collect() };
         let (sweep, first) = (state.sweep, first.moment);
         let (aimed, mut tried) = aim.job(base, number, first, random);
@@ -200,7 +212,10 @@ impl Explorer {
         let cluster = run.cluster;
         if let Some(first_ns) = first_ns {
             let moments = self.moments_to_keep(&shown, first_ns.max(self.rules[sweep].start_ns()));
-            self.states.insert(cluster, State { run, sweep, moments, losses: 0, calmed: BTreeSet::new() });
+            self.states.insert(
+                cluster,
+                State { run, sweep, moments, interrupted: shown.interrupted, losses: 0, calmed: BTreeSet::new() },
+            );
         }
         if forgot || first_ns.is_some() {
             self.prune();

@@ -6,7 +6,10 @@ use lockstep_record::{
     signs::{FIRST_LINES, MAX_SMALL_NUMBER, hash, shape},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
+
+/// A line that is followed by a silence of this length probably announces a task, which a fault can interrupt.
+pub const TASK_NS: Range<u64> = 10_000_000..1_000_000_000;
 
 /// Names a sign in all runs. Members of one table share their keys.
 pub type Key = u32;
@@ -41,6 +44,8 @@ pub struct Shown {
     pub moments: Vec<(Kind, Moment)>,
     /// The places in lines that held a large number.
     pub counters: Vec<Key>,
+    /// For each fault that hit a member soon after a line: the fault's place in the plan, and the line's key.
+    pub interrupted: Vec<(usize, Key)>,
 }
 
 fn key(parts: &[u32]) -> Key {
@@ -86,10 +91,11 @@ impl Shown {
                 }
             }
         }
-        for span in &run.plan.spans[..run.faults_that_happened()] {
+        for (nth, span) in run.plan.spans[..run.faults_that_happened()].iter().enumerate() {
             let (action, at_ns) = (&span.start.action, span.start.at_ns);
             let last = lines[..lines.partition_point(|line| line.at_ns < at_ns)].last();
             if let Some(last) = last.filter(|_| action.members().first() == Some(&member.index)) {
+                self.interrupted.extend((at_ns - last.at_ns < TASK_NS.end).then(|| (nth, key(&[table, last.shape]))));
                 let key = key(&[table, last.shape, u32::MAX, hash(action.name().bytes())]);
                 self.moments.push((Kind::Interruption, Moment { key, member: Some(member.index), at_ns, quiet_ns: 0 }));
             }
