@@ -13,8 +13,10 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{Batch, Client, ClusterId, ErrorKind, Outcome, Record, Verdict, pipe::write_json_line, word};
-use lockstep_episode::{Episode, units};
+use lockstep_api::{
+    Batch, Client, ClusterId, ErrorKind, Outcome, Record, Verdict, pipe::write_json_line, results, word,
+};
+use lockstep_episode::Episode;
 use std::{
     collections::HashSet,
     fs::{self, File},
@@ -188,11 +190,8 @@ impl Collection<'_> {
             uploads.copy_into(&folder).await?;
         }
         let episode = self.episodes.get(verdict.episode as usize);
-        let branch = episode.zip(verdict.branch).filter(|_| !passed);
-        let replay = branch.map(|(episode, branch)| episode.only_branch(&episode.branches[branch as usize]));
-        let date_ns = report.date.as_deref().and_then(|date| units::parse_date(date).ok());
-        let replay = replay.map(|episode| Episode { seed: report.seed, date_ns, ..episode });
-        let replay = replay.map(|episode| folder.write_episode(&episode)).transpose()?;
+        let alone = verdict.branch.filter(|_| !passed).and_then(|branch| branch_alone(&folder, episode, branch));
+        let replay = alone.map(|episode| folder.write_episode(&episode)).transpose()?;
         // Written last, so that a folder with a report is whole.
         folder.write_report(report)?;
         let slot = (verdict.episode, verdict.repeat, verdict.branch);
@@ -232,4 +231,13 @@ pub async fn download(client: &Client, id: ClusterId, folder: &ResultFolder) -> 
     let record = output.and(record)?;
     capture::join_parts(folder.path()).map_err(|error| ErrorKind::Internal.because(error))?;
     Ok(record)
+}
+
+/// A branch as a plain episode, which names only the uploads in its folder.
+fn branch_alone(folder: &ResultFolder, submitted: Option<&Episode>, branch: u32) -> Option<Episode> {
+    let ran = results::read_episode(folder.path()).ok()?;
+    // A trunk that ended before the fork never heard of the branch's faults.
+    let Some(submitted) = submitted else { return Some(ran).filter(|ran| !ran.as_branch.is_empty()) };
+    let alone = submitted.only_branch(submitted.branches.get(branch as usize)?);
+    Some(Episode { members: ran.members, seed: ran.seed, date_ns: ran.date_ns, ..alone })
 }
