@@ -198,7 +198,7 @@ static void tmpfs_keeps_to_its_caps(void) {
     struct statfs volume;
     OK(statfs("a", &volume));
     CHECK(volume.f_type == TMPFS_MAGIC && volume.f_blocks == 8 && volume.f_bfree == 3 && volume.f_ffree == 0);
-    CHECK(strstr(mount_line("a"), "rw,size=32k,nr_inodes=3"));
+    CHECK(strstr(mount_line("a"), "rw,size=32k,nr_inodes=3,mode=710,uid=3,gid=4"));
 }
 
 static void each_devpts_has_its_own_terminals(void) {

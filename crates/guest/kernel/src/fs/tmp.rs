@@ -13,16 +13,29 @@ use linux_raw_sys::general::{MS_NOATIME, O_LARGEFILE, O_RDWR, S_IFREG, TMPFS_MAG
 
 pub static TMPFS: FileSystem = FileSystem { name: "tmpfs", magic: TMPFS_MAGIC, storage: Storage::Memory, mount };
 
-/// The caps that one mount has asked for, within the member's memory.
-struct Caps(Rc<Quota>);
+struct Instance {
+    /// The caps that it was mounted with, within the member's memory.
+    quota: Rc<Quota>,
+    /// The mode, the user and the group that the root began with.
+    root: (u32, u32, u32),
+}
+
+const DEFAULT_MODE: u32 = 0o1777;
+
+fn take_root_options(options: &mut Options) -> Result<(u32, u32, u32)> {
+    Ok((
+        options.mode("mode")?.unwrap_or(DEFAULT_MODE),
+        options.id("uid")?.unwrap_or(0),
+        options.id("gid")?.unwrap_or(0),
+    ))
+}
 
 fn mount(options: &mut Options) -> Result<Rc<Dentry>> {
-    let (mode, uid, gid) = (options.mode("mode")?, options.id("uid")?, options.id("gid")?);
-    let caps = Caps(Quota::within_memory());
-    caps.change(options)?;
-    let root =
-        Volume::with_quota(&TMPFS, caps.0.clone(), Rc::new(caps)).root(mode.unwrap_or(0o1777), Directory::empty());
-    root.inode().edit(|attributes| (attributes.uid, attributes.gid) = (uid.unwrap_or(0), gid.unwrap_or(0)));
+    let (quota, (mode, uid, gid)) = (Quota::within_memory(), take_root_options(options)?);
+    let instance = Instance { quota: quota.clone(), root: (mode, uid, gid) };
+    instance.change(options)?;
+    let root = Volume::with_quota(&TMPFS, quota, Rc::new(instance)).root(mode, Directory::empty());
+    root.inode().edit(|attributes| (attributes.uid, attributes.gid) = (uid, gid));
     Ok(root)
 }
 
@@ -43,11 +56,15 @@ fn parse_size(text: &str) -> Option<u64> {
     bytes.checked_next_multiple_of(PAGE as u64)
 }
 
-impl Settings for Caps {
+impl Settings for Instance {
     fn spell(&self) -> String {
-        let size = Some(self.0.cap_bytes.get()).filter(|&cap| cap != NO_CAP).map(|cap| format!(",size={}k", cap >> 10));
-        let inodes = self.0.own_cap_inodes.get().map(|cap| format!(",nr_inodes={cap}"));
-        size.into_iter().chain(inodes).collect()
+        let size =
+            Some(self.quota.cap_bytes.get()).filter(|&cap| cap != NO_CAP).map(|cap| format!(",size={}k", cap >> 10));
+        let inodes = self.quota.own_cap_inodes.get().map(|cap| format!(",nr_inodes={cap}"));
+        let (mode, uid, gid) = self.root;
+        let mode = (mode != DEFAULT_MODE).then(|| format!(",mode={mode:03o}"));
+        let [uid, gid] = [("uid", uid), ("gid", gid)].map(|(name, id)| (id != 0).then(|| format!(",{name}={id}")));
+        [size, inodes, mode, uid, gid].into_iter().flatten().collect()
     }
 
     fn change(&self, options: &mut Options) -> Result<()> {
@@ -59,14 +76,14 @@ impl Settings for Caps {
         options.flag("inode64")?;
         options.value("huge", |choice| (choice == "never").then_some(()))?;
         // As on Linux, a remount may repeat these, and leaves the root as it is.
-        let _ = (options.mode("mode")?, options.id("uid")?, options.id("gid")?);
+        take_root_options(options)?;
         options.finish()?;
         let too_small = |cap: Option<u64>, used: u64| cap.is_some_and(|cap| (1..used).contains(&cap));
-        if too_small(bytes, self.0.used_bytes.get()) || too_small(inodes, self.0.used_inodes.get()) {
+        if too_small(bytes, self.quota.used_bytes.get()) || too_small(inodes, self.quota.used_inodes.get()) {
             return Err(Errno::EINVAL);
         }
-        bytes.inspect(|&cap| self.0.cap_bytes.set(if cap == 0 { NO_CAP } else { cap }));
-        inodes.inspect(|&cap| self.0.own_cap_inodes.set(Some(cap).filter(|&cap| cap != 0)));
+        bytes.inspect(|&cap| self.quota.cap_bytes.set(if cap == 0 { NO_CAP } else { cap }));
+        inodes.inspect(|&cap| self.quota.own_cap_inodes.set(Some(cap).filter(|&cap| cap != 0)));
         Ok(())
     }
 }
