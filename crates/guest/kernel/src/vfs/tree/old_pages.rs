@@ -8,6 +8,7 @@ use core::{cell::LazyCell, ops::Range};
 
 /// The memory of this many unused slots is kept, so that a write and a flush in turn ask the host for none.
 const SPARE_SLOTS: u64 = 128;
+const READ_BYTES: usize = 64 << 10;
 const PAGE_BYTES: u64 = PAGE as u64;
 
 /// Every file's copies, each in a slot of one page.
@@ -23,16 +24,24 @@ static SLOTS: Global<LazyCell<Slots>> = Global::new(LazyCell::new(Slots::default
 /// The offset of a slot in use.
 struct Slot(u64);
 
-impl Slot {
-    fn holding(page: &[u8; PAGE]) -> Result<Self> {
+/// A page's bytes. Databases fill new blocks with zeroes before they use them, so those take no slot.
+struct OldPage(Option<Slot>);
+
+impl OldPage {
+    fn of(page: &[u8]) -> Result<Self> {
+        if page.chunks(64).all(|line| line.iter().fold(0, |bits, byte| bits | byte) == 0) {
+            return Ok(Self(None));
+        }
         let reused = SLOTS.free.borrow_mut().pop();
-        let slot = Self(reused.unwrap_or_else(|| SLOTS.count.replace(SLOTS.count.get() + 1) * PAGE_BYTES));
+        let slot = Slot(reused.unwrap_or_else(|| SLOTS.count.replace(SLOTS.count.get() + 1) * PAGE_BYTES));
         SLOTS.pages.write(slot.0, PAGE, &mut Reader::kernel(page))?;
-        Ok(slot)
+        Ok(Self(Some(slot)))
     }
 
     fn read(&self) -> Result<[u8; PAGE]> {
-        read_page(&SLOTS.pages, self.0)
+        let mut page = [0; PAGE];
+        self.0.as_ref().map(|slot| SLOTS.pages.read(slot.0, &mut Writer::kernel(&mut page))).transpose()?;
+        Ok(page)
     }
 }
 
@@ -47,12 +56,6 @@ impl Drop for Slot {
     }
 }
 
-fn read_page(extent: &Extent, offset: u64) -> Result<[u8; PAGE]> {
-    let mut page = [0; PAGE];
-    extent.read(offset, &mut Writer::kernel(&mut page))?;
-    Ok(page)
-}
-
 /// The memory that all files' copies take.
 pub fn bytes_in_use() -> u64 {
     (SLOTS.count.get() - SLOTS.free.borrow().len() as u64) * PAGE_BYTES
@@ -60,13 +63,19 @@ pub fn bytes_in_use() -> u64 {
 
 /// By their offset in the file. A page that has no copy was a hole.
 #[derive(Default)]
-pub struct OldPages(BTreeMap<u64, Slot>);
+pub struct OldPages(BTreeMap<u64, OldPage>);
 
 impl OldPages {
     /// Copies whole pages as they are now.
     pub fn save(&mut self, extent: &Extent, pages: &Range<u64>) -> Result<()> {
-        for page in extent.data_in(pages).into_iter().flat_map(|data| data.step_by(PAGE)) {
-            self.0.insert(page, Slot::holding(&read_page(extent, page)?)?);
+        for data in extent.data_in(pages) {
+            for start in data.clone().step_by(READ_BYTES) {
+                let mut bytes = vec![0; READ_BYTES.min((data.end - start) as usize)];
+                extent.read(start, &mut Writer::kernel(&mut bytes))?;
+                for (offset, page) in (start..).step_by(PAGE).zip(bytes.chunks(PAGE)) {
+                    self.0.insert(offset, OldPage::of(page)?);
+                }
+            }
         }
         Ok(())
     }
@@ -79,12 +88,12 @@ impl OldPages {
     /// Takes the bytes of a range away, and leaves zeroes.
     pub fn split_off(&mut self, range: &Range<u64>) -> Result<Self> {
         let taken = Self(self.0.extract_if(pages_around(range), |_, _| true).collect());
-        for (&page, slot) in &taken.0 {
+        for (&page, old) in &taken.0 {
             let cut = overlap(range, &(page..page + PAGE_BYTES));
             if cut.end - cut.start < PAGE_BYTES {
-                let mut bytes = slot.read()?;
+                let mut bytes = old.read()?;
                 bytes[(cut.start - page) as usize..(cut.end - page) as usize].fill(0);
-                self.0.insert(page, Slot::holding(&bytes)?);
+                self.0.insert(page, OldPage::of(&bytes)?);
             }
         }
         Ok(taken)
@@ -101,9 +110,9 @@ impl OldPages {
             return Ok(());
         }
         extent.discard(range.clone())?;
-        for (&page, slot) in self.0.range(pages_around(&range)) {
+        for (&page, old) in self.0.range(pages_around(&range)) {
             let part = overlap(&range, &(page..page + PAGE_BYTES));
-            let bytes = &slot.read()?[(part.start - page) as usize..(part.end - page) as usize];
+            let bytes = &old.read()?[(part.start - page) as usize..(part.end - page) as usize];
             extent.write(part.start, bytes.len(), &mut Reader::kernel(bytes))?;
         }
         Ok(())
