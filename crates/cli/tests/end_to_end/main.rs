@@ -13,6 +13,7 @@ mod examples;
 mod farm_failures;
 mod farm_queue;
 mod farm_requests;
+mod farm_search;
 mod farm_setup;
 mod farm_storage;
 mod farm_trunks;

@@ -1,0 +1,78 @@
+//! A search on a farm: it shares it, outlives its nodes, and leaves only its findings.
+
+use crate::support::eventually;
+use crate::support::nodes::{Nodes, kill, napper};
+use serde_json::Value;
+
+/// The victim fails when it boots again. The watcher's lines give the search states to keep.
+const EPISODE: &str = r#"
+[[member]]
+name = 'victim'
+command = ['sh', '-c', 'mkdir /booted || { echo booted twice; exit 1; }; sync; sleep 1h']
+[[member]]
+name = 'watcher'
+verdict = true
+command = ['sh', '-c', 'for word in one two three; do sleep 20; echo $word; done']
+[[sweep]]
+actions = ['restart', 'freeze']
+gap = ['1s', '10s']
+lasting = ['1s', '2s']
+"#;
+
+fn count(nodes: &Nodes, folder: &str) -> usize {
+    nodes.path("data/objects/v1").join(folder).read_dir().into_iter().flatten().count()
+}
+
+fn status(nodes: &Nodes) -> Value {
+    let answer = nodes.get(0, "/v1/batches/hunt/search").unwrap();
+    serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+fn await_more_branches(nodes: &Nodes) -> Value {
+    let before = status(nodes)["branches"].as_u64();
+    eventually("more branches have ended", || Some(status(nodes)).filter(|status| status["branches"].as_u64() > before))
+}
+
+fn start_search(nodes: &Nodes) {
+    nodes.write("e.toml", EPISODE).lockstep(&["search", "e.toml", "--for", "1h", "--detach", "--batch", "hunt"]).ok();
+    eventually("it has shrunk a failure", || (status(nodes)["findings"][0]["shrunk"] == true).then_some(()));
+}
+
+#[test]
+fn a_search_shares_the_farm_and_goes_on_when_a_host_and_the_leader_die() {
+    let nodes = Nodes::new(1);
+    let mut controller = nodes.controller(0, &["--data", "data"]);
+    let mut agents = ["a", "b"].map(|name| nodes.agent(name, 2));
+    start_search(&nodes);
+    nodes.run(&napper("small", 0.0, 0), &["--repeat", "3"]).ok();
+    kill(&mut agents[0]);
+    let before = await_more_branches(&nodes);
+    kill(&mut controller);
+
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert!(status(&nodes)["branches"].as_u64() >= before["branches"].as_u64());
+    let after = await_more_branches(&nodes);
+    assert_eq!(after["findings"][0]["found_after_branches"], before["findings"][0]["found_after_branches"]);
+    nodes.lockstep(&["cancel", "hunt"]).ok();
+    let collected = nodes.lockstep(&["collect", "hunt", "--json"]).exits(1);
+    let found: Value = serde_json::from_str(&collected.stdout).unwrap();
+    assert!(nodes.read(&format!("{}/victim.stdout", found["folders"][0].as_str().unwrap())).contains("booted twice"));
+}
+
+#[test]
+fn a_search_that_has_ended_has_stored_only_its_findings() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    start_search(&nodes);
+    eventually("it keeps a state", || (status(&nodes)["states"].as_u64() > Some(0)).then_some(()));
+    await_more_branches(&nodes);
+    nodes.lockstep(&["cancel", "hunt"]).ok();
+    eventually("it has ended", || (nodes.batch("hunt")["state"] == "cancelled").then_some(()));
+    let findings = status(&nodes)["findings"].as_array().unwrap().len();
+    // The one file is the submission.
+    eventually("the rest has gone", || {
+        ((count(&nodes, "results"), count(&nodes, "files")) == (findings, 1)).then_some(())
+    });
+    nodes.lockstep(&["cancel", "hunt", "--delete"]).ok();
+    eventually("all has gone", || (count(&nodes, "results") + count(&nodes, "batches") == 0).then_some(()));
+}
