@@ -3,7 +3,7 @@
 //! It is never on the path of a warp. An agent says all that it holds each time it connects, so a message that is
 //! lost with a link needs no repeat.
 
-use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Record, Result};
+use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
 use bytes::Bytes;
 use lockstep_episode::{Action, Branch, Episode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -115,6 +115,8 @@ pub enum Request {
         copies: Vec<(ClusterId, Option<Branch>)>,
         lease_ms: u64,
     },
+    /// Hands in the output that an ended part has withheld.
+    HandIn,
     /// Like [`ToAgent::Remove`], and answers once the guests are gone.
     Remove,
     /// Has the agent open a WebSocket under this number, and serve [`crate::socket::Frame`]s on it.
@@ -175,9 +177,26 @@ pub struct LaunchSpec {
     /// The date at cluster time zero. The controller reads it, so hosts' dates do not matter.
     pub epoch_ns: u64,
     pub until_ns: Option<u64>,
-    pub keep_warps: bool,
+    pub keeping: Keeping,
     /// A caller started it, and may ask for any fault.
     pub steered: bool,
+}
+
+/// What a part hands in when it ends, and its copies too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keeping {
+    #[default]
+    Output,
+    OutputAndWarps,
+    /// The output of a run in which nothing failed waits for [`Request::HandIn`]. A search wants few of those.
+    Failures,
+}
+
+impl Keeping {
+    /// The parts of a spread cluster may not agree on its outcome, so they withhold nothing.
+    pub fn withholds(self, parts: usize, record: &Record) -> bool {
+        self == Self::Failures && parts == 1 && matches!(record.outcome, Some(Outcome::Pass | Outcome::Incomplete))
+    }
 }
 
 /// The part that runs a member. Members are dealt out in turn, so that a service's replicas land on different hosts.

@@ -5,7 +5,7 @@ use crate::{Part, State};
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use lockstep_api::{
     ClusterId, Result,
-    link::{Answer, Request},
+    link::{Answer, Request, Upload},
 };
 use std::sync::Arc;
 
@@ -21,6 +21,9 @@ impl Node {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()
             }
             Request::Open { stream, target } => async move { node.open(id, stream, target).await.map(done) }.boxed(),
+            Request::HandIn => {
+                async move { node.hand_in(id, node.part(id)?.1.part, Upload::Output).await.map(done) }.boxed()
+            }
             Request::Settle => async move { settle(&node.part(id)?.0).await.map(done) }.boxed(),
             Request::Command(command) => async move { Ok(node.part(id)?.0.command(command).await?) }.boxed(),
         }

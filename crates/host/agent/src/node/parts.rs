@@ -4,7 +4,7 @@ use super::{Node, State, cache::Entry, load::Meter, streams};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Outcome, Record, Result,
-    link::{Agent, LaunchSpec, PartState, ToController, Upload, part_of},
+    link::{Agent, Keeping, LaunchSpec, PartState, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source};
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -21,7 +21,7 @@ const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
 pub struct ForkLineage {
     pub part: u16,
     pub parts: usize,
-    pub keep_warps: bool,
+    pub keeping: Keeping,
     /// Those on this host.
     pub members: Vec<String>,
     _files: Vec<Arc<Entry>>,
@@ -83,7 +83,7 @@ impl Node {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let node = self.clone();
         async move {
-            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keep_warps, steered } = spec;
+            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -110,7 +110,7 @@ impl Node {
                 steered,
                 folder,
             });
-            held.lineage = Arc::new(ForkLineage { part, parts, keep_warps, members, _files: files });
+            held.lineage = Arc::new(ForkLineage { part, parts, keeping, members, _files: files });
             Ok(())
         }
     }
@@ -244,10 +244,13 @@ impl Node {
                 break failed(&format!("its thread on host {} ended without a word", self.agent.name));
             }
         };
+        if lineage.keeping.withholds(lineage.parts, &record) {
+            return self.state.lock().report(id, PartState::Ended(record));
+        }
         self.state.lock().report(id, PartState::Uploading);
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
-        let keep_warps = lineage.keep_warps && (lineage.part == 0 || has_failed);
+        let keep_warps = lineage.keeping == Keeping::OutputAndWarps && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
             if let Err(error) = self.hand_in(id, lineage.part, kind).await
                 && !has_failed
@@ -260,7 +263,7 @@ impl Node {
     }
 
     /// Keeps trying while the farm is out of reach.
-    async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
+    pub(super) async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
         let path = ["link", "results", &id.to_string(), &part.to_string(), kind.as_str()];
         let _turn = self.uploads.acquire().await;
         let mut patience = FIRST_UPLOAD_PATIENCE;

@@ -5,8 +5,17 @@ use crate::{
     farm::{Farm, clusters::Loss, placing},
     objects::Ending,
     source::Slot,
+    store::Write,
 };
 use lockstep_api::{BatchState, ClusterId, Outcome, Record};
+
+#[derive(Default)]
+struct Heard {
+    /// The writes that keep the cluster's results.
+    kept: Vec<Write>,
+    /// The writes that forget lost attempts.
+    forgotten: Vec<Write>,
+}
 
 impl Batches<'_> {
     /// Discards an attempt that is to give no verdict. For any other, it gives the attempts that were lost before it.
@@ -59,54 +68,70 @@ impl Batches<'_> {
         cluster: ClusterId,
         ending: &Ending,
     ) {
-        let Some(batch) = farm.batches.get_mut(id) else { return };
-        let (outcome, mut commits) = (ending.record.outcome.unwrap_or(Outcome::ClusterFailed), Vec::new());
-        let is_cancelled = batch.record.state == BatchState::Cancelled;
-        let mut heirs = match batch.queue.as_ref().and_then(|queue| queue.open(slot)) {
-            Some(open) if open.is_trunk(slot) => named(open, unreached(open, cluster, &ending.record)),
-            Some(open) => named(open, [slot]),
-            None => Vec::new(),
-        };
+        let Heard { kept, forgotten } = self.hear(farm, id, slot, cluster, &ending.record, ending.term);
+        let mut kept = kept.into_iter();
+        match kept.next() {
+            Some(first) => self.leader.retire(farm, cluster, vec![first]),
+            None => self.leader.discard(farm, cluster, Vec::new()),
+        }
+        kept.chain(forgotten).for_each(|write| self.leader.journal.write([write]));
+        self.end_if_over(farm, id);
+    }
+
+    /// Tells a search of a run whose output is still on its host, and says whether it wants that.
+    pub(in crate::farm) fn wants(
+        self,
+        farm: &mut Farm,
+        id: &str,
+        slot: Slot,
+        cluster: ClusterId,
+        record: &Record,
+    ) -> bool {
+        let Heard { kept, forgotten } = self.hear(farm, id, slot, cluster, record, self.leader.journal.term());
+        let is_wanted = !kept.is_empty();
+        kept.into_iter().chain(forgotten).for_each(|write| self.leader.journal.write([write]));
+        is_wanted
+    }
+
+    /// Ends the slots that a cluster's ending decides, and tells their source.
+    fn hear(self, farm: &mut Farm, id: &str, slot: Slot, cluster: ClusterId, record: &Record, term: u64) -> Heard {
+        let mut heard = Heard::default();
+        let Some(batch) = farm.batches.get_mut(id) else { return heard };
+        let Some(open) = batch.queue.as_ref().and_then(|queue| queue.open(slot)) else { return heard };
+        let mut heirs = if open.is_trunk(slot) { unreached(open, cluster, record) } else { vec![slot] };
         // One copy of the output so far is enough.
-        heirs.truncate(if is_cancelled { 1 } else { usize::MAX });
-        let mut forgotten = Vec::new();
-        for (slot, name) in heirs {
+        heirs.truncate(if batch.record.state == BatchState::Cancelled { 1 } else { usize::MAX });
+        let (episode, replicas) = (open.job.episode.clone(), open.replicas.clone());
+        for slot in heirs {
             let Some(queue) = &mut batch.queue else { break };
-            queue.last_end_ns = Some(ending.record.clock_ns);
+            queue.last_end_ns = Some(record.clock_ns);
             queue.claim(slot);
-            forgotten.extend(queue.finish(id, slot));
-            if !queue.source.hear(slot, cluster, &ending.record) {
+            heard.forgotten.extend(queue.finish(id, slot));
+            if !queue.source.hear(slot, cluster, record) {
                 continue;
             }
             if batch.record.search.is_some() {
-                commits.extend(batch.stored.keep(id, cluster));
+                heard.kept.extend(batch.stored.keep(id, cluster));
             } else {
-                let verdict = VerdictRecord { slot, outcome, cluster, term: ending.term, name: Some(name) };
-                commits.push(batch.append(id, &verdict));
+                let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
+                heard.kept.push(batch.append(id, &VerdictRecord { slot, outcome, cluster, term, name }));
             }
         }
         if batch.has_chunk_to_pack() {
             self.leader.packing.notify_one();
         }
-        if let Some(open) = batch.queue.as_mut().and_then(|queue| queue.open_mut(slot))
-            && open.is_trunk(slot)
-            && !commits.is_empty()
-            && open.wants_recording()
-        {
-            placing::take_recording(self.leader, id, open, cluster, ending.record.clock_ns.saturating_sub(1));
+        match batch.queue.as_mut().and_then(|queue| queue.open_mut(slot)) {
+            Some(open) if open.is_trunk(slot) && !heard.kept.is_empty() && open.wants_recording() => {
+                placing::take_recording(self.leader, id, open, cluster, record.clock_ns.saturating_sub(1));
+            }
+            Some(_) => {}
+            None => {
+                let left = replicas.iter().filter(|replica| replica.cluster != cluster);
+                left.for_each(|replica| self.leader.discard(farm, replica.cluster, Vec::new()));
+            }
         }
-        let mut commits = commits.into_iter();
-        match commits.next() {
-            Some(first) => self.leader.retire(farm, cluster, vec![first]),
-            None => self.leader.discard(farm, cluster, Vec::new()),
-        }
-        commits.chain(forgotten).for_each(|write| self.leader.journal.write([write]));
-        self.end_if_over(farm, id);
+        heard
     }
-}
-
-fn named(open: &Open, slots: impl IntoIterator<Item = Slot>) -> Vec<(Slot, String)> {
-    slots.into_iter().map(|slot| (slot, slot.name(&open.job.episode))).collect()
 }
 
 /// The pending branches whose fork a trunk did not live to see.

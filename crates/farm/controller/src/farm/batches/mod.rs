@@ -19,7 +19,9 @@ use crate::{
     source::{Fixed, Searching, Source},
     store::Write,
 };
-use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
+use lockstep_api::{
+    self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission, link::Keeping,
+};
 use lockstep_episode::derive_seed;
 use lockstep_search::Search;
 use queue::loss_folder;
@@ -117,7 +119,12 @@ impl Batch {
             }
             None => Box::new(Fixed::new(episodes, repeat, seed, date_ns)),
         };
-        self.queue.insert(Queue::new(source, jobs, keep_warps))
+        let keeping = match (search, keep_warps) {
+            (Some(_), _) => Keeping::Failures,
+            (None, true) => Keeping::OutputAndWarps,
+            (None, false) => Keeping::Output,
+        };
+        self.queue.insert(Queue::new(source, jobs, keeping))
     }
 
     pub fn kept(&self) -> u64 {

@@ -6,7 +6,7 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
-use lockstep_api::ClusterId;
+use lockstep_api::{ClusterId, link::Keeping};
 use lockstep_episode::Episode;
 use std::{
     any::Any,
@@ -72,7 +72,7 @@ pub struct Queue {
     pub source: Box<dyn Source>,
     /// The most clusters at once.
     pub jobs: usize,
-    pub keep_warps: bool,
+    pub keeping: Keeping,
     pub since: Instant,
     /// By root.
     open: BTreeMap<Slot, Open>,
@@ -101,10 +101,10 @@ fn own_failures(losses: &[Loss]) -> usize {
 }
 
 impl Queue {
-    pub fn new(source: Box<dyn Source>, jobs: Option<u32>, keep_warps: bool) -> Self {
+    pub fn new(source: Box<dyn Source>, jobs: Option<u32>, keeping: Keeping) -> Self {
         let (open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns) = Default::default();
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
-        Self { source, jobs, keep_warps, since, open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns }
+        Self { source, jobs, keeping, since, open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns }
     }
 
     pub fn source_as<T: Source>(&mut self) -> Option<&mut T> {

@@ -5,7 +5,7 @@
 
 use super::{Batch, Batches};
 use crate::{
-    farm::{Farm, Leader},
+    farm::{Farm, Inspector, Leader},
     source::{Searching, Snapshot},
     store::Write,
 };
@@ -90,7 +90,12 @@ impl<'a> Searches<'a> {
     pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Source> {
         let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
         let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| super::unknown(id))?;
-        cell.get_or_try_init(|| self.leader.upload_recording(run)).await.cloned()
+        let upload = async || {
+            // Its output may still be on its way from its host.
+            Inspector::of(self.leader).wait(run).await?;
+            self.leader.upload_recording(run).await
+        };
+        cell.get_or_try_init(upload).await.cloned()
     }
 
     /// The runs that are kept for a batch, by any leader.

@@ -98,10 +98,11 @@ impl Open {
     }
 
     pub fn is_spent(&self, replica: &Replica) -> bool {
-        let is_recorded = replica.horizon_ns.is_none() && self.recording == Recording::Taking;
-        replica.activity == Activity::Idle
-            && !is_recorded
-            && (replica.shunned || self.ahead_of(replica).next().is_none())
+        let may_go = match replica.horizon_ns {
+            Some(_) => replica.activity != Activity::Forking,
+            None => replica.activity == Activity::Idle && self.recording != Recording::Taking,
+        };
+        may_go && (replica.shunned || self.ahead_of(replica).next().is_none())
     }
 
     /// The head that is furthest on.
@@ -174,7 +175,7 @@ mod tests {
         let branch = |at_ns: &u64| Branch { name: String::new(), faults: vec![fault(*at_ns)], trunk: 0 };
         let branches = times_ns.iter().map(branch).collect();
         let episode = Episode { branches, ..Episode::new("e", vec![Member::new("m", ["true"])]) };
-        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0)), None, false);
+        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0)), None, Default::default());
         queue.open_next();
         queue
     }

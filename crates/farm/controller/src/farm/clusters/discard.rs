@@ -30,7 +30,9 @@ impl Leader {
 
     /// Takes a cluster out of the farm along with these writes, whether or not it has ended, and deletes its results.
     pub(in crate::farm) fn discard(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
-        if let Entry::Vacant(entry) = farm.discarded.entry(id) {
+        if farm.may_have_results(id)
+            && let Entry::Vacant(entry) = farm.discarded.entry(id)
+        {
             entry.insert(farm.clusters.get(&id).map(|cluster| cluster.storing.clone()).unwrap_or_default());
             writes.push(Write::put(key(id), &()));
         }

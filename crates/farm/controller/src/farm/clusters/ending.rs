@@ -9,7 +9,7 @@ use crate::{
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     self as api, ByteStream, ClusterId, ClusterState, ErrorKind, MemberState, Outcome, Record, Report, Result,
-    link::{Command, PartMember, PartState, ToAgent, Upload},
+    link::{Command, PartMember, PartState, Request, ToAgent, Upload},
 };
 use std::{sync::Arc, time::Duration};
 use tokio_util::sync::CancellationToken;
@@ -88,31 +88,58 @@ impl Leader {
         let flaky = !is_failed(&record) && retries.iter().any(|loss| !loss.of_host);
         let retries = retries.into_iter().map(|loss| loss.reason).collect();
         status.report = Some(Report { bad_input, flaky, ..Report::new(status.name.clone(), &record, hosts, retries) });
-        let (leader, cluster) = (self.clone(), &farm.clusters[&id]);
-        let closing = cluster.store_results(leader.close(status, record, cluster.gone.clone()));
-        self.spawn(closing.map(drop));
+        if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()
+            && farm
+                .queue_mut(&batch)
+                .map(|queue| queue.keeping)
+                .is_some_and(|keeping| keeping.withholds(farm.clusters[&id].parts.len(), &record))
+        {
+            if !Batches::of(self).wants(farm, &batch, slot, id, &record) {
+                self.controller.metrics.count(&record);
+                return self.discard(farm, id, Vec::new());
+            }
+            farm.clusters.entry(id).and_modify(|cluster| cluster.is_wanted = true);
+        }
+        let Some(cluster) = farm.clusters.get_mut(&id) else { return };
+        let close = self.clone().close(status, record, cluster.is_wanted, cluster.gone.clone());
+        self.spawn(self.store_results(id, cluster, close).map(drop));
     }
 
     /// Stores what a part hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
     pub async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload, body: ByteStream) -> Result<()> {
         let is_over = move || ErrorKind::Conflict.because(format!("part {part} of {id} is over"));
         let storing = {
-            let farm = self.farm();
-            let cluster = farm.cluster(id)?;
-            cluster.parts.get(usize::from(part)).filter(|part| !part.is_over()).ok_or_else(is_over)?;
+            let mut farm = self.farm();
+            let cluster = farm.clusters.get_mut(&id).ok_or_else(is_over)?;
+            cluster
+                .parts
+                .get(usize::from(part))
+                .filter(|part| !part.is_over() || cluster.is_wanted)
+                .ok_or_else(is_over)?;
             let (objects, gone) = (self.objects().clone(), cluster.gone.clone());
             let body = stream::try_unfold((body, gone), move |(mut body, gone)| async move {
                 let chunk = gone.run_until_cancelled(body.try_next()).await.ok_or_else(is_over)??;
                 Ok(chunk.map(|chunk| (chunk, (body, gone))))
             });
-            cluster.store_results(async move { objects.put_upload(id, kind, part, body.boxed()).await })
+            self.store_results(id, cluster, async move { objects.put_upload(id, kind, part, body.boxed()).await })
         };
         tokio::spawn(storing).await.map_err(|error| ErrorKind::Internal.because(error))?
     }
 
     /// Stores how a cluster ended, and only then the verdict that points to it.
-    async fn close(self: Arc<Self>, status: api::Cluster, record: Record, gone: CancellationToken) -> Result<()> {
+    async fn close(
+        self: Arc<Self>,
+        status: api::Cluster,
+        record: Record,
+        is_withheld: bool,
+        gone: CancellationToken,
+    ) -> Result<()> {
         let (id, term) = (status.id, self.journal.term());
+        if is_withheld && !matches!(gone.run_until_cancelled(self.call(id, 0, Request::HandIn)).await, Some(Ok(_))) {
+            // The search finds that nothing grows from this run, and lets go of it.
+            self.discard(&mut self.farm(), id, Vec::new());
+            return Ok(());
+        }
         if until_stored(id, &gone, || self.objects().put_ending(&status, &record, term)).await.is_some() {
             tracing::debug!(cluster = %id, name = status.name, outcome = ?record.outcome, "cluster ended");
             self.keep_ending(id, &Ending { term, record });
@@ -124,6 +151,7 @@ impl Leader {
         let farm = &mut *self.farm();
         match farm.clusters.get(&id).map(|cluster| cluster.origin.clone()) {
             None => return,
+            Some(_) if farm.clusters[&id].is_wanted => self.retire(farm, id, Vec::new()),
             Some(Origin::Batch { batch, slot }) => Batches::of(self).keep_verdicts(farm, &batch, slot, id, ending),
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();

@@ -9,7 +9,7 @@ use futures_util::{
 };
 use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,
-    link::{Answer, Command, LaunchSpec, PartStatus, Request},
+    link::{Answer, Command, Keeping, LaunchSpec, PartStatus, Request},
 };
 use lockstep_episode::{Episode, Source};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -53,7 +53,7 @@ impl Leader {
         id: ClusterId,
         episode: Episode,
         until_ns: Option<u64>,
-        keep_warps: bool,
+        keeping: Keeping,
     ) -> Result<(), (String, Error)> {
         let (hosts, spec) = {
             let farm = self.farm();
@@ -61,7 +61,7 @@ impl Leader {
             let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
-            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keep_warps, steered })
+            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered })
         };
         let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..spec.clone() }));
         let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];

@@ -20,10 +20,7 @@ use super::{
     placing::{Demand, Kind},
 };
 use crate::source::Slot;
-use futures_util::{
-    FutureExt,
-    future::{BoxFuture, Shared},
-};
+use futures_util::future::{BoxFuture, Shared};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Owner, Result,
     link::{PartLoad, PartState},
@@ -82,8 +79,8 @@ pub struct Cluster {
     pub reached: Reached,
     /// What its record says that it has reached.
     saved: Reached,
-    /// Ready once the store knows of it.
-    recorded: Shared<BoxFuture<'static, Result<()>>>,
+    /// Ready once the store knows of it. A search's cluster is recorded only if it has results to store.
+    recorded: Option<Shared<BoxFuture<'static, Result<()>>>>,
     /// The writes of its results that are under way.
     pub storing: TaskTracker,
     pub loss: Option<Loss>,
@@ -94,6 +91,8 @@ pub struct Cluster {
     pub cut_off: Option<String>,
     /// An earlier leader placed it, and may have stored its ending.
     pub inherited: bool,
+    /// Its search has heard of its end, and wants the output that it withheld.
+    is_wanted: bool,
     /// Its ending is being stored.
     pub closing: bool,
     /// Cancelled when the cluster leaves the farm's state.
@@ -113,28 +112,17 @@ impl Cluster {
             expected,
             reached: Reached::default(),
             saved: Reached::default(),
-            recorded: std::future::ready(Ok(())).boxed().shared(),
+            recorded: None,
             storing: TaskTracker::new(),
             loss: None,
             owner: None,
             unrenewed: Duration::ZERO,
             cut_off: None,
             inherited: false,
+            is_wanted: false,
             closing: false,
             gone,
         }
-    }
-
-    /// Wraps a write of its results, so that it begins once the store knows of the cluster and ends before any deletion.
-    pub fn store_results<F>(&self, write: F) -> impl Future<Output = Result<()>> + use<F>
-    where
-        F: Future<Output = Result<()>>,
-    {
-        let recorded = self.recorded.clone();
-        self.storing.track_future(async {
-            recorded.await?;
-            write.await
-        })
     }
 
     pub fn forked_from(self, source: ClusterId) -> Self {

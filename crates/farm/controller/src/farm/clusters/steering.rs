@@ -7,7 +7,7 @@ use crate::farm::{
 };
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, ForkRequest, Hold, Owner, Reading, Result, StartRequest,
-    link::{Answer, Command, Request},
+    link::{Answer, Command, Keeping, Request},
 };
 use lockstep_episode::{Episode, derive_seed};
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -89,7 +89,7 @@ impl<'a> Steering<'a> {
         drop(accepting);
         // A caller that gets an error, or has gone, never learns the id.
         let unclaimed = scopeguard::guard((), |()| self.leader.discard(&mut self.leader.farm(), id, Vec::new()));
-        self.leader.launch(id, episode, until_ns, true).await.map_err(|(_, error)| error)?;
+        self.leader.launch(id, episode, until_ns, Keeping::OutputAndWarps).await.map_err(|(_, error)| error)?;
         let status = if until_ns.is_some() { self.settle(id).await? } else { self.inspector().status(id).await? };
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)

@@ -43,6 +43,12 @@ impl Cluster {
     }
 }
 
+impl Farm {
+    pub(super) fn may_have_results(&self, id: ClusterId) -> bool {
+        self.clusters.get(&id).is_none_or(|cluster| cluster.recorded.is_some())
+    }
+}
+
 impl Leader {
     pub(in crate::farm) async fn load_clusters(&self, farm: &mut Farm) -> Result<()> {
         for (id, ended_at_s) in self.store().all(ENDED_FOLDER).await? {
@@ -65,7 +71,9 @@ impl Leader {
             };
             let expected = first_guess(&episode);
             let cluster = Cluster::new(origin, episode, hosts, expected);
-            farm.clusters.insert(id, Cluster { source, reached, saved: reached, owner, inherited: true, ..cluster });
+            let recorded = Some(std::future::ready(Ok(())).boxed().shared());
+            farm.clusters
+                .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });
         }
         // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
         // out again, or it comes back and says what it holds.
@@ -76,9 +84,35 @@ impl Leader {
     }
 
     pub(in crate::farm) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, mut cluster: Cluster) {
-        self.journal.write(cluster.save(id));
-        cluster.recorded = self.journal.durable().boxed().shared();
+        // No later leader would want a search's.
+        if cluster.batch().is_none_or(|batch| farm.batches[batch].record.search.is_none()) {
+            drop(self.record(id, &mut cluster));
+        }
         farm.clusters.insert(id, cluster);
+    }
+
+    fn record(&self, id: ClusterId, cluster: &mut Cluster) -> impl Future<Output = Result<()>> + use<> {
+        if cluster.recorded.is_none() {
+            self.journal.write(cluster.save(id));
+        }
+        cluster.recorded.get_or_insert_with(|| self.journal.durable().boxed().shared()).clone()
+    }
+
+    /// Wraps a write of a cluster's results, so that it begins once the store knows of it and ends before any deletion.
+    pub(super) fn store_results<F>(
+        &self,
+        id: ClusterId,
+        cluster: &mut Cluster,
+        write: F,
+    ) -> impl Future<Output = Result<()>> + use<F>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let recorded = self.record(id, cluster);
+        cluster.storing.track_future(async {
+            recorded.await?;
+            write.await
+        })
     }
 
     /// Notes a reading that a caller may be told. A caller's cluster is not run again, so if it fails, even under a later
@@ -92,7 +126,7 @@ impl Leader {
 
     /// Takes a cluster off its hosts, along with these writes. Its agents keep an ended part until they are durable.
     pub(in crate::farm) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
-        writes.push(Write::Delete(key(id)));
+        writes.extend(farm.may_have_results(id).then(|| Write::Delete(key(id))));
         self.journal.write(writes);
         let Some(cluster) = farm.clusters.remove(&id) else { return };
         cluster.gone.cancel();

@@ -5,7 +5,7 @@ use crate::{
     farm::{Leader, Searches, clusters::Loss},
     source::Slot,
 };
-use lockstep_api::{ClusterId, Error, ErrorKind};
+use lockstep_api::{ClusterId, Error, ErrorKind, link::Keeping};
 use lockstep_episode::{Episode, Follow};
 use lockstep_search::Ancestor;
 use std::{sync::Arc, time::Instant};
@@ -21,7 +21,7 @@ pub struct Boot {
     pub past: Past,
     /// Where a trunk's replica is to pause.
     pub until_ns: Option<u64>,
-    pub keep_warps: bool,
+    pub keeping: Keeping,
     pub queued_since: Instant,
     /// Its hosts have refused it before, and no other is left.
     pub last_resort: bool,
@@ -62,7 +62,7 @@ impl Boot {
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
         let episode = Episode { seed, date_ns, follow, ..Episode::clone(&self.episode) };
-        leader.launch(self.cluster, episode, self.until_ns, self.keep_warps).await
+        leader.launch(self.cluster, episode, self.until_ns, self.keeping).await
     }
 
     fn fail(self, leader: &Arc<Leader>, host: String, error: Error) {
