@@ -37,3 +37,22 @@ The kernel was first linked at `0x600000000000`, which looked unused. A trial of
 GCC 12's AddressSanitizer puts its heap, so every such program died at start. The kernel moved to `0x7ef000000000`
 (`5356214`), where ThreadSanitizer also accepts the mappings below it. LeakSanitizer, which is on by default, holds each
 thread with `ptrace` to read its registers, so that part of `ptrace` exists and no more.
+
+## Short-lived processes
+
+We expected `exec` to dominate the Sentinel, leases and Patroni episodes. In profiles of them the host's `clone` had 0.9% of leases and 2.5% of Patroni, and
+under 0.4% of Sentinel. Half of leases is Python's own code. Scripts are another matter, and two changes helped them:
+
+- **Traps are counted for each space.** One table for the member had each new process patch about six call sites that it would never use again,
+  at two `mprotect` calls and a copied page each.
+- **One emptied host process is kept** for the next `vfork` and `exec`, once a member has spawned a few.
+
+Medians of 5 alternating runs on one core of a loaded AMD EPYC VM:
+
+| | 3e5d2b2 | before these, with `cpuid` trapped | with both |
+|---|---|---|---|
+| a shell runs `/bin/true` and a subshell, 1,500 times | 2.11 s | 2.48 s | 1.84 s |
+| Python calls `posix_spawn` 2,000 times | 2.02 s | 2.41 s | 1.52 s |
+
+The largest cost left is glibc's dynamic linker, which runs `cpuid` about 35 times. Each is an exit from the host's VM and then a signal, and they
+were 18% of the first row. A patch would cost each process about as much as it saves, unless patched pages were shared between processes. That was not built.

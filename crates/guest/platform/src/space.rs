@@ -32,6 +32,11 @@ static SLOTS: [AtomicU32; MAX_PROCESSES] = {
 /// Where the kernel goes on, in whichever process next has the baton.
 static RESUME_AT: AtomicUsize = AtomicUsize::new(0);
 static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
+/// An emptied process, for the next blank space. It saves a host fork and an exit, and has the kernel's pages mapped already.
+static SPARE: Global<Cell<Option<usize>>> = Global::new(Cell::new(None));
+static BLANKS_MADE: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// Each fork of the member copies the spare, so one that has hardly spawned keeps none.
+const BLANKS_BEFORE_SPARE: u64 = 4;
 
 /// A host process. Guest memory is always that of the space last entered. Dropping it ends the process.
 pub struct Space {
@@ -41,6 +46,10 @@ pub struct Space {
 impl Space {
     /// A space with nothing mapped. Afterwards the current space is unspecified.
     pub fn blank() -> Result<Self> {
+        BLANKS_MADE.update(|count| count + 1);
+        if let Some(slot) = SPARE.take() {
+            return Ok(Self { slot });
+        }
         enter(MONITOR);
         fork_current()
     }
@@ -70,6 +79,10 @@ impl Space {
 impl Drop for Space {
     fn drop(&mut self) {
         if self.is_entered() {
+            let is_wanted = SPARE.get().is_none() && BLANKS_MADE.get() >= BLANKS_BEFORE_SPARE;
+            if is_wanted && crate::map::unmap(0, layout::GUEST_END).is_ok() {
+                return SPARE.set(Some(self.slot));
+            }
             enter(MONITOR);
         }
         COUNT.set(COUNT.get() - 1);

@@ -16,7 +16,7 @@ use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{Registers, direct_entry_address, map};
 
 /// A patch costs about as much as this many signals. It is prime, so that sites which trap in turn each reach it.
-const TRAPS_BEFORE_PATCH: u8 = 7;
+const TRAPS_BEFORE_PATCH: u8 = 13;
 const STUB_BYTES: usize = 32;
 /// Well inside the reach of a 32-bit jump.
 const REACH: usize = 1 << 30;
@@ -29,8 +29,15 @@ const HOP_OVER_INT3: [u8; 3] = [0xeb, 0x01, 0xcc];
 const ENTRY_AT: usize = 9;
 const ENTER_BYTES: usize = 20;
 
-/// How often sites have trapped, by a hash of their address. A collision only brings a patch forward.
-static TRAPS: Global<[Cell<u8>; 509]> = Global::new([const { Cell::new(0) }; 509]);
+/// How often a space's sites have trapped, by a hash of their address. A collision only brings a patch forward.
+/// A patch ends with its space, so traps in other spaces say nothing of its worth.
+pub(super) struct TrapCounts([Cell<u8>; 251]);
+
+impl Default for TrapCounts {
+    fn default() -> Self {
+        Self([const { Cell::new(0) }; _])
+    }
+}
 
 /// For each last byte of an address, whether some `int3` was put at such an address. It spares most returns a look at the code.
 static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::new(false) }; 256]);
@@ -38,11 +45,12 @@ static MAY_BE_DISPLACED: Global<[Cell<bool>; 256]> = Global::new([const { Cell::
 /// Counts a call that came by signal, and patches its site if it is busy.
 pub fn note_dispatched_call(registers: &Registers) {
     let site = (registers.rip as usize).wrapping_sub(2);
-    let count = &TRAPS[site % TRAPS.len()];
+    let space = AddressSpace::current();
+    let count = &space.traps.0[site % space.traps.0.len()];
     count.set((count.get() + 1) % TRAPS_BEFORE_PATCH);
     if count.get() == 0 {
         // A site that cannot be patched goes on working by signal.
-        let _ = patch(&AddressSpace::current(), site, registers.rax);
+        let _ = patch(&space, site, registers.rax);
     }
 }
 

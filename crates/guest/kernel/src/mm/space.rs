@@ -97,6 +97,7 @@ pub struct AddressSpace {
     outdated: RefCell<RangeSet<usize>>,
     /// `mlockall` has asked for new mappings to be locked.
     pub(super) locks_new_mappings: Cell<bool>,
+    pub(super) traps: super::patch::TrapCounts,
 }
 
 impl AddressSpace {
@@ -149,6 +150,7 @@ impl AddressSpace {
             rdtsc: RefCell::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(false),
+            traps: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
