@@ -55,6 +55,9 @@ class Report(BaseModel, frozen=True):
     warps: int
     idle_seconds: float
     skipped_seconds: float
+    busy_seconds: float
+    transit_seconds: float
+    paced_seconds: float
     exit_codes: dict[str, int]
     retries: list[str]
     flaky: bool = False

@@ -24,6 +24,15 @@ pub struct Report {
     /// The cluster time in which all members were idle.
     pub idle_seconds: f64,
     pub skipped_seconds: f64,
+    /// With the skipped time, these three make up `cluster_seconds`. Some member was computing,
+    #[serde(default)]
+    pub busy_seconds: f64,
+    /// all waited for a packet in flight or for something within the base latency,
+    #[serde(default)]
+    pub transit_seconds: f64,
+    /// or all were idle and time passed at the stock rate.
+    #[serde(default)]
+    pub paced_seconds: f64,
     /// The last exit code of each member whose command has ended.
     pub exit_codes: BTreeMap<String, i32>,
     /// The reason for each attempt that was lost.
@@ -116,6 +125,9 @@ impl Report {
             warps: record.warps,
             idle_seconds: seconds(record.idle_ns),
             skipped_seconds: seconds(record.skipped_ns),
+            busy_seconds: seconds(record.busy_ns),
+            transit_seconds: seconds(record.transit_ns),
+            paced_seconds: seconds(record.paced_ns),
             exit_codes: members().filter_map(|member| Some((member.name.clone(), member.exit_code?))).collect(),
             retries,
             flaky: false,

@@ -54,6 +54,15 @@ pub struct Record {
     pub idle_ns: u64,
     /// The sum of all warps.
     pub skipped_ns: u64,
+    /// With the warps, these three make up the clock. Some member was computing,
+    #[serde(default)]
+    pub busy_ns: u64,
+    /// all waited for a packet in flight or for something within the base latency,
+    #[serde(default)]
+    pub transit_ns: u64,
+    /// or all were idle and time passed at the stock rate.
+    #[serde(default)]
+    pub paced_ns: u64,
     pub declined: Declined,
     /// The real time that each warp took.
     pub pauses: Histogram,
@@ -214,8 +223,11 @@ impl Record {
         self.wall_ns = self.wall_ns.max(other.wall_ns);
         self.warps = self.warps.max(other.warps);
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);
-        // Each part knows only its own members, so the least is the closest bound.
-        self.idle_ns = self.idle_ns.min(other.idle_ns).max(self.skipped_ns);
+        // Each stretch of time is counted by the part that had the token.
+        self.busy_ns += other.busy_ns;
+        self.transit_ns += other.transit_ns;
+        self.paced_ns += other.paced_ns;
+        self.idle_ns = self.clock_ns.saturating_sub(self.busy_ns);
         self.declined.merge(other.declined);
         self.pauses.merge(&other.pauses);
         self.cross_host_pauses.merge(&other.cross_host_pauses);

@@ -53,3 +53,6 @@ pub const ARCH_SET_CPUID: i32 = 0x1012;
 pub fn keeps_its_time(path: &[u8]) -> bool {
     path.ends_with(b".py")
 }
+
+/// The id of the host's clock that counts the calling thread's scheduler ticks, which a paused VM does not add to.
+pub const CLOCK_THREAD_TICKS: u32 = (-4_i32).cast_unsigned();

@@ -1,9 +1,8 @@
 //! What a guest and its agent share.
 //!
-//! They run in strict turns. The agent fills the inbox, writes a [`Grant`] and
-//! wakes the guest. The guest runs, fills the outbox, writes a [`Yield`] and
-//! wakes the agent. A hostile guest may write any of this memory at any time,
-//! so the agent copies each value out once and checks the copy.
+//! They run in strict turns. The agent fills the inboxes, opens a [`Window`] and wakes the first member. Each member
+//! runs, fills its outbox, writes a [`Yield`] and wakes the next, or the agent. A hostile guest may write any of this
+//! memory at any time, so the agent copies each value out once and checks the copy.
 #![no_std]
 
 extern crate alloc;
@@ -13,16 +12,16 @@ pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
-pub mod relay;
 mod shared;
 mod turn;
 mod warp_page;
+mod window;
 
 pub use cpu::Cpu;
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
-pub use relay::ClusterPage;
 pub use shared::{Device, Mailbox, Phase};
-pub use turn::{CREEP_NS, Grant, NEVER, Yield};
+pub use turn::{BASE_LATENCY_NS, NEVER, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
+pub use window::{Bell, ClusterPage, MAX_SLOTS, Passage, Tally, Terms, Window};

@@ -4,6 +4,14 @@ use crate::Cpu;
 use alloc::{boxed::Box, string::String, vec::Vec};
 use serde::{Deserialize, Serialize, Serializer};
 
+/// A message and the cluster time at which it takes effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery<'a> {
+    pub at_ns: u64,
+    #[serde(borrow)]
+    pub message: ToGuest<'a>,
+}
+
 /// From the agent to a guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGuest<'a> {
@@ -15,10 +23,22 @@ pub enum ToGuest<'a> {
     PowerOff { lose_unsynced: Option<bool> },
     /// From now on the disk has no room, or fails this many in a million writes and flushes. It outlasts a power-off.
     DiskFault { full: bool, fail_ppm: u32 },
-    /// An IPv4 or IPv6 packet.
-    Packet(#[serde(serialize_with = "whole")] &'a [u8]),
-    /// Answers [`FromGuest::Flush`].
-    Flushed { id: u64 },
+    /// From now on each flush takes this long. It outlasts a power-off.
+    SlowDisk { flush_ns: u64 },
+    /// From now on computing takes this share of its usual time. It outlasts a power-off.
+    Throttle { percent: u64 },
+    /// Whether the member stands still, with no timers and no packets.
+    Freeze(bool),
+    /// An IPv4 or IPv6 packet. Those that arrive at one instant come in the order of their senders.
+    Packet {
+        from: u16,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
+    /// A piece of what [`FromGuest::Measured`] gave in an earlier run. From the first, the kernel follows them and measures nothing.
+    Recorded(#[serde(serialize_with = "whole")] &'a [u8]),
+    /// The kernel drops what is left of those.
+    MeasureAfresh,
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
     FaultAnswered { id: u64, accepted: bool },
     /// The first message that a fork's copy gets. Programs see nothing of it.
@@ -45,6 +65,13 @@ pub enum ToGuest<'a> {
     Close { channel: u64 },
 }
 
+impl ToGuest<'_> {
+    /// Whether programs can see nothing of it. It is then obeyed at the member's next turn, and does not call for one.
+    pub fn is_timeless(&self) -> bool {
+        matches!(self, Self::Forked | Self::Recorded(_) | Self::MeasureAfresh)
+    }
+}
+
 /// From a guest to the agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromGuest<'a> {
@@ -62,12 +89,16 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
-    /// A disk flush, in flight until it is answered.
-    Flush { id: u64 },
+    /// The next piece of the log of all that the kernel has measured.
+    Measured(#[serde(serialize_with = "whole")] &'a [u8]),
+    /// No replay could repeat this run.
+    NotReplayable { why: &'a str },
+    /// A loop had to be preempted. A run that boots with this site stops it at places that a replay can find.
+    CounterLearned(CounterSite),
     /// A line written to `/run/lockstep/fault`.
-    Fault { id: u64, line: &'a str },
+    Fault { id: u64, at_ns: u64, line: &'a str },
     /// The member's command ended by itself, with 128 plus the signal if it was killed. The member stays on.
-    Exited { code: i32 },
+    Exited { code: i32, at_ns: u64 },
     /// The next piece of what a thread wrote to `/run/lockstep/assertions`.
     Assertions {
         thread: u32,
@@ -132,6 +163,13 @@ pub enum Channel {
     ReadFiles { path: String },
 }
 
+/// An instruction in a loop with no calls: its offset in its file, and the code there, by which the file is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CounterSite {
+    pub offset: u64,
+    pub code: [u8; 32],
+}
+
 /// All that a member needs to boot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Boot {
@@ -159,6 +197,13 @@ pub struct Boot {
     pub strace: bool,
     /// A process that crashes leaves a core file.
     pub dumps_cores: bool,
+    /// Computing takes no cluster time.
+    pub free_computing: bool,
+    /// The cluster has several hosts.
+    pub is_spread: bool,
+    /// How late an idle member may let a timer be.
+    pub slack_ns: u64,
+    pub counter_sites: Vec<CounterSite>,
 }
 
 /// Copies bytes in one piece. Left to itself, serde takes them one at a time.

@@ -9,23 +9,20 @@ use core::{
 };
 use rustix::thread::futex;
 
-/// Whose turn it is.
+/// Where a member is in being copied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u32)]
 pub enum Phase {
-    /// The guest is parked, or has not started yet.
-    Agent = 0,
-    /// The guest runs. The inbox holds messages and then a `Grant` in `terms`.
-    Guest = 1,
+    Usual = 0,
     /// Each of the guest's host processes copies itself. No kernel state changes,
     /// so the agent copies the memory file before this phase.
-    Fork = 2,
-    /// The guest is parked, and the host refused to copy one of its processes.
-    ForkFailed = 3,
+    Fork = 1,
+    /// The host refused to copy one of its processes.
+    ForkFailed = 2,
     /// The guest may freeze the top layer of its store, and go on in the file that the agent has sent.
-    Freeze = 4,
-    /// The guest is parked, and has done so.
-    Frozen = 5,
+    Freeze = 3,
+    /// The guest has done so.
+    Frozen = 4,
 }
 
 /// Bytes that one side writes during its turn and the other reads during the next.
@@ -61,6 +58,16 @@ impl<const BYTES: usize> Mailbox<BYTES> {
         fits
     }
 
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len.load(Ordering::Acquire) as usize
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     /// Copies the contents over `into`, and empties the mailbox.
     pub fn take(&self, into: &mut Vec<u8>) -> Result<(), Malformed> {
         into.clear();
@@ -84,11 +91,11 @@ impl<const BYTES: usize> Mailbox<BYTES> {
 #[repr(C)]
 pub struct Device {
     phase: AtomicU32,
-    /// An encoded `Grant` on the way in, and an encoded `Yield` on the way out.
-    pub terms: Mailbox<188>,
-    /// Encoded relay `Note`s, since the agent last looked.
-    pub notes: Mailbox<3068>,
-    /// Encoded `ToGuest` messages.
+    /// The member's place in its host's windows. The agent sets it before the launch.
+    pub slot: AtomicU32,
+    /// The latest [`Yield`](crate::Yield).
+    pub status: Mailbox<124>,
+    /// Encoded [`Delivery`](crate::Delivery) values.
     pub inbox: Mailbox<MAILBOX_BYTES>,
     /// Encoded `FromGuest` messages.
     pub outbox: Mailbox<MAILBOX_BYTES>,
@@ -98,38 +105,24 @@ impl Device {
     /// The present phase, unless the guest wrote something else there.
     pub fn phase(&self) -> Result<Phase, Malformed> {
         match self.phase.load(Ordering::Acquire) {
-            0 => Ok(Phase::Agent),
-            1 => Ok(Phase::Guest),
-            2 => Ok(Phase::Fork),
-            3 => Ok(Phase::ForkFailed),
-            4 => Ok(Phase::Freeze),
-            5 => Ok(Phase::Frozen),
+            0 => Ok(Phase::Usual),
+            1 => Ok(Phase::Fork),
+            2 => Ok(Phase::ForkFailed),
+            3 => Ok(Phase::Freeze),
+            4 => Ok(Phase::Frozen),
             _ => Err(Malformed),
         }
     }
 
-    /// Enters a phase and wakes the other side.
+    /// Enters a phase, and ends the other side's [`wait`](Self::wait).
     pub fn pass(&self, phase: Phase) {
-        self.set(phase);
-        self.nudge();
-    }
-
-    /// Enters a phase and wakes nobody.
-    pub fn set(&self, phase: Phase) {
         self.phase.store(phase as u32, Ordering::Release);
-    }
-
-    /// Ends the other side's [`wait`](Self::wait) without changing the phase.
-    pub fn nudge(&self) {
         let _ = futex::wake(&self.phase, futex::Flags::empty(), i32::MAX.unsigned_abs());
     }
 
     /// Sleeps while the phase is `phase`. It may return early, so check the phase again.
     pub fn wait(&self, phase: Phase, timeout: Option<Duration>) {
-        // The other side often takes its whole turn during `pass`, on the same core.
-        if self.phase() == Ok(phase) {
-            let timeout = timeout.and_then(|timeout| futex::Timespec::try_from(timeout).ok());
-            let _ = futex::wait(&self.phase, futex::Flags::empty(), phase as u32, timeout.as_ref());
-        }
+        let timeout = timeout.and_then(|timeout| futex::Timespec::try_from(timeout).ok());
+        let _ = futex::wait(&self.phase, futex::Flags::empty(), phase as u32, timeout.as_ref());
     }
 }

@@ -4,10 +4,6 @@
 extern crate alloc;
 
 pub mod core_file;
-mod unwind;
-
-pub use unwind::function_at;
-
 use alloc::vec::Vec;
 use core::ops::Range;
 use object::{
@@ -56,8 +52,6 @@ pub struct Elf {
     pub header_count: u64,
     pub interpreter: Option<Vec<u8>>,
     pub executable_stack: bool,
-    /// The address of the index that [`function_at`] reads.
-    pub unwind_index: Option<u64>,
 }
 
 /// `read` gives exactly this many bytes from an offset in the file, or nothing.
@@ -102,7 +96,6 @@ pub fn parse(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Elf> {
         headers_address: headers_address.unwrap_or(0),
         header_count,
         interpreter,
-        unwind_index: of_type(elf::PT_GNU_EH_FRAME).map(|index| index.p_vaddr.get(Le)).find(|at| *at < ADDRESS_LIMIT),
         executable_stack: of_type(elf::PT_GNU_STACK).any(|stack| stack.p_flags.get(Le) & elf::PF_X != 0),
     })
 }

@@ -2,4 +2,4 @@
 #![no_std]
 #![no_main]
 
-lockstep_platform::entry!(lockstep_kernel::run, lockstep_kernel::panicked, lockstep_kernel::quick_call);
+lockstep_platform::entry!(lockstep_kernel::run, lockstep_kernel::panicked);

@@ -7,6 +7,8 @@
 //! The core is [`sched`], [`user`], [`mm`], [`file`](mod@file) and [`syscall`], and [`machine`]
 //! ties it to the agent. Each other module is a family of calls with its objects, listed in its `CALLS`.
 #![cfg_attr(not(test), no_std)]
+// A program's floating-point modes and flags stay in the CPU while the kernel runs.
+#![deny(clippy::float_arithmetic)]
 
 extern crate alloc;
 
@@ -33,7 +35,6 @@ mod user;
 mod vfs;
 
 pub use machine::{panicked, run};
-pub use trap::quick_call;
 
 /// What nearly every module needs.
 mod prelude {

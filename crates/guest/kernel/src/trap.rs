@@ -1,97 +1,121 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{patch, rdtsc, serve_fault},
+    mm::{counter, patch, serve_fault},
     prelude::*,
-    sched::{self, clock},
+    sched::{self, BurstEnd, clock},
+    system,
 };
-use lockstep_platform::{Fault, Registers, Trap, UserContext, timer};
+use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+use lockstep_platform::{Fault, Registers, Trap};
 
-/// A thread that makes calls, but none that reads the clock, has it read this often.
-const CALLS_PER_READING: u32 = 32;
-/// The time-stamp counter's rate. It counts `CLOCK_MONOTONIC`.
-const CYCLES_PER_NS: u64 = 1;
 /// The CPU's exception for `int3`. A single step raises the same signal.
 const BREAKPOINT_TRAP: u64 = 3;
-
-static CALLS_SINCE_READING: Global<Cell<u32>> = Global::new(Cell::new(0));
-static QUICK_CALLS: Global<Cell<usize>> = Global::new(Cell::new(0));
+/// Going back this far makes a call or a reading again.
+const CALL_BYTES: u64 = 2;
+const RDTSC: [u8; 2] = [0x0f, 0x31];
+const RDTSCP: [u8; 3] = [0x0f, 0x01, 0xf9];
 
 /// What a thread must see to.
 pub enum Event {
     /// A system call: its number is in `rax`, and `rip` is just past its two-byte instruction.
     Call,
     Fault(Fault),
-    /// Nothing but the scheduler, and any signal that is waiting.
+    /// Nothing but its charge, and any signal that is waiting.
     Interrupted,
+    /// The same, after a reading that another run might have made with no trap. So nothing may depend on it.
+    Reading,
 }
 
-/// Runs the current task's program. Call `sched::preempt_point` and deliver signals first.
+/// Runs a thread's program, and pays the fixed cost of what it then asks for. Deliver signals and pay its charge first.
 #[inline]
-pub fn run(context: &mut UserContext) -> Event {
-    // The tick alone comes up to a few milliseconds late, and the clock stands at its limit meanwhile.
-    if sched::is_computing() {
-        timer::set_alarm(clock::reschedule_at_host_ns());
-    } else {
-        timer::cancel_alarm();
+pub fn run(thread: &Thread) -> Event {
+    with_registers(thread, go_where_code_has_moved);
+    match sched::run_burst(thread, |trap| {
+        if let Trap::Fault(fault) = trap { serve(thread, fault).map(Trap::Fault) } else { Some(trap) }
+    }) {
+        BurstEnd::Trap(trap @ (Trap::DirectCall | Trap::DispatchedCall)) => {
+            if let Trap::DispatchedCall = trap {
+                with_registers(thread, |registers| patch::note_dispatched_call(registers));
+            }
+            sched::spend(clock::call_ns());
+            return Event::Call;
+        }
+        BurstEnd::Trap(Trap::Reading) => {
+            sched::spend(clock::reading_ns());
+            with_registers(thread, |registers| registers.rax = clock::now());
+            return Event::Reading;
+        }
+        BurstEnd::Trap(Trap::Fault(fault)) => return on_fault(thread, fault, false),
+        BurstEnd::Early(Trap::Fault(fault)) => return on_fault(thread, fault, true),
+        BurstEnd::Early(_) => with_registers(thread, |registers| registers.rip -= CALL_BYTES),
+        BurstEnd::Trap(Trap::Tick) | BurstEnd::Preempted => {}
     }
-    let registers = context.registers();
+    Event::Interrupted
+}
+
+#[inline]
+fn with_registers<T>(thread: &Thread, work: impl FnOnce(&mut Registers) -> T) -> T {
+    work(thread.context.borrow_mut().registers())
+}
+
+#[inline]
+fn go_where_code_has_moved(registers: &mut Registers) {
     if let Some(moved_to) = patch::displaced_instruction(registers.rip) {
         (registers.rip, registers.rcx) =
             (moved_to, if registers.rcx == registers.rip { moved_to } else { registers.rcx });
     }
-    match context.run() {
-        trap @ (Trap::DirectCall | Trap::DispatchedCall) => {
-            if let Trap::DispatchedCall = trap {
-                patch::note_dispatched_call(context.registers());
-            }
-            CALLS_SINCE_READING.set((CALLS_SINCE_READING.get() + 1) % CALLS_PER_READING);
-            if CALLS_SINCE_READING.get() == 0 {
-                rdtsc::note_calls(CALLS_PER_READING as usize + QUICK_CALLS.take());
-                clock::now();
-            }
-            Event::Call
+    counter::pass_breakpoint(registers);
+}
+
+/// Deals with a fault that another host or another run might not take, and returns any other.
+#[cold]
+fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
+    let is_served = with_registers(thread, |registers| {
+        let is_patch = || patch::displaced_instruction(registers.rip.wrapping_sub(1)).is_some();
+        if fault.trap_number == BREAKPOINT_TRAP && is_patch() {
+            registers.rip -= 1;
+            go_where_code_has_moved(registers);
+            return true;
         }
-        Trap::Tick => {
-            clock::now();
-            Event::Interrupted
+        system::emulate_cpuid(&fault, registers)
+    });
+    if is_served { None } else { serve_fault(fault) }
+}
+
+/// One that `is_early` came with a charge, which must be paid before the clock is read.
+#[cold]
+fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
+    if let Some(len) = with_registers(thread, |registers| counter_instruction_bytes(&fault, registers.rip)) {
+        if !is_early {
+            sched::spend(clock::reading_ns());
+            with_registers(thread, |registers| read_counter(registers, len));
         }
-        Trap::Fault(fault) if emulate_rdtsc(&fault, context.registers()) || rdtsc::recover(&fault) => {
-            Event::Interrupted
-        }
-        Trap::Fault(fault) if crate::system::emulate_cpuid(&fault, context.registers()) => Event::Interrupted,
-        Trap::Fault(fault) if fault.trap_number == BREAKPOINT_TRAP && is_at_patch(context.registers()) => {
-            context.registers().rip -= 1;
-            Event::Interrupted
-        }
-        Trap::Fault(fault) => serve_fault(fault).map_or(Event::Interrupted, Event::Fault),
+        return Event::Interrupted;
     }
-}
-
-/// Serves a vDSO call on the program's own stack, with no trap. A negative result asks for the usual way.
-#[inline]
-pub fn quick_call(number: u32, first: usize, second: usize) -> isize {
-    QUICK_CALLS.update(|count| count + 1);
-    match crate::time::read_clock(number, first, second) {
-        Ok(result) if !clock::must_reschedule() => result as isize,
-        _ => -1,
+    let is_breakpoint = fault.trap_number == BREAKPOINT_TRAP;
+    if let Some(cost_ns) = with_registers(thread, |registers| counter::leave_stub(registers, is_breakpoint)) {
+        sched::spend(cost_ns);
+        return Event::Interrupted;
     }
+    // A program that does nothing but fault must still let time pass.
+    sched::spend(clock::call_ns());
+    Event::Fault(fault)
 }
 
-/// Whether the program jumped to the `int3` in a patched site.
-fn is_at_patch(registers: &Registers) -> bool {
-    patch::displaced_instruction(registers.rip.wrapping_sub(1)).is_some()
+/// If a fault stands for `rdtsc` or `rdtscp`, the length of that instruction.
+fn counter_instruction_bytes(fault: &Fault, rip: u64) -> Option<usize> {
+    ((fault.signal, fault.code) == (SIGSEGV, SI_KERNEL as i32)).then_some(())?;
+    let is_rdtsc = Ptr::new(rip as usize).read() == Ok(RDTSC);
+    is_rdtsc.then_some(RDTSC.len()).or_else(|| (Ptr::new(rip as usize).read() == Ok(RDTSCP)).then_some(RDTSCP.len()))
 }
 
-/// Answers `rdtsc` and `rdtscp` in cluster time.
-fn emulate_rdtsc(fault: &Fault, registers: &mut Registers) -> bool {
-    let Some(len) = rdtsc::trapped_length(fault, registers.rip as usize) else { return false };
+/// The time-stamp counter counts `CLOCK_MONOTONIC` in nanoseconds. `rdtscp` also gives the CPU's number.
+fn read_counter(registers: &mut Registers, len: usize) {
     registers.rip += len as u64;
-    if len == 3 {
-        // `rdtscp` also gives the CPU's number.
+    if len == RDTSCP.len() {
         registers.rcx = 0;
     }
-    let cycles = (clock::now() - clock::boot_ns()) * CYCLES_PER_NS;
+    let cycles = clock::now() - clock::boot_ns();
     (registers.rax, registers.rdx) = (cycles & 0xffff_ffff, cycles >> 32);
-    true
 }

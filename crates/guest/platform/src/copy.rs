@@ -33,6 +33,7 @@ pub(crate) fn clone_process() -> Result<Side> {
     if unsafe { host::call(__NR_clone, [(CLONE_PARENT | SIGCHLD) as usize]) }? != 0 {
         return Ok(Side::Parent);
     }
+    host::private().readings.take();
     // Neither is inherited, and without dispatch a program's calls would reach the host.
     signals::arm_dispatch().and_then(|()| timer::create()).unwrap_or_else(|_| host::exit(1));
     Ok(Side::Child)

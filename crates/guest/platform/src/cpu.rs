@@ -22,10 +22,11 @@ const HEADER_AT: usize = 512;
 /// Carry, parity, adjust, zero, sign, trap, direction, overflow, alignment check and ID.
 const USER_FLAGS: u64 = 0x24_0dd5;
 pub(crate) const FIXED_FLAGS: u64 = 0x202;
-const TRAP_FLAG: u64 = 0x100;
+/// The flag that makes the CPU trap after each instruction.
+pub const TRAP_FLAG: u64 = 0x100;
 /// Trap, direction, nested task and alignment check. A program can set them, and compiled code cannot run under them,
 /// so each way into the kernel clears them first.
-pub(crate) const HARMFUL_FLAGS: u64 = 0x4_4500;
+const HARMFUL_FLAGS: u64 = 0x4_4500;
 
 /// The integer registers, in the order of Linux's `sigcontext`.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -70,7 +71,9 @@ pub enum Trap {
     DirectCall,
     /// A system call that the host bounced back with a signal.
     DispatchedCall,
-    /// A host timer rang.
+    /// The vDSO wants the kernel to pay for a reading of the clock.
+    Reading,
+    /// The host's tick.
     Tick,
     Fault(Fault),
 }
@@ -193,7 +196,11 @@ impl UserContext {
         state.trap = Trap::DirectCall;
         // SAFETY: this state is the loaded one, so each way back into the kernel finds its stack pointer.
         unsafe { enter_program(self.0, by_jump) };
-        self.state().trap
+        let state = self.state();
+        match state.trap {
+            Trap::DirectCall if state.registers.rip == crate::vdso::paid_address() => Trap::Reading,
+            trap => trap,
+        }
     }
 
     fn load(&mut self) {

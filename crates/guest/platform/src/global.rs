@@ -3,6 +3,7 @@
 use core::ops::Deref;
 
 /// Lets a `static` hold `Cell`s, `RefCell`s and `Rc`s. For lazy set-up, wrap a `LazyCell`.
+#[repr(transparent)]
 pub struct Global<T>(T);
 
 // SAFETY: only the baton's holder runs kernel code, and handing the baton over

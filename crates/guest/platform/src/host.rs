@@ -63,9 +63,7 @@ pub(crate) fn fixed_fd(number: i32) -> BorrowedFd<'static> {
 pub(crate) struct Private {
     /// This process's place in the baton table.
     pub slot: Cell<usize>,
-    pub alarm_timer: Cell<i32>,
-    /// `rdtsc` does not trap.
-    pub has_counter: Cell<bool>,
+    pub readings: Cell<crate::meter::Readings>,
     /// Where the host had no page for a copy, or zero.
     pub missing_page: Cell<usize>,
     pub open_files: crate::base::OpenFiles,

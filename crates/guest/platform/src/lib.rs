@@ -20,9 +20,9 @@ mod cpu;
 pub mod fiber;
 mod global;
 mod host;
-mod host_clock;
 pub mod layout;
 pub mod map;
+pub mod meter;
 #[cfg(feature = "runtime")]
 mod runtime;
 mod signals;
@@ -33,9 +33,10 @@ pub mod turn;
 pub mod user;
 mod vdso;
 
-pub use cpu::{EXTENDED_STATE_BYTES, Fault, Registers, Trap, UserContext, direct_entry_address, extended_features};
+pub use cpu::{
+    EXTENDED_STATE_BYTES, Fault, Registers, TRAP_FLAG, Trap, UserContext, direct_entry_address, extended_features,
+};
 pub use global::Global;
 pub use host::{HostError, host_failed};
-pub use host_clock::{host_now_ns, trap_rdtsc};
 pub use space::Space;
-pub use vdso::vdso_address;
+pub use vdso::{CLOCK, MONOTONIC_CLOCKS, REAL_CLOCKS, vdso_address};

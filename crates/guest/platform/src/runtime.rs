@@ -7,9 +7,10 @@ use crate::{
 };
 use core::arch::{global_asm, naked_asm};
 use linux_raw_sys::general::{
-    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, PROT_READ,
-    PROT_WRITE,
+    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE,
+    PROT_READ, PROT_WRITE,
 };
+use linux_raw_sys::prctl::{PR_SET_TSC, PR_TSC_SIGSEGV};
 use lockstep_device::layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD};
 use talc::{ErrOnOom, Span, Talc, Talck, locking::AssumeUnlockable};
 
@@ -20,16 +21,10 @@ const HOST_USER_END: usize = 0x7fff_ffff_f000;
 #[global_allocator]
 static HEAP: Talck<AssumeUnlockable, ErrOnOom> = Talc::new(ErrOnOom).lock();
 
-/// Names the kernel's main function, its panic handler, and what serves the vDSO without a trap.
-/// That last one runs between a program's instructions, so it must not block, allocate or borrow.
+/// Names the kernel's main function and its panic handler.
 #[macro_export]
 macro_rules! entry {
-    ($main:path, $panicked:path, $quick_call:path) => {
-        #[unsafe(no_mangle)]
-        extern "C" fn lockstep_kernel_quick_call(number: u32, first: usize, second: usize) -> isize {
-            $quick_call(number, first, second)
-        }
-
+    ($main:path, $panicked:path) => {
         #[unsafe(no_mangle)]
         extern "C" fn lockstep_kernel_main() -> ! {
             $main()
@@ -74,7 +69,8 @@ extern "C" fn prepare() {
             let heap = Span::from_base_size(layout::HEAP as *mut u8, layout::HEAP_BYTES).truncate(MAIN_STACK_BYTES, 0);
             HEAP.lock().claim(heap).map_err(|()| crate::HostError::NOMEM)?;
         }
-        crate::trap_rdtsc(true)?;
+        // SAFETY: it touches no memory, and the kernel has no `rdtsc`.
+        unsafe { host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize]) }?;
         // SAFETY: it touches no memory, and the kernel has no `cpuid`. Where a host refuses, the agent knows.
         let _ = unsafe { host::call(__NR_arch_prctl, [ARCH_SET_CPUID as usize, 0]) };
         signals::install()?;

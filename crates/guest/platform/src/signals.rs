@@ -1,6 +1,6 @@
 //! Host signals: how system calls, faults and timers reach the kernel.
 //!
-//! A handler leaves by a jump, which is cheaper than `sigreturn`, so it blocks no signal. The timers' is the exception:
+//! A handler leaves by a jump, which is cheaper than `sigreturn`, so it blocks no signal. The tick's is the exception:
 //! on a machine that is slowed, it can ring faster than it is delivered, and its frames would overflow the stack.
 
 use crate::{
@@ -8,7 +8,10 @@ use crate::{
     host::{self, Result},
     layout, timer, user,
 };
-use core::arch::{asm, naked_asm};
+use core::{
+    arch::{asm, naked_asm},
+    sync::atomic::Ordering,
+};
 use linux_raw_sys::{
     general::{
         __NR_prctl, __NR_rt_sigaction, __NR_rt_sigprocmask, __NR_rt_sigreturn, __NR_sigaltstack, ILL_ILLOPN,
@@ -83,6 +86,9 @@ unsafe extern "C" fn signal_entry() {
 
 extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     let at = frame.registers.rip as usize;
+    if signal == timer::SIGNAL {
+        timer::TICKED.store(true, Ordering::Relaxed);
+    }
     if layout::text().contains(&at) {
         if signal == timer::SIGNAL {
             return;

@@ -3,7 +3,7 @@
 use crate::{
     Global, HostError, copy, cpu,
     host::{self, Result, private},
-    layout, timer,
+    layout, meter,
 };
 use core::{
     arch::naked_asm,
@@ -99,8 +99,9 @@ fn enter(slot: usize) {
 
     if private().slot.get() != slot {
         cpu::unload();
-        timer::cancel_alarm();
+        meter::lap();
         on_home_stack(hand_over, slot);
+        meter::restart();
     }
 }
 

@@ -1,58 +1,54 @@
-//! The guest's end of the device: giving the turn back and waiting for the next.
+//! The guest's end of the device: passing the turn on and waiting for the next.
 
-use crate::{Global, copy, host, layout, space, timer};
+use crate::{Global, copy, host, layout, space};
 use core::{cell::Cell, sync::atomic::Ordering};
 use lockstep_device::{ClusterPage, Device, Phase};
 
-/// The relay's bell at which the member waits. With none, it waits on its device.
-static SEAT: Global<Cell<Option<u16>>> = Global::new(Cell::new(None));
+/// Stands for the agent where a slot is expected.
+const AGENT: usize = usize::MAX;
 
-/// Who has the turn next, and how they are woken.
-#[derive(Clone, Copy)]
-pub enum Next {
-    Agent,
-    AgentByBell,
-    Member(u16),
-}
+static SLOT: Global<Cell<usize>> = Global::new(Cell::new(0));
 
+#[inline]
 pub fn device() -> &'static Device {
     // SAFETY: start-up maps it for good, any contents are valid, and it allows outside writes.
     unsafe { &*(layout::DEVICE as *const Device) }
 }
 
+#[inline]
 pub fn cluster_page() -> &'static ClusterPage {
     // SAFETY: start-up maps it for good, any contents are valid, and it allows outside writes.
     unsafe { &*(layout::WARP_PAGE as *const ClusterPage) }
 }
 
+/// The member's place in its host's windows.
+#[inline]
+pub fn slot() -> usize {
+    SLOT.get()
+}
+
 /// Waits for the member's first turn.
 pub fn wait_for_first() {
+    SLOT.set(device().slot.load(Ordering::Relaxed) as usize);
     extern "C" fn wait(_: usize) {
-        wait_for_grant();
+        wait_for_turn();
     }
     space::on_home_stack(wait, 0);
 }
 
-/// Ends this turn and waits for the next. After a fork it returns in the source and in each copy.
-pub fn park(seat: Option<u16>, next: Next) {
-    static NEXT: Global<Cell<Next>> = Global::new(Cell::new(Next::Agent));
-    extern "C" fn pass_and_wait(_: usize) {
-        let relay = &cluster_page().relay;
-        device().set(Phase::Agent);
-        match NEXT.get() {
-            Next::Agent => device().nudge(),
-            Next::AgentByBell => relay.agent.ring(),
-            Next::Member(seat) => {
-                relay.holder.store(u32::from(seat) + 1, Ordering::Release);
-                relay.members[usize::from(seat)].ring();
-            }
+/// Wakes the member in this slot, or else the agent, and waits for the next turn.
+/// After a fork it returns in the source and in each copy.
+pub fn park(next: Option<usize>) {
+    extern "C" fn pass_and_wait(next: usize) {
+        let window = &cluster_page().window;
+        if next == AGENT {
+            window.agent.ring()
+        } else {
+            window.wake(next)
         }
-        wait_for_grant();
+        wait_for_turn();
     }
-    SEAT.set(seat);
-    NEXT.set(next);
-    timer::cancel_alarm();
-    space::on_home_stack(pass_and_wait, 0);
+    space::on_home_stack(pass_and_wait, next.unwrap_or(AGENT));
 }
 
 /// Follows [`park`], which also returns for the agent to offer a freeze. `freeze` says whether it took the offer.
@@ -60,38 +56,34 @@ pub fn park(seat: Option<u16>, next: Next) {
 pub fn serve_freezes(freeze: impl Fn() -> bool) {
     extern "C" fn answer_and_wait(is_frozen: usize) {
         copy::discard_descriptors();
-        device().pass(if is_frozen != 0 { Phase::Frozen } else { Phase::Agent });
-        wait_for_grant();
+        device().pass(if is_frozen != 0 { Phase::Frozen } else { Phase::Usual });
+        wait_for_turn();
     }
     while device().phase() == Ok(Phase::Freeze) {
         space::on_home_stack(answer_and_wait, freeze().into());
     }
 }
 
-/// Ends this turn and never takes another.
+/// Gives the agent the turn, and never takes another.
 pub fn abandon() -> ! {
-    device().pass(Phase::Agent);
-    cluster_page().relay.agent.ring();
-    while device().phase() == Ok(Phase::Agent) {
-        device().wait(Phase::Agent, None);
+    cluster_page().window.agent.ring();
+    while device().phase() == Ok(Phase::Usual) {
+        device().wait(Phase::Usual, None);
     }
     host::exit(1)
 }
 
-fn wait_for_grant() {
-    let (seat, relay) = (SEAT.get(), &cluster_page().relay);
+fn wait_for_turn() {
+    let (window, slot) = (&cluster_page().window, slot());
     loop {
-        let bell = seat.map(|seat| &relay.members[usize::from(seat)]).map(|bell| (bell, bell.rings()));
-        if seat.is_some_and(|seat| relay.holder.load(Ordering::Acquire) == u32::from(seat) + 1) {
-            return relay.holder.store(0, Ordering::Relaxed);
+        let rings = window.bells[slot].rings();
+        if window.claim(slot) {
+            return;
         }
         match device().phase() {
-            Ok(Phase::Guest | Phase::Freeze) => return,
+            Ok(Phase::Freeze) => return,
             Ok(Phase::Fork) => copy_member(),
-            Ok(parked) => match bell {
-                Some((bell, rings)) => bell.wait(rings, None),
-                None => device().wait(parked, None),
-            },
+            Ok(_) => window.bells[slot].wait(rings, None),
             Err(_) => host::exit(1),
         }
     }
@@ -103,7 +95,7 @@ fn copy_member() {
         Ok(copy::Side::Child) => space::forget_exiting(),
         outcome => {
             copy::discard_descriptors();
-            device().pass(if others_copied && outcome.is_ok() { Phase::Agent } else { Phase::ForkFailed });
+            device().pass(if others_copied && outcome.is_ok() { Phase::Usual } else { Phase::ForkFailed });
         }
     }
 }

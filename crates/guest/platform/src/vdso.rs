@@ -1,10 +1,52 @@
-//! The vDSO that programs get: a small ELF library whose functions call the kernel directly.
-//! Each first tries to be served on its caller's stack, and failing that traps like a system call.
+//! The vDSO that programs get: a small ELF library that reads the kernel's [`Clock`].
+//!
+//! Whether a reading needs the kernel depends on the host, so both ways must leave a program the same registers and
+//! stack. That is why this is assembly.
 //!
 //! It has one load segment, since glibc ignores a vDSO with two, and symbol versions, since Go crashes without them.
 
-use core::arch::global_asm;
-use linux_raw_sys::general::{__NR_clock_getres, __NR_clock_gettime, __NR_getcpu, __NR_gettimeofday, __NR_time};
+use crate::{Global, timer};
+use core::{arch::global_asm, cell::Cell, mem::offset_of};
+use linux_raw_sys::general::{
+    __NR_clock_getres, __NR_clock_gettime, __NR_getcpu, __NR_gettimeofday, __NR_time, CLOCK_BOOTTIME,
+    CLOCK_BOOTTIME_ALARM, CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME,
+    CLOCK_REALTIME_ALARM, CLOCK_REALTIME_COARSE, CLOCK_TAI,
+};
+
+/// A bit for the id of each clock that counts from the Unix epoch.
+pub const REAL_CLOCKS: u32 =
+    1 << CLOCK_REALTIME | 1 << CLOCK_REALTIME_COARSE | 1 << CLOCK_REALTIME_ALARM | 1 << CLOCK_TAI;
+/// The same for those that count from the boot.
+pub const MONOTONIC_CLOCKS: u32 = 1 << CLOCK_MONOTONIC
+    | 1 << CLOCK_MONOTONIC_COARSE
+    | 1 << CLOCK_MONOTONIC_RAW
+    | 1 << CLOCK_BOOTTIME
+    | 1 << CLOCK_BOOTTIME_ALARM;
+
+/// The member's reading, and what the vDSO needs to move it.
+#[repr(C, align(64))]
+pub struct Clock {
+    pub now_ns: Cell<u64>,
+    /// A reading that would reach this time traps, as [`Trap::Reading`](crate::Trap::Reading).
+    pub attention_ns: Cell<u64>,
+    /// Each reading takes one. With none left it traps, as it does after a host tick.
+    pub steps_left: Cell<u64>,
+    /// What a reading costs.
+    pub reading_ns: Cell<u64>,
+    /// `CLOCK_REALTIME` at cluster time zero.
+    pub epoch_ns: Cell<u64>,
+    /// `CLOCK_MONOTONIC` at cluster time zero, wrapped.
+    pub uptime_ns: Cell<u64>,
+}
+
+pub static CLOCK: Global<Clock> = Global::new(Clock {
+    now_ns: Cell::new(0),
+    attention_ns: Cell::new(0),
+    steps_left: Cell::new(0),
+    reading_ns: Cell::new(0),
+    epoch_ns: Cell::new(0),
+    uptime_ns: Cell::new(0),
+});
 
 global_asm!(
     r#"
@@ -49,7 +91,7 @@ lockstep_vdso:
     .long .Lname_\name - .Lstrings
     .byte 0x12, 0
     .short 1
-    .quad .Lcode_\name - lockstep_vdso, 64
+    .quad .Lcode_\name - lockstep_vdso, .Lend_\name - .Lcode_\name
     .endr
 .Lstrings:
     .byte 0
@@ -59,35 +101,107 @@ lockstep_vdso:
 .Lname_\name: .asciz "__vdso_\name"
     .endr
 .Lstrings_end:
-    .macro vdso_call name, number
-    .balign 64
-.Lcode_\name:
-    pushfq; pop rax; test eax, {harmful}; jnz 3f
-    push rdi; push rsi; push rax
-    mov rdx, rsi; mov rsi, rdi; mov edi, \number
-    call lockstep_kernel_quick_call
-    pop rsi; pop rsi; pop rdi
-    test rax, rax; jns 2f
-3:  mov eax, \number
-    lea rcx, [rip + 2f]
-    jmp {entry}
-2:  ret
+    # A two-byte jump, where the kernel expects the `syscall` that it goes back to in order to repeat a call.
+    .macro again start
+    .byte 0xeb, \start - . - 1
     .endm
-    vdso_call clock_gettime, {clock_gettime}
-    vdso_call gettimeofday, {gettimeofday}
-    vdso_call time, {time}
-    vdso_call clock_getres, {clock_getres}
-    vdso_call getcpu, {getcpu}
+    # Pays for a reading, and leaves in rax cluster time plus the offset that rdx points at.
+    .balign 64
+.Lread:
+    mov r8, [rdx]
+    mov rax, [rip + {clock} + {now}]; add rax, [rip + {clock} + {reading}]
+    cmp rax, [rip + {clock} + {attention}]; jae 2f
+    cmp qword ptr [rip + {clock} + {steps}], 0; je 2f
+    cmp byte ptr [rip + {ticked}], 0; jne 2f
+    dec qword ptr [rip + {clock} + {steps}]; mov [rip + {clock} + {now}], rax
+    jmp lockstep_vdso_paid
+2:  xor eax, eax; lea rcx, [rip + lockstep_vdso_paid]; jmp {entry}
+    again .Lread
+    .globl lockstep_vdso_paid
+    .hidden lockstep_vdso_paid
+lockstep_vdso_paid:
+    add rax, r8; xor ecx, ecx; xor r11d, r11d
+    ret
+    # Splits rax into seconds in rdx and nanoseconds in rax.
+    .macro split
+    mov rcx, rax; shr rax, 9; movabs rdx, 0x44b82fa09b5a53; mul rdx; shr rdx, 11
+    imul rax, rdx, -1000000000; add rax, rcx
+    .endm
+    # A program that is single-stepping could be stopped half way through a reading, so it makes a call.
+    .macro begin name
+    .balign 32
+.Lcode_\name:
+    pushfq; pop rax; test eax, {trap_flag}; jnz 8f
+    .endm
+    .macro or_call name, number
+8:  mov eax, \number; lea rcx, [rip + 9f]; jmp {entry}
+    again 8b
+9:  ret
+.Lend_\name:
+    .endm
+
+    begin clock_gettime
+    cmp edi, 32; jae 8f
+    mov eax, {real}; bt eax, edi; jc 2f
+    mov eax, {monotonic}; bt eax, edi; jnc 8f
+    lea rdx, [rip + {clock} + {uptime}]; jmp 3f
+2:  lea rdx, [rip + {clock} + {epoch}]
+3:  call .Lread
+    split
+    mov [rsi], rdx; mov [rsi + 8], rax; xor eax, eax; ret
+    or_call clock_gettime, {clock_gettime}
+
+    begin gettimeofday
+    test rdi, rdi; jz 8f
+    lea rdx, [rip + {clock} + {epoch}]; call .Lread
+    split
+    imul rax, rax, 274877907; shr rax, 38
+    mov [rdi], rdx; mov [rdi + 8], rax; xor eax, eax
+    test rsi, rsi; jz 9f
+    mov [rsi], rax; ret
+    or_call gettimeofday, {gettimeofday}
+
+    begin time
+    lea rdx, [rip + {clock} + {epoch}]; call .Lread
+    split
+    mov rax, rdx
+    test rdi, rdi; jz 9f
+    mov [rdi], rax; ret
+    or_call time, {time}
+
+.Lcode_clock_getres:
+    or_call clock_getres, {clock_getres}
+.Lcode_getcpu:
+    or_call getcpu, {getcpu}
     .popsection
     "#,
     entry = sym crate::cpu::direct_entry,
-    harmful = const crate::cpu::HARMFUL_FLAGS,
+    clock = sym CLOCK,
+    ticked = sym timer::TICKED,
+    now = const offset_of!(Clock, now_ns),
+    attention = const offset_of!(Clock, attention_ns),
+    steps = const offset_of!(Clock, steps_left),
+    reading = const offset_of!(Clock, reading_ns),
+    epoch = const offset_of!(Clock, epoch_ns),
+    uptime = const offset_of!(Clock, uptime_ns),
+    trap_flag = const crate::cpu::TRAP_FLAG,
+    real = const REAL_CLOCKS,
+    monotonic = const MONOTONIC_CLOCKS,
     clock_gettime = const __NR_clock_gettime,
     gettimeofday = const __NR_gettimeofday,
     time = const __NR_time,
     clock_getres = const __NR_clock_getres,
     getcpu = const __NR_getcpu,
 );
+
+/// Where a reading that trapped goes on.
+#[inline]
+pub(crate) fn paid_address() -> u64 {
+    unsafe extern "C" {
+        safe static lockstep_vdso_paid: [u8; 0];
+    }
+    (&raw const lockstep_vdso_paid) as u64
+}
 
 /// The value of `AT_SYSINFO_EHDR`. The vDSO is in every space, so nothing needs mapping.
 pub fn vdso_address() -> u64 {

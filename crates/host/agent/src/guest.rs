@@ -1,9 +1,6 @@
 //! One member's host processes and device. Nothing that they write is trusted.
 
-use lockstep_device::{
-    Device, Grant, Mapped, Phase, Yield, decode, encode,
-    relay::{Note, Relay},
-};
+use lockstep_device::{Device, Mapped, Phase, Window, Yield};
 use lockstep_sandbox::{Family, Launch, Member as Processes, MemoryFile};
 use std::{
     io,
@@ -12,6 +9,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
+use zerocopy::FromBytes;
 
 /// How often a guest that keeps its turn is checked for signs of life.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
@@ -28,11 +26,9 @@ pub struct Guest {
     device: Mapped<Device>,
     /// As of its last turn. Zero until it has had one.
     process_count: u32,
-    /// The relay's bell at which it waits, if it does.
-    pub relay_index: Option<u16>,
-    terms: Vec<u8>,
-    /// Its latest notes, and how many bytes of them have been read.
-    notes: (Vec<u8>, usize),
+    /// Its place in the windows.
+    slot: usize,
+    status: Vec<u8>,
 }
 
 impl Guest {
@@ -42,94 +38,51 @@ impl Guest {
         base: Option<&Path>,
         files: Option<&Path>,
         core: usize,
+        slot: usize,
     ) -> io::Result<Self> {
         let (memory, store) = (MemoryFile::new()?, MemoryFile::new()?);
-        let device = Mapped::new(&memory)?;
+        let device = Mapped::<Device>::new(&memory)?;
+        device.slot.store(slot as u32, Ordering::Relaxed);
         let processes =
             family.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
-        Ok(Self {
-            processes,
-            memory,
-            store,
-            device,
-            process_count: 0,
-            relay_index: None,
-            terms: Vec::new(),
-            notes: Default::default(),
-        })
+        Ok(Self { processes, memory, store, device, process_count: 0, slot, status: Vec::new() })
     }
 
     pub fn has_run(&self) -> bool {
         self.process_count > 0
     }
 
-    /// Lays out what its next turn starts with.
-    pub fn offer(&mut self, grant: &Grant, inbox: &[u8]) {
-        if !inbox.is_empty() {
-            self.device.inbox.put(inbox);
-        }
-        self.terms.clear();
-        encode(grant, &mut self.terms);
-        self.device.terms.put(&self.terms);
+    /// Adds a message to its inbox, if there is room.
+    pub fn offer(&self, message: &[u8]) -> bool {
+        self.device.inbox.append(message)
     }
 
-    /// Gives it the turn, and waits until that comes back, from it or from the end of a relay.
-    /// The error says what the guest did wrong.
-    pub fn run(&self, grant: &Grant, relay: &Relay, cancelled: impl Fn() -> bool) -> Result<(), String> {
-        (self.enter(Phase::Guest, relay, grant.relays, cancelled)? == Phase::Agent).then_some(()).ok_or_else(garbled)
+    /// Its account of its last turn. The error says what the guest did wrong.
+    pub fn take_status(&mut self) -> Result<Yield, String> {
+        self.device.status.take(&mut self.status).map_err(|_| garbled())?;
+        let status = Yield::read_from_bytes(&self.status).map_err(|_| garbled())?;
+        self.process_count = status.processes.max(1);
+        (self.device.phase() == Ok(Phase::Usual)).then_some(status).ok_or_else(garbled)
     }
 
-    /// Its oldest unread note.
-    pub fn next_note(&mut self) -> Result<Option<Note>, String> {
-        let (bytes, read) = &mut self.notes;
-        if *read == bytes.len() {
-            self.device.notes.take(bytes).map_err(|_| garbled())?;
-            *read = 0;
-        }
-        let mut rest = &bytes[*read..];
-        let note = (!rest.is_empty()).then(|| decode(&mut rest)).transpose().map_err(|_| garbled())?;
-        *read = bytes.len() - rest.len();
-        Ok(note)
+    /// Copies its messages over `outbox`.
+    pub fn take_messages(&self, outbox: &mut Vec<u8>) -> Result<(), String> {
+        self.device.outbox.take(outbox).map_err(|_| garbled())
     }
 
-    /// Its account of the turn that it gave back. Its messages are left in `outbox`.
-    pub fn take_back(&mut self, outbox: &mut Vec<u8>) -> Result<Yield, String> {
-        self.device.outbox.take(outbox).map_err(|_| garbled())?;
-        self.device.terms.take(&mut self.terms).map_err(|_| garbled())?;
-        decode(&mut &self.terms[..]).map_err(|_| garbled())
-    }
-
-    /// Takes in how a turn left it.
-    pub fn ended(&mut self, grant: &Grant, end: &Yield) {
-        (self.process_count, self.relay_index) = (end.processes.max(1), grant.seat.filter(|_| end.seated));
-    }
-
-    /// Hands the guest a phase, and waits for the one that it answers with. With `by_bell`, the agent's must ring too.
-    fn enter(&self, phase: Phase, relay: &Relay, by_bell: bool, cancelled: impl Fn() -> bool) -> Result<Phase, String> {
-        let rings = relay.agent.rings();
-        self.device.set(phase);
-        match self.relay_index {
-            Some(index) => relay.members[usize::from(index)].ring(),
-            None => self.device.nudge(),
-        }
-        for _ in 0..MAX_CHECKS {
-            if by_bell {
-                relay.agent.wait(rings, Some(CHECK_EVERY));
-            } else {
-                self.device.wait(phase, Some(CHECK_EVERY));
-            }
-            let answer = self.device.phase().map_err(|_| garbled())?;
-            if answer != phase && (!by_bell || relay.agent.rings() != rings) {
-                return Ok(answer);
-            }
-            if let Some(reason) = self.processes.death() {
-                return Err(reason);
-            }
-            if cancelled() {
-                return Err("it was removed".to_owned());
-            }
-        }
-        Err("its kernel stopped answering".to_owned())
+    /// Hands a parked guest a phase, and waits for the one that it answers with.
+    fn enter(&self, phase: Phase, window: &Window, cancelled: &AtomicBool) -> Result<Phase, String> {
+        self.device.pass(phase);
+        window.bells[self.slot].ring();
+        let answered = || {
+            self.device.wait(phase, Some(CHECK_EVERY));
+            self.device.phase() != Ok(phase)
+        };
+        let ended = wait_until(answered, || self.processes.death().is_some() || cancelled.load(Ordering::Relaxed));
+        ended.map_err(|why| self.processes.death().unwrap_or(why))?;
+        let answer = self.device.phase().map_err(|_| garbled())?;
+        self.device.pass(Phase::Usual);
+        Ok(answer)
     }
 
     /// What it holds outside its processes and shares with no fork: its kernel's memory, shared mappings and new file contents.
@@ -139,13 +92,13 @@ impl Guest {
 
     /// Lets a parked guest that has had a turn freeze its files' contents, so that copies share them.
     /// The outer error means that the guest is lost.
-    pub fn offer_freeze(&mut self, relay: &Relay, cancelled: &AtomicBool) -> Result<io::Result<()>, String> {
+    pub fn offer_freeze(&mut self, window: &Window, cancelled: &AtomicBool) -> Result<io::Result<()>, String> {
         let store = match MemoryFile::new().and_then(|store| self.processes.offer_store(&store).map(|()| store)) {
             Ok(store) => store,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Freeze, relay, false, || cancelled.load(Ordering::Relaxed))? {
-            Phase::Agent => Ok(Ok(())),
+        match self.enter(Phase::Freeze, window, cancelled)? {
+            Phase::Usual => Ok(Ok(())),
             Phase::Frozen => Ok(std::mem::replace(&mut self.store, store).seal()),
             _ => Err(garbled()),
         }
@@ -156,26 +109,47 @@ impl Guest {
         &self,
         warp_page: BorrowedFd,
         core: usize,
-        relay: &Relay,
+        window: &Window,
         cancelled: &AtomicBool,
     ) -> Result<io::Result<Self>, String> {
         let prepare = || {
             let (memory, store) = (self.memory.copy()?, self.store.copy()?);
             let device = Mapped::new(&memory)?;
             let processes = self.processes.fork(&memory, &store, warp_page, Some(core))?;
-            let (terms, notes) = Default::default();
-            io::Result::Ok(Self { processes, memory, store, device, terms, notes, ..*self })
+            io::Result::Ok(Self { processes, memory, store, device, status: Vec::new(), ..*self })
         };
         let copy = match prepare() {
             Ok(copy) => copy,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Fork, relay, false, || cancelled.load(Ordering::Relaxed))? {
-            Phase::Agent => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
+        match self.enter(Phase::Fork, window, cancelled)? {
+            Phase::Usual => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
             Phase::ForkFailed => Ok(Err(io::Error::other("the host refused to start more processes"))),
             _ => Err(garbled()),
         }
     }
+}
+
+/// Gives a member the turn, and waits until that comes back from any.
+pub fn run(window: &Window, slot: usize, cancelled: impl Fn() -> bool) -> Result<(), String> {
+    let rings = window.agent.rings();
+    window.wake(slot);
+    let has_rung = || {
+        window.agent.wait(rings, Some(CHECK_EVERY));
+        window.agent.rings() != rings
+    };
+    wait_until(has_rung, cancelled)
+}
+
+fn wait_until(answered: impl Fn() -> bool, cancelled: impl Fn() -> bool) -> Result<(), String> {
+    for _ in 0..MAX_CHECKS {
+        if answered() {
+            return Ok(());
+        } else if cancelled() {
+            return Err("it was removed".to_owned());
+        }
+    }
+    Err("its kernel stopped answering".to_owned())
 }
 
 pub fn garbled() -> String {

@@ -1,34 +1,28 @@
 //! A guest kernel that lies or writes garbage gets its own cluster reported failed, and the agent goes on.
 
 use lockstep_agent::{Host, HostConfig, Part, PartSpec, State};
-use lockstep_device::{Device, FromGuest, Grant, NEVER, Stream, Yield, encode, relay::Note};
+use lockstep_device::{ClusterPage, Device, FromGuest, NEVER, Stream, Yield, encode};
 use lockstep_episode::{Episode, GuestFile, Member, Source};
 use lockstep_record::{Outcome, Record};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{fs, mem::offset_of, process::Command};
 use tempfile::TempDir;
+use zerocopy::IntoBytes;
 
-/// The parrot cannot read its grant, so the honest answer must fit every turn: the clock is at the episode's limit.
+/// The parrot cannot read its terms, so the honest answer must fit every turn: the clock is at the episode's limit.
 const LIMIT_NS: u64 = 160 * 256;
-const TERMS_END: usize = 4 + 192;
+const WINDOW_AT: usize = 4 + 128;
+const OUTBOX_AT: usize = WINDOW_AT + 192;
 
 fn honest() -> Yield {
-    Yield {
-        now_ns: LIMIT_NS,
-        idle: true,
-        deadline_ns: NEVER,
-        slack_deadline_ns: NEVER,
-        processes: 1,
-        ..Yield::default()
-    }
+    Yield { now_ns: LIMIT_NS, due_ns: NEVER, processes: 1, ..Yield::default() }
 }
 
-fn script(end: Yield, messages: &[FromGuest]) -> Vec<u8> {
-    let (mut terms, mut outbox) = (Vec::new(), Vec::new());
-    encode(&end, &mut terms);
+fn script(status: Yield, messages: &[FromGuest]) -> Vec<u8> {
+    let mut outbox = Vec::new();
     messages.iter().for_each(|message| encode(message, &mut outbox));
-    let mut script = [&[0; 4][..], &(terms.len() as u32).to_le_bytes(), &terms].concat();
-    script.resize(TERMS_END, 0);
+    let mut script = [&[0; 4][..], &(size_of::<Yield>() as u32).to_le_bytes(), status.as_bytes()].concat();
+    script.resize(OUTBOX_AT, 0);
     [&script[..], &(outbox.len() as u32).to_le_bytes(), &outbox].concat()
 }
 
@@ -39,16 +33,17 @@ struct Cage {
 
 impl Cage {
     fn new() -> Self {
-        Self::with_outbox_at(offset_of!(Device, outbox))
-    }
-
-    /// The parrot writes its messages to the mailbox at this offset in its device.
-    fn with_outbox_at(offset: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let parrot = folder.path().join("parrot");
         let mut gcc = Command::new("gcc");
         gcc.args(["-static", "-nostdlib", "-O1", "-fno-stack-protector", "tests/parrot.c", "-o"]).arg(&parrot);
-        gcc.arg(format!("-DTERMS={}", offset_of!(Device, terms))).arg(format!("-DOUTBOX={offset}"));
+        let offsets = [
+            ("STATUS", offset_of!(Device, status)),
+            ("OUTBOX", offset_of!(Device, outbox)),
+            ("WINDOW", offset_of!(ClusterPage, window)),
+            ("BELL", offset_of!(ClusterPage, window.bells)),
+        ];
+        gcc.args(offsets.map(|(name, offset)| format!("-D{name}={offset}")));
         assert!(gcc.status().unwrap().success());
         let config = HostConfig { scratch: folder.path().join("scratch"), flush_before_resume: false, network: None };
         Self { host: Host::with_kernel(config, &fs::read(parrot).unwrap()).unwrap(), folder }
@@ -105,14 +100,15 @@ async fn each_lie_fails_the_cluster_and_names_the_member() {
     };
     let lies = [
         (script(Yield { now_ns: NEVER, ..honest() }, &[]), ""),
-        (script(Yield { now_ns: LIMIT_NS - 256, deadline_ns: 0, ..honest() }, &[]), ""),
-        (script(Yield { offset_ns: 5, ..honest() }, &[]), ""),
-        (script(Yield { warps: 1, ..honest() }, &[]), ""),
-        (script(Yield { warps: u32::MAX, ..honest() }, &[]), ""),
+        (script(Yield { now_ns: LIMIT_NS - 256, due_ns: 0, ..honest() }, &[]), ""),
+        (script(Yield { now_ns: LIMIT_NS - 256, due_ns: LIMIT_NS - 256, ..honest() }, &[]), "from moving"),
+        (script(Yield { has_more: 1, ..honest() }, &[]), "no end"),
+        (overwritten(WINDOW_AT + 2 * 8 + 4), "past its limit"),
+        (overwritten(WINDOW_AT + 11 * 8), "a warp"),
         (script(Yield::default(), &[FromGuest::Panic { text: "last words" }]), "last words"),
         (overwritten(0), "garbled"),
         (overwritten(4), "garbled"),
-        (overwritten(TERMS_END), "garbled"),
+        (overwritten(OUTBOX_AT), "garbled"),
         (Vec::new(), ""),
     ];
     for (script, reason) in lies {
@@ -129,9 +125,9 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
     let messages = [
         FromGuest::Packet { to: 0, sent_ns: NEVER, bytes: b"packet" },
         FromGuest::Output { stream, at_ns: 0, bytes: b"output" },
-        FromGuest::Flush { id: 1 },
-        FromGuest::Fault { id: 2, line: "heal = 1" },
-        FromGuest::Exited { code: -1 },
+        FromGuest::Measured(b"measured"),
+        FromGuest::Fault { id: 2, at_ns: NEVER, line: "heal = 1" },
+        FromGuest::Exited { code: -1, at_ns: 0 },
         FromGuest::Unsupported { call: "call" },
         FromGuest::Trace { at_ns: NEVER, line: "line" },
         FromGuest::Wakeups { owner: "owner", count: u64::MAX, busy_ns: u64::MAX },
@@ -143,10 +139,14 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
     let (cage, mut dice, mut outcomes) = (Cage::new(), SmallRng::seed_from_u64(1), Vec::new());
     for _ in 0..150 {
         let chosen: Vec<_> = messages.iter().filter(|_| dice.random_bool(0.2)).cloned().collect();
-        let (idle_ns, host_woke_ns, host_yielded_ns) = dice.random();
-        let mut script = script(Yield { idle_ns, host_woke_ns, host_yielded_ns, ..honest() }, &chosen);
+        let (busy_until_ns, busy_ns, used_ns, turns) = dice.random();
+        let mut script = script(Yield { busy_until_ns, busy_ns, used_ns, turns, ..honest() }, &chosen);
         for _ in 0..dice.random_range(0..3) {
-            let at = if dice.random() { dice.random_range(4..40) } else { dice.random_range(TERMS_END..script.len()) };
+            let at = if dice.random() {
+                dice.random_range(4..OUTBOX_AT)
+            } else {
+                dice.random_range(OUTBOX_AT..script.len())
+            };
             script[at] = dice.random();
         }
         let record = cage.run(&script).await;
@@ -163,17 +163,4 @@ async fn memory_that_is_taken_outside_a_turn_counts() {
     greedy[4095] = 1;
     let record = ending(cage.start(&greedy, true)).await;
     assert!(record.reason.as_ref().unwrap().contains("far past its caps"), "{record:?}");
-}
-
-#[tokio::test]
-async fn a_hop_that_the_agent_did_not_allow_fails_the_cluster() {
-    let cage = Cage::with_outbox_at(offset_of!(Device, notes));
-    for note in [Note::Took(Grant::default()), Note::HandedOn(honest())] {
-        let mut notes = Vec::new();
-        encode(&note, &mut notes);
-        let script = [&script(honest(), &[])[..TERMS_END], &(notes.len() as u32).to_le_bytes(), &notes].concat();
-        let record = cage.run(&script).await;
-        assert_eq!(record.outcome, Some(Outcome::ClusterFailed));
-        assert!(record.reason.as_ref().unwrap().contains("relay"), "{record:?}");
-    }
 }

@@ -1,35 +1,31 @@
 //! The protocol's face to the agent, where real time comes in and measurements are taken.
 
 use crate::{
-    Config, Event, LAG_NS, Lie, Local, Message, Mode, Packet, Position, STALL_NS, Stats, Violation,
-    message::{Call, Stop},
+    Config, Event, Lie, Local, Message, Packet, Position, Stats, Stop, Violation,
+    message::Body,
     meter::{Meter, OpenPause},
     protocol::{Protocol, Tuning},
     skew::Skew,
-    turn,
+    window,
 };
-use lockstep_device::{Grant, WarpRecord, Yield};
+use lockstep_device::{Tally, Terms, WarpRecord};
+use std::mem;
 
-/// The real time of one turn, unless the agent sets another.
-const LEASE_NS: u64 = 1_000_000;
 /// A peer that nothing wakes gets its warps this long after they happen, in real time.
 const SHARE_AFTER_NS: u64 = 100_000_000;
 
 /// One host's share of a cluster's clock. The crate's page says how to drive it.
 #[derive(Debug)]
 pub struct Barrier {
-    config: Config,
+    flush_before_resume: bool,
     protocol: Protocol,
     meter: Meter,
     skews: Vec<Skew>,
     /// The latest real time that the owner has given.
     real_ns: u64,
-    received_real_ns: i64,
+    /// When a member last ran, or something else last stood in the way of a warp, and whether a message said so.
+    free_since: OpenPause,
     share_at_real_ns: Option<u64>,
-    /// At the last step, something other than a member kept this host from warping.
-    obstructed: bool,
-    /// The last step warped, so the time until the next is the cost of logging.
-    just_warped: bool,
     loaned: Vec<WarpRecord>,
 }
 
@@ -37,15 +33,13 @@ impl Barrier {
     /// The cluster starts as if at a stop: time begins once no host is [`Local::paused`].
     pub fn new(config: Config, real_ns: u64) -> Self {
         Self {
-            config,
+            flush_before_resume: config.flush_before_resume,
             protocol: Protocol::new(config, Tuning::default()),
-            meter: Meter::starting_at(config.start.now_ns),
+            meter: Meter::default(),
             skews: vec![Skew::default(); config.hosts],
             real_ns,
-            received_real_ns: i64::MIN,
+            free_since: OpenPause { since_real_ns: real_ns.cast_signed(), crosses_hosts: false },
             share_at_real_ns: None,
-            obstructed: true,
-            just_warped: false,
             loaned: Vec::new(),
         }
     }
@@ -54,35 +48,30 @@ impl Barrier {
         let elapsed_ns = real_ns.saturating_sub(self.real_ns);
         self.real_ns += elapsed_ns;
         self.protocol.elapse(elapsed_ns);
-        if std::mem::take(&mut self.just_warped) && self.config.flush_before_resume {
-            // A running median, so that one slow flush changes little.
-            let gap_ns = &mut self.protocol.tuning.least_gap_ns;
-            *gap_ns = if elapsed_ns > *gap_ns { *gap_ns + *gap_ns / 8 } else { *gap_ns - *gap_ns / 9 };
-            *gap_ns = (*gap_ns).clamp(Tuning::default().least_gap_ns, LAG_NS);
+    }
+
+    fn note_unfree(&mut self, until_real_ns: i64, crosses_hosts: bool) {
+        if until_real_ns > self.free_since.since_real_ns {
+            self.free_since = OpenPause { since_real_ns: until_real_ns, crosses_hosts };
         }
     }
 
-    pub fn receive(&mut self, real_ns: u64, from: usize, mut message: Message) -> Result<(), Violation> {
+    pub fn receive(&mut self, real_ns: u64, from: usize, message: Message) -> Result<(), Violation> {
         self.elapse(real_ns);
         let (timing, real_ns) = (message.timing, self.real_ns.cast_signed());
         let skew_ns = self.skews.get_mut(from).ok_or(Violation("no such host"))?.observe(real_ns, timing);
-        for report in &mut message.reports {
-            report.free_since_real_ns = report.free_since_real_ns.saturating_add(skew_ns).min(real_ns);
+        if !matches!(message.body, Body::Wish(_)) {
+            self.note_unfree(timing.free_since_real_ns.saturating_add(skew_ns).min(real_ns), true);
+            self.free_since.crosses_hosts = true;
+            self.meter.woke();
         }
         if let Some(since_real_ns) = timing.paused_since_real_ns {
             let since_real_ns = since_real_ns.saturating_add(skew_ns);
             self.meter.open(OpenPause { since_real_ns, crosses_hosts: true }, real_ns);
         }
-        self.received_real_ns = real_ns;
-        let has_token = message.calls.iter().any(|call| matches!(call, Call::Token(_)));
-        self.protocol.receive(from, message)?;
+        self.protocol.receive(from, message.body)?;
         if skew_ns != 0 && self.skews[from].owes_echo(real_ns) {
             self.protocol.write_to(from);
-        }
-        if has_token {
-            // The stock clock ran on while the token travelled, so passing it never loses time.
-            let transit_ns = real_ns.saturating_sub(timing.sent_real_ns.saturating_add(skew_ns));
-            self.protocol.elapse(u64::try_from(transit_ns).unwrap_or(0).min(STALL_NS));
         }
         Ok(())
     }
@@ -91,32 +80,25 @@ impl Barrier {
     pub fn step(&mut self, real_ns: u64, local: Local) {
         self.elapse(real_ns);
         let real_ns = self.real_ns.cast_signed();
-        if self.obstructed {
-            self.protocol.free_since_real_ns = real_ns;
+        if self.protocol.is_obstructed() && self.protocol.events.is_empty() {
+            self.note_unfree(real_ns, false);
         }
-        let local_idle = !local.busy && local.deadline_ns > self.now_ns();
-        let outcome = self.protocol.step(local);
-        self.obstructed = self.protocol.obstacle().is_some() || self.protocol.at_stop();
-        self.meter.stepped(outcome, self.protocol.at.now_ns, local_idle);
-        if outcome.warped {
-            let own_real_ns = self.protocol.free_since_real_ns;
-            let since_real_ns = self.protocol.peers_free_since_real_ns().unwrap_or(own_real_ns).max(own_real_ns);
-            let crosses_hosts = self.received_real_ns >= since_real_ns;
-            self.meter.open(OpenPause { since_real_ns, crosses_hosts }, real_ns);
-            self.just_warped = true;
-        } else if self.obstructed {
-            self.meter.close_pause(real_ns);
-        }
-        self.share_warps_if_due();
-    }
-
-    fn share_warps_if_due(&mut self) {
-        if !self.protocol.withholds_warps() {
-            self.share_at_real_ns = None;
-        } else if *self.share_at_real_ns.get_or_insert(self.real_ns + SHARE_AFTER_NS) <= self.real_ns {
-            self.share_at_real_ns = None;
+        if self.share_at_real_ns.take_if(|at_real_ns| *at_real_ns <= self.real_ns).is_some() {
             self.protocol.share_warps();
         }
+        let outcome = self.protocol.step(local);
+        self.meter.passed(mem::take(&mut self.protocol.passed));
+        outcome.declined.into_iter().for_each(|reason| self.meter.declined(reason));
+        if outcome.warped {
+            self.meter.open(self.free_since, real_ns);
+        }
+        // A warp to a stop wakes no member.
+        if matches!(self.protocol.events.back(), Some(Event::Stopped(_))) {
+            self.meter.close_pause(real_ns);
+            self.note_unfree(real_ns, false);
+        }
+        let share_at_real_ns = self.share_at_real_ns.unwrap_or(self.real_ns + SHARE_AFTER_NS);
+        self.share_at_real_ns = self.protocol.withholds_warps().then_some(share_at_real_ns);
     }
 
     pub fn next_event(&mut self) -> Option<Event> {
@@ -125,13 +107,16 @@ impl Barrier {
 
     /// The next message and the host that it is for.
     pub fn next_message(&mut self) -> Option<(usize, Message)> {
-        let (host, mut message) = self.protocol.next_message()?;
-        // If the warp woke no member here, the pause ends where this message wakes one.
-        let wakes = message.calls.iter().any(|call| matches!(call, Call::Packet(_) | Call::Token(_)));
-        let handed_on = self.meter.open_pause.take_if(|_| wakes);
-        message.timing = self.skews[host].stamp(self.real_ns.cast_signed());
-        message.timing.paused_since_real_ns = handed_on.map(|pause| pause.since_real_ns);
-        Some((host, message))
+        let (host, body) = self.protocol.outgoing.pop_front()?;
+        // If the warp wakes no member here, the pause ends where this message wakes one.
+        let wakes = matches!(body, Body::Grant(..) | Body::Token(..)) && self.protocol.terms().is_none();
+        let mut timing = self.skews[host].stamp(self.real_ns.cast_signed());
+        timing.paused_since_real_ns = self.meter.open_pause.take_if(|_| wakes).map(|pause| pause.since_real_ns);
+        timing.free_since_real_ns = self.free_since.since_real_ns;
+        if let Body::Vote(_) = body {
+            self.meter.close_pause(timing.sent_real_ns);
+        }
+        Some((host, Message { body, timing }))
     }
 
     /// When to step again if nothing else happens. It may be in the past.
@@ -140,9 +125,9 @@ impl Barrier {
         clock_real_ns.into_iter().chain(self.share_at_real_ns).min()
     }
 
-    /// Whether a program may run, or a packet be sent, before the next step.
-    pub fn may_run(&self) -> bool {
-        self.protocol.may_run()
+    /// Whether this host may act at its reading, as by giving outside input a time.
+    pub fn is_awake(&self) -> bool {
+        self.protocol.is_awake()
     }
 
     /// Whether [`Local::held`] is in force: no warp can begin on any host until it is cleared.
@@ -150,60 +135,54 @@ impl Barrier {
         self.protocol.hold_granted()
     }
 
-    /// The terms of a turn that starts now. The agent may lower the limit and set the lease and the grace.
-    ///
-    /// `lend_until_ns` is the earliest local timer that is not this member's own,
-    /// or zero if another local member is busy.
-    pub fn grant(&self, lend_until_ns: u64) -> Grant {
-        let Position { now_ns, seq, offset_ns } = self.protocol.at;
-        let lends = lend_until_ns > 0 && !self.config.flush_before_resume;
-        Grant {
-            start_ns: now_ns,
-            limit_ns: self.protocol.turn_limit_ns(),
-            lease_ns: LEASE_NS,
-            grace_ns: 0,
-            packet_lag_ns: STALL_NS,
-            loan_until_ns: if lends { self.protocol.loan_until_ns().min(lend_until_ns) } else { 0 },
-            slack_ns: if let Mode::Slack { late_ns } = self.config.mode { late_ns } else { 0 },
-            least_gap_ns: self.protocol.tuning.least_gap_ns,
-            next_seq: seq.saturating_add(1),
-            offset_ns,
-            ..Grant::default()
-        }
+    /// The terms of a window that opens now, if anything here is due. The agent may lower the limit and the loan.
+    pub fn terms(&self) -> Option<Terms> {
+        let terms = self.protocol.terms()?;
+        Some(if self.flush_before_resume { Terms { loan_until_ns: 0, ..terms } } else { terms })
     }
 
-    /// Checks how a turn ended and adopts its clock. Its loaned warps become events.
-    pub fn end_turn(
+    /// Checks how a window ended and adopts its reading. Its loaned warps become events.
+    pub fn end_window(
         &mut self,
-        grant: &Grant,
-        end: &Yield,
+        terms: &Terms,
+        now_ns: u64,
+        tally: &Tally,
         read_slot: impl Fn(usize) -> Option<WarpRecord>,
     ) -> Result<(), Lie> {
-        turn::check(grant, end, read_slot, &mut self.loaned)?;
+        window::check(terms, now_ns, tally.warps, read_slot, &mut self.loaned)?;
+        let mut busy_ns = tally.busy_ns;
+        let mut live_to = |protocol: &mut Protocol, to_ns: u64| {
+            let share_ns = busy_ns.min(to_ns - protocol.at.now_ns);
+            busy_ns -= share_ns;
+            protocol.ran(to_ns, share_ns);
+        };
         for &record in &self.loaned {
-            assert!(self.protocol.apply(turn::warp_of(record)), "the barrier moved during a turn");
+            live_to(&mut self.protocol, record.from_ns);
+            assert!(self.protocol.apply(window::warp_of(record)), "the barrier moved during a window");
             self.meter.stats.pauses.record(record.pause_ns);
         }
-        if grant.loan_until_ns > 0 {
-            self.meter.stats.idle_ns += end.idle_ns.min(end.now_ns - grant.start_ns);
-        }
-        self.protocol.ran(end.now_ns);
-        self.protocol.free_since_real_ns = end.host_yielded_ns.cast_signed();
-        self.meter.ran(end.host_woke_ns.cast_signed(), end.now_ns);
+        live_to(&mut self.protocol, now_ns);
+        self.meter.passed(mem::take(&mut self.protocol.passed));
+        self.meter.ran(tally);
+        self.note_unfree(tally.ended_host_ns.cast_signed(), false);
         Ok(())
     }
 
-    /// Sends a packet to another host. The last step must have left [`may_run`](Self::may_run) true.
+    /// Sends a packet to another host. This host must [be awake](Self::is_awake).
     pub fn send_packet(&mut self, host: usize, packet: Packet) {
         self.protocol.send_packet(host, packet);
     }
 
-    /// Asks every host to stop at `at_ns`, or as soon after it as all can, and to see `payload` there.
+    /// Asks every host to stop at the stop's time, or as soon after it as all can, and to see its payload there.
     ///
-    /// The time is exact if it is asked for before the cluster starts or during a stop, before this
-    /// host steps with [`Local::paused`] clear, or at least [`LAG_NS`] and a round trip ahead.
-    pub fn ask_stop(&mut self, at_ns: u64, payload: Vec<u8>) {
-        self.protocol.ask_stop(Stop { at_ns, payload });
+    /// The time is exact if it is asked for at a stop, or at least one lookahead after something that this host does.
+    pub fn ask_stop(&mut self, stop: Stop) {
+        self.protocol.ask_stop(stop);
+    }
+
+    /// Every host must set the same, at the same stop.
+    pub fn set_lookahead(&mut self, lookahead_ns: u64) {
+        self.protocol.lookahead_ns = lookahead_ns;
     }
 
     pub fn now_ns(&self) -> u64 {

@@ -6,8 +6,8 @@
 //! 2. Describe the local members, with [`step`](Barrier::step).
 //! 3. Handle every [`next_event`](Barrier::next_event), which includes logging warps.
 //! 4. Send every [`next_message`](Barrier::next_message), in order.
-//! 5. If it [`may_run`](Barrier::may_run), give a member a turn between [`grant`](Barrier::grant)
-//!    and [`end_turn`](Barrier::end_turn). With no turn and no event, sleep until
+//! 5. If it gives [`terms`](Barrier::terms), run the members in that window and call
+//!    [`end_window`](Barrier::end_window). With no window and no event, sleep until
 //!    [`wake_at_real_ns`](Barrier::wake_at_real_ns).
 //!
 //! Times are cluster time unless their name says "real", which is the host's `CLOCK_MONOTONIC`.
@@ -22,11 +22,11 @@ mod stats;
 mod terms;
 #[cfg(test)]
 mod tests;
-mod turn;
+mod window;
 
 pub use barrier::Barrier;
 pub use message::Message;
 use stats::Decline;
 pub use stats::Stats;
 pub use terms::*;
-pub use turn::Lie;
+pub use window::Lie;

@@ -1,6 +1,7 @@
 //! Turns what the protocol does into [`Stats`].
 
-use crate::{Stats, protocol::Outcome};
+use crate::{Decline, Stats, protocol::Passed};
+use lockstep_device::Tally;
 
 /// A warp's pause that no member has ended yet.
 #[derive(Clone, Copy, Debug)]
@@ -13,36 +14,37 @@ pub(crate) struct OpenPause {
 pub(crate) struct Meter {
     pub stats: Stats,
     pub open_pause: Option<OpenPause>,
-    /// Idle time before this reading is counted, or was not idle.
-    counted_ns: u64,
     /// A bit for each reason that this idle spell has been counted under.
     declined: u8,
 }
 
 impl Meter {
-    pub fn starting_at(now_ns: u64) -> Self {
-        Self { counted_ns: now_ns, ..Self::default() }
+    pub fn passed(&mut self, passed: Passed) {
+        self.stats.busy_ns += passed.busy_ns;
+        self.stats.transit_ns += passed.transit_ns;
+        self.stats.paced_ns += passed.paced_ns;
     }
 
-    pub fn stepped(&mut self, outcome: Outcome, now_ns: u64, local_idle: bool) {
-        if let Some(since_ns) = outcome.all_idle_since_ns {
-            self.stats.idle_ns += now_ns.saturating_sub(since_ns.max(self.counted_ns));
-        }
-        if outcome.all_idle_since_ns.is_some() || !local_idle {
-            self.counted_ns = now_ns;
-        }
-        if let Some(reason) = outcome.declined
-            && self.declined & 1 << reason as u8 == 0
-        {
+    pub fn declined(&mut self, reason: Decline) {
+        if self.declined & 1 << reason as u8 == 0 {
             self.declined |= 1 << reason as u8;
             reason.count_in(&mut self.stats.declined);
         }
     }
 
-    pub fn ran(&mut self, woke_real_ns: i64, now_ns: u64) {
-        self.close_pause(woke_real_ns);
-        self.counted_ns = now_ns;
+    /// An idle spell has ended, here or on another host.
+    pub fn woke(&mut self) {
         self.declined = 0;
+    }
+
+    pub fn ran(&mut self, tally: &Tally) {
+        self.woke();
+        self.close_pause(tally.began_host_ns.cast_signed());
+        let counts = &mut self.stats.declined;
+        let gaps = [tally.busy_gaps, tally.transit_gaps, tally.short_gaps];
+        for (count, more) in [&mut counts.busy, &mut counts.message, &mut counts.short].into_iter().zip(gaps) {
+            *count += more.min(u32::MAX.into());
+        }
     }
 
     /// Opens a pause. One that is still open belongs to a warp that woke no member, and ends here.

@@ -25,7 +25,7 @@ impl Skew {
     /// The times for a message that leaves now.
     pub fn stamp(&mut self, real_ns: i64) -> Timing {
         self.sent_real_ns = Some(real_ns);
-        Timing { sent_real_ns: real_ns, least_transit_ns: self.least_transit_ns(real_ns), paused_since_real_ns: None }
+        Timing { sent_real_ns: real_ns, least_transit_ns: self.least_transit_ns(real_ns), ..Timing::default() }
     }
 
     /// Takes a sample. Returns what to add to the peer's times to get this host's.

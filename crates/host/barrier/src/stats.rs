@@ -2,10 +2,10 @@
 
 use lockstep_record::{Declined, Histogram};
 
-/// Why the cluster did not warp when a host's members went idle.
+/// Why idle time passed without a warp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Decline {
-    /// A member on another host was running.
+    /// Another member was computing.
     Busy,
     /// A packet was in flight.
     Message,
@@ -13,9 +13,9 @@ pub(crate) enum Decline {
     Disk,
     /// An outside caller had a hold.
     Hold,
-    /// The next timer was too near to gain anything.
+    /// The next event was within the base latency.
     Short,
-    /// A warp log was full, or too far behind.
+    /// A warp log was full.
     Log,
 }
 
@@ -35,8 +35,12 @@ impl Decline {
 /// The number of warps and the time that they skipped are in [`Position`](crate::Position).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// Cluster time in which every member was idle, warps included.
-    pub idle_ns: u64,
+    /// The cluster time that passed while this host had the token, apart from warps: some member was computing,
+    pub busy_ns: u64,
+    /// all waited for a packet in flight or for something within the base latency,
+    pub transit_ns: u64,
+    /// or all were idle and time passed at the stock rate.
+    pub paced_ns: u64,
     /// How many idle spells met each reason.
     pub declined: Declined,
     /// For every warp, the real time from the last member going idle to the next one running.

@@ -3,21 +3,6 @@
 use lockstep_device::NEVER;
 use serde::{Deserialize, Serialize};
 
-/// How far a host's clock may run past the time that every host has confirmed.
-pub const LAG_NS: u64 = 10_000_000;
-/// The most that a stall of the local agent adds to the clock of a busy guest.
-pub const STALL_NS: u64 = 1_000_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Mode {
-    /// The stock clock.
-    Off,
-    /// Warps make no timer late.
-    Jump,
-    /// A warp may make a timer this late, to serve later ones with it.
-    Slack { late_ns: u64 },
-}
-
 /// A point in a cluster's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Position {
@@ -50,22 +35,25 @@ pub struct Config {
     /// This host's index among the cluster's hosts.
     pub host: usize,
     pub hosts: usize,
-    pub mode: Mode,
+    /// Without warps, idle time passes at the stock rate.
+    pub warps: bool,
+    /// What a member does reaches no other for this long. It is at least the base latency.
+    pub lookahead_ns: u64,
     /// Every warp is flushed to disk before a guest runs, so guests get no loans.
     pub flush_before_resume: bool,
     /// Zero for a new cluster, and the source's position for a fork.
     pub start: Position,
 }
 
-/// The state of this host's members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The state of this host's members. To the token's holder, it is the host's vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Local {
-    /// A member has something to do now, apart from timers.
-    pub busy: bool,
-    /// The earliest timer: of members, delayed packets, slow flushes and boots.
-    pub deadline_ns: u64,
-    /// In slack mode, the latest timer that is within the slack of the earliest.
-    pub slack_deadline_ns: u64,
+    /// Nothing happens here before this time, unless a packet comes.
+    pub due_ns: u64,
+    /// Some member is known to compute until then.
+    pub busy_until_ns: u64,
+    /// An outside caller has input for a member. It needs a time, which only a host that [is awake](crate::Barrier::is_awake) can give.
+    pub has_input: bool,
     /// A guest's disk flush is in flight.
     pub flushing: bool,
     /// An outside caller has a hold, or wants one.
@@ -79,9 +67,9 @@ pub struct Local {
 impl Default for Local {
     fn default() -> Self {
         Self {
-            busy: false,
-            deadline_ns: NEVER,
-            slack_deadline_ns: 0,
+            due_ns: NEVER,
+            busy_until_ns: 0,
+            has_input: false,
             flushing: false,
             held: false,
             log_full: false,
@@ -95,21 +83,31 @@ impl Default for Local {
 pub struct Packet {
     pub from: u16,
     pub to: u16,
-    /// It is never delivered at an earlier reading.
-    pub sent_ns: u64,
+    /// It is in flight for one base latency before this, and until then it waits as under a timer.
+    pub arrival_ns: u64,
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
 
+/// A time at which the whole cluster is to stand still.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stop {
+    pub at_ns: u64,
+    /// Of stops at one time, the lowest comes first. Equal ones come in the order asked for.
+    pub rank: u32,
+    #[serde(with = "serde_bytes")]
+    pub payload: Vec<u8>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// A packet from another host is due.
+    /// A packet from another host, whose time may be still to come.
     Packet(Packet),
     /// This must be logged before any guest runs or any message is sent.
     Warp(Warp),
-    /// Every host reads `at_ns`, and no packet is in flight. All hosts see stops in one order.
-    /// Time goes on once each of them has stepped with [`Local::paused`] clear.
-    Stopped { at_ns: u64, payload: Vec<u8> },
+    /// All that comes before this time has happened on every host, and every packet is at its receiver's host.
+    /// All hosts see stops in one order. Time goes on once each of them has stepped with [`Local::paused`] clear.
+    Stopped(Stop),
 }
 
 /// A peer sent what no correct peer would. The cluster cannot go on.

@@ -3,7 +3,7 @@
 use crate::confine::DESCRIPTOR_LIMIT;
 use libc::*;
 use lockstep_device::layout::{
-    ARCH_SET_CPUID, CONTROL_FD, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, STORE_FD, WARP_PAGE_FD,
+    ARCH_SET_CPUID, CLOCK_THREAD_TICKS, CONTROL_FD, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, STORE_FD, WARP_PAGE_FD,
 };
 use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
 
-/// Made on every clock reading and every turn. The host skips the filter only for calls with no tests.
+/// Made on every turn. The host skips the filter only for calls with no tests.
 const HOT: [c_long; 2] = [SYS_futex, SYS_clock_gettime];
 
 /// Allowed with any arguments.
@@ -60,10 +60,11 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_mmap, vec![lacks(3, MAP_SHARED | MAP_HUGETLB)]),
         (SYS_futex, vec![lacks(1, !(FUTEX_WAIT | FUTEX_WAKE | FUTEX_PRIVATE_FLAG))]),
         (SYS_clock_gettime, vec![is(0, CLOCK_MONOTONIC)]),
-        (SYS_timer_create, vec![is(0, CLOCK_MONOTONIC)]),
+        (SYS_clock_gettime, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
+        (SYS_clock_gettime, vec![is(0, CLOCK_THREAD_TICKS.cast_signed())]),
         (SYS_timer_create, vec![is(0, CLOCK_THREAD_CPUTIME_ID)]),
         (SYS_prctl, vec![is(0, PR_SET_SYSCALL_USER_DISPATCH)]),
-        (SYS_prctl, vec![is(0, PR_SET_TSC)]),
+        (SYS_prctl, vec![is(0, PR_SET_TSC), is(1, PR_TSC_SIGSEGV)]),
         (SYS_arch_prctl, vec![is(0, ARCH_SET_CPUID)]),
         (SYS_clone, vec![is(0, CLONE_PARENT | SIGCHLD)]),
         (SYS_openat, vec![lacks(2, O_ACCMODE | O_CREAT | O_TRUNC | (O_TMPFILE & !O_DIRECTORY))]),
@@ -94,7 +95,7 @@ fn compile(wanted: impl Fn(c_long) -> bool) -> Result<BpfProgram, BackendError> 
     let mut rules: BTreeMap<_, _> = PLAIN.iter().map(|&call| (call, Vec::new())).collect();
     for (call, tests) in guarded() {
         let conditions = tests.into_iter().map(|(argument, comparison, value)| {
-            SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
+            SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value.cast_unsigned().into())
         });
         rules.entry(call).or_default().push(SeccompRule::new(conditions.collect::<Result<_, _>>()?)?);
     }

@@ -87,7 +87,7 @@ impl Cgroup {
         let old = self.cpu.settings.replace(new);
         if (old.quota_ns, old.period_ns) != (new.quota_ns, new.period_ns) {
             self.cpu.spent_ns.set(0);
-            self.cpu.period_end_ns.set(clock::recent());
+            self.cpu.period_end_ns.set(clock::now());
             self.set_throttled(false);
         }
     }
@@ -100,7 +100,7 @@ impl Cgroup {
     fn charge_cpu(self: &Rc<Self>, ran_ns: u64) {
         for group in core::iter::successors(Some(self), |group| group.parent.as_ref()) {
             group.cpu.count(|counts| counts.used_ns += ran_ns);
-            if group.cpu.spend(ran_ns, clock::recent()) && !group.cpu.is_throttled() {
+            if group.cpu.spend(ran_ns, clock::now()) && !group.cpu.is_throttled() {
                 group.set_throttled(true);
             }
         }
@@ -110,14 +110,14 @@ impl Cgroup {
         let new = throttled.then(|| {
             let this = Rc::downgrade(self);
             let timer = Timer::new(move || {
-                this.upgrade().inspect(|group| group.set_throttled(group.cpu.spend(0, clock::recent())));
+                this.upgrade().inspect(|group| group.set_throttled(group.cpu.spend(0, clock::now())));
             });
             timer.set(self.cpu.period_end_ns.get());
             self.cpu.count(|counts| counts.throttled_periods += 1);
-            (clock::recent(), timer)
+            (clock::now(), timer)
         });
         if let Some((since_ns, _)) = self.cpu.throttle.replace(new) {
-            self.cpu.count(|counts| counts.throttled_ns += clock::recent() - since_ns);
+            self.cpu.count(|counts| counts.throttled_ns += clock::now() - since_ns);
         }
         self.update_all_holds();
     }

@@ -14,7 +14,7 @@ use crate::{
 };
 use core::cell::OnceCell;
 use linux_raw_sys::general::SIGKILL;
-use lockstep_platform::host_now_ns;
+use lockstep_platform::meter::host_now_ns;
 
 /// No host gives a process new pages faster than this.
 const MOST_BYTES_PER_NS: u64 = 16;
@@ -107,12 +107,17 @@ pub(super) fn enforce(own: &Rc<Cgroup>, thread: &Thread) {
     let groups = core::iter::successors(Some(own), |group| group.parent.as_ref());
     for group in groups.filter(|group| group.memory.lowest_limit().is_some()) {
         if host_now_ns() >= group.memory.safe_until_host_ns.get() {
-            let deadline_ns = clock::recent() + group.delay_ns(group.kill_down_to_max());
-            while clock::recent() < deadline_ns && !thread.is_ending() {
+            let deadline_ns = clock::now() + group.delay_ns(group.kill_down_to_max());
+            while clock::now() < deadline_ns && !thread.is_ending() {
                 sched::block_uninterruptibly(deadline_ns);
             }
         }
     }
+}
+
+pub(super) fn kill_if_over(own: &Rc<Cgroup>) {
+    let groups = core::iter::successors(Some(own), |group| group.parent.as_ref());
+    groups.filter(|group| group.memory.lowest_limit().is_some()).for_each(|group| _ = group.kill_down_to_max());
 }
 
 /// Linux's delay for growing by `grown` bytes to be `excess` above `high`.

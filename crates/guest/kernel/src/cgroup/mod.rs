@@ -90,6 +90,14 @@ pub fn enforce(thread: &Thread) {
     }
 }
 
+/// The same for a thread in a long burst, which cannot be delayed.
+pub fn enforce_in_burst(thread: &Thread) {
+    if thread.process.cgroup.borrow().as_ref().is_some_and(|group| !group.is_root()) {
+        memory::kill_if_over(&thread.process.cgroup());
+        cpu::settle(thread);
+    }
+}
+
 impl Cgroup {
     pub fn is_root(&self) -> bool {
         self.parent.is_none()

@@ -67,7 +67,7 @@ fn wait(files: &FdTable, watches: &mut [Watch], timeout_ns: &mut u64, counts: im
         }
     };
     if deadline_ns != NEVER {
-        *timeout_ns = deadline_ns.saturating_sub(clock::recent());
+        *timeout_ns = deadline_ns.saturating_sub(clock::now());
     }
     outcome
 }

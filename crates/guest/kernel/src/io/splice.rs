@@ -60,7 +60,6 @@ fn copy(from: &Side, to: &Side, len: usize) -> Result {
         });
         let moved = if done == 0 { step? } else { step.unwrap_or(0) };
         done += moved;
-        sched::clock::now();
         sched::preempt_point();
         if moved < room.len() || sched::current().is_interrupted() {
             break;

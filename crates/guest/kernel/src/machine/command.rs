@@ -2,8 +2,10 @@
 
 use super::{channel, console, outbox, power};
 use crate::{
+    entropy,
     prelude::*,
     process::{self, Launch, Status},
+    sched::clock,
 };
 use linux_raw_sys::general::SIGKILL;
 use lockstep_device::{FromGuest, Stream};
@@ -15,14 +17,17 @@ pub(super) fn start() {
     let run = next_run();
     let on_exit = Box::new(move |code| {
         if RUN.get() == run {
-            outbox::send_in_flight(&FromGuest::Exited { code });
+            outbox::send_in_flight(&FromGuest::Exited { code, at_ns: clock::now() });
             // A caller's commands are not its children.
             let leftovers = process::all().into_iter().filter(|process| !channel::runs_session(process.session()));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
         }
     });
     let (stdout, stderr) = (console::open(Stream::Stdout), console::open(Stream::Stderr));
-    process::launch(Launch { command: power::boot().command.clone(), stdin: None, stdout, stderr, on_exit });
+    let boot = power::boot();
+    // Programs seed their generators from the clock, so members that boot together start in different microseconds.
+    let delay_ns = u64::from(boot.index) * 1000 + entropy::random::<u64>() % 1000;
+    process::launch(Launch { command: boot.command.clone(), stdin: None, stdout, stderr, on_exit, delay_ns });
 }
 
 pub(super) fn power_off() {

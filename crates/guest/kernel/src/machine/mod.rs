@@ -3,13 +3,17 @@
 mod channel;
 mod command;
 mod console;
+mod inbox;
 mod outbox;
 mod power;
 mod requests;
 mod turn;
 
 pub use console::report_assertions;
-pub use outbox::{base_used, notice, panicked, report_buffers, send_core, send_packet, trace, unsupported};
+pub use outbox::{
+    base_used, counter_learned, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace,
+    unsupported,
+};
 pub use power::{boot, branch};
 pub use requests::{flush_disk, request_fault};
 pub use turn::run;

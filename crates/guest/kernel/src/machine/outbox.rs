@@ -1,9 +1,15 @@
 //! Messages on their way to the agent.
 
-use crate::{prelude::*, sched::clock};
+use crate::{
+    prelude::*,
+    sched::{self, clock},
+};
 use core::panic::PanicInfo;
-use lockstep_device::{FromGuest, Yield, encode, layout::MAILBOX_BYTES};
-use lockstep_platform::turn::{abandon, device};
+use lockstep_device::{
+    CounterSite, FromGuest, Yield, encode,
+    layout::{MAILBOX_BYTES, MAX_CHUNK_BYTES},
+};
+use lockstep_platform::turn::{abandon, cluster_page, device};
 
 /// With this much queued the turn ends, so that the queue stays short.
 const HIGH_WATER_BYTES: usize = MAILBOX_BYTES / 4;
@@ -14,67 +20,55 @@ struct Outbox {
     open: RefCell<Vec<u8>>,
     /// Mailboxes that filled up before it, oldest first.
     full: RefCell<VecDeque<Vec<u8>>>,
-    packet_lag_ns: Cell<u64>,
-    /// Something left in this turn that is in flight, so the loan is over.
-    in_flight: Cell<bool>,
 }
 
-static OUTBOX: Global<Outbox> = Global::new(Outbox {
-    open: RefCell::new(Vec::new()),
-    full: RefCell::new(VecDeque::new()),
-    packet_lag_ns: Cell::new(0),
-    in_flight: Cell::new(false),
-});
+static OUTBOX: Global<Outbox> =
+    Global::new(Outbox { open: RefCell::new(Vec::new()), full: RefCell::new(VecDeque::new()) });
 
 pub(super) fn send(message: &FromGuest) {
     let mut open = OUTBOX.open.borrow_mut();
     let start = open.len();
     encode(message, &mut open);
+    if open.len() + device().outbox.len() > HIGH_WATER_BYTES {
+        cluster_page().window.close();
+        clock::set_limit(clock::limit_ns().min(clock::now()));
+    }
     if open.len() > MAILBOX_BYTES {
         let newest = open.split_off(start);
         OUTBOX.full.borrow_mut().push_back(core::mem::replace(&mut open, newest));
     }
-    if open.len() > HIGH_WATER_BYTES {
-        clock::request_reschedule();
-    }
 }
 
-/// Sends a message that someone waits for, so that no warp may pass it and the clock may not run far.
+/// Sends a message that takes effect elsewhere.
 pub(super) fn send_in_flight(message: &FromGuest) {
     send(message);
-    OUTBOX.in_flight.set(true);
-    clock::lower_limit(clock::recent().saturating_add(OUTBOX.packet_lag_ns.get()));
+    note_in_flight();
 }
 
-pub(super) fn has_in_flight() -> bool {
-    OUTBOX.in_flight.get()
+/// No warp may pass what has just begun, and the agent must hear of it before one lookahead has passed.
+pub(super) fn note_in_flight() {
+    clock::set_limit(clock::limit_ns().min(cluster_page().window.note_sent(clock::now())));
 }
 
-pub(super) fn is_empty() -> bool {
-    OUTBOX.open.borrow().is_empty() && OUTBOX.full.borrow().is_empty()
-}
-
-pub(super) fn is_full() -> bool {
-    OUTBOX.open.borrow().len() > HIGH_WATER_BYTES || !OUTBOX.full.borrow().is_empty()
-}
-
-pub(super) fn begin_turn(packet_lag_ns: u64) {
-    OUTBOX.packet_lag_ns.set(packet_lag_ns);
-    OUTBOX.in_flight.set(!OUTBOX.open.borrow().is_empty());
-}
-
-/// Fills the device's outbox, and returns whether everything fitted.
+/// Adds to the device's outbox, and returns whether everything fitted.
+#[inline]
 pub(super) fn post() -> bool {
-    if let Some(oldest) = OUTBOX.full.borrow_mut().pop_front() {
-        device().outbox.put(&oldest);
-        return false;
-    }
-    let mut open = OUTBOX.open.borrow_mut();
-    if !open.is_empty() {
-        device().outbox.put(&open);
+    sched::take_measurements().chunks(MAX_CHUNK_BYTES).for_each(|bytes| send(&FromGuest::Measured(bytes)));
+    let (mut full, mut open) = (OUTBOX.full.borrow_mut(), OUTBOX.open.borrow_mut());
+    while full.pop_front_if(|oldest| device().outbox.append(oldest)).is_some() {}
+    if full.is_empty() && !open.is_empty() && device().outbox.append(&open) {
         open.clear();
     }
-    true
+    full.is_empty() && open.is_empty()
+}
+
+/// Says why no replay could repeat this run.
+pub fn not_replayable(why: &str) {
+    send(&FromGuest::NotReplayable { why: clipped(why) });
+}
+
+pub fn counter_learned(site: CounterSite) {
+    send(&FromGuest::CounterLearned(site));
 }
 
 /// Sends an IP packet to the member with this index.
@@ -88,7 +82,7 @@ pub(super) fn clipped(text: &str) -> &str {
 
 /// Puts a crash, a full disk or the like in the report.
 pub fn notice(text: &str) {
-    send(&FromGuest::Notice { at_ns: clock::recent(), text: clipped(text) });
+    send(&FromGuest::Notice { at_ns: clock::now(), text: clipped(text) });
 }
 
 /// Counts a call or an option that the kernel lacks, and returns the error to give for it.
@@ -114,19 +108,18 @@ pub fn report_buffers(bytes: u64) {
 
 /// Adds a line to the member's trace of system calls.
 pub fn trace(line: &str) {
-    send(&FromGuest::Trace { at_ns: clock::recent(), line: clipped(line) });
+    send(&FromGuest::Trace { at_ns: clock::now(), line: clipped(line) });
 }
 
 /// Tells the agent of a bug in the kernel, and stops.
 pub fn panicked(info: &PanicInfo) -> ! {
     let mut bytes = OUTBOX.open.try_borrow_mut().map(|mut open| core::mem::take(&mut *open)).unwrap_or_default();
-    if bytes.len() > HIGH_WATER_BYTES {
-        bytes.clear();
+    let mut last_words = Vec::new();
+    encode(&FromGuest::Panic { text: clipped(&info.to_string()) }, &mut last_words);
+    bytes.extend(&last_words);
+    if !device().outbox.append(&bytes) {
+        device().outbox.put(&last_words);
     }
-    encode(&FromGuest::Panic { text: clipped(&info.to_string()) }, &mut bytes);
-    device().outbox.put(&bytes);
-    bytes.clear();
-    encode(&Yield { now_ns: clock::recent(), ..Yield::default() }, &mut bytes);
-    device().terms.put(&bytes);
+    device().status.put(Yield { now_ns: clock::now(), ..Yield::default() }.as_bytes());
     abandon()
 }

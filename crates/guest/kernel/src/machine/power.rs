@@ -5,7 +5,7 @@ use crate::{
     cgroup, entropy, fs, net, ns,
     prelude::*,
     process,
-    sched::{self, TaskKind, clock},
+    sched::{self, clock},
 };
 use lockstep_device::{Boot, FromGuest};
 
@@ -31,16 +31,17 @@ pub(super) fn is_on() -> bool {
     IS_ON.get()
 }
 
-pub(super) fn has_network() -> bool {
-    is_on()
+/// How late an idle member may let a timer be.
+#[inline]
+pub(super) fn slack_ns() -> u64 {
+    BOOT.borrow().as_ref().map_or(0, |boot| boot.slack_ns)
 }
-
-pub(super) fn wind_down() {}
 
 pub(super) fn switch_on(boot: Boot) {
     switch_off(Some(false));
     entropy::seed(boot.entropy);
     clock::boot(boot.epoch_ns);
+    sched::start_charging(boot.free_computing, boot.is_spread);
     set_branch(&boot.branch);
     BOOT.replace(Some(Rc::new(boot)));
     IS_ON.set(true);
@@ -69,11 +70,14 @@ fn end_all_processes() {
     channel::power_off();
     process::kill_all();
     requests::abandon_all();
-    while sched::run_next(TaskKind::Service) || sched::run_next(TaskKind::Thread) {}
+    sched::run_killed();
 }
 
 pub(super) fn report_wakeups() {
-    for (owner, account) in sched::accounts().iter().filter(|(_, account)| account.busy_ns.get() > 0) {
-        outbox::send(&FromGuest::Wakeups { owner, count: account.wakeups.take(), busy_ns: account.busy_ns.take() });
+    for (owner, account) in sched::accounts().iter() {
+        let (count, busy_ns) = (account.wakeups.take(), account.used_ns.take());
+        if count + busy_ns > 0 {
+            outbox::send(&FromGuest::Wakeups { owner, count, busy_ns });
+        }
     }
 }

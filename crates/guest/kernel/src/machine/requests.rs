@@ -1,53 +1,93 @@
-//! Calls that wait for the agent's answer.
+//! Calls that wait for the disk or for the agent's answer. As on Linux no signal ends such a wait, and a power loss gives `EIO`.
 
 use super::{outbox, power};
 use crate::{
     prelude::*,
-    sched::{self, NEVER, Task},
+    sched::{self, NEVER, Task, clock},
 };
 use lockstep_device::FromGuest;
 
-/// Who waits for each request, and its answer once that has come.
-type Waiting = BTreeMap<u64, (Rc<Task>, Option<bool>)>;
+struct Waiter {
+    task: Rc<Task>,
+    is_flush: bool,
+    answer: Option<bool>,
+}
 
-static WAITING: Global<RefCell<Waiting>> = Global::new(RefCell::new(BTreeMap::new()));
-static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
+struct Requests {
+    waiting: RefCell<BTreeMap<u64, Waiter>>,
+    last_id: Cell<u64>,
+    /// How long each flush takes, and when the last one asked for ends.
+    flush_ns: Cell<u64>,
+    flushed_ns: Cell<u64>,
+    flushes: Cell<u64>,
+}
 
-/// Waits until the disk has flushed. As on Linux, no signal ends the wait. Power loss gives `EIO`.
+static REQUESTS: Global<Requests> = Global::new(Requests {
+    waiting: RefCell::new(BTreeMap::new()),
+    last_id: Cell::new(0),
+    flush_ns: Cell::new(0),
+    flushed_ns: Cell::new(0),
+    flushes: Cell::new(0),
+});
+
+/// Waits until the disk has flushed. Flushes end in the order asked for, even if the disk has become faster since.
 pub fn flush_disk() -> Result<()> {
-    ask(|id| FromGuest::Flush { id }).map(drop)
+    if !power::is_on() {
+        return Err(Errno::EIO);
+    }
+    REQUESTS.flushes.update(|count| count + 1);
+    let end_ns = REQUESTS.flushed_ns.get().max(clock::now() + REQUESTS.flush_ns.get());
+    if end_ns > clock::now() {
+        REQUESTS.flushed_ns.set(end_ns);
+        outbox::note_in_flight();
+        wait(true, end_ns, drop)?;
+    }
+    Ok(())
+}
+
+/// It outlasts a power-off.
+pub(super) fn set_flush_ns(flush_ns: u64) {
+    REQUESTS.flush_ns.set(flush_ns);
+}
+
+/// How many flushes there have been, and whether one is in flight.
+#[inline]
+pub(super) fn flushes() -> (u64, bool) {
+    let may_be = REQUESTS.flushed_ns.get() >= clock::now();
+    (REQUESTS.flushes.get(), may_be && REQUESTS.waiting.borrow().values().any(|waiter| waiter.is_flush))
 }
 
 /// Asks for a fault, and waits until it is in force.
 pub fn request_fault(line: &str) -> Result<()> {
-    let accepted = ask(|id| FromGuest::Fault { id, line: outbox::clipped(line) })?;
-    if accepted { Ok(()) } else { Err(Errno::EINVAL) }
-}
-
-fn ask<'a>(request: impl FnOnce(u64) -> FromGuest<'a>) -> Result<bool> {
     if !power::is_on() {
         return Err(Errno::EIO);
     }
-    let id = LAST_ID.replace(LAST_ID.get() + 1);
-    WAITING.borrow_mut().insert(id, (sched::current(), None));
-    outbox::send_in_flight(&request(id));
+    let ask = |id| outbox::send_in_flight(&FromGuest::Fault { id, at_ns: clock::now(), line: outbox::clipped(line) });
+    if wait(false, NEVER, ask)? { Ok(()) } else { Err(Errno::EINVAL) }
+}
+
+fn wait(is_flush: bool, until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
+    let id = REQUESTS.last_id.replace(REQUESTS.last_id.get() + 1);
+    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), is_flush, answer: None });
+    ask(id);
     loop {
-        sched::block_uninterruptibly(NEVER);
-        let answer = WAITING.borrow().get(&id).ok_or(Errno::EIO)?.1;
-        if let Some(answer) = answer {
-            WAITING.borrow_mut().remove(&id);
+        sched::block_uninterruptibly(until_ns);
+        let answer = REQUESTS.waiting.borrow().get(&id).ok_or(Errno::EIO)?.answer;
+        if let Some(answer) = answer.or((clock::now() >= until_ns).then_some(true)) {
+            REQUESTS.waiting.borrow_mut().remove(&id);
             return Ok(answer);
         }
     }
 }
 
 pub(super) fn answer(id: u64, accepted: bool) {
-    if let Some((task, answer)) = WAITING.borrow_mut().get_mut(&id) {
-        *answer = Some(accepted);
-        task.wake();
+    if let Some(waiter) = REQUESTS.waiting.borrow_mut().get_mut(&id) {
+        waiter.answer = Some(accepted);
+        waiter.task.wake();
     }
 }
 
 pub(super) fn abandon_all() {
-    WAITING.take().values().for_each(|(task, _)| task.wake());
+    REQUESTS.flushed_ns.set(0);
+    REQUESTS.waiting.take().values().for_each(|waiter| waiter.task.wake());
 }

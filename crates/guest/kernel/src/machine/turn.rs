@@ -1,185 +1,178 @@
-//! The kernel's main loop: take a turn, run until idle or at the limit, and give the turn back.
+//! The kernel's main loop: take a turn, run until anything could reach the member, and pass the turn on.
+//!
+//! Where a turn ends depends on the host and on the other members, so it must never show. Going round the loop once more
+//! at the same reading changes nothing.
 
-use super::{channel, outbox, power, requests};
+use super::{inbox, outbox, power, requests};
 use crate::{
-    entropy, mm, net,
+    mm, net,
     prelude::*,
-    process,
-    sched::{self, TaskKind, clock, timer},
+    sched::{self, Demand, NEVER, clock, timer},
 };
-use lockstep_device::{Grant, Phase, ToGuest, WarpPage, WarpRecord, Yield, decode, encode, relay::Note};
+use lockstep_device::{BASE_LATENCY_NS, Passage, TurnKind, Yield};
 use lockstep_platform::{
-    Space, host_now_ns,
-    turn::{Next, cluster_page, device, park, serve_freezes, wait_for_first},
+    Space, meter,
+    turn::{cluster_page, device, park, serve_freezes, slot, wait_for_first},
 };
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
 const REPORT_EVERY_NS: u64 = 250_000_000;
+/// A thread that owes this much is computing. Acknowledgements do not wait for it, and the others need not either.
+const LONG_DEBT_NS: u64 = 50_000;
 
 /// The kernel's entry point.
 pub fn run() -> ! {
-    let mut buffer = Vec::new();
-    let mut reported_host_ns = host_now_ns();
+    let window = &cluster_page().window;
+    let (mut status, mut reported_host_ns) = (Yield { due_ns: NEVER, ..Yield::default() }, 0);
     wait_for_first();
     loop {
-        let grant = take_grant(&mut buffer);
-        clock::begin_turn(&grant);
-        outbox::begin_turn(grant.packet_lag_ns);
-        let mut turn = Turn { grant, warps: 0, skipped_ns: 0, idle_ns: 0, host_woke_ns: clock::recent_host_ns() };
-
-        device().inbox.take(&mut buffer).expect("the agent's messages fit");
-        let mut messages = &buffer[..];
-        while !messages.is_empty() {
-            receive(decode(&mut messages).expect("the agent's messages are well formed"));
+        let woke_host_ns = meter::restart();
+        let kind = window.begin_turn(slot(), woke_host_ns);
+        inbox::collect();
+        match kind {
+            TurnKind::Running => Turn::new(&mut status, woke_host_ns).run(),
+            TurnKind::Still => {
+                stand_still(window.limit_ns());
+                status.due_ns = if inbox::is_frozen() { inbox::next_ns() } else { clock::now() };
+                status.busy_until_ns = 0;
+            }
+            TurnKind::Exchange => {}
         }
-        turn.run();
-
-        if clock::recent_host_ns() > reported_host_ns + REPORT_EVERY_NS {
-            reported_host_ns = clock::recent_host_ns();
+        let host_ns = meter::lap();
+        sched::book_laps();
+        if host_ns > reported_host_ns + REPORT_EVERY_NS {
+            reported_host_ns = host_ns;
             power::report_wakeups();
         }
-        let silent = outbox::is_empty();
-        park(grant.seat, pass_on(&grant, turn.end(), silent, &mut buffer));
+        let has_more = !outbox::post();
+        if has_more || kind != TurnKind::Running {
+            window.close();
+        }
+        let (flushes, flushing) = requests::flushes();
+        status = Yield {
+            now_ns: clock::now(),
+            busy_ns: sched::busy_ns(),
+            used_ns: sched::used_ns(),
+            turns: status.turns + 1,
+            flushes,
+            processes: Space::count(),
+            flushing: (flushing && !inbox::is_frozen()).into(),
+            has_more: has_more.into(),
+            ..status
+        };
+        device().status.put(status.as_bytes());
+        park(window.end_turn(slot(), status.due_ns, status.busy_until_ns, host_ns));
         serve_freezes(mm::freeze_store);
     }
 }
 
-/// The terms of this turn, from the agent or from the member that handed it on.
-fn take_grant(buffer: &mut Vec<u8>) -> Grant {
-    let from_agent = device().phase() == Ok(Phase::Guest);
-    if from_agent { &device().terms } else { &cluster_page().relay.grant }.take(buffer).expect("a grant fits");
-    let grant = decode(&mut &buffer[..]).expect("a grant is well formed");
-    if !from_agent {
-        note(&Note::Took(grant), buffer);
+/// Comes to a stop, before which nothing is left but charges, and does what the agent says there.
+fn stand_still(at_ns: u64) {
+    clock::set_limit(at_ns);
+    while clock::now() < at_ns && !inbox::is_frozen() {
+        sched::end_expired_slice();
+        let Demand::Pay(_) = sched::demand() else { break };
+        sched::pay(at_ns);
     }
-    grant
+    clock::advance_to(at_ns);
+    inbox::obey_due_orders();
+    sched::run_services();
 }
 
-/// Accounts for the turn, and says who has the next.
-fn pass_on(grant: &Grant, end: Yield, silent: bool, buffer: &mut Vec<u8>) -> Next {
-    let relay = &cluster_page().relay;
-    // Ending the turn may itself have sent an acknowledgement.
-    let may_hand_on = silent && !outbox::has_in_flight();
-    if may_hand_on && let Some(next @ Grant { seat: Some(seat), .. }) = relay.course.next(grant, &end) {
-        note(&Note::HandedOn(end), buffer);
-        buffer.clear();
-        encode(&next, buffer);
-        relay.grant.put(buffer);
-        return Next::Member(seat);
+struct Turn<'a> {
+    status: &'a mut Yield,
+    /// When the next of the other members is due.
+    others_due_ns: u64,
+    /// The host's time at which this turn began, until anything has run in it.
+    woke_host_ns: Option<u64>,
+}
+
+impl<'a> Turn<'a> {
+    fn new(status: &'a mut Yield, woke_host_ns: u64) -> Self {
+        Self { status, others_due_ns: cluster_page().window.earliest().1, woke_host_ns: Some(woke_host_ns) }
     }
-    buffer.clear();
-    encode(&end, buffer);
-    device().terms.put(buffer);
-    if grant.relays { Next::AgentByBell } else { Next::Agent }
-}
 
-fn note(note: &Note, buffer: &mut Vec<u8>) {
-    buffer.clear();
-    encode(note, buffer);
-    assert!(device().notes.append(buffer), "a relay is too short to fill the notes");
-}
+    fn horizon_ns(&self) -> u64 {
+        cluster_page().window.horizon_ns(self.others_due_ns)
+    }
 
-fn receive(message: ToGuest) {
-    match message {
-        ToGuest::PowerOn(boot) => power::switch_on(*boot),
-        ToGuest::PowerOff { lose_unsynced } => power::switch_off(lose_unsynced),
-        ToGuest::DiskFault { full, fail_ppm } => crate::vfs::tree::durability::set_fault(full, fail_ppm),
-        ToGuest::Packet(bytes) if power::has_network() => net::receive(bytes),
-        ToGuest::Packet(_) => {}
-        ToGuest::Flushed { id } => requests::answer(id, true),
-        ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
-        ToGuest::Forked => mm::remap_shared(),
-        ToGuest::Branched { entropy, name } => {
-            entropy::seed(entropy);
-            name.into_iter().for_each(power::set_branch);
+    fn run(mut self) {
+        clock::set_limit(self.horizon_ns());
+        (self.status.due_ns, self.status.busy_until_ns) = loop {
+            if let Some(times_ns) = self.advance() {
+                break times_ns;
+            }
+        };
+        self.note_computed();
+    }
+
+    fn note_computed(&self) {
+        cluster_page().window.note_computed((clock::now() + 1).min(self.horizon_ns()));
+    }
+
+    /// Does the next thing. If the turn must end first, returns when the member is due, and until when it computes.
+    #[inline]
+    fn advance(&mut self) -> Option<(u64, u64)> {
+        let now_ns = clock::now();
+        if now_ns >= clock::limit_ns() {
+            return Some((now_ns, 0));
         }
-        ToGuest::OutOfMemory => process::kill_largest(),
-        ToGuest::DumpCore { pid } => process::dump_core(pid),
-        ToGuest::Open { channel, to } => channel::open(channel, to),
-        ToGuest::Input { channel, bytes } => channel::add_input(channel, bytes),
-        ToGuest::InputEnd { channel } => channel::end_input(channel),
-        ToGuest::Credit { channel, bytes } => channel::add_credit(channel, bytes),
-        ToGuest::Close { channel } => channel::close(channel),
-    }
-}
-
-struct Turn {
-    grant: Grant,
-    warps: u32,
-    skipped_ns: u64,
-    idle_ns: u64,
-    host_woke_ns: u64,
-}
-
-impl Turn {
-    fn run(&mut self) {
-        loop {
-            timer::fire_due();
-            power::wind_down();
-            if outbox::is_full() {
-                return;
+        if inbox::next_ns() <= now_ns {
+            inbox::obey_due_orders();
+            if !inbox::is_frozen() {
+                inbox::receive_due_packets();
             }
-            if sched::run_next(TaskKind::Service) {
-                continue;
+        }
+        if inbox::is_frozen() {
+            return self.wait(NEVER);
+        }
+        timer::fire_due();
+        sched::run_services();
+        if sched::end_expired_slice() {
+            net::flush();
+        }
+        match sched::demand() {
+            Demand::Run => {
+                self.woke_host_ns = None;
+                sched::run();
             }
-            if clock::at_limit() {
-                return;
-            }
-            if !sched::run_next(TaskKind::Thread) {
-                net::flush();
-                if !self.reach_next_timer() {
-                    return;
+            Demand::Pay(owed_ns) if owed_ns < LONG_DEBT_NS => sched::pay(clock::next_event_ns().min(clock::limit_ns())),
+            _ if net::flush() => {}
+            Demand::Pay(_) => {
+                let (free_ns, busy_until_ns) = sched::paid_by_ns();
+                let due_ns = free_ns.min(clock::next_event_ns());
+                if due_ns >= clock::limit_ns() {
+                    return Some((due_ns, busy_until_ns));
                 }
+                sched::pay(clock::next_event_ns().min(clock::limit_ns()));
             }
+            Demand::None => return self.wait(timer::wake_ns(power::slack_ns())),
         }
+        None
     }
 
-    /// With nothing runnable, gets to the earliest timer on the agent's loan. Returns false if the loan does not allow it.
-    fn reach_next_timer(&mut self) -> bool {
-        let Grant { loan_until_ns, limit_ns, slack_ns, least_gap_ns, next_seq, .. } = self.grant;
-        let idle_host_ns = self.grant.idle_since_host_ns.take().filter(|_| clock::recent() == self.grant.start_ns);
-        let (from_ns, idle_host_ns) = (clock::recent(), idle_host_ns.unwrap_or(clock::recent_host_ns()));
-        let slot = (self.grant.first_slot + self.warps) as usize;
-        let target_ns = timer::latest_within(slack_ns);
-        let lent = target_ns < loan_until_ns.min(limit_ns) && !outbox::has_in_flight() && clock::lease_is_left();
-        if !lent || slot == WarpPage::SLOTS {
-            return false;
+    /// With nothing runnable, goes to `timer_ns` or to the next message, if the window allows.
+    fn wait(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
+        let (page, arrival_ns) = (cluster_page(), inbox::next_ns());
+        let due_ns = timer_ns.min(arrival_ns);
+        if due_ns >= clock::limit_ns() {
+            return Some((due_ns, 0));
         }
-        let to_ns = target_ns.saturating_sub(1);
-        if to_ns > from_ns + least_gap_ns {
-            let host_ns = host_now_ns();
-            let seq = next_seq + u64::from(self.warps);
-            cluster_page()
-                .warps
-                .write(slot, WarpRecord { seq, from_ns, to_ns, pause_ns: host_ns.saturating_sub(idle_host_ns) });
-            self.warps += 1;
-            self.skipped_ns += to_ns - from_ns;
-            clock::warp(to_ns, host_ns);
-        } else if !clock::will_reach(timer::earliest()) {
-            return false;
-        }
-        while clock::recent() < timer::earliest() && !clock::at_limit() {
-            clock::now();
-        }
-        self.idle_ns += clock::recent() - from_ns;
-        true
-    }
-
-    fn end(&self) -> Yield {
-        net::flush();
-        let all_posted = outbox::post();
-        Yield {
-            now_ns: clock::recent(),
-            idle: all_posted && !sched::has_runnable(TaskKind::Thread) && !sched::has_runnable(TaskKind::Service),
-            deadline_ns: timer::earliest(),
-            slack_deadline_ns: timer::latest_within(self.grant.slack_ns),
-            warps: self.warps,
-            offset_ns: self.grant.offset_ns + self.skipped_ns,
-            idle_ns: self.idle_ns,
-            host_woke_ns: self.host_woke_ns,
-            host_yielded_ns: clock::recent_host_ns(),
-            processes: Space::count(),
-            seated: self.grant.seat.is_some(),
-        }
+        self.note_computed();
+        // What ran before a long gap is paid for by it.
+        let idle_host_ns = match self.woke_host_ns {
+            Some(_) => Some(page.window.handed_over_host_ns()),
+            None => (due_ns - clock::now() > BASE_LATENCY_NS).then(meter::lap),
+        };
+        let pause_ns =
+            || self.woke_host_ns.unwrap_or_else(meter::restart).saturating_sub(idle_host_ns.unwrap_or(NEVER));
+        let Some(passage) = page.pass_to(due_ns, arrival_ns < timer_ns, self.others_due_ns, pause_ns) else {
+            return Some((due_ns, 0));
+        };
+        self.status.warps += u64::from(passage == Passage::Warped);
+        self.woke_host_ns = None;
+        clock::advance_to(due_ns);
+        sched::note_woken(timer_ns <= arrival_ns);
+        None
     }
 }

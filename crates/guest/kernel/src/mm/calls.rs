@@ -1,7 +1,7 @@
 //! `mmap` and its family.
 
 use super::{
-    AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, rdtsc, region::Wishes,
+    AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, region::Wishes,
     space::map_on_host,
 };
 use crate::{prelude::*, user::Sink, vfs};
@@ -125,9 +125,6 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     if old.is_empty() && !whole.shared {
         return Err(Errno::EINVAL);
     }
-    if whole.protection & PROT_EXEC != 0 {
-        rdtsc::restore_trap(&space);
-    }
     if new_len <= old.len() {
         space.unmap(address + new_len..old.end)?;
         old.end = address + new_len;
@@ -154,7 +151,6 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     if !old.is_empty() {
         move_pages(&old, start)?;
     }
-    space.rdtsc.borrow_mut().note_departure(&old, Some(start));
     if new_len > old.len() {
         map_on_host(&tail_of(start))?;
     }
@@ -197,9 +193,6 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
     let (space, range) = (AddressSpace::current(), pages(address, len)?);
     // As on Linux, the parts that are mapped take the advice even if others are not.
     for part in space.within(&range) {
-        if part.protection & PROT_EXEC != 0 {
-            rdtsc::restore_trap(&space);
-        }
         let anonymous = matches!(part.backing, Backing::Zero);
         let wish = |wishes| space.record(Region { wishes, ..part.clone() });
         match advice {

@@ -1,12 +1,12 @@
 //! Programs' memory.
 
 mod calls;
+pub mod counter;
 mod extent;
 mod fault;
 mod layers;
 mod locking;
 pub mod patch;
-pub mod rdtsc;
 mod region;
 mod space;
 mod view;

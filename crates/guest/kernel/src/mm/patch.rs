@@ -10,7 +10,7 @@
 //!
 //! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
 
-use super::{AddressSpace, Backing, Mapping, Placement, Region, page_floor, space::MAPPINGS_TOP};
+use super::{AddressSpace, Backing, Mapping, Placement, page_floor, space::MAPPINGS_TOP};
 use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{Registers, direct_entry_address, map};
@@ -63,11 +63,11 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
     }
     let code: [u8; 16] = Ptr::new(before).read()?;
     let (start, replacement) = if loads_number(&code[..8], number) {
-        let stub = allocate_stub(space, site)?;
+        let stub = allocate_stub(space, site, STUB_BYTES)?;
         Addr::new(stub).write_slice(&[&code[3..8], &enter_kernel(stub + 5, after)[..]].concat())?;
         (site - 5, jump(site - 5, stub))
     } else if code[10..12] == [0x48, 0x3d] {
-        let stub = allocate_stub(space, site)?;
+        let stub = allocate_stub(space, site, STUB_BYTES)?;
         let back = jump(stub + ENTER_BYTES + 6, after + 6);
         Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
         MAY_BE_DISPLACED[after % 256].set(true);
@@ -100,11 +100,11 @@ fn loads_number(code: &[u8], number: u64) -> bool {
 }
 
 /// The operand of an instruction that ends at `end` and refers to `target`.
-fn relative(end: usize, target: usize) -> [u8; 4] {
+pub(super) fn relative(end: usize, target: usize) -> [u8; 4] {
     (target.wrapping_sub(end) as u32).to_le_bytes()
 }
 
-fn jump(at: usize, target: usize) -> Vec<u8> {
+pub(super) fn jump(at: usize, target: usize) -> Vec<u8> {
     [&[JMP], &relative(at + 5, target)[..]].concat()
 }
 
@@ -114,11 +114,12 @@ fn enter_kernel(at: usize, return_to: usize) -> Vec<u8> {
     [&[0x48, 0x8d, 0x0d], &relative(at + 7, return_to)[..], &[0x49, 0xbb], &entry, &[0x41, 0xff, 0xe3]].concat()
 }
 
-fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
+pub(super) fn allocate_stub(space: &AddressSpace, site: usize, bytes: usize) -> Result {
     let mut rooms = space.stub_rooms.borrow_mut();
-    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= STUB_BYTES && room.start.abs_diff(site) < REACH) {
-        room.start += STUB_BYTES;
-        return Ok(room.start - STUB_BYTES);
+    let bytes = bytes.next_multiple_of(STUB_BYTES);
+    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= bytes && room.start.abs_diff(site) < REACH) {
+        room.start += bytes;
+        return Ok(room.start - bytes);
     }
     // Never among the program's mappings: a gap there may be one that it has just made, and means to fill.
     let is_in_executable = space.heap.borrow().start.checked_sub(site).is_some_and(|distance| distance < REACH);
@@ -130,16 +131,8 @@ fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
         return Err(Errno::ENOMEM);
     }
     space.map(Mapping::anonymous(Placement::Exactly(page), PAGE, WRITABLE_CODE))?;
-    rooms.push(page + STUB_BYTES..page + PAGE);
+    rooms.push(page + bytes..page + PAGE);
     Ok(page)
-}
-
-impl AddressSpace {
-    /// Whether a region is all pages of stubs, which only the kernel writes.
-    pub(super) fn holds_only_stubs(&self, region: &Region) -> bool {
-        let rooms = self.stub_rooms.borrow();
-        rooms.iter().filter(|room| region.start < room.end && room.end <= region.end).count() * PAGE == region.bytes()
-    }
 }
 
 /// If `address` is the `int3` of a patched site, where the instruction that stood there is now.

@@ -1,7 +1,7 @@
 //! An address space: a host process, and the record of what it maps.
 
 use super::{
-    Backing, Region, page_ceil, rdtsc,
+    Backing, Region, counter, page_ceil,
     region::{Regions, Wishes},
     view,
     window::SharedMemory,
@@ -92,7 +92,7 @@ pub struct AddressSpace {
     pub heap: RefCell<Range<usize>>,
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
-    pub(super) rdtsc: RefCell<rdtsc::Guard>,
+    pub(super) counters: RefCell<Vec<counter::Planted>>,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
     /// `mlockall` has asked for new mappings to be locked.
@@ -120,7 +120,7 @@ impl AddressSpace {
         regions.unlock_all();
         let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
-        child.rdtsc.replace(self.rdtsc.borrow().clone());
+        child.counters.replace(self.counters.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
         let special = |region: &&Region| region.wishes.omit_on_fork || region.wishes.wipe_on_fork;
         for region in self.regions.borrow().iter().filter(special) {
@@ -134,8 +134,7 @@ impl AddressSpace {
 
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
-        rdtsc::restore_trap(self);
-        self.rdtsc.take();
+        self.counters.take();
         self.stub_rooms.take();
         self.locks_new_mappings.set(false);
         self.unmap(LOWEST_ADDRESS..GUEST_END)
@@ -147,7 +146,7 @@ impl AddressSpace {
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
-            rdtsc: RefCell::default(),
+            counters: RefCell::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(false),
             traps: Default::default(),
@@ -192,6 +191,13 @@ impl AddressSpace {
     /// Everything that is mapped, in order.
     pub fn regions(&self) -> Vec<Region> {
         self.regions.borrow().iter().cloned().collect()
+    }
+
+    /// Whether another space could see a store made in this one, or the other way round.
+    pub fn shares_memory(&self) -> bool {
+        let is_fixed =
+            |it: &Region| matches!(&it.backing, Backing::File(extent) if extent.is_from_base() && !it.may_write);
+        self.regions.borrow().iter().any(|region| region.shared && !is_fixed(region))
     }
 
     pub fn region_at(&self, address: usize) -> Option<Region> {
@@ -308,25 +314,21 @@ impl AddressSpace {
 
     pub(super) fn install(&self, region: Region) -> Result<()> {
         map_on_host(&region)?;
-        self.record(region);
+        self.record(region.clone());
+        counter::plant_known(self, &region);
         Ok(())
     }
 
     pub(super) fn record(&self, region: Region) {
-        let is_code = region.protection & PROT_EXEC != 0;
-        self.rdtsc.borrow_mut().note_change(&(region.start..region.end));
         let _replaced = self.regions.borrow_mut().remove(&(region.start..region.end));
         self.regions.borrow_mut().insert(region);
-        if is_code {
-            rdtsc::restore_trap(self);
-        }
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
         if !range.is_empty() {
             self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
-            self.rdtsc.borrow_mut().note_departure(&range, None);
+            self.counters.borrow_mut().retain(|counter| !range.contains(&counter.site));
             let _removed = self.regions.borrow_mut().remove(&range);
         }
         Ok(())

@@ -9,7 +9,7 @@
 use super::{
     AddressSpace, Backing, Extent, Region,
     extent::{Home, overlap, parts},
-    pages_around, rdtsc,
+    pages_around,
     space::spaces,
 };
 use crate::prelude::*;
@@ -125,7 +125,6 @@ pub(super) fn detach_borrowers(extent: &Rc<Extent>, range: &Range<u64>) -> Resul
             return Ok(());
         }
         space.visit(|| {
-            rdtsc::restore_trap(space);
             protect(&region, &region.offsets(), PROT_READ | PROT_WRITE)?;
             for byte in (region.start..region.end).step_by(PAGE).map(Addr::new) {
                 byte.write(&byte.read()?)?;

@@ -15,7 +15,7 @@ pub struct Network {
     /// The waiters and the inode number of each socket that a program holds.
     held: RefCell<Vec<Option<(WaitQueue, u64)>>>,
     timer: Timer,
-    /// Within a turn the timer only moves earlier, since most deadlines are gone again by its end.
+    /// Until a flush the timer only moves earlier, since most deadlines are gone again by then.
     timer_ns: Cell<u64>,
     on: Cell<bool>,
     buffered: Buffered,
@@ -48,7 +48,7 @@ impl Network {
         let timer = Timer::new(|| {
             if let Some(network) = linked() {
                 network.timer_ns.set(NEVER);
-                network.with(|stack| stack.run_timers(clock::recent()));
+                network.with(|stack| stack.run_timers(clock::now()));
             }
         });
         let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
@@ -115,18 +115,19 @@ pub fn power_off() {
 /// Takes an IP packet from the agent. It is called outside any task.
 pub fn receive(packet: &[u8]) {
     if let Some(network) = linked() {
-        network.with(|stack| stack.receive_packet(clock::recent(), packet));
+        network.with(|stack| stack.receive_packet(clock::now(), packet));
     }
 }
 
-/// Sends the acknowledgements that no reply has carried. It comes before the member sleeps or its turn ends.
+/// Sends the acknowledgements that no reply has carried. It comes before the member sleeps or computes for long.
+/// Returns whether the stack had been used since the last time.
 #[inline]
-pub fn flush() {
-    if USED.get()
-        && let Some(network) = linked()
-    {
-        network.with(|stack| stack.flush(clock::recent()));
+pub fn flush() -> bool {
+    let used = USED.get();
+    if used && let Some(network) = linked() {
+        network.with(|stack| stack.flush(clock::now()));
         network.set_timer(network.stack.borrow().deadline_ns().unwrap_or(NEVER));
-        USED.set(false);
     }
+    USED.set(false);
+    used
 }

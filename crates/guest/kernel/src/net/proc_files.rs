@@ -42,7 +42,7 @@ fn sockets(wanted_family: Family, wanted_protocol: Protocol) -> String {
         format!("{}:{:04X}", words(ip), address.port())
     };
     let wanted = |socket: &Summary| (socket.family, socket.protocol) == (wanted_family, wanted_protocol);
-    let sockets: Vec<_> = network.with(|stack| stack.summaries(clock::recent()).filter(wanted).collect());
+    let sockets: Vec<_> = network.with(|stack| stack.summaries(clock::now()).filter(wanted).collect());
     text.extend(sockets.into_iter().enumerate().map(|(slot, socket)| {
         let Summary { id, local, peer, state, send_queue, receive_queue, .. } = socket;
         let (local, peer) = (endpoint(local), endpoint(peer.unwrap_or((wanted_family.unspecified(), 0).into())));

@@ -294,7 +294,7 @@ impl SocketFile {
 
 /// A cluster time as a date, in a `timespec` or a `timeval`.
 fn stamp(ns: u64, is_fine: bool) -> Vec<u8> {
-    let date_ns = Clock::Real.now_ns() - clock::recent().saturating_sub(ns);
+    let date_ns = Clock::Real.now_ns() - clock::now().saturating_sub(ns);
     if is_fine { Timespec::from_ns(date_ns).as_bytes().into() } else { Timeval::from_ns(date_ns).as_bytes().into() }
 }
 

@@ -5,6 +5,7 @@ use crate::{
     cgroup::Cgroup,
     mm::{Backing, Region},
     prelude::*,
+    sched,
     user::Sink,
 };
 use alloc::collections::BTreeSet;
@@ -61,7 +62,7 @@ impl Process {
 
     /// Its private memory that is in use, for a program to see.
     pub fn resident_bytes(&self) -> usize {
-        let bytes = self.measure_resident_bytes();
+        let bytes = sched::measured(|| self.measure_resident_bytes() as u64) as usize;
         self.peak_bytes.update(|peak| peak.max(bytes));
         bytes
     }

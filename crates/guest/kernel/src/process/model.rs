@@ -109,7 +109,7 @@ impl Process {
     /// A process with no thread yet, which leads its own session.
     pub(super) fn new(numbers: Pid) -> Self {
         let (group, session) = (numbers.clone().into(), numbers.clone().into());
-        Self { pid: numbers.id(), numbers, started_ns: clock::recent(), group, session, ..Self::default() }
+        Self { pid: numbers.id(), numbers, started_ns: clock::now(), group, session, ..Self::default() }
     }
 
     pub fn state(&self) -> State {

@@ -1,71 +1,43 @@
-//! Cluster time: the one place where the kernel reads a clock.
+//! The member's reading of cluster time. It owes nothing to the host's clock.
 //!
-//! Within a turn the clock runs at the stock rate from the grant's start. It stops at the limit,
-//! and it never gets far past a timer that has not fired: real time beyond either is dropped.
+//! A running thread moves it by paying fixed costs, as long as it stays short of the next thing that needs the scheduler.
+//! Only the scheduler takes it further, and never past such a thing.
 
-use super::timer;
+use super::{NEVER, timer};
 use crate::prelude::*;
-use lockstep_device::{CREEP_NS, Grant, NEVER};
-use lockstep_platform::host_now_ns;
+use lockstep_platform::CLOCK;
 
-/// How far the clock may pass a timer while a thread runs on. It is Linux's default timer slack.
-const TIMER_LAG_NS: u64 = 50_000;
+/// What a system call and a clock reading cost. Neither is above Linux's, so that measured time makes up the rest.
+const CALL_NS: u64 = 100;
+const READING_NS: u64 = 20;
 
-struct Clock {
-    /// The clock read `anchor_ns` when the host's read `anchor_host_ns`.
-    anchor_ns: Cell<u64>,
-    anchor_host_ns: Cell<u64>,
-    granted_limit_ns: Cell<u64>,
-    lease_end_host_ns: Cell<u64>,
-    grace_ns: Cell<u64>,
-    /// The lower of the granted limit and the end of the lease.
+struct Bounds {
+    /// The turn's limit.
     limit_ns: Cell<u64>,
-    /// Readings below this need no further thought.
-    attention_ns: Cell<u64>,
+    /// The next message's time.
+    arrival_ns: Cell<u64>,
     slice_end_ns: Cell<u64>,
-    last_ns: Cell<u64>,
-    last_host_ns: Cell<u64>,
-    must_reschedule: Cell<bool>,
-    boot_ns: Cell<u64>,
-    epoch_ns: Cell<u64>,
+    wants_scheduler: Cell<bool>,
+    call_ns: Cell<u64>,
 }
 
-static CLOCK: Global<Clock> = Global::new(Clock {
-    anchor_ns: Cell::new(0),
-    anchor_host_ns: Cell::new(0),
-    granted_limit_ns: Cell::new(0),
-    lease_end_host_ns: Cell::new(0),
-    grace_ns: Cell::new(0),
+static BOUNDS: Global<Bounds> = Global::new(Bounds {
     limit_ns: Cell::new(0),
-    attention_ns: Cell::new(0),
+    arrival_ns: Cell::new(NEVER),
     slice_end_ns: Cell::new(NEVER),
-    last_ns: Cell::new(0),
-    last_host_ns: Cell::new(0),
-    must_reschedule: Cell::new(false),
-    boot_ns: Cell::new(0),
-    epoch_ns: Cell::new(0),
+    wants_scheduler: Cell::new(false),
+    call_ns: Cell::new(CALL_NS),
 });
 
-/// Cluster time, in nanoseconds. Timers and deadlines all use it. It costs a host call.
+/// Cluster time, in nanoseconds. Timers and deadlines all use it.
 #[inline]
 pub fn now() -> u64 {
-    let host_ns = host_now_ns();
-    CLOCK.last_host_ns.set(host_ns);
-    let free_ns = CLOCK.anchor_ns.get() + (host_ns - CLOCK.anchor_host_ns.get());
-    let reading = if free_ns < CLOCK.attention_ns.get() { free_ns } else { restrain(free_ns) };
-    CLOCK.last_ns.set(reading.max(recent()));
-    recent()
-}
-
-/// The latest reading. It is free, and good enough for a time stamp, but not for a deadline.
-#[inline]
-pub fn recent() -> u64 {
-    CLOCK.last_ns.get()
+    CLOCK.now_ns.get()
 }
 
 /// The cluster time at which `CLOCK_MONOTONIC` read zero.
 pub fn boot_ns() -> u64 {
-    CLOCK.boot_ns.get()
+    CLOCK.uptime_ns.get().wrapping_neg()
 }
 
 /// `CLOCK_REALTIME` at cluster time zero.
@@ -73,120 +45,93 @@ pub fn epoch_ns() -> u64 {
     CLOCK.epoch_ns.get()
 }
 
-/// The reading when something is due: a timer, the end of a slice, or the limit.
-#[cold]
-fn restrain(mut free_ns: u64) -> u64 {
-    let timer_bound_ns = timer::earliest().saturating_add(TIMER_LAG_NS).max(recent());
-    if free_ns >= timer_bound_ns && timer_bound_ns < hold_ns() {
-        free_ns = timer_bound_ns;
-        anchor(free_ns, CLOCK.last_host_ns.get());
-        CLOCK.must_reschedule.set(true);
-    }
-    let limit_ns = CLOCK.limit_ns.get();
-    let reading = match free_ns {
-        _ if free_ns < hold_ns() => free_ns,
-        _ if free_ns >= limit_ns.saturating_add(CLOCK.grace_ns.get()) => limit_ns,
-        _ => (recent() + 1).max(hold_ns()).min(limit_ns),
-    };
-    if reading >= limit_ns.min(CLOCK.slice_end_ns.get()) {
-        CLOCK.must_reschedule.set(true);
-    }
-    reading
-}
-
-/// Where the clock stops running freely.
-fn hold_ns() -> u64 {
-    CLOCK.limit_ns.get().saturating_sub(CLOCK.grace_ns.get().min(CREEP_NS))
-}
-
-fn anchor(reading_ns: u64, host_ns: u64) {
-    CLOCK.anchor_ns.set(reading_ns);
-    CLOCK.anchor_host_ns.set(host_ns);
-    update_limit();
-}
-
-fn update_limit() {
-    let lease_left_ns = CLOCK.lease_end_host_ns.get().saturating_sub(CLOCK.anchor_host_ns.get());
-    CLOCK.limit_ns.set(CLOCK.granted_limit_ns.get().min(CLOCK.anchor_ns.get().saturating_add(lease_left_ns)));
-    update_attention();
-}
-
-/// Called whenever the earliest timer changes.
-pub(super) fn update_attention() {
-    let timer_ns = timer::earliest().saturating_add(TIMER_LAG_NS);
-    CLOCK.attention_ns.set(hold_ns().min(timer_ns).min(CLOCK.slice_end_ns.get()));
-}
-
-/// Starts a task's time slice.
-pub(super) fn begin_slice(end_ns: u64) {
-    CLOCK.slice_end_ns.set(end_ns);
-    CLOCK.must_reschedule.set(false);
-    update_attention();
-}
-
-/// Whether the running task should give way.
-#[inline]
-pub fn must_reschedule() -> bool {
-    CLOCK.must_reschedule.get()
-}
-
-pub fn request_reschedule() {
-    CLOCK.must_reschedule.set(true);
-}
-
-/// The host's time at which the running task must give way.
-pub fn reschedule_at_host_ns() -> u64 {
-    let attention_ns = CLOCK.attention_ns.get();
-    let due_ns =
-        if attention_ns < hold_ns() { attention_ns } else { CLOCK.limit_ns.get().saturating_add(CLOCK.grace_ns.get()) };
-    CLOCK.anchor_host_ns.get().saturating_add(due_ns.saturating_sub(CLOCK.anchor_ns.get()))
-}
-
-/// The host's time at the latest reading.
-pub fn recent_host_ns() -> u64 {
-    CLOCK.last_host_ns.get()
-}
-
-pub fn begin_turn(grant: &Grant) {
-    let host_ns = host_now_ns();
-    CLOCK.last_host_ns.set(host_ns);
-    CLOCK.last_ns.set(grant.start_ns.max(recent()));
-    CLOCK.granted_limit_ns.set(grant.limit_ns);
-    CLOCK.lease_end_host_ns.set(host_ns.saturating_add(grant.lease_ns));
-    CLOCK.grace_ns.set(grant.grace_ns);
-    anchor(recent(), host_ns);
-}
-
-/// Whether the latest reading was at the limit, so that no program may run.
-pub fn at_limit() -> bool {
-    recent() >= CLOCK.limit_ns.get()
-}
-
-/// Whether the clock will reach this time in this turn, if left to run.
-pub fn will_reach(time_ns: u64) -> bool {
-    time_ns < hold_ns()
-}
-
-pub fn lower_limit(limit_ns: u64) {
-    if limit_ns < CLOCK.granted_limit_ns.get() {
-        CLOCK.granted_limit_ns.set(limit_ns);
-        update_limit();
-    }
-}
-
-/// Sets the clock forward to `to_ns`, as of the host's time `host_ns`.
-pub fn warp(to_ns: u64, host_ns: u64) {
-    CLOCK.last_ns.set(to_ns);
-    CLOCK.last_host_ns.set(host_ns);
-    anchor(to_ns, host_ns);
-}
-
-/// Whether the host's time at the latest reading was within the lease.
-pub fn lease_is_left() -> bool {
-    recent_host_ns() < CLOCK.lease_end_host_ns.get()
-}
-
 pub fn boot(epoch_ns: u64) {
-    CLOCK.boot_ns.set(recent());
+    CLOCK.uptime_ns.set(now().wrapping_neg());
     CLOCK.epoch_ns.set(epoch_ns);
+}
+
+#[inline]
+pub fn call_ns() -> u64 {
+    BOUNDS.call_ns.get()
+}
+
+#[inline]
+pub fn reading_ns() -> u64 {
+    CLOCK.reading_ns.get()
+}
+
+/// Makes the fixed costs this share of their usual size.
+pub(super) fn scale_costs(percent: u64) {
+    BOUNDS.call_ns.set(CALL_NS * percent / 100);
+    CLOCK.reading_ns.set(READING_NS * percent / 100);
+}
+
+/// Adds a cost to the clock, unless the scheduler is needed first.
+#[inline]
+pub(super) fn try_advance(cost_ns: u64) -> bool {
+    let after_ns = now() + cost_ns;
+    let is_free = after_ns < CLOCK.attention_ns.get();
+    if is_free {
+        CLOCK.now_ns.set(after_ns);
+    }
+    is_free
+}
+
+/// Only the scheduler and the turn's loop call this, outside any task.
+#[inline]
+pub fn advance_to(to_ns: u64) {
+    CLOCK.now_ns.set(to_ns.max(now()));
+}
+
+/// The next timer or message.
+#[inline]
+pub fn next_event_ns() -> u64 {
+    timer::earliest().min(BOUNDS.arrival_ns.get())
+}
+
+#[inline]
+pub(super) fn update_attention() {
+    let bound_ns = next_event_ns().min(limit_ns()).min(slice_end_ns());
+    CLOCK.attention_ns.set(if BOUNDS.wants_scheduler.get() { 0 } else { bound_ns });
+}
+
+/// No program runs at or after this time in this turn.
+#[inline]
+pub fn limit_ns() -> u64 {
+    BOUNDS.limit_ns.get()
+}
+
+#[inline]
+pub fn set_limit(limit_ns: u64) {
+    BOUNDS.limit_ns.set(limit_ns);
+    update_attention();
+}
+
+pub fn set_next_arrival(arrival_ns: u64) {
+    BOUNDS.arrival_ns.set(arrival_ns);
+    update_attention();
+}
+
+#[inline]
+pub(super) fn slice_end_ns() -> u64 {
+    BOUNDS.slice_end_ns.get()
+}
+
+#[inline]
+pub(super) fn set_slice_end(end_ns: u64) {
+    BOUNDS.slice_end_ns.set(end_ns);
+    update_attention();
+}
+
+/// Makes the running task go through the scheduler before its program runs again. That alone costs it nothing.
+pub fn request_reschedule() {
+    BOUNDS.wants_scheduler.set(true);
+    update_attention();
+}
+
+#[inline]
+pub(super) fn note_rescheduled() {
+    if BOUNDS.wants_scheduler.take() {
+        update_attention();
+    }
 }

@@ -62,18 +62,24 @@ pub fn earliest() -> u64 {
     EARLIEST.get()
 }
 
-/// The latest deadline that is at most `slack_ns` after the earliest.
-pub fn latest_within(slack_ns: u64) -> u64 {
-    if slack_ns == 0 {
-        return earliest();
+/// When an idle member wakes for its timers. With slack it sleeps on to the last one that is within the slack of the
+/// first. A long wait also ends on a multiple of the slack, where one warp serves other members too.
+#[inline]
+pub fn wake_ns(slack_ns: u64) -> u64 {
+    let first_ns = earliest();
+    if slack_ns == 0 || first_ns == NEVER {
+        return first_ns;
     }
-    let bound = (earliest().saturating_add(slack_ns), u64::MAX);
-    ARMED.borrow().range(..=bound).next_back().map_or(NEVER, |((deadline_ns, _), _)| *deadline_ns)
+    let bound = (first_ns.saturating_add(slack_ns).min(NEVER - 1), u64::MAX);
+    let last_ns = ARMED.borrow().range(..=bound).next_back().map_or(first_ns, |((deadline_ns, _), _)| *deadline_ns);
+    let on_grid_ns = first_ns.checked_next_multiple_of(slack_ns).filter(|_| first_ns - clock::now() >= slack_ns);
+    last_ns.max(on_grid_ns.unwrap_or(0))
 }
 
 /// Runs the callbacks of all timers that are due at the latest reading.
+#[inline]
 pub fn fire_due() {
-    while earliest() <= clock::recent() {
+    while earliest() <= clock::now() {
         let due = ARMED.borrow_mut().pop_first();
         note_earliest(&ARMED.borrow());
         if let Some((_, callback)) = due {

@@ -4,7 +4,7 @@ use super::{Info, SignalSet, signalfd, state::Effect};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
-    sched::{Events, clock},
+    sched::Events,
 };
 use linux_raw_sys::general::*;
 
@@ -150,8 +150,6 @@ fn set_stopped(process: &Process, status: Status) {
             thread.update_hold();
         }
         retarget(process);
-        // The running thread may be one of them.
-        clock::request_reschedule();
         process::notify_parent(process, status);
     }
 }

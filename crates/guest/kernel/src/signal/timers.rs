@@ -107,7 +107,7 @@ impl SignalTimer {
         let expiries = self.advance(now_ns);
         self.timer.set(match (&self.base, self.due_ns.get()) {
             (_, NEVER) => NEVER,
-            (Base::Cpu(_), due_ns) => clock::recent().saturating_add((due_ns - now_ns).max(CPU_CHECK_NS)),
+            (Base::Cpu(_), due_ns) => clock::now().saturating_add((due_ns - now_ns).max(CPU_CHECK_NS)),
             (_, due_ns) if expiries > 0 && self.interval_ns.get() < LEAST_PERIOD_NS => {
                 due_ns.max(now_ns + LEAST_PERIOD_NS)
             }

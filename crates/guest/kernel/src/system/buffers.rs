@@ -54,6 +54,6 @@ impl Drop for Buffered {
 fn report() {
     machine::report_buffers(buffered_bytes() as u64);
     if REPORTED_BYTES.replace(buffered_bytes()) < buffered_bytes() && is_past_cap() {
-        KILLER.set(clock::recent());
+        KILLER.set(clock::now());
     }
 }

@@ -1,7 +1,5 @@
 //! Reading the clocks. None can be set, since all members share one date.
 
-#![allow(non_upper_case_globals)]
-
 use super::{Timespec, Timeval};
 use crate::{
     machine,
@@ -9,11 +7,8 @@ use crate::{
     process,
     sched::{NEVER, clock},
 };
-use linux_raw_sys::general::{
-    __NR_clock_gettime, __NR_gettimeofday, __NR_time, CLOCK_BOOTTIME, CLOCK_BOOTTIME_ALARM, CLOCK_MONOTONIC,
-    CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, CLOCK_REALTIME_ALARM, CLOCK_REALTIME_COARSE,
-    CLOCK_TAI,
-};
+use linux_raw_sys::general::CLOCK_REALTIME;
+use lockstep_platform::{MONOTONIC_CLOCKS, REAL_CLOCKS};
 
 pub const CALLS: &[Call] = calls![
     __NR_clock_gettime => clock_gettime,
@@ -39,13 +34,10 @@ impl Clock {
     /// CPU-time clocks and unknown ids give `None`.
     #[inline]
     pub fn from_id(id: i32) -> Option<Self> {
-        match id as u32 {
-            CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_REALTIME_ALARM | CLOCK_TAI => Some(Self::Real),
-            CLOCK_MONOTONIC | CLOCK_MONOTONIC_COARSE | CLOCK_MONOTONIC_RAW | CLOCK_BOOTTIME | CLOCK_BOOTTIME_ALARM => {
-                Some(Self::Monotonic)
-            }
-            _ => None,
-        }
+        let bit = 1_u32.checked_shl(id as u32)?;
+        [(REAL_CLOCKS, Self::Real), (MONOTONIC_CLOCKS, Self::Monotonic)]
+            .into_iter()
+            .find_map(|(ids, clock)| (ids & bit != 0).then_some(clock))
     }
 
     #[inline]
@@ -78,17 +70,6 @@ fn clock_gettime(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
 fn clock_getres(_: &Thread, id: i32, to: Ptr<Timespec>) -> Result<()> {
     read(id)?;
     to.write_optional(&Timespec::from_ns(1))
-}
-
-/// The calls that need nothing but the clock, so that they can run outside any trap.
-#[inline]
-pub fn read_clock(number: u32, first: usize, second: usize) -> Result {
-    match (number, Clock::from_id(first as i32)) {
-        (__NR_clock_gettime, Some(clock)) => Ptr::new(second).write(&Timespec::from_ns(clock.now_ns())).map(|()| 0),
-        (__NR_gettimeofday, _) => gettimeofday(Ptr::new(first), Ptr::new(second)).map(|()| 0),
-        (__NR_time, _) => time(Ptr::new(first)).map(|seconds| seconds as usize),
-        _ => Err(Errno::ENOSYS),
-    }
 }
 
 fn gettimeofday(to: Ptr<Timeval>, zone: Ptr<[i32; 2]>) -> Result<()> {

@@ -6,7 +6,6 @@ mod timerfd;
 mod units;
 
 pub use clocks::Clock;
-pub use clocks::read_clock;
 pub use sleep::deadline_after;
 pub use units::{Itimerspec, SECOND_NS, Timespec, Timeval};
 

@@ -21,7 +21,7 @@ pub fn deadline_after(duration_ns: u64) -> u64 {
 
 /// Gives the time that was left, if a signal came first.
 fn sleep_until(deadline_ns: u64) -> Option<u64> {
-    if deadline_ns <= clock::recent() {
+    if deadline_ns <= clock::now() {
         // Programs sleep for no time in order to let another thread run.
         sched::yield_now();
         return None;

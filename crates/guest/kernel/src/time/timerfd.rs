@@ -42,7 +42,7 @@ impl TimerFd {
     fn arm(&self, first_ns: Option<i128>) {
         self.first_ns.set(first_ns);
         let deadline_ns = first_ns.map_or(NEVER, |ns| ns.clamp(0, NEVER.into()) as u64);
-        if deadline_ns > clock::recent() {
+        if deadline_ns > clock::now() {
             self.timer.set(deadline_ns);
         } else {
             self.timer.cancel();
@@ -71,7 +71,7 @@ impl File for TimerFd {
     }
 
     fn poll(&self) -> Events {
-        let is_due = self.first_ns.get().is_some_and(|first_ns| first_ns <= clock::recent().into());
+        let is_due = self.first_ns.get().is_some_and(|first_ns| first_ns <= clock::now().into());
         if is_due { Events::IN } else { Events::empty() }
     }
 

@@ -296,7 +296,7 @@ impl PartRunner {
         let id = self.callers.last_id;
         let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
         self.callers.channels.insert(id, channel);
-        self.world.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::Open { channel: id, to });
+        self.world.members[slot].inbox.push_outside(&ToGuest::Open { channel: id, to });
         (id, (input, output))
     }
 
@@ -318,6 +318,6 @@ impl PartRunner {
                 ToGuest::Close { channel: id }
             }
         };
-        inbox.push(self.barrier.now_ns(), &message);
+        inbox.push_outside(&message);
     }
 }

@@ -41,7 +41,8 @@ impl PartRunner {
         let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
         for slot in 0..self.world.members.len() {
             if !self.slots[slot].guest.has_run() {
-                self.first_turn(slot)?;
+                // A kernel can copy itself only once it has started up.
+                self.exchange(slot)?;
             }
             if let Err(error) = self.share_disk(slot)? {
                 return failed(error);
@@ -73,19 +74,9 @@ impl PartRunner {
     fn share_disk(&mut self, slot: usize) -> Flow<io::Result<()>> {
         let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
         let before_bytes = guest.file_bytes()?;
-        let frozen = guest.offer_freeze(&self.page.relay, &self.mailbox.removed).map_err(|why| member.lost(why))?;
+        let frozen = guest.offer_freeze(&self.page.window, &self.mailbox.removed).map_err(|why| member.lost(why))?;
         memory.bytes = (memory.bytes + guest.file_bytes()?).saturating_sub(before_bytes);
         Ok(frozen)
-    }
-
-    /// A kernel can copy itself only once it has started up. What waits for the member is kept for later.
-    fn first_turn(&mut self, slot: usize) -> Flow {
-        let member = &mut self.world.members[slot];
-        let kept = (std::mem::take(&mut member.inbox), member.activity);
-        self.still_turn(slot)?;
-        let member = &mut self.world.members[slot];
-        (member.inbox, member.activity) = kept;
-        Ok(())
     }
 
     fn check_fork(&self, specs: &[CopySpec]) -> Result<(), Error> {
@@ -112,12 +103,12 @@ impl PartRunner {
         let targets: Vec<_> =
             copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
         let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
-        let relay = &self.page.relay;
+        let window = &self.page.window;
         let copy_member = |member: &Member, slot: &Slot| {
             let mut made = Vec::new();
             for (warp_page, core, folder) in &targets {
                 let guest =
-                    slot.guest.fork(warp_page.as_fd(), *core, relay, cancelled).map_err(|why| member.lost(why))?;
+                    slot.guest.fork(warp_page.as_fd(), *core, window, cancelled).map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, slot.console.fork(folder)?))) {
                     Ok((guest, console)) => made.push(Slot {
                         guest,
@@ -156,9 +147,9 @@ impl PartRunner {
     fn hand_down_requests(&self, copy: &mut Self) {
         // Callers stay with the source, so to the copy they have hung up.
         for (id, channel) in &self.callers.channels {
-            copy.world.members[channel.slot].inbox.push(self.barrier.now_ns(), &ToGuest::Close { channel: *id });
+            copy.world.members[channel.slot].inbox.push_outside(&ToGuest::Close { channel: *id });
         }
-        self.stops.of_guests().for_each(|(reason, waiter)| copy.ask(reason, waiter));
+        self.stops.of_guests().for_each(|(reason, when, waiter)| copy.ask_at(when, reason, waiter));
     }
 
     fn copy_without_guests(&self, spec: &CopySpec) -> io::Result<(Part, PartEndpoint, Self)> {
@@ -171,7 +162,7 @@ impl PartRunner {
             host: self.host.clone(),
             folder: spec.folder.clone(),
             mailbox: endpoint.mailbox.clone(),
-            barrier: self.world.plan.barrier(&self.host, position),
+            barrier: self.world.barrier(&self.host, position),
             peers: self.world.plan.connect(&self.host, &spec.cluster)?,
             spin_wait: Default::default(),
             log,

@@ -3,32 +3,31 @@
 use super::{
     Flow, PartRunner,
     turns::validate,
-    world::{Member, Power},
+    world::{Home, Member, Power},
 };
 use crate::{channel::Overdrawn, guest::garbled};
+use lockstep_barrier::Packet;
 use lockstep_device::FromGuest;
 use lockstep_episode::units::format_size;
 use lockstep_record::output::Stream;
-use std::mem;
-
-/// No kernel has more threads waiting for its disk.
-const MAX_FLUSHES: usize = 1 << 16;
+use std::{mem, ops::RangeInclusive};
 
 impl PartRunner {
-    /// Acts on the outbox of the turn that has just ended.
-    pub(super) fn hear(&mut self, slot: usize, start_ns: u64, end_ns: u64, may_send: bool) -> Flow {
-        let outbox = mem::take(&mut self.turns.outbox);
+    /// Acts on what a member has said between two of its readings.
+    pub(super) fn hear(&mut self, slot: usize, span_ns: RangeInclusive<u64>) -> Flow {
+        let mut outbox = mem::take(&mut self.turns.outbox);
+        self.slots[slot].guest.take_messages(&mut outbox).map_err(|why| self.world.members[slot].lost(why))?;
         let mut rest = &outbox[..];
         while !rest.is_empty() {
-            let message = validate::next_message(&mut rest, &(start_ns..=end_ns));
-            self.act_on(slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?, end_ns, may_send)?;
+            let message = validate::next_message(&mut rest, &span_ns);
+            self.act_on(slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?)?;
         }
         self.upkeep.unwritten_bytes += self.slots[slot].console.take_growth();
         self.turns.outbox = outbox;
         Ok(())
     }
 
-    fn act_on(&mut self, slot: usize, message: FromGuest, now_ns: u64, may_send: bool) -> Flow {
+    fn act_on(&mut self, slot: usize, message: FromGuest) -> Flow {
         self.record_message(slot, &message)?;
         let member = &mut self.world.members[slot];
         let index = member.record.index;
@@ -48,7 +47,7 @@ impl PartRunner {
                         member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                     }
                 }
-                self.transmit(index, to, sent_ns, bytes, may_send);
+                self.transmit(index, to, sent_ns, bytes);
             }
             FromGuest::Output { stream, at_ns, bytes } => {
                 if self.slots[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
@@ -61,18 +60,16 @@ impl PartRunner {
                 }
             }
             // Whoever asked is gone.
-            FromGuest::Flush { .. } | FromGuest::Fault { .. } if member.power == Power::Off => {}
-            FromGuest::Flush { .. } if member.flushes.len() >= MAX_FLUSHES => return Err(member.lost(garbled())),
-            FromGuest::Flush { id } => member.flush(id, now_ns),
-            FromGuest::Fault { id, line } => self.ask_guest_fault(slot, id, line),
-            FromGuest::Exited { code } => {
-                if let Some(reason) = self.world.exited(slot, code, now_ns) {
-                    self.ask(reason, None);
+            FromGuest::Fault { .. } if member.power == Power::Off => {}
+            FromGuest::Fault { id, at_ns, line } => self.ask_guest_fault(slot, id, at_ns, line),
+            FromGuest::Exited { code, at_ns } => {
+                if let Some(reason) = self.world.exited(slot, code, at_ns) {
+                    self.ask_for_guest(slot, at_ns, reason, None);
                 }
             }
             FromGuest::Assertions { thread, at_ns, bytes } => {
-                for reason in self.world.hear_assertions(slot, thread, at_ns.min(now_ns), bytes) {
-                    self.ask(reason, None);
+                for reason in self.world.hear_assertions(slot, thread, at_ns, bytes) {
+                    self.ask_for_guest(slot, at_ns, reason, None);
                 }
             }
             FromGuest::Buffers { bytes } => self.slots[slot].memory.buffered_bytes = bytes,
@@ -83,7 +80,10 @@ impl PartRunner {
                 (sums.count, sums.busy_ns) = (sums.count.saturating_add(count), sums.busy_ns.saturating_add(busy_ns));
             }
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
-            FromGuest::BaseUsed { .. } => {}
+            FromGuest::BaseUsed { .. }
+            | FromGuest::Measured(_)
+            | FromGuest::NotReplayable { .. }
+            | FromGuest::CounterLearned(_) => {}
             FromGuest::Panic { text } => return Err(member.lost(format_args!("its kernel hit a bug: {text}"))),
             FromGuest::ChannelOutput { .. }
             | FromGuest::ChannelFile { .. }
@@ -93,6 +93,18 @@ impl PartRunner {
             }
         }
         Ok(())
+    }
+
+    /// Puts a packet on its link. It waits for its time at its receiver's host.
+    fn transmit(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8]) {
+        for arrival_ns in self.world.switch.arrivals_ns(from, to, sent_ns, bytes.len()) {
+            match self.world.plan.homes[usize::from(to)] {
+                Home::Here { .. } => self.world.receive(from, to, arrival_ns, bytes, self.barrier.now_ns()),
+                Home::On { part } => {
+                    self.barrier.send_packet(part, Packet { from, to, arrival_ns, bytes: bytes.to_vec() })
+                }
+            }
+        }
     }
 }
 

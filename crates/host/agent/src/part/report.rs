@@ -27,7 +27,10 @@ impl PartRunner {
         let (mut record, position, stats) = (self.record.clone(), self.barrier.position(), self.barrier.stats());
         (record.clock_ns, record.warps, record.skipped_ns) = (position.now_ns, position.seq, position.offset_ns);
         record.wall_ns += self.upkeep.running_ns();
-        record.idle_ns += stats.idle_ns;
+        record.busy_ns += stats.busy_ns;
+        record.transit_ns += stats.transit_ns;
+        record.paced_ns += stats.paced_ns;
+        record.idle_ns = record.clock_ns - record.busy_ns;
         record.declined.merge(stats.declined);
         record.pauses.merge(&stats.pauses);
         record.cross_host_pauses.merge(&stats.cross_host_pauses);

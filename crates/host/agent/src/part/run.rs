@@ -1,21 +1,15 @@
 //! A part's loop.
 
-use super::{
-    Flow, PartRunner,
-    handle::PartEndpoint,
-    real_ns,
-    world::{Ending, Member},
-};
-use lockstep_barrier::{Event, Local};
+use super::{Flow, PartRunner, handle::PartEndpoint, real_ns, world::Ending};
+use lockstep_barrier::{Event, Local, Packet};
 use lockstep_device::NEVER;
-use lockstep_episode::Warp;
 use std::{io, sync::atomic::Ordering, time::Duration};
 
 /// A shorter wait is spent going round the loop, since waking up would take longer.
 const LEAST_SLEEP: Duration = Duration::from_micros(20);
 
 impl PartRunner {
-    /// One round of the loop. On one host, a round that gives a turn makes no system call but the turn's own.
+    /// One round of the loop. On one host, a round that opens a window makes no system call but the window's own.
     pub(super) fn advance(&mut self, endpoint: &PartEndpoint) -> Flow {
         self.removal().map_or(Ok(()), Err)?;
         self.receive_messages()?;
@@ -34,7 +28,7 @@ impl PartRunner {
         if real_ns >= self.upkeep.due_real_ns {
             return self.keep_up(real_ns);
         }
-        if moved || disturbed || (self.barrier.may_run() && (self.serve_timers() || self.give_turn(real_ns)?)) {
+        if moved || disturbed || self.run_window(real_ns)? {
             self.spin_wait.interrupted();
             return Ok(());
         }
@@ -67,40 +61,38 @@ impl PartRunner {
     /// What the barrier needs to know of this part's members.
     fn local(&mut self) -> Local {
         let mut local = Local {
-            deadline_ns: self.world.own_deadline_ns(),
+            due_ns: self.world.own_deadline_ns(),
             held: self.callers.want_hold(),
             log_full: !self.log.has_room(),
             paused: self.world.control.paused || self.world.control.is_stopped_for_fork(),
             ..Local::default()
         };
-        let own_deadline_ns = local.deadline_ns;
-        for member in &self.world.members {
-            local.busy |= member.has_work();
-            local.flushing |= !member.flushes.is_empty();
-            // An unread packet holds the clock as a timer does. Otherwise time that a grace put off would land on it.
-            local.deadline_ns = local.deadline_ns.min(member.demand(0).due_ns);
-        }
-        local.slack_deadline_ns = local.deadline_ns;
-        if let Warp::Slack { slack_ns } = self.world.plan.episode.warp {
-            let latest_ns = local.deadline_ns.saturating_add(slack_ns);
-            let timers =
-                self.world.members.iter().flat_map(Member::timers_ns).filter(|timer_ns| *timer_ns <= latest_ns);
-            local.slack_deadline_ns = timers.fold(local.deadline_ns, u64::max).min(own_deadline_ns);
+        for member in &mut self.world.members {
+            if member.inbox.has_outside() && self.barrier.is_awake() {
+                member.inbox.stamp(self.barrier.now_ns());
+            }
+            local.has_input |= member.inbox.has_outside();
+            local.due_ns = local.due_ns.min(member.due_ns());
+            local.busy_until_ns = local.busy_until_ns.max(member.activity.busy_until_ns);
+            local.flushing |= member.activity.flushing;
         }
         local
     }
 
-    /// Returns whether the barrier needs another step before a turn or a sleep.
+    /// Returns whether the barrier needs another step before a window or a sleep.
     fn take_events(&mut self, endpoint: &PartEndpoint) -> Flow<bool> {
         let mut moved = false;
         while let Some(event) = self.barrier.next_event() {
-            moved = true;
+            moved |= !matches!(event, Event::Warp(_));
             match event {
                 Event::Warp(warp) => self.log_warp(warp)?,
-                Event::Packet(packet) => self.world.deliver(packet.to, packet.sent_ns, &packet.bytes),
-                Event::Stopped { at_ns, payload } => {
+                Event::Packet(Packet { from, to, arrival_ns, bytes }) => {
+                    self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns());
+                }
+                Event::Stopped(stop) => {
                     self.log.commit()?;
-                    self.stopped(endpoint, at_ns, &payload)?;
+                    self.stopped(endpoint, stop.at_ns, &stop.payload)?;
+                    self.barrier.set_lookahead(self.world.switch.lookahead_ns());
                 }
             }
         }
@@ -111,7 +103,6 @@ impl PartRunner {
     pub(super) fn log_warp(&mut self, warp: lockstep_barrier::Warp) -> io::Result<()> {
         self.record.gaps.record(warp.to_ns - warp.from_ns);
         self.record.timeline.add_skipped(warp.from_ns, warp.to_ns);
-        self.turns.warped_to_ns = warp.to_ns;
         self.log.append(warp)
     }
 

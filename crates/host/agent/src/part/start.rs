@@ -17,7 +17,7 @@ use crate::{
     peer::Peers,
     warp_log::WarpLog,
 };
-use lockstep_barrier::{Barrier, Config, Mode, Position};
+use lockstep_barrier::{Barrier, Config, Position};
 use lockstep_device::{ClusterPage, Mapped};
 use lockstep_episode::Warp;
 use lockstep_record::Record;
@@ -44,17 +44,21 @@ pub(crate) fn spawn(
     std::thread::Builder::new().name("cluster".to_owned()).spawn(life).map(drop)
 }
 
-impl Plan {
+impl World {
     pub(super) fn barrier(&self, host: &Host, start: Position) -> Barrier {
-        let mode = match self.episode.warp {
-            Warp::Off => Mode::Off,
-            Warp::Jump => Mode::Jump,
-            Warp::Slack { slack_ns } => Mode::Slack { late_ns: slack_ns },
+        let config = Config {
+            host: self.plan.part.into(),
+            hosts: self.plan.hosts.len().max(1),
+            warps: self.plan.episode.warp != Warp::Off,
+            lookahead_ns: self.switch.lookahead_ns(),
+            flush_before_resume: host.0.flush_before_resume,
+            start,
         };
-        let (hosts, flush_before_resume) = (self.hosts.len().max(1), host.0.flush_before_resume);
-        Barrier::new(Config { host: self.part.into(), hosts, mode, flush_before_resume, start }, real_ns())
+        Barrier::new(config, real_ns())
     }
+}
 
+impl Plan {
     pub(super) fn connect(&self, host: &Host, cluster: &str) -> io::Result<Peers> {
         if self.hosts.len() <= 1 {
             return Ok(Peers::none());
@@ -98,12 +102,12 @@ impl PartRunner {
         let claim = CoreClaim::take(&host.0.cores);
 
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
-        let launch = |member: &Member| {
+        let launch = |(slot, member): (usize, &Member)| {
             let member = &episode.members[usize::from(member.record.index)];
             let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
             let base = member.image.as_ref().map(files::local).transpose()?;
             let files = tree.as_ref().map(|tree| tree.root());
-            let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), claim.core)?;
+            let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), claim.core, slot)?;
             Ok(Slot {
                 guest,
                 console: Console::new(&folder, member),
@@ -113,8 +117,8 @@ impl PartRunner {
             })
         };
         Ok(Self {
-            slots: world.members.iter().map(launch).collect::<io::Result<_>>()?,
-            barrier: plan.barrier(&host, Position::default()),
+            slots: world.members.iter().enumerate().map(launch).collect::<io::Result<_>>()?,
+            barrier: world.barrier(&host, Position::default()),
             pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
             record: Record { epoch_ns, seed: episode.seed, ..Record::default() },
             recorder: Recorder::new(&world, submitted, replay),

@@ -7,6 +7,7 @@ use super::{
     world::{Asked, Ending, PowerLoss, StopReason},
 };
 use crate::{Answer, State};
+use lockstep_barrier::Stop;
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::Action;
 use lockstep_record::FaultSource;
@@ -14,13 +15,17 @@ use std::collections::BTreeMap;
 
 /// Past this many requests on their way, guests' requests for faults are refused.
 const MAX_UNANSWERED: usize = 1024;
-/// How many still turns a kernel gets to finish something that should take one or two.
-const MAX_SETTLING_TURNS: usize = 1000;
+
+/// A stop's time, and its rank among those at that time: the schedule's, then guests' by member, and then callers'.
+#[derive(Clone, Copy)]
+pub(super) struct When(u64, u32);
+
+const AT_ONCE: When = When(0, u32::MAX);
 
 #[derive(Default)]
 pub(super) struct Stops {
     /// The requests that this part has asked for and not yet seen, by ticket.
-    unanswered: BTreeMap<u64, (StopReason, Option<Waiter>)>,
+    unanswered: BTreeMap<u64, (StopReason, When, Option<Waiter>)>,
     last_ticket: u64,
     asked_tick_ns: Option<u64>,
 }
@@ -36,11 +41,11 @@ pub(super) enum Waiter {
 
 impl Stops {
     /// What guests have asked for. They wait for it in a fork's copy too, while callers wait only on the source.
-    pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, Option<Waiter>)> {
-        self.unanswered.values().filter_map(|(reason, waiter)| match (reason, waiter) {
-            (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), Some(Waiter::Guest { slot, id }))),
+    pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, When, Option<Waiter>)> {
+        self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
+            (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some(Waiter::Guest { slot, id }))),
             (StopReason::Succeeded { .. } | StopReason::Failed(_), _) | (StopReason::CutOff(_), None) => {
-                Some((reason.clone(), None))
+                Some((reason.clone(), *when, None))
             }
             _ => None,
         })
@@ -50,41 +55,54 @@ impl Stops {
 impl PartRunner {
     /// Asks for a stop as soon as all parts can make one.
     pub(super) fn ask(&mut self, reason: StopReason, waiter: Option<Waiter>) {
-        self.stops.last_ticket += 1;
-        self.ask_stop(0, self.stops.last_ticket, reason.clone());
-        self.stops.unanswered.insert(self.stops.last_ticket, (reason, waiter));
+        self.ask_at(AT_ONCE, reason, waiter);
     }
 
-    fn ask_stop(&mut self, at_ns: u64, ticket: u64, reason: StopReason) {
+    /// Asks for a stop for what a member did at `at_ns`. It comes at the same time on any placement.
+    pub(super) fn ask_for_guest(&mut self, slot: usize, at_ns: u64, reason: StopReason, waiter: Option<Waiter>) {
+        let rank = 1 + u32::from(self.world.members[slot].record.index);
+        self.ask_at(When(at_ns + self.world.switch.reach_ns(), rank), reason, waiter);
+    }
+
+    pub(super) fn ask_at(&mut self, when: When, reason: StopReason, waiter: Option<Waiter>) {
+        self.stops.last_ticket += 1;
+        self.ask_stop(when, self.stops.last_ticket, reason.clone());
+        self.stops.unanswered.insert(self.stops.last_ticket, (reason, when, waiter));
+    }
+
+    fn ask_stop(&mut self, When(at_ns, rank): When, ticket: u64, reason: StopReason) {
         let payload = postcard::to_stdvec(&Asked { part: self.world.plan.part, ticket, reason });
-        self.barrier.ask_stop(at_ns, payload.expect("requests always serialize"));
+        self.barrier.ask_stop(Stop { at_ns, rank, payload: payload.expect("requests always serialize") });
     }
 
     /// Part 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
     pub(super) fn ask_next_tick(&mut self) {
         let tick_ns = self.world.next_tick_ns().min(self.recorder.next_tick_ns(self.barrier.now_ns()));
         if self.world.plan.part == 0 && self.stops.asked_tick_ns.replace(tick_ns) != Some(tick_ns) {
-            self.ask_stop(tick_ns, 0, StopReason::Tick);
+            self.ask_stop(When(tick_ns, 0), 0, StopReason::Tick);
         }
     }
 
-    pub(super) fn ask_guest_fault(&mut self, slot: usize, id: u64, line: &str) {
+    pub(super) fn ask_guest_fault(&mut self, slot: usize, id: u64, at_ns: u64, line: &str) {
         let action = match &self.world.plan.episode {
             episode if !episode.guest_faults => Err("the episode does not set guest_faults".to_owned()),
             _ if self.stops.unanswered.len() >= MAX_UNANSWERED => Err("too many are waiting".to_owned()),
             episode => episode.parse_fault(line).map_err(|error| error.to_string()),
         };
         match action {
-            Ok(action) => self.ask(StopReason::Fault(action, FaultSource::Guest), Some(Waiter::Guest { slot, id })),
+            Ok(action) => {
+                let reason = StopReason::Fault(action, FaultSource::Guest);
+                self.ask_for_guest(slot, at_ns, reason, Some(Waiter::Guest { slot, id }));
+            }
             Err(why) => {
-                let (member, now_ns) = (&mut self.world.members[slot], self.barrier.now_ns());
-                member.add_notice(now_ns, &format!("its fault {:?} was refused: {why}", line.trim()));
-                member.inbox.push(now_ns, &ToGuest::FaultAnswered { id, accepted: false });
+                let (member, answered_ns) = (&mut self.world.members[slot], at_ns + self.world.switch.reach_ns());
+                member.add_notice(at_ns, &format!("its fault {:?} was refused: {why}", line.trim()));
+                member.inbox.push(answered_ns, &ToGuest::FaultAnswered { id, accepted: false });
             }
         }
     }
 
-    /// Every part is at this reading, with no packet in flight.
+    /// Every part is at this reading, and each packet is at its receiver's part.
     pub(super) fn stopped(&mut self, endpoint: &PartEndpoint, at_ns: u64, payload: &[u8]) -> Flow {
         let members = self.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
@@ -108,7 +126,7 @@ impl PartRunner {
                 _ => {}
             }
             if part == self.world.plan.part {
-                done.extend(self.stops.unanswered.remove(&ticket).and_then(|(_, waiter)| waiter));
+                done.extend(self.stops.unanswered.remove(&ticket).and_then(|(.., waiter)| waiter));
             }
         }
         self.ask_next_tick();
@@ -166,12 +184,6 @@ impl PartRunner {
     /// Lets the kernel of a member that the world has switched off see to that, and hears its last output.
     pub(super) fn await_power_off(&mut self, slot: usize) -> Flow {
         self.callers.close_channels_of(slot, "the member was powered off");
-        for _ in 0..MAX_SETTLING_TURNS {
-            self.still_turn(slot)?;
-            if !self.world.members[slot].has_work() {
-                return Ok(());
-            }
-        }
-        Err(self.world.members[slot].lost("it did not power off"))
+        self.still_turn(slot)
     }
 }

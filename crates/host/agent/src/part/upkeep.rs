@@ -20,7 +20,8 @@ const OVERRUN_NS: u64 = 3_000_000_000;
 const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// Output waits in memory until there is this much, or a caller asks.
 const WRITE_AFTER_BYTES: usize = 1 << 20;
-/// A hand-off takes a few microseconds, so one that took this long waited for the core.
+/// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
+const HANDOFF_NS: u64 = 10_000;
 const SLOW_HANDOFF_NS: u64 = 200_000;
 
 pub(super) struct Upkeep {
@@ -142,15 +143,13 @@ impl PartRunner {
         Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[claim.core]))?)
     }
 
-    /// Returns the real time since just before a turn, for `ran_ns` of which the guests say that they ran.
-    pub(super) fn note_waiting(&mut self, began_real_ns: u64, ran_ns: u64) -> u64 {
-        let took_ns = real_ns() - began_real_ns;
-        let handoffs_ns = took_ns.saturating_sub(ran_ns);
-        self.upkeep.waited_ns += if handoffs_ns > SLOW_HANDOFF_NS { handoffs_ns } else { 0 };
-        took_ns
+    /// A window with this many turns has taken `extra_ns` of real time beyond what its guests say that they used.
+    pub(super) fn note_waiting(&mut self, extra_ns: u64, turns: u64) {
+        let waited_ns = extra_ns.saturating_sub(turns.saturating_mul(HANDOFF_NS));
+        self.upkeep.waited_ns += if waited_ns > SLOW_HANDOFF_NS { waited_ns } else { 0 };
     }
 
-    /// `took_ns` is by the agent's own clock, and covers a whole relay, so that no guest can put off being measured.
+    /// A member has run for `took_ns` of real time.
     pub(super) fn after_turn(&mut self, slot: usize, took_ns: u64) -> Flow {
         self.slots[slot].memory.unmeasured_ns += took_ns;
         if self.slots[slot].memory.unmeasured_ns >= MEASURE_AFTER_NS {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 
 /// Far above a turn's worth of packets.
-pub const MAX_FRAME_BYTES: usize = 64 << 20;
+pub const MAX_FRAME_BYTES: usize = 512 << 20;
 /// The most that a stranger can make an agent read.
 pub const MAX_GREETING_BYTES: usize = 1024;
 

@@ -1,6 +1,6 @@
 use super::{frame::MAX_FRAME_BYTES, peers::Lost, *};
 use crate::PeerHost;
-use lockstep_barrier::{Barrier, Config, Local, Message, Mode, Packet, Position};
+use lockstep_barrier::{Barrier, Config, Local, Message, Packet, Position};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::{
     io::{Read, Write},
@@ -30,11 +30,12 @@ fn pair(first: Settings, second: Settings) -> [Peers; 2] {
 
 /// Messages that differ, from tiny to larger than a socket's buffer.
 fn messages() -> Vec<Message> {
-    let config = Config { host: 0, hosts: 2, mode: Mode::Off, flush_before_resume: false, start: Position::default() };
-    let mut barrier = Barrier::new(config, 0);
-    barrier.step(0, Local { busy: true, ..Local::default() });
+    let (lookahead_ns, start) = (1, Position::default());
+    let config = Config { host: 1, hosts: 2, warps: false, lookahead_ns, flush_before_resume: false, start };
     let message = |power: u16| {
-        barrier.send_packet(1, Packet { from: power, to: 0, sent_ns: 0, bytes: vec![7; 1 << power] });
+        let mut barrier = Barrier::new(config, 0);
+        barrier.send_packet(0, Packet { from: power, to: 0, arrival_ns: 0, bytes: vec![7; 1 << power] });
+        barrier.step(0, Local::default());
         barrier.next_message().unwrap().1
     };
     (0..24).chain(0..24).map(message).collect()

@@ -1,241 +1,232 @@
 //! The protocol itself. It is what the model check explores, so it holds no statistics.
 //!
-//! This file keeps the clock. `exchange` builds and reads messages, `voter` is what a host does
-//! while another decides, and `decider` is what it does with the token.
+//! One host has the token, and with it every host's vote, the packets between hosts and the stops to come. Any other
+//! host stands still, except between a grant and the vote that answers it. So the holder always knows who may be
+//! running, and how early they could act.
+//!
+//! This file has what every host does, and `holder` what one does with the token.
 
-mod decider;
-mod exchange;
-mod ledger;
+mod holder;
 #[cfg(test)]
 mod model;
-mod voter;
 
 use crate::{
-    Config, Decline, Event, LAG_NS, Local, Mode, Packet, Position, STALL_NS, Warp,
-    message::{Call, Round, Schedule, Stop},
+    Config, Decline, Event, Local, Packet, Position, Stop, Violation, Warp,
+    message::{Body, Grant, News, Standing, Token, Vote, Window},
 };
-use exchange::Peer;
-use ledger::Ledger;
-use lockstep_device::NEVER;
-use std::collections::VecDeque;
+use lockstep_device::{BASE_LATENCY_NS, NEVER, Terms};
+use std::{collections::VecDeque, mem};
 
 /// The protocol's distances. The model check shrinks them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Tuning {
-    pub lag_ns: u64,
-    pub stall_ns: u64,
-    /// A running host reports, and gets a new limit, after this much progress.
-    pub stride_ns: u64,
-    /// A host does not vote with a timer this near, since the release would take longer.
-    pub patience_ns: u64,
-    /// A shorter gap is waited out.
-    pub least_gap_ns: u64,
-    /// A host that lacks this many warps is sent them unasked, and confirms them.
+    pub base_ns: u64,
+    /// At the stock rate, the clock catches up on at most this much lag.
+    pub catch_up_ns: u64,
+    /// A host that lacks this many warps, or this many bytes of packets, is sent them unasked.
     pub batch_warps: u64,
-    /// Warps stop while a host has this many unconfirmed.
-    pub window_warps: u64,
+    pub batch_bytes: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            lag_ns: LAG_NS,
-            stall_ns: STALL_NS,
-            stride_ns: LAG_NS / 4,
-            patience_ns: 30_000,
-            least_gap_ns: 1_000,
-            batch_warps: 1024,
-            window_warps: 16 * 1024,
-        }
+        Self { base_ns: BASE_LATENCY_NS, catch_up_ns: 1_000_000, batch_warps: 1024, batch_bytes: 16 << 10 }
     }
 }
 
-/// What a step found, for the statistics.
+/// What the statistics have yet to hear of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Passed {
+    pub busy_ns: u64,
+    pub transit_ns: u64,
+    pub paced_ns: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Outcome {
-    /// Every member is known to have been idle up to this step, and remote ones since this time.
-    pub all_idle_since_ns: Option<u64>,
     pub declined: Option<Decline>,
     pub warped: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Holder(Token),
+    /// It has a grant from this host, and has computed this much under it.
+    Awake {
+        holder: usize,
+        busy_ns: u64,
+    },
+    /// It has voted this, and may have wished since.
+    Bound {
+        vote: Local,
+        has_wished: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Protocol {
     me: usize,
-    mode: Mode,
-    pub tuning: Tuning,
+    warps: bool,
+    tuning: Tuning,
+    pub lookahead_ns: u64,
     pub at: Position,
-    /// Where a stock clock would be. The reading follows it, but halts at each timer until it is served.
-    pace_ns: u64,
-    /// The highest reading of any peer. The cluster has lived through it, so the reading follows it too.
-    heard_ns: u64,
-    /// The highest limit that a decider has published. No stop is ever put below it.
-    limit_ns: u64,
+    role: Role,
     local: Local,
-    /// This host has voted, and no call has come since.
-    bound: bool,
-    /// The reading from which progress is counted toward the next report.
-    reported_ns: u64,
-    round: Round,
-    has_token: bool,
-    /// Current only while this host has the token.
-    schedule: Schedule,
+    /// What this host's members may do, as of the last step.
+    window: Window,
+    loan_until_ns: u64,
+    /// While time passes at the stock rate, where a stock clock would be, and the reading that it need not pass.
+    pace: Option<(u64, u64)>,
+    /// What has yet to go to the token's holder.
     asks: Vec<Stop>,
-    /// The start counts as a stop.
-    stops_reached: u64,
-    stops_passed: u64,
-    /// As the decider: some host may not be ready to go on from the last stop.
-    stopped: bool,
-    ledger: Ledger,
-    /// Reports have come that the decider may lack.
-    must_relay: bool,
-    peers: Vec<Peer>,
-    /// The warps after `common_seq`, which some peer may lack.
+    packets: Vec<(usize, Packet)>,
+    /// How often each host is known to have wished.
+    wishes: Vec<u64>,
+    /// The warps that some host may lack.
     history: VecDeque<Warp>,
-    common_seq: u64,
-    /// Packets from peers that are ahead, by stamp.
-    early: VecDeque<Packet>,
     pub events: VecDeque<Event>,
-    /// Copied into reports.
-    pub free_since_real_ns: i64,
+    pub outgoing: VecDeque<(usize, Body)>,
+    pub passed: Passed,
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), Violation> {
+    if holds { Ok(()) } else { Err(Violation(otherwise)) }
+}
+
+impl Local {
+    /// What keeps a host from warping while its members are idle.
+    pub(crate) fn obstacle(&self) -> Option<Decline> {
+        [(self.held, Decline::Hold), (self.flushing, Decline::Disk), (self.log_full, Decline::Log)]
+            .into_iter()
+            .find_map(|(applies, reason)| applies.then_some(reason))
+    }
 }
 
 impl Protocol {
+    /// The start counts as a stop, at which every host has had a grant from the first.
     pub fn new(config: Config, tuning: Tuning) -> Self {
-        let Config { host, hosts, mode, start, .. } = config;
+        let Config { host, hosts, warps, lookahead_ns, start, .. } = config;
         assert!(host < hosts, "a host is one of its cluster's hosts");
+        let local = Local { due_ns: start.now_ns, paused: true, ..Local::default() };
+        let standing = |host| Standing {
+            local,
+            granted_ns: (host != 0).then_some(start.now_ns),
+            seq: start.seq,
+            wishes: 0,
+            packets: Vec::new(),
+            arrival_ns: NEVER,
+            packet_bytes: 0,
+        };
+        let token = Token { hosts: (0..hosts).map(standing).collect(), schedule: Vec::new() };
         Self {
             me: host,
-            mode,
+            warps,
             tuning,
+            lookahead_ns,
             at: start,
-            pace_ns: start.now_ns,
-            heard_ns: start.now_ns,
-            limit_ns: start.now_ns,
-            local: Local { paused: true, ..Local::default() },
-            bound: false,
-            reported_ns: start.now_ns,
-            round: Round::default(),
-            has_token: host == 0,
-            schedule: Schedule::default(),
+            role: if host == 0 { Role::Holder(token) } else { Role::Awake { holder: 0, busy_ns: 0 } },
+            local,
+            window: Window::default(),
+            loan_until_ns: 0,
+            pace: None,
             asks: Vec::new(),
-            stops_reached: 1,
-            stops_passed: 0,
-            stopped: host == 0,
-            ledger: Ledger::new(host, hosts, start),
-            must_relay: false,
-            peers: vec![Peer::new(hosts, start); hosts],
+            packets: Vec::new(),
+            wishes: vec![0; hosts],
             history: VecDeque::new(),
-            common_seq: start.seq,
-            early: VecDeque::new(),
             events: VecDeque::new(),
-            free_since_real_ns: 0,
+            outgoing: VecDeque::new(),
+            passed: Passed::default(),
         }
     }
 
-    /// Lets real time pass. What passes at the limit, under a vote or in a stall is dropped.
+    /// Lets real time pass.
     pub fn elapse(&mut self, real_ns: u64) {
-        if !self.bound {
-            let served_ns = if self.local.busy { self.at.now_ns } else { self.next_timer_ns().max(self.at.now_ns) };
-            let most_ns = served_ns.saturating_add(self.tuning.stall_ns).min(self.hard_limit_ns());
-            self.pace_ns = self.pace_ns.saturating_add(real_ns).min(most_ns).max(self.at.now_ns);
+        if let Some((pace_ns, _)) = &mut self.pace {
+            *pace_ns = pace_ns.saturating_add(real_ns);
         }
     }
 
     pub fn step(&mut self, local: Local) -> Outcome {
+        // `local` says nothing of packets and stops that the owner has yet to take.
+        if self.events.iter().any(|event| !matches!(event, Event::Warp(_))) {
+            self.local.paused = true;
+            return Outcome::default();
+        }
         self.local = local;
-        let unseen_stop = self.events.iter().any(|event| matches!(event, Event::Stopped { .. }));
-        if !local.paused && !unseen_stop {
-            self.stops_passed = self.stops_reached;
+        match mem::replace(&mut self.role, Role::Bound { vote: local, has_wished: false }) {
+            Role::Holder(token) => return self.decide(token),
+            awake @ Role::Awake { .. } if self.terms_of_window().is_some() => self.role = awake,
+            Role::Awake { holder, busy_ns } => {
+                let (now_ns, wishes) = (self.at.now_ns, self.wishes[self.me]);
+                let (packets, asks) = (mem::take(&mut self.packets), mem::take(&mut self.asks));
+                self.outgoing.push_back((holder, Body::Vote(Vote { now_ns, busy_ns, local, wishes, packets, asks })));
+            }
+            Role::Bound { vote, has_wished } => {
+                let wishes = !has_wished && (local != vote || local.has_input || !self.asks.is_empty());
+                self.role = Role::Bound { vote, has_wished: has_wished || wishes };
+                if wishes {
+                    self.wishes[self.me] += 1;
+                    let wish = |host| (host, Body::Wish(self.wishes[self.me]));
+                    self.outgoing.extend((0..self.wishes.len()).filter(|host| *host != self.me).map(wish));
+                }
+            }
         }
-        self.local.busy |= unseen_stop || self.events.iter().any(|event| matches!(event, Event::Packet(_)));
-        let was_idle = self.idle();
-        self.advance();
-        if self.has_token { self.decide(was_idle) } else { self.follow() }
+        Outcome::default()
     }
 
-    /// Moves the reading toward the stock clock and the peers, without passing a timer.
-    fn advance(&mut self) {
-        if !self.bound {
-            let target_ns = self.pace_ns.max(self.heard_ns).min(self.next_timer_ns()).min(self.hard_limit_ns());
-            self.at.now_ns = self.at.now_ns.max(target_ns);
-            self.pace_ns = self.pace_ns.max(self.at.now_ns);
-            self.deliver_due();
-        }
+    /// Whether this host may act at its reading. One that is bound by its vote may be far behind.
+    pub fn is_awake(&self) -> bool {
+        !matches!(self.role, Role::Bound { .. })
     }
 
-    fn deliver_due(&mut self) {
-        while let Some(packet) = self.early.pop_front_if(|packet| packet.sent_ns <= self.at.now_ns) {
-            self.events.push_back(Event::Packet(packet));
-            self.local.busy = true;
-        }
+    /// The terms on which members can run now, if one is due.
+    pub fn terms(&self) -> Option<Terms> {
+        self.terms_of_window().filter(|_| self.is_awake())
     }
 
-    fn idle(&self) -> bool {
-        !self.local.busy && self.local.deadline_ns > self.at.now_ns
+    fn terms_of_window(&self) -> Option<Terms> {
+        let Local { due_ns, busy_until_ns, paused, .. } = self.local;
+        let lived_ns = self.at.now_ns.max(busy_until_ns).saturating_add(self.tuning.base_ns);
+        let (limit_ns, covered_ns) = (self.window.limit_ns, self.window.covered_ns.max(lived_ns));
+        let (now_ns, loan_until_ns, lookahead_ns) = (self.at.now_ns, self.loan_until_ns, self.lookahead_ns);
+        let terms = Terms {
+            now_ns,
+            limit_ns,
+            covered_ns,
+            loan_until_ns,
+            lookahead_ns,
+            next_seq: self.at.seq.saturating_add(1),
+        };
+        (!paused && due_ns < limit_ns && due_ns <= covered_ns).then_some(terms)
     }
 
-    /// What keeps this host from warping while its members are idle.
-    pub fn obstacle(&self) -> Option<Decline> {
-        let Local { held, flushing, log_full, .. } = self.local;
-        [(held, Decline::Hold), (flushing, Decline::Disk), (log_full, Decline::Log)]
-            .into_iter()
-            .find_map(|(applies, reason)| applies.then_some(reason))
-    }
-
-    /// This host has nothing to do before its next timer, and nothing against a warp.
-    fn willing(&self) -> bool {
-        self.idle() && self.obstacle().is_none() && self.early.is_empty() && self.asks.is_empty()
-    }
-
-    /// The next reading at which this host has something to do.
-    fn next_timer_ns(&self) -> u64 {
-        let packet_ns = self.early.front().map_or(NEVER, |packet| packet.sent_ns);
-        self.local.deadline_ns.min(packet_ns).min(self.next_release_ns())
-    }
-
-    fn hard_limit_ns(&self) -> u64 {
-        // While all others are bound, only the decider's own clock moves, and it need not publish a limit.
-        let quiet_until_ns = (self.has_token && !self.stopped).then(|| self.ledger.quiet_until_ns()).flatten();
-        quiet_until_ns.map_or(self.limit_ns, |until_ns| self.limit_above(until_ns).max(self.limit_ns))
-    }
-
-    /// The highest reading that a turn may reach.
-    pub fn turn_limit_ns(&self) -> u64 {
-        if self.bound { self.at.now_ns } else { self.hard_limit_ns().min(self.next_release_ns()) }
-    }
-
-    pub fn may_run(&self) -> bool {
-        self.at.now_ns < self.turn_limit_ns()
-    }
-
-    /// No decider can count this host as idle before it says so again, and it is at the cluster's time.
+    /// The holder cannot count this host as idle before it says so again.
     pub fn hold_granted(&self) -> bool {
-        self.local.held && !self.bound && self.at.now_ns >= self.heard_ns
+        self.local.held && !matches!(self.role, Role::Bound { vote: Local { held: false, .. }, .. })
     }
 
-    /// The cluster waits at a stop, as far as this host can tell.
-    pub fn at_stop(&self) -> bool {
-        self.stopped || self.stops_passed < self.stops_reached
+    /// Something other than a member keeps the cluster from warping, as far as this host can tell.
+    pub fn is_obstructed(&self) -> bool {
+        self.local.paused || self.local.obstacle().is_some() || self.pace.is_some()
     }
 
     /// How much real time may pass before the next step, if nothing arrives.
     pub fn sleep_real_ns(&self) -> Option<u64> {
-        let limit_ns = self.hard_limit_ns();
-        if self.bound || self.at.now_ns >= limit_ns {
-            return None;
-        }
-        let duty_ns = if self.has_token { NEVER } else { self.next_report_ns() };
-        let wake_ns = self.next_timer_ns().min(limit_ns).min(duty_ns);
-        (wake_ns != NEVER).then(|| wake_ns.saturating_sub(self.pace_ns.max(self.heard_ns)))
+        let (pace_ns, target_ns) = self.pace.filter(|(pace_ns, target_ns)| pace_ns <= target_ns)?;
+        Some((target_ns - pace_ns).saturating_add(1))
     }
 
-    /// A member ran until `now_ns`.
-    pub fn ran(&mut self, now_ns: u64) {
-        self.at.now_ns = self.at.now_ns.max(now_ns);
-        self.local.busy = true;
-        if self.has_token {
-            self.publish_limit();
+    /// Members have lived up to `now_ns`, and computed for `busy_ns` of the way.
+    pub fn ran(&mut self, now_ns: u64, busy_ns: u64) {
+        let passed_ns = now_ns.saturating_sub(self.at.now_ns);
+        let busy_ns = busy_ns.min(passed_ns);
+        self.at.now_ns += passed_ns;
+        if let Role::Awake { busy_ns: total_ns, .. } = &mut self.role {
+            *total_ns += busy_ns;
+        } else {
+            self.passed.busy_ns += busy_ns;
+            *if self.pace.is_some() { &mut self.passed.paced_ns } else { &mut self.passed.transit_ns } +=
+                passed_ns - busy_ns;
         }
     }
 
@@ -245,29 +236,64 @@ impl Protocol {
         let Some(after) = self.at.after(warp) else { return false };
         self.at = after;
         self.events.push_back(Event::Warp(warp));
-        if self.peers.len() > 1 {
+        if self.wishes.len() > 1 {
             self.history.push_back(warp);
         }
         true
     }
 
-    pub fn send_packet(&mut self, host: usize, mut packet: Packet) {
-        assert!(host != self.me && !self.bound, "only a running host sends, and only to others");
-        packet.sent_ns = packet.sent_ns.min(self.at.now_ns);
-        self.call(host, Call::Packet(packet));
+    pub fn send_packet(&mut self, host: usize, packet: Packet) {
+        assert!(host != self.me && self.is_awake(), "only a host that is awake sends, and only to others");
+        self.packets.push((host, packet));
+    }
+
+    /// Sends a peer a message that says nothing new.
+    pub fn write_to(&mut self, host: usize) {
+        self.outgoing.push_back((host, Body::Wish(self.wishes[self.me])));
     }
 
     pub fn ask_stop(&mut self, stop: Stop) {
         self.asks.push(stop);
     }
 
-    /// The latest moment at which another host had a reason not to warp.
-    pub fn peers_free_since_real_ns(&self) -> Option<i64> {
-        self.ledger.others().map(|report| report.free_since_real_ns).max()
+    pub fn receive(&mut self, from: usize, body: Body) -> Result<(), Violation> {
+        require(from < self.wishes.len() && from != self.me, "no such host")?;
+        match body {
+            Body::Wish(count) => self.wishes[from] = self.wishes[from].max(count),
+            Body::Vote(vote) => self.count_vote(from, vote)?,
+            Body::Grant(news, Grant { window, stops }) => {
+                self.catch_up(news)?;
+                require(stops.iter().all(|stop| stop.at_ns == self.at.now_ns), "a stop away from the reading")?;
+                self.events.extend(stops.into_iter().map(Event::Stopped));
+                (self.role, self.window) = (Role::Awake { holder: from, busy_ns: 0 }, window);
+            }
+            Body::Token(news, token) => {
+                self.catch_up(news)?;
+                let is_whole = token.hosts.len() == self.wishes.len() && token.hosts[self.me].packets.is_empty();
+                let stands = |host: &Standing| host.granted_ns.is_none() && host.seq <= self.at.seq;
+                require(is_whole && token.hosts.iter().all(stands), "a malformed token")?;
+                require(token.schedule.iter().all(|stop| stop.at_ns >= self.at.now_ns), "a stop in the past")?;
+                self.role = Role::Holder(token);
+            }
+        }
+        Ok(())
     }
 
-    fn other_hosts(&self) -> impl Iterator<Item = usize> + use<> {
-        let me = self.me;
-        (0..self.peers.len()).filter(move |&host| host != me)
+    fn catch_up(&mut self, news: News) -> Result<(), Violation> {
+        require(!self.is_awake(), "a call to a host that has not voted")?;
+        for warp in news.warps {
+            require(self.apply(warp), "a warp out of order")?;
+        }
+        require(news.common_seq <= self.at.seq, "a warp is missing")?;
+        require(news.now_ns >= self.at.now_ns, "a clock that went back")?;
+        self.at.now_ns = news.now_ns;
+        self.forget_warps(news.common_seq);
+        self.events.extend(news.packets.into_iter().map(Event::Packet));
+        (self.window, self.loan_until_ns) = (Window::default(), 0);
+        Ok(())
+    }
+
+    fn forget_warps(&mut self, common_seq: u64) {
+        while self.history.pop_front_if(|warp| warp.seq <= common_seq).is_some() {}
     }
 }

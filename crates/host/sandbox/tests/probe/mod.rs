@@ -20,7 +20,7 @@ pub const ARGUMENTS: u64 = 8;
 pub const RESULT: u64 = 64;
 pub const TEXT: u64 = 72;
 /// The probe's orders, which share the device's phase word.
-pub const CALL: Phase = Phase::Guest;
+pub const CALL: Phase = Phase::Freeze;
 pub const BOMB: Phase = Phase::ForkFailed;
 
 pub static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -58,7 +58,7 @@ impl Probe {
         device.pass(order);
         eventually(|| {
             device.wait(order, Some(Duration::from_millis(5)));
-            device.phase() == Ok(Phase::Agent) || self.member.death().is_some()
+            device.phase() == Ok(Phase::Usual) || self.member.death().is_some()
         });
         let mut result = [0; 8];
         rustix::io::pread(&self.memory, &mut result, RESULT).unwrap();

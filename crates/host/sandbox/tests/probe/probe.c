@@ -7,7 +7,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
-enum { IDLE, CALL, FORK, BOMB };
+enum { IDLE, FORK, BOMB, CALL };
 struct page { int order, unused; long number, arguments[6], result; char text[]; };
 static volatile struct page *const page = (void *)0x10000000;
 

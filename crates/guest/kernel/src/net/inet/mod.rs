@@ -117,7 +117,7 @@ impl Inet {
         let arrived_ns = (len > 0).then(|| stack.tcp_info(self.id).received_ns);
         drop(stack);
         if flags & MSG_PEEK == 0 && len > 0 {
-            self.network.with(|stack| stack.consume(self.id, clock::recent(), len));
+            self.network.with(|stack| stack.consume(self.id, clock::now(), len));
         }
         Ok(Incoming { len, arrived_ns, ..Incoming::default() })
     }

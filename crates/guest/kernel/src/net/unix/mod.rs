@@ -275,7 +275,7 @@ impl Family for Unix {
         message.control.credentials = Some(control.credentials.get_or_insert_with(Credentials::real).clone());
         control.others.clear();
         let from = if self.name.borrow().is_empty() { Address::new() } else { self.local_address() };
-        receiver.incoming.borrow_mut().push(Message { data: bytes, from, control, arrived_ns: clock::recent() });
+        receiver.incoming.borrow_mut().push(Message { data: bytes, from, control, arrived_ns: clock::now() });
         receiver.common.queue.notify(Events::IN);
         Ok(())
     }

@@ -86,7 +86,7 @@ impl Regular {
                 return outcome;
             }
             (_, 0) => pending.reschedule(inode, NEVER),
-            (0, _) => pending.reschedule(inode, clock::recent() + EXPIRE_NS),
+            (0, _) => pending.reschedule(inode, clock::now() + EXPIRE_NS),
             _ => {}
         }
         self.pending.set(Some(pending));
@@ -179,14 +179,14 @@ pub(super) fn expect_work_at(time_ns: u64) {
 /// Does what the disk would have done by now. Stores through mappings are unseen, so it is also called after each system call.
 #[inline]
 pub fn catch_up() {
-    if clock::recent() >= DISK.next_work_ns.get() {
+    if clock::now() >= DISK.next_work_ns.get() {
         do_due_work();
     }
 }
 
 #[cold]
 fn do_due_work() {
-    let now_ns = clock::recent();
+    let now_ns = clock::now();
     while journal::due_ns().is_some_and(|due_ns| due_ns <= now_ns) {
         journal::commit_oldest();
     }
@@ -288,7 +288,7 @@ pub fn start_write_back(inode: &Rc<Inode>) {
     let Some(file) = inode.regular() else { return };
     if let Some(mut pending) = file.pending.take() {
         if pending.key.0 != NEVER {
-            pending.reschedule(inode, pending.key.0.min(clock::recent() + STARTED_NS));
+            pending.reschedule(inode, pending.key.0.min(clock::now() + STARTED_NS));
         }
         file.pending.set(Some(pending));
     }

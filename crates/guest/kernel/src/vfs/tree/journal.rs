@@ -86,9 +86,9 @@ fn push(undo: Undo) {
     if CHANGES.borrow().len() == MAX_CHANGES {
         commit_oldest();
     }
-    CHANGES.borrow_mut().push_back((clock::recent(), undo));
+    CHANGES.borrow_mut().push_back((clock::now(), undo));
     END.update(|end| end + 1);
-    durability::expect_work_at(clock::recent() + COMMIT_AFTER_NS);
+    durability::expect_work_at(clock::now() + COMMIT_AFTER_NS);
 }
 
 /// When the oldest change is committed by itself.

@@ -1,68 +1,87 @@
-//! The messages that wait for a member's next turns.
+//! The messages that wait for room in a member's device.
 
-use lockstep_device::{NEVER, ToGuest, decode, encode, layout::MAILBOX_BYTES};
-use std::collections::VecDeque;
+use lockstep_device::{Delivery, NEVER, ToGuest, decode, encode};
+use std::{collections::VecDeque, mem};
 
-/// Packets that find this many mailboxes full are dropped, as by a network card whose host does not empty it.
-const MAX_FULL_MAILBOXES: usize = 16;
-/// A batch leaves room in the mailbox for the news of a fork.
-const BATCH_BYTES: usize = MAILBOX_BYTES - 1024;
+/// A frozen member's packets past this much are dropped, as by a network card whose host does not empty it.
+const MAX_WITHHELD_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct Inbox {
-    /// Oldest first.
-    full: VecDeque<Vec<u8>>,
-    open: Vec<u8>,
+    /// Encoded deliveries, oldest first.
+    queue: VecDeque<Vec<u8>>,
     due_ns: u64,
+    /// Encoded messages from outside callers, which have no time yet.
+    outside: Vec<Vec<u8>>,
+    withheld: Vec<Vec<u8>>,
+    withheld_bytes: usize,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { full: VecDeque::new(), open: Vec::new(), due_ns: NEVER }
+        Self { queue: VecDeque::new(), due_ns: NEVER, outside: Vec::new(), withheld: Vec::new(), withheld_bytes: 0 }
     }
 }
 
+fn encoded(value: &impl serde::Serialize, message: &ToGuest) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(32 + if let ToGuest::Packet { bytes, .. } = message { bytes.len() } else { 0 });
+    encode(value, &mut bytes);
+    bytes
+}
+
 impl Inbox {
-    /// When the oldest message arrived, or [`NEVER`] if there is none.
+    /// The time of the earliest message that calls for a turn, or [`NEVER`].
     pub fn due_ns(&self) -> u64 {
         self.due_ns
     }
 
-    /// Other messages than packets are never dropped: each answers a request, or is bounded by credit.
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// The message takes effect at exactly `at_ns`, which the member must not have passed.
     pub fn push(&mut self, at_ns: u64, message: &ToGuest) {
-        if self.full.len() >= MAX_FULL_MAILBOXES && matches!(message, ToGuest::Packet(_)) {
-            return;
+        if !message.is_timeless() {
+            self.due_ns = self.due_ns.min(at_ns);
         }
-        self.due_ns = self.due_ns.min(at_ns);
-        let start = self.open.len();
-        encode(message, &mut self.open);
-        if self.open.len() > BATCH_BYTES {
-            let newest = self.open.split_off(start);
-            self.full.push_back(std::mem::replace(&mut self.open, newest));
+        self.queue.push_back(encoded(&Delivery { at_ns, message: message.clone() }, message));
+    }
+
+    /// Keeps an outside caller's message until [`stamp`](Self::stamp).
+    pub fn push_outside(&mut self, message: &ToGuest) {
+        self.outside.push(encoded(message, message));
+    }
+
+    pub fn has_outside(&self) -> bool {
+        !self.outside.is_empty()
+    }
+
+    /// Gives outside callers' messages their time.
+    pub fn stamp(&mut self, now_ns: u64) {
+        for bytes in mem::take(&mut self.outside) {
+            self.push(now_ns, &decode(&mut &bytes[..]).expect("it was encoded here"));
         }
     }
 
-    /// Whether one turn takes all that waits.
-    pub fn is_last_batch(&self) -> bool {
-        self.full.is_empty()
-    }
-
-    pub fn discard_packets(&mut self) {
-        let Self { full, open, due_ns } = std::mem::take(self);
-        for mut bytes in full.iter().chain([&open]).map(Vec::as_slice) {
-            let messages = std::iter::from_fn(|| decode(&mut bytes).ok());
-            messages.filter(|message| !matches!(message, ToGuest::Packet(_))).for_each(|kept| self.push(due_ns, &kept));
+    /// Keeps a packet for a member that is frozen.
+    pub fn withhold(&mut self, at_ns: u64, packet: &ToGuest) {
+        if self.withheld_bytes < MAX_WITHHELD_BYTES {
+            let bytes = encoded(&Delivery { at_ns, message: packet.clone() }, packet);
+            self.withheld_bytes += bytes.capacity();
+            self.withheld.push(bytes);
         }
     }
 
-    /// Moves one mailbox's worth of whole messages to the end of `batch`.
-    pub fn take(&mut self, batch: &mut Vec<u8>) {
-        if let Some(mut oldest) = self.full.pop_front() {
-            batch.append(&mut oldest);
-        } else {
-            batch.append(&mut self.open);
-            self.due_ns = NEVER;
-        }
+    /// Lets the member have them. It needs a turn anyway, to hear that it is thawed or switched off.
+    pub fn release_withheld(&mut self) {
+        self.withheld_bytes = 0;
+        self.queue.extend(mem::take(&mut self.withheld));
+    }
+
+    /// Hands messages over in order, for as long as `load` has room. Returns when the earliest of them all is due.
+    pub fn load(&mut self, mut load: impl FnMut(&[u8]) -> bool) -> u64 {
+        while self.queue.pop_front_if(|bytes| load(bytes)).is_some() {}
+        mem::replace(&mut self.due_ns, NEVER)
     }
 }
 
@@ -70,28 +89,32 @@ impl Inbox {
 mod tests {
     use super::*;
 
+    fn drain(inbox: &mut Inbox) -> Vec<(u64, bool)> {
+        let mut found = Vec::new();
+        inbox.load(|mut bytes| {
+            let Delivery { at_ns, message } = decode(&mut bytes).unwrap();
+            found.push((at_ns, matches!(message, ToGuest::Packet { .. })));
+            true
+        });
+        found
+    }
+
     #[test]
-    fn a_flood_is_bounded_and_keeps_order_and_every_answer() {
+    fn a_frozen_members_flood_is_bounded_and_keeps_its_order() {
         let mut inbox = Inbox::default();
-        for id in 0..1000 {
-            inbox.push(5 + id, &ToGuest::Packet(&[0; 60_000]));
-            inbox.push(5 + id, &ToGuest::Flushed { id });
-        }
-        assert_eq!(inbox.due_ns(), 5);
-        let (mut batch, mut answers, mut mailboxes) = (Vec::new(), Vec::new(), 0);
-        while inbox.due_ns() != NEVER {
-            batch.clear();
-            inbox.take(&mut batch);
-            mailboxes += 1;
-            assert!(batch.len() <= MAILBOX_BYTES);
-            let mut bytes = &batch[..];
-            while !bytes.is_empty() {
-                if let ToGuest::Flushed { id } = decode(&mut bytes).unwrap() {
-                    answers.push(id);
-                }
-            }
-        }
-        assert_eq!(mailboxes, MAX_FULL_MAILBOXES + 1);
-        assert!(answers.into_iter().eq(0..1000));
+        (0..1000).for_each(|at_ns| inbox.withhold(at_ns, &ToGuest::Packet { from: 0, bytes: &[0; 60_000] }));
+        assert!(inbox.is_empty() && inbox.due_ns() == NEVER);
+        inbox.release_withheld();
+        assert!(drain(&mut inbox).into_iter().eq((0..280).map(|at_ns| (at_ns, true))));
+    }
+
+    #[test]
+    fn only_messages_that_have_a_time_call_for_a_turn() {
+        let mut inbox = Inbox::default();
+        inbox.push(3, &ToGuest::Forked);
+        inbox.push_outside(&ToGuest::InputEnd { channel: 1 });
+        assert!(inbox.due_ns() == NEVER && inbox.has_outside());
+        inbox.stamp(7);
+        assert_eq!((inbox.due_ns(), drain(&mut inbox)), (7, vec![(3, false), (7, false)]));
     }
 }

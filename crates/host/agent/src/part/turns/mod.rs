@@ -1,12 +1,10 @@
-//! Turns and time: who runs next, for how long, and whether a guest's account of its turn can be true.
+//! Turns and time: opening windows, what waits for each member, and whether a guest's account of itself can be true.
 
 mod activity;
 mod inbox;
-mod relay;
-mod schedule;
-mod turn;
 pub mod validate;
+mod window;
 
 pub use activity::Activity;
 pub use inbox::Inbox;
-pub(super) use turn::Turns;
+pub(super) use window::Turns;

@@ -13,7 +13,7 @@ const OTHER_NAMES: &str = "(others)";
 
 /// Takes the next message off an outbox, unless no honest kernel would have sent it.
 ///
-/// Stamps are moved into `turn_ns`. One can honestly be older, if its message waited for room in the outbox.
+/// Stamps are moved into `turn_ns`.
 pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) -> Option<FromGuest<'a>> {
     let mut message = decode(outbox).ok()?;
     let (length, most) = match message {
@@ -22,6 +22,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::Fault { line: text, .. }
         | FromGuest::Unsupported { call: text }
         | FromGuest::Notice { text, .. }
+        | FromGuest::NotReplayable { why: text }
         | FromGuest::Trace { line: text, .. }
         | FromGuest::Wakeups { owner: text, .. }
         | FromGuest::ChannelFile { path: text, .. }
@@ -32,6 +33,9 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     if let FromGuest::Packet { sent_ns: at_ns, .. }
     | FromGuest::Output { at_ns, .. }
     | FromGuest::Notice { at_ns, .. }
+    | FromGuest::Fault { at_ns, .. }
+    | FromGuest::Exited { at_ns, .. }
+    | FromGuest::Assertions { at_ns, .. }
     | FromGuest::Trace { at_ns, .. } = &mut message
     {
         *at_ns = (*at_ns).min(*turn_ns.end()).max(*turn_ns.start());

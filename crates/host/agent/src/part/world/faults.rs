@@ -63,13 +63,16 @@ impl World {
             }
             Action::Crash { .. } => _ = member.record.exit_code.get_or_insert(KILLED_CODE),
             Action::Relaunch { .. } => member.record.exit_code = None,
-            Action::Freeze { .. } => member.frozen = member.power != Power::Off,
-            Action::Thaw { .. } => member.frozen = false,
+            Action::Freeze { .. } => member.set_frozen(member.power != Power::Off, at_ns),
+            Action::Thaw { .. } => member.set_frozen(false, at_ns),
             Action::Disk { flush_ns, full, fail, .. } => {
-                member.flush_ns = flush_ns;
+                member.inbox.push(at_ns, &ToGuest::SlowDisk { flush_ns });
                 member.inbox.push(at_ns, &ToGuest::DiskFault { full, fail_ppm: (fail * 1e6).ceil() as u32 });
             }
-            Action::Clock { .. } | Action::Throttle { .. } => {}
+            Action::Throttle { by, .. } => {
+                member.inbox.push(at_ns, &ToGuest::Throttle { percent: (by * 100.0) as u64 })
+            }
+            Action::Clock { .. } => {}
             Action::Partition { .. } | Action::Heal | Action::Link { .. } => unreachable!("it names no member"),
         }
         None

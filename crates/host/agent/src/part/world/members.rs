@@ -1,14 +1,13 @@
-//! This part's members: their power, their disks' flushes and what waits for them.
+//! This part's members: their power, and what waits for them.
 
 use super::{Ending, StopReason, World, assertions::AssertionLines, verdict::Failure};
 use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
 };
-use lockstep_device::{Boot, NEVER, ToGuest};
-use lockstep_episode::DEFAULT_PATH;
+use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, ToGuest};
+use lockstep_episode::{Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{EventKind, MemberRecord, Notice};
-use std::collections::VecDeque;
 
 const MAX_NOTICES: usize = 100;
 
@@ -24,15 +23,9 @@ pub struct Member {
     pub record: MemberRecord,
     pub power: Power,
     pub frozen: bool,
-    /// It is a fork's copy, and has not been told so yet. That waits for its first turn, whatever that is for.
-    pub forked: bool,
     pub inbox: Inbox,
     pub activity: Activity,
     pub(super) assertion_lines: AssertionLines,
-    /// How long each flush takes.
-    pub flush_ns: u64,
-    /// Each slow flush's end and id, in order.
-    pub flushes: VecDeque<(u64, u64)>,
 }
 
 impl Member {
@@ -41,12 +34,9 @@ impl Member {
             record: MemberRecord { index, name: spec.name.clone(), ..MemberRecord::default() },
             power: Power::Waiting { start_ns: spec.start_ns },
             frozen: false,
-            forked: false,
             inbox: Inbox::default(),
             activity: Activity::default(),
             assertion_lines: AssertionLines::default(),
-            flush_ns: 0,
-            flushes: VecDeque::new(),
         }
     }
 
@@ -63,31 +53,23 @@ impl Member {
     pub fn own_deadline_ns(&self) -> u64 {
         match self.power {
             Power::Waiting { start_ns } => start_ns,
-            _ => self.flushes.front().map_or(NEVER, |(end_ns, _)| *end_ns),
+            _ => NEVER,
         }
     }
 
-    /// Flushes end in the order asked for, even if the disk has become faster since.
-    pub fn flush(&mut self, id: u64, now_ns: u64) {
-        self.record.flushes += 1;
-        let end_ns = self.flushes.back().map_or(0, |(end_ns, _)| *end_ns).max(now_ns + self.flush_ns);
-        self.flushes.push_back((end_ns, id));
-        self.finish_flushes(now_ns);
-    }
-
-    pub fn finish_flushes(&mut self, now_ns: u64) {
-        while let Some((end_ns, id)) = self.flushes.pop_front_if(|(end_ns, _)| *end_ns <= now_ns) {
-            self.inbox.push(end_ns, &ToGuest::Flushed { id });
+    pub(super) fn set_frozen(&mut self, frozen: bool, at_ns: u64) {
+        if self.frozen != frozen {
+            self.frozen = frozen;
+            self.inbox.release_withheld();
+            self.inbox.push(at_ns, &ToGuest::Freeze(frozen));
         }
     }
 
     /// Switches it off at once. Its kernel has yet to hear of that.
     pub fn power_off(&mut self, lose_unsynced: Option<bool>, at_ns: u64) {
         (self.power, self.frozen) = (Power::Off, false);
-        self.flushes.clear();
         self.assertion_lines.forget_unfinished();
-        // What waited for a frozen member must not be answered now.
-        self.inbox.discard_packets();
+        self.inbox.release_withheld();
         self.inbox.push(at_ns, &ToGuest::PowerOff { lose_unsynced });
     }
 
@@ -106,12 +88,38 @@ impl Member {
 }
 
 impl World {
-    /// Hands a packet to a member, if that is on this part and on.
-    pub fn deliver(&mut self, to: u16, due_ns: u64, bytes: &[u8]) {
-        let member = self.slot_of(to).map(|slot| &mut self.members[slot]);
-        if let Some(member) = member.filter(|member| member.power == Power::On) {
-            member.inbox.push(due_ns, &ToGuest::Packet(bytes));
+    /// Takes a packet for one of this part's members. It waits on its link until its last base latency has begun.
+    pub fn receive(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8], now_ns: u64) {
+        if self.switch.deadline_ns() == NEVER && arrival_ns < now_ns.saturating_add(BASE_LATENCY_NS) {
+            if !self.switch.cut(from, to) {
+                self.deliver(from, to, arrival_ns, bytes);
+            }
+        } else {
+            self.switch.hold(arrival_ns, from, to, bytes);
+            now_ns.checked_sub(1).into_iter().for_each(|past_ns| self.release_packets(past_ns));
         }
+    }
+
+    fn release_packets(&mut self, now_ns: u64) {
+        while let Some((arrival_ns, packet)) = self.switch.release(now_ns) {
+            self.deliver(packet.from, packet.to, arrival_ns, &packet.bytes);
+        }
+    }
+
+    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
+        let Some(member) = self.slot_of(to).map(|slot| &mut self.members[slot]) else { return };
+        match member.power {
+            Power::Off => {}
+            Power::Waiting { start_ns } if arrival_ns < start_ns => {}
+            _ if member.frozen => member.inbox.withhold(arrival_ns, &ToGuest::Packet { from, bytes }),
+            _ => member.inbox.push(arrival_ns, &ToGuest::Packet { from, bytes }),
+        }
+    }
+
+    /// Serves the agent's own timers, up to and including `now_ns`.
+    pub fn serve_timers(&mut self, now_ns: u64) {
+        (0..self.members.len()).for_each(|slot| self.boot_if_due(slot, now_ns));
+        self.release_packets(now_ns);
     }
 
     /// A member's command has ended by itself. Returns what the whole cluster must stop to hear of, if anything.
@@ -174,11 +182,14 @@ impl World {
             branch: self.branch.clone().unwrap_or_default(),
             guest_faults: episode.guest_faults,
             strace: spec.strace,
+            free_computing: episode.computing == Computing::Free,
+            is_spread: self.plan.is_spread(),
+            slack_ns: if let Warp::Slack { slack_ns } = episode.warp { slack_ns } else { 0 },
+            counter_sites: Vec::new(),
             dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
         (member.power, member.record.exit_code) = (Power::On, None);
-        member.activity.boot(at_ns);
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);
     }

@@ -1,6 +1,6 @@
 //! The episode's world: members, links, faults and the verdict. It does no I/O and reads no clock, and a fork clones it.
 //!
-//! A part's world has only that part's members and the packets that they sent. The rest changes only at the barrier's
+//! A part's world has only that part's members and the packets on their way to them. The rest changes only at the barrier's
 //! stops, which all parts see at the same readings and in the same order. So each part keeps its own copy of that, and
 //! none has to ask another.
 
@@ -24,6 +24,7 @@ pub use verdict::Ending;
 
 use control::Control;
 use lineage::Lineage;
+use lockstep_device::ToGuest;
 use lockstep_episode::{Branch, Fault};
 use lockstep_record::{Assertion, Event, EventKind, FaultSource};
 use std::{collections::VecDeque, sync::Arc};
@@ -74,7 +75,7 @@ impl World {
     pub fn fork(&self, branch: Option<&Branch>, cluster: &str, now_ns: u64) -> Self {
         let mut copy = Self { control: Control::of_copy(), ..self.clone() };
         copy.become_copy(branch, cluster, now_ns);
-        copy.members.iter_mut().for_each(|member| member.forked = true);
+        copy.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::Forked));
         if let Some(branch) = branch {
             copy.faults.extend(branch.faults.iter().cloned());
             copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
@@ -89,7 +90,7 @@ impl World {
         }
     }
 
-    /// The earliest of the agent's own timers: delayed packets, slow flushes and late starts. Slack never delays these.
+    /// The earliest of the agent's own timers: delayed packets and late starts. Slack never delays these.
     pub fn own_deadline_ns(&self) -> u64 {
         self.members.iter().map(Member::own_deadline_ns).fold(self.switch.deadline_ns(), u64::min)
     }

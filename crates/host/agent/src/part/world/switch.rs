@@ -1,13 +1,19 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
-use lockstep_device::NEVER;
+use lockstep_device::{BASE_LATENCY_NS, NEVER};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
 
 /// The most bytes that one member can have on delayed links. Later packets are dropped, as by a full queue.
 const DELAYED_BYTES_PER_MEMBER: usize = 16 << 20;
 /// What a held packet costs beside its bytes, so that empty ones are bounded too.
 const OVERHEAD_BYTES: usize = 128;
+
+/// What a guest does takes effect within this time, however slow the links are.
+const MAX_REACH_NS: u64 = 10_000_000;
 
 /// What waits for a link with a bandwidth: netem's 1,000 packets of Ethernet's size. Later packets are dropped.
 const QUEUE_BYTES: usize = 1_500_000;
@@ -63,7 +69,33 @@ pub struct Delayed {
     pub bytes: Vec<u8>,
 }
 
-/// One host's view of the network. The sender's host decides each packet's fate.
+/// What one member has on delayed links. It goes by the member's own times, so it is the same on any placement.
+#[derive(Clone, Default)]
+struct Backlog {
+    /// Each packet's arrival and size.
+    packets: BinaryHeap<Reverse<(u64, usize)>>,
+    bytes: usize,
+}
+
+impl Backlog {
+    fn admits(&mut self, sent_ns: u64, arrival_ns: u64, bytes: usize) -> bool {
+        if arrival_ns <= sent_ns + BASE_LATENCY_NS {
+            return true;
+        }
+        while let Some(&Reverse((_, gone))) = self.packets.peek().filter(|Reverse((at_ns, _))| *at_ns <= sent_ns) {
+            self.packets.pop();
+            self.bytes -= gone;
+        }
+        let has_room = self.bytes < DELAYED_BYTES_PER_MEMBER;
+        if has_room {
+            self.bytes += bytes + OVERHEAD_BYTES;
+            self.packets.push(Reverse((arrival_ns, bytes + OVERHEAD_BYTES)));
+        }
+        has_room
+    }
+}
+
+/// One host's view of the network. The sender's host decides each packet's fate, and the receiver's keeps it until its time.
 #[derive(Clone)]
 pub struct Switch {
     /// Of the links that no fault has changed.
@@ -72,23 +104,24 @@ pub struct Switch {
     /// Each member's sides of the partition, in order.
     sides: Vec<Vec<usize>>,
     one_way: bool,
-    /// By due time, then by the order sent.
+    /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
-    delayed_bytes: Vec<usize>,
+    /// By sender.
+    backlogs: Vec<Backlog>,
     seed: [u8; 32],
 }
 
 impl Switch {
     pub fn new(members: usize, latency_ns: u64, seed: [u8; 32]) -> Self {
         Self {
-            latency_ns,
+            latency_ns: latency_ns.max(BASE_LATENCY_NS),
             links: BTreeMap::new(),
             sides: vec![Vec::new(); members],
             one_way: false,
             delayed: BTreeMap::new(),
             delayed_count: 0,
-            delayed_bytes: vec![0; members],
+            backlogs: vec![Backlog::default(); members],
             seed,
         }
     }
@@ -101,6 +134,7 @@ impl Switch {
 
     /// Packets that are on their way keep their times.
     pub fn set_link(&mut self, from: u16, to: u16, conditions: Conditions) {
+        let conditions = Conditions { latency_ns: conditions.latency_ns.max(BASE_LATENCY_NS), ..conditions };
         let dice = self.links.remove(&(from, to)).map_or_else(|| dice(&self.seed, (from, to)), |link| link.dice);
         self.links.insert((from, to), Link { conditions, dice, free_ns: 0 });
     }
@@ -114,7 +148,17 @@ impl Switch {
         }
     }
 
-    fn cut(&self, from: u16, to: u16) -> bool {
+    /// How long after a guest asks for a fault, or ends the episode, that takes effect.
+    pub fn reach_ns(&self) -> u64 {
+        self.latency_ns.min(MAX_REACH_NS)
+    }
+
+    /// What a member does reaches no other for this long.
+    pub fn lookahead_ns(&self) -> u64 {
+        self.links.values().map(|link| link.conditions.latency_ns).fold(self.reach_ns(), u64::min)
+    }
+
+    pub fn cut(&self, from: u16, to: u16) -> bool {
         let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
         from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
             && !from.iter().any(|side| to.contains(side))
@@ -129,37 +173,29 @@ impl Switch {
                 None => [Some(sent_ns + self.latency_ns), None],
             },
         };
-        arrivals_ns.into_iter().flatten()
+        let backlog = &mut self.backlogs[usize::from(from)];
+        arrivals_ns.map(|arrival_ns| arrival_ns.filter(|it| backlog.admits(sent_ns, *it, bytes))).into_iter().flatten()
     }
 
-    /// The delay that a packet sent now gets, unless it is lost.
-    pub fn delay_ns(&mut self, from: u16, to: u16) -> Option<u64> {
-        self.arrivals_ns(from, to, 0, 0).next()
+    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, bytes: &[u8]) {
+        self.delayed_count += 1;
+        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, bytes: bytes.to_vec() });
     }
 
-    pub fn hold(&mut self, due_ns: u64, from: u16, to: u16, bytes: &[u8]) {
-        let held_bytes = &mut self.delayed_bytes[usize::from(from)];
-        if *held_bytes < DELAYED_BYTES_PER_MEMBER {
-            *held_bytes += bytes.len() + OVERHEAD_BYTES;
-            self.delayed_count += 1;
-            self.delayed.insert((due_ns, self.delayed_count), Delayed { from, to, bytes: bytes.to_vec() });
-        }
-    }
-
+    /// When the next held packet begins its last base latency, for which it is in flight.
     pub fn deadline_ns(&self) -> u64 {
-        self.delayed.first_key_value().map_or(NEVER, |((due_ns, _), _)| *due_ns)
+        self.delayed.first_key_value().map_or(NEVER, |((arrival_ns, _), _)| arrival_ns.saturating_sub(BASE_LATENCY_NS))
     }
 
-    /// The next held packet that is due, with its due time. A partition that began meanwhile drops it.
+    /// The next held packet that is due, with its arrival. A partition that began meanwhile drops it.
     pub fn release(&mut self, now_ns: u64) -> Option<(u64, Delayed)> {
-        loop {
-            let entry = self.delayed.first_entry().filter(|entry| entry.key().0 <= now_ns)?;
-            let ((due_ns, _), packet) = entry.remove_entry();
-            self.delayed_bytes[usize::from(packet.from)] -= packet.bytes.len() + OVERHEAD_BYTES;
+        while self.deadline_ns() <= now_ns {
+            let ((arrival_ns, _), packet) = self.delayed.pop_first()?;
             if !self.cut(packet.from, packet.to) {
-                return Some((due_ns, packet));
+                return Some((arrival_ns, packet));
             }
         }
+        None
     }
 }
 
@@ -167,8 +203,10 @@ impl Switch {
 mod tests {
     use super::*;
 
+    const BASE: u64 = BASE_LATENCY_NS;
+
     fn switch() -> Switch {
-        Switch::new(4, 5, [7; 32])
+        Switch::new(4, BASE + 5, [7; 32])
     }
 
     fn link(conditions: Conditions) -> Switch {
@@ -196,12 +234,12 @@ mod tests {
     #[test]
     fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
         let mut switch = switch();
-        switch.set_link(0, 2, Conditions { latency_ns: 80, ..Conditions::default() });
+        switch.set_link(0, 2, Conditions { latency_ns: BASE + 80, ..Conditions::default() });
         switch.partition(&[vec![0, 1], vec![2]], false);
         let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| delay_ns(&mut switch, from, to));
-        assert_eq!(delays, [Some(5), None, None, Some(5), Some(5)]);
+        assert_eq!(delays, [Some(BASE + 5), None, None, Some(BASE + 5), Some(BASE + 5)]);
         switch.partition(&[], false);
-        assert_eq!([delay_ns(&mut switch, 0, 2), delay_ns(&mut switch, 2, 0)], [Some(80), Some(5)]);
+        assert_eq!([delay_ns(&mut switch, 0, 2), delay_ns(&mut switch, 2, 0)], [Some(BASE + 80), Some(BASE + 5)]);
     }
 
     #[test]
@@ -222,17 +260,19 @@ mod tests {
 
     #[test]
     fn jitter_reorders_within_its_bound() {
-        let arrivals = burst(&mut link(Conditions { latency_ns: 10, jitter_ns: 5, ..Conditions::default() }), 200, 1);
+        let arrivals =
+            burst(&mut link(Conditions { latency_ns: BASE + 10, jitter_ns: 5, ..Conditions::default() }), 200, 1);
         assert!(!arrivals.is_sorted());
-        assert_eq!((arrivals.iter().min(), arrivals.iter().max()), (Some(&10), Some(&15)));
+        assert_eq!((arrivals.iter().min(), arrivals.iter().max()), (Some(&(BASE + 10)), Some(&(BASE + 15))));
     }
 
     #[test]
     fn a_bandwidth_spaces_packets_and_its_queue_is_bounded() {
-        let mut switch = link(Conditions { latency_ns: 7, bits_per_second: Some(12_000_000), ..Conditions::default() });
+        let mut switch =
+            link(Conditions { latency_ns: BASE + 7, bits_per_second: Some(12_000_000), ..Conditions::default() });
         let arrivals = burst(&mut switch, 2000, 1500);
-        assert!(arrivals.into_iter().eq((1..=1001).map(|nth| nth * 1_000_000 + 7)));
-        assert!(switch.arrivals_ns(0, 1, 5_000_000_000, 1500).eq([5_001_000_007]));
+        assert!(arrivals.into_iter().eq((1..=1001).map(|nth| nth * 1_000_000 + BASE + 7)));
+        assert!(switch.arrivals_ns(0, 1, 5_000_000_000, 1500).eq([5_001_000_007 + BASE]));
     }
 
     #[test]
@@ -249,18 +289,23 @@ mod tests {
     #[test]
     fn one_members_flood_is_bounded_and_leaves_room_for_others() {
         let mut switch = switch();
-        (0..1000).for_each(|_| switch.hold(9, 0, 1, &[0; 60_000]));
-        switch.hold(9, 2, 1, b"kept");
-        let released: Vec<_> = std::iter::from_fn(|| switch.release(9)).collect();
-        assert!(released.len() < 300);
-        assert_eq!(released.last().unwrap().1.bytes, b"kept");
+        assert!((250..300).contains(&burst(&mut switch, 1000, 60_000).len()));
+        assert!(delay_ns(&mut switch, 2, 1).is_some() && switch.arrivals_ns(0, 1, BASE + 5, 60_000).count() == 1);
+    }
+
+    #[test]
+    fn the_lookahead_is_the_least_latency_within_its_bounds() {
+        let mut switch = Switch::new(4, 50_000_000, [7; 32]);
+        assert_eq!([switch.reach_ns(), switch.lookahead_ns()], [MAX_REACH_NS; 2]);
+        switch.set_link(0, 1, Conditions::default());
+        assert_eq!([switch.reach_ns(), switch.lookahead_ns()], [MAX_REACH_NS, BASE]);
     }
 
     proptest::proptest! {
         #[test]
         fn packets_leave_in_order_and_never_early(dues in proptest::collection::vec(0..20u64, 0..200)) {
             let mut switch = switch();
-            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(*due_ns, 0, 1, &[nth as u8]));
+            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, &[nth as u8]));
             let mut released = Vec::new();
             while switch.deadline_ns() != NEVER {
                 let now_ns = switch.deadline_ns();

@@ -2,21 +2,20 @@
 
 mod world;
 
-use crate::Mode;
 use lockstep_device::NEVER;
 use proptest::{prelude::*, test_runner::RngSeed};
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use world::{Act, Budget, PASSED_A_PACKET, Scenario, World};
+use world::{Act, BASE_NS, Budget, LATE_PACKET, Scenario, World};
 
 const PROMISES: &str = "every promise is kept";
 const PROGRESS: &str = "only a crash keeps the cluster from its end";
-const PACKETS: &str = "no warp passes a packet";
+const PACKETS: &str = "no packet is late";
 const WARPS: &str = "it warps";
 
 fn is_stuck(world: &World) -> bool {
     let mut acts = Vec::new();
     world.acts(&mut acts);
-    acts.is_empty() && !world.finished() && !world.crashed() && world.broken.is_none()
+    acts.is_empty() && !world.finished() && !world.crashed && world.broken.is_none()
 }
 
 impl Model for Scenario {
@@ -41,7 +40,7 @@ impl Model for Scenario {
         vec![
             Property::always(PROMISES, |_, world: &World| world.broken.is_none()),
             Property::always(PROGRESS, |_, world| !is_stuck(world)),
-            Property::always(PACKETS, |_, world: &World| world.broken != Some(PASSED_A_PACKET)),
+            Property::always(PACKETS, |_, world: &World| world.broken != Some(LATE_PACKET)),
             Property::sometimes(WARPS, |_, world: &World| !world.warps.is_empty()),
         ]
     }
@@ -55,13 +54,13 @@ fn explore(scenario: Scenario, properties: &[&'static str]) -> Result<(), String
     if let Some(path) = properties.iter().find_map(|property| checker.discovery(property)) {
         return Err(format!("{}, after {:?}", path.last_state().broken.unwrap_or("stuck"), path.into_actions()));
     }
-    assert_eq!(checker.discovery(WARPS).is_some(), scenario.mode != Mode::Off);
+    assert_eq!(checker.discovery(WARPS).is_some(), scenario.warps);
     Ok(())
 }
 
-fn scenario(deadlines_ns: &[u64], end_ns: u64, budget: Budget) -> Scenario {
-    let deadlines_ns = deadlines_ns.to_vec();
-    Scenario { mode: Mode::Jump, deadlines_ns, end_ns, budget, counts_packets: true }
+fn scenario(timers_ns: &[u64], end_ns: u64, budget: Budget) -> Scenario {
+    let timers_ns = timers_ns.to_vec();
+    Scenario { warps: true, timers_ns, end_ns, latency_ns: BASE_NS, lookahead_ns: BASE_NS, budget }
 }
 
 fn check(scenario: Scenario) {
@@ -69,7 +68,7 @@ fn check(scenario: Scenario) {
 }
 
 fn packet_race() -> Scenario {
-    scenario(&[NEVER, 0, 6], 9, Budget { packets: 4, timers: 1, ..Budget::default() })
+    scenario(&[2, 0, 3], 14, Budget { packets: 4, timers: 1, ..Budget::default() })
 }
 
 #[test]
@@ -78,41 +77,48 @@ fn delayed_packets_among_three_hosts() {
 }
 
 #[test]
-fn without_the_counts_a_warp_passes_a_packet() {
-    let failure = explore(Scenario { counts_packets: false, ..packet_race() }, &[PACKETS]).unwrap_err();
-    assert!(failure.starts_with(PASSED_A_PACKET), "{failure}");
+fn with_too_much_lookahead_a_packet_is_late() {
+    let failure = explore(Scenario { lookahead_ns: BASE_NS + 1, ..packet_race() }, &[PACKETS]).unwrap_err();
+    assert!(failure.starts_with(LATE_PACKET), "{failure}");
 }
 
 #[test]
-fn timers_loans_and_slow_hosts() {
-    check(scenario(&[3, 9], 16, Budget { packets: 2, timers: 3, bursts: 1, delays: 1, ..Budget::default() }));
+fn slow_links_with_little_and_much_lookahead() {
+    for lookahead_ns in [BASE_NS, 7] {
+        let budget = Budget { packets: 3, timers: 1, charges: 1, ..Budget::default() };
+        check(Scenario { latency_ns: 7, lookahead_ns, ..scenario(&[1, 4, 9], 24, budget) });
+    }
+}
+
+#[test]
+fn timers_loans_and_charges() {
+    check(scenario(&[3, 9], 26, Budget { packets: 3, timers: 3, charges: 2, ..Budget::default() }));
 }
 
 #[test]
 fn the_token_travels_among_three_hosts() {
-    check(scenario(&[9, 3, 6], 11, Budget { packets: 1, timers: 2, bursts: 1, ..Budget::default() }));
+    check(scenario(&[12, 3, 7], 22, Budget { packets: 2, timers: 3, charges: 1, ..Budget::default() }));
 }
 
 #[test]
 fn a_crash_at_every_step() {
-    check(scenario(&[NEVER, 3, 7], 10, Budget { packets: 2, crashes: 1, ..Budget::default() }));
+    check(scenario(&[NEVER, 3, 7], 14, Budget { packets: 2, timers: 1, crashes: 1, ..Budget::default() }));
 }
 
 #[test]
-fn holds_and_flushes() {
-    check(scenario(&[3, 6], 8, Budget { packets: 2, holds: 1, flushes: 1, ..Budget::default() }));
+fn holds_flushes_and_outside_input() {
+    check(scenario(&[3, 7], 13, Budget { packets: 1, holds: 1, flushes: 1, inputs: 1, ..Budget::default() }));
 }
 
 #[test]
 fn stops_asked_for_at_any_moment() {
-    check(scenario(&[NEVER, 3, 6], 9, Budget { packets: 1, stops: 1, ..Budget::default() }));
+    check(scenario(&[NEVER, 3, 4], 12, Budget { packets: 2, stops: 1, guest_stops: 1, ..Budget::default() }));
 }
 
 #[test]
-fn slack_and_off() {
-    for mode in [Mode::Slack { late_ns: 2 }, Mode::Off] {
-        check(Scenario { mode, ..scenario(&[4, 3, 5], 8, Budget { packets: 2, delays: 1, ..Budget::default() }) });
-    }
+fn the_stock_clock() {
+    let budget = Budget { packets: 2, charges: 1, stops: 1, ..Budget::default() };
+    check(Scenario { warps: false, ..scenario(&[4, 3, 5], 10, budget) });
 }
 
 proptest! {
@@ -120,20 +126,22 @@ proptest! {
 
     #[test]
     fn long_random_runs_keep_every_promise(
-        deadlines_ns in prop::collection::vec(0..20u64, 1..7),
-        mode in prop::sample::select(&[Mode::Jump, Mode::Jump, Mode::Slack { late_ns: 2 }, Mode::Off][..]),
+        timers_ns in prop::collection::vec(0..20u64, 1..7),
+        warps in prop::bool::weighted(0.8),
+        (latency_ns, lookahead_ns) in prop::sample::select(&[(BASE_NS, BASE_NS), (7, BASE_NS), (7, 5)][..]),
         mut random: u64,
     ) {
-        let budget = Budget { packets: 60, timers: 40, bursts: 20, holds: 4, flushes: 4, stops: 4, crashes: 0, delays: 30 };
-        let mut world = World::new(&Scenario { mode, ..scenario(&deadlines_ns, 80, budget) });
+        let budget =
+            Budget { packets: 60, timers: 40, charges: 20, flushes: 4, guest_stops: 4, holds: 4, inputs: 4, stops: 4, crashes: 0 };
+        let mut world = World::new(&Scenario { warps, latency_ns, lookahead_ns, ..scenario(&timers_ns, 120, budget) });
         let mut acts = Vec::new();
         for _ in 0..100_000 {
             acts.clear();
             world.acts(&mut acts);
             random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             // Outside callers are always able to act, and would otherwise all do so at the start.
-            if !(random >> 20).is_multiple_of(64) && acts.iter().any(|act| !matches!(act, Act::Hold(_) | Act::AskStop(_))) {
-                acts.retain(|act| !matches!(act, Act::Hold(_) | Act::AskStop(_)));
+            if !(random >> 20).is_multiple_of(64) && acts.iter().any(|act| !matches!(act, Act::Hold(_) | Act::Input(_) | Act::AskStop(_))) {
+                acts.retain(|act| !matches!(act, Act::Hold(_) | Act::Input(_) | Act::AskStop(_)));
             }
             let Some(pick) = ((random >> 33) as usize).checked_rem(acts.len()) else { break };
             world.apply(acts[pick]);

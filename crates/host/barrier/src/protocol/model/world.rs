@@ -1,19 +1,19 @@
-//! A small cluster round the shipping [`Protocol`]: hosts, their guests and logs, and streams that delay at will.
+//! A small cluster round the shipping [`Protocol`]: hosts with one member each, their logs, and streams that delay at will.
 //!
 //! The world sees everything at once, so it can judge each act against the promises.
 
 use crate::{
-    Config, Event, Local, Message, Mode, Packet, Position, Warp,
-    message::{Call, Stop},
+    Config, Event, Local, Packet, Position, Stop, Warp,
+    message::Body,
     protocol::{Protocol, Tuning},
 };
 use lockstep_device::NEVER;
 use std::collections::VecDeque;
 
-pub const PASSED_A_PACKET: &str = "a warp passed a packet";
-const LAG_NS: u64 = 3;
-/// How far ahead a guest sets its next timer.
-const SLEEP_NS: u64 = 4;
+pub const LATE_PACKET: &str = "a packet came after its time";
+pub const BASE_NS: u64 = 2;
+/// How far ahead a member sets its next timer, and how long it computes or flushes.
+const SLEEP_NS: u64 = 5;
 const LAST_STOP: &[u8] = b"end";
 
 /// How many of each optional act the world may still make.
@@ -21,24 +21,37 @@ const LAST_STOP: &[u8] = b"end";
 pub struct Budget {
     pub packets: u8,
     pub timers: u8,
-    pub bursts: u8,
-    pub holds: u8,
+    pub charges: u8,
     pub flushes: u8,
+    pub guest_stops: u8,
+    pub holds: u8,
+    pub inputs: u8,
     pub stops: u8,
     pub crashes: u8,
-    /// Sleeps that run to their end although something else could happen first.
-    pub delays: u8,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Scenario {
-    pub mode: Mode,
+    pub warps: bool,
     /// Each host's first timer.
-    pub deadlines_ns: Vec<u64>,
+    pub timers_ns: Vec<u64>,
     pub end_ns: u64,
+    pub latency_ns: u64,
+    /// Above the latency it breaks the protocol, to show that the check can fail.
+    pub lookahead_ns: u64,
     pub budget: Budget,
-    /// Cleared, it takes packets out of the hosts' counts again, to show that the check can fail.
-    pub counts_packets: bool,
+}
+
+/// What a member does when it is due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    Nothing,
+    Send(usize),
+    /// It also warps to its new timer, if it has a loan.
+    Sleep,
+    Compute,
+    Flush,
+    AskStop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,339 +61,278 @@ pub enum Act {
         to: usize,
     },
     Step(usize),
-    /// The agent dies in a step, having logged its warp or not, and having sent nothing.
-    CrashInStep {
-        host: usize,
-        logged: bool,
-    },
-    /// The agent dies at any other moment. What it has sent may or may not be delivered.
-    Crash(usize),
-    Sleep {
-        host: usize,
-        impatient: bool,
-    },
     Run(usize, Deed),
+    /// Real time passes for a host that keeps to the stock rate.
+    Wait(usize),
     Hold(usize),
-    EndHold(usize),
-    EndFlush(usize),
+    Release(usize),
+    Input(usize),
     AskStop(usize),
-}
-
-/// What a guest does in its turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deed {
-    Nothing,
-    Send(usize),
-    Sleep,
-    /// It stays busy while its clock runs as far as it may.
-    Compute,
-    /// It sets a timer and warps to it on its loan.
-    Borrow,
-    Flush,
+    /// The agent dies. What it has sent may or may not be delivered.
+    Crash(usize),
+    /// It dies in a step, having logged its warp and sent nothing.
+    CrashInStep(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Host {
     protocol: Protocol,
-    local: Local,
-    log: Vec<Warp>,
-    stops_seen: usize,
-    /// Something has happened since the last step.
+    /// Something has happened since its last step. An agent steps for nothing else.
     stirred: bool,
-    dead: bool,
+    gone: bool,
+    timer_ns: u64,
+    busy_until_ns: u64,
+    flushing: bool,
+    held: bool,
+    has_input: bool,
+    arrivals_ns: Vec<u64>,
+    /// Its member has done nothing at or after this time.
+    front_ns: u64,
+    logged: usize,
+    stops_seen: usize,
+}
+
+impl Host {
+    /// A packet that has yet to begin its flight is a timer.
+    fn due_ns(&self) -> u64 {
+        let due_ns = |&at_ns: &u64| if at_ns - BASE_NS >= self.protocol.at.now_ns { at_ns - BASE_NS } else { at_ns };
+        self.arrivals_ns.iter().map(due_ns).fold(self.timer_ns, u64::min)
+    }
+
+    fn local(&self) -> Local {
+        let Self { busy_until_ns, has_input, flushing, held, .. } = *self;
+        Local { due_ns: self.due_ns(), busy_until_ns, has_input, flushing, held, ..Local::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
+    scenario: Scenario,
     hosts: Vec<Host>,
-    /// The stream from `a` to `b` is at `a * hosts + b`.
-    streams: Vec<VecDeque<Message>>,
-    budget: Budget,
-    counts_packets: bool,
-    /// Every warp that any host has decided.
+    /// By sender, then receiver.
+    streams: Vec<Vec<VecDeque<Body>>>,
+    /// The arrival of each packet that no member has had yet.
+    in_transit_ns: Vec<u64>,
     pub warps: Vec<Warp>,
-    stops_ns: Vec<u64>,
-    packets_in_flight: u8,
-    /// The first promise that was broken.
+    stops: Vec<Stop>,
+    pub crashed: bool,
     pub broken: Option<&'static str>,
 }
 
 impl World {
     pub fn new(scenario: &Scenario) -> Self {
-        let hosts = scenario.deadlines_ns.len();
-        let tuning = Tuning {
-            lag_ns: LAG_NS,
-            stall_ns: 0,
-            stride_ns: LAG_NS - 1,
-            patience_ns: 0,
-            least_gap_ns: 1,
-            batch_warps: 2,
-            window_warps: 3,
-        };
-        let new_host = |(host, &deadline_ns)| {
-            let start = Position::default();
-            let config = Config { host, hosts, mode: scenario.mode, flush_before_resume: false, start };
-            let mut protocol = Protocol::new(config, tuning);
-            if host == 0 {
-                protocol.ask_stop(Stop { at_ns: scenario.end_ns, payload: LAST_STOP.into() });
+        let count = scenario.timers_ns.len();
+        let tuning = Tuning { base_ns: BASE_NS, catch_up_ns: 1, batch_warps: 2, batch_bytes: 2 };
+        let host = |(host, &timer_ns)| {
+            let (warps, lookahead_ns, start) = (scenario.warps, scenario.lookahead_ns, Position::default());
+            let config = Config { host, hosts: count, warps, lookahead_ns, flush_before_resume: false, start };
+            Host {
+                protocol: Protocol::new(config, tuning),
+                stirred: true,
+                gone: false,
+                timer_ns,
+                busy_until_ns: 0,
+                flushing: false,
+                held: false,
+                has_input: false,
+                arrivals_ns: Vec::new(),
+                front_ns: 0,
+                logged: 0,
+                stops_seen: 0,
             }
-            let local = Local { deadline_ns, ..Local::default() };
-            Host { protocol, local, log: Vec::new(), stops_seen: 0, stirred: true, dead: false }
         };
+        let mut hosts: Vec<_> = scenario.timers_ns.iter().enumerate().map(host).collect();
+        hosts[0].protocol.ask_stop(Stop { at_ns: scenario.end_ns, rank: 0, payload: LAST_STOP.to_vec() });
         Self {
-            hosts: scenario.deadlines_ns.iter().enumerate().map(new_host).collect(),
-            streams: vec![VecDeque::new(); hosts * hosts],
-            budget: scenario.budget,
-            counts_packets: scenario.counts_packets,
+            scenario: scenario.clone(),
+            hosts,
+            streams: vec![vec![VecDeque::new(); count]; count],
+            in_transit_ns: Vec::new(),
             warps: Vec::new(),
-            stops_ns: Vec::new(),
-            packets_in_flight: 0,
+            stops: Vec::new(),
+            crashed: false,
             broken: None,
         }
     }
 
     pub fn finished(&self) -> bool {
-        self.hosts.iter().all(|host| host.local.paused && host.log == self.warps)
-    }
-
-    pub fn crashed(&self) -> bool {
-        self.hosts.iter().any(|host| host.dead)
-    }
-
-    /// Everything that may happen next. An agent steps only when something wakes it, so a lost wake-up is a dead end.
-    pub fn acts(&self, acts: &mut Vec<Act>) {
-        if self.broken.is_some() {
-            return;
-        }
-        let living = || self.hosts.iter().enumerate().filter(|(_, host)| !host.dead);
-        for (me, host) in living() {
-            let senders = (0..self.hosts.len()).filter(|from| !self.streams[from * self.hosts.len() + me].is_empty());
-            acts.extend(senders.map(|from| Act::Deliver { from, to: me }));
-            if host.stirred {
-                acts.push(Act::Step(me));
-            } else if host.can_run() {
-                acts.extend(self.deeds(me).map(|deed| Act::Run(me, deed)));
-            }
-        }
-        let impatient = !acts.is_empty();
-        for (me, host) in living().filter(|(_, host)| !host.stirred) {
-            let sleeps = !host.can_run() && host.protocol.sleep_real_ns().is_some();
-            let live = !host.local.paused;
-            let options = [
-                (sleeps && (!impatient || self.budget.delays > 0), Act::Sleep { host: me, impatient }),
-                (live && self.budget.holds > 0 && !host.local.held, Act::Hold(me)),
-                (host.protocol.hold_granted(), Act::EndHold(me)),
-                (host.local.flushing, Act::EndFlush(me)),
-                (live && self.budget.stops > 0, Act::AskStop(me)),
-            ];
-            acts.extend(options.into_iter().filter_map(|(possible, act)| possible.then_some(act)));
-        }
-        for (host, state) in living().filter(|_| self.budget.crashes > 0) {
-            acts.push(Act::Crash(host));
-            if state.stirred {
-                acts.extend([false, true].map(|logged| Act::CrashInStep { host, logged }));
-            }
-        }
-    }
-
-    fn deeds(&self, me: usize) -> impl Iterator<Item = Deed> {
-        let Budget { packets, timers, bursts, flushes, .. } = self.budget;
-        let Host { protocol, local, .. } = &self.hosts[me];
-        let wake_ns = protocol.at.now_ns + SLEEP_NS;
-        let lent = wake_ns < protocol.loan_until_ns() && local.deadline_ns <= protocol.at.now_ns;
-        let others = [
-            (true, Deed::Nothing),
-            (timers > 0, Deed::Sleep),
-            (timers > 0 && lent, Deed::Borrow),
-            (bursts > 0, Deed::Compute),
-            (flushes > 0, Deed::Flush),
-        ];
-        let sends = (0..self.hosts.len()).map(move |to| (to != me && packets > 0, Deed::Send(to)));
-        others.into_iter().chain(sends).filter_map(|(possible, deed)| possible.then_some(deed))
-    }
-
-    pub fn apply(&mut self, act: Act) {
-        let before: Vec<_> = self.hosts.iter().map(|host| host.protocol.at.now_ns).collect();
-        match act {
-            Act::Deliver { from, to } => {
-                let message = self.streams[from * self.hosts.len() + to].pop_front().expect("it is waiting");
-                let uncounted = if self.counts_packets { 0 } else { packets_in(&message) };
-                let received = self.stir(to).protocol.receive(from, message);
-                self.hosts[to].protocol.ledger.links[from].received -= uncounted as u64;
-                self.broken = self.broken.or(received.err().map(|violation| violation.0));
-            }
-            Act::Step(me) => {
-                self.step(me);
-                self.take_events(me);
-                self.send(me);
-            }
-            Act::CrashInStep { host, logged } => {
-                self.step(host);
-                if logged {
-                    self.take_events(host);
-                }
-                self.apply(Act::Crash(host));
-            }
-            Act::Crash(me) => {
-                self.budget.crashes -= 1;
-                self.hosts[me].dead = true;
-            }
-            Act::Sleep { host, impatient } => {
-                self.budget.delays -= u8::from(impatient);
-                let protocol = &mut self.stir(host).protocol;
-                protocol.elapse(protocol.sleep_real_ns().expect("it sleeps").max(1).saturating_add(LAG_NS));
-            }
-            Act::Run(me, deed) => self.run(me, deed),
-            Act::Hold(me) => {
-                self.budget.holds -= 1;
-                self.stir(me).local.held = true;
-            }
-            Act::EndHold(me) => self.stir(me).local.held = false,
-            Act::EndFlush(me) => {
-                let local = &mut self.stir(me).local;
-                (local.flushing, local.busy) = (false, true);
-            }
-            Act::AskStop(me) => {
-                self.budget.stops -= 1;
-                self.stir(me).protocol.ask_stop(Stop { at_ns: 0, payload: Vec::new() });
-            }
-        }
-        let forward = self.hosts.iter().zip(before).all(|(host, before_ns)| host.protocol.at.now_ns >= before_ns);
-        self.require(forward, "a clock went back");
-    }
-
-    fn stir(&mut self, me: usize) -> &mut Host {
-        self.hosts[me].stirred = true;
-        &mut self.hosts[me]
+        self.hosts.iter().all(|host| host.gone) && !self.crashed
     }
 
     fn require(&mut self, holds: bool, otherwise: &'static str) {
         self.broken = self.broken.or((!holds).then_some(otherwise));
     }
 
-    fn step(&mut self, me: usize) {
-        let host = &mut self.hosts[me];
-        host.stirred = false;
-        if host.protocol.step(host.local).warped {
-            let Some(&Event::Warp(warp)) = host.protocol.events.back() else { unreachable!("a warp is an event") };
-            self.judge_warp(me, warp);
-        }
-    }
-
-    fn judge_warp(&mut self, decider: usize, warp: Warp) {
-        self.require(warp.seq == self.warps.len() as u64 + 1, "two warps have one number");
-        self.require(self.packets_in_flight == 0, PASSED_A_PACKET);
-        let late_ns = self.slack_ns();
-        for me in 0..self.hosts.len() {
-            let Host { protocol, local, .. } = &self.hosts[me];
-            let promises = [
-                (!local.busy, "a warp passed a busy guest"),
-                (!local.flushing, "a warp passed a flush"),
-                (!protocol.hold_granted(), "a warp passed a hold"),
-                (warp.to_ns < local.deadline_ns.saturating_add(late_ns), "a warp passed a timer"),
-                (me == decider || protocol.at.now_ns <= warp.from_ns, "a warp began below a reading"),
+    pub fn acts(&self, acts: &mut Vec<Act>) {
+        let budget = self.scenario.budget;
+        for (at, host) in self.hosts.iter().enumerate().filter(|(_, host)| !host.gone && self.broken.is_none()) {
+            let others = (0..self.hosts.len()).filter(|other| *other != at);
+            let waiting = others.clone().filter(|from| !self.streams[*from][at].is_empty());
+            acts.extend(waiting.map(|from| Act::Deliver { from, to: at }));
+            let runs = !host.stirred && host.protocol.terms().is_some();
+            let is_free = runs && [host.due_ns(), NEVER].contains(&host.timer_ns);
+            acts.extend(others.filter(|_| runs && budget.packets > 0).map(|to| Act::Run(at, Deed::Send(to))));
+            let possible = [
+                (host.stirred, Act::Step(at)),
+                (runs, Act::Run(at, Deed::Nothing)),
+                (is_free && budget.timers > 0, Act::Run(at, Deed::Sleep)),
+                (is_free && budget.charges > 0, Act::Run(at, Deed::Compute)),
+                (is_free && budget.flushes > 0, Act::Run(at, Deed::Flush)),
+                (runs && budget.guest_stops > 0, Act::Run(at, Deed::AskStop)),
+                (!host.stirred && !runs && host.protocol.sleep_real_ns().is_some(), Act::Wait(at)),
+                (!host.held && budget.holds > 0, Act::Hold(at)),
+                (host.held && host.protocol.hold_granted(), Act::Release(at)),
+                (budget.inputs > 0, Act::Input(at)),
+                (budget.stops > 0, Act::AskStop(at)),
+                (budget.crashes > 0, Act::Crash(at)),
+                (budget.crashes > 0 && host.stirred, Act::CrashInStep(at)),
             ];
-            promises.into_iter().for_each(|(holds, otherwise)| self.require(holds, otherwise));
+            acts.extend(possible.into_iter().filter_map(|(is_possible, act)| is_possible.then_some(act)));
         }
-        self.warps.push(warp);
     }
 
-    fn slack_ns(&self) -> u64 {
-        if let Mode::Slack { late_ns } = self.hosts[0].protocol.mode { late_ns } else { 0 }
+    pub fn apply(&mut self, act: Act) {
+        let budget = &mut self.scenario.budget;
+        let at = match act {
+            Act::Step(at) => return self.step(at, true),
+            Act::Deliver { from, to } => {
+                let body = self.streams[from][to].pop_front().expect("only what waits is delivered");
+                let obeyed = self.hosts[to].protocol.receive(from, body);
+                self.require(obeyed.is_ok(), obeyed.err().map_or("", |violation| violation.0));
+                to
+            }
+            Act::Run(at, deed) => (self.run(at, deed), at).1,
+            Act::Wait(at) => (self.hosts[at].protocol.elapse(BASE_NS), at).1,
+            Act::Hold(at) => (budget.holds -= 1, self.hosts[at].held = true, at).2,
+            Act::Release(at) => (self.hosts[at].held = false, at).1,
+            Act::Input(at) => (budget.inputs -= 1, self.hosts[at].has_input = true, at).2,
+            Act::AskStop(at) => {
+                budget.stops -= 1;
+                self.hosts[at].protocol.ask_stop(Stop { at_ns: 0, rank: 2, payload: Vec::new() });
+                at
+            }
+            Act::Crash(at) | Act::CrashInStep(at) => {
+                budget.crashes -= 1;
+                if act == Act::CrashInStep(at) {
+                    self.step(at, false);
+                }
+                (self.hosts[at].gone, self.crashed) = (true, true);
+                at
+            }
+        };
+        self.hosts[at].stirred = true;
     }
 
-    fn take_events(&mut self, me: usize) {
-        while let Some(event) = self.hosts[me].protocol.events.pop_front() {
-            let slack_ns = self.slack_ns();
-            let host = self.stir(me);
-            let now_ns = host.protocol.at.now_ns;
+    fn step(&mut self, at: usize, sends: bool) {
+        let host = &mut self.hosts[at];
+        if host.protocol.is_awake() && std::mem::take(&mut host.has_input) {
+            host.arrivals_ns.push(host.protocol.at.now_ns.max(BASE_NS));
+            self.in_transit_ns.push(host.protocol.at.now_ns.max(BASE_NS));
+        }
+        let before = host.local();
+        host.protocol.step(before);
+        host.stirred = host.local() != before;
+        self.take_events(at);
+        while let Some((to, body)) = self.hosts[at].protocol.outgoing.pop_front().filter(|_| sends) {
+            self.streams[at][to].push_back(body);
+        }
+    }
+
+    fn take_events(&mut self, at: usize) {
+        while let Some(event) = self.hosts[at].protocol.events.pop_front() {
             match event {
-                Event::Warp(warp) => {
-                    host.log.push(warp);
-                    self.require(self.warps.starts_with(&self.hosts[me].log), "two logs differ");
+                Event::Warp(warp) => self.log(at, warp),
+                Event::Packet(packet) => {
+                    self.require(packet.arrival_ns >= self.hosts[at].front_ns, LATE_PACKET);
+                    self.hosts[at].arrivals_ns.push(packet.arrival_ns);
+                    self.hosts[at].stirred = true;
                 }
-                Event::Packet(Packet { sent_ns, .. }) => {
-                    host.local.busy = true;
-                    self.packets_in_flight -= 1;
-                    self.require(sent_ns <= now_ns, "a packet came before it was sent");
-                    self.require(now_ns <= sent_ns + LAG_NS + slack_ns, "a packet came late");
-                }
-                Event::Stopped { at_ns, payload } => {
-                    host.local.paused |= payload == LAST_STOP;
-                    host.stops_seen += 1;
-                    let number = host.stops_seen;
-                    if self.stops_ns.len() < number {
-                        self.stops_ns.push(at_ns);
-                    }
-                    self.require(self.stops_ns[number - 1] == at_ns && now_ns == at_ns, "hosts stopped apart");
-                    let none_past = self.hosts.iter().all(|host| host.protocol.at.now_ns <= at_ns);
-                    self.require(none_past, "a host ran past a stop");
-                    let drained = self.streams.iter().flatten().all(|message| packets_in(message) == 0);
-                    self.require(drained && self.hosts[me].protocol.early.is_empty(), "a stop left a packet");
-                }
+                Event::Stopped(stop) => self.stop(at, stop),
             }
         }
     }
 
-    fn send(&mut self, me: usize) {
-        while let Some((to, message)) = self.hosts[me].protocol.next_message() {
-            self.streams[me * self.hosts.len() + to].push_back(message);
+    fn log(&mut self, at: usize, warp: Warp) {
+        let nth = self.hosts[at].logged;
+        self.hosts[at].logged += 1;
+        if let Some(known) = self.warps.get(nth) {
+            return self.require(*known == warp, "two logs differ");
+        }
+        self.warps.push(warp);
+        let flies = self.in_transit_ns.iter().any(|arrival_ns| arrival_ns - BASE_NS < warp.to_ns);
+        self.require(!flies, "a warp passed a packet in flight");
+        for host in self.hosts.clone() {
+            self.require(host.front_ns <= warp.from_ns, "a warp began below a reading");
+            self.require(host.timer_ns > warp.to_ns, "a warp passed a timer");
+            self.require(host.busy_until_ns <= warp.from_ns, "a warp passed a charge");
+            self.require(!host.flushing, "a warp passed a flush");
+            self.require(host.stirred || !host.protocol.hold_granted(), "a warp passed a hold");
         }
     }
 
-    fn run(&mut self, me: usize, deed: Deed) {
-        let host = &self.hosts[me];
-        let (now_ns, deadline_ns) = (host.protocol.at.now_ns, host.local.deadline_ns);
-        self.require(host.log == self.warps, "a guest ran with a warp unlogged or unapplied: the cluster is split");
-        self.require(now_ns <= deadline_ns.saturating_add(self.slack_ns()), "a timer fired late");
-        let stops = self.stops_ns.len();
-        self.require(self.hosts.iter().all(|host| host.stops_seen == stops), "a guest ran during a stop");
-        let host = self.stir(me);
-        host.local.busy = false;
-        if deadline_ns <= now_ns {
-            host.local.deadline_ns = NEVER;
+    fn stop(&mut self, at: usize, stop: Stop) {
+        let nth = self.hosts[at].stops_seen;
+        if nth == self.stops.len() {
+            let is_exact = |host: &Host| host.front_ns <= stop.at_ns && host.timer_ns >= stop.at_ns;
+            let on_time = self.in_transit_ns.iter().all(|arrival_ns| *arrival_ns >= stop.at_ns);
+            self.require(self.hosts.iter().all(is_exact) && on_time, "a stop came early or late");
+            self.require(stop.rank != 1 || stop.payload == stop.at_ns.to_le_bytes(), "a guest's stop was moved");
+            self.stops.push(stop.clone());
         }
-        host.protocol.ran(now_ns);
+        let host = &self.hosts[at];
+        let agrees = host.protocol.at.now_ns == stop.at_ns && host.logged == self.warps.len();
+        self.require(agrees && self.stops[nth] == stop, "hosts disagree at a stop");
+        let passed = self.hosts.iter().map(|host| host.protocol.passed);
+        let passed_ns: u64 = passed.map(|it| it.busy_ns + it.transit_ns + it.paced_ns).sum();
+        self.require(passed_ns + self.hosts[at].protocol.at.offset_ns == stop.at_ns, "time was counted wrongly");
+        let host = &mut self.hosts[at];
+        (host.stops_seen, host.stirred) = (nth + 1, true);
+        host.gone |= stop.payload == LAST_STOP;
+    }
+
+    fn run(&mut self, at: usize, deed: Deed) {
+        let (host, budget) = (&mut self.hosts[at], &mut self.scenario.budget);
+        let (terms, now_ns) = (host.protocol.terms().expect("only a host with terms runs"), host.due_ns());
+        let knows = host.logged == self.warps.len();
+        host.protocol.ran(now_ns + 1, 1);
+        host.front_ns = host.front_ns.max(now_ns + 1);
+        let arrived = host.arrivals_ns.iter().position(|arrival_ns| *arrival_ns == now_ns);
+        if let Some(place) = arrived.filter(|_| host.timer_ns != now_ns) {
+            host.arrivals_ns.remove(place);
+            self.in_transit_ns.remove(self.in_transit_ns.iter().position(|it| *it == now_ns).expect("it was sent"));
+        } else if host.timer_ns == now_ns {
+            (host.timer_ns, host.flushing) = (NEVER, false);
+        }
         match deed {
             Deed::Nothing => {}
             Deed::Send(to) => {
-                host.protocol.send_packet(to, Packet { from: 0, to: 0, sent_ns: now_ns, bytes: Vec::new() });
-                self.budget.packets -= 1;
-                self.packets_in_flight += 1;
-                self.hosts[me].protocol.ledger.links[to].sent -= u64::from(!self.counts_packets);
+                budget.packets -= 1;
+                let arrival_ns = now_ns + self.scenario.latency_ns;
+                self.in_transit_ns.push(arrival_ns);
+                self.in_transit_ns.sort_unstable();
+                host.protocol.send_packet(to, Packet { from: 0, to: 0, arrival_ns, bytes: vec![0] });
             }
-            Deed::Sleep => {
-                host.local.deadline_ns = host.local.deadline_ns.min(now_ns + SLEEP_NS);
-                self.budget.timers -= 1;
+            Deed::AskStop => {
+                budget.guest_stops -= 1;
+                let at_ns = now_ns + self.scenario.lookahead_ns;
+                host.protocol.ask_stop(Stop { at_ns, rank: 1, payload: at_ns.to_le_bytes().to_vec() });
             }
-            Deed::Compute => {
-                host.protocol.ran(host.protocol.turn_limit_ns().min(host.local.deadline_ns).min(now_ns + SLEEP_NS));
-                host.local.busy = true;
-                self.budget.bursts -= 1;
-            }
-            Deed::Borrow => {
-                let warp = Warp { seq: host.protocol.at.seq + 1, from_ns: now_ns, to_ns: now_ns + SLEEP_NS - 1 };
-                let applied = host.protocol.apply(warp);
-                host.protocol.ran(now_ns + SLEEP_NS);
-                self.require(applied, "a loaned warp was refused");
-                self.judge_warp(me, warp);
-                self.hosts[me].local.busy = true;
-                self.budget.timers -= 1;
-            }
-            Deed::Flush => {
-                host.local.flushing = true;
-                self.budget.flushes -= 1;
+            Deed::Sleep | Deed::Compute | Deed::Flush => {
+                host.timer_ns = now_ns + SLEEP_NS;
+                match deed {
+                    Deed::Compute => (budget.charges, host.busy_until_ns) = (budget.charges - 1, host.timer_ns),
+                    Deed::Flush => (budget.flushes, host.flushing) = (budget.flushes - 1, true),
+                    _ => budget.timers -= 1,
+                }
             }
         }
-    }
-}
-
-fn packets_in(message: &Message) -> usize {
-    message.calls.iter().filter(|call| matches!(call, Call::Packet(_))).count()
-}
-
-impl Host {
-    fn can_run(&self) -> bool {
-        self.protocol.may_run() && (self.local.busy || self.local.deadline_ns <= self.protocol.at.now_ns)
+        let (from_ns, due_ns) = (host.protocol.at.now_ns, host.due_ns());
+        let is_far = due_ns > terms.covered_ns.max(from_ns + BASE_NS) && host.busy_until_ns <= from_ns;
+        if deed == Deed::Sleep && is_far && due_ns < terms.loan_until_ns && terms.covered_ns <= from_ns + BASE_NS {
+            let applied = host.protocol.apply(Warp { seq: terms.next_seq, from_ns, to_ns: due_ns - 1 });
+            self.require(applied, "a loaned warp was refused");
+            self.take_events(at);
+        }
+        self.require(knows, "a member ran before a warp was logged on its host");
     }
 }

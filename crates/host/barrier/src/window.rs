@@ -1,37 +1,35 @@
-//! Checks a guest's account of its turn against what it was granted.
+//! Checks the warps that members made in a window against what they were lent.
 
 use crate::{Position, Warp};
-use lockstep_device::{Grant, WarpRecord, Yield};
+use lockstep_device::{Terms, WarpRecord};
 
-/// A guest claimed what its grant did not allow. Its cluster cannot go on.
+/// A guest claimed what its window did not allow. Its cluster cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a guest broke the terms of its turn: {0}")]
 pub struct Lie(pub &'static str);
 
-/// Reads the turn's loaned warps into `records`, once each, and checks them and the final reading.
+/// Reads `count` warps into `records`, once each. `now_ns` is the reading that the members ended at.
 pub(crate) fn check(
-    grant: &Grant,
-    end: &Yield,
+    terms: &Terms,
+    now_ns: u64,
+    count: u64,
     read_slot: impl Fn(usize) -> Option<WarpRecord>,
     records: &mut Vec<WarpRecord>,
 ) -> Result<(), Lie> {
     records.clear();
-    let mut at = Position { now_ns: grant.start_ns, seq: grant.next_seq - 1, offset_ns: grant.offset_ns };
-    for slot in 0..end.warps as usize {
+    let mut at = Position { now_ns: terms.now_ns, seq: terms.next_seq - 1, offset_ns: 0 };
+    for slot in 0..count as usize {
         let record = read_slot(slot).ok_or(Lie("more warps than the page holds"))?;
-        if record.to_ns >= grant.loan_until_ns {
+        if record.to_ns >= terms.loan_until_ns {
             return Err(Lie("a warp past its loan"));
         }
         at = at.after(warp_of(record)).ok_or(Lie("a warp out of order"))?;
         records.push(record);
     }
-    if end.offset_ns != at.offset_ns {
-        return Err(Lie("an offset that is not the sum of its warps"));
-    }
-    if end.now_ns < at.now_ns {
+    if now_ns < at.now_ns {
         return Err(Lie("a clock that went back"));
     }
-    if end.now_ns > grant.limit_ns.max(grant.start_ns) {
+    if now_ns > terms.limit_ns.max(terms.now_ns) {
         return Err(Lie("a reading past its limit"));
     }
     Ok(())

@@ -1,0 +1,226 @@
+//! Running a program's own code from one call to the next, in a way that a replay can repeat.
+//!
+//! The host's tick stops a long burst at a place that no replay could find again. So the thread pays for the burst so far,
+//! and nothing that could see that place may run until the burst is finished. A replay pays the same, and runs the burst
+//! in one piece. One that will not finish is a loop that waits for another thread or a signal, and has to be preempted.
+
+use super::{
+    Task, charge, cpu,
+    measured::{self, Entry},
+    task::pay_charge,
+};
+use crate::{
+    cgroup, machine,
+    mm::counter::{self, Search},
+    prelude::*,
+    signal,
+};
+use lockstep_platform::{Trap, fiber, meter};
+
+/// The most CPU time that a burst gets once something is due that could see it.
+const WATCHDOG_NS: u64 = 100_000_000;
+/// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
+const LONGEST_FREE_NS: u64 = 5_000_000_000;
+
+/// A thread that has paid for part of a burst, and whether it must now finish.
+type Unfinished = (Rc<Task>, bool);
+
+static UNFINISHED: Global<RefCell<Vec<Unfinished>>> = Global::new(RefCell::new(Vec::new()));
+/// No run of these programs can be replayed, so there is no point in waiting for a burst to finish.
+static PREEMPTS_FREELY: Global<Cell<bool>> = Global::new(Cell::new(false));
+static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+/// How a burst ended.
+pub enum End {
+    /// The trap can take effect.
+    Trap(Trap),
+    /// The thread must pay its charge, and take its signals, before the trap takes effect.
+    Early(Trap),
+    /// It stands between two instructions, or it is ending.
+    Preempted,
+}
+
+/// Runs the current thread's program to its next trap, leaving out those that `sift` deals with by itself.
+#[inline]
+pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
+    let run_on = || loop {
+        let trap = thread.context.borrow_mut().run();
+        if let Some(trap) = sift(trap) {
+            return trap;
+        }
+    };
+    let recorded = recorded_progress_ns();
+    match if recorded.is_some() { Trap::Tick } else { run_on() } {
+        Trap::Tick => LongBurst { thread, used_ns: 0, unspent_ns: 0, has_paid: false }.run(recorded, &run_on),
+        trap => end(&thread.task, trap, false),
+    }
+}
+
+#[inline]
+fn recorded_progress_ns() -> Option<u64> {
+    measured::follow(|entry| if let Entry::Progress(ns) = entry { Some(ns) } else { None })
+}
+
+#[inline]
+fn end(task: &Task, trap: Trap, is_early: bool) -> End {
+    let charge_ns = charge::end_burst();
+    if charge_ns == 0 && !is_early {
+        return End::Trap(trap);
+    }
+    task.charge_ns.update(|total| total + charge_ns);
+    End::Early(trap)
+}
+
+struct LongBurst<'a> {
+    thread: &'a Thread,
+    /// The host's CPU time since its first tick.
+    used_ns: u64,
+    /// What it has paid by following a log, and so has yet to run.
+    unspent_ns: u64,
+    has_paid: bool,
+}
+
+impl LongBurst<'_> {
+    #[cold]
+    fn run(mut self, mut recorded_ns: Option<u64>, run_on: &dyn Fn() -> Trap) -> End {
+        let task = &self.thread.task;
+        let mut began = measured::step();
+        let mut ticks = 0;
+        loop {
+            let progress_ns = recorded_ns.inspect(|ns| self.unspent_ns += ns).or_else(|| {
+                let used_ns = charge::sample();
+                // Readings in the vDSO are steps too, and each begins a new burst.
+                if core::mem::replace(&mut began, measured::step()) != began {
+                    (ticks, self.used_ns, self.has_paid) = (0, 0, false);
+                }
+                (ticks, self.used_ns) = (ticks + 1, self.used_ns + used_ns);
+                (ticks > 1).then(|| self.progress_ns(used_ns)).flatten()
+            });
+            if let Some(progress_ns) = progress_ns {
+                task.charge_ns.set(progress_ns);
+                measured::set_steps(measured::step() + 1, 0);
+                self.has_paid = true;
+                cgroup::enforce_in_burst(self.thread);
+                let is_called = self.pay_unseen();
+                if is_called || task.is_interrupted() {
+                    let end = if self.thread.is_ending() { End::Preempted } else { self.finish(run_on) };
+                    if is_called {
+                        // It ran out of turn.
+                        fiber::suspend();
+                    }
+                    return end;
+                }
+                began = measured::step();
+            } else {
+                // The agent may want its say. No time passes, so nothing else runs.
+                give_way();
+            }
+            recorded_ns = recorded_progress_ns();
+            if recorded_ns.is_none() {
+                self.note_running();
+                match run_on() {
+                    Trap::Tick => {}
+                    trap => return end(task, trap, false),
+                }
+            }
+        }
+    }
+
+    fn note_running(&mut self) {
+        let unspent_ns = core::mem::take(&mut self.unspent_ns);
+        if !measured::is_following() && !charge::is_free() {
+            charge::note_prepaid(unspent_ns);
+        }
+    }
+
+    /// What to charge for the burst so far, if anything.
+    fn progress_ns(&self, used_ns: u64) -> Option<u64> {
+        let is_endless = self.used_ns >= LONGEST_FREE_NS || self.has_paid || PREEMPTS_FREELY.get() || IS_HURRIED.get();
+        let progress_ns = match charge::is_free() {
+            _ if measured::is_following() => 0,
+            true if is_endless => used_ns,
+            true => 0,
+            false => charge::take_debt_ns(),
+        };
+        (progress_ns > 0).then(|| measured::write(Entry::Progress(progress_ns))).map(|()| progress_ns)
+    }
+
+    /// Pays the charge, unless a handler is due or the thread ends. Returns early and true if another task wants the burst finished.
+    fn pay_unseen(&self) -> bool {
+        let task = &self.thread.task;
+        let is_own = |(other, _): &Unfinished| Rc::ptr_eq(other, task);
+        UNFINISHED.borrow_mut().push((task.clone(), false));
+        let is_called = loop {
+            pay_charge(task);
+            let is_called = UNFINISHED.borrow().iter().any(|entry| is_own(entry) && entry.1);
+            if is_called || !task.is_interrupted() || self.thread.is_ending() || signal::has_handler_due(self.thread) {
+                break is_called;
+            }
+            signal::deliver(self.thread, None);
+        };
+        UNFINISHED.borrow_mut().retain(|entry| !is_own(entry));
+        is_called
+    }
+
+    /// Runs to the end of the burst, unless the watchdog comes first.
+    fn finish(mut self, run_on: &dyn Fn() -> Trap) -> End {
+        let task = &self.thread.task;
+        self.note_running();
+        let mut used_ns = 0;
+        // With no free steps, a reading in the vDSO traps and so ends the burst.
+        measured::set_steps(measured::step(), 0);
+        while measured::is_following() || (used_ns < WATCHDOG_NS && !PREEMPTS_FREELY.get()) {
+            match run_on() {
+                Trap::Tick => used_ns += charge::sample(),
+                trap => return end(task, trap, true),
+            }
+        }
+        task.charge_ns.update(|total| total + if charge::is_free() { 0 } else { charge::take_debt_ns() });
+        if PREEMPTS_FREELY.get() {
+            return End::Preempted;
+        }
+        let search = counter::learn_site(self.thread, run_on);
+        // Stepping is not the program's own work.
+        meter::restart();
+        let name = String::from_utf8_lossy(&self.thread.name()).into_owned();
+        let why = match search {
+            Search::Ended(_) | Search::Planted => "a loop that had no counter yet",
+            Search::Failed => "a loop that cannot be given a counter, such as one in generated code",
+        };
+        machine::not_replayable(&format!("{name} was preempted in {why}"));
+        PREEMPTS_FREELY.set(matches!(search, Search::Failed));
+        if let Search::Ended(trap) = search { end(task, trap, true) } else { End::Preempted }
+    }
+}
+
+fn give_way() {
+    if !super::clock::try_advance(0) {
+        fiber::suspend();
+    }
+}
+
+/// Before a task's code runs, finishes the bursts of those whose memory it can see or change.
+#[inline]
+pub(super) fn finish_those_seen_by(task: &Rc<Task>) {
+    if !UNFINISHED.borrow().is_empty() {
+        finish_for(task);
+    }
+}
+
+#[cold]
+fn finish_for(task: &Rc<Task>) {
+    let is_seen = |other: &Rc<Task>| {
+        let spaces = other.space().zip(task.space());
+        spaces.is_some_and(|(its, own)| Rc::ptr_eq(&its, &own) || (its.shares_memory() && own.shares_memory()))
+    };
+    let mut unfinished = UNFINISHED.borrow_mut();
+    let seen = unfinished.iter_mut().filter(|(other, _)| !Rc::ptr_eq(other, task) && is_seen(other));
+    let seen: Vec<_> = seen.map(|(other, called)| (other.clone(), *called = true).0).collect();
+    drop(unfinished);
+    seen.iter().for_each(cpu::resume);
+}
+
+/// Makes a burst move the clock at once even with free computing, since its member is about to lose a process.
+pub fn hurry(is_hurried: bool) {
+    IS_HURRIED.set(is_hurried);
+}

@@ -1,0 +1,125 @@
+//! All that the kernel takes from the host and that the seed does not give. A run logs it, and a replay follows the log.
+//!
+//! An entry's place is a count of *steps*. A step is the end of a burst of a program's own code, or a piece of a long
+//! one, and the same run takes the same steps on any host.
+
+use crate::prelude::*;
+use lockstep_device::{decode, encode};
+use lockstep_platform::CLOCK;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Entry {
+    /// The thread is charged this long before the end of its burst takes effect.
+    Charge(u64),
+    /// The thread is charged this long, and its burst goes on.
+    Progress(u64),
+    Value(u64),
+}
+
+struct Log {
+    /// The count of steps when the clock's `steps_left` reaches zero.
+    alarm_step: Cell<u64>,
+    /// Entries that the agent has yet to be given, and the step of the last one written.
+    written: RefCell<Vec<u8>>,
+    written_step: Cell<u64>,
+    is_following: Cell<bool>,
+    /// The bytes to follow, and the next entry with its step.
+    unread: RefCell<VecDeque<u8>>,
+    next: Cell<Option<(u64, Entry)>>,
+    read_step: Cell<u64>,
+}
+
+static LOG: Global<Log> = Global::new(Log {
+    alarm_step: Cell::new(0),
+    written: RefCell::new(Vec::new()),
+    written_step: Cell::new(0),
+    is_following: Cell::new(false),
+    unread: RefCell::new(VecDeque::new()),
+    next: Cell::new(None),
+    read_step: Cell::new(0),
+});
+
+/// How many steps there have been.
+#[inline]
+pub(super) fn step() -> u64 {
+    LOG.alarm_step.get() - CLOCK.steps_left.get()
+}
+
+/// Takes a step, unless it is one that needs thought.
+#[inline]
+pub(super) fn try_step() -> bool {
+    CLOCK.steps_left.get().checked_sub(1).inspect(|left| CLOCK.steps_left.set(*left)).is_some()
+}
+
+/// Sets the count of steps, and how many more may pass with no thought.
+pub(super) fn set_steps(step: u64, free_steps: u64) {
+    // The step before an entry needs thought too, since the burst after it may be one to leave out.
+    let free_steps = LOG.next.get().map_or(free_steps, |(at, _)| at.saturating_sub(step + 1).min(free_steps));
+    CLOCK.steps_left.set(free_steps);
+    LOG.alarm_step.set(step + free_steps);
+}
+
+#[inline]
+pub(super) fn is_following() -> bool {
+    LOG.is_following.get()
+}
+
+pub(super) fn write(entry: Entry) {
+    encode(&(step() - LOG.written_step.replace(step()), entry), &mut LOG.written.borrow_mut());
+}
+
+/// Takes the next entry to follow, if it is for this step and `wanted` picks it. The new log gets it too.
+#[inline]
+pub(super) fn follow(wanted: fn(Entry) -> Option<u64>) -> Option<u64> {
+    let (_, entry) = LOG.next.get().filter(|(at, _)| *at <= step())?;
+    let value = wanted(entry)?;
+    write(entry);
+    read_next();
+    Some(value)
+}
+
+fn read_next() {
+    let mut unread = LOG.unread.borrow_mut();
+    let mut bytes = &*unread.make_contiguous();
+    let next = decode::<(u64, Entry)>(&mut bytes).ok();
+    let left = bytes.len();
+    LOG.next.set(next.map(|(steps, entry)| {
+        let used = unread.len() - left;
+        unread.drain(..used);
+        LOG.read_step.update(|step| step.saturating_add(steps));
+        (LOG.read_step.get(), entry)
+    }));
+    set_steps(step(), 0);
+}
+
+/// A figure that depends on the host, such as a resident size. A replay gets the same one, and does not measure.
+pub fn measured(measure: impl FnOnce() -> u64) -> u64 {
+    let followed = follow(|entry| if let Entry::Value(value) = entry { Some(value) } else { None });
+    followed.unwrap_or_else(|| {
+        let value = measure();
+        write(Entry::Value(value));
+        value
+    })
+}
+
+/// Adds a piece of the log to follow. From the first, even an empty one, nothing is measured.
+pub fn add_to_follow(bytes: &[u8]) {
+    LOG.is_following.set(true);
+    LOG.unread.borrow_mut().extend(bytes);
+    if LOG.next.get().is_none() {
+        read_next();
+    }
+}
+
+pub fn measure_afresh() {
+    LOG.is_following.set(false);
+    LOG.unread.take();
+    read_next();
+}
+
+/// What has been logged since the last call.
+#[inline]
+pub fn take_measurements() -> Vec<u8> {
+    LOG.written.take()
+}

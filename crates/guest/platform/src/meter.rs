@@ -1,0 +1,87 @@
+//! The host's clocks, and how much of its CPU the member has used.
+//!
+//! The kernel runs where `rdtsc` traps, so each reading is a host call, and the CPU clock costs twice what the wall clock
+//! does. A short lap is therefore timed by the wall clock alone. A long one may have waited for the core, or for a
+//! paused VM, and is checked against the CPU clock and the host's count of ticks.
+
+use crate::{
+    Global,
+    host::{self, private},
+};
+use core::cell::Cell;
+use linux_raw_sys::general::{__NR_clock_gettime, CLOCK_MONOTONIC, CLOCK_THREAD_CPUTIME_ID};
+use lockstep_device::layout::CLOCK_THREAD_TICKS;
+
+/// A lap this short cannot have waited for long enough to matter.
+const SHORT_LAP_NS: u64 = 200_000;
+/// The CPU clock also counts hand-offs, so it is read after this many of them, to keep their sum small.
+const HAND_OFFS_PER_READING: u32 = 64;
+/// A lap may use this much with no host tick to show for it.
+const TICK_NS: u64 = 4_000_000;
+
+static LAP_BEGAN_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+static USED_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// A host process's clocks as last read. A new process starts at zero.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Readings {
+    cpu_ns: u64,
+    ticked_ns: u64,
+    /// The short laps since.
+    counted_ns: u64,
+    hand_offs: u32,
+}
+
+#[inline]
+fn read(clock: u32) -> u64 {
+    let mut time = [0_u64; 2];
+    // SAFETY: it writes one timespec, which is what `time` is.
+    let _ = unsafe { host::call(__NR_clock_gettime, [clock as usize, &raw mut time as usize]) };
+    time[0] * 1_000_000_000 + time[1]
+}
+
+/// The host's `CLOCK_MONOTONIC`.
+#[inline]
+pub fn host_now_ns() -> u64 {
+    read(CLOCK_MONOTONIC)
+}
+
+/// Reads the CPU clocks, and returns the most that the present lap can have used.
+#[cold]
+fn read_cpu() -> u64 {
+    let (cpu_ns, ticked_ns) = (read(CLOCK_THREAD_CPUTIME_ID), read(CLOCK_THREAD_TICKS));
+    let old = private().readings.replace(Readings { cpu_ns, ticked_ns, ..Readings::default() });
+    let by_ticks_ns = (2 * ticked_ns.saturating_sub(old.ticked_ns)).max(TICK_NS);
+    cpu_ns.saturating_sub(old.cpu_ns + old.counted_ns).min(by_ticks_ns)
+}
+
+/// Counts the time since the last lap or restart as used. Returns the host's time.
+#[inline]
+pub fn lap() -> u64 {
+    let now_ns = host_now_ns();
+    let mut used_ns = now_ns.saturating_sub(LAP_BEGAN_NS.replace(now_ns));
+    if used_ns < SHORT_LAP_NS {
+        private().readings.update(|old| Readings { counted_ns: old.counted_ns + used_ns, ..old });
+    } else {
+        used_ns = used_ns.min(read_cpu());
+    }
+    USED_NS.update(|total| total + used_ns);
+    now_ns
+}
+
+/// Leaves out the time since the last lap, which went on a hand-off. Returns the host's time.
+#[inline]
+pub fn restart() -> u64 {
+    private().readings.update(|old| Readings { hand_offs: old.hand_offs + 1, ..old });
+    if private().readings.get().hand_offs >= HAND_OFFS_PER_READING {
+        read_cpu();
+    }
+    LAP_BEGAN_NS.set(host_now_ns());
+    LAP_BEGAN_NS.get()
+}
+
+/// What the laps since the last call have used.
+#[inline]
+pub fn take_used_ns() -> u64 {
+    USED_NS.take()
+}

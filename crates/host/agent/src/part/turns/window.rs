@@ -1,0 +1,179 @@
+//! Opening a window for the members, and hearing what they did in it.
+
+use crate::{
+    guest::{self, garbled},
+    part::{Flow, PartRunner, real_ns, world::Ending},
+};
+use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
+use std::fmt::Display;
+
+/// A kernel that ends this many windows in a row at once, with the clock all but still, is lying, and its episode would never end.
+const STALLED_WINDOWS: u64 = 1 << 14;
+const LEAST_NS_A_WINDOW: u64 = 10;
+/// A window that lasts this long in real time has met a host tick in a long burst, and need not move the clock.
+const TICKED_REAL_NS: u64 = 1_000_000;
+/// No kernel has this many mailboxes full.
+const MAX_EXCHANGES: usize = 1 << 14;
+
+#[derive(Default)]
+pub(crate) struct Turns {
+    /// The quick windows since the clock read `since_ns`.
+    windows: u64,
+    since_ns: u64,
+    /// Kept so that no window allocates.
+    pub outbox: Vec<u8>,
+    ran: Vec<(usize, Yield)>,
+}
+
+impl Turns {
+    fn is_stalled(&mut self, now_ns: u64, took_ns: u64) -> bool {
+        self.windows = if took_ns < TICKED_REAL_NS { self.windows + 1 } else { 0 };
+        if self.windows == 0 || now_ns - self.since_ns >= STALLED_WINDOWS * LEAST_NS_A_WINDOW {
+            (self.windows, self.since_ns) = (0, now_ns);
+        }
+        self.windows >= STALLED_WINDOWS
+    }
+}
+
+impl PartRunner {
+    /// Does what is due here, as far as the barrier allows. Returns whether it allowed anything.
+    pub(crate) fn run_window(&mut self, began_real_ns: u64) -> Flow<bool> {
+        let Some(mut terms) = self.barrier.terms() else { return Ok(false) };
+        let own_ns = self.world.own_deadline_ns();
+        let due = self.world.members.iter().map(|member| member.due_ns()).enumerate();
+        let Some((first, _)) = due.min_by_key(|(_, due_ns)| *due_ns).filter(|(_, due_ns)| *due_ns < own_ns) else {
+            self.world.serve_timers(own_ns);
+            let host_ns = began_real_ns;
+            let tally = Tally { began_host_ns: host_ns, ended_host_ns: host_ns, ..Tally::default() };
+            let ended = self.barrier.end_window(&terms, terms.now_ns.max(own_ns + 1), &tally, |_| None);
+            return ended.map(|()| true).map_err(Ending::failure);
+        };
+        (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
+        (0..self.slots.len()).try_for_each(|slot| self.load(slot))?;
+        self.open(TurnKind::Running, terms, first)?;
+        self.crash_point("resume");
+
+        let (tally, mut ran) = (self.page.window.tally(), std::mem::take(&mut self.turns.ran));
+        for slot in (0..self.slots.len()).filter(|slot| *slot == first || self.page.window.has_run(*slot)) {
+            ran.push((slot, self.slots[slot].guest.take_status().map_err(|why| self.world.members[slot].lost(why))?));
+        }
+        // A kernel that has panicked cannot account for its turn, and its last words say more than that would.
+        ran.iter().filter(|(_, status)| status.processes == 0).try_for_each(|(slot, _)| self.hear_panic(*slot))?;
+        let now_ns = ran.iter().map(|(_, status)| status.now_ns).fold(tally.now_ns, u64::max);
+        let ended = self.barrier.end_window(&terms, now_ns, &tally, |nth| self.page.warps.read(nth));
+        ended.map_err(|lie| self.blame(&ran, lie))?;
+
+        let (took_ns, turns_before) = (real_ns() - began_real_ns, self.turns_so_far(&ran));
+        let mut used_ns = 0_u64;
+        for &(slot, status) in &ran {
+            let own_used_ns = status.used_ns.wrapping_sub(self.world.members[slot].activity.used_ns).min(took_ns);
+            used_ns += own_used_ns;
+            self.take_in(slot, TurnKind::Running, status)?;
+            // No guest can put off being measured by saying that it used nothing.
+            self.after_turn(slot, own_used_ns.max(took_ns / ran.len() as u64))?;
+        }
+        self.note_waiting(took_ns.saturating_sub(used_ns), self.turns_so_far(&ran).wrapping_sub(turns_before));
+        if self.turns.is_stalled(now_ns, took_ns) {
+            return Err(self.blame(&ran, "a kernel keeps the clock from moving"));
+        }
+        ran.clear();
+        self.turns.ran = ran;
+        Ok(true)
+    }
+
+    fn turns_so_far(&self, ran: &[(usize, Yield)]) -> u64 {
+        ran.iter().map(|(slot, _)| self.world.members[*slot].record.turns).fold(0, u64::wrapping_add)
+    }
+
+    /// Any member that ran could have written the window, so one is named only if it ran alone.
+    fn blame(&self, ran: &[(usize, Yield)], why: impl Display) -> Ending {
+        if let [(slot, _)] = ran { self.world.members[*slot].lost(why) } else { Ending::failure(why) }
+    }
+
+    /// A turn at a stop, in which the kernel obeys its inbox and no program runs.
+    pub(crate) fn still_turn(&mut self, slot: usize) -> Flow {
+        self.world.members[slot].inbox.stamp(self.barrier.now_ns());
+        self.load(slot)?;
+        let status = self.lone_turn(slot, TurnKind::Still)?;
+        if status.now_ns != self.barrier.now_ns() {
+            return Err(self.world.members[slot].lost("its clock is not the cluster's at a stop"));
+        }
+        self.take_in(slot, TurnKind::Still, status)
+    }
+
+    /// A turn in which the kernel only takes and gives messages.
+    pub(crate) fn exchange(&mut self, slot: usize) -> Flow {
+        let status = self.lone_turn(slot, TurnKind::Exchange)?;
+        self.take_in(slot, TurnKind::Exchange, status)
+    }
+
+    fn lone_turn(&mut self, slot: usize, kind: TurnKind) -> Flow<Yield> {
+        let now_ns = self.barrier.now_ns();
+        self.open(kind, Terms { now_ns, limit_ns: now_ns, lookahead_ns: NEVER, ..Terms::default() }, slot)?;
+        let status = self.slots[slot].guest.take_status().map_err(|why| self.world.members[slot].lost(why))?;
+        if status.processes == 0 {
+            self.hear_panic(slot)?;
+        }
+        Ok(status)
+    }
+
+    /// Moves all that waits for a member to its device, or through that to its kernel.
+    fn load(&mut self, slot: usize) -> Flow {
+        for _ in 0..MAX_EXCHANGES {
+            let (member, guest) = (&mut self.world.members[slot], &self.slots[slot].guest);
+            if !member.inbox.is_empty() {
+                member.activity.due_ns = member.activity.due_ns.min(member.inbox.load(|bytes| guest.offer(bytes)));
+            }
+            if member.inbox.is_empty() {
+                return Ok(());
+            }
+            self.exchange(slot)?;
+        }
+        Err(self.world.members[slot].lost("it does not take its messages"))
+    }
+
+    /// Wakes a member, and waits until the turn comes back.
+    fn open(&self, kind: TurnKind, terms: Terms, first: usize) -> Flow {
+        let members = self.world.members.iter();
+        let busy_until_ns = members.clone().map(|member| member.activity.busy_until_ns).fold(0, u64::max);
+        self.page.window.open(kind, terms, busy_until_ns, members.map(|member| member.due_ns()));
+        // The turn can be lost with any member.
+        let interruption = || self.first_death().or_else(|| self.removal());
+        let ran = guest::run(&self.page.window, first, || interruption().is_some());
+        ran.map_err(|why| interruption().unwrap_or_else(|| self.world.members[first].lost(why)))
+    }
+
+    fn hear_panic(&mut self, slot: usize) -> Flow {
+        let now_ns = self.barrier.now_ns();
+        self.hear(slot, now_ns..=now_ns)?;
+        Err(self.world.members[slot].lost(garbled()))
+    }
+
+    /// Takes in how a turn left a member, and all that it said.
+    fn take_in(&mut self, slot: usize, kind: TurnKind, status: Yield) -> Flow {
+        let (member, position) = (&mut self.world.members[slot], self.barrier.position());
+        let (activity, record) = (&mut member.activity, &mut member.record);
+        let (from_ns, to_ns) = (activity.now_ns, status.now_ns);
+        if !(from_ns..=position.now_ns).contains(&to_ns) || (kind != TurnKind::Exchange && status.due_ns < to_ns) {
+            return Err(member.lost("its clock went back, or past the cluster's"));
+        }
+        if kind != TurnKind::Exchange {
+            (activity.due_ns, activity.busy_until_ns) = (status.due_ns, status.busy_until_ns);
+        }
+        (activity.now_ns, activity.flushing, activity.used_ns) = (to_ns, status.flushing != 0, status.used_ns);
+        let busy_ns = status.busy_ns.saturating_sub(record.busy_ns).min(to_ns - from_ns);
+        self.record.timeline.add_busy(record.index.into(), to_ns, busy_ns);
+        (record.busy_ns, record.offset_ns) = (record.busy_ns + busy_ns, position.offset_ns);
+        (record.turns, record.warps, record.flushes) = (status.turns, status.warps, status.flushes);
+
+        let mut has_more = status.has_more != 0;
+        for _ in 0..MAX_EXCHANGES {
+            self.hear(slot, from_ns..=to_ns)?;
+            if !has_more {
+                return Ok(());
+            }
+            has_more = self.lone_turn(slot, TurnKind::Exchange)?.has_more != 0;
+        }
+        Err(self.world.members[slot].lost("its messages have no end"))
+    }
+}

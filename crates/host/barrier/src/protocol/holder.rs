@@ -1,0 +1,226 @@
+//! What the host with the token does: it lets time pass, warps, calls stops and grants windows.
+
+use super::{Outcome, Protocol, Role, require};
+use crate::{
+    Decline, Event, Packet, Violation, Warp,
+    message::{Body, Grant, News, Standing, Token, Vote, Window},
+};
+use lockstep_device::NEVER;
+use std::mem;
+
+impl Standing {
+    fn post(&mut self, packet: Packet) {
+        self.arrival_ns = self.arrival_ns.min(packet.arrival_ns);
+        self.packet_bytes = self.packet_bytes.saturating_add(packet.bytes.len());
+        self.packets.push(packet);
+    }
+}
+
+impl Token {
+    fn all_voted(&self) -> bool {
+        self.hosts.iter().all(|host| host.granted_ns.is_none())
+    }
+
+    fn next_stop_ns(&self) -> u64 {
+        self.schedule.first().map_or(NEVER, |stop| stop.at_ns)
+    }
+
+    fn busy_until_ns(&self) -> u64 {
+        self.hosts.iter().map(|host| host.local.busy_until_ns).fold(0, u64::max)
+    }
+}
+
+impl Protocol {
+    pub(super) fn count_vote(&mut self, from: usize, vote: Vote) -> Result<(), Violation> {
+        let Role::Holder(token) = &mut self.role else { return Err(Violation("a vote for a host with no token")) };
+        let granted_ns = token.hosts[from].granted_ns.take().ok_or(Violation("a vote with no grant"))?;
+        require(vote.now_ns <= granted_ns, "a reading past the limit")?;
+        (token.hosts[from].local, token.hosts[from].wishes) = (vote.local, vote.wishes);
+        require(vote.packets.iter().all(|(host, _)| *host < token.hosts.len()), "a packet for no host")?;
+        self.packets.extend(vote.packets);
+        self.asks.extend(vote.asks);
+        self.ran(vote.now_ns, vote.busy_ns);
+        Ok(())
+    }
+
+    pub(super) fn decide(&mut self, mut token: Token) -> Outcome {
+        self.post(&mut token);
+        let mut outcome = Outcome::default();
+        (self.window, self.loan_until_ns) = (Window::default(), 0);
+        let mut successor = None;
+        if !self.events.iter().any(|event| matches!(event, Event::Packet(_))) {
+            self.serve_wishes(&mut token);
+            if token.hosts.iter().any(|host| host.local.paused) {
+                self.pace = None;
+            } else {
+                outcome = self.pass_time(&token);
+                successor = self.open_windows(&mut token);
+            }
+            self.reach_stops(&mut token);
+        }
+        match successor {
+            Some(host) => {
+                token.hosts[self.me].seq = self.at.seq;
+                let news = self.news_for(&mut token, host);
+                self.outgoing.push_back((host, Body::Token(news, token)));
+            }
+            None => self.role = Role::Holder(token),
+        }
+        outcome
+    }
+
+    /// Takes in this host's own vote, and the packets and stops that have come.
+    fn post(&mut self, token: &mut Token) {
+        (token.hosts[self.me].local, token.hosts[self.me].wishes) = (self.local, self.wishes[self.me]);
+        for (host, packet) in self.packets.drain(..) {
+            if host == self.me { self.events.push_back(Event::Packet(packet)) } else { token.hosts[host].post(packet) }
+        }
+        // A host with a grant may already have gone up to its limit.
+        let floor_ns = token.hosts.iter().filter_map(|host| host.granted_ns).fold(self.at.now_ns, u64::max);
+        for mut stop in self.asks.drain(..) {
+            stop.at_ns = stop.at_ns.max(floor_ns);
+            let place = token.schedule.partition_point(|other| (other.at_ns, other.rank) <= (stop.at_ns, stop.rank));
+            token.schedule.insert(place, stop);
+        }
+    }
+
+    fn others(&self) -> impl Iterator<Item = usize> + use<> {
+        let me = self.me;
+        (0..self.wishes.len()).filter(move |&host| host != me)
+    }
+
+    /// Calls the hosts that want a say, and those that are far behind.
+    fn serve_wishes(&mut self, token: &mut Token) {
+        for host in self.others() {
+            let standing = &token.hosts[host];
+            let is_behind = self.at.seq - standing.seq >= self.tuning.batch_warps
+                || standing.packet_bytes >= self.tuning.batch_bytes;
+            if standing.granted_ns.is_none() && (self.wishes[host] > standing.wishes || is_behind) {
+                self.grant(token, host, Grant { window: Window::default(), stops: Vec::new() });
+            }
+        }
+    }
+
+    /// The earliest time at which a host can act.
+    fn due_ns(&self, standing: &Standing) -> u64 {
+        let takeoff_ns = standing.arrival_ns.saturating_sub(self.tuning.base_ns);
+        let waits = standing.arrival_ns != NEVER && takeoff_ns >= self.at.now_ns;
+        standing.local.due_ns.min(if waits { takeoff_ns } else { standing.arrival_ns })
+    }
+
+    fn earliest_ns(&self, token: &Token) -> u64 {
+        token.hosts.iter().map(|host| self.due_ns(host)).fold(NEVER, u64::min)
+    }
+
+    /// Takes the reading toward the next event: at the stock rate, by a warp, or through a gap that needs none.
+    fn pass_time(&mut self, token: &Token) -> Outcome {
+        let (now_ns, busy_until_ns) = (self.at.now_ns, token.busy_until_ns());
+        let mut target_ns = self.earliest_ns(token).min(token.next_stop_ns());
+        let obstacle = token.hosts.iter().find_map(|host| host.local.obstacle());
+        let mut outcome = Outcome::default();
+        if obstacle.is_some() || !self.warps {
+            // A burst has had its real time already, so its charge need not wait for more.
+            let most_ns = target_ns.max(busy_until_ns).max(now_ns).saturating_add(self.tuning.catch_up_ns);
+            let pace_ns = self.pace.map_or(now_ns, |(pace_ns, _)| pace_ns.clamp(now_ns, most_ns));
+            self.pace = Some((pace_ns, target_ns));
+            outcome.declined =
+                obstacle.filter(|_| target_ns > now_ns.max(busy_until_ns).saturating_add(self.tuning.base_ns));
+            target_ns = target_ns.min(pace_ns);
+        } else {
+            self.pace = None;
+            if target_ns == NEVER {
+                return outcome;
+            }
+            self.ran(busy_until_ns.min(target_ns), NEVER);
+            let from_ns = self.at.now_ns;
+            if target_ns.saturating_sub(from_ns) > self.tuning.base_ns {
+                // A host that is awake is due no later than the reading, so every vote is in.
+                outcome.warped = self.apply(Warp { seq: self.at.seq + 1, from_ns, to_ns: target_ns - 1 });
+            } else if target_ns > now_ns {
+                let in_flight =
+                    token.hosts.iter().any(|host| host.arrival_ns <= from_ns.saturating_add(self.tuning.base_ns));
+                let reason = if in_flight { Decline::Message } else { Decline::Short };
+                outcome.declined = Some(if from_ns > now_ns { Decline::Busy } else { reason });
+            }
+        }
+        self.ran(target_ns, busy_until_ns.saturating_sub(self.at.now_ns));
+        outcome
+    }
+
+    /// Lets each host do what nothing can still reach. Returns the host where the token is of more use, if there is one.
+    fn open_windows(&mut self, token: &mut Token) -> Option<usize> {
+        let bound_ns = token.next_stop_ns().min(self.pace.map_or(NEVER, |(pace_ns, _)| pace_ns));
+        let lived_ns = self.at.now_ns.max(token.busy_until_ns()).saturating_add(self.tuning.base_ns);
+        let covered_ns = if self.pace.is_some() { bound_ns } else { lived_ns };
+        let limit_ns = self.earliest_ns(token).saturating_add(self.lookahead_ns).min(bound_ns);
+        let is_due = |host: &usize| {
+            let (standing, due_ns) = (&token.hosts[*host], self.due_ns(&token.hosts[*host]));
+            standing.granted_ns.is_none() && due_ns < limit_ns && due_ns <= covered_ns
+        };
+        let due: Vec<_> = self.others().filter(is_due).collect();
+        if let [only] = due[..]
+            && !is_due(&self.me)
+            && token.all_voted()
+            && self.pace.is_none()
+            && !self.local.has_input
+        {
+            return Some(only);
+        }
+        for host in due {
+            self.grant(token, host, Grant { window: Window { limit_ns, covered_ns }, stops: Vec::new() });
+        }
+        let others_ns = self.others().map(|host| self.due_ns(&token.hosts[host])).fold(NEVER, u64::min);
+        self.window = Window { limit_ns: others_ns.saturating_add(self.lookahead_ns).min(bound_ns), covered_ns };
+        if self.pace.is_none() && token.all_voted() {
+            self.loan_until_ns = others_ns.min(bound_ns);
+        }
+        None
+    }
+
+    /// Calls the stops that every host has come to.
+    fn reach_stops(&mut self, token: &mut Token) {
+        let now_ns = self.at.now_ns;
+        if token.next_stop_ns() > now_ns || !token.all_voted() || self.earliest_ns(token) < now_ns {
+            return;
+        }
+        let due = token.schedule.partition_point(|stop| stop.at_ns <= now_ns);
+        let stops: Vec<_> = token.schedule.drain(..due).collect();
+        for host in self.others() {
+            self.grant(token, host, Grant { window: Window::default(), stops: stops.clone() });
+            token.hosts[host].local.paused = true;
+        }
+        self.events.extend(stops.into_iter().map(Event::Stopped));
+    }
+
+    fn grant(&mut self, token: &mut Token, host: usize, grant: Grant) {
+        // Outside input that waits there will be given the present reading.
+        token.hosts[host].local.due_ns = self.due_ns(&token.hosts[host]).min(self.at.now_ns);
+        token.hosts[host].granted_ns = Some(grant.window.limit_ns.max(self.at.now_ns));
+        let news = self.news_for(token, host);
+        self.outgoing.push_back((host, Body::Grant(news, grant)));
+    }
+
+    fn news_for(&mut self, token: &mut Token, host: usize) -> News {
+        let standing = &mut token.hosts[host];
+        let known_seq = mem::replace(&mut standing.seq, self.at.seq);
+        let warps = self.history.range(self.history.partition_point(|warp| warp.seq <= known_seq)..).copied().collect();
+        (standing.arrival_ns, standing.packet_bytes) = (NEVER, 0);
+        let packets = mem::take(&mut standing.packets);
+        let common_seq = self.others().map(|host| token.hosts[host].seq).fold(self.at.seq, u64::min);
+        self.forget_warps(common_seq);
+        News { warps, now_ns: self.at.now_ns, common_seq, packets }
+    }
+
+    /// This host has the token, and some peer has not been sent every warp.
+    pub fn withholds_warps(&self) -> bool {
+        matches!(&self.role, Role::Holder(token) if self.others().any(|host| token.hosts[host].seq < self.at.seq))
+    }
+
+    /// Has the next step call the peers that lack a warp.
+    pub fn share_warps(&mut self) {
+        if let Role::Holder(token) = &mut self.role {
+            let behind = token.hosts.iter_mut().filter(|standing| standing.seq < self.at.seq);
+            behind.for_each(|standing| standing.packet_bytes = self.tuning.batch_bytes);
+        }
+    }
+}
