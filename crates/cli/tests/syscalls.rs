@@ -75,7 +75,13 @@ fn compare(scratch: &Scratch, name: &str, on_linux: &str) {
         "#
     );
     scratch.run(&episode, &[]).exits(0);
-    assert_eq!(scratch.stdout("episode", "guest"), on_linux, "the guest's output is on the left");
+    let in_guest = scratch.stdout("episode", "guest");
+    let mut before = "";
+    for (guests, linuxes) in in_guest.lines().zip(on_linux.lines()) {
+        assert_eq!(guests, linuxes, "the guest's line is on the left, and follows\n{before}");
+        before = guests;
+    }
+    assert_eq!(in_guest, on_linux, "the guest's output is on the left");
 }
 
 fn stdout_of(command: &mut Command) -> String {

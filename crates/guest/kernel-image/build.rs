@@ -13,9 +13,17 @@ fn main() {
         return;
     }
 
-    for source in
-        ["src", "../bpf", "../device", "../elf", "../kernel", "../netstack", "../platform", "../../../Cargo.toml"]
-    {
+    for source in [
+        "src",
+        "../bpf",
+        "../device",
+        "../elf",
+        "../kernel",
+        "../netstack",
+        "../platform",
+        "../routing",
+        "../../../Cargo.toml",
+    ] {
         println!("cargo::rerun-if-changed={source}");
     }
     println!("cargo::rerun-if-changed=../../../python/src/lockstep_guest.py");

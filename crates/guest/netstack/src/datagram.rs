@@ -1,14 +1,13 @@
 //! Sockets that keep message boundaries: UDP, and ICMP for `ping`.
 
 use crate::{
-    Error, MTU, Protocol, Ready, SocketId, Stack,
-    address::{NAME_SERVER, Route, is_broadcast},
-    icmp, names,
+    Error, MTU, Protocol, Ready, SocketId, Stack, icmp, names,
     socket::Role,
     wire::{self, IpPacket, Marks},
 };
 use alloc::{collections::VecDeque, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
+use lockstep_routing::{Reach, cluster::NAME_SERVER};
 use smoltcp::wire::{IPV4_HEADER_LEN, IPV6_HEADER_LEN, UDP_HEADER_LEN};
 
 /// What a queued datagram costs of the receive buffer beyond its data. About as many fit as on Linux.
@@ -34,6 +33,16 @@ impl Datagram {
     }
 }
 
+/// An entry of a socket's error queue.
+pub struct Refused {
+    /// The start of the datagram, with its destination in `from`.
+    pub datagram: Datagram,
+    pub error: Error,
+    /// Who sent the ICMP message, and its type and code.
+    pub reporter: IpAddr,
+    pub cause: [u8; 2],
+}
+
 /// How to send a datagram.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Envelope {
@@ -51,17 +60,13 @@ pub(crate) struct Mailbox {
     /// A bit for each type of ICMP message that the socket does not want.
     pub icmp_filter: [u8; 32],
     queue: VecDeque<Datagram>,
-    /// The start of each datagram that was refused, with its destination in `from`.
-    refused: VecDeque<Datagram>,
+    refused: VecDeque<Refused>,
     /// What both queues cost.
     pub queued_bytes: usize,
     groups: Vec<IpAddr>,
     read_shut: bool,
     write_shut: bool,
 }
-
-/// Picks one of a mailbox's queues.
-type Queue = fn(&mut Mailbox) -> &mut VecDeque<Datagram>;
 
 impl Mailbox {
     pub fn next_len(&self) -> usize {
@@ -99,7 +104,7 @@ impl Stack {
             self.ensure_bound(id, now_ns)?;
         }
         let (source, to) = self.endpoints(id, to)?;
-        if is_broadcast(to.ip()) && !self.sockets[id].options.broadcast {
+        if self.link.own().is_broadcast(to.ip()) && !self.sockets[id].options.broadcast {
             return Err(Error::AccessDenied);
         }
         Ok((source, to))
@@ -122,15 +127,15 @@ impl Stack {
         }
         let to = to.or(self.mailbox(id)?.peer).ok_or(Error::DestinationRequired)?;
         let (source, to) = self.address_datagram(id, now_ns, to)?;
-        let route = self.link.host.route(to.ip())?;
+        let reach = self.link.route(to.ip())?;
         let source = envelope.source.filter(|ip| ip.is_ipv4() == to.is_ipv4()).unwrap_or(source);
-        if envelope.source == Some(source) && self.link.host.route(source) != Ok(Route::Local) {
+        if envelope.source == Some(source) && self.link.reach(source) != Reach::Local {
             return Err(if source.is_ipv4() { Error::NetworkUnreachable } else { Error::Invalid });
         }
-        if source.is_loopback() && matches!(route, Route::Member(_)) {
+        if source.is_loopback() && reach == Reach::Remote {
             return Err(Error::Invalid);
         }
-        let uncounted = if to.is_ipv6() && route == Route::Local { IPV6_HEADER_LEN } else { 0 };
+        let uncounted = if to.is_ipv6() && reach == Reach::Local { IPV6_HEADER_LEN } else { 0 };
         let ip_header = if to.is_ipv4() { IPV4_HEADER_LEN } else { IPV6_HEADER_LEN };
         if ip_header + UDP_HEADER_LEN + data.len() > MTU + uncounted {
             return Err(Error::MessageTooLong);
@@ -146,11 +151,11 @@ impl Stack {
             _ => icmp::from_program(source, to.ip(), (protocol == Protocol::Ping).then_some(port), data)?,
         };
         marks.apply(to.ip(), &mut packet);
-        if route == Route::Everyone && (socket.options.multicast_loop || !to.ip().is_multicast()) {
-            self.link.send(Route::Local, packet.clone());
+        if reach == Reach::Everyone && (socket.options.multicast_loop || !to.ip().is_multicast()) {
+            self.link.looped.push_back(packet.clone());
         }
-        if route != Route::Everyone || !(source.is_loopback() || marks.hop_limit == 0) {
-            self.link.send(route, packet);
+        if reach != Reach::Everyone || !(source.is_loopback() || marks.hop_limit == 0) {
+            self.link.send(reach, packet);
         }
         self.loop_back(now_ns);
         Ok(())
@@ -168,46 +173,42 @@ impl Stack {
         if peek {
             return Ok(mailbox.queue.front().cloned());
         }
-        Ok(self.dequeue(id, |mailbox| &mut mailbox.queue))
+        Ok(mailbox.queue.pop_front().inspect(|datagram| self.give_room(id, datagram)))
     }
 
-    /// The next entry of the error queue: the start of a datagram that was refused, with its destination in `from`.
-    pub fn take_refused(&mut self, id: SocketId) -> Option<Datagram> {
-        let refused = self.dequeue(id, |mailbox| &mut mailbox.refused)?;
+    /// The next entry of the error queue.
+    pub fn take_refused(&mut self, id: SocketId) -> Option<Refused> {
         let mailbox = self.mailbox(id).ok()?;
-        mailbox.error = mailbox.refused.front().map(|_| Error::Refused);
+        let refused = mailbox.refused.pop_front()?;
+        mailbox.error = mailbox.refused.front().map(|next| next.error);
+        self.give_room(id, &refused.datagram);
         Some(refused)
     }
 
-    fn dequeue(&mut self, id: SocketId, queue: Queue) -> Option<Datagram> {
-        let mailbox = self.mailbox(id).ok()?;
-        let datagram = queue(mailbox).pop_front()?;
-        mailbox.queued_bytes -= datagram.cost_bytes();
+    fn give_room(&mut self, id: SocketId, datagram: &Datagram) {
+        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.queued_bytes -= datagram.cost_bytes());
         self.buffered_bytes -= datagram.cost_bytes();
-        Some(datagram)
     }
 
-    /// Returns false if the socket's buffer is full.
-    fn enqueue(&mut self, id: SocketId, queue: Queue, datagram: Datagram) -> bool {
-        let (capacity, cost_bytes) = (self.sockets[id].options.receive_buffer_bytes, datagram.cost_bytes());
-        let Some(mailbox) = self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity) else {
-            return false;
-        };
-        mailbox.queued_bytes += cost_bytes;
-        queue(mailbox).push_back(datagram);
-        self.buffered_bytes += cost_bytes;
-        true
+    /// Gives nothing if the socket's buffer is full.
+    fn take_room(&mut self, id: SocketId, datagram: &Datagram) -> Option<&mut Mailbox> {
+        let capacity = self.sockets[id].options.receive_buffer_bytes;
+        self.mailbox(id).ok().filter(|mailbox| mailbox.queued_bytes < capacity)?.queued_bytes += datagram.cost_bytes();
+        self.buffered_bytes += datagram.cost_bytes();
+        self.mailbox(id).ok()
     }
 
-    /// Tells a socket that nothing received its datagram, if it listens for that.
-    pub(crate) fn post_refusal(&mut self, id: SocketId, refused: Datagram) {
-        let socket = &self.sockets[id];
+    /// Tells a socket that its datagram went nowhere, if it listens for that. A connected one hears of a closed port.
+    pub(crate) fn post_refusal(&mut self, id: SocketId, refused: Refused) {
+        let (socket, error) = (&self.sockets[id], refused.error);
         if socket.options.receive_errors {
-            self.enqueue(id, |mailbox| &mut mailbox.refused, refused);
-        } else if socket.peer().is_none() {
+            if let Some(mailbox) = self.take_room(id, &refused.datagram) {
+                mailbox.refused.push_back(refused);
+            }
+        } else if socket.peer().is_none() || error != Error::Refused {
             return;
         }
-        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.error = Some(Error::Refused));
+        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.error = Some(error));
         self.events.push_back((id, Ready::ERROR));
     }
 
@@ -234,7 +235,8 @@ impl Stack {
 
     /// Queues a datagram, or drops it if the socket's buffer is full.
     pub(crate) fn post(&mut self, id: SocketId, datagram: Datagram) {
-        if self.enqueue(id, |mailbox| &mut mailbox.queue, datagram) {
+        if let Some(mailbox) = self.take_room(id, &datagram) {
+            mailbox.queue.push_back(datagram);
             self.events.push_back((id, Ready::READ));
         }
     }
@@ -244,17 +246,17 @@ impl Stack {
         self.users(Protocol::Udp, port).filter(move |&id| self.sockets[id].peer().is_none_or(|peer| peer == from))
     }
 
-    pub(crate) fn receive_udp(&mut self, now_ns: u64, packet: &IpPacket, route: Route, back: Route) {
+    pub(crate) fn receive_udp(&mut self, now_ns: u64, packet: &IpPacket, reach: Reach, back: Reach) {
         let Some((from, to, data)) = packet.udp() else { return };
         let receivers = self.udp_receivers(from, to.port());
-        if route == Route::Local {
+        if reach == Reach::Local {
             match self.best_match(receivers, from, to.ip()) {
                 Some(id) => self.post(id, Datagram::new(now_ns, from, packet, data)),
                 None if to == (NAME_SERVER, DNS_PORT).into() => {
                     let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
                     reply.into_iter().for_each(|reply| self.link.send(back, reply));
                 }
-                None => self.link.send(back, icmp::port_unreachable(packet)),
+                None => icmp::error(packet.to, None, packet).into_iter().for_each(|error| self.link.send(back, error)),
             }
             return;
         }

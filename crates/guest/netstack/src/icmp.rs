@@ -1,12 +1,12 @@
-//! Echoes and "port unreachable". Both versions of ICMP lay these out alike, with different numbers.
+//! Echoes and errors. Both versions of ICMP lay these out alike, with different numbers.
 
 use crate::{
-    Datagram, Error, Protocol, SocketId, Stack,
-    address::Route,
+    Datagram, Error, Protocol, Refused, SocketId, Stack,
     wire::{self, IpPacket},
 };
 use alloc::vec::Vec;
 use core::net::IpAddr;
+use lockstep_routing::{Reach, Unreachable};
 use smoltcp::wire::{Icmpv4Packet, Icmpv6Packet, IpProtocol};
 
 const HEADER_BYTES: usize = 8;
@@ -17,13 +17,30 @@ const QUOTED_BYTES: usize = 520;
 struct Numbers {
     echo_request: [u8; 2],
     echo_reply: [u8; 2],
-    port_unreachable: [u8; 2],
+}
+
+/// Why a packet went no further, where `None` is a closed port. Then for IPv4 and for IPv6, the type and
+/// code that say so, and the error that Linux makes of them.
+type Cause = (Option<Unreachable>, [([u8; 2], Error); 2]);
+
+const CAUSES: [Cause; 5] = [
+    (None, [([3, 3], Error::Refused), ([1, 4], Error::Refused)]),
+    (Some(Unreachable::Network), [([3, 0], Error::NetworkUnreachable), ([1, 0], Error::NetworkUnreachable)]),
+    (Some(Unreachable::Host), [([3, 1], Error::HostUnreachable), ([1, 3], Error::HostUnreachable)]),
+    (Some(Unreachable::Prohibited), [([3, 13], Error::HostUnreachable), ([1, 1], Error::AccessDenied)]),
+    (Some(Unreachable::TooManyHops), [([11, 0], Error::HostUnreachable), ([3, 0], Error::HostUnreachable)]),
+];
+
+/// The error that an ICMP message of this type and code stands for.
+fn error_of(address: IpAddr, cause: &[u8]) -> Option<Error> {
+    let mut known = CAUSES.iter().map(|(_, versions)| versions[usize::from(address.is_ipv6())]);
+    known.find(|(other, _)| cause.starts_with(other)).map(|(_, error)| error)
 }
 
 fn numbers(address: IpAddr) -> Numbers {
     match address {
-        IpAddr::V4(_) => Numbers { echo_request: [8, 0], echo_reply: [0, 0], port_unreachable: [3, 3] },
-        IpAddr::V6(_) => Numbers { echo_request: [128, 0], echo_reply: [129, 0], port_unreachable: [1, 4] },
+        IpAddr::V4(_) => Numbers { echo_request: [8, 0], echo_reply: [0, 0] },
+        IpAddr::V6(_) => Numbers { echo_request: [128, 0], echo_reply: [129, 0] },
     }
 }
 
@@ -52,14 +69,21 @@ pub fn from_program(from: IpAddr, to: IpAddr, identifier: Option<u16>, message: 
     Ok(build(from, to, header, body))
 }
 
-/// The answer to a UDP datagram that nothing receives. It quotes the start of the datagram.
-pub fn port_unreachable(packet: &IpPacket) -> Vec<u8> {
-    let [kind, code] = numbers(packet.to).port_unreachable;
-    let quoted = packet
-        .udp()
-        .map(|(from, to, data)| wire::udp(from, to, &data[..data.len().min(QUOTED_BYTES)]))
-        .unwrap_or_default();
-    build(packet.to, packet.from, [kind, code, 0, 0, 0, 0, 0, 0], &quoted)
+/// What `reporter` tells a packet's sender, which quotes the packet's start. An error is never answered with another.
+pub fn error(reporter: IpAddr, why: Option<Unreachable>, packet: &IpPacket) -> Option<Vec<u8>> {
+    let IpPacket { from, to, protocol, payload, .. } = *packet;
+    let ([kind, code], _) = CAUSES.iter().find(|cause| cause.0 == why)?.1[usize::from(to.is_ipv6())];
+    let quoted = match protocol {
+        IpProtocol::Udp => {
+            packet.udp().map(|(from, to, data)| wire::udp(from, to, &data[..data.len().min(QUOTED_BYTES)]))?
+        }
+        IpProtocol::Icmp | IpProtocol::Icmpv6 if error_of(to, payload).is_some() => return None,
+        _ => {
+            let len = payload.len().min(QUOTED_BYTES);
+            wire::ip(from, to, protocol, len, |start| start.copy_from_slice(&payload[..len]))
+        }
+    };
+    Some(build(reporter, from, [kind, code, 0, 0, 0, 0, 0, 0], &quoted))
 }
 
 impl Stack {
@@ -69,7 +93,7 @@ impl Stack {
         Ok(())
     }
 
-    pub(crate) fn receive_icmp(&mut self, now_ns: u64, packet: &IpPacket, back: Route) {
+    pub(crate) fn receive_icmp(&mut self, now_ns: u64, packet: &IpPacket, back: Reach) {
         let Some((&(mut header), body)) = packet.payload.split_first_chunk::<HEADER_BYTES>() else { return };
         // A raw socket gets the IP header too, but only of IPv4.
         self.post_to_all(
@@ -91,8 +115,8 @@ impl Stack {
                 packet,
                 packet.payload,
             );
-        } else if header[..2] == numbers.port_unreachable {
-            self.report_refusal(now_ns, packet, body);
+        } else if let Some(error) = error_of(packet.to, &header) {
+            self.report_error(now_ns, packet, error, body);
         }
     }
 
@@ -109,10 +133,18 @@ impl Stack {
         }
     }
 
-    fn report_refusal(&mut self, now_ns: u64, packet: &IpPacket, quoted: &[u8]) -> Option<()> {
-        let (local, remote, data) = IpPacket::parse(quoted)?.udp()?;
+    fn report_error(&mut self, now_ns: u64, packet: &IpPacket, error: Error, quoted: &[u8]) -> Option<()> {
+        let quoted = IpPacket::parse(quoted)?;
+        if quoted.protocol == IpProtocol::Tcp {
+            let &[a, b, c, d] = quoted.payload.first_chunk()?;
+            let (local, remote) = ((quoted.from, u16::from_be_bytes([a, b])), (quoted.to, u16::from_be_bytes([c, d])));
+            self.report_unreachable(now_ns, local.into(), remote.into(), error);
+            return Some(());
+        }
+        let (local, remote, data) = Some(quoted).filter(|quoted| quoted.protocol == IpProtocol::Udp)?.udp()?;
         let id = self.best_match(self.udp_receivers(remote, local.port()), remote, local.ip())?;
-        self.post_refusal(id, Datagram::new(now_ns, remote, packet, data));
+        let (datagram, cause) = (Datagram::new(now_ns, remote, packet, data), *packet.payload.first_chunk()?);
+        self.post_refusal(id, Refused { datagram, error, reporter: packet.from, cause });
         Some(())
     }
 }

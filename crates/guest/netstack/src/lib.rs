@@ -1,4 +1,4 @@
-//! One member's TCP, UDP and ICMP, over IPv4 and IPv6, with Linux's behaviour and timings.
+//! One network namespace's TCP, UDP and ICMP, over IPv4 and IPv6, with Linux's behaviour and timings.
 //!
 //! The stack does no I/O and reads no clock. Its caller passes in the time, socket calls and
 //! packets, and then takes out [packets](Stack::next_packet), [wake-ups](Stack::next_event) and
@@ -7,7 +7,6 @@
 
 extern crate alloc;
 
-pub mod address;
 mod datagram;
 mod icmp;
 mod link;
@@ -18,14 +17,12 @@ mod stack;
 mod tcp;
 mod wire;
 
-pub use datagram::{Datagram, Envelope};
+pub use datagram::{Datagram, Envelope, Refused};
+pub use lockstep_routing::MTU;
 pub use socket::{Error, Family, Options, Protocol, Ready, SocketId, Summary};
 pub use stack::Stack;
 pub use tcp::{State, TcpInfo};
 pub use wire::Marks;
-
-/// The size of the largest packet between members.
-pub const MTU: usize = 65_535;
 
 const MILLISECOND: u64 = 1_000_000;
 const SECOND: u64 = 1_000 * MILLISECOND;

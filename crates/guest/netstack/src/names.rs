@@ -1,8 +1,8 @@
 //! A name server that knows the members and nothing else, for programs that do not read `/etc/hosts`.
 //! It also makes any other name fail at once and for good, where silence would mean a time-out.
 
-use crate::address::member_v4;
 use alloc::{string::String, vec::Vec};
+use lockstep_routing::cluster::member_v4;
 use smoltcp::wire::{DnsFlags, DnsPacket, DnsQueryType, DnsQuestion};
 
 const NO_SUCH_NAME: u16 = 3;

@@ -2,13 +2,13 @@
 
 use crate::{
     Error, Protocol, SocketId, Stack,
-    address::Route,
     socket::{Claim, Role, Socket},
 };
 use core::{
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
 };
+use lockstep_routing::Reach;
 
 const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
@@ -21,7 +21,7 @@ impl Stack {
         self.reap(now_ns);
         let ip = address.ip().to_canonical();
         let socket = &mut self.sockets[id];
-        let ours = ip.is_unspecified() || matches!(self.link.host.route(ip), Ok(Route::Local | Route::Everyone));
+        let ours = ip.is_unspecified() || self.link.reach(ip) != Reach::Remote;
         if !ours && !socket.options.free_bind {
             return Err(Error::AddressNotAvailable);
         }

@@ -2,22 +2,26 @@
 
 use crate::{
     Error, Family, Options, Protocol, Ready, SocketId, State, Summary,
-    address::{Host, Route},
     link::Link,
     socket::{Claim, Role, Socket},
     tcp::Tables,
-    wire::IpPacket,
+    wire::{IpPacket, Marks},
 };
 use alloc::{
     collections::{BTreeSet, VecDeque},
+    rc::Rc,
     string::String,
     vec::Vec,
 };
-use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use core::{
+    cell::RefCell,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+};
+use lockstep_routing::{Destination, Fate, INITIAL, NamespaceId, Reach, Refusal, Topology};
 use slab::Slab;
 use smoltcp::wire::IpProtocol;
 
-/// One member's network stack. Times are nanoseconds on any one clock that never goes back.
+/// One namespace's network stack. Times are nanoseconds on any one clock that never goes back.
 ///
 /// Calls never block: they give [`Error::WouldBlock`], and an [event](Self::next_event) follows.
 pub struct Stack {
@@ -26,7 +30,7 @@ pub struct Stack {
     pub(crate) tcp: Tables,
     pub(crate) link: Link,
     pub(crate) events: VecDeque<(SocketId, Ready)>,
-    pub(crate) names: Vec<String>,
+    pub(crate) names: Rc<[String]>,
     pub(crate) random: fastrand::Rng,
     pub(crate) buffered_bytes: usize,
 }
@@ -34,9 +38,28 @@ pub struct Stack {
 impl Stack {
     /// The stack of the member at this index of `names`. Ports and sequence numbers are drawn from `seed`.
     pub fn new(index: u16, names: Vec<String>, seed: u64) -> Self {
+        let topology = Topology::new(index, names.len() as u16, seed);
+        Self::on(Link::new(Rc::new(topology.into()), INITIAL), names.into(), seed)
+    }
+
+    /// The stack of a new namespace of the same member. The namespace goes when its stack does.
+    pub fn new_sibling(&self, seed: u64) -> Result<Self, Refusal> {
+        let namespace = self.topology().borrow_mut().add_namespace()?;
+        Ok(Self::on(Link::new(self.topology().clone(), namespace), self.names.clone(), seed))
+    }
+
+    fn on(link: Link, names: Rc<[String]>, seed: u64) -> Self {
         let (sockets, ports, tcp, events) = Default::default();
-        let link = Link::new(Host { index, members: names.len() as u16 });
         Self { sockets, ports, tcp, link, events, names, random: fastrand::Rng::with_seed(seed), buffered_bytes: 0 }
+    }
+
+    /// What all of the member's stacks share.
+    pub fn topology(&self) -> &Rc<RefCell<Topology>> {
+        &self.link.topology
+    }
+
+    pub fn namespace(&self) -> NamespaceId {
+        self.link.namespace
     }
 
     /// What all the sockets' buffers hold.
@@ -44,14 +67,25 @@ impl Stack {
         self.buffered_bytes
     }
 
-    /// Takes in a packet from another member.
+    /// Takes in a packet from another member, which may be for another namespace.
     pub fn receive_packet(&mut self, now_ns: u64, packet: &[u8]) {
+        let Some(parsed) = IpPacket::parse(packet) else { return };
+        let fate = self.topology().borrow().receive(parsed.to, Marks::of(&parsed).hop_limit);
+        match fate {
+            Fate::Arrives(Destination::Namespace(INITIAL), _) => self.dispatch(now_ns, packet),
+            _ => self.link.carry(packet.to_vec(), |_, _, _, _| fate),
+        }
+        self.loop_back(now_ns);
+    }
+
+    /// Takes in a packet that another of the member's stacks gave out for this one.
+    pub fn deliver_packet(&mut self, now_ns: u64, packet: &[u8]) {
         self.dispatch(now_ns, packet);
         self.loop_back(now_ns);
     }
 
-    /// The next packet to send, and the index of the member that it is for.
-    pub fn next_packet(&mut self) -> Option<(u16, Vec<u8>)> {
+    /// The next packet to send, and whom it is for.
+    pub fn next_packet(&mut self) -> Option<(Destination, Vec<u8>)> {
         self.link.outgoing.pop_front()
     }
 
@@ -65,6 +99,10 @@ impl Stack {
         while let Some(id) = self.link.owing.pop_front() {
             self.acknowledge(id, now_ns);
         }
+    }
+
+    pub fn owes_acknowledgement(&self) -> bool {
+        !self.link.owing.is_empty()
     }
 
     /// When [`run_timers`](Self::run_timers) must next be called.
@@ -86,14 +124,13 @@ impl Stack {
 
     fn dispatch(&mut self, now_ns: u64, packet: &[u8]) {
         let Some(packet) = IpPacket::parse(packet) else { return };
-        let host = self.link.host;
-        let Ok(back @ (Route::Local | Route::Member(_))) = host.route(packet.from) else { return };
-        match (packet.protocol, host.route(packet.to)) {
-            (IpProtocol::Tcp, Ok(Route::Local)) => self.receive_tcp(now_ns, &packet, back),
-            (IpProtocol::Udp, Ok(route @ (Route::Local | Route::Everyone))) => {
-                self.receive_udp(now_ns, &packet, route, back)
+        let back @ (Reach::Local | Reach::Remote) = self.link.reach(packet.from) else { return };
+        match (packet.protocol, self.link.reach(packet.to)) {
+            (IpProtocol::Tcp, Reach::Local) => self.receive_tcp(now_ns, &packet, back),
+            (IpProtocol::Udp, reach @ (Reach::Local | Reach::Everyone)) => {
+                self.receive_udp(now_ns, &packet, reach, back)
             }
-            (IpProtocol::Icmp | IpProtocol::Icmpv6, Ok(Route::Local)) => self.receive_icmp(now_ns, &packet, back),
+            (IpProtocol::Icmp | IpProtocol::Icmpv6, Reach::Local) => self.receive_icmp(now_ns, &packet, back),
             _ => {}
         }
     }
@@ -168,18 +205,18 @@ impl Stack {
     pub(crate) fn endpoints(&self, id: SocketId, to: SocketAddr) -> Result<(IpAddr, SocketAddr), Error> {
         let socket = &self.sockets[id];
         let own = socket.local.ip();
-        let unicast = !own.is_unspecified() && self.link.host.route(own) != Ok(Route::Everyone);
+        let unicast = !own.is_unspecified() && self.link.reach(own) != Reach::Everyone;
         let ip = match to.ip().to_canonical() {
             ip if !ip.is_unspecified() => ip,
             _ if unicast => own,
             IpAddr::V4(_) => Ipv4Addr::LOCALHOST.into(),
             IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
         };
-        let source = if unicast { own } else { self.link.host.source_for(ip) };
+        let source = if unicast { own } else { self.link.source_for(ip)? };
         if source.is_ipv4() != ip.is_ipv4() || (ip.is_ipv4() && socket.options.v6_only) {
             return Err(Error::NetworkUnreachable);
         }
-        if source.is_loopback() && matches!(self.link.host.route(ip), Ok(Route::Member(_))) {
+        if source.is_loopback() && self.link.route(ip) == Ok(Reach::Remote) {
             return Err(Error::Invalid);
         }
         Ok((source, (ip, to.port()).into()))

@@ -7,7 +7,7 @@ use smoltcp::{
     wire::{IpProtocol, IpRepr, IpVersion, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, UDP_HEADER_LEN, UdpPacket},
 };
 
-/// The fields of an IP header that a program can set and read. No router is there to change them.
+/// The fields of an IP header that a program can set and read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marks {
     pub hop_limit: u8,

@@ -126,7 +126,7 @@ proptest! {
             if random.u8(..10) == 0 {
                 pair.dial(|_| {});
             }
-            while let Some((to, mut packet)) = pair.stacks[side].next_packet() {
+            while let Some((lockstep_routing::Destination::Member(to), mut packet)) = pair.stacks[side].next_packet() {
                 let at = random.usize(..packet.len());
                 packet[at] ^= 1 << random.u8(..8);
                 pair.stacks[usize::from(to)].receive_packet(pair.now_ns, &packet);

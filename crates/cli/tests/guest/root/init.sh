@@ -25,7 +25,8 @@ done
 ip link set lo up
 cd /work
 status=0
-setsid /tests/* > /stdout < /dev/null || status=$?
+# An idle machine's clock jumps ahead, so a test that hangs is ended at once.
+setsid timeout -s KILL 300 /tests/* > /stdout < /dev/null || status=$?
 stty -F /dev/ttyS1 raw
 cat /stdout > /dev/ttyS1
 echo "the test ended with $status"

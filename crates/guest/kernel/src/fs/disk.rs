@@ -12,8 +12,8 @@ use crate::{
 use core::cell::LazyCell;
 use linux_raw_sys::general::{EXT4_SUPER_MAGIC, S_IFDIR, S_IFLNK, S_IFREG};
 use lockstep_device::Boot;
-use lockstep_netstack::address::{NAME_SERVER, member_v4};
 use lockstep_platform::base::Layer;
+use lockstep_routing::cluster::{NAME_SERVER, member_v4};
 
 pub static DISK: FileSystem =
     FileSystem { name: "ext4", magic: EXT4_SUPER_MAGIC, storage: Storage::Disk, mount: |_| Ok(ROOT.clone()) };

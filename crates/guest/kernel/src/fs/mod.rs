@@ -8,6 +8,7 @@ mod devpts;
 mod disk;
 mod lockstep;
 mod mqueue;
+mod network;
 mod overlay;
 mod proc;
 mod sys;

@@ -3,8 +3,8 @@
 use crate::vfs::{
     FileSystem, Storage, Volume,
     generated::{
-        Node::{self, Fixed, Folder},
-        Table,
+        Node::{self, Entry, Fixed, Folder},
+        Table, folder,
     },
 };
 use linux_raw_sys::general::SYSFS_MAGIC;
@@ -18,6 +18,7 @@ pub static SYSFS: FileSystem = FileSystem {
 
 const ROOT: Table = Table(&[
     ("block", Folder(&[])),
+    ("class", Folder(&[("net", Entry(|| folder(super::network::Links)))])),
     ("devices", Folder(&[("system", Folder(&[("cpu", Folder(CPUS))]))])),
     ("fs", Folder(&[("cgroup", Folder(&[]))])),
     ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(HUGE_PAGES))]))])),

@@ -1,90 +1,16 @@
-//! The member's two interfaces and its routes, and the ioctls that list them.
+//! The ioctls that list and change a namespace's links, as `ifconfig` uses them.
 
-use super::address;
-use crate::{machine, prelude::*};
-use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use linux_raw_sys::{
-    ioctl::*,
-    net::{AF_INET, net_device_flags::*},
+use super::{
+    address::{self, field},
+    netlink,
+    network::Network,
 };
-use lockstep_netstack::{MTU, address::*};
+use crate::prelude::*;
+use core::net::{IpAddr, Ipv4Addr};
+use linux_raw_sys::{general::CAP_NET_ADMIN, ioctl::*, net::AF_INET};
+use lockstep_routing::{Address, Change, IpNet, Link, Namespace};
 
-pub const LOOPBACK: u32 = 1;
-pub const ETHERNET: u32 = 2;
-pub const QUEUE_LEN: u32 = 1000;
 const NAME_BYTES: usize = 16;
-
-pub struct Interface {
-    pub index: u32,
-    pub name: &'static str,
-    pub flags: u32,
-    /// An `ARPHRD` number.
-    pub hardware_kind: u16,
-    pub hardware_address: [u8; 6],
-    pub mtu: u32,
-    /// With the length of the network's prefix.
-    pub v4: (Ipv4Addr, u8),
-    pub v6: (Ipv6Addr, u8),
-    pub broadcast: Option<Ipv4Addr>,
-}
-
-pub struct Route {
-    pub network: IpAddr,
-    pub prefix: u8,
-    pub gateway: Option<IpAddr>,
-}
-
-/// All of them go through [`ETHERNET`].
-pub const ROUTES: [Route; 4] = [
-    Route { network: IpAddr::V4(Ipv4Addr::UNSPECIFIED), prefix: 0, gateway: Some(IpAddr::V4(GATEWAY_V4)) },
-    Route { network: IpAddr::V4(NETWORK_V4), prefix: PREFIX_V4, gateway: None },
-    Route { network: IpAddr::V6(NETWORK_V6), prefix: PREFIX_V6, gateway: None },
-    Route { network: IpAddr::V6(Ipv6Addr::UNSPECIFIED), prefix: 0, gateway: Some(IpAddr::V6(GATEWAY_V6)) },
-];
-
-pub fn all() -> [Interface; 2] {
-    const UP: u32 = IFF_UP as u32 | IFF_RUNNING as u32 | IFF_LOWER_UP as u32;
-    let member = machine::boot().index;
-    let [a, b, c, d] = member_v4(member).octets();
-    [
-        Interface {
-            index: LOOPBACK,
-            name: "lo",
-            flags: UP | IFF_LOOPBACK as u32,
-            hardware_kind: 772,
-            hardware_address: [0; 6],
-            mtu: 65_536,
-            v4: (Ipv4Addr::LOCALHOST, 8),
-            v6: (Ipv6Addr::LOCALHOST, 128),
-            broadcast: None,
-        },
-        Interface {
-            index: ETHERNET,
-            name: "eth0",
-            flags: UP | IFF_BROADCAST as u32 | IFF_MULTICAST as u32,
-            hardware_kind: 1,
-            hardware_address: [2, 0, a, b, c, d],
-            mtu: MTU as u32,
-            v4: (member_v4(member), PREFIX_V4),
-            v6: (member_v6(member), PREFIX_V6),
-            broadcast: Some(BROADCAST_V4),
-        },
-    ]
-}
-
-/// The interface whose name is at the start of `bytes`, up to a NUL.
-pub fn named(bytes: &[u8]) -> Result<Interface> {
-    let name = bytes.split(|&byte| byte == 0).next();
-    all().into_iter().find(|interface| Some(interface.name.as_bytes()) == name).ok_or(Errno::ENODEV)
-}
-
-pub fn numbered(index: u32) -> Result<Interface> {
-    all().into_iter().find(|interface| interface.index == index).ok_or(Errno::ENODEV)
-}
-
-pub fn netmask(prefix: u8) -> Ipv4Addr {
-    Ipv4Addr::from_bits(!u32::MAX.unbounded_shr(prefix.into()))
-}
 
 /// Linux's `ifreq`.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -95,46 +21,105 @@ struct Request {
 }
 
 impl Request {
-    fn new(interface: &Interface, value: &[u8]) -> Self {
+    fn new(name: &[u8], value: &[u8]) -> Self {
         let mut request = Self::new_zeroed();
-        request.name[..interface.name.len()].copy_from_slice(interface.name.as_bytes());
+        request.name[..name.len()].copy_from_slice(name);
         request.value[..value.len()].copy_from_slice(value);
         request
     }
+
+    fn name(&self) -> &[u8] {
+        self.name[..NAME_BYTES - 1].split(|&byte| byte == 0).next().unwrap_or_default()
+    }
 }
 
-fn socket_address(ip: Ipv4Addr) -> Vec<u8> {
+/// A link's first IPv4 address.
+pub fn address_v4(tables: &Namespace, link: u32) -> Result<&Address> {
+    tables.addresses().iter().find(|it| it.link == link && it.net.addr().is_ipv4()).ok_or(Errno::EADDRNOTAVAIL)
+}
+
+fn socket_address(ip: IpAddr) -> Vec<u8> {
     address::encode((ip, 0).into(), AF_INET).to_vec()
 }
 
-pub fn ioctl(request: u32, argument: Addr) -> Result<()> {
-    let describe: fn(&Interface) -> Vec<u8> = match request {
-        SIOCGIFCONF => return list(argument.cast()),
-        SIOCGIFNAME | SIOCGIFINDEX => |interface| interface.index.as_bytes().into(),
-        SIOCGIFFLAGS => |interface| (interface.flags as u16).as_bytes().into(),
-        SIOCGIFMTU => |interface| interface.mtu.as_bytes().into(),
-        SIOCGIFTXQLEN => |_| QUEUE_LEN.as_bytes().into(),
-        SIOCGIFMETRIC | SIOCGIFMAP => |_| Vec::new(),
-        SIOCGIFADDR | SIOCGIFDSTADDR => |interface| socket_address(interface.v4.0),
-        SIOCGIFNETMASK => |interface| socket_address(netmask(interface.v4.1)),
-        SIOCGIFBRDADDR => |interface| socket_address(interface.broadcast.unwrap_or(Ipv4Addr::UNSPECIFIED)),
-        SIOCGIFHWADDR => |interface| [interface.hardware_kind.as_bytes(), &interface.hardware_address].concat(),
-        SIOCSIFFLAGS | SIOCSIFADDR | SIOCSIFNETMASK | SIOCSIFMTU | SIOCSIFHWADDR => {
-            argument.cast::<Request>().read()?;
-            return Err(machine::unsupported("changing a network interface", Errno::EPERM));
+pub fn ioctl(network: &Network, request: u32, argument: Addr) -> Result<()> {
+    match request {
+        SIOCGIFCONF => list(&network.tables(), argument.cast()),
+        SIOCGIFNAME | SIOCGIFINDEX | SIOCGIFFLAGS | SIOCGIFMTU | SIOCGIFTXQLEN | SIOCGIFMETRIC | SIOCGIFMAP
+        | SIOCGIFADDR | SIOCGIFDSTADDR | SIOCGIFNETMASK | SIOCGIFBRDADDR | SIOCGIFHWADDR => {
+            argument.cast().write(&describe(network, request, &argument.cast().read()?)?)
         }
-        _ => return Err(Errno::ENOTTY),
+        SIOCSIFFLAGS | SIOCSIFMTU | SIOCSIFTXQLEN | SIOCSIFHWADDR | SIOCSIFADDR | SIOCSIFNETMASK | SIOCSIFBRDADDR => {
+            let asked = argument.cast().read()?;
+            super::may(CAP_NET_ADMIN).then_some(()).ok_or(Errno::EPERM)?;
+            change(network, request, &asked).inspect(|()| netlink::announce_changes())
+        }
+        _ => Err(Errno::ENOTTY),
+    }
+}
+
+fn describe(network: &Network, request: u32, asked: &Request) -> Result<Request> {
+    let tables = network.tables();
+    let link: &Link =
+        if request == SIOCGIFNAME { tables.link(field(&asked.value, 0)?) } else { tables.link_named(asked.name()) }?;
+    let address = address_v4(&tables, link.index);
+    let value = match request {
+        SIOCGIFNAME | SIOCGIFINDEX => link.index.as_bytes().into(),
+        SIOCGIFFLAGS => (network.topology.borrow().flags((network.id, link.index)) as u16).as_bytes().into(),
+        SIOCGIFMTU => link.mtu.as_bytes().into(),
+        SIOCGIFTXQLEN => link.queue_len.as_bytes().into(),
+        SIOCGIFADDR | SIOCGIFDSTADDR => socket_address(address?.net.addr()),
+        SIOCGIFNETMASK => socket_address(address?.net.netmask()),
+        SIOCGIFBRDADDR => socket_address(address?.broadcast.unwrap_or(Ipv4Addr::UNSPECIFIED.into())),
+        SIOCGIFHWADDR => [link.hardware_kind().as_bytes(), &link.hardware_address].concat(),
+        _ => Vec::new(),
     };
-    let asked: Request = argument.cast().read()?;
-    let interface =
-        if request == SIOCGIFNAME { numbered(address::field(&asked.value, 0)?) } else { named(&asked.name) }?;
-    argument.cast().write(&Request::new(&interface, &describe(&interface)))
+    Ok(Request::new(&link.name, &value))
+}
+
+fn change(network: &Network, request: u32, asked: &Request) -> Result<()> {
+    let (index, value) = (network.tables().link_named(asked.name())?.index, &asked.value);
+    let change = match request {
+        SIOCSIFFLAGS => {
+            Change { flags: field::<u16>(value, 0)?.into(), flags_mask: u16::MAX.into(), ..Change::default() }
+        }
+        SIOCSIFMTU => Change { mtu: Some(field(value, 0)?), ..Change::default() },
+        SIOCSIFTXQLEN => Change { queue_len: Some(field(value, 0)?), ..Change::default() },
+        SIOCSIFHWADDR => Change { hardware_address: Some(field(value, 2)?), ..Change::default() },
+        _ => {
+            let ip = address::decode(value, AF_INET)?.ip();
+            return change_address(&mut network.topology.borrow_mut()[network.id], index, request, ip);
+        }
+    };
+    Ok(network.topology.borrow_mut().change_link((network.id, index), &change)?)
+}
+
+/// Replaces a link's first IPv4 address with one that differs in the part that `request` names.
+fn change_address(tables: &mut Namespace, link: u32, request: u32, ip: IpAddr) -> Result<()> {
+    let old = address_v4(tables, link).cloned();
+    let with_broadcast =
+        |net: IpNet| Address { broadcast: (net.prefix_len() < 31).then(|| net.broadcast()), ..Address::new(link, net) };
+    let new = match request {
+        SIOCSIFBRDADDR => Address { broadcast: Some(ip), ..old.clone()? },
+        SIOCSIFNETMASK => with_broadcast(IpNet::with_netmask(old.clone()?.net.addr(), ip).or(Err(Errno::EINVAL))?),
+        // The network is that of the address's class.
+        _ => match address::octets(ip)[0].leading_ones() {
+            class @ 0..=2 => with_broadcast(IpNet::new_assert(ip, 8 * (class as u8 + 1))),
+            _ => return Err(Errno::EINVAL),
+        },
+    };
+    if let Ok(old) = old {
+        tables.delete_address(link, |address| *address == old)?;
+    }
+    Ok(tables.add_address(new, true)?)
 }
 
 /// Fills an `ifconf`: a length and a buffer, which is null to ask for the length.
-fn list(configuration: Ptr<[usize; 2]>) -> Result<()> {
+fn list(tables: &Namespace, configuration: Ptr<[usize; 2]>) -> Result<()> {
     let [room, buffer] = configuration.read()?;
-    let mut requests = Vec::from(all().map(|interface| Request::new(&interface, &socket_address(interface.v4.0))));
+    let addresses = tables.addresses().iter().filter(|address| address.net.addr().is_ipv4());
+    let mut requests: Vec<_> =
+        addresses.map(|it| Request::new(tables.label_of(it), &socket_address(it.net.addr()))).collect();
     if buffer != 0 {
         requests.truncate((room as i32).max(0) as usize / size_of::<Request>());
         Ptr::new(buffer).write_slice(&requests)?;

@@ -20,7 +20,7 @@ pub use unix::Names as UnixNames;
 use crate::{file::OpenFile, prelude::*, process};
 use core::net::SocketAddr;
 use linux_raw_sys::{general::O_RDWR, net};
-use lockstep_netstack::address::member_v4;
+use lockstep_routing::cluster::member_v4;
 use socket::{Kind, SocketFile};
 
 pub const CALLS: &[&[Call]] = &[calls::CALLS, message::CALLS, options::CALLS];

@@ -1,28 +1,41 @@
-//! The member's network stack, tied to the agent, the timers and the sockets' waiters.
+//! Each namespace's network stack, tied to the others, the agent, the timers and the sockets' waiters.
 
 use crate::{
-    entropy, machine, ns,
+    entropy, machine,
     prelude::*,
-    process,
     sched::{Events, NEVER, Timer, WaitQueue, clock},
     system::Buffered,
 };
+use core::cell::Ref;
 use lockstep_netstack::{Error, SocketId, Stack};
+use lockstep_routing::{Destination, INITIAL, Namespace, NamespaceId, Refusal, Topology};
 
-/// One boot's stack. Sockets hold on to it, so one that outlives its boot cannot touch the next.
+/// One namespace's stack. Sockets hold on to it, so one that outlives its boot cannot touch the next.
 pub struct Network {
+    pub id: NamespaceId,
     pub stack: RefCell<Stack>,
+    /// What all of one boot's namespaces share.
+    pub topology: Rc<RefCell<Topology>>,
     /// The waiters and the inode number of each socket that a program holds.
     held: RefCell<Vec<Option<(WaitQueue, u64)>>>,
     timer: Timer,
     /// Until a flush the timer only moves earlier, since most deadlines are gone again by then.
     timer_ns: Cell<u64>,
     on: Cell<bool>,
+    is_used: Cell<bool>,
     buffered: Buffered,
+    this: Weak<Self>,
 }
 
-/// The stack was used since the last flush.
-static USED: Global<Cell<bool>> = Global::new(Cell::new(false));
+/// A packet, and whom it is for.
+type Crossing = (NamespaceId, Vec<u8>);
+
+/// This boot's, while the member is on.
+static NETWORKS: Global<RefCell<BTreeMap<NamespaceId, Weak<Network>>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// Those that were used since the last flush.
+static USED: Global<RefCell<Vec<Weak<Network>>>> = Global::new(RefCell::new(Vec::new()));
+/// Packets between namespaces. They arrive before the call that sent them returns, as on Linux.
+static CROSSING: Global<RefCell<VecDeque<Crossing>>> = Global::new(RefCell::new(VecDeque::new()));
 
 impl From<Error> for Errno {
     fn from(error: Error) -> Self {
@@ -30,45 +43,81 @@ impl From<Error> for Errno {
     }
 }
 
-/// The running thread's.
-pub fn current() -> Result<Rc<Network>> {
-    let own = process::try_current().map(|thread| thread.namespaces().net.network.clone());
-    own.or_else(linked).filter(|network| network.on.get()).ok_or(Errno::ENETDOWN)
+impl From<Refusal> for Errno {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Errno(number) => Self(number),
+            Refusal::Unsupported(what) => machine::unsupported(what, Self::EOPNOTSUPP),
+        }
+    }
 }
 
-/// The one that has the member's link, while that is on.
-fn linked() -> Option<Rc<Network>> {
-    Some(ns::try_initial()?.net.network.clone()).filter(|network| network.on.get())
+fn find(id: NamespaceId) -> Option<Rc<Network>> {
+    NETWORKS.borrow().get(&id)?.upgrade()
 }
 
 impl Network {
     /// An empty stack on the member's link.
     pub fn of_machine() -> Rc<Self> {
         let boot = machine::boot();
-        let timer = Timer::new(|| {
-            if let Some(network) = linked() {
-                network.timer_ns.set(NEVER);
-                network.with(|stack| stack.run_timers(clock::now()));
-            }
-        });
-        let stack = RefCell::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
-        let (held, buffered) = Default::default();
-        Rc::new(Self { stack, held, timer, timer_ns: Cell::new(NEVER), on: Cell::new(true), buffered })
+        Self::new(Stack::new(boot.index, boot.members.clone(), entropy::random()))
+    }
+
+    /// That of a new namespace.
+    pub fn new_sibling(&self) -> Result<Rc<Self>> {
+        Ok(Self::new(self.stack.borrow().new_sibling(entropy::random())?))
+    }
+
+    fn new(stack: Stack) -> Rc<Self> {
+        Rc::new_cyclic(|this: &Weak<Self>| {
+            let (id, topology, subject) = (stack.namespace(), stack.topology().clone(), this.clone());
+            let timer = Timer::new(move || {
+                if let Some(network) = subject.upgrade() {
+                    network.timer_ns.set(NEVER);
+                    network.with(|stack| stack.run_timers(clock::now()));
+                }
+            });
+            NETWORKS.borrow_mut().insert(id, this.clone());
+            let (stack, timer_ns, on, this) = (stack.into(), NEVER.into(), true.into(), this.clone());
+            let (held, is_used, buffered) = Default::default();
+            Self { id, stack, topology, held, timer, timer_ns, on, is_used, buffered, this }
+        })
+    }
+
+    pub fn require_on(&self) -> Result<()> {
+        if self.on.get() { Ok(()) } else { Err(Errno::ENETDOWN) }
+    }
+
+    /// Its links, addresses and routes.
+    pub fn tables(&self) -> Ref<'_, Namespace> {
+        Ref::map(self.topology.borrow(), |topology| &topology[self.id])
     }
 
     /// Runs a call on the stack, and then sends its packets and wakes its waiters.
     pub fn with<T>(&self, call: impl FnOnce(&mut Stack) -> T) -> T {
+        let result = self.step(call);
+        while let Some((to, packet)) = next_crossing() {
+            find(to).inspect(|network| network.step(|stack| stack.deliver_packet(clock::now(), &packet)));
+        }
+        result
+    }
+
+    fn step<T>(&self, call: impl FnOnce(&mut Stack) -> T) -> T {
         let mut stack = self.stack.borrow_mut();
         let result = call(&mut stack);
         while let Some((to, packet)) = stack.next_packet() {
-            if self.on.get() {
-                machine::send_packet(to, &packet);
+            match to {
+                _ if !self.on.get() => {}
+                Destination::Member(index) => machine::send_packet(index, &packet),
+                Destination::Namespace(id) => CROSSING.borrow_mut().push_back((id, packet)),
             }
         }
         self.set_timer(stack.deadline_ns().unwrap_or(NEVER).min(self.timer_ns.get()));
         self.buffered.set(stack.buffered_bytes());
         drop(stack);
-        USED.set(true);
+        if !self.is_used.replace(true) {
+            USED.borrow_mut().push(self.this.clone());
+        }
         while let Some((queue, events)) = self.next_wake_up() {
             queue.notify(events);
         }
@@ -103,9 +152,23 @@ impl Network {
     }
 }
 
+impl Drop for Network {
+    fn drop(&mut self) {
+        if self.on.get() {
+            NETWORKS.borrow_mut().remove(&self.id);
+            self.topology.borrow_mut().empty_namespace(self.id);
+            super::netlink::announce_changes();
+        }
+    }
+}
+
+fn next_crossing() -> Option<Crossing> {
+    CROSSING.borrow_mut().pop_front()
+}
+
 /// From here on nothing is sent and no timer is armed. The sockets are closed afterwards.
 pub fn power_off() {
-    if let Some(network) = linked() {
+    for network in NETWORKS.take().values().filter_map(Weak::upgrade) {
         network.on.set(false);
         network.set_timer(NEVER);
     }
@@ -114,20 +177,25 @@ pub fn power_off() {
 
 /// Takes an IP packet from the agent. It is called outside any task.
 pub fn receive(packet: &[u8]) {
-    if let Some(network) = linked() {
+    if let Some(network) = find(INITIAL) {
         network.with(|stack| stack.receive_packet(clock::now(), packet));
     }
 }
 
 /// Sends the acknowledgements that no reply has carried. It comes before the member sleeps or computes for long.
-/// Returns whether the stack had been used since the last time.
+/// Returns whether a stack had been used since the last time.
 #[inline]
 pub fn flush() -> bool {
-    let used = USED.get();
-    if used && let Some(network) = linked() {
-        network.with(|stack| stack.flush(clock::now()));
+    let was_used = !USED.borrow().is_empty();
+    let next_used = || USED.borrow_mut().pop();
+    while let Some(used) = next_used() {
+        let Some(network) = used.upgrade() else { continue };
+        // An acknowledgement for another namespace may bring more data at once.
+        while network.stack.borrow().owes_acknowledgement() {
+            network.with(|stack| stack.flush(clock::now()));
+        }
         network.set_timer(network.stack.borrow().deadline_ns().unwrap_or(NEVER));
+        network.is_used.set(false);
     }
-    USED.set(false);
-    used
+    was_used
 }

@@ -55,7 +55,7 @@ fn plain(name: Name) -> Option<(i32, Values)> {
 /// An option that governs nothing, and so gives one of the behaviours that Linux allows under it.
 fn hint(name: Name) -> Option<(i32, Values)> {
     Some(match name {
-        // There are no routers, firewall rules, device queues or other CPUs.
+        // There are no firewall rules, device queues or other CPUs.
         (SOL_SOCKET, SO_INCOMING_NAPI_ID) => (0, Values::Range(0..=0)),
         (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_DEBUG | SO_DONTROUTE | SO_NO_CHECK) => (0, Values::Flag),
@@ -68,9 +68,8 @@ fn hint(name: Name) -> Option<(i32, Values)> {
         // By default Linux's servers give out no cookies, so every handshake is an ordinary one.
         (SOL_TCP, TCP_FASTOPEN) => (0, Values::Range(0..=i32::MAX)),
         (SOL_TCP, TCP_FASTOPEN_CONNECT) => (0, Values::Flag),
-        // No route changes, and no reply has more to say.
-        (SOL_NETLINK, NETLINK_ADD_MEMBERSHIP | NETLINK_DROP_MEMBERSHIP | NETLINK_BROADCAST_ERROR)
-        | (SOL_NETLINK, NETLINK_CAP_ACK | NETLINK_EXT_ACK) => (0, Values::Flag),
+        // No reply has more to say.
+        (SOL_NETLINK, NETLINK_BROADCAST_ERROR | NETLINK_CAP_ACK | NETLINK_EXT_ACK) => (0, Values::Flag),
         _ => return None,
     })
 }

@@ -2,28 +2,31 @@
 
 use super::{
     address::{as_v6, octets},
-    interfaces::{self, ETHERNET, LOOPBACK, ROUTES, Route, netmask},
-    network, unix,
+    network::Network,
+    unix,
 };
-use crate::{prelude::*, sched::clock};
+use crate::{ns::NetNamespace, prelude::*, sched::clock};
 use alloc::collections::BTreeSet;
 use core::net::{IpAddr, SocketAddr};
-use lockstep_netstack::{Family, Protocol, Summary};
+use lockstep_netstack::{Family, Protocol, State, Summary};
+use lockstep_routing::{Address, LOOPBACK, Link, Route, RouteKind};
 
 /// A file's name, and what makes its text.
-type ProcFile = (&'static str, fn() -> String);
+type ProcFile = (&'static str, fn(&Rc<NetNamespace>) -> String);
 
 pub const PROC_FILES: &[ProcFile] = &[
-    ("dev", devices),
-    ("if_inet6", addresses_v6),
-    ("igmp", groups_v4),
-    ("igmp6", groups_v6),
-    ("ipv6_route", routes_v6),
-    ("route", routes_v4),
-    ("tcp", || sockets(Family::V4, Protocol::Tcp)),
-    ("tcp6", || sockets(Family::V6, Protocol::Tcp)),
-    ("udp", || sockets(Family::V4, Protocol::Udp)),
-    ("udp6", || sockets(Family::V6, Protocol::Udp)),
+    ("dev", |it| devices(&it.network)),
+    ("if_inet6", |it| addresses_v6(&it.network)),
+    ("igmp", |it| groups_v4(&it.network)),
+    ("igmp6", |it| groups_v6(&it.network)),
+    ("ipv6_route", |it| routes_v6(&it.network)),
+    ("route", |it| routes_v4(&it.network)),
+    ("snmp", |it| protocol_counts(&it.network)),
+    ("sockstat", |it| socket_counts(&it.network)),
+    ("tcp", |it| sockets(&it.network, Family::V4, Protocol::Tcp)),
+    ("tcp6", |it| sockets(&it.network, Family::V6, Protocol::Tcp)),
+    ("udp", |it| sockets(&it.network, Family::V4, Protocol::Udp)),
+    ("udp6", |it| sockets(&it.network, Family::V6, Protocol::Udp)),
     ("unix", unix::table),
 ];
 
@@ -32,11 +35,10 @@ fn words(ip: IpAddr) -> String {
     octets(ip).as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word))).collect()
 }
 
-fn sockets(wanted_family: Family, wanted_protocol: Protocol) -> String {
+fn sockets(network: &Network, wanted_family: Family, wanted_protocol: Protocol) -> String {
     let mut text = String::from(
         "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n",
     );
-    let Ok(network) = network::current() else { return text };
     let endpoint = |address: SocketAddr| {
         let ip = if wanted_family == Family::V6 { as_v6(address.ip()).into() } else { address.ip() };
         format!("{}:{:04X}", words(ip), address.port())
@@ -55,62 +57,104 @@ fn sockets(wanted_family: Family, wanted_protocol: Protocol) -> String {
     text
 }
 
-fn routes_v4() -> String {
-    let line = |&Route { network, prefix, gateway }: &Route| {
-        let flags = if gateway.is_some() { 3 } else { 1 };
-        let (gateway, mask) = (words(gateway.unwrap_or(Family::V4.unspecified())), words(netmask(prefix).into()));
-        format!("eth0\t{}\t{gateway}\t{flags:04X}\t0\t0\t0\t{mask}\t0\t0\t0\n", words(network))
+fn name_of(network: &Network, link: u32) -> String {
+    String::from_utf8_lossy(network.tables().name_of(link)).into()
+}
+
+/// Its `RTF` bits.
+fn flags(route: &Route) -> u32 {
+    let is_to_host = route.net.addr().is_ipv4() && route.net.prefix_len() == 32;
+    let rejects = matches!(route.kind, RouteKind::Unreachable | RouteKind::Prohibit);
+    1 | u32::from(route.gateway.is_some()) << 1 | u32::from(is_to_host) << 2 | u32::from(rejects) << 9
+}
+
+fn routes_v4(network: &Network) -> String {
+    let line = |route @ &Route { net, link, gateway, metric, .. }: &Route| {
+        let [to, gateway, mask] = [net.addr(), gateway.unwrap_or(Family::V4.unspecified()), net.netmask()].map(words);
+        format!("{}\t{to}\t{gateway}\t{:04X}\t0\t0\t{metric}\t{mask}\t0\t0\t0\n", name_of(network, link), flags(route))
     };
-    let lines: String = ROUTES.iter().filter(|route| route.network.is_ipv4()).map(line).collect();
+    let lines: String =
+        network.tables().listed_routes().iter().filter(|it| it.net.addr().is_ipv4()).map(line).collect();
     format!("Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n{lines}")
 }
 
-fn routes_v6() -> String {
-    let line = |&Route { network, prefix, gateway }: &Route| {
-        let flags = if gateway.is_some() { 3 } else { 1 };
-        let (network, gateway) = (as_v6(network).to_bits(), gateway.map_or(0, |ip| as_v6(ip).to_bits()));
+fn routes_v6(network: &Network) -> String {
+    let line = |route @ &Route { net, link, gateway, metric, .. }: &Route| {
+        let (to, gateway) = (as_v6(net.addr()).to_bits(), gateway.map_or(0, |ip| as_v6(ip).to_bits()));
+        let (prefix, flags, name) = (net.prefix_len(), flags(route), name_of(network, link));
         format!(
-            "{network:032x} {prefix:02x} {:032} 00 {gateway:032x} 00000100 00000001 00000000 {flags:08x}     eth0\n",
+            "{to:032x} {prefix:02x} {:032} 00 {gateway:032x} {metric:08x} 00000001 00000000 {flags:08x} {name:>8}\n",
             0
         )
     };
-    ROUTES.iter().filter(|route| route.network.is_ipv6()).map(line).collect()
+    network.tables().listed_routes().iter().filter(|route| route.net.addr().is_ipv6()).map(line).collect()
 }
 
-fn addresses_v6() -> String {
-    let lines = interfaces::all().map(|interfaces::Interface { index, name, v6: (ip, prefix), .. }| {
-        let scope = if index == LOOPBACK { 0x10 } else { 0 };
-        format!("{:032x} {index:02x} {prefix:02x} {scope:02x} 80 {name:>8}\n", ip.to_bits())
-    });
-    lines.concat()
+fn addresses_v6(network: &Network) -> String {
+    let line = |&Address { link, net, .. }: &Address| {
+        let (ip, name) = (as_v6(net.addr()), name_of(network, link));
+        let scope = u8::from(ip.is_loopback()) << 4 | u8::from(ip.is_unicast_link_local()) << 5;
+        format!("{:032x} {link:02x} {:02x} {scope:02x} 80 {name:>8}\n", ip.to_bits(), net.prefix_len())
+    };
+    network.tables().addresses().iter().filter(|address| address.net.addr().is_ipv6()).map(line).collect()
 }
 
-/// The multicast groups of [`ETHERNET`], after those of all hosts.
-fn groups() -> BTreeSet<IpAddr> {
-    let joined: Vec<_> =
-        network::current().map(|network| network.stack.borrow().groups().collect()).unwrap_or_default();
-    [[224, 0, 0, 1].into(), [0xff02, 0, 0, 0, 0, 0, 0, 1].into()].into_iter().chain(joined).collect()
+/// The multicast groups, after those of all hosts. A group is heard on every link, and is listed for the first but `lo`.
+fn groups(network: &Network) -> (u32, BTreeSet<IpAddr>) {
+    let of_all = [[224, 0, 0, 1].into(), [0xff02, 0, 0, 0, 0, 0, 0, 1].into()];
+    let link = network.tables().links().get(1).map_or(LOOPBACK, |link| link.index);
+    (link, of_all.into_iter().chain(network.stack.borrow().groups()).collect())
 }
 
-fn groups_v4() -> String {
+fn groups_v4(network: &Network) -> String {
     let line = |group| format!("\t\t\t\t{}     1 0:00000000\t\t0\n", words(group));
-    let lines: Vec<_> = groups().into_iter().filter(IpAddr::is_ipv4).map(line).collect();
+    let (link, groups) = groups(network);
+    let lines: Vec<_> = groups.into_iter().filter(IpAddr::is_ipv4).map(line).collect();
     let heading = "Idx\tDevice    : Count Querier\tGroup    Users Timer\tReporter";
-    format!("{heading}\n{ETHERNET}\teth0      : {:5}      V3\n{}", lines.len(), lines.concat())
+    format!("{heading}\n{link}\t{:<10}: {:5}      V3\n{}", name_of(network, link), lines.len(), lines.concat())
 }
 
-fn groups_v6() -> String {
-    let line = |group| format!("{ETHERNET:<4} eth0            {:032x}     1 0000000C 0\n", as_v6(group).to_bits());
-    groups().into_iter().filter(IpAddr::is_ipv6).map(line).collect()
+fn groups_v6(network: &Network) -> String {
+    let (link, groups) = groups(network);
+    let line =
+        |group| format!("{link:<4} {:<15} {:032x}     1 0000000C 0\n", name_of(network, link), as_v6(group).to_bits());
+    groups.into_iter().filter(IpAddr::is_ipv6).map(line).collect()
 }
 
 /// The stack keeps no counts of packets, so all are zero.
-fn devices() -> String {
-    let lines =
-        interfaces::all().map(|interface| format!("{:>6}:{}\n", interface.name, "       0".repeat(16))).concat();
+fn devices(network: &Network) -> String {
+    let line = |link: &Link| format!("{:>6}:{}\n", name_of(network, link.index), "       0".repeat(16));
+    let lines: String = network.tables().links().iter().map(line).collect();
     format!(
         "Inter-|   Receive                                                |  Transmit\n \
          face |bytes    packets errs drop fifo frame compressed multicast\
          |bytes    packets errs drop fifo colls carrier compressed\n{lines}"
+    )
+}
+
+fn count(network: &Network, chosen: impl Fn(&Summary) -> bool) -> usize {
+    network.with(|stack| stack.summaries(clock::now()).filter(chosen).count())
+}
+
+fn socket_counts(network: &Network) -> String {
+    let of = |protocol| {
+        count(network, |it| (it.family, it.protocol) == (Family::V4, protocol) && it.state != State::TimeWait)
+    };
+    let (tcp, udp, raw) = (of(Protocol::Tcp), of(Protocol::Udp), of(Protocol::RawIcmp));
+    let (all, waiting) = (count(network, |_| true), count(network, |it| it.state == State::TimeWait));
+    format!(
+        "sockets: used {all}\nTCP: inuse {tcp} orphan 0 tw {waiting} alloc {tcp} mem 0\nUDP: inuse {udp} mem 0\n\
+         UDPLITE: inuse 0\nRAW: inuse {raw}\nFRAG: inuse 0 memory 0\n"
+    )
+}
+
+/// Only the settings and the gauge: what counts packets is left out.
+fn protocol_counts(network: &Network) -> String {
+    let is_open =
+        |it: &Summary| it.protocol == Protocol::Tcp && matches!(it.state, State::Established | State::CloseWait);
+    let (open, forwarding) = (count(network, is_open), if network.tables().forwards_v4 { 1 } else { 2 });
+    format!(
+        "Ip: Forwarding DefaultTTL\nIp: {forwarding} 64\n\
+         Tcp: RtoAlgorithm RtoMin RtoMax MaxConn CurrEstab\nTcp: 1 200 120000 -1 {open}\n"
     )
 }

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
+    ns::{self, NetNamespace},
     prelude::*,
     process,
     sched::{self, Events, NEVER, WaitQueue, clock},
@@ -62,6 +63,7 @@ impl Incoming {
 /// The part of a socket that its family sees.
 pub struct Common {
     pub kind: Kind,
+    pub namespace: Rc<NetNamespace>,
     pub inode: u64,
     pub queue: WaitQueue,
     pub settings: RefCell<Settings>,
@@ -69,7 +71,17 @@ pub struct Common {
 
 impl Common {
     pub fn new(kind: Kind, settings: Settings) -> Rc<Self> {
-        Rc::new(Self { kind, inode: new_inode_number(), queue: WaitQueue::default(), settings: settings.into() })
+        Self::within(ns::current().net.clone(), kind, settings)
+    }
+
+    pub fn within(namespace: Rc<NetNamespace>, kind: Kind, settings: Settings) -> Rc<Self> {
+        Rc::new(Self {
+            kind,
+            namespace,
+            inode: new_inode_number(),
+            queue: WaitQueue::default(),
+            settings: settings.into(),
+        })
     }
 }
 
@@ -344,7 +356,7 @@ impl File for SocketFile {
                 let ns = self.last_arrival_ns.get().ok_or(Errno::ENOENT)?;
                 return argument.write_slice(&stamp(ns, request == SIOCGSTAMPNS_OLD)).map(|()| 0);
             }
-            _ => return interfaces::ioctl(request, argument).map(|()| 0),
+            _ => return interfaces::ioctl(&self.common.namespace.network, request, argument).map(|()| 0),
         };
         argument.cast().write(&(count as i32)).map(|()| 0)
     }

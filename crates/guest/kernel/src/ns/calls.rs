@@ -1,6 +1,6 @@
 //! Making namespaces, and entering them.
 
-use super::{CgroupNamespace, Namespace, Namespaces, UtsNamespace};
+use super::{CgroupNamespace, Namespace, Namespaces, NetNamespace, UtsNamespace};
 use crate::{
     cgroup::Cgroup,
     machine,
@@ -13,8 +13,9 @@ use linux_raw_sys::general::*;
 pub const CALLS: &[Call] = calls![__NR_setns => setns];
 
 /// The flags of `clone`, `unshare` and `setns` that name a kind of namespace.
-pub const FLAGS: u32 = CLONE_NEWCGROUP | CLONE_NEWIPC | CLONE_NEWNS | CLONE_NEWPID | CLONE_NEWUTS | UNSUPPORTED;
-const UNSUPPORTED: u32 = CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWTIME;
+pub const FLAGS: u32 =
+    CLONE_NEWCGROUP | CLONE_NEWIPC | CLONE_NEWNET | CLONE_NEWNS | CLONE_NEWPID | CLONE_NEWUTS | UNSUPPORTED;
+const UNSUPPORTED: u32 = CLONE_NEWUSER | CLONE_NEWTIME;
 
 /// The thread's set, with a new namespace of each kind in `flags`.
 /// `context` moves into a new mount namespace, and `group` is the top of a new cgroup namespace.
@@ -24,7 +25,7 @@ pub fn unshared(thread: &Thread, flags: u32, context: &Context, group: &Rc<Cgrou
         return Ok(old);
     }
     if has(UNSUPPORTED) {
-        return Err(machine::unsupported("a new namespace of this kind", Errno::EINVAL));
+        return Err(machine::unsupported("a user or time namespace", Errno::EINVAL));
     }
     thread.credentials().require(CAP_SYS_ADMIN)?;
     let mut new = Namespaces::clone(&old);
@@ -33,6 +34,9 @@ pub fn unshared(thread: &Thread, flags: u32, context: &Context, group: &Rc<Cgrou
     }
     if has(CLONE_NEWIPC) {
         new.ipc = Rc::default();
+    }
+    if has(CLONE_NEWNET) {
+        new.net = Rc::new(NetNamespace::new(old.net.network.new_sibling()?));
     }
     if has(CLONE_NEWPID) {
         if !Rc::ptr_eq(&old.pid, thread.process.pid_namespace()) {
@@ -56,7 +60,7 @@ fn targets(thread: &Thread, fd: i32, flags: u32) -> Result<Vec<Namespace>> {
         return [0, namespace.flag()].contains(&flags).then(|| vec![namespace.clone()]).ok_or(Errno::EINVAL);
     }
     let process = process::process_of_pidfd(&open).or(Err(Errno::EINVAL))?;
-    if flags == 0 || flags & !FLAGS != 0 || flags & (CLONE_NEWUSER | CLONE_NEWTIME) != 0 {
+    if flags == 0 || flags & !FLAGS != 0 || flags & UNSUPPORTED != 0 {
         return Err(Errno::EINVAL);
     }
     let owner = process.threads().first().cloned().ok_or(Errno::ESRCH)?;

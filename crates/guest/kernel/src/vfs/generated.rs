@@ -144,6 +144,7 @@ pub enum Node {
     Made(fn() -> String),
     Link(&'static str),
     Folder(&'static [(&'static str, Node)]),
+    Entry(fn() -> (u32, Body)),
 }
 
 /// A folder whose names are known in advance.
@@ -158,6 +159,7 @@ impl Generator for Table {
         Some(match self.0.iter().find(|(other, _)| other.as_bytes() == name)?.1 {
             Node::Fixed(contents) => text(move || Ok(contents.into())),
             Node::Made(make) => text(move || Ok(make().into())),
+            Node::Entry(make) => make(),
             Node::Link(target) => link(target),
             Node::Folder(entries) => folder(Table(entries)),
         })

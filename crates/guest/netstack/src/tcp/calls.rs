@@ -3,10 +3,10 @@
 use super::connection::{Connection, State, TcpInfo};
 use crate::{
     Error, Protocol, SocketId, Stack,
-    address::Route,
     socket::{Claim, Role, Socket},
 };
 use core::net::SocketAddr;
+use lockstep_routing::Reach;
 
 impl Stack {
     pub(crate) fn connect_tcp(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
@@ -32,12 +32,12 @@ impl Stack {
     fn begin_connect(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
         self.reap(now_ns);
         let (source, remote) = self.endpoints(id, to)?;
-        let route = Some(self.link.host.route(remote.ip())?).filter(|&route| route != Route::Everyone);
-        let route = route.ok_or(Error::NetworkUnreachable)?;
+        let reach = Some(self.link.route(remote.ip())?).filter(|&reach| reach != Reach::Everyone);
+        let reach = reach.ok_or(Error::NetworkUnreachable)?;
         // Like Linux, we let a loopback connection take the place of one in TIME_WAIT.
         let is_free = |stack: &Self, port: u16| {
             let old = stack.tcp.find((source, port).into(), remote);
-            old.is_none_or(|old| route == Route::Local && stack.summary(old).state == State::TimeWait)
+            old.is_none_or(|old| reach == Reach::Local && stack.summary(old).state == State::TimeWait)
         };
         if self.sockets[id].claim == Claim::None {
             let port = self.pick_port(|stack, port| {
@@ -54,7 +54,7 @@ impl Stack {
         if let Some(old) = self.tcp.find(self.sockets[id].local, remote) {
             self.drive(old, now_ns, |connection, context| connection.finish(context, None));
         }
-        self.add_connection(id, remote, route);
+        self.add_connection(id, remote, reach);
         self.drive(id, now_ns, |connection, context| {
             connection.connecting = true;
             // Nothing can listen on port zero, and no stack would parse the segment.

@@ -1,10 +1,11 @@
 //! One connection's state, and what a program can do to it.
 
 use super::timers::{RoundTrip, Timer};
-use crate::{Error, MTU, Options, Ready, SocketId, address::Route, link::Link};
+use crate::{Error, MTU, Options, Ready, SocketId, link::Link};
 use alloc::{collections::BTreeMap, vec::Vec};
 use bytes::{Buf, BytesMut};
 use core::net::SocketAddr;
+use lockstep_routing::Reach;
 use smoltcp::wire::TcpSeqNumber;
 
 /// Leaves room for the largest IP and TCP headers that we send.
@@ -127,7 +128,7 @@ pub struct Connection {
     pub state: State,
     pub local: SocketAddr,
     pub remote: SocketAddr,
-    pub route: Route,
+    pub reach: Reach,
     pub outgoing: BytesMut,
     pub incoming: BytesMut,
     pub error: Option<Error>,
@@ -145,13 +146,13 @@ pub struct Connection {
 
 impl Connection {
     /// A connection that has yet to send its SYN.
-    pub fn new(local: SocketAddr, remote: SocketAddr, route: Route, origin: Origin) -> Self {
+    pub fn new(local: SocketAddr, remote: SocketAddr, reach: Reach, origin: Origin) -> Self {
         let (outgoing, incoming, receive, round_trip, timer) = Default::default();
         Self {
             state: State::SynSent,
             local,
             remote,
-            route,
+            reach,
             outgoing,
             incoming,
             error: None,

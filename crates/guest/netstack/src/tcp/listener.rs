@@ -3,11 +3,11 @@
 use super::input::Stray;
 use crate::{
     Error, Protocol, Ready, SocketId, Stack,
-    address::Route,
     socket::{Claim, Role, Socket},
 };
 use alloc::collections::{BTreeSet, VecDeque};
 use core::net::SocketAddr;
+use lockstep_routing::Reach;
 use smoltcp::wire::TcpRepr;
 
 /// `somaxconn`. It also bounds the handshakes under way.
@@ -71,7 +71,7 @@ impl Stack {
         &mut self,
         now_ns: u64,
         (local, remote): (SocketAddr, SocketAddr),
-        back: Route,
+        back: Reach,
         syn: &TcpRepr,
     ) -> Result<(), Stray> {
         let on_port = self.tcp.listeners.range((local.port(), 0)..=(local.port(), SocketId::MAX));

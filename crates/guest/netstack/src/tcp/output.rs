@@ -1,7 +1,8 @@
 //! What a connection sends.
 
 use super::connection::{Connection, Context, MAX_SEGMENT_BYTES, Position, State, WINDOW_SHIFT};
-use crate::{Options, address::Route, wire};
+use crate::{Options, wire};
+use lockstep_routing::Reach;
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber, TcpTimestampRepr};
 
 /// A segment with nothing optional.
@@ -121,7 +122,7 @@ impl Connection {
 
     /// Has an acknowledgement sent by the next flush, unless data carries it first.
     pub(super) fn owe_ack(&mut self, context: &mut Context) {
-        if !core::mem::replace(&mut self.receive.owes_ack, true) && self.route != Route::Local {
+        if !core::mem::replace(&mut self.receive.owes_ack, true) && self.reach != Reach::Local {
             context.link.owing.push_back(context.id);
         }
     }
@@ -171,6 +172,6 @@ impl Connection {
     }
 
     fn emit(&self, context: &mut Context, segment: &TcpRepr) {
-        context.link.send(self.route, wire::tcp(self.local.ip(), self.remote.ip(), segment));
+        context.link.send(self.reach, wire::tcp(self.local.ip(), self.remote.ip(), segment));
     }
 }

@@ -6,8 +6,7 @@ use super::{
     output::bare_segment,
 };
 use crate::{
-    Ready, SocketId, Stack,
-    address::Route,
+    Error, Ready, SocketId, Stack,
     socket::{Claim, Role, Socket},
     wire::{self, IpPacket},
 };
@@ -16,7 +15,11 @@ use alloc::{
     collections::{BTreeMap, BTreeSet},
 };
 use core::net::{IpAddr, SocketAddr};
+use lockstep_routing::Reach;
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
+
+/// Linux asks for a neighbour for 3 s before it gives up, which is when a SYN has been sent again this often.
+const NEIGHBOUR_TRIES: u32 = 3;
 
 /// The ports come first, since they nearly always settle a comparison.
 type Key = (u16, u16, IpAddr, IpAddr);
@@ -60,10 +63,10 @@ impl Stack {
     }
 
     /// Makes a socket that has its local address into a connection.
-    pub(super) fn add_connection(&mut self, id: SocketId, remote: SocketAddr, route: Route) {
+    pub(super) fn add_connection(&mut self, id: SocketId, remote: SocketAddr, reach: Reach) {
         let socket = &mut self.sockets[id];
         let origin = Origin(TcpSeqNumber(self.random.i32(..)));
-        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, route, origin)));
+        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, reach, origin)));
         self.tcp.connections.insert(key(socket.local, remote), id);
     }
 
@@ -85,7 +88,7 @@ impl Stack {
         if !had_room && connection.has_room(options) {
             context.wake |= Ready::WRITE;
         }
-        if connection.route == Route::Local {
+        if connection.reach == Reach::Local {
             connection.acknowledge(&mut context);
         }
         if !context.wake.is_empty() && !connection.orphan {
@@ -134,7 +137,18 @@ impl Stack {
         }
     }
 
-    pub(crate) fn receive_tcp(&mut self, now_ns: u64, packet: &IpPacket, back: Route) {
+    /// A router could not send on a connection's segment. As on Linux, that ends only one that is opening.
+    pub(crate) fn report_unreachable(&mut self, now_ns: u64, local: SocketAddr, remote: SocketAddr, error: Error) {
+        let Some(id) = self.tcp.find(local, remote) else { return };
+        self.drive(id, now_ns, |connection, context| {
+            let is_final = error != Error::HostUnreachable || connection.timer.retransmits >= NEIGHBOUR_TRIES;
+            if connection.state == State::SynSent && is_final {
+                connection.finish(context, Some(error));
+            }
+        });
+    }
+
+    pub(crate) fn receive_tcp(&mut self, now_ns: u64, packet: &IpPacket, back: Reach) {
         let Some(segment) = packet.tcp() else { return };
         self.reap(now_ns);
         let (local, remote) = ((packet.to, segment.dst_port).into(), (packet.from, segment.src_port).into());

@@ -2,7 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
-use lockstep_netstack::{Error, Family, Options, Protocol, SocketId, Stack, address::member_v4};
+use lockstep_netstack::{Error, Family, Options, Protocol, SocketId, Stack};
+use lockstep_routing::{Destination, cluster::member_v4};
 use smoltcp::wire::{Ipv4Packet, TcpPacket};
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -98,7 +99,7 @@ impl Pair {
         if flush {
             self.stacks[side].flush(self.now_ns);
         }
-        while let Some((to, packet)) = self.stacks[side].next_packet() {
+        while let Some((Destination::Member(to), packet)) = self.stacks[side].next_packet() {
             self.trace.push(format!("{} {} {}", (self.now_ns - SECOND) / MS, [">", "<"][side], describe(&packet)));
             for delay_ns in (self.link)() {
                 self.sent += 1;

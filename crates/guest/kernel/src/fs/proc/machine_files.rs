@@ -4,7 +4,6 @@ use crate::system;
 use crate::{
     entropy,
     fs::FILE_SYSTEMS,
-    net,
     prelude::*,
     process::{self, TICK_NS},
     sched::clock,
@@ -12,12 +11,11 @@ use crate::{
     vfs::{
         FileSystem, Storage,
         generated::{
-            Generator,
             Node::{self, Fixed, Folder, Link, Made},
-            Table, text,
+            Table,
         },
         inotify,
-        tree::{Body, Name, Quota},
+        tree::Quota,
     },
 };
 
@@ -37,7 +35,7 @@ pub const PROC: Table = Table(&[
         Folder(&[
             ("fs", Folder(SYS_FS)),
             ("kernel", Folder(SYS_KERNEL)),
-            ("net", Folder(SYS_NET)),
+            ("net", Folder(crate::fs::network::SETTINGS)),
             ("vm", Folder(SYS_VM)),
         ]),
     ),
@@ -80,11 +78,6 @@ const SYS_KERNEL: &[(&str, Node)] = &[
     ),
 ];
 
-const SYS_NET: &[(&str, Node)] = &[
-    ("core", Folder(&[("somaxconn", Fixed("4096\n"))])),
-    ("ipv4", Folder(&[("ip_local_port_range", Fixed("32768\t60999\n"))])),
-];
-
 const SYS_VM: &[(&str, Node)] = &[
     ("max_map_count", Fixed("65530\n")),
     ("mmap_min_addr", Fixed("65536\n")),
@@ -93,20 +86,6 @@ const SYS_VM: &[(&str, Node)] = &[
 ];
 
 pub static BOOT_ID: Global<Cell<u128>> = Global::new(Cell::new(0));
-
-/// `/proc/net`.
-pub struct Network;
-
-impl Generator for Network {
-    fn names(&self) -> Vec<Name> {
-        net::PROC_FILES.iter().map(|(name, _)| name.as_bytes().into()).collect()
-    }
-
-    fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
-        let (_, make) = net::PROC_FILES.iter().find(|(other, _)| other.as_bytes() == name)?;
-        Some(text(move || Ok(make().into())))
-    }
-}
 
 /// Spells random bits as a version 4 UUID.
 fn uuid(bits: u128) -> String {

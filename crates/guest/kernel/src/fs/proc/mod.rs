@@ -6,6 +6,7 @@ mod process_files;
 
 use crate::{
     file::{FdTable, OpenFile},
+    fs::network::Tables,
     ns::{self, PidNamespace},
     prelude::*,
     process::{self, INIT_PID, Process},
@@ -87,7 +88,11 @@ impl Generator for Root {
 
 impl Generator for Kernel {
     fn names(&self) -> Vec<Name> {
-        process_files::INIT.names().into_iter().chain(["mountinfo", "mounts", "ns", "root"].map(name_of)).collect()
+        process_files::INIT
+            .names()
+            .into_iter()
+            .chain(["mountinfo", "mounts", "net", "ns", "root"].map(name_of))
+            .collect()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
@@ -95,6 +100,7 @@ impl Generator for Kernel {
         match name {
             b"mountinfo" => Some(mounts.info_file(mounts.root()).entry()),
             b"mounts" => Some(mounts.mounts_file(mounts.root()).entry()),
+            b"net" => Some(folder(Tables(ns::initial().net.clone()))),
             b"ns" => Some(folder(namespaces::Links(|| Some((ns::initial(), ns::initial().pid.clone()))))),
             b"root" => Some(portal(mounts.root())),
             _ => process_files::INIT.make(name),
@@ -149,7 +155,7 @@ impl Generator for Subject {
             b"fdinfo" => folder(Descriptors(self.clone(), true)),
             b"mountinfo" => self.living().map(|it| it.namespaces().mount.info_file(it.fs().root()))?.entry(),
             b"mounts" => self.living().map(|it| it.namespaces().mount.mounts_file(it.fs().root()))?.entry(),
-            b"net" => folder(machine_files::Network),
+            b"net" => folder(Tables(self.living()?.namespaces().net.clone())),
             b"ns" => {
                 let subject = self.clone();
                 folder(namespaces::Links(move || {

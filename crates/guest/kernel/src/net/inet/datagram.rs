@@ -4,7 +4,7 @@ use super::Inet;
 use crate::{
     machine,
     net::{
-        address::{as_v6, field},
+        address::{as_v6, field, octets},
         control::Control,
         interfaces,
         options::check_plain,
@@ -14,7 +14,8 @@ use crate::{
 };
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use linux_raw_sys::net::*;
-use lockstep_netstack::{Datagram, Envelope, MTU, Marks};
+use lockstep_netstack::{Datagram, Envelope, MTU, Marks, Refused};
+use lockstep_routing::LOOPBACK;
 
 pub const UDP_CORK: u32 = 1;
 pub const UDP_SEGMENT: u32 = 103;
@@ -72,9 +73,7 @@ impl Inet {
         let mut segment_bytes = settings.get((SOL_UDP, UDP_SEGMENT)) as usize;
         let mut source: IpAddr = match destination {
             IpAddr::V4(to) if to.is_multicast() => settings.get((SOL_IP, IP_MULTICAST_IF)).to_ne_bytes().into(),
-            IpAddr::V6(to)
-                if to.is_multicast() && settings.get((SOL_IPV6, IPV6_MULTICAST_IF)) as u32 == interfaces::LOOPBACK =>
-            {
+            IpAddr::V6(to) if to.is_multicast() && settings.get((SOL_IPV6, IPV6_MULTICAST_IF)) as u32 == LOOPBACK => {
                 Ipv6Addr::LOCALHOST.into()
             }
             _ => Ipv4Addr::UNSPECIFIED.into(),
@@ -110,15 +109,16 @@ impl Inet {
         self.hand_over(&datagram, data)
     }
 
-    /// Reads the error queue, whose every entry is an ICMP "port unreachable".
+    /// Reads the error queue, whose every entry is from ICMP.
     pub(super) fn receive_refusal(&self, data: &mut Writer) -> Result<Incoming> {
         let refused = self.network.with(|stack| stack.take_refused(self.id)).ok_or(Errno::EAGAIN)?;
-        let mut message = self.hand_over(&refused, data)?;
+        let Refused { datagram, error, reporter, cause: [kind, code] } = refused;
+        let mut message = self.hand_over(&datagram, data)?;
         // The origin, the type and the code of a `sock_extended_err`.
-        let cause: [u8; 4] = if refused.from.is_ipv4() { [2, 3, 3, 0] } else { [3, 1, 4, 0] };
-        let offender = self.encode(SocketAddr::new(refused.from.ip(), 0));
+        let cause = [if reporter.is_ipv4() { 2 } else { 3 }, kind, code, 0];
+        let offender = self.encode(SocketAddr::new(reporter, 0));
         let name = if self.common.kind.domain == AF_INET { (SOL_IP, IP_RECVERR) } else { (SOL_IPV6, IPV6_RECVERR) };
-        message.control.others.push((name, [Errno::ECONNREFUSED.0.as_bytes(), &cause, &[0; 8], &offender].concat()));
+        message.control.others.push((name, [(error as u32).as_bytes(), &cause, &[0; 8], &offender].concat()));
         Ok(message)
     }
 
@@ -129,22 +129,25 @@ impl Inet {
     }
 
     /// The control messages that the program asked for.
-    fn describe(&self, Datagram { to, marks, .. }: &Datagram) -> Control {
+    fn describe(&self, Datagram { from, to, marks, .. }: &Datagram) -> Control {
         let (settings, mut control) = (self.common.settings.borrow(), Control::default());
         let mut offer = |level, option, kind, fields: &[&[u8]]| {
             if settings.is_set((level, option)) {
                 control.others.push(((level, kind), fields.concat()));
             }
         };
-        let index = if to.is_loopback() { interfaces::LOOPBACK } else { interfaces::ETHERNET };
+        let tables = self.network.tables();
+        let holder = |ip| tables.addresses().iter().find(|address| address.net.addr() == ip).map(|it| it.link);
+        // A multicast came by the link that leads back to its sender.
+        let back = || holder(from.ip()).or(tables.route_to(from.ip()).map(|route| route.link));
+        let index = holder(*to).or_else(|| back().filter(|_| !tables.owns(*to))).unwrap_or(LOOPBACK);
         offer(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, &[&as_v6(*to).octets(), index.as_bytes()]);
         let hop_limit = u32::from(marks.hop_limit);
         if let IpAddr::V4(to) = *to {
             // A reply goes from the second field, so a broadcast's holds the interface's own address.
-            let ethernet = &interfaces::all()[1];
-            let is_shared = to.is_multicast() || to.is_broadcast() || Some(to) == ethernet.broadcast;
-            let own = if is_shared { ethernet.v4.0 } else { to };
-            offer(SOL_IP, IP_PKTINFO, IP_PKTINFO, &[index.as_bytes(), &own.octets(), &to.octets()]);
+            let of_link = interfaces::address_v4(&tables, index).ok().filter(|_| !tables.owns(to.into()));
+            let own = of_link.map_or(to.into(), |address| address.net.addr());
+            offer(SOL_IP, IP_PKTINFO, IP_PKTINFO, &[index.as_bytes(), &octets(own), &to.octets()]);
             offer(SOL_IP, IP_RECVTTL, IP_TTL, &[hop_limit.as_bytes()]);
             offer(SOL_IP, IP_RECVTOS, IP_TOS, &[&[marks.traffic_class]]);
         } else {

@@ -7,7 +7,7 @@ pub use datagram::{UDP_CORK, UDP_GRO, UDP_SEGMENT};
 
 use super::{
     address::{self, Address},
-    network::{self, Network},
+    network::Network,
     options::{Name, Settings},
     socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
 };
@@ -26,8 +26,6 @@ use lockstep_netstack::{self as netstack, Protocol, SocketId, Stack, State};
 
 /// The most that is copied from a program for one step of the stack.
 const CHUNK_BYTES: usize = 256 * 1024;
-/// `ip_unprivileged_port_start`.
-const FIRST_FREE_PORT: u16 = 1024;
 
 struct Inet {
     common: Rc<Common>,
@@ -57,9 +55,19 @@ pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
         }
         _ => return Err(Errno::ESOCKTNOSUPPORT),
     };
-    let network = network::current()?;
+    let common = Common::new(kind, Settings::default());
+    let network = common.namespace.network.clone();
+    network.require_on()?;
+    if protocol == Protocol::Ping && !may_ping(common.namespace.ping_groups.get()) {
+        return Err(Errno::EACCES);
+    }
     let id = network.stack.borrow_mut().open(family, protocol);
-    Ok(Inet::adopt(Common::new(kind, Settings::default()), network, id))
+    Ok(Inet::adopt(common, network, id))
+}
+
+fn may_ping([first, last]: [u32; 2]) -> bool {
+    let who = crate::process::current().credentials();
+    who.groups.iter().chain([&who.gid.effective]).any(|gid| (first..=last).contains(gid))
 }
 
 impl Inet {
@@ -162,7 +170,10 @@ impl Family for Inet {
             _ => {}
         }
         let has_ports = self.is_stream() || self.is_udp();
-        if has_ports && (1..FIRST_FREE_PORT).contains(&decoded.port()) && !super::may(CAP_NET_BIND_SERVICE) {
+        if has_ports
+            && (1..self.common.namespace.first_free_port.get()).contains(&decoded.port())
+            && !super::may(CAP_NET_BIND_SERVICE)
+        {
             return Err(Errno::EACCES);
         }
         self.act(|stack, id, now_ns| stack.bind(id, now_ns, decoded))
@@ -208,7 +219,8 @@ impl Family for Inet {
     fn accept(&self) -> Result<(Rc<SocketFile>, Address)> {
         let id = self.stack().accept(self.id)?;
         let peer = self.stack().summary(id).peer.map(|peer| self.encode(peer)).unwrap_or_default();
-        let common = Common::new(self.common.kind, self.common.settings.borrow().clone());
+        let common =
+            Common::within(self.common.namespace.clone(), self.common.kind, self.common.settings.borrow().clone());
         Ok((Self::adopt(common, self.network.clone(), id), peer))
     }
 

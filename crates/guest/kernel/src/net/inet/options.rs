@@ -4,7 +4,7 @@ use super::{Inet, UDP_CORK};
 use crate::{
     machine,
     net::{
-        address::field,
+        address::{field, octets},
         interfaces,
         options::{Name, check_plain, integer},
     },
@@ -15,6 +15,7 @@ use crate::{
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use linux_raw_sys::net::*;
 use lockstep_netstack::{MTU, Options, State};
+use lockstep_routing::Namespace;
 
 const MILLISECOND_NS: u64 = 1_000_000;
 
@@ -80,16 +81,26 @@ fn congestion_control(name: &[u8]) -> Result<i32> {
 }
 
 /// The address, as `in_addr` holds it, that an `in_addr`, an `ip_mreq` or an `ip_mreqn` picks.
-fn multicast_source(request: &[u8]) -> Result<i32> {
+fn multicast_source(tables: &Namespace, request: &[u8]) -> Result<i32> {
     let address = match field(request, 8) {
-        Ok(index @ 1..) => interfaces::numbered(index).or(Err(Errno::EADDRNOTAVAIL))?.v4.0,
-        _ => Ipv4Addr::from_octets(field(request, 4).or_else(|_| field(request, 0))?),
+        Ok(index @ 1..) => interfaces::address_v4(tables, index)?.net.addr(),
+        _ => IpAddr::from(field::<[u8; 4]>(request, 4).or_else(|_| field(request, 0))?),
     };
-    let is_ours = address.is_unspecified() || interfaces::all().iter().any(|interface| interface.v4.0 == address);
-    is_ours.then(|| i32::from_ne_bytes(address.octets())).ok_or(Errno::EADDRNOTAVAIL)
+    if address.is_unspecified() || tables.owns(address) {
+        field(&octets(address), 0)
+    } else {
+        Err(Errno::EADDRNOTAVAIL)
+    }
 }
 
 impl Inet {
+    /// That of the link that leads to its peer.
+    fn mtu(&self) -> u32 {
+        let (peer, network) = (self.stack().summary(self.id).peer, &self.network);
+        let link = peer.and_then(|peer| network.topology.borrow().link_to(network.id, None, peer.ip()).ok());
+        link.and_then(|link| Some(network.tables().link(link).ok()?.mtu)).unwrap_or(u32::MAX).min(MTU as u32)
+    }
+
     pub(super) fn stack_option(&self, name: Name) -> Option<Vec<u8>> {
         let mut options = *self.stack().options(self.id);
         let value = match name {
@@ -108,7 +119,7 @@ impl Inet {
                 (0, 0) => 536,
                 (0, bytes) | (bytes, _) => bytes as u32,
             },
-            (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => MTU as u32,
+            (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => self.mtu(),
             _ => match slot(&mut options, name)? {
                 Slot::Flag(flag) => (*flag).into(),
                 Slot::Bytes(bytes) | Slot::Limit(bytes, _) => *bytes as u32,
@@ -138,7 +149,9 @@ impl Inet {
             // ICMP always has its checksum.
             (SOL_RAW, IPV6_CHECKSUM) => {}
             (SOL_TCP, TCP_CONGESTION) => self.common.settings.borrow_mut().set(name, congestion_control(value)?),
-            (SOL_IP, IP_MULTICAST_IF) => self.common.settings.borrow_mut().set(name, multicast_source(value)?),
+            (SOL_IP, IP_MULTICAST_IF) => {
+                self.common.settings.borrow_mut().set(name, multicast_source(&self.network.tables(), value)?)
+            }
             (SOL_UDP, UDP_CORK) if integer(name, value)? == 0 => return self.uncork().or(Ok(())).map(|()| false),
             (SOL_TCP, TCP_DEFER_ACCEPT) => {
                 let seconds = integer(name, value)?.max(0).cast_unsigned();

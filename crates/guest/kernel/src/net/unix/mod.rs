@@ -12,7 +12,7 @@ use super::{
     socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
 };
 use crate::{
-    ns::{self, NetNamespace},
+    ns::NetNamespace,
     prelude::*,
     sched::{Events, clock},
 };
@@ -35,7 +35,6 @@ enum Role {
 pub struct Unix {
     this: Weak<Unix>,
     common: Rc<Common>,
-    namespace: Rc<NetNamespace>,
     name: Rc<RefCell<Vec<u8>>>,
     key: RefCell<Option<names::Key>>,
     role: RefCell<Role>,
@@ -70,9 +69,9 @@ pub fn pair(first: &SocketFile, second: &SocketFile) -> Result<()> {
 }
 
 /// `/proc/net/unix`, which lists the sockets that have names.
-pub fn table() -> String {
+pub fn table(namespace: &Rc<NetNamespace>) -> String {
     let mut text = String::from("Num       RefCount Protocol Flags    Type St Inode Path\n");
-    for socket in names::all(&ns::current().net) {
+    for socket in names::all(namespace) {
         let name = String::from_utf8_lossy(&socket.name.borrow()).trim_end_matches('\0').replace('\0', "@");
         let (flags, kind, inode) = (u32::from(socket.is_listening()) << 16, socket.kind(), socket.common.inode);
         let _ = writeln!(text, "{:016}: 00000002 00000000 {flags:08X} {kind:04X} 01 {inode:5} {name}", 0);
@@ -85,21 +84,8 @@ impl Unix {
         let (name, key, role, incoming, waiting, peer_credentials, read_shut, write_shut, error) = Default::default();
         let common = Common::new(kind, settings);
         Rc::new_cyclic(|this| {
-            let (this, namespace) = (this.clone(), ns::current().net.clone());
-            Self {
-                this,
-                common,
-                namespace,
-                name,
-                key,
-                role,
-                incoming,
-                waiting,
-                peer_credentials,
-                read_shut,
-                write_shut,
-                error,
-            }
+            let this = this.clone();
+            Self { this, common, name, key, role, incoming, waiting, peer_credentials, read_shut, write_shut, error }
         })
     }
 

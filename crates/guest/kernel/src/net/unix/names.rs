@@ -48,7 +48,7 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
         [0, ..] => Key::Abstract(socket.kind(), name.clone()),
         [path @ .., _] => Key::Inode(vfs::bind_socket(path)?.number),
     };
-    let mut bound = key.table(&socket.namespace).borrow_mut();
+    let mut bound = key.table(&socket.common.namespace).borrow_mut();
     if bound.contains_key(&key) {
         return Err(Errno::EADDRINUSE);
     }
@@ -57,7 +57,7 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
 }
 
 pub fn release(key: &Key, socket: &Unix) {
-    let mut bound = key.table(&socket.namespace).borrow_mut();
+    let mut bound = key.table(&socket.common.namespace).borrow_mut();
     if bound.get(key).is_some_and(|holder| holder.ptr_eq(&socket.this)) {
         bound.remove(key);
     }
@@ -71,7 +71,8 @@ pub fn find(seeker: &Unix, address: &[u8]) -> Result<Rc<Unix>> {
         name @ [0, ..] => Key::Abstract(kind, name.to_vec()),
         [path @ .., _] => Key::Inode(vfs::find_socket(path)?.number),
     };
-    let socket = key.table(&seeker.namespace).borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
+    let socket =
+        key.table(&seeker.common.namespace).borrow().get(&key).and_then(Weak::upgrade).ok_or(Errno::ECONNREFUSED)?;
     if socket.kind() == kind { Ok(socket) } else { Err(Errno::EPROTOTYPE) }
 }
 
@@ -79,7 +80,7 @@ pub fn find(seeker: &Unix, address: &[u8]) -> Result<Rc<Unix>> {
 pub fn all(namespace: &Rc<NetNamespace>) -> Vec<Rc<Unix>> {
     let (paths, others) = (PATHS.borrow(), namespace.abstract_names.borrow());
     let sockets = paths.values().chain(others.values()).filter_map(Weak::upgrade);
-    sockets.filter(|socket| Rc::ptr_eq(&socket.namespace, namespace)).collect()
+    sockets.filter(|socket| Rc::ptr_eq(&socket.common.namespace, namespace)).collect()
 }
 
 /// Sockets that were sent to each other in a ring are never closed, and must not keep their names.

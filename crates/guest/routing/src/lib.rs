@@ -1,0 +1,104 @@
+//! One member's network namespaces, with their links, addresses and routes.
+//!
+//! A [`Topology`] does no I/O and holds no packet. It says where one [would end up](Topology::send), and [`netlink`]
+//! reads and changes it. Links carry IP packets rather than frames: where Linux would ask its neighbours who has an
+//! address, the topology looks, so there is no cache to go stale and no timer.
+#![no_std]
+
+extern crate alloc;
+
+pub mod cluster;
+mod links;
+mod namespace;
+pub mod netlink;
+mod path;
+
+pub use ipnet::IpNet;
+pub use links::{Change, Kind, Link};
+pub use namespace::{Address, Namespace, Route, RouteKind};
+pub use path::{Destination, Fate, Reach, Unreachable};
+
+use linux_raw_sys::errno::ENOSPC;
+use slab::Slab;
+
+/// The namespace that has the link to the other members.
+pub const INITIAL: NamespaceId = 0;
+/// The index of every namespace's `lo`.
+pub const LOOPBACK: u32 = 1;
+/// The index of `eth0` in the initial namespace.
+pub const ETHERNET: u32 = 2;
+/// The size of the largest packet between members.
+pub const MTU: usize = 65_535;
+/// Of namespaces, and of the links, the addresses and the routes in each.
+const MAX_ENTRIES: usize = 4096;
+
+pub type NamespaceId = usize;
+/// A namespace, and an index in it.
+pub type LinkId = (NamespaceId, u32);
+
+/// Why a change was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// Linux refuses it too, with this number.
+    Errno(u32),
+    /// Linux may not. It holds what was asked for.
+    Unsupported(&'static str),
+}
+
+type Result<T = (), E = Refusal> = core::result::Result<T, E>;
+
+fn require(condition: bool, errno: u32) -> Result {
+    if condition { Ok(()) } else { Err(Refusal::Errno(errno)) }
+}
+
+pub struct Topology {
+    namespaces: Slab<Namespace>,
+    /// This member's index, and how many there are.
+    member: u16,
+    members: u16,
+    random: fastrand::Rng,
+}
+
+impl Topology {
+    /// That of a member that has just booted. Hardware addresses are drawn from `seed`.
+    pub fn new(member: u16, members: u16, seed: u64) -> Self {
+        let mut topology = Self { namespaces: Slab::new(), member, members, random: fastrand::Rng::with_seed(seed) };
+        topology.namespaces.insert(cluster::initial_namespace(member));
+        topology
+    }
+
+    /// It has only a loopback link, which is down.
+    pub fn add_namespace(&mut self) -> Result<NamespaceId> {
+        require(self.namespaces.len() < MAX_ENTRIES, ENOSPC)?;
+        let mut namespace = Namespace::new();
+        namespace.forwards_v4 = self[INITIAL].forwards_v4;
+        Ok(self.namespaces.insert(namespace))
+    }
+
+    /// Deletes the links that programs put in it, and their peers.
+    pub fn empty_namespace(&mut self, id: NamespaceId) {
+        while let Some(index) = self[id].links().iter().rfind(|link| link.kind_name().is_some()).map(|link| link.index)
+        {
+            self.unplug((id, index));
+        }
+    }
+
+    pub fn remove_namespace(&mut self, id: NamespaceId) {
+        self.empty_namespace(id);
+        self.namespaces.remove(id);
+    }
+}
+
+impl core::ops::Index<NamespaceId> for Topology {
+    type Output = Namespace;
+
+    fn index(&self, id: NamespaceId) -> &Namespace {
+        &self.namespaces[id]
+    }
+}
+
+impl core::ops::IndexMut<NamespaceId> for Topology {
+    fn index_mut(&mut self, id: NamespaceId) -> &mut Namespace {
+        &mut self.namespaces[id]
+    }
+}
