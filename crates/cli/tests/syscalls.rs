@@ -67,6 +67,8 @@ fn under_qemu(scratch: &Scratch, name: &str) -> String {
 fn compare(scratch: &Scratch, name: &str, on_linux: &str) {
     let episode = format!(
         r#"
+        guest_faults = true
+
         [[member]]
         name = "guest"
         command = ["sh", "-c", "mkdir /work && cd /work && exec /tests/{name}"]

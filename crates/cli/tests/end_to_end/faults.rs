@@ -1,6 +1,7 @@
 //! Every fault action, as members see it, on one host and on several.
 
 use crate::support::{Farm, Scratch, members::*};
+use itertools::Itertools;
 use lockstep_record::EventKind;
 use std::ops::Range;
 
@@ -237,4 +238,122 @@ fn a_guest_that_kills_the_verdict_member_can_restart_it() {
             .exits(code);
         assert_eq!(scratch.report("episode")["outcome"], ["pass", "fail"][code as usize]);
     }
+}
+
+#[test]
+fn a_crash_resets_peers_and_a_relaunch_finds_every_write_and_the_same_uptime() {
+    let episode = script("server", "server.py", &["serve"])
+        + &script("client", "server.py", &["watch"])
+        + "verdict = true\n"
+        + &faults(&[(10, "crash = 'server'"), (20, "relaunch = 'server'"), (30, "relaunch = 'server'")]);
+    on_one_host_and_on(2, &episode, |run| {
+        let said = run.stdout("episode", "client");
+        let mut seen: Vec<_> = said.lines().filter(|line| *line != "silence").dedup().collect();
+        let (reset, refused) = ("ConnectionResetError", "ConnectionRefusedError");
+        // The last relaunch may refuse a connection before it listens.
+        if seen.get(5) == Some(&refused) {
+            seen.remove(5);
+        }
+        assert_eq!(seen, ["start 1 after 00 s", reset, refused, "start 2 after 20 s", reset, "start 3 after 30 s"]);
+    });
+}
+
+#[test]
+fn a_verdict_member_can_ask_for_its_own_relaunch() {
+    let script = "[ -e ran ] && exit 0; touch ran; echo 'relaunch = \"m\"' > /run/lockstep/fault; exit 1";
+    Scratch::new().run(&format!("guest_faults = true\n{}", verdict_member("m", &["sh", "-c", script])), &[]).ok();
+}
+
+#[test]
+fn a_partition_can_be_one_way_or_have_a_bridge() {
+    let episode = talkers(&[("a", &["b", "c"]), ("b", &["a", "c"]), ("c", &["a", "b"])])
+        + &judge(30)
+        + &faults(&[(10, "partition = [['a'], ['c']]\none_way = true"), (20, "partition = [['a', 'b'], ['b', 'c']]")]);
+    on_one_host_and_on(3, &episode, |run| {
+        assert_lost(fates(run, "a", "c", 10..30));
+        assert_delay(fates(run, "c", "a", 10..20), 0);
+        assert_lost(fates(run, "c", "a", 20..30));
+        for (from, to) in [("a", "b"), ("b", "a"), ("b", "c"), ("c", "b")] {
+            assert_delay(fates(run, from, to, 10..29), 0);
+        }
+    });
+}
+
+/// Runs `link.py` over a link with these conditions. `check` gets each datagram's number and delay, and the stream's time.
+fn over_link(conditions: &str, check: impl Fn(Vec<(u64, u64)>, u64)) {
+    let episode = script("a", "link.py", &["send", "b"])
+        + &script("b", "link.py", &["receive"])
+        + "verdict = true\n"
+        + &faults(&[(0, &format!("link = {{ from = 'a', to = 'b', {conditions} }}"))]);
+    on_one_host_and_on(2, &format!("seed = 1\n{episode}"), |run| {
+        let stream = &run.rows("episode", "b", "stream")[0];
+        assert_eq!(stream[0], 2_000_000);
+        check(run.rows("episode", "b", "datagram").iter().map(|row| (row[0], row[1])).collect(), stream[1]);
+    });
+}
+
+/// Under netem, the last datagram takes 830 ms and the stream 16.7 s.
+#[test]
+fn a_bandwidth_spaces_packets_and_slows_a_stream() {
+    over_link("bandwidth = '1Mbit/s', latency = '20ms'", |datagrams, stream_ns| {
+        assert!(datagrams.iter().map(|(number, _)| *number).eq(0..100));
+        for (number, delay_ns) in datagrams {
+            assert!(delay_ns.abs_diff((28 + 8 * number) * MILLISECOND_NS) < MARGIN_NS, "{number}: {delay_ns}");
+        }
+        assert!((16 * SECOND_NS..20 * SECOND_NS).contains(&stream_ns), "{stream_ns}");
+    });
+}
+
+#[test]
+fn jitter_reorders_and_duplicates_arrive_twice_and_a_stream_shows_neither() {
+    over_link("latency = '20ms', jitter = '500ms', duplicate = 1.0", |datagrams, _| {
+        let numbers: Vec<_> = datagrams.iter().map(|(number, _)| *number).collect();
+        assert!(!numbers.is_sorted() && numbers.into_iter().sorted().eq((0..200).map(|nth| nth / 2)));
+        let due = 20 * MILLISECOND_NS..520 * MILLISECOND_NS + MARGIN_NS;
+        assert!(datagrams.iter().all(|(_, delay_ns)| due.contains(delay_ns)), "{datagrams:?}");
+    });
+}
+
+#[test]
+fn a_seed_loses_the_same_packets_on_any_placement() {
+    let first = std::cell::OnceCell::new();
+    over_link("loss = 0.3, duplicate = 0.3", |datagrams, _| {
+        let numbers: Vec<_> = datagrams.into_iter().map(|(number, _)| number).collect();
+        assert!(!numbers.iter().copied().eq(0..100));
+        assert_eq!(*first.get_or_init(|| numbers.clone()), numbers);
+    });
+}
+
+#[test]
+fn steps_of_one_members_date_add_up_and_outlast_a_power_loss() {
+    let dates = |name| member(name, &["sh", "-c", "sleep 5; while echo date $(date +%s%N); do sleep 10; done"]);
+    let step = "clock = { member = 'a', ahead = '1h' }";
+    let steps = faults(&[(10, step), (20, "kill = 'a'"), (21, step), (30, "restart = 'a'")]);
+    on_one_host_and_on(2, &(dates("a") + &dates("b") + &judge(40) + &steps), |run| {
+        let seconds = |name| run.rows("episode", name, "date").iter().map(|row| row[0] / SECOND_NS).collect::<Vec<_>>();
+        assert_eq!([seconds("a"), seconds("b")], [vec![5, 3615, 7235], vec![5, 15, 25, 35]]);
+    });
+}
+
+#[test]
+fn a_throttle_slows_computing_and_not_sleeping_until_it_is_lifted() {
+    let work = "import time\nfor _ in range(3):\n time.sleep(10 - time.monotonic() % 10)\n began = time.monotonic_ns()\n \
+                for _ in range(20): sum(range(200_000)); time.time()\n print('took', began, time.monotonic_ns() - began)";
+    let throttles =
+        faults(&[(15, "throttle = { member = 'm', by = 200 }"), (29, "throttle = { member = 'm', by = 1 }")]);
+    let scratch = Scratch::new();
+    scratch.run(&(verdict_member("m", &["python3", "-c", work]) + &throttles), &[]).ok();
+    let rows = rows(&scratch.stdout("episode", "m"), "took");
+    let [before, during, after] = [0, 1, 2].map(|nth| rows[nth][1]);
+    // Hosts' speeds vary from moment to moment, but not tenfold.
+    assert!(during > 20 * before.max(after), "{rows:?}");
+    assert!(rows.iter().all(|row| row[0] % (10 * SECOND_NS) < 1000 * MILLISECOND_NS), "{rows:?}");
+}
+
+#[test]
+fn a_crash_ends_a_member_in_the_middle_of_computing() {
+    let spin = "if [ -e ran ]; then cut -d. -f1 /proc/uptime; else touch ran; exec python3 -c 'while 1: pass'; fi";
+    let scratch = Scratch::new();
+    scratch.run(&(verdict_member("m", &["sh", "-c", spin]) + &faults(&[(1, "relaunch = 'm'")])), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "m"), "1\n");
 }

@@ -27,6 +27,10 @@ pub enum ToGuest<'a> {
     SlowDisk { flush_ns: u64 },
     /// From now on computing takes this share of its usual time. It outlasts a power-off.
     Throttle { percent: u64 },
+    /// Kills every process, and says nothing of the command's end. Once they are gone, it may be started again.
+    Crash { relaunch: bool },
+    /// Moves `CLOCK_REALTIME` forward.
+    StepDate { ahead_ns: u64 },
     /// Whether the member stands still, with no timers and no packets.
     Freeze(bool),
     /// An IPv4 or IPv6 packet. Those that arrive at one instant come in the order of their senders.

@@ -9,8 +9,7 @@ pub use table::FutexState;
 use crate::{
     machine,
     prelude::*,
-    sched::NEVER,
-    time::{Clock, Timespec, deadline_after},
+    time::{Clock, Deadline, Timespec, deadline_after},
 };
 use linux_raw_sys::general::*;
 use table::{ANY, Key};
@@ -22,12 +21,12 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
     let command = op & !(FUTEX_PRIVATE_FLAG | FUTEX_CLOCK_REALTIME);
     let key_of = |word| Key::new(thread, word, op & FUTEX_PRIVATE_FLAG != 0);
     let is_realtime = op & FUTEX_CLOCK_REALTIME != 0;
-    let deadline_ns = || -> Result<u64> {
-        let Some(timeout) = Ptr::<Timespec>::new(fourth).read_optional()? else { return Ok(NEVER) };
+    let deadline = || -> Result<Deadline> {
+        let Some(timeout) = Ptr::<Timespec>::new(fourth).read_optional()? else { return Ok(Deadline::NEVER) };
         Ok(match command {
-            FUTEX_WAIT => deadline_after(timeout.to_ns()?),
-            _ if is_realtime || command == FUTEX_LOCK_PI => Clock::Real.deadline_ns(timeout.to_ns()?),
-            _ => Clock::Monotonic.deadline_ns(timeout.to_ns()?),
+            FUTEX_WAIT => Deadline::At(deadline_after(timeout.to_ns()?)),
+            _ if is_realtime || command == FUTEX_LOCK_PI => Deadline::on(Clock::Real, timeout.to_ns()?),
+            _ => Deadline::on(Clock::Monotonic, timeout.to_ns()?),
         })
     };
     // Linux wakes one waiter even when asked for none.
@@ -36,9 +35,9 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
         _ if is_realtime && !matches!(command, FUTEX_WAIT_BITSET | FUTEX_LOCK_PI2) => Err(Errno::ENOSYS),
         FUTEX_WAIT_BITSET | FUTEX_WAKE_BITSET if last == 0 => Err(Errno::EINVAL),
         FUTEX_WAIT | FUTEX_WAIT_BITSET => {
-            let (deadline_ns, key) = (deadline_ns()?, key_of(word)?);
+            let (deadline, key) = (deadline()?, key_of(word)?);
             expect(word, value)?;
-            match table::wait(thread, &[key], if command == FUTEX_WAIT { ANY } else { last }, deadline_ns) {
+            match table::wait(thread, &[key], if command == FUTEX_WAIT { ANY } else { last }, deadline) {
                 Err(Errno::ERESTARTSYS) if fourth != 0 => Err(Errno::ERESTARTNOHAND),
                 outcome => outcome.and(Ok(0)),
             }
@@ -58,7 +57,7 @@ fn futex(thread: &Thread, word: Ptr<u32>, op: u32, value: u32, fourth: usize, ot
             let second_count = if operate(other, last)? { at_least_one(fourth as u32) } else { 0 };
             Ok(table::wake(first, ANY, at_least_one(value)) + table::wake(second, ANY, second_count))
         }
-        FUTEX_LOCK_PI | FUTEX_LOCK_PI2 => owned::lock(thread, word, key_of(word)?, Some(deadline_ns()?)),
+        FUTEX_LOCK_PI | FUTEX_LOCK_PI2 => owned::lock(thread, word, key_of(word)?, Some(deadline()?)),
         FUTEX_TRYLOCK_PI => owned::lock(thread, word, key_of(word)?, None),
         FUTEX_UNLOCK_PI => owned::unlock(thread, word, key_of(word)?),
         _ => Err(machine::unsupported(&format!("futex operation {command}"), Errno::ENOSYS)),
@@ -79,10 +78,10 @@ fn wait_for_any(thread: &Thread, list: Ptr<Watched>, len: u32, flags: u32, until
     if flags != 0 || list.is_null() || !(1..=FUTEX_WAITV_MAX).contains(&len) {
         return Err(Errno::EINVAL);
     }
-    let deadline_ns = match (until.read_optional()?, clock) {
-        (None, _) => NEVER,
-        (Some(time), CLOCK_REALTIME) => Clock::Real.deadline_ns(time.to_ns()?),
-        (Some(time), CLOCK_MONOTONIC) => Clock::Monotonic.deadline_ns(time.to_ns()?),
+    let deadline = match (until.read_optional()?, clock) {
+        (None, _) => Deadline::NEVER,
+        (Some(time), CLOCK_REALTIME) => Deadline::on(Clock::Real, time.to_ns()?),
+        (Some(time), CLOCK_MONOTONIC) => Deadline::on(Clock::Monotonic, time.to_ns()?),
         _ => return Err(Errno::EINVAL),
     };
     let list = list.read_vec(len as usize)?;
@@ -92,7 +91,7 @@ fn wait_for_any(thread: &Thread, list: Ptr<Watched>, len: u32, flags: u32, until
     };
     let keys = list.iter().map(key_of).collect::<Result<Vec<_>>>()?;
     list.iter().try_for_each(|watched| expect(watched.word, watched.value as u32))?;
-    table::wait(thread, &keys, ANY, deadline_ns)
+    table::wait(thread, &keys, ANY, deadline)
 }
 
 fn expect(word: Ptr<u32>, value: u32) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Futexes whose word names its owner: priority-inheriting and robust ones, and the word that a join waits on.
 
 use super::table::{self, ANY, Key};
-use crate::prelude::*;
+use crate::{prelude::*, time::Deadline};
 use linux_raw_sys::general::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS, ROBUST_LIST_LIMIT};
 
 pub const CALLS: &[Call] = calls![
@@ -14,7 +14,7 @@ pub const CALLS: &[Call] = calls![
 type RobustHead = [usize; 3];
 
 /// With no deadline it only tries. Threads have no priorities to inherit, so this is a plain lock.
-pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline_ns: Option<u64>) -> Result {
+pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline: Option<Deadline>) -> Result {
     loop {
         let value = word.read()?;
         match value & FUTEX_TID_MASK {
@@ -23,7 +23,7 @@ pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline_ns: Optio
             owner => thread.process.find_thread(owner).ok_or(Errno::ESRCH)?,
         };
         word.write(&(value | FUTEX_WAITERS))?;
-        match table::wait(thread, &[key], ANY, deadline_ns.ok_or(Errno::EAGAIN)?) {
+        match table::wait(thread, &[key], ANY, deadline.ok_or(Errno::EAGAIN)?) {
             // glibc would take `EINTR` to mean that it has the lock.
             Err(Errno::ERESTARTSYS) => return Err(Errno::ERESTARTNOINTR),
             outcome => outcome?,

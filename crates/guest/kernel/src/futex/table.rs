@@ -1,9 +1,6 @@
 //! Who waits on which word.
 
-use crate::{
-    prelude::*,
-    sched::{self, Woken},
-};
+use crate::{prelude::*, sched::Woken, time::Deadline};
 
 const BUCKET_BITS: u32 = 6;
 /// The bitset that matches every other.
@@ -72,12 +69,12 @@ impl Default for FutexState {
 }
 
 /// Sleeps until one of the words is woken, and gives its index.
-pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline_ns: u64) -> Result {
+pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline: Deadline) -> Result {
     for (index, &key) in keys.iter().enumerate() {
         key.bucket().borrow_mut().push(Waiter { key, bitset, index, thread: thread.to_rc() });
     }
     let outcome = loop {
-        match (sched::block(deadline_ns), thread.futex.woken_by.take()) {
+        match (deadline.block(thread), thread.futex.woken_by.take()) {
             (_, Some(index)) => break Ok(index),
             (Woken::Notified, None) => {}
             (Woken::TimedOut, None) => break Err(Errno::ETIMEDOUT),

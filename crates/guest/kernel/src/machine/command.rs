@@ -5,7 +5,7 @@ use crate::{
     entropy,
     prelude::*,
     process::{self, Launch, Status},
-    sched::clock,
+    sched::{self, TaskKind, clock},
 };
 use linux_raw_sys::general::SIGKILL;
 use lockstep_device::{FromGuest, Stream};
@@ -28,6 +28,21 @@ pub(super) fn start() {
     // Programs seed their generators from the clock, so members that boot together start in different microseconds.
     let delay_ns = u64::from(boot.index) * 1000 + entropy::random::<u64>() % 1000;
     process::launch(Launch { command: boot.command.clone(), stdin: None, stdout, stderr, on_exit, delay_ns });
+}
+
+/// A relaunch waits until the killed processes are gone, since they hold ports and locks. As on Linux, one that waits
+/// for the disk goes only when that wait ends.
+pub(super) fn crash(relaunch: bool) {
+    let (run, dying) = (next_run(), process::all());
+    process::kill_all();
+    if relaunch {
+        sched::spawn(TaskKind::Service, move || {
+            dying.iter().for_each(|process| process.wait_for_end());
+            if RUN.get() == run {
+                start();
+            }
+        });
+    }
 }
 
 pub(super) fn power_off() {

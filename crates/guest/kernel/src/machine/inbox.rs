@@ -1,11 +1,12 @@
 //! The agent's messages, each of which takes effect at its own time.
 
-use super::{channel, power, requests};
+use super::{channel, command, power, requests};
 use crate::{
     entropy, mm, net,
     prelude::*,
     process,
     sched::{self, NEVER, clock},
+    time,
     vfs::tree::durability,
 };
 use lockstep_device::{Delivery, ToGuest, decode};
@@ -115,6 +116,8 @@ fn obey(message: ToGuest) {
             sched::end_slice();
             INBOX.is_frozen.set(is_frozen);
         }
+        ToGuest::Crash { relaunch } => command::crash(relaunch),
+        ToGuest::StepDate { ahead_ns } => time::step_date(ahead_ns),
         ToGuest::Throttle { percent } => sched::throttle(percent),
         ToGuest::SlowDisk { flush_ns } => requests::set_flush_ns(flush_ns),
         ToGuest::DiskFault { full, fail_ppm } => durability::set_fault(full, fail_ppm),

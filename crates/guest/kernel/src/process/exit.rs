@@ -7,7 +7,7 @@ use crate::{
     futex, io, ipc,
     ns::{self, PidNamespace},
     prelude::*,
-    sched::Events,
+    sched::{Events, NEVER},
     signal::{self, Info},
 };
 use linux_raw_sys::general::{SIGCHLD, SIGKILL};
@@ -154,6 +154,12 @@ pub fn notify_parent(process: &Process, status: Status) {
 }
 
 impl Process {
+    /// Waits until its last thread has ended.
+    pub fn wait_for_end(&self) {
+        let has_ended = || self.threads.borrow().is_empty().then_some(()).ok_or(Errno::EAGAIN);
+        let _ = self.endings.retry(Events::IN, NEVER, has_ended);
+    }
+
     pub(super) fn adopt(self: &Rc<Self>, child: &Rc<Self>) {
         child.parent.replace(Rc::downgrade(self));
         self.children.borrow_mut().push(child.clone());

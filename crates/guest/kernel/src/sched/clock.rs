@@ -45,6 +45,10 @@ pub fn epoch_ns() -> u64 {
     CLOCK.epoch_ns.get()
 }
 
+pub fn set_epoch(epoch_ns: u64) {
+    CLOCK.epoch_ns.set(epoch_ns);
+}
+
 pub fn boot(epoch_ns: u64) {
     CLOCK.uptime_ns.set(now().wrapping_neg());
     CLOCK.epoch_ns.set(epoch_ns);

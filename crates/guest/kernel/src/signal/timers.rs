@@ -5,7 +5,7 @@ use crate::{
     prelude::*,
     process::{CpuClock, Process},
     sched::{NEVER, Timer, clock},
-    time::{Clock, Itimerspec, SECOND_NS, Timespec, Timeval},
+    time::{Clock, FollowsDate, Itimerspec, SECOND_NS, Timespec, Timeval, follow_date},
 };
 use linux_raw_sys::general::*;
 
@@ -58,11 +58,26 @@ pub(super) struct SignalTimer {
     thread: Option<Weak<Thread>>,
     info: Option<Info>,
     due_ns: Cell<u64>,
+    is_absolute: Cell<bool>,
     interval_ns: Cell<u64>,
     /// How many expiries its queued signal stands for.
     expiries: Cell<u64>,
     last_overruns: Cell<u64>,
     timer: Timer,
+}
+
+impl FollowsDate for SignalTimer {
+    fn date_stepped(&self, ahead_ns: u64) {
+        let due_ns = self.due_ns.get();
+        if !self.is_absolute.get() || due_ns == NEVER {
+            return;
+        }
+        // Cluster time has no readings before zero, so the periods that would fall there are taken out.
+        let early_ns = ahead_ns.saturating_sub(due_ns);
+        let skipped = if self.interval_ns.get() == 0 { 0 } else { early_ns.div_ceil(self.interval_ns.get()) };
+        self.due_ns.set((due_ns + skipped * self.interval_ns.get()).saturating_sub(ahead_ns));
+        self.expire(skipped);
+    }
 }
 
 impl SignalTimer {
@@ -75,6 +90,7 @@ impl SignalTimer {
                 thread,
                 info,
                 due_ns: Cell::new(NEVER),
+                is_absolute: Cell::new(false),
                 interval_ns: Cell::new(0),
                 expiries: Cell::new(0),
                 last_overruns: Cell::new(0),
@@ -101,10 +117,15 @@ impl SignalTimer {
 
     /// Signals if it is due, and arms the next check. A CPU clock runs no faster than cluster time.
     fn check(&self) {
+        self.expire(0);
+    }
+
+    /// As [`Self::check`], with this many expiries more.
+    fn expire(&self, earlier: u64) {
         let (Some(now_ns), Some(info), Some(process)) = (self.now_ns(), self.info, self.process.upgrade()) else {
             return;
         };
-        let expiries = self.advance(now_ns);
+        let expiries = earlier + self.advance(now_ns);
         self.timer.set(match (&self.base, self.due_ns.get()) {
             (_, NEVER) => NEVER,
             (Base::Cpu(_), due_ns) => clock::now().saturating_add((due_ns - now_ns).max(CPU_CHECK_NS)),
@@ -138,6 +159,7 @@ impl SignalTimer {
     /// Returns the old setting. A value of zero disarms it.
     fn set(&self, [interval_ns, value_ns]: [u64; 2], is_absolute: bool) -> [u64; 2] {
         let old = self.get();
+        self.is_absolute.set(is_absolute);
         self.due_ns.set(match &self.base {
             _ if value_ns == 0 => NEVER,
             _ if !is_absolute => value_ns.saturating_add(self.now_ns().unwrap_or(0)),
@@ -215,7 +237,11 @@ fn timer_create(thread: &Thread, clock: i32, event: Ptr<Notification>, id_out: P
     }
     id_out.write(&id)?;
     let info = (event.how != SIGEV_NONE).then(|| Info::of_timer(event.signal, id, event.value));
-    timers.posix.borrow_mut().insert(id, SignalTimer::new(&thread.process, base, target, info));
+    let timer = SignalTimer::new(&thread.process, base, target, info);
+    if matches!(timer.base, Base::Elapsed(Clock::Real)) {
+        follow_date(Rc::<SignalTimer>::downgrade(&timer));
+    }
+    timers.posix.borrow_mut().insert(id, timer);
     timers.next_id.set(id + 1);
     Ok(())
 }

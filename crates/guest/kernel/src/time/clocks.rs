@@ -1,4 +1,4 @@
-//! Reading the clocks. None can be set, since all members share one date.
+//! Reading the clocks. No program can set one: only a fault steps the date.
 
 use super::{Timespec, Timeval};
 use crate::{

@@ -1,6 +1,6 @@
 //! Waiting for nothing but time.
 
-use super::{Clock, Timespec};
+use super::{Clock, Deadline, Timespec};
 use crate::{
     prelude::*,
     process,
@@ -20,29 +20,29 @@ pub fn deadline_after(duration_ns: u64) -> u64 {
 }
 
 /// Gives the time that was left, if a signal came first.
-fn sleep_until(deadline_ns: u64) -> Option<u64> {
-    if deadline_ns <= clock::now() {
+fn sleep_until(thread: &Thread, deadline: Deadline) -> Option<u64> {
+    if deadline.ns() <= clock::now() {
         // Programs sleep for no time in order to let another thread run.
         sched::yield_now();
         return None;
     }
     loop {
-        match sched::block(deadline_ns) {
+        match deadline.block(thread) {
             Woken::Notified => {}
             Woken::TimedOut => return None,
-            Woken::Interrupted => return deadline_ns.checked_sub(clock::now()),
+            Woken::Interrupted => return deadline.ns().checked_sub(clock::now()),
         }
     }
 }
 
 /// With one CPU, CPU time cannot pass faster than the clock, so sleeping for what is left never overshoots.
-fn sleep_on_cpu_clock(id: i32, reading_ns: u64) -> Result<Option<u64>> {
+fn sleep_on_cpu_clock(thread: &Thread, id: i32, reading_ns: u64) -> Result<Option<u64>> {
     loop {
         let left_ns = reading_ns.saturating_sub(process::cpu_clock_ns(id)?);
         if left_ns == 0 {
             return Ok(None);
         }
-        if sleep_until(deadline_after(left_ns)).is_some() {
+        if sleep_until(thread, Deadline::At(deadline_after(left_ns))).is_some() {
             return Ok(Some(reading_ns.saturating_sub(process::cpu_clock_ns(id)?)));
         }
     }
@@ -53,16 +53,16 @@ fn nanosleep(thread: &Thread, duration: Ptr<Timespec>, left: Ptr<Timespec>) -> R
 }
 
 #[inline]
-fn clock_nanosleep(_: &Thread, id: i32, flags: u32, time: Ptr<Timespec>, left: Ptr<Timespec>) -> Result<()> {
+fn clock_nanosleep(thread: &Thread, id: i32, flags: u32, time: Ptr<Timespec>, left: Ptr<Timespec>) -> Result<()> {
     if let CLOCK_MONOTONIC_RAW | CLOCK_MONOTONIC_COARSE | CLOCK_REALTIME_COARSE | CLOCK_THREAD_CPUTIME_ID = id as u32 {
         return Err(Errno::EOPNOTSUPP);
     }
     let (time_ns, absolute) = (time.read()?.to_ns()?, flags & TIMER_ABSTIME != 0);
     let interrupted = match (Clock::from_id(id), absolute) {
-        (Some(clock), true) => sleep_until(clock.deadline_ns(time_ns)),
-        (Some(_), false) => sleep_until(deadline_after(time_ns)),
-        (None, true) => sleep_on_cpu_clock(id, time_ns)?,
-        (None, false) => sleep_on_cpu_clock(id, process::cpu_clock_ns(id)?.saturating_add(time_ns))?,
+        (Some(clock), true) => sleep_until(thread, Deadline::on(clock, time_ns)),
+        (Some(_), false) => sleep_until(thread, Deadline::At(deadline_after(time_ns))),
+        (None, true) => sleep_on_cpu_clock(thread, id, time_ns)?,
+        (None, false) => sleep_on_cpu_clock(thread, id, process::cpu_clock_ns(id)?.saturating_add(time_ns))?,
     };
     let Some(left_ns) = interrupted else { return Ok(()) };
     if !absolute {

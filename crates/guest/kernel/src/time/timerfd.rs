@@ -1,6 +1,6 @@
 //! Timers that are read like files.
 
-use super::{Clock, Itimerspec, Timespec, deadline_after};
+use super::{Clock, FollowsDate, Itimerspec, Timespec, deadline_after, follow_date};
 use crate::{
     file::{File, OpenFile, Stat, anonymous_stat, install_anonymous, no_offset},
     prelude::*,
@@ -21,6 +21,10 @@ struct TimerFd {
     /// a periodic timer on the real clock may start before the cluster did.
     first_ns: Cell<Option<i128>>,
     interval_ns: Cell<u64>,
+    /// The flags that it was last set with.
+    flags: Cell<u32>,
+    /// The date has stepped, and its reader asked to be told.
+    is_cancelled: Cell<bool>,
     timer: Timer,
     queue: WaitQueue,
 }
@@ -57,6 +61,18 @@ impl TimerFd {
     }
 }
 
+impl FollowsDate for TimerFd {
+    fn date_stepped(&self, ahead_ns: u64) {
+        if self.flags.get() & TFD_TIMER_ABSTIME != 0 {
+            self.arm(self.first_ns.get().map(|first_ns| first_ns - i128::from(ahead_ns)));
+            if self.flags.get() & TFD_TIMER_CANCEL_ON_SET != 0 {
+                self.is_cancelled.set(true);
+                self.queue.notify(Events::IN);
+            }
+        }
+    }
+}
+
 impl File for TimerFd {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
         no_offset(offset)?;
@@ -64,6 +80,11 @@ impl File for TimerFd {
             return Err(Errno::EINVAL);
         }
         self.queue.retry(Events::IN, open.deadline_ns(), || {
+            if self.is_cancelled.take() {
+                // Linux also forgets an expiry, and does not restart a periodic timer that had one.
+                self.arm(self.first_ns.get().filter(|first_ns| *first_ns > clock::now().into()));
+                return Err(Errno::ECANCELED);
+            }
             let (count @ 1.., next_ns) = self.expirations(clock::now()) else { return Err(Errno::EAGAIN) };
             self.arm(next_ns);
             to.write(count.as_bytes())
@@ -72,7 +93,7 @@ impl File for TimerFd {
 
     fn poll(&self) -> Events {
         let is_due = self.first_ns.get().is_some_and(|first_ns| first_ns <= clock::now().into());
-        if is_due { Events::IN } else { Events::empty() }
+        if is_due || self.is_cancelled.get() { Events::IN } else { Events::empty() }
     }
 
     fn wait_queue(&self) -> Option<&WaitQueue> {
@@ -97,8 +118,19 @@ fn create(thread: &Thread, id: u32, flags: u32) -> Result<i32> {
     let queue = WaitQueue::default();
     let waiters = queue.clone();
     let timer = Timer::new(move || waiters.notify(Events::IN));
-    let file = TimerFd { clock, first_ns: Cell::new(None), interval_ns: Cell::new(0), timer, queue };
-    install_anonymous(thread, Rc::new(file), flags)
+    let file = Rc::new(TimerFd {
+        clock,
+        first_ns: None.into(),
+        interval_ns: 0.into(),
+        flags: 0.into(),
+        is_cancelled: false.into(),
+        timer,
+        queue,
+    });
+    if clock == Clock::Real {
+        follow_date(Rc::<TimerFd>::downgrade(&file));
+    }
+    install_anonymous(thread, file, flags)
 }
 
 fn find(thread: &Thread, fd: i32) -> Result<Rc<TimerFd>> {
@@ -114,11 +146,16 @@ fn set_time(thread: &Thread, fd: i32, flags: u32, new: Ptr<Itimerspec>, old: Ptr
     let timer = find(thread, fd)?;
     let before = timer.setting();
     timer.interval_ns.set(interval_ns);
+    timer.flags.set(flags);
     timer.arm((value_ns != 0).then(|| match timer.clock {
         _ if flags & TFD_TIMER_ABSTIME == 0 => deadline_after(value_ns).into(),
         Clock::Real if value_ns < clock::epoch_ns() => i128::from(value_ns) - i128::from(clock::epoch_ns()),
         clock => clock.deadline_ns(value_ns).into(),
     }));
+    // The new setting holds all the same.
+    if timer.is_cancelled.take() && value_ns != 0 && flags == TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET {
+        return Err(Errno::ECANCELED);
+    }
     old.write_optional(&before)
 }
 

@@ -6,6 +6,9 @@ use lockstep_device::ToGuest;
 use lockstep_episode::Action;
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
+/// Linux's clocks end in 2262. Steps stop 30 years short of that, as they do there.
+const LAST_DATE_NS: u64 = i64::MAX as u64 - 30 * 365 * 86_400 * 1_000_000_000;
+
 /// A member has lost power. Its kernel must see to that before the cluster goes on, and before it is powered on again.
 pub struct PowerLoss {
     pub slot: usize,
@@ -61,18 +64,30 @@ impl World {
                 let text = format!("`{}` did nothing, since the member was off", action.to_line(&self.plan.names));
                 member.add_notice(at_ns, &text);
             }
-            Action::Crash { .. } => _ = member.record.exit_code.get_or_insert(KILLED_CODE),
-            Action::Relaunch { .. } => member.record.exit_code = None,
+            Action::Crash { .. } => {
+                member.record.exit_code.get_or_insert(KILLED_CODE);
+                member.inbox.push(at_ns, &ToGuest::Crash { relaunch: false });
+            }
+            Action::Relaunch { .. } => {
+                member.record.exit_code = None;
+                member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
+            }
             Action::Freeze { .. } => member.set_frozen(member.power != Power::Off, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),
             Action::Disk { flush_ns, full, fail, .. } => {
                 member.inbox.push(at_ns, &ToGuest::SlowDisk { flush_ns });
                 member.inbox.push(at_ns, &ToGuest::DiskFault { full, fail_ppm: (fail * 1e6).ceil() as u32 });
             }
+            Action::Clock { ahead_ns, .. } => {
+                let ahead_ns = ahead_ns.min(LAST_DATE_NS.saturating_sub(self.plan.epoch_ns + member.date_ahead_ns));
+                member.date_ahead_ns += ahead_ns;
+                if member.power == Power::On {
+                    member.inbox.push(at_ns, &ToGuest::StepDate { ahead_ns });
+                }
+            }
             Action::Throttle { by, .. } => {
                 member.inbox.push(at_ns, &ToGuest::Throttle { percent: (by * 100.0) as u64 })
             }
-            Action::Clock { .. } => {}
             Action::Partition { .. } | Action::Heal | Action::Link { .. } => unreachable!("it names no member"),
         }
         None

@@ -1,0 +1,68 @@
+//! Steps of the date. As on Linux, what waits for a date comes due that much sooner, and what waits for a duration does not.
+
+use super::Clock;
+use crate::{
+    prelude::*,
+    sched::{self, NEVER, Task, Woken, clock},
+};
+
+/// A timer that may be set for a date.
+pub trait FollowsDate {
+    fn date_stepped(&self, ahead_ns: u64);
+}
+
+static TIMERS: Global<RefCell<Vec<Weak<dyn FollowsDate>>>> = Global::new(RefCell::new(Vec::new()));
+/// The threads that wait for a date, by id.
+static SLEEPERS: Global<RefCell<BTreeMap<u32, Rc<Task>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+/// Tells the timer of every step, for as long as it lives.
+pub fn follow_date(timer: Weak<dyn FollowsDate>) {
+    let mut timers = TIMERS.borrow_mut();
+    if timers.len() == timers.capacity() {
+        timers.retain(|timer| timer.strong_count() > 0);
+    }
+    timers.push(timer);
+}
+
+pub fn step_date(ahead_ns: u64) {
+    clock::set_epoch(clock::epoch_ns() + ahead_ns);
+    let timers = TIMERS.borrow().clone();
+    timers.iter().filter_map(Weak::upgrade).for_each(|timer| timer.date_stepped(ahead_ns));
+    SLEEPERS.borrow().values().for_each(|task| task.wake());
+}
+
+/// The end of a thread's wait.
+#[derive(Clone, Copy)]
+pub enum Deadline {
+    /// In cluster time.
+    At(u64),
+    Date(u64),
+}
+
+impl Deadline {
+    pub const NEVER: Self = Self::At(NEVER);
+
+    /// When this clock reads `reading_ns`.
+    pub fn on(clock: Clock, reading_ns: u64) -> Self {
+        if clock == Clock::Real { Self::Date(reading_ns) } else { Self::At(clock.deadline_ns(reading_ns)) }
+    }
+
+    /// The cluster time, unless the date steps before then.
+    #[inline]
+    pub fn ns(self) -> u64 {
+        match self {
+            Self::At(ns) => ns,
+            Self::Date(date_ns) => Clock::Real.deadline_ns(date_ns),
+        }
+    }
+
+    /// As [`sched::block`]. A step counts as a notification.
+    #[inline]
+    pub fn block(self, thread: &Thread) -> Woken {
+        let Self::Date(_) = self else { return sched::block(self.ns()) };
+        SLEEPERS.borrow_mut().insert(thread.tid(), sched::current());
+        let woken = sched::block(self.ns());
+        SLEEPERS.borrow_mut().remove(&thread.tid());
+        woken
+    }
+}
