@@ -3,7 +3,7 @@
 use super::ResultFolder;
 use crate::{
     exit::{Exit, Result},
-    print::{Printer, counted, happenings, harmless, nanoseconds, retries, seconds, shell_word, stamp},
+    print::{Printer, counted, happenings, harmless, retries, seconds, shell_word, stamp},
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -94,7 +94,7 @@ impl Finished {
         }
         lines.extend(retries(report));
         let mut happened =
-            Vec::from_iter(happenings(report).map(|(at_ns, text)| format!("at {}: {text}", nanoseconds(at_ns))));
+            Vec::from_iter(happenings(report).map(|(at_ns, text)| format!("at {:.3}s: {text}", at_ns as f64 / 1e9)));
         if let left_out @ 2.. = happened.len().saturating_sub(happenings_shown.saturating_mul(2)) {
             happened.splice(happenings_shown..happenings_shown + left_out, [format!("... and {left_out} more ...")]);
         }

@@ -32,6 +32,7 @@ mod power_loss;
 mod programs;
 mod reports;
 mod run;
+mod search;
 mod timers;
 mod verdicts;
 mod warps;

@@ -1,0 +1,110 @@
+//! `lockstep search` and `lockstep shrink`.
+
+use crate::support::{Farm, Scratch, eventually};
+use serde_json::Value;
+
+/// It loses its data to two power losses: one while it compacts, and one in the repair that follows.
+const TWO_STEPS: &str = r#"
+    seed = 1
+    computing = "free"
+    vars = { loss = "exit 7" }
+    sweep = [{ faults = 4, actions = ["kill", "freeze"], lasting = ["1s", "5s"] }]
+    [[member]]
+    name = "store"
+    count = 2
+    command = ["bash", "-c", '''
+        step() { touch /$1; sync; echo "$1 <b>$RANDOM"; sleep 0.3; rm /$1; sync; echo "$1 done"; }
+        [ -e /repairing ] && { echo "lost block $RANDOM"; {loss}; rm /repairing; }
+        [ -e /compacting ] && { rm /compacting; sync; sleep 2; step repairing; }
+        while :; do sleep 7; step compacting; done''']
+    [[member]]
+    name = "judge"
+    command = ["sleep", "70"]
+    verdict = true"#;
+
+fn actions(report: &Value) -> Vec<&str> {
+    let faults = report["faults"].as_array().unwrap().iter();
+    faults.map(|fault| fault["action"].as_str().unwrap().split(' ').next().unwrap()).collect()
+}
+
+#[test]
+fn a_search_hands_over_a_shrunk_failure_that_replays() {
+    let scratch = Scratch::new();
+    scratch.write("episode.toml", TWO_STEPS).write("out/episode.failure-2/record.json", "of an earlier search");
+    let search =
+        scratch.lockstep(&["search", "episode.toml", "--first", "--jobs", "4", "--junit", "junit.xml"]).exits(1);
+    assert!(search.stdout.contains("lost block") && search.stdout.contains("1 distinct failure"), "{}", search.stdout);
+    let report = scratch.report("episode.failure-1");
+    assert_eq!(actions(&report), ["kill", "restart", "kill", "restart"]);
+    assert!(!scratch.path("out/episode.failure-2").exists());
+    assert_eq!(scratch.read("junit.xml").matches("<failure").count(), 1);
+    let page = scratch.read("out/search.html");
+    assert!(page.contains("lost block") && !page.contains("<b>"));
+
+    let replay =
+        scratch.lockstep(&["replay", "out/episode.failure-1", "--json"]).exits(1).stdout.parse::<Value>().unwrap();
+    assert!(report["digest"].is_string() && replay["digest"] == report["digest"]);
+}
+
+#[test]
+fn a_detached_search_of_a_mended_program_finds_nothing_and_names_what_it_missed() {
+    let farm = Farm::up(1);
+    let assertion = |kind: &str, hit: bool| {
+        let fields = serde_json::json!({
+            "assert_type": kind.to_lowercase(), "display_type": kind, "message": format!("my {kind}"), "id": kind,
+            "must_hit": true, "hit": hit, "condition": false,
+        });
+        serde_json::json!({ "antithesis_assert": fields }).to_string()
+    };
+    let lines = [assertion("Always", false), assertion("Sometimes", true)].join("\n");
+    let judge = format!("[\"sh\", \"-c\", '''echo '{lines}' > $ANTITHESIS_SDK_LOCAL_OUTPUT; sleep 70''']");
+    farm.write("episode.toml", TWO_STEPS.replace(r#"["sleep", "70"]"#, &judge));
+    let flags = ["search", "episode.toml", "--set", "loss=true", "--jobs", "2", "--batch", "hunt", "--detach"];
+    assert_eq!(farm.lockstep(&flags).exits(0).stdout, "hunt\n");
+    let collect = || {
+        farm.lockstep(&["collect", "hunt", "--no-wait", "--json", "--junit", "junit.xml"])
+            .exits(3)
+            .stdout
+            .parse::<Value>()
+            .unwrap()
+    };
+    let status =
+        eventually("it has looked", || Some(collect()).filter(|status| status["branches"].as_u64() > Some(100)));
+    assert_eq!(status["findings"].as_array().unwrap().len(), 0);
+    assert_eq!([&status["never_reached"][0], &status["never_true"][0]], ["my Always", "my Sometimes"]);
+    assert!(farm.read("junit.xml").contains("<error"));
+}
+
+#[test]
+fn a_search_in_which_no_fault_happens_is_no_pass() {
+    let scratch = Scratch::new();
+    scratch.write("episode.toml", format!("fork_at = '10m'\n{TWO_STEPS}"));
+    scratch.lockstep(&["search", "episode.toml", "--for", "1s", "--jobs", "2"]).exits(1);
+    assert!(!scratch.path("out/episode.failure-1").exists());
+}
+
+#[test]
+fn shrinking_drops_and_shortens_faults() {
+    let scratch = Scratch::new();
+    let faults = r#"fault = [
+        { at = "1s", partition = [["store0"], ["store1"]] }, { at = "4s", heal = true },
+        { at = "2s", kill = "store1" }, { at = "3s", restart = "store1" },
+        # This one matters only in that it delays the compaction by a second.
+        { at = "5s", freeze = "store0" }, { at = "8s", thaw = "store0" },
+        { at = "8.15s", kill = "store0" }, { at = "20s", restart = "store0" },
+        { at = "22.15s", kill = "store0" }, { at = "30s", restart = "store0" },
+        { at = "50s", freeze = "store1" },
+    ]"#;
+    let episode = TWO_STEPS.lines().filter(|line| !line.contains("sweep")).collect::<Vec<_>>().join("\n");
+    scratch.run(&format!("{faults}\n{episode}"), &[]).exits(1);
+    scratch.lockstep(&["shrink", "out/episode", "--out", "out", "--jobs", "4"]).exits(0);
+    let report = scratch.report("episode.shrunk");
+    assert_eq!(actions(&report), ["kill", "restart", "kill", "restart"]);
+    assert!(report["cluster_seconds"].as_f64() < Some(10.0), "{report}");
+    assert_eq!(report["exit_codes"]["store0"], 7);
+    assert_eq!(actions(&scratch.report("episode")).len(), 10);
+    scratch.lockstep(&["replay", "out/episode.shrunk"]).exits(1);
+
+    scratch.run(&episode, &[]).exits(0);
+    assert!(scratch.lockstep(&["shrink", "out/episode"]).exits(2).stderr.contains("no failure"));
+}
