@@ -79,6 +79,11 @@ pub trait File: Any {
     /// What `/proc/self/fd` links to, such as a path or `pipe:[7]`.
     fn name(&self) -> Vec<u8>;
 
+    /// The lines that it adds to its file in `/proc/self/fdinfo`.
+    fn details(&self) -> String {
+        String::new()
+    }
+
     fn ioctl(&self, _open: &OpenFile, _request: u32, _argument: Addr) -> Result {
         Err(Errno::ENOTTY)
     }

@@ -84,7 +84,7 @@ fn fcntl(thread: &Thread, fd: i32, command: u32, argument: usize) -> Result {
         F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => {
             sigio::command(&open, command, argument)
         }
-        F_GETLEASE => Ok(F_UNLCK as usize),
+        F_GETLEASE | F_SETLEASE | F_NOTIFY => vfs::lease_command(&open, fd, command, number),
         _ => Err(machine::unsupported(&format!("fcntl {command}"), Errno::EINVAL)),
     }
 }

@@ -11,11 +11,19 @@ pub const CALLS: &[Call] = calls![__NR_eventfd => create_plain, __NR_eventfd2 =>
 
 const MAX_COUNT: u64 = u64::MAX - 1;
 
-struct EventFd {
+pub(super) struct EventFd {
     count: Cell<u64>,
     /// A read takes one, and not all.
     is_semaphore: bool,
     queue: WaitQueue,
+}
+
+impl EventFd {
+    /// Adds one on the kernel's behalf, which may take it past what a program can.
+    pub fn signal(&self) {
+        self.count.update(|count| count.saturating_add(1));
+        self.queue.notify(Events::IN);
+    }
 }
 
 impl File for EventFd {
@@ -42,7 +50,7 @@ impl File for EventFd {
             return Err(Errno::EINVAL);
         }
         self.queue.retry(Events::OUT, open.deadline_ns(), || {
-            if added > MAX_COUNT - self.count.get() {
+            if added > MAX_COUNT.saturating_sub(self.count.get()) {
                 return Err(Errno::EAGAIN);
             }
             self.count.update(|count| count + added);
@@ -55,6 +63,7 @@ impl File for EventFd {
         match self.count.get() {
             0 => Events::OUT,
             MAX_COUNT => Events::IN,
+            u64::MAX => Events::IN | Events::ERR,
             _ => Events::IN | Events::OUT,
         }
     }

@@ -1,5 +1,6 @@
 //! Calls on any descriptor, and the files that belong to no disk or network.
 
+mod aio;
 mod descriptors;
 mod epoll;
 mod eventfd;
@@ -10,9 +11,18 @@ mod read_write;
 mod sigio;
 mod splice;
 
+pub use aio::MAX_EVENTS as MAX_AIO_EVENTS;
 pub use sigio::Notifier;
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] =
-    &[descriptors::CALLS, epoll::CALLS, eventfd::CALLS, pipe::CALLS, poll::CALLS, read_write::CALLS, splice::CALLS];
+pub const CALLS: &[&[Call]] = &[
+    aio::CALLS,
+    descriptors::CALLS,
+    epoll::CALLS,
+    eventfd::CALLS,
+    pipe::CALLS,
+    poll::CALLS,
+    read_write::CALLS,
+    splice::CALLS,
+];

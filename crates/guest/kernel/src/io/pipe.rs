@@ -22,6 +22,12 @@ const PIPE_BUF: usize = 4096;
 const DEFAULT_CAPACITY: usize = 64 << 10;
 /// Linux's default `pipe-max-size`.
 const MAX_CAPACITY: usize = 1 << 20;
+/// Linux's default `pipe-user-pages-soft`, and the size of an ordinary user's new pipes past it.
+pub const SOFT_LIMIT_PAGES: usize = 16_384;
+const SHRUNK_CAPACITY: usize = 2 * PAGE;
+
+/// The capacity of each ordinary user's pipes.
+static RESERVED_BYTES: Global<RefCell<BTreeMap<u32, usize>>> = Global::new(RefCell::new(BTreeMap::new()));
 
 pub struct Pipe {
     bytes: RefCell<VecDeque<u8>>,
@@ -31,6 +37,8 @@ pub struct Pipe {
     packets: RefCell<VecDeque<Range<usize>>>,
     buffered: Buffered,
     capacity: Cell<usize>,
+    /// Who made it, if that user's pipes are limited.
+    user: Cell<Option<u32>>,
     readers: Side,
     writers: Side,
     inode: u64,
@@ -47,13 +55,42 @@ struct Side {
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, consumed, packets, buffered, readers, writers, queue) = Default::default();
+        let (bytes, consumed, packets, buffered, user, readers, writers, queue) = Default::default();
         let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
-        Self { bytes, consumed, packets, buffered, capacity, readers, writers, inode, queue }
+        Self { bytes, consumed, packets, buffered, capacity, user, readers, writers, inode, queue }
+    }
+}
+
+impl Drop for Pipe {
+    fn drop(&mut self) {
+        self.set_capacity(0);
     }
 }
 
 impl Pipe {
+    fn set_capacity(&self, bytes: usize) {
+        let before = self.capacity.replace(bytes);
+        if let Some(user) = self.user.get() {
+            RESERVED_BYTES
+                .borrow_mut()
+                .entry(user)
+                .and_modify(|total| *total = *total + bytes - before)
+                .or_insert(bytes);
+        }
+    }
+
+    /// Whether its user's limit allows it this size.
+    fn may_grow_to(&self, bytes: usize) -> bool {
+        let reserved = self.user.get().and_then(|user| RESERVED_BYTES.borrow().get(&user).copied());
+        reserved.is_none_or(|total| total + bytes - self.capacity() <= SOFT_LIMIT_PAGES * PAGE)
+    }
+
+    fn count_against(&self, user: u32) {
+        self.capacity.set(0);
+        self.user.set(Some(user));
+        self.set_capacity(if self.may_grow_to(DEFAULT_CAPACITY) { DEFAULT_CAPACITY } else { SHRUNK_CAPACITY });
+    }
+
     pub(super) fn capacity(&self) -> usize {
         self.capacity.get()
     }
@@ -62,9 +99,10 @@ impl Pipe {
         match bytes.max(PAGE).next_power_of_two() {
             _ if bytes > 1 << 31 => Err(Errno::EINVAL),
             capacity if capacity > MAX_CAPACITY && !thread.credentials().can(CAP_SYS_RESOURCE) => Err(Errno::EPERM),
+            capacity if capacity > self.capacity() && !self.may_grow_to(capacity) => Err(Errno::EPERM),
             capacity if capacity < self.len() => Err(Errno::EBUSY),
             capacity => {
-                self.capacity.set(capacity);
+                self.set_capacity(capacity);
                 self.queue.notify(Events::OUT);
                 Ok(capacity)
             }
@@ -192,7 +230,7 @@ impl Drop for End {
             (0, 0) => {
                 self.pipe.consume(usize::MAX);
                 self.pipe.bytes.take();
-                self.pipe.capacity.set(DEFAULT_CAPACITY);
+                self.pipe.set_capacity(DEFAULT_CAPACITY);
             }
             (0, _) | (_, 0) => self.pipe.queue.notify(Events::HUP | Events::ERR),
             _ => {}
@@ -295,6 +333,8 @@ fn create(thread: &Thread, to: Ptr<[i32; 2]>, flags: u32) -> Result<()> {
     }
     let (files, ends) = (thread.files(), pair(flags & O_NONBLOCK));
     ends[1].flags.update(|own| own | flags & O_DIRECT);
+    let who = thread.credentials();
+    of(&ends[0]).filter(|_| !who.can(CAP_SYS_RESOURCE)).inspect(|pipe| pipe.count_against(who.uid.real));
     let fds = ends.map(|end| files.install(end, flags & O_CLOEXEC != 0));
     let outcome = fds[0].and_then(|read| to.write(&[read, fds[1]?]));
     outcome.inspect_err(|_| fds.into_iter().flatten().for_each(|fd| _ = files.close(fd)))

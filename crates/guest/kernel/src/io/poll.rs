@@ -3,6 +3,7 @@
 use crate::{
     file::FdTable,
     prelude::*,
+    process,
     sched::{self, Events, NEVER, Woken, clock},
     signal,
     time::{self, Timespec, Timeval},
@@ -77,7 +78,7 @@ fn with_timespec(timeout: Ptr<Timespec>, wait: impl FnOnce(&mut u64) -> Result) 
     let given_ns = timeout.read_timeout_ns()?;
     let mut left_ns = given_ns;
     let outcome = wait(&mut left_ns);
-    if left_ns != given_ns {
+    if left_ns != given_ns && !process::current().process.options.has_sticky_timeouts() {
         // Linux too lets a timeout in read-only memory pass.
         let _ = timeout.write(&Timespec::from_ns(left_ns));
     }
@@ -162,7 +163,7 @@ fn select(
     let given_ns = timeout.read_optional()?.map(carried).map_or(Ok(NEVER), Timeval::to_ns)?;
     let mut left_ns = given_ns;
     let outcome = select_sets(thread, fd_limit, [read, write, except], &mut left_ns);
-    if left_ns != given_ns {
+    if left_ns != given_ns && !thread.process.options.has_sticky_timeouts() {
         let _ = timeout.write(&Timeval::from_ns(left_ns));
     }
     outcome

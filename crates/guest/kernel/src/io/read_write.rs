@@ -66,7 +66,7 @@ fn pwritev(thread: &Thread, fd: i32, from: Ptr<IoVec>, count: usize, offset: i64
 }
 
 /// The file with a call's `RWF_*` flags added to its own, and the call's position, where -1 is the file's own.
-fn with_flags(thread: &Thread, fd: i32, offset: i64, flags: u32) -> Result<(Rc<OpenFile>, Option<u64>)> {
+pub(super) fn with_flags(thread: &Thread, fd: i32, offset: i64, flags: u32) -> Result<(Rc<OpenFile>, Option<u64>)> {
     let offset = (offset != -1).then(|| position(offset)).transpose()?;
     let open = thread.files().get(fd)?;
     if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND) != 0 {

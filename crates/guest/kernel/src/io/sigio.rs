@@ -9,7 +9,7 @@ use crate::{
 };
 use linux_raw_sys::general::{
     F_GETOWN, F_GETOWN_EX, F_GETSIG, F_OWNER_PGRP, F_OWNER_PID, F_OWNER_TID, F_SETOWN, F_SETOWN_EX, FASYNC, POLL_ERR,
-    POLL_HUP, POLL_IN, POLL_OUT, SIGIO,
+    POLL_HUP, POLL_IN, POLL_MSG, POLL_OUT, POLLMSG, SIGIO,
 };
 
 /// Signals a file's owner of its events.
@@ -27,10 +27,33 @@ impl Watcher for Notifier {
     fn notify(self: Rc<Self>, events: Events) {
         let codes = [(Events::IN, POLL_IN), (Events::OUT, POLL_OUT), (Events::HUP, POLL_HUP)];
         let code = codes.iter().find(|(event, _)| events.intersects(*event)).map_or(POLL_ERR, |&(_, code)| code);
+        self.send(code, events.bits());
+    }
+}
+
+impl Notifier {
+    pub fn of(open: &OpenFile) -> &Rc<Self> {
+        open.notifier.get_or_init(Rc::default)
+    }
+
+    /// Has the signals name this descriptor, and go to the running process unless they have an owner.
+    pub fn adopt(&self, fd: i32) {
+        self.fd.set(fd);
+        if let [_, 0] = self.owner.get() {
+            self.owner.set([F_OWNER_PID, process::current().process.pid]);
+        }
+    }
+
+    /// Tells of a broken lease, or of a change in a folder.
+    pub fn send_message(&self) {
+        self.send(POLL_MSG, Events::IN.bits() | POLLMSG);
+    }
+
+    fn send(&self, code: u32, band: u32) {
         let mut info = Info::of_kernel(SIGIO);
         if self.signal.get() != 0 {
             (info.signal, info.code) = (self.signal.get(), code as i32);
-            (info.origin, info.value) = ([events.bits(), 0], self.fd.get() as u64);
+            (info.origin, info.value) = ([band, 0], self.fd.get() as u64);
         }
         let (processes, thread) = match self.owner.get() {
             [_, 0] => return,
@@ -55,13 +78,9 @@ impl Watcher for Notifier {
     }
 }
 
-fn notifier(open: &OpenFile) -> &Rc<Notifier> {
-    open.notifier.get_or_init(Rc::default)
-}
-
 /// Starts or stops the signals, after `O_ASYNC` was changed through `fd`.
 pub(super) fn flag_changed(open: &OpenFile, fd: i32) {
-    let notifier = notifier(open);
+    let notifier = Notifier::of(open);
     let queue = open.file.wait_queue().filter(|_| open.has_flag(FASYNC));
     let watcher = Rc::<Notifier>::downgrade(notifier);
     notifier.fd.set(fd);
@@ -81,7 +100,7 @@ fn set_owner(notifier: &Notifier, [kind, number]: [u32; 2]) -> Result {
 
 /// Serves the `fcntl`s that get and set the owner and the signal.
 pub(super) fn command(open: &OpenFile, command: u32, argument: usize) -> Result {
-    let (notifier, number) = (notifier(open), argument as i32);
+    let (notifier, number) = (Notifier::of(open), argument as i32);
     let [kind, id] = notifier.owner.get();
     match (command, [kind, process::current().process.number_of(id)]) {
         (F_GETOWN, [F_OWNER_PGRP, group]) => Ok((group as usize).wrapping_neg()),

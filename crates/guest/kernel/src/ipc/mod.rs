@@ -1,13 +1,28 @@
-//! System V shared memory and semaphores.
+//! System V shared memory, semaphores and message queues, and POSIX message queues.
 
+mod messages;
+mod named_queues;
 mod registry;
 mod semaphores;
 mod shared_memory;
 
-pub use registry::Registry;
-pub use semaphores::{Set, undo_changes};
+pub use messages::{DEFAULT_CAPACITY as MESSAGE_QUEUE_BYTES, MAX_MESSAGE_BYTES, Queue as MessageQueue};
+pub use named_queues::NamedQueue;
+pub use registry::{MAX_OBJECTS, Registry};
+pub use semaphores::{Set, limits as semaphore_limits, undo_changes};
 pub use shared_memory::Segment;
 
-use crate::prelude::*;
+use crate::{
+    prelude::*,
+    process,
+    vfs::generated::Node::{self, Made},
+};
 
-pub const CALLS: &[&[Call]] = &[semaphores::CALLS, shared_memory::CALLS];
+pub const CALLS: &[&[Call]] = &[messages::CALLS, named_queues::CALLS, semaphores::CALLS, shared_memory::CALLS];
+
+/// `/proc/sysvipc`.
+pub const PROC_FILES: &[(&str, Node)] = &[
+    ("msg", Made(|| messages::table(&process::current()))),
+    ("sem", Made(|| semaphores::table(&process::current()))),
+    ("shm", Made(|| shared_memory::table(&process::current()))),
+];

@@ -13,9 +13,10 @@ const IPC_EXCL: u32 = 0o2000;
 pub const IPC_RMID: u32 = 0;
 pub const IPC_SET: u32 = 1;
 pub const IPC_STAT: u32 = 2;
+pub const IPC_INFO: u32 = 3;
 pub const READ: u32 = 4;
 pub const WRITE: u32 = 2;
-const MAX_OBJECTS: usize = 4096;
+pub const MAX_OBJECTS: usize = 4096;
 
 /// Linux's `ipc64_perm`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -114,6 +115,31 @@ impl<T> Registry<T> {
 
     pub fn get(&self, id: i32) -> Result<Rc<Object<T>>> {
         self.objects.borrow().get(&id).cloned().ok_or(Errno::EINVAL)
+    }
+
+    /// An object whose status is wanted. The commands that list objects number them by their ids.
+    pub fn get_to_read(&self, id: i32, is_public: bool) -> Result<Rc<Object<T>>> {
+        self.get(id).and_then(|object| if is_public { Ok(object) } else { object.require(READ).and(Ok(object)) })
+    }
+
+    pub fn highest_id(&self) -> usize {
+        self.objects.borrow().last_key_value().map_or(0, |(&id, _)| id as usize)
+    }
+
+    /// A file of `/proc/sysvipc`. `figures` gives an object's columns before its owners, and those after them.
+    pub fn table(&self, heading: &str, figures: impl Fn(&Object<T>) -> (Vec<u64>, Vec<u64>)) -> String {
+        let row = |cells: Vec<String>| cells.iter().map(|cell| format!("{cell:>10} ")).collect::<String>() + "\n";
+        let describe = |(id, object): (&i32, &Rc<Object<T>>)| {
+            let Permissions { key, uid, gid, creator_uid, creator_gid, mode, .. } = object.permissions.get();
+            let (before, after) = figures(object);
+            let numbers = before.into_iter().chain([uid, gid, creator_uid, creator_gid].map(u64::from)).chain(after);
+            row([key.to_string(), id.to_string(), format!("{mode:o}")]
+                .into_iter()
+                .chain(numbers.map(|it| it.to_string()))
+                .collect())
+        };
+        row(heading.split(' ').map(String::from).collect())
+            + &self.objects.borrow().iter().map(describe).collect::<String>()
     }
 
     pub fn all(&self) -> Vec<Rc<Object<T>>> {

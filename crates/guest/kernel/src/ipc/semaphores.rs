@@ -2,11 +2,11 @@
 
 use super::registry::*;
 use crate::{
-    machine,
     ns::{IpcNamespace, Pid},
     prelude::*,
     process::Process,
     sched::{Events, WaitQueue},
+    signal,
     time::{self, Timespec},
 };
 
@@ -26,6 +26,9 @@ const GETNCNT: u32 = 14;
 const GETZCNT: u32 = 15;
 const SETVAL: u32 = 16;
 const SETALL: u32 = 17;
+const SEM_STAT: u32 = 18;
+const SEM_INFO: u32 = 19;
+const SEM_STAT_ANY: u32 = 20;
 const MAX_VALUE: i32 = 32_767;
 const MAX_SET_LEN: usize = 32_000;
 const MAX_OPERATIONS: usize = 500;
@@ -133,7 +136,7 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
     }
     object.require(if operations.iter().any(|operation| operation.change != 0) { WRITE } else { READ })?;
     let mut waiting = None;
-    let outcome = set.changed.retry(Events::IN, deadline_ns, || {
+    let attempt = || {
         set.stop_waiting(waiting.take());
         if set.removed.get() {
             return Err(Errno::EIDRM);
@@ -145,7 +148,8 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
             }
             refused => Ok(refused.is_none()),
         }
-    });
+    };
+    let outcome = signal::until_stopped(thread, || set.changed.retry(Events::IN, deadline_ns, attempt));
     set.stop_waiting(waiting);
     match outcome {
         Ok(true) => Ok(()),
@@ -170,12 +174,14 @@ fn assign(object: &Object<Set>, first: usize, values: &[i32], pid: &Pid) -> Resu
 }
 
 fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) -> Result {
-    if !matches!(command, IPC_RMID | IPC_SET | IPC_STAT | GETPID..=SETALL) {
-        return Err(machine::unsupported(&format!("semctl command {command}"), Errno::EINVAL));
+    match command {
+        IPC_INFO | SEM_INFO => return summarize(&thread.namespaces().ipc.semaphores, command, argument.cast()),
+        IPC_RMID | IPC_SET | IPC_STAT | GETPID..=SEM_STAT_ANY => {}
+        _ => return Err(Errno::EINVAL),
     }
     let (object, index, pid) = (thread.namespaces().ipc.semaphores.get(id)?, index as usize, &thread.process.numbers);
     let set = &object.body;
-    if matches!(command, IPC_STAT | GETPID..=GETZCNT) {
+    if matches!(command, IPC_STAT | SEM_STAT | GETPID..=GETZCNT) {
         object.require(READ)?;
     }
     let chosen = || set.semaphores.borrow().get(index).cloned().ok_or(Errno::EINVAL);
@@ -197,11 +203,12 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
             let values: Vec<i32> = argument.cast::<u16>().read_vec(set.len())?.into_iter().map(i32::from).collect();
             assign(&object, 0, &values, pid)?;
         }
-        IPC_STAT => {
+        IPC_STAT | SEM_STAT | SEM_STAT_ANY => {
             let permissions = argument.cast::<Permissions>();
             permissions.write(&object.permissions.get())?;
             let rest = [set.operated_at.get(), 0, object.changed_at.get(), 0, set.len() as u64, 0, 0];
             permissions.at(1).cast().write(&rest)?;
+            return Ok(if command == IPC_STAT { 0 } else { id as usize });
         }
         IPC_SET => object.set_permissions(argument.cast())?,
         _ => {
@@ -212,4 +219,25 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
         }
     }
     Ok(0)
+}
+
+/// Fills Linux's `seminfo` with the limits, and for `SEM_INFO` with what is in use.
+fn summarize(sets: &Registry<Set>, command: u32, to: Ptr<[u32; 10]>) -> Result {
+    let (all, most, value) = (sets.all(), MAX_OBJECTS * MAX_SET_LEN, MAX_VALUE as usize);
+    let [used, total] =
+        if command == SEM_INFO { [all.len(), all.iter().map(|set| set.body.len()).sum()] } else { [20, value] };
+    let info = [most, MAX_OBJECTS, most, most, MAX_SET_LEN, MAX_OPERATIONS, MAX_OPERATIONS, used, value, total];
+    to.write(&info.map(|figure| figure as u32)).and(Ok(sets.highest_id()))
+}
+
+/// `/proc/sysvipc/sem`.
+pub fn table(thread: &Thread) -> String {
+    thread.namespaces().ipc.semaphores.table("key semid perms nsems uid gid cuid cgid otime ctime", |set| {
+        (vec![set.body.len() as u64], vec![set.body.operated_at.get(), set.changed_at.get()])
+    })
+}
+
+/// `/proc/sys/kernel/sem`.
+pub fn limits() -> String {
+    format!("{MAX_SET_LEN}\t{}\t{MAX_OPERATIONS}\t{MAX_OBJECTS}\n", MAX_OBJECTS * MAX_SET_LEN)
 }

@@ -3,7 +3,7 @@
 use super::registry::*;
 use crate::{
     file::OpenFile,
-    fs, machine,
+    fs,
     mm::{AddressSpace, Extent, Mapping, Placement, Region, page_ceil, page_floor},
     ns::{IpcNamespace, Pid},
     prelude::*,
@@ -20,8 +20,12 @@ const SHM_EXEC: u32 = 0o100000;
 const SHM_HUGETLB: u32 = 0o4000;
 /// In the mode: the segment goes when its last attachment does.
 const SHM_DEST: u32 = 0o1000;
+const SHM_LOCKED: u32 = 0o2000;
 const SHM_LOCK: u32 = 11;
 const SHM_UNLOCK: u32 = 12;
+const SHM_STAT: u32 = 13;
+const SHM_INFO: u32 = 14;
+const SHM_STAT_ANY: u32 = 15;
 
 pub struct Segment {
     file: Rc<OpenFile>,
@@ -48,6 +52,10 @@ impl Segment {
     /// Each mapping holds the file, so forks, exits and `munmap` need no hooks to be counted.
     fn attachments(&self) -> usize {
         Rc::strong_count(&self.file) - 1
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.file.file.stat().map_or(0, |stat| stat.blocks * 512)
     }
 
     fn backs(&self, region: &Region) -> bool {
@@ -116,35 +124,65 @@ fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     Ok(())
 }
 
-fn shmctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result<()> {
-    if !matches!(command, IPC_STAT | IPC_SET | IPC_RMID | SHM_LOCK | SHM_UNLOCK) {
-        return Err(machine::unsupported(&format!("shmctl command {command}"), Errno::EINVAL));
-    }
-    let object = segments(&thread.namespaces().ipc).get(id)?;
+fn status(thread: &Thread, object: &Object<Segment>) -> Status {
     let segment = &object.body;
+    Status {
+        permissions: object.permissions.get(),
+        size: segment.size,
+        times: [&segment.attached_at, &segment.detached_at, &object.changed_at].map(Cell::get),
+        pids: [&segment.creator_pid, &segment.last_pid.borrow()]
+            .map(|pid| pid.number_in(thread.process.pid_namespace())),
+        attachments: segment.attachments(),
+        unused: [0; 2],
+    }
+}
+
+fn shmctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
+    let namespace = &thread.namespaces().ipc;
+    let all = segments(namespace);
     match command {
-        IPC_STAT => {
-            object.require(READ)?;
-            argument.cast().write(&Status {
-                permissions: object.permissions.get(),
-                size: segment.size,
-                times: [&segment.attached_at, &segment.detached_at, &object.changed_at].map(Cell::get),
-                pids: [&segment.creator_pid, &segment.last_pid.borrow()]
-                    .map(|pid| pid.number_in(thread.process.pid_namespace())),
-                attachments: segment.attachments(),
-                unused: [0; 2],
-            })
+        IPC_INFO => {
+            let most = MAX_OBJECTS as u64;
+            let limits = [Extent::BYTES, 1, most, most, most * Extent::BYTES / PAGE as u64, 0, 0, 0, 0];
+            argument.cast().write(&limits).and(Ok(all.highest_id()))
         }
-        IPC_SET => object.set_permissions(argument.cast()),
-        IPC_RMID => {
+        SHM_INFO => {
+            let pages =
+                |bytes: fn(&Segment) -> u64| all.all().iter().map(|it| bytes(&it.body).div_ceil(PAGE as u64)).sum();
+            let usage = [all.all().len() as u64, pages(|it| it.size as u64), pages(Segment::stored_bytes), 0, 0, 0];
+            argument.cast().write(&usage).and(Ok(all.highest_id()))
+        }
+        IPC_STAT | SHM_STAT | SHM_STAT_ANY => {
+            let object = all.get_to_read(id, command == SHM_STAT_ANY)?;
+            argument.cast().write(&status(thread, &object)).and(Ok(if command == IPC_STAT { 0 } else { id as usize }))
+        }
+        IPC_SET => all.get(id)?.set_permissions(argument.cast()).and(Ok(0)),
+        IPC_RMID | SHM_LOCK | SHM_UNLOCK => {
+            let object = all.get(id)?;
             object.require_owner()?;
             let mut permissions = object.permissions.get();
-            (permissions.key, permissions.mode) = (IPC_PRIVATE, permissions.mode | SHM_DEST);
+            match command {
+                IPC_RMID => (permissions.key, permissions.mode) = (IPC_PRIVATE, permissions.mode | SHM_DEST),
+                // Nothing is ever swapped out, so the mark is all that there is to a lock.
+                SHM_LOCK => permissions.mode |= SHM_LOCKED,
+                _ => permissions.mode &= !SHM_LOCKED,
+            }
             object.permissions.set(permissions);
-            segments(&thread.namespaces().ipc);
-            Ok(())
+            segments(namespace);
+            Ok(0)
         }
-        // Nothing is ever swapped out.
-        _ => object.require_owner(),
+        _ => Err(Errno::EINVAL),
     }
+}
+
+/// `/proc/sysvipc/shm`.
+pub fn table(thread: &Thread) -> String {
+    let heading = "key shmid perms size cpid lpid nattch uid gid cuid cgid atime dtime ctime rss swap";
+    segments(&thread.namespaces().ipc).table(heading, |object| {
+        let Status { size, pids: [creator, last], attachments, times, .. } = status(thread, object);
+        (
+            vec![size as u64, creator.into(), last.into(), attachments as u64],
+            [&times[..], &[object.body.stored_bytes(), 0]].concat(),
+        )
+    })
 }

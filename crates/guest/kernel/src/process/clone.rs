@@ -105,7 +105,7 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
         if request.has(CLONE_THREAD) { thread.process.clone() } else { new_process(thread, &pid, &request, &group)? };
     let told = if request.has(CLONE_CHILD_SETTID) { request.child_tid } else { Ptr::NULL };
     let child = Thread::spawn(pid, process, inheritance, move |_| _ = told.write_optional(&own_tid));
-    child.scheduling.set(thread.scheduling.get().for_child());
+    child.scheduling.set(thread.scheduling.get().for_child(thread.task.timer_slack_ns.get()));
     child.seccomp.replace(thread.seccomp.borrow().clone());
     child.signals.inherit(&thread.signals, !request.has(CLONE_VM) || request.has(CLONE_VFORK));
     if request.has(CLONE_CHILD_CLEARTID) {
@@ -180,6 +180,7 @@ fn new_process(thread: &Thread, pid: &Pid, request: &Request, group: &Rc<Cgroup>
     let process = Rc::new(Process {
         signals: source.signals.for_child(request.has(CLONE_SIGHAND)),
         options: source.options.for_child(),
+        maker: if request.has(CLONE_PARENT) { source.maker.clone() } else { Rc::downgrade(&thread.to_rc()).into() },
         group: source.group.clone(),
         session: source.session.clone(),
         exit_signal: exit_signal.into(),

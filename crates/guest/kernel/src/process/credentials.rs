@@ -29,6 +29,30 @@ impl Ids {
     }
 }
 
+bitflags::bitflags! {
+    /// Exceptions to the rules for root's capabilities. The bit above each one locks it.
+    #[derive(Clone, Copy, Debug, Default)]
+    pub struct SecureBits: u8 {
+        const NO_ROOT = 1;
+        const NO_SETUID_FIXUP = 4;
+        const KEEP_CAPABILITIES = 16;
+        const NO_AMBIENT_RAISE = 64;
+        const _ = !0;
+    }
+}
+
+impl SecureBits {
+    /// Fails if that would change a locked bit, or a lock.
+    pub fn change_to(&mut self, new: Self) -> Result<()> {
+        let locks = self.bits() & 0xaa;
+        if (self.bits() ^ new.bits()) & (locks | locks >> 1) != 0 {
+            return Err(Errno::EPERM);
+        }
+        *self = new;
+        Ok(())
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Credentials {
     pub uid: Ids,
@@ -41,7 +65,7 @@ pub struct Credentials {
     pub inheritable: u64,
     pub bounding: u64,
     pub ambient: u64,
-    pub keeps_capabilities: bool,
+    pub secure_bits: SecureBits,
     pub no_new_privileges: bool,
 }
 
@@ -67,12 +91,21 @@ impl Credentials {
         }
     }
 
+    /// Whether it acts as another user or group than it did `before`.
+    pub(super) fn acts_otherwise(&self, before: &Self) -> bool {
+        let acting = |it: &Self| [it.uid.effective, it.uid.fs, it.gid.effective, it.gid.fs];
+        acting(self) != acting(before)
+    }
+
     /// Capabilities come and go with user zero.
     pub(super) fn set_uid(&mut self, new: Ids) {
         let old = core::mem::replace(&mut self.uid, new);
+        if self.secure_bits.contains(SecureBits::NO_SETUID_FIXUP) {
+            return;
+        }
         if old.includes(0) && !new.includes(0) {
             self.ambient = 0;
-            if !self.keeps_capabilities {
+            if !self.secure_bits.contains(SecureBits::KEEP_CAPABILITIES) {
                 (self.permitted, self.effective) = (0, 0);
             }
         }
@@ -92,10 +125,13 @@ impl Credentials {
         let (uid, gid) = (switch(self.uid, S_ISUID, uid), switch(self.gid, S_ISGID | S_IXGRP, gid));
         let switched = (uid.effective, gid.effective) != (self.uid.effective, self.gid.effective);
         let ambient = if switched { 0 } else { self.ambient };
-        let permitted = if uid.real == 0 || uid.effective == 0 { self.bounding | self.inheritable } else { ambient };
+        let is_root = |id: u32| id == 0 && !self.secure_bits.contains(SecureBits::NO_ROOT);
+        let permitted =
+            if is_root(uid.real) || is_root(uid.effective) { self.bounding | self.inheritable } else { ambient };
         let permitted = if self.no_new_privileges { permitted & self.permitted } else { permitted };
-        let effective = if uid.effective == 0 { permitted } else { ambient };
-        Self { uid, gid, effective, permitted, ambient, keeps_capabilities: false, ..self.clone() }
+        let secure_bits = self.secure_bits - SecureBits::KEEP_CAPABILITIES;
+        let effective = if is_root(uid.effective) { permitted } else { ambient };
+        Self { uid, gid, effective, permitted, ambient, secure_bits, ..self.clone() }
     }
 }
 
@@ -104,6 +140,9 @@ impl Thread {
     pub fn change_credentials(&self, edit: impl FnOnce(&mut Credentials) -> Result<()>) -> Result<()> {
         let mut credentials = Credentials::clone(&self.credentials());
         edit(&mut credentials)?;
+        if credentials.acts_otherwise(&self.credentials()) {
+            self.process.options.note_new_identity();
+        }
         self.credentials.replace(Rc::new(credentials));
         Ok(())
     }

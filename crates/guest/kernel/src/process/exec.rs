@@ -82,15 +82,18 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     thread.context.replace(context);
     thread.unshare_files();
     thread.files().close_for_exec();
+    process.options.reset_for_exec(credentials.acts_otherwise(&thread.credentials()));
     thread.credentials.replace(Rc::new(credentials));
     thread.set_name(invocation.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default());
     thread.signals.reset_for_exec();
     process.signals.reset_for_exec();
-    process.options.is_undumpable.set(false);
     process.program.replace(Some(Rc::new(program)));
     process.exit_signal.set(SIGCHLD);
     process.lineage.take();
     process.has_execed.set(true);
+    if thread.is_traced() {
+        crate::signal::raise(SIGTRAP);
+    }
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use crate::{
     sched::{Events, NEVER},
     signal::{self, Info},
 };
-use linux_raw_sys::general::{SIGCHLD, SIGKILL};
+use linux_raw_sys::general::{SI_USER, SIGCHLD, SIGKILL};
 
 pub const CALLS: &[Call] = calls![__NR_exit => exit, __NR_exit_group => exit_group];
 
@@ -70,6 +70,7 @@ pub(super) fn end_thread(thread: &Thread) {
         thread.numbers().set_thread(None);
     }
     signal::retarget(process);
+    hand_on_children(thread);
     if let State::Dying(status) = process.state()
         && process.threads.borrow().is_empty()
     {
@@ -81,6 +82,23 @@ pub(super) fn end_thread(thread: &Thread) {
     process.endings.notify(Events::IN);
 }
 
+/// As on Linux, the parent whose death a child can ask to hear of is one thread.
+fn hand_on_children(thread: &Thread) {
+    let heir = thread.process.threads().into_iter().min_by_key(|other| other.is_ending());
+    for child in thread.process.children() {
+        // An adopted child counts as the first thread's.
+        let maker = child.maker.borrow().upgrade().filter(|maker| maker.process.pid == thread.process.pid);
+        if maker.map_or(thread.tid() == thread.process.pid || heir.is_none(), |maker| core::ptr::eq(&*maker, thread)) {
+            child.maker.replace(heir.as_ref().map(Rc::downgrade).unwrap_or_default());
+            if let signal @ 1.. = child.options.parent_death_signal.get() {
+                let mut info = Info::of_sender(signal, SI_USER as i32, thread);
+                info.origin[0] = child.number_of(thread.process.pid);
+                let _ = signal::send(&child, None, info);
+            }
+        }
+    }
+}
+
 fn end_process(process: &Rc<Process>, status: Status) {
     let namespace = process.pid_namespace();
     if process.is_init() {
@@ -89,7 +107,7 @@ fn end_process(process: &Rc<Process>, status: Status) {
     }
     process.cgroup().note_ended();
     process.program.take();
-    process.detach(|_| true);
+    process.detach(|_| true, 0);
     process.signals.stop_timers();
     let children = process.children.take();
     let ancestors = core::iter::successors(process.parent(), |ancestor| ancestor.parent());
@@ -101,7 +119,6 @@ fn end_process(process: &Rc<Process>, status: Status) {
         child.exit_signal.set(SIGCHLD);
         child.parent.take();
         reaper.iter().for_each(|reaper| reaper.adopt(child));
-        signal::send_from_kernel(child, child.options.parent_death_signal.get());
         if let (State::Zombie, Some(status)) = (child.state(), child.unreported.get()) {
             notify_parent(child, status);
         }
@@ -130,7 +147,7 @@ fn become_zombie(process: &Process, status: Status) {
     process.endings.notify(Events::IN);
     if let Some(on_exit) = process.on_exit.take() {
         let (_, value) = status.code_and_value();
-        on_exit(value as i32 + if matches!(status, Status::Killed(_)) { 128 } else { 0 });
+        on_exit(value as i32 + if matches!(status, Status::Exited(_)) { 0 } else { 128 });
     }
 }
 

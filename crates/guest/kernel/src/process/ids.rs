@@ -130,6 +130,9 @@ fn capget(thread: &Thread, header: Ptr<u32>, to: Ptr<Halves>) -> Result<()> {
         Ok(_) | Err(Errno::EINVAL) if to.is_null() => return Ok(()),
         header => header?,
     };
+    if tid < 0 {
+        return Err(Errno::EINVAL);
+    }
     let credentials = thread.or_other(tid)?.credentials();
     let sets = [credentials.effective, credentials.permitted, credentials.inheritable];
     to.write_slice(&[0, 32].map(|shift| sets.map(|set| (set >> shift) as u32))[..halves])

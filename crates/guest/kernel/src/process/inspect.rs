@@ -1,65 +1,162 @@
-//! Looking into other threads: enough of `ptrace` for leak checkers and stack samplers, which
-//! hold a thread, read its registers and memory, and let it go. Nothing can be stepped or traced.
+//! Looking into other threads: enough of `ptrace` for leak checkers and stack samplers, which hold a thread, use its
+//! registers and memory, and let it go, and for a parent that watches its child's signals. No call can be traced.
 
-use super::{Process, State};
-use crate::{machine, prelude::*, user::IoVec};
-use linux_raw_sys::{general::CAP_SYS_PTRACE, ptrace::*};
+use super::{Process, State, Status, kill};
+use crate::{
+    file::OpenFile,
+    machine,
+    prelude::*,
+    sched::{self, Events, NEVER},
+    signal::{self, Info, LAST_SIGNAL},
+    user::IoVec,
+};
+use linux_raw_sys::{
+    general::{CAP_SYS_PTRACE, CLD_TRAPPED, SI_USER, SIGCHLD, SIGKILL, SIGSTOP},
+    ptrace::*,
+};
 use lockstep_platform::Registers;
 
-pub const CALLS: &[Call] = calls![__NR_ptrace => ptrace, __NR_process_vm_readv => process_vm_readv];
+pub const CALLS: &[Call] = calls![__NR_ptrace => ptrace, __NR_process_vm_readv => transfer::<false>, __NR_process_vm_writev => transfer::<true>];
 
 const INTEGER_REGISTERS: usize = 1;
 const EXTENDED_REGISTERS: usize = 0x202;
 
-/// A thread that a process has attached to.
-pub(super) struct Attachment {
-    pub thread: Rc<Thread>,
-    /// The attacher has yet to wait for the stop.
-    pub unreported: bool,
+/// A thread's tie to its tracer.
+#[derive(Default)]
+pub(super) struct Tracing {
+    tracer: RefCell<Weak<Process>>,
+    /// The signal at which it is held.
+    stop: Cell<Option<Info>>,
+    is_unreported: Cell<bool>,
+    /// While it waits in mid-delivery: the signal to go on with, or zero.
+    verdict: Cell<Option<u32>>,
 }
 
-impl Thread {
-    /// Keeps it off the CPU while its process is stopped, frozen or throttled, or another is attached to it.
-    pub fn update_hold(&self) {
-        let is_stopped = self.is_attached.get() || self.process.state() == State::Stopped;
-        self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
+impl Tracing {
+    /// The signal of a stop that the tracer has yet to wait for.
+    pub fn take_report(&self, keeps: bool) -> Option<u32> {
+        let info = self.stop.get().filter(|_| self.is_unreported.get())?;
+        self.is_unreported.set(keeps);
+        Some(info.signal)
     }
 }
 
-impl Process {
-    pub(super) fn detach(&self, chosen: impl Fn(&Thread) -> bool) {
-        for Attachment { thread, .. } in self.attachments.borrow_mut().extract_if(.., |it| chosen(&it.thread)) {
-            thread.is_attached.set(false);
-            thread.update_hold();
+impl Thread {
+    /// Keeps it off the CPU while its process is stopped, frozen or throttled, or its tracer holds it.
+    pub fn update_hold(&self) {
+        let is_stopped = self.tracing.stop.get().is_some() || self.process.state() == State::Stopped;
+        self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
+    }
+
+    pub fn is_traced(&self) -> bool {
+        self.tracing.tracer.borrow().strong_count() > 0
+    }
+
+    fn attach_to(&self, tracer: &Rc<Process>) -> Result<()> {
+        if self.is_traced() || self.process.pid == tracer.pid {
+            return Err(Errno::EPERM);
+        }
+        self.tracing.tracer.replace(Rc::downgrade(tracer));
+        tracer.tracees.borrow_mut().retain(|other| !other.is_ending());
+        tracer.tracees.borrow_mut().push(self.to_rc());
+        Ok(())
+    }
+
+    fn stop_for_tracer(&self, info: Info) {
+        self.tracing.stop.set(Some(info));
+        self.tracing.is_unreported.set(true);
+        self.update_hold();
+        if let Some(tracer) = self.tracing.tracer.borrow().upgrade() {
+            let mut notice = Info::of_child(SIGCHLD, &self.process, Status::Stopped(info.signal), &tracer);
+            notice.code = CLD_TRAPPED as i32;
+            let _ = tracer.signals.hears_of_child(SIGCHLD, false).then(|| signal::send(&tracer, None, notice));
+            tracer.child_changes.notify(Events::IN);
+        }
+    }
+
+    fn resume(&self, signal: u32) {
+        let was_stopped = self.tracing.stop.take().is_some();
+        self.update_hold();
+        match self.tracing.verdict.get() {
+            Some(_) if was_stopped => {
+                self.tracing.verdict.set(Some(signal));
+                self.task.wake();
+            }
+            _ => signal::send_from_kernel(&self.process, signal),
         }
     }
 }
 
-fn find_target(caller: &Thread, tid: u32) -> Result<Rc<Thread>> {
+/// Lets the running thread's tracer, if it has one, see a signal first. Gives what is left to deliver.
+pub fn offer_to_tracer(thread: &Thread, info: Info) -> Option<Info> {
+    if !thread.is_traced() {
+        return Some(info);
+    }
+    thread.tracing.verdict.set(Some(0));
+    thread.stop_for_tracer(info);
+    while thread.tracing.stop.get().is_some() && !thread.is_ending() {
+        sched::block_uninterruptibly(NEVER);
+    }
+    let signal = thread.tracing.verdict.take().filter(|&signal| signal != 0 && !thread.is_ending())?;
+    Some(if signal == info.signal { info } else { Info::of_sender(signal, SI_USER as i32, thread) })
+}
+
+impl Process {
+    pub(super) fn detach(&self, chosen: impl Fn(&Thread) -> bool, signal: u32) {
+        let released: Vec<_> = self.tracees.borrow_mut().extract_if(.., |thread| chosen(thread)).collect();
+        for thread in released {
+            thread.tracing.tracer.take();
+            thread.resume(signal);
+        }
+    }
+}
+
+/// What each descriptor of each process refers to.
+pub fn open_files() -> Vec<Rc<OpenFile>> {
+    let tables = super::all().into_iter().filter_map(|process| Some(process.threads().first()?.files()));
+    tables.flat_map(|files| files.numbers().into_iter().filter_map(move |fd| files.get(fd).ok())).collect()
+}
+
+pub(super) fn find_target(caller: &Thread, tid: u32) -> Result<Rc<Thread>> {
     let target = caller.process.find_thread(tid).filter(|target| !target.is_ending()).ok_or(Errno::ESRCH)?;
+    if target.process.options.is_undumpable.get() && target.process.pid != caller.process.pid {
+        caller.credentials().require(CAP_SYS_PTRACE)?;
+    }
     caller.credentials().require_control_of(&target.credentials(), CAP_SYS_PTRACE).and(Ok(target))
 }
 
 fn ptrace(caller: &Thread, request: u32, tid: u32, address: usize, data: Addr) -> Result<()> {
-    let (attachments, id) = (&caller.process.attachments, caller.process.resolve(tid).id());
-    let attached = || {
-        let thread = attachments.borrow().iter().map(|it| it.thread.clone()).find(|thread| thread.tid() == id);
+    let id = caller.process.resolve(tid).id();
+    let traced = || {
+        let thread = caller.process.tracees.borrow().iter().find(|thread| thread.tid() == id).cloned();
         thread.filter(|thread| !thread.is_ending()).ok_or(Errno::ESRCH)
     };
+    let attached = || traced().and_then(|thread| thread.tracing.stop.get().and(Some(thread)).ok_or(Errno::ESRCH));
+    let signal = || u32::try_from(data.address).ok().filter(|&signal| signal <= LAST_SIGNAL).ok_or(Errno::EIO);
     match request {
+        PTRACE_TRACEME => caller.attach_to(&caller.process.parent().ok_or(Errno::EPERM)?),
         PTRACE_ATTACH => {
             let thread = find_target(caller, tid)?;
-            if thread.process.pid == caller.process.pid || thread.is_attached.replace(true) {
-                return Err(Errno::EPERM);
-            }
-            thread.update_hold();
-            attachments.borrow_mut().push(Attachment { thread, unreported: true });
-            Ok(())
+            thread.attach_to(&caller.process).map(|()| thread.stop_for_tracer(Info::of_kernel(SIGSTOP)))
         }
-        PTRACE_DETACH => attached().map(|_| caller.process.detach(|thread| thread.tid() == id)),
+        PTRACE_DETACH => attached().and(signal()).map(|signal| caller.process.detach(|it| it.tid() == id, signal)),
+        // Only a parent would hear of the thread's end.
+        PTRACE_CONT if attached()?.process.parent_pid() == caller.process.pid => {
+            attached().map(|it| signal().map(|signal| it.resume(signal)))?
+        }
+        PTRACE_KILL => traced().map(|thread| kill(&thread.process, Status::Killed(SIGKILL))),
+        PTRACE_GETSIGINFO => data.cast().write(&attached()?.tracing.stop.get().ok_or(Errno::ESRCH)?),
         PTRACE_PEEKTEXT | PTRACE_PEEKDATA => {
             let space = attached()?.space().ok_or(Errno::ESRCH)?;
             data.cast().write(&space.visit(|| Ptr::<u64>::new(address).read()).or(Err(Errno::EIO))?)
+        }
+        PTRACE_POKETEXT | PTRACE_POKEDATA => {
+            let space = attached()?.space().ok_or(Errno::ESRCH)?;
+            space.visit(|| Ptr::new(address).write(&data.address)).or(Err(Errno::EIO))
+        }
+        PTRACE_PEEKUSR => {
+            let registers = integer_registers(&*attached()?);
+            data.cast().write(registers.get(address / 8).filter(|_| address.is_multiple_of(8)).ok_or(Errno::EIO)?)
         }
         PTRACE_GETREGS => data.cast().write(&integer_registers(&*attached()?)),
         PTRACE_GETREGSET => {
@@ -90,26 +187,33 @@ fn integer_registers(thread: &Thread) -> [u64; 27] {
     core::array::from_fn(|_| values.next().unwrap_or(0))
 }
 
-fn process_vm_readv(
+/// `process_vm_readv`, or `process_vm_writev`.
+fn transfer<const WRITES: bool>(
     caller: &Thread,
     pid: u32,
-    to: Ptr<IoVec>,
-    to_count: usize,
-    from: Ptr<IoVec>,
-    from_count: usize,
+    own: Ptr<IoVec>,
+    own_count: usize,
+    other: Ptr<IoVec>,
+    other_count: usize,
     flags: usize,
 ) -> Result {
     if flags != 0 {
         return Err(Errno::EINVAL);
     }
-    let (mut to, mut from) = (Writer::vectored(to, to_count)?, Reader::vectored(from, from_count)?);
+    let (from, to) =
+        if WRITES { ((own, own_count), (other, other_count)) } else { ((other, other_count), (own, own_count)) };
+    let (mut to, mut from) = (Writer::vectored(to.0, to.1)?, Reader::vectored(from.0, from.1)?);
     let space = find_target(caller, pid)?.space().ok_or(Errno::ESRCH)?;
     while to.remaining() > 0 && from.remaining() > 0 {
         let most = to.remaining().min(16 * PAGE);
-        match space.visit(|| from.read_vec(most)).and_then(|bytes| to.write(&bytes)) {
+        let step = match WRITES {
+            true => from.read_vec(most).and_then(|bytes| space.visit(|| to.write(&bytes))),
+            false => space.visit(|| from.read_vec(most)).and_then(|bytes| to.write(&bytes)),
+        };
+        match step {
             Err(error) if to.done() == 0 => return Err(error),
-            Err(_) => break,
-            Ok(_) => {}
+            Ok(_) if to.done() == from.done() => {}
+            _ => break,
         }
     }
     Ok(to.done())

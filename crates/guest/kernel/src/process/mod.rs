@@ -4,6 +4,7 @@
 //! command is an ordinary process, without the special signal rules of an init.
 
 mod clone;
+mod compare;
 mod core_dump;
 mod credentials;
 mod exec;
@@ -28,13 +29,16 @@ mod wait;
 
 pub use crate::ns::INIT_PID;
 pub use core_dump::dump_core;
-pub use credentials::{Credentials, Ids};
+pub use credentials::{Credentials, Ids, SecureBits};
 pub use exit::{kill, notify_parent};
 pub use groups::{in_group, is_orphaned};
+pub use inspect::{offer_to_tracer, open_files};
 pub use launch::{Launch, kill_all, kill_session, launch};
 pub use loader::Program;
 pub use memory::total_bytes;
-pub use model::{Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current};
+pub use model::{
+    MAX_THREADS, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current,
+};
 pub use notices::report_crash;
 pub use oom::{choose_victim, kill_largest};
 pub use pidfd::{process_of_pidfd, process_to_signal};
@@ -44,6 +48,7 @@ use crate::prelude::*;
 
 pub const CALLS: &[&[Call]] = &[
     clone::CALLS,
+    compare::CALLS,
     exec::CALLS,
     exit::CALLS,
     groups::CALLS,

@@ -1,6 +1,6 @@
 //! Threads, processes, and the tables that name them.
 
-use super::{Credentials, Program, inspect::Attachment, limits::Limits, memory::Lineage, oom::Adjustment, run};
+use super::{Credentials, Program, inspect::Tracing, limits::Limits, memory::Lineage, oom::Adjustment, run};
 use crate::{
     cgroup::Cgroup,
     file::FdTable,
@@ -18,7 +18,7 @@ use linux_raw_sys::general::*;
 use lockstep_platform::UserContext;
 
 /// Past this many threads and zombies, `clone` gives `EAGAIN`.
-pub(super) const MAX_THREADS: usize = 16_384;
+pub const MAX_THREADS: usize = 16_384;
 const MAX_NAME_BYTES: usize = 15;
 
 /// A change that a parent can wait for.
@@ -26,6 +26,8 @@ const MAX_NAME_BYTES: usize = 15;
 pub enum Status {
     Exited(u8),
     Killed(u32),
+    /// Killed, by a signal that asks for a core file and under a limit that allows one.
+    Dumped(u32),
     Stopped(u32),
     Continued,
 }
@@ -36,6 +38,7 @@ impl Status {
         match self {
             Self::Exited(code) => u32::from(code) << 8,
             Self::Killed(signal) => signal,
+            Self::Dumped(signal) => signal | 0x80,
             Self::Stopped(signal) => signal << 8 | 0x7f,
             Self::Continued => 0xffff,
         }
@@ -46,6 +49,7 @@ impl Status {
         match self {
             Self::Exited(code) => (CLD_EXITED, code.into()),
             Self::Killed(signal) => (CLD_KILLED, signal),
+            Self::Dumped(signal) => (CLD_DUMPED, signal),
             Self::Stopped(signal) => (CLD_STOPPED, signal),
             Self::Continued => (CLD_CONTINUED, SIGCONT),
         }
@@ -81,6 +85,8 @@ pub struct Process {
     /// Those that have not ended, oldest first.
     pub threads: RefCell<Vec<Rc<Thread>>>,
     pub(super) parent: RefCell<Weak<Process>>,
+    /// The thread of its parent's that made it.
+    pub(super) maker: RefCell<Weak<Thread>>,
     pub(super) children: RefCell<Vec<Rc<Process>>>,
     pub(super) group: RefCell<Pid>,
     pub(super) session: RefCell<Pid>,
@@ -89,7 +95,7 @@ pub struct Process {
     pub(super) has_execed: Cell<bool>,
     pub(super) program: RefCell<Option<Rc<Program>>>,
     pub(super) limits: Limits,
-    pub(super) attachments: RefCell<Vec<Attachment>>,
+    pub(super) tracees: RefCell<Vec<Rc<Thread>>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
     pub(super) lineage: RefCell<Lineage>,
@@ -193,7 +199,7 @@ pub struct Thread {
     pub context: RefCell<UserContext>,
     /// It will not return to its program.
     pub(super) ending: Cell<bool>,
-    pub(super) is_attached: Cell<bool>,
+    pub(super) tracing: Tracing,
     pub(super) numbers: RefCell<Pid>,
     /// The task that is held until this thread execs or ends.
     pub(super) vfork_parent: RefCell<Option<Rc<Task>>>,
@@ -232,7 +238,7 @@ impl Thread {
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),
-                is_attached: Cell::new(false),
+                tracing: Tracing::default(),
                 numbers: numbers.clone().into(),
                 vfork_parent: RefCell::default(),
                 files: from.files.into(),

@@ -32,6 +32,13 @@ impl File for PidFile {
         anonymous_stat()
     }
 
+    fn details(&self) -> String {
+        match self.process.state() {
+            State::Reaped => "Pid:\t-1\n".into(),
+            _ => format!("Pid:\t{}\n", super::current().process.number_of(self.process.pid)),
+        }
+    }
+
     fn name(&self) -> Vec<u8> {
         b"anon_inode:[pidfd]".to_vec()
     }

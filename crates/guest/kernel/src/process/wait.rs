@@ -41,6 +41,7 @@ impl Change {
 fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<Usage>) -> Result<u32> {
     let whom = match pid {
         _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL),
+        i32::MIN => return Err(Errno::ESRCH),
         -1 => Whom::Any,
         0 => Whom::Group(thread.process.group()),
         ..0 => Whom::Group(thread.process.resolve(pid.unsigned_abs()).id()),
@@ -91,18 +92,17 @@ fn take_change(parent: &Process, whom: Whom, options: u32) -> Result<Change> {
         Whom::Process(pid) => id == pid,
         Whom::Group(group) => process.group() == group,
     };
-    let mut attachments = parent.attachments.borrow_mut();
-    if let Some(held) = attachments.iter_mut().find(|it| it.unreported && is_named(it.thread.tid(), &it.thread.process))
-    {
-        held.unreported = options & WNOWAIT != 0;
-        return Ok(Change::new(parent, held.thread.tid(), &held.thread.process, Status::Stopped(SIGSTOP)));
+    for thread in parent.tracees.borrow().iter().filter(|thread| is_named(thread.tid(), &thread.process)) {
+        if let Some(signal) = thread.tracing.take_report(options & WNOWAIT != 0) {
+            return Ok(Change::new(parent, thread.tid(), &thread.process, Status::Stopped(signal)));
+        }
     }
     let mut children = parent.children();
     children.retain(|child| is_named(child.pid, child));
     children.retain(|child| options & __WALL != 0 || (child.exit_signal.get() != SIGCHLD) == (options & __WCLONE != 0));
     children.retain(|child| options & WEXITED != 0 || child.state() != State::Zombie);
     let wanted = |status: &Status| match status {
-        Status::Exited(_) | Status::Killed(_) => options & WEXITED != 0,
+        Status::Exited(_) | Status::Killed(_) | Status::Dumped(_) => options & WEXITED != 0,
         Status::Stopped(_) => options & WSTOPPED != 0,
         Status::Continued => options & WCONTINUED != 0,
     };

@@ -24,14 +24,17 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
         if machine::boot().strace {
             machine::trace(&format!("[{}] --- {} ---", thread.tid(), SignalName(info.signal)));
         }
+        let Some(info) = process::offer_to_tracer(thread, info) else { continue };
         match process.signals.effect(info.signal) {
             Effect::Nothing => {}
             Effect::Stop => send::stop(process, info.signal),
             Effect::Kill => {
-                if SignalSet::CRASHES.has(info.signal) {
+                let is_crash = SignalSet::CRASHES.has(info.signal);
+                if is_crash {
                     process::report_crash(thread, &info);
                 }
-                process::kill(process, Status::Killed(info.signal));
+                let dumps = is_crash && process.limit(RLIMIT_CORE).soft > 0 && !process.options.is_undumpable.get();
+                process::kill(process, if dumps { Status::Dumped } else { Status::Killed }(info.signal));
             }
             Effect::Handle => {
                 let action = process.signals.action(info.signal);

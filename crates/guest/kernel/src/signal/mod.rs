@@ -22,7 +22,7 @@ pub use send::retarget;
 pub use send::{raise, send, send_from_kernel, send_to_group, until_stopped};
 pub use set::{LAST_SIGNAL, SignalName, SignalSet};
 pub use state::{ProcessSignals, ThreadSignals};
-pub use timers::watch_cpu_limit;
+pub use timers::{Notification, watch_cpu_limit};
 
 use crate::prelude::*;
 

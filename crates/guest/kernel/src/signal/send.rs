@@ -24,12 +24,12 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         _ if SignalSet::STOPPING.has(signal) => discard(process, |info| info.signal == SIGCONT),
         _ => {}
     }
-    // An ignored signal is kept only if it is awaited, or blocked by all who could take it. Were a sleeper
+    // An ignored signal is kept only if it is awaited, traced, or blocked by all who could take it. Were a sleeper
     // woken just to drop it, the sleep would start again and end late.
     let is_held = || {
         let threads = process.threads.borrow();
         let takers = || threads.iter().filter(|taker| thread.is_none_or(|only| only.tid() == taker.tid()));
-        takers().any(|taker| taker.signals.awaited.get().has(signal))
+        takers().any(|taker| taker.signals.awaited.get().has(signal) || taker.is_traced())
             || takers().all(|taker| taker.signals.blocked().has(signal))
     };
     match signals.effect(signal) {

@@ -110,6 +110,11 @@ impl ProcessSignals {
         matching.fold(SignalSet::EMPTY, |set, signal| set | SignalSet::one(signal))
     }
 
+    /// Equal for processes that share their handlers.
+    pub fn handlers_identity(&self) -> usize {
+        Rc::as_ptr(&self.actions.borrow()).addr()
+    }
+
     pub fn ignored(&self) -> SignalSet {
         self.with_handler(|handler| handler == IGNORE)
     }

@@ -209,10 +209,10 @@ fn setitimer(thread: &Thread, which: u32, new: Ptr<[Timeval; 2]>, old: Ptr<[Time
 /// The start of Linux's `sigevent`.
 #[derive(FromBytes, IntoBytes)]
 #[repr(C)]
-struct Notification {
-    value: u64,
-    signal: u32,
-    how: u32,
+pub struct Notification {
+    pub value: u64,
+    pub signal: u32,
+    pub how: u32,
     tid: u32,
     padding: u32,
 }

@@ -18,11 +18,15 @@ pub const CALLS: &[Call] = calls![
 
 /// The Linux whose calls a guest offers.
 pub const RELEASE: &str = "6.1.0-lockstep";
-const VERSION: &str = "#1 SMP";
+pub const VERSION: &str = "#1 SMP";
 const MAX_NAME_BYTES: usize = 64;
 
 pub fn host_name() -> Vec<u8> {
     ns::current().uts.host_name.borrow().clone()
+}
+
+pub fn domain_name() -> Vec<u8> {
+    ns::current().uts.domain_name.borrow().clone()
 }
 
 fn rename(thread: &Thread, which: &RefCell<Vec<u8>>, name: Addr, len: usize) -> Result<()> {
@@ -35,9 +39,9 @@ fn rename(thread: &Thread, which: &RefCell<Vec<u8>>, name: Addr, len: usize) -> 
 }
 
 fn uname(thread: &Thread, to: Ptr<[[u8; MAX_NAME_BYTES + 1]; 6]>) -> Result<()> {
-    let uts = &thread.namespaces().uts;
-    let (host, domain) = (uts.host_name.borrow().clone(), uts.domain_name.borrow().clone());
-    let names: [&[u8]; 6] = [b"Linux", &host, RELEASE.as_bytes(), VERSION.as_bytes(), b"x86_64", &domain];
+    let (host, domain) = (host_name(), domain_name());
+    let names: [&[u8]; 6] =
+        [b"Linux", &host, RELEASE.as_bytes(), VERSION.as_bytes(), thread.process.options.machine_name(), &domain];
     let pad =
         |name: &[u8]| core::array::from_fn(|at| name.get(at).filter(|_| at < MAX_NAME_BYTES).map_or(0, |byte| *byte));
     to.write(&names.map(pad))

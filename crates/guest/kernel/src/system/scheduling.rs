@@ -36,12 +36,22 @@ pub struct Scheduling {
     pub priority: u32,
     pub nice: i32,
     io_priority: u32,
+    /// The timer slack that it started with, unless that was the machine's.
+    first_slack_ns: Option<u64>,
 }
 
 impl Scheduling {
-    pub fn for_child(self) -> Self {
-        if self.policy & SCHED_RESET_ON_FORK == 0 { self } else { Self { nice: self.nice.max(0), ..Self::default() } }
+    pub fn for_child(self, slack_ns: u64) -> Self {
+        let is_reset = self.policy & SCHED_RESET_ON_FORK != 0;
+        let kept = if is_reset { Self { nice: self.nice.max(0), ..Self::default() } } else { self };
+        Self { first_slack_ns: Some(slack_ns), ..kept }
     }
+}
+
+/// Zero restores what the thread started with.
+pub fn set_timer_slack(thread: &Thread, ns: u64) {
+    let first_ns = thread.scheduling.get().first_slack_ns.unwrap_or(sched::TIMER_SLACK_NS);
+    thread.task.timer_slack_ns.set(if ns == 0 { first_ns } else { ns });
 }
 
 fn named(thread: &Thread, tid: i32) -> Result<Rc<Thread>> {
@@ -73,7 +83,7 @@ fn sched_setaffinity(thread: &Thread, tid: i32, len: u32, from: Addr) -> Result<
 fn priorities(policy: u32) -> Result<core::ops::RangeInclusive<u32>> {
     match policy {
         SCHED_FIFO | SCHED_RR => Ok(1..=99),
-        SCHED_NORMAL | SCHED_BATCH | SCHED_IDLE => Ok(0..=0),
+        SCHED_NORMAL | SCHED_BATCH | SCHED_IDLE | SCHED_DEADLINE => Ok(0..=0),
         _ => Err(Errno::EINVAL),
     }
 }
@@ -83,10 +93,14 @@ fn sched_setscheduler(thread: &Thread, tid: i32, policy: u32, priority: Ptr<u32>
 }
 
 fn set_policy(thread: &Thread, tid: i32, policy: u32, priority: u32) -> Result<()> {
-    let target = named(thread, tid)?;
+    settings(thread, tid)?;
     if !priorities(policy & !SCHED_RESET_ON_FORK)?.contains(&priority) {
         return Err(Errno::EINVAL);
     }
+    if policy & !SCHED_RESET_ON_FORK == SCHED_DEADLINE {
+        return Err(crate::machine::unsupported("SCHED_DEADLINE", Errno::EINVAL));
+    }
+    let target = named(thread, tid)?;
     thread.credentials().require_control_of(&target.credentials(), CAP_SYS_NICE)?;
     if u64::from(priority) > target.process.limit(RLIMIT_RTPRIO).soft {
         thread.credentials().require(CAP_SYS_NICE)?;
@@ -109,7 +123,7 @@ struct Attributes {
 
 fn sched_getattr(thread: &Thread, tid: i32, to: Ptr<Attributes>, room: u32, flags: u32) -> Result<()> {
     let (bytes, Scheduling { policy, priority, nice, .. }) = (size_of::<Attributes>() as u32, settings(thread, tid)?);
-    if room < bytes || flags != 0 {
+    if room < bytes || flags != 0 || to.is_null() {
         return Err(Errno::EINVAL);
     }
     let (policy, resets_on_fork) = (policy & !SCHED_RESET_ON_FORK, (policy & SCHED_RESET_ON_FORK != 0).into());
@@ -126,7 +140,7 @@ fn sched_setattr(thread: &Thread, tid: i32, from: Ptr<Attributes>, flags: u32) -
 }
 
 fn sched_getparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
-    priority.write(&settings(thread, tid)?.priority)
+    if priority.is_null() { Err(Errno::EINVAL) } else { priority.write(&settings(thread, tid)?.priority) }
 }
 
 fn sched_setparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
@@ -179,6 +193,12 @@ fn ioprio_get(thread: &Thread, kind: u32, id: u32) -> Result<u32> {
 }
 
 fn ioprio_set(thread: &Thread, kind: u32, id: u32, io_priority: u32) -> Result<()> {
+    // The class is above thirteen bits of level.
+    match (io_priority >> 13, io_priority & 0x1fff) {
+        (1, ..8) => thread.credentials().require(CAP_SYS_NICE)?,
+        (0, 0) | (2, ..8) | (3, _) => {}
+        _ => return Err(Errno::EINVAL),
+    }
     for target in select(thread, kind.wrapping_sub(1), id)? {
         thread.credentials().require_control_of(&target.credentials(), CAP_SYS_NICE)?;
         target.scheduling.update(|old| Scheduling { io_priority, ..old });
@@ -187,12 +207,21 @@ fn ioprio_set(thread: &Thread, kind: u32, id: u32, io_priority: u32) -> Result<(
 }
 
 /// With one CPU, every other thread is already past a barrier.
-fn membarrier(_: &Thread, command: u32, flags: u32) -> Result<u32> {
+fn membarrier(thread: &Thread, command: u32, flags: u32) -> Result<u32> {
     /// The global, private and core-syncing commands, with their registrations.
     const COMMANDS: u32 = 0x7f;
+    const PRIVATE: u32 = 0x8 | 0x20;
+    let registered = &thread.process.options.barriers;
     match (command, flags) {
         (0, 0) => Ok(COMMANDS),
-        (_, 0) if command.is_power_of_two() && command & COMMANDS != 0 => Ok(0),
+        // Each command's registration is the next one up.
+        (_, 0) if command.is_power_of_two() && command & PRIVATE != 0 && registered.get() & command << 1 == 0 => {
+            Err(Errno::EPERM)
+        }
+        (_, 0) if command.is_power_of_two() && command & COMMANDS != 0 => {
+            registered.update(|all| all | command);
+            Ok(0)
+        }
         _ => Err(Errno::EINVAL),
     }
 }

@@ -64,6 +64,7 @@ impl Drop for Anchor {
     fn drop(&mut self) {
         self.count_writer(-1);
         locks::release(&self.inode, Owner::Description(self.id));
+        self.inode.extras_if_any().inspect(|extras| extras.leases.note_close());
         self.path.iter().for_each(|path| inotify::event(&path.dentry, self.close_event));
     }
 }

@@ -141,6 +141,8 @@ pub fn number_in<T: core::str::FromStr + ToString>(name: &[u8]) -> Option<T> {
 /// One entry of a [`Table`].
 pub enum Node {
     Fixed(&'static str),
+    Binary(&'static [u8]),
+    Number(u64),
     Made(fn() -> String),
     Link(&'static str),
     Folder(&'static [(&'static str, Node)]),
@@ -158,6 +160,8 @@ impl Generator for Table {
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         Some(match self.0.iter().find(|(other, _)| other.as_bytes() == name)?.1 {
             Node::Fixed(contents) => text(move || Ok(contents.into())),
+            Node::Binary(contents) => text(move || Ok(contents.into())),
+            Node::Number(number) => text(move || Ok(format!("{number}\n").into())),
             Node::Made(make) => text(move || Ok(make().into())),
             Node::Entry(make) => make(),
             Node::Link(target) => link(target),

@@ -248,6 +248,9 @@ impl File for Handle {
     }
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
+        if let Body::Device(device) = self.inode().body {
+            return dev::control(device, request, argument);
+        }
         let file = self.inode().regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
         argument.cast().write(&(file.size().wrapping_sub(self.position.get()) as i32))?;
         Ok(0)

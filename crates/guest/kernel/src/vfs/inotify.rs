@@ -129,6 +129,17 @@ impl File for Queue {
         b"anon_inode:inotify".into()
     }
 
+    fn details(&self) -> String {
+        let line = |(id, inode): (&i32, &Rc<Inode>)| {
+            let watches = inode.extras().watches.0.borrow();
+            let mask = watches.iter().find(|watch| core::ptr::eq(watch.queue.as_ptr(), self)).map_or(0, |it| it.mask);
+            let (number, device, mask) =
+                (inode.number, inode.volume.minor, mask & (IN_ALL_EVENTS | IN_ONESHOT | IN_EXCL_UNLINK));
+            format!("inotify wd:{id:x} ino:{number:x} sdev:{device:x} mask:{mask:x} ignored_mask:0\n")
+        };
+        self.watched.borrow().iter().map(line).collect()
+    }
+
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
         if request != FIONREAD {
             return Err(Errno::ENOTTY);
@@ -196,6 +207,7 @@ fn watched_twin(inode: &Inode) -> Option<Rc<Inode>> {
 fn deliver(watched: &Inode, mask: u32, cookie: u32, name: Option<&Name>, is_unlinked: bool) {
     let twin = watched_twin(watched);
     let Some(extras) = twin.as_deref().unwrap_or(watched).extras_if_any() else { return };
+    extras.leases.announce(mask);
     let watches = extras.watches.0.borrow().clone();
     for (queue, watch) in watches.iter().filter_map(|watch| Some((watch.queue.upgrade()?, watch))) {
         let wanted = watch.mask & mask & IN_ALL_EVENTS != 0 && !(is_unlinked && watch.mask & IN_EXCL_UNLINK != 0);
@@ -245,6 +257,8 @@ pub fn moved(from: &Last, to: &Last, entry: &Dentry, replaced: Option<&Dentry>) 
     let cookie = new_inode_number() as u32;
     entry_event(from, entry, IN_MOVED_FROM, cookie);
     entry_event(to, entry, IN_MOVED_TO, cookie);
+    let [left, reached] = [from, to].map(|last| last.folder.dentry.own_inode());
+    left.extras_if_any().filter(|_| Rc::ptr_eq(left, reached)).inspect(|extras| extras.leases.notify(DN_RENAME));
     own_event(entry.own_inode(), IN_MOVE_SELF);
     replaced.into_iter().for_each(unlinked);
 }

@@ -139,8 +139,41 @@ fn lock_whole_file(thread: &Thread, fd: i32, operation: u32) -> Result<()> {
     let (locks, owner) = (&anchor.inode.extras().locks, Owner::Description(anchor.id));
     // As on Linux, changing a lock first gives up the old one.
     locks.set(&locks.whole_file, owner, 0..END, None);
-    let Some(exclusive) = exclusive else { return Ok(()) };
-    locks.acquire(&locks.whole_file, owner, 0..END, Lock { exclusive, pid: -1 }, operation & LOCK_NB == 0)
+    let (Some(exclusive), pid) = (exclusive, thread.process.pid as i32) else { return Ok(()) };
+    locks.acquire(&locks.whole_file, owner, 0..END, Lock { exclusive, pid }, operation & LOCK_NB == 0)
+}
+
+/// `/proc/locks`, for the files that some process has open.
+pub fn table() -> String {
+    let opens = process::open_files().into_iter();
+    let inodes: BTreeMap<_, _> =
+        opens.filter_map(|open| open.anchor.get().map(|it| (it.inode.number, it.inode.clone()))).collect();
+    let (reader, mut lines) = (process::current(), Vec::new());
+    for (inode, locks) in inodes.values().filter_map(|inode| Some((inode, &inode.extras_if_any()?.locks))) {
+        for (table, is_whole) in [(&locks.records, false), (&locks.whole_file, true)] {
+            for (range, &Lock { exclusive, pid }) in table.0.borrow().values().flat_map(RangeMap::iter) {
+                let kind = if is_whole {
+                    "FLOCK "
+                } else if pid < 0 {
+                    "OFDLCK"
+                } else {
+                    "POSIX "
+                };
+                let pid = if pid < 0 { pid } else { reader.process.number_of(pid as u32) as i32 };
+                let (access, file) = (
+                    if exclusive { "WRITE" } else { "READ" },
+                    format!("00:{:02x}:{}", inode.volume.minor, inode.number),
+                );
+                let last = if range.end == END { "EOF".into() } else { (range.end - 1).to_string() };
+                lines.push(format!(
+                    "{}: {kind} ADVISORY  {access} {pid} {file} {} {last}\n",
+                    lines.len() + 1,
+                    range.start
+                ));
+            }
+        }
+    }
+    lines.concat()
 }
 
 impl Request {

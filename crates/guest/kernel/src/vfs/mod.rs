@@ -12,6 +12,7 @@ pub mod generated;
 mod handle;
 pub mod inotify;
 pub mod layers;
+mod leases;
 mod locks;
 mod mount;
 mod names;
@@ -26,7 +27,8 @@ pub use anchor::{Anchor, Running, descriptor_closed, is_mounted_with, location_o
 pub use calls::contents::{admit_stores, punch_mapped, sync_mapped};
 pub use context::Context;
 pub use dentry::Dentry;
-pub use locks::lock_command;
+pub use leases::{BREAK_SECONDS as LEASE_BREAK_SECONDS, lease_command};
+pub use locks::{lock_command, table as lock_table};
 pub use mount::{Flags, Mount, MountNamespace, Options, Propagation};
 pub use open::{open_executable, open_path};
 pub use path::{Path, join};

@@ -6,7 +6,9 @@ use super::{
     anchor::Anchor,
     context::Context,
     handle::{self, Handle},
-    layers, names,
+    layers,
+    leases::break_leases,
+    names,
     tree::{Body, Inode, Regular},
     walk::Walk,
 };
@@ -42,6 +44,7 @@ pub fn open(mut walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) ->
     }
     if !is_new && !has(O_PATH) {
         check(&walk, &found, flags)?;
+        break_leases(found.dentry.own_inode(), has(O_ACCMODE | O_TRUNC), !has(O_NONBLOCK))?;
         if has(O_ACCMODE | O_TRUNC) && found.inode().regular().is_some() {
             layers::copy_up(&found.dentry, !has(O_TRUNC))?;
         }

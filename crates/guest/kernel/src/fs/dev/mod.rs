@@ -71,6 +71,14 @@ pub fn write(device: u64, from: &mut Reader) -> Result {
     if device == FULL { Err(Errno::ENOSPC) } else { Ok(from.skip(usize::MAX)) }
 }
 
+pub fn control(device: u64, request: u32, argument: Addr) -> Result {
+    const POOL_BITS: u32 = 256;
+    match (device, request) {
+        (RANDOM | URANDOM, linux_raw_sys::ioctl::RNDGETENTCNT) => argument.cast().write(&POOL_BITS).and(Ok(0)),
+        _ => Err(Errno::ENOTTY),
+    }
+}
+
 /// `/dev/random` can be waited for, though it is always ready.
 pub fn wait_queue(device: u64) -> Option<&'static WaitQueue> {
     static SILENT: Global<LazyCell<WaitQueue>> = Global::new(LazyCell::new(WaitQueue::default));

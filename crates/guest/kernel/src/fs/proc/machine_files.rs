@@ -1,17 +1,19 @@
 //! The parts of `/proc` that describe the machine: one CPU, and the member's memory cap.
 
-use crate::system;
 use crate::{
     entropy,
     fs::FILE_SYSTEMS,
+    io, ipc,
+    mm::Extent,
     prelude::*,
     process::{self, TICK_NS},
     sched::clock,
+    system,
     time::{Clock, SECOND_NS},
     vfs::{
-        FileSystem, Storage,
+        self, FileSystem, Storage,
         generated::{
-            Node::{self, Fixed, Folder, Link, Made},
+            Node::{self, Binary, Fixed, Folder, Link, Made, Number},
             Table,
         },
         inotify,
@@ -21,10 +23,12 @@ use crate::{
 
 pub const PROC: Table = Table(&[
     ("cmdline", Fixed("\n")),
+    ("config.gz", Binary(include_bytes!(concat!(env!("OUT_DIR"), "/config.gz")))),
     ("cpuinfo", Made(crate::system::cpu_info)),
     ("diskstats", Fixed("")),
     ("filesystems", Made(file_systems)),
     ("loadavg", Fixed("0.00 0.00 0.00 1/1 1\n")),
+    ("locks", Made(vfs::lock_table)),
     ("meminfo", Made(memory_info)),
     ("mounts", Link("self/mounts")),
     ("net", Link("self/net")),
@@ -39,29 +43,43 @@ pub const PROC: Table = Table(&[
             ("vm", Folder(SYS_VM)),
         ]),
     ),
+    ("sysvipc", Folder(ipc::PROC_FILES)),
     ("uptime", Made(uptime)),
     ("version", Made(|| format!("Linux version {} (lockstep)\n", system::RELEASE))),
     ("vmstat", Fixed("pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n")),
 ]);
 
+const MAX_FILES: u64 = i64::MAX as u64;
+
 const SYS_FS: &[(&str, Node)] = &[
-    ("file-max", Fixed("9223372036854775807\n")),
+    ("aio-max-nr", Number(io::MAX_AIO_EVENTS as u64)),
+    ("file-max", Number(MAX_FILES)),
+    ("file-nr", Made(|| format!("{}\t0\t{MAX_FILES}\n", open_files()))),
     (
         "inotify",
         Folder(&[
-            ("max_queued_events", Made(|| format!("{}\n", inotify::MAX_QUEUED_EVENTS))),
-            ("max_user_watches", Made(|| format!("{}\n", inotify::MAX_WATCHES))),
+            ("max_queued_events", Number(inotify::MAX_QUEUED_EVENTS as u64)),
+            ("max_user_watches", Number(inotify::MAX_WATCHES as u64)),
         ]),
     ),
+    ("lease-break-time", Number(vfs::LEASE_BREAK_SECONDS)),
     ("nr_open", Fixed("1048576\n")),
     ("pipe-max-size", Fixed("1048576\n")),
+    ("pipe-user-pages-hard", Number(0)),
+    ("pipe-user-pages-soft", Number(io::pipe::SOFT_LIMIT_PAGES as u64)),
 ];
 
 /// The settings for keys and panics have the values that the kubelet insists on.
 const SYS_KERNEL: &[(&str, Node)] = &[
-    ("cap_last_cap", Made(|| format!("{}\n", linux_raw_sys::general::CAP_LAST_CAP))),
+    ("cap_last_cap", Number(linux_raw_sys::general::CAP_LAST_CAP as u64)),
+    // No core file is left in the member. A replay writes one outside it.
+    ("core_pattern", Fixed("|/bin/false\n")),
+    ("domainname", Made(|| format!("{}\n", String::from_utf8_lossy(&system::domain_name())))),
     ("hostname", Made(|| format!("{}\n", String::from_utf8_lossy(&system::host_name())))),
     ("keys", Folder(&[("root_maxbytes", Fixed("25000000\n")), ("root_maxkeys", Fixed("1000000\n"))])),
+    ("msgmax", Number(ipc::MAX_MESSAGE_BYTES as u64)),
+    ("msgmnb", Number(ipc::MESSAGE_QUEUE_BYTES as u64)),
+    ("msgmni", Number(ipc::MAX_OBJECTS as u64)),
     ("ngroups_max", Fixed("65536\n")),
     ("osrelease", Made(|| format!("{}\n", system::RELEASE))),
     ("ostype", Fixed("Linux\n")),
@@ -76,6 +94,13 @@ const SYS_KERNEL: &[(&str, Node)] = &[
             ("uuid", Made(|| uuid(entropy::random()))),
         ]),
     ),
+    ("randomize_va_space", Number(0)),
+    ("sem", Made(ipc::semaphore_limits)),
+    ("shmall", Number(ipc::MAX_OBJECTS as u64 * Extent::BYTES / PAGE as u64)),
+    ("shmmax", Number(Extent::BYTES)),
+    ("shmmni", Number(ipc::MAX_OBJECTS as u64)),
+    ("threads-max", Number(process::MAX_THREADS as u64)),
+    ("version", Made(|| format!("{}\n", system::VERSION))),
 ];
 
 const SYS_VM: &[(&str, Node)] = &[
@@ -83,9 +108,15 @@ const SYS_VM: &[(&str, Node)] = &[
     ("mmap_min_addr", Fixed("65536\n")),
     ("overcommit_memory", Fixed("1\n")),
     ("panic_on_oom", Fixed("0\n")),
+    ("swappiness", Number(0)),
 ];
 
 pub static BOOT_ID: Global<Cell<u128>> = Global::new(Cell::new(0));
+
+/// How many descriptions the processes hold between them.
+fn open_files() -> usize {
+    process::open_files().iter().map(Rc::as_ptr).collect::<alloc::collections::BTreeSet<_>>().len()
+}
 
 /// Spells random bits as a version 4 UUID.
 fn uuid(bits: u128) -> String {

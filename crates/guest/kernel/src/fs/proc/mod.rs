@@ -111,6 +111,9 @@ impl Generator for Kernel {
 /// The process whose folder is open.
 pub fn process_of_folder(open: &Rc<OpenFile>) -> Result<Rc<Process>> {
     let place = location_of(open);
+    if place.inode().generator::<Kernel>().is_some() {
+        return Err(Errno::EPERM);
+    }
     let subject = place.inode().generator::<Subject>().filter(|subject| subject.view.is_process).ok_or(Errno::EBADF)?;
     Ok(subject.thread.upgrade().ok_or(Errno::ESRCH)?.process.clone())
 }
@@ -220,7 +223,8 @@ impl Generator for Descriptors {
         let position = descriptor.open.file.seek(0, SEEK_CUR).unwrap_or(0);
         let flags = descriptor.open.flags.get() | if descriptor.close_on_exec { O_CLOEXEC } else { 0 };
         let mount = location_of(&descriptor.open).mount.id;
-        Some(text(move || Ok(format!("pos:\t{position}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\n").into())))
+        let details = descriptor.open.file.details();
+        Some(text(move || Ok(format!("pos:\t{position}\nflags:\t0{flags:o}\nmnt_id:\t{mount}\n{details}").into())))
     }
 
     fn owner(&self, name: &[u8]) -> (u32, u32) {

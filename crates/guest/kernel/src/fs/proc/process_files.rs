@@ -55,6 +55,7 @@ pub const FILES: &[(&str, Describe)] = &[
         format!("{} {} 0 0 0 0 0\n", mapped / PAGE, resident / PAGE).into()
     }),
     ("status", |thread, view| status(thread, view).into()),
+    ("timerslack_ns", |thread, _| format!("{}\n", thread.task.timer_slack_ns.get()).into()),
 ];
 
 /// What a write to one of a thread's [`FILES`] does, if the running thread may make one.
@@ -63,6 +64,9 @@ pub fn writer(name: &[u8], thread: &Thread) -> Option<Write> {
         b"comm" if process::try_current()?.process.pid == thread.process.pid => Some(|thread, name| {
             thread.set_name(name.as_bytes());
             Ok(())
+        }),
+        b"timerslack_ns" if process::try_current()?.tid() == thread.tid() => Some(|thread, text| {
+            text.trim().parse().map(|ns| crate::system::set_timer_slack(thread, ns)).or(Err(Errno::EINVAL))
         }),
         b"oom_score_adj" => Some(|thread, text| {
             let value = text.trim_end_matches('\0').trim().parse().or(Err(Errno::EINVAL))?;

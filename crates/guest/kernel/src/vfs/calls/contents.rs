@@ -59,6 +59,7 @@ fn truncate(_: &Thread, path: Addr, size: i64) -> Result<()> {
     }
     inode.regular().ok_or(Errno::EINVAL)?.refuse_if_running()?;
     Credentials::effective().require(inode, WRITE)?;
+    crate::vfs::leases::break_leases(target.dentry.own_inode(), true, true)?;
     target.inode_to_change()?;
     resize(&target, size)
 }

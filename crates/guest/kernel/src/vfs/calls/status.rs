@@ -2,9 +2,10 @@
 
 use crate::{
     file::Stat,
+    fs::FILE_SYSTEMS,
     prelude::*,
     vfs::{
-        Flags, Path,
+        Flags, Path, Volume,
         access::Credentials,
         anchor::{self, location_of},
         at,
@@ -28,6 +29,9 @@ pub const CALLS: &[Call] = calls![
     __NR_readlinkat => readlinkat,
     __NR_statfs => |_: &Thread, path, to| write_volume(&at::lookup(AT_FDCWD, path, 0, 0)?, to),
     __NR_fstatfs => |thread: &Thread, fd, to| write_volume(&location_of(&thread.files().descriptor(fd)?.open), to),
+    __NR_ustat => ustat,
+    __NR_sysfs => sysfs,
+    __NR_name_to_handle_at => name_to_handle_at,
 ];
 
 const SECOND_NS: i128 = 1_000_000_000;
@@ -153,13 +157,54 @@ fn readlinkat(_: &Thread, fd: i32, path: Addr, to: Addr, len: i32) -> Result {
     }
 }
 
+/// A volume's blocks, free blocks, inodes and free inodes.
+fn room(volume: &Volume) -> [u64; 4] {
+    let (quota, (bytes, inodes), block) = (&volume.quota, volume.quota.caps(), PAGE as u64);
+    if volume.is_generated() {
+        [0; 4]
+    } else {
+        [bytes / block, quota.free_bytes() / block, inodes, quota.free_inodes()]
+    }
+}
+
 fn write_volume(path: &Path, to: Ptr<[u64; 15]>) -> Result<()> {
     let (volume, block) = (path.dentry.volume(), PAGE as u64);
-    let (quota, (bytes, inodes)) = (&volume.quota, volume.quota.caps());
-    let [blocks, free, inodes, free_inodes] = match volume.is_generated() {
-        true => [0; 4],
-        false => [bytes / block, quota.free_bytes() / block, inodes, quota.free_inodes()],
-    };
+    let [blocks, free, inodes, free_inodes] = room(volume);
     let (magic, id, flags) = (volume.kind.magic.into(), volume.device(), path.mount.flags().for_statfs());
     to.write(&[magic, block, blocks, free, free, inodes, free_inodes, id, NAME_MAX.into(), block, flags, 0, 0, 0, 0])
+}
+
+fn ustat(thread: &Thread, device: u32, to: Ptr<[u64; 4]>) -> Result<()> {
+    let mount = thread.namespaces().mount.find_device(device.into()).ok_or(Errno::EINVAL)?;
+    let [_, free, _, free_inodes] = room(mount.volume());
+    to.write(&[free.min(i32::MAX as u64), free_inodes, 0, 0])
+}
+
+/// Gives the index of a type of file system, the name at an index, or the count of types.
+fn sysfs(_: &Thread, operation: u32, argument: usize, to: Addr) -> Result {
+    match operation {
+        1 => {
+            let name = Addr::new(argument).read_path()?;
+            FILE_SYSTEMS.iter().position(|kind| kind.name.as_bytes() == name).ok_or(Errno::EINVAL)
+        }
+        2 => to
+            .write_slice(&[FILE_SYSTEMS.get(argument).ok_or(Errno::EINVAL)?.name.as_bytes(), &[0]].concat())
+            .and(Ok(0)),
+        3 => Ok(FILE_SYSTEMS.len()),
+        _ => Err(Errno::EINVAL),
+    }
+}
+
+/// Programs use it to tell files and mounts apart. The handle is the inode's number, as in a cgroup file system.
+fn name_to_handle_at(_: &Thread, fd: i32, path: Addr, handle: Ptr<u32>, mount_id: Ptr<u32>, flags: u32) -> Result<()> {
+    const KIND: u32 = 0xfe;
+    const LEN: u32 = size_of::<u64>() as u32;
+    if flags & !(AT_EMPTY_PATH | AT_SYMLINK_FOLLOW) != 0 {
+        return Err(Errno::EINVAL);
+    }
+    let following = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
+    let found = at::lookup(fd, path, flags & AT_EMPTY_PATH | following, 0)?;
+    let room @ ..=128 = handle.read()? else { return Err(Errno::EINVAL) };
+    mount_id.write(&(found.mount.id as u32)).and(handle.write_slice(&[LEN, KIND]))?;
+    if room < LEN { Err(Errno::EOVERFLOW) } else { handle.at(2).cast().write(&found.stat()?.inode) }
 }

@@ -26,6 +26,11 @@ impl MountNamespace {
         Text::new(make).announced_by(&self.changes)
     }
 
+    /// Some mount of the volume that `stat` gives this number.
+    pub fn find_device(&self, device: u64) -> Option<Rc<Mount>> {
+        self.base.subtree().into_iter().find(|mount| mount.volume().device() == device)
+    }
+
     /// `/proc/PID/mounts`, for a process with this root.
     pub fn mounts_file(self: &Rc<Self>, root: Path) -> Text {
         self.table(root, |mount, root| {

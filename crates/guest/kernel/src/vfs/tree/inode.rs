@@ -1,7 +1,9 @@
 //! The inode: one file, folder, link or device, whatever names it has.
 
 use super::{Directory, Regular, Volume, journal::Position};
-use crate::vfs::{Path, dentry::Aliases, generated::Text, inotify::Watches, layers::Layers, locks::Locks};
+use crate::vfs::{
+    Path, dentry::Aliases, generated::Text, inotify::Watches, layers::Layers, leases::Leases, locks::Locks,
+};
 use crate::{
     file::{OpenFile, Stat, new_inode_number},
     io::pipe::Fifo,
@@ -64,6 +66,7 @@ pub enum Body {
 pub struct Extras {
     pub xattrs: RefCell<BTreeMap<Vec<u8>, Vec<u8>>>,
     pub locks: Locks,
+    pub leases: Leases,
     pub watches: Watches,
 }
 

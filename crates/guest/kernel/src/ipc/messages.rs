@@ -1,0 +1,206 @@
+//! System V message queues.
+
+use super::registry::*;
+use crate::{
+    machine,
+    ns::Pid,
+    prelude::*,
+    sched::{Events, NEVER, WaitQueue},
+    system::Buffered,
+};
+use linux_raw_sys::general::CAP_SYS_RESOURCE;
+
+pub const CALLS: &[Call] =
+    calls![__NR_msgget => msgget, __NR_msgsnd => msgsnd, __NR_msgrcv => msgrcv, __NR_msgctl => msgctl];
+
+const IPC_NOWAIT: u32 = 0o4000;
+const MSG_NOERROR: u32 = 0o10000;
+const MSG_EXCEPT: u32 = 0o20000;
+const MSG_COPY: u32 = 0o40000;
+const MSG_STAT: u32 = 11;
+const MSG_INFO: u32 = 12;
+const MSG_STAT_ANY: u32 = 13;
+/// Linux's `msgmax` and `msgmnb`.
+pub const MAX_MESSAGE_BYTES: usize = 8192;
+pub const DEFAULT_CAPACITY: usize = 16_384;
+/// About what a message costs beyond its text.
+const OVERHEAD_BYTES: usize = 64;
+
+#[derive(Default)]
+pub struct Queue {
+    /// Each with its type, oldest first.
+    messages: RefCell<VecDeque<(i64, Vec<u8>)>>,
+    bytes: Cell<usize>,
+    /// The most bytes, and also the most messages.
+    capacity: Cell<usize>,
+    buffered: Buffered,
+    /// When and by whom.
+    last_sent: RefCell<(u64, Pid)>,
+    last_received: RefCell<(u64, Pid)>,
+    changed: WaitQueue,
+    removed: Cell<bool>,
+}
+
+/// Linux's `msqid64_ds`.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Status {
+    permissions: Permissions,
+    times: [u64; 3],
+    bytes: usize,
+    count: usize,
+    capacity: usize,
+    pids: [u32; 2],
+    unused: [u64; 2],
+}
+
+impl Queue {
+    fn len(&self) -> usize {
+        self.messages.borrow().len()
+    }
+
+    /// Repeats an attempt until it gives something. Such a wait is never restarted after a handler.
+    fn wait<T>(&self, flags: u32, refusal: Errno, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+        let deadline_ns = if flags & IPC_NOWAIT == 0 { NEVER } else { 0 };
+        let attempt = || if self.removed.get() { Err(Errno::EIDRM) } else { attempt()?.ok_or(Errno::EAGAIN) };
+        self.changed.retry(Events::IN, deadline_ns, attempt).map_err(|error| match error {
+            Errno::EAGAIN => refusal,
+            Errno::ERESTARTSYS => Errno::ERESTARTNOHAND,
+            _ => error,
+        })
+    }
+
+    fn note_change(&self, bytes: usize, last: &RefCell<(u64, Pid)>, thread: &Thread) {
+        self.bytes.set(bytes);
+        self.buffered.set(bytes + self.len() * OVERHEAD_BYTES);
+        last.replace((date(), thread.process.numbers.clone()));
+        self.changed.notify(Events::IN);
+    }
+}
+
+/// Which of these types a receiver takes: any for zero, the one named, or for a negative one the lowest up to its size.
+fn choose(types: impl Iterator<Item = i64>, wanted: i64, is_excluded: bool) -> Option<usize> {
+    let mut types = types.enumerate();
+    match wanted {
+        0 => types.next(),
+        1.. => types.find(|&(_, kind)| (kind == wanted) != is_excluded),
+        _ => types.filter(|&(_, kind)| kind <= wanted.saturating_neg()).min_by_key(|&(_, kind)| kind),
+    }
+    .map(|(index, _)| index)
+}
+
+fn msgget(thread: &Thread, key: i32, flags: u32) -> Result<i32> {
+    let make = || Ok(Queue { capacity: Cell::new(DEFAULT_CAPACITY), ..Queue::default() });
+    thread.namespaces().ipc.message_queues.open(key, flags, |_| true, make)
+}
+
+fn msgsnd(thread: &Thread, id: i32, from: Ptr<i64>, len: usize, flags: u32) -> Result<()> {
+    let kind = from.read()?;
+    if kind < 1 || len > MAX_MESSAGE_BYTES {
+        return Err(Errno::EINVAL);
+    }
+    let (text, object) = (from.at(1).cast().read_vec(len)?, thread.namespaces().ipc.message_queues.get(id)?);
+    let queue = &object.body;
+    let fits = || queue.bytes.get() + len <= queue.capacity.get() && queue.len() < queue.capacity.get();
+    queue.wait(flags, Errno::EAGAIN, || object.require(WRITE).map(|()| fits().then_some(())))?;
+    queue.messages.borrow_mut().push_back((kind, text));
+    queue.note_change(queue.bytes.get() + len, &queue.last_sent, thread);
+    Ok(())
+}
+
+fn msgrcv(thread: &Thread, id: i32, to: Ptr<i64>, room: isize, wanted: i64, flags: u32) -> Result {
+    if flags & MSG_COPY != 0 {
+        return Err(machine::unsupported("msgrcv with MSG_COPY", Errno::ENOSYS));
+    }
+    let room = usize::try_from(room).or(Err(Errno::EINVAL))?;
+    let object = thread.namespaces().ipc.message_queues.get(id)?;
+    let queue = &object.body;
+    let (kind, mut text) = queue.wait(flags, Errno::ENOMSG, || {
+        object.require(READ)?;
+        let mut messages = queue.messages.borrow_mut();
+        match choose(messages.iter().map(|&(kind, _)| kind), wanted, flags & MSG_EXCEPT != 0) {
+            Some(index) if messages[index].1.len() > room && flags & MSG_NOERROR == 0 => Err(Errno::E2BIG),
+            index => Ok(index.and_then(|index| messages.remove(index))),
+        }
+    })?;
+    queue.note_change(queue.bytes.get() - text.len(), &queue.last_received, thread);
+    text.truncate(room);
+    to.write(&kind).and(to.at(1).cast().write_slice(&text)).and(Ok(text.len()))
+}
+
+fn status(thread: &Thread, object: &Object<Queue>) -> Status {
+    let queue = &object.body;
+    let (sent, received) = (queue.last_sent.borrow(), queue.last_received.borrow());
+    Status {
+        permissions: object.permissions.get(),
+        times: [sent.0, received.0, object.changed_at.get()],
+        bytes: queue.bytes.get(),
+        count: queue.len(),
+        capacity: queue.capacity.get(),
+        pids: [&sent.1, &received.1].map(|pid| pid.number_in(thread.process.pid_namespace())),
+        unused: [0; 2],
+    }
+}
+
+fn msgctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
+    let queues = &thread.namespaces().ipc.message_queues;
+    match command {
+        IPC_INFO | MSG_INFO => {
+            let all = queues.all();
+            let total = |of: fn(&Queue) -> usize| all.iter().map(|it| of(&it.body)).sum();
+            let [used, count, bytes] = match command {
+                MSG_INFO => [all.len(), total(Queue::len), total(|queue| queue.bytes.get())],
+                _ => [512_000, DEFAULT_CAPACITY, DEFAULT_CAPACITY],
+            };
+            let info = [used, count, MAX_MESSAGE_BYTES, DEFAULT_CAPACITY, MAX_OBJECTS, 16, bytes, u16::MAX.into()];
+            argument.cast().write(&info.map(|figure| figure as u32)).and(Ok(queues.highest_id()))
+        }
+        IPC_STAT | MSG_STAT | MSG_STAT_ANY => {
+            let object = queues.get_to_read(id, command == MSG_STAT_ANY)?;
+            argument.cast().write(&status(thread, &object)).and(Ok(if command == IPC_STAT { 0 } else { id as usize }))
+        }
+        IPC_SET => {
+            let (capacity, object) = (argument.cast::<Status>().read()?.capacity, queues.get(id)?);
+            if capacity > DEFAULT_CAPACITY {
+                thread.credentials().require(CAP_SYS_RESOURCE)?;
+            }
+            object.set_permissions(argument.cast())?;
+            object.body.capacity.set(capacity);
+            object.body.changed.notify(Events::IN);
+            Ok(0)
+        }
+        IPC_RMID => {
+            let object = queues.get(id)?;
+            object.require_owner()?;
+            object.body.removed.set(true);
+            object.body.changed.notify(Events::IN);
+            queues.retain(|other| !other.body.removed.get());
+            Ok(0)
+        }
+        _ => Err(Errno::EINVAL),
+    }
+}
+
+/// `/proc/sysvipc/msg`.
+pub fn table(thread: &Thread) -> String {
+    let heading = "key msqid perms cbytes qnum lspid lrpid uid gid cuid cgid stime rtime ctime";
+    thread.namespaces().ipc.message_queues.table(heading, |object| {
+        let Status { bytes, count, pids: [sender, receiver], times, .. } = status(thread, object);
+        (vec![bytes as u64, count as u64, sender.into(), receiver.into()], times.into())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::choose;
+
+    #[test]
+    fn a_receiver_takes_the_oldest_of_the_type_that_it_asks_for() {
+        let pick = |wanted, is_excluded| choose([5, 3, 7, 3].into_iter(), wanted, is_excluded);
+        assert_eq!(
+            [0, 3, 4, -4, -2, i64::MIN].map(|it| pick(it, false)),
+            [Some(0), Some(1), None, Some(1), None, Some(1)]
+        );
+        assert_eq!(pick(5, true), Some(1));
+    }
+}
