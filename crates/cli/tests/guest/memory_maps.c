@@ -91,6 +91,15 @@ static void the_break_moves(void) {
     OK(brk(start));
 }
 
+static void a_shared_mapping_can_show_its_pages_in_another_order(void) {
+    int file = OK(memfd_create("pages", 0));
+    OK(pwrite(file, "b", 1, 4096));
+    char *pages = OK(mmap(NULL, 8192, PROT_READ, MAP_SHARED, file, 0));
+    OK(remap_file_pages(pages, 4096, 0, 1, 0));
+    EQ(pages[0], 'b');
+    FAILS(remap_file_pages(pages, 4096, PROT_READ, 0, 0), EINVAL);
+}
+
 int main(void) {
     RUN(bad_arguments);
     RUN(holes_and_protection);
@@ -98,4 +107,5 @@ int main(void) {
     RUN(what_a_child_gets);
     RUN(file_views);
     RUN(the_break_moves);
+    RUN(a_shared_mapping_can_show_its_pages_in_another_order);
 }

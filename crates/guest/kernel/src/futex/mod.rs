@@ -100,9 +100,15 @@ fn expect(word: Ptr<u32>, value: u32) -> Result<()> {
 
 /// Applies `FUTEX_WAKE_OP`'s packed operation to a word, and returns how its packed comparison came out.
 fn operate(word: Ptr<u32>, packed: u32) -> Result<bool> {
+    let (new, holds) = evaluate(word.read()? as i32, packed)?;
+    word.write(&(new as u32))?;
+    holds.ok_or(Errno::ENOSYS)
+}
+
+/// The new value, and the comparison's outcome if there is such a comparison.
+fn evaluate(old: i32, packed: u32) -> Result<(i32, Option<bool>)> {
     let (operand, bound) = ((packed as i32) << 8 >> 20, (packed as i32) << 20 >> 20);
     let operand = if (packed >> 28) & FUTEX_OP_OPARG_SHIFT != 0 { 1 << (operand & 31) } else { operand };
-    let old = word.read()? as i32;
     let new = match (packed >> 28) & 7 {
         FUTEX_OP_SET => operand,
         FUTEX_OP_ADD => old.wrapping_add(operand),
@@ -111,7 +117,22 @@ fn operate(word: Ptr<u32>, packed: u32) -> Result<bool> {
         FUTEX_OP_XOR => old ^ operand,
         _ => return Err(Errno::ENOSYS),
     };
-    word.write(&(new as u32))?;
     let comparisons = [old == bound, old != bound, old < bound, old <= bound, old > bound, old >= bound];
-    comparisons.get((packed >> 24) as usize & 15).copied().ok_or(Errno::ENOSYS)
+    Ok((new, comparisons.get((packed >> 24) as usize & 15).copied()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packed_operation_has_signed_operands() {
+        let pack = |op: u32, operand: i32, test: u32, bound: i32| {
+            op << 28 | test << 24 | (operand as u32 & 0xfff) << 12 | bound as u32 & 0xfff
+        };
+        assert_eq!(evaluate(5, pack(FUTEX_OP_ADD, -7, FUTEX_OP_CMP_GT, -1)), Ok((-2, Some(true))));
+        assert_eq!(evaluate(1, pack(FUTEX_OP_OR | FUTEX_OP_OPARG_SHIFT, 4, FUTEX_OP_CMP_EQ, 0)), Ok((17, Some(false))));
+        assert_eq!(evaluate(1, pack(FUTEX_OP_SET, 3, 9, 0)), Ok((3, None)));
+        assert_eq!(evaluate(1, pack(7, 0, 0, 0)), Err(Errno::ENOSYS));
+    }
 }

@@ -6,7 +6,9 @@ use crate::{
     prelude::*,
     user::IoVec,
 };
-use linux_raw_sys::general::{O_APPEND, O_DSYNC, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_SYNC, SEEK_HOLE};
+use linux_raw_sys::general::{
+    O_APPEND, O_DSYNC, O_NONBLOCK, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC, SEEK_HOLE,
+};
 
 pub const CALLS: &[Call] = calls![
     __NR_read => read,
@@ -69,10 +71,10 @@ fn pwritev(thread: &Thread, fd: i32, from: Ptr<IoVec>, count: usize, offset: i64
 pub(super) fn with_flags(thread: &Thread, fd: i32, offset: i64, flags: u32) -> Result<(Rc<OpenFile>, Option<u64>)> {
     let offset = (offset != -1).then(|| position(offset)).transpose()?;
     let open = thread.files().get(fd)?;
-    if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND) != 0 {
+    if flags & !(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND | RWF_NOWAIT) != 0 {
         return Err(machine::unsupported(&format!("read or write with the flags {flags:#x}"), Errno::EOPNOTSUPP));
     }
-    let added = [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND)]
+    let added = [(RWF_DSYNC, O_DSYNC), (RWF_SYNC, O_SYNC), (RWF_APPEND, O_APPEND), (RWF_NOWAIT, O_NONBLOCK)]
         .iter()
         .fold(0, |added, &(asked, flag)| if flags & asked != 0 { added | flag } else { added });
     Ok((if added == 0 { open } else { OpenFile::new(open.file.clone(), open.flags.get() | added) }, offset))

@@ -4,7 +4,7 @@ use super::{
     AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, region::Wishes,
     space::map_on_host,
 };
-use crate::{prelude::*, user::Sink, vfs};
+use crate::{machine, prelude::*, user::Sink, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
 use lockstep_platform::map;
@@ -14,6 +14,7 @@ pub const CALLS: &[Call] = calls![
     __NR_munmap => munmap,
     __NR_mprotect => mprotect,
     __NR_mremap => mremap,
+    __NR_remap_file_pages => remap_file_pages,
     __NR_brk => brk,
     __NR_madvise => madvise,
     __NR_msync => msync,
@@ -171,6 +172,19 @@ fn move_pages(from: &Range<usize>, to: usize) -> Result<()> {
     }
 }
 
+/// As on Linux, it is a new shared mapping of the same file in the old one's place.
+fn remap_file_pages(_: &Thread, address: usize, len: usize, protection: u32, page: u64) -> Result<()> {
+    let (space, start, len) = (AddressSpace::current(), page_floor(address), page_floor(len));
+    let parts = pages(start, len).and_then(|range| space.covering(&range)).or(Err(Errno::EINVAL))?;
+    let first = parts.first().filter(|first| first.shared && protection == 0).ok_or(Errno::EINVAL)?;
+    let is_alike = |file: &&Rc<_>| parts.iter().all(|part| part.file.as_ref().is_some_and(|it| Rc::ptr_eq(it, file)));
+    let file = first.file.as_ref().filter(is_alike).ok_or(Errno::EINVAL)?;
+    let offset = page.checked_mul(PAGE as u64).filter(|&offset| offset <= (i64::MAX as u64).saturating_sub(len as u64));
+    let mapping = Mapping::anonymous(Placement::Replace(start), len, first.protection);
+    let mapping = mapping.of_file(file, offset.ok_or(Errno::EINVAL)?, true)?;
+    space.map(Mapping { may_write: first.may_write, ..mapping }).map(drop)
+}
+
 fn brk(_: &Thread, wanted: usize) -> Result {
     let space = AddressSpace::current();
     let heap = space.heap.borrow().clone();
@@ -218,7 +232,8 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             MADV_POPULATE_WRITE if part.is_writable() => locking::populate(&Region { shared: false, ..part.clone() })?,
             MADV_NORMAL | MADV_RANDOM | MADV_SEQUENTIAL | MADV_WILLNEED | MADV_MERGEABLE | MADV_UNMERGEABLE
             | MADV_HUGEPAGE | MADV_NOHUGEPAGE | MADV_DONTDUMP | MADV_DODUMP | MADV_COLD | MADV_PAGEOUT => {}
-            _ => return Err(Errno::EINVAL),
+            MADV_FREE | MADV_WIPEONFORK | MADV_POPULATE_READ | MADV_POPULATE_WRITE => return Err(Errno::EINVAL),
+            _ => return Err(machine::unsupported(&format!("madvise {advice}"), Errno::EINVAL)),
         }
     }
     space.covering(&range).map(drop)

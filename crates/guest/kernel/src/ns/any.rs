@@ -40,6 +40,18 @@ impl Namespace {
         self.facts().1
     }
 
+    /// Serves an `ioctl` on its file.
+    pub fn control(&self, request: u32) -> Result {
+        use linux_raw_sys::ioctl::{NS_GET_NSTYPE, NS_GET_OWNER_UID, NS_GET_PARENT};
+        match request {
+            NS_GET_NSTYPE => Ok(self.flag() as usize),
+            // Only user namespaces have owners, and only they and PID namespaces have parents.
+            NS_GET_OWNER_UID => Err(Errno::EINVAL),
+            NS_GET_PARENT if !matches!(self, Self::Pid(_)) => Err(Errno::EINVAL),
+            _ => Err(Errno::ENOTTY),
+        }
+    }
+
     pub fn inode_number(&self) -> u64 {
         *self.facts().2.0.get_or_init(new_inode_number)
     }

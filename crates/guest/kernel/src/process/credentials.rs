@@ -147,3 +147,30 @@ impl Thread {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn as_user(secure_bits: SecureBits) -> Credentials {
+        let mut credentials = Credentials { secure_bits, ..Credentials::root() };
+        credentials.set_uid(Ids { real: 7, effective: 7, saved: 7, fs: 7 });
+        credentials
+    }
+
+    #[test]
+    fn secure_bits_say_what_is_left_of_roots_capabilities() {
+        let left = |bits| [as_user(bits).permitted, as_user(bits).effective].map(|set| set != 0);
+        assert_eq!(left(SecureBits::empty()), [false, false]);
+        assert_eq!(left(SecureBits::KEEP_CAPABILITIES), [true, false]);
+        assert_eq!(left(SecureBits::NO_SETUID_FIXUP), [true, true]);
+        let after_set_id = |bits| as_user(bits).after_exec(S_ISUID, 0, 0).effective != 0;
+        assert_eq!([SecureBits::empty(), SecureBits::NO_ROOT].map(after_set_id), [true, false]);
+    }
+
+    #[test]
+    fn a_lock_holds_its_bit_and_itself() {
+        let allows = |new| SecureBits::from_bits_retain(0b11).change_to(SecureBits::from_bits_retain(new)).is_ok();
+        assert_eq!([0b11, 0b111, 0b10, 0b01].map(allows), [true, true, false, false]);
+    }
+}

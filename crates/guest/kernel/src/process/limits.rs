@@ -1,7 +1,7 @@
 //! Resource limits.
 
 use super::{Process, loader, model::MAX_THREADS};
-use crate::{machine, prelude::*, signal};
+use crate::{prelude::*, signal};
 use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![
@@ -67,7 +67,6 @@ fn prlimit(thread: &Thread, pid: i32, resource: u32, new: Ptr<Limit>, old: Ptr<L
             RLIMIT_NOFILE => process.threads().iter().for_each(|each| each.files().limit.set(new.soft as usize)),
             RLIMIT_STACK => process.space().iter().for_each(|space| loader::grow_stack(space, before.soft, new.soft)),
             RLIMIT_CPU => signal::watch_cpu_limit(process),
-            RLIMIT_DATA if new.soft != u64::MAX => _ = machine::unsupported("enforcing RLIMIT_DATA", Errno::EINVAL),
             _ => {}
         }
     }

@@ -204,3 +204,20 @@ impl ThreadSignals {
         self.pending.discard(|info| info.timer().is_some());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use linux_raw_sys::general::{SIGRTMIN, SIGSEGV, SIGUSR1};
+
+    #[test]
+    fn faults_come_first_then_low_numbers_and_each_number_in_order() {
+        let pending = Pending::default();
+        for (value, signal) in (0..).zip([SIGRTMIN, SIGUSR1, SIGRTMIN, SIGSEGV]) {
+            pending.push(Info::of_timer(signal, 0, value));
+        }
+        let taken = core::iter::from_fn(|| pending.take(!SignalSet::EMPTY)).map(|info| info.value);
+        assert_eq!(taken.collect::<Vec<_>>(), [3, 1, 0, 2]);
+        assert!(pending.set().is_empty());
+    }
+}

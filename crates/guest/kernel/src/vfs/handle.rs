@@ -248,8 +248,10 @@ impl File for Handle {
     }
 
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
-        if let Body::Device(device) = self.inode().body {
-            return dev::control(device, request, argument);
+        match &self.inode().body {
+            &Body::Device(device) => return dev::control(device, request, argument),
+            Body::Namespace(namespace) => return namespace.control(request),
+            _ => {}
         }
         let file = self.inode().regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;
         argument.cast().write(&(file.size().wrapping_sub(self.position.get()) as i32))?;

@@ -222,3 +222,28 @@ impl Discipline {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What is left to read after these keys, and the signals that they raised.
+    fn type_in(keys: &str) -> (String, Vec<u32>) {
+        let mut discipline = Discipline::default();
+        let signals = keys.bytes().filter_map(|key| discipline.press(key)).collect();
+        (String::from_utf8(discipline.input.into()).unwrap(), signals)
+    }
+
+    #[test]
+    fn a_line_is_edited_before_it_can_be_read() {
+        for (keys, line) in [("ab", ""), ("ax\x7fb\r", "ab\n"), ("no\x15ab\x04", "ab"), ("a no \x17b\n", "a b\n")] {
+            assert_eq!(type_in(keys), (line.into(), vec![]), "{keys:?}");
+        }
+    }
+
+    #[test]
+    fn an_interrupt_drops_the_input_unless_it_is_quoted() {
+        assert_eq!(type_in("a\n\x03b\n"), ("b\n".into(), vec![SIGINT]));
+        assert_eq!(type_in("\x16\x03\n"), ("\x03\n".into(), vec![]));
+    }
+}

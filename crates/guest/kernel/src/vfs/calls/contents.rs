@@ -77,7 +77,7 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
         0 => (false, true),
         FALLOC_FL_ZERO_RANGE => (true, true),
         FALLOC_FL_PUNCH_HOLE if keep_size => (true, false),
-        _ => return Err(Errno::EOPNOTSUPP),
+        _ => return Err(machine::unsupported(&format!("fallocate mode {mode:#x}"), Errno::EOPNOTSUPP)),
     };
     if !open.is_writable() {
         return Err(Errno::EBADF);

@@ -57,6 +57,9 @@ fn checked_name(target: &Path, name: Addr, right: u32) -> Result<Vec<u8>> {
         b"security." if right == READ => {}
         b"security." | b"trusted." if who.can(CAP_SYS_ADMIN) => {}
         b"user." | b"security." | b"trusted." => return Err(refusal),
+        b"system." if right == WRITE => {
+            return Err(crate::machine::unsupported("access control lists", Errno::EOPNOTSUPP));
+        }
         _ => return Err(Errno::EOPNOTSUPP),
     }
     if name.len() == space.len() { Err(Errno::EINVAL) } else { Ok(name) }
