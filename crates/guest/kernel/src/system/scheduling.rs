@@ -1,4 +1,4 @@
-//! Scheduling on one CPU. Policies and priorities are kept and read back, but every thread takes equal turns.
+//! Scheduling on one CPU. Every thread takes equal turns, so niceness is only read back, and real-time policies are refused.
 
 use crate::{
     prelude::*,
@@ -33,7 +33,6 @@ pub const CALLS: &[Call] = calls![
 pub struct Scheduling {
     /// It may include `SCHED_RESET_ON_FORK`.
     pub policy: u32,
-    pub priority: u32,
     pub nice: i32,
     io_priority: u32,
     /// The timer slack that it started with, unless that was the machine's.
@@ -102,10 +101,11 @@ fn set_policy(thread: &Thread, tid: i32, policy: u32, priority: u32) -> Result<(
     }
     let target = named(thread, tid)?;
     thread.credentials().require_control_of(&target.credentials(), CAP_SYS_NICE)?;
-    if u64::from(priority) > target.process.limit(RLIMIT_RTPRIO).soft {
-        thread.credentials().require(CAP_SYS_NICE)?;
+    // As on a Linux that gives the caller's cgroup no real-time share.
+    if priority > 0 {
+        return Err(crate::machine::unsupported("real-time scheduling", Errno::EPERM));
     }
-    target.scheduling.update(|old| Scheduling { policy, priority, ..old });
+    target.scheduling.update(|old| Scheduling { policy, ..old });
     Ok(())
 }
 
@@ -122,12 +122,12 @@ struct Attributes {
 }
 
 fn sched_getattr(thread: &Thread, tid: i32, to: Ptr<Attributes>, room: u32, flags: u32) -> Result<()> {
-    let (bytes, Scheduling { policy, priority, nice, .. }) = (size_of::<Attributes>() as u32, settings(thread, tid)?);
+    let (bytes, Scheduling { policy, nice, .. }) = (size_of::<Attributes>() as u32, settings(thread, tid)?);
     if room < bytes || flags != 0 || to.is_null() {
         return Err(Errno::EINVAL);
     }
     let (policy, resets_on_fork) = (policy & !SCHED_RESET_ON_FORK, (policy & SCHED_RESET_ON_FORK != 0).into());
-    to.write(&Attributes { bytes, policy, resets_on_fork, nice, priority, deadline_terms: [0; 3] })
+    to.write(&Attributes { bytes, policy, resets_on_fork, nice, priority: 0, deadline_terms: [0; 3] })
 }
 
 fn sched_setattr(thread: &Thread, tid: i32, from: Ptr<Attributes>, flags: u32) -> Result<()> {
@@ -136,11 +136,11 @@ fn sched_setattr(thread: &Thread, tid: i32, from: Ptr<Attributes>, flags: u32) -
         return Err(Errno::EINVAL);
     }
     set_policy(thread, tid, policy | if resets_on_fork != 0 { SCHED_RESET_ON_FORK } else { 0 }, priority)?;
-    if priority == 0 { setpriority(thread, PRIO_PROCESS, tid as u32, nice) } else { Ok(()) }
+    setpriority(thread, PRIO_PROCESS, tid as u32, nice)
 }
 
 fn sched_getparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {
-    if priority.is_null() { Err(Errno::EINVAL) } else { priority.write(&settings(thread, tid)?.priority) }
+    if priority.is_null() { Err(Errno::EINVAL) } else { settings(thread, tid).and_then(|_| priority.write(&0)) }
 }
 
 fn sched_setparam(thread: &Thread, tid: i32, priority: Ptr<u32>) -> Result<()> {

@@ -141,12 +141,11 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
     let stack = process.program().map_or(0, |program| program.stack_pointer);
     let rest = format!(
         ") {} {parent} {group} {session} 0 -1 0 0 0 0 0 {ticks} 0 {children_ticks} 0 {} {nice} {threads} 0 {started} {mapped} {} {} 0 0 \
-         {stack} 0 0 0 0 0 0 0 0 0 {SIGCHLD} 0 {} {} 0 0 0 0 0 0 0 0 0 0 0\n",
+         {stack} 0 0 0 0 0 0 0 0 0 {SIGCHLD} 0 0 {} 0 0 0 0 0 0 0 0 0 0 0\n",
         &state(thread)[..1],
         nice + 20,
         resident / PAGE,
         process.limit(RLIMIT_RSS).soft,
-        scheduling.priority,
         scheduling.policy & !SCHED_RESET_ON_FORK,
     );
     [format!("{tid} (").as_bytes(), &thread.name(), rest.as_bytes()].concat()
