@@ -48,12 +48,14 @@ struct Listener {
     how: Notification,
 }
 
+/// Orders messages by priority, and then by age.
+type Place = (Reverse<u32>, u64);
+
 pub struct NamedQueue {
     name: Vec<u8>,
     stat: Stat,
     sizes: [usize; 2],
-    /// By priority, and then by age.
-    messages: RefCell<BTreeMap<(Reverse<u32>, u64), Vec<u8>>>,
+    messages: RefCell<BTreeMap<Place, Vec<u8>>>,
     sent: Cell<u64>,
     bytes: Cell<usize>,
     buffered: Buffered,

@@ -41,7 +41,7 @@ impl Change {
 fn wait4(thread: &Thread, pid: i32, status: Ptr<u32>, options: u32, usage: Ptr<Usage>) -> Result<u32> {
     let whom = match pid {
         _ if options & !COMMON_OPTIONS != 0 => return Err(Errno::EINVAL),
-        i32::MIN => return Err(Errno::ESRCH),
+        _ if pid == i32::MIN => return Err(Errno::ESRCH),
         -1 => Whom::Any,
         0 => Whom::Group(thread.process.group()),
         ..0 => Whom::Group(thread.process.resolve(pid.unsigned_abs()).id()),
