@@ -30,7 +30,23 @@ static void a_quota_binds_all_below_it(void) {
     CHECK(used_ms(".") >= used_ms("capped"));
 }
 
+static void rivals_share_by_weight(void) {
+    const char *groups[] = {"heavy", "light", "light/first", "light/second"};
+    for (int at = 0; at < 4; at++) OK(mkdir(groups[at], 0755));
+    PUT("heavy/cpu.weight", "300"), PUT("light/cgroup.subtree_control", "+cpu"), PUT("light/second/cpu.weight", "400");
+    // More threads earn a group nothing. One outside any group weighs as much as a group does by default.
+    pid_t rivals[] = {CHILD_IN("heavy", compute()), CHILD_IN("light/first", compute()), CHILD_IN("light/first", compute()),
+                      CHILD_IN("light/second", compute()), CHILD(compute())};
+    long long before_ms[4], start_ns = now_ns(CLOCK_MONOTONIC), percent[4];
+    for (int at = 0; at < 4; at++) before_ms[at] = used_ms(groups[at]);
+    sleep_ms(1000);
+    for (int at = 0; at < 4; at++) percent[at] = (used_ms(groups[at]) - before_ms[at]) * 100 * MS / (now_ns(CLOCK_MONOTONIC) - start_ns);
+    BETWEEN(percent[0], 55, 65), BETWEEN(percent[1], 16, 24), BETWEEN(percent[2], 2, 6), BETWEEN(percent[3], 12, 20);
+    for (int at = 0; at < 5; at++) end(rivals[at]);
+}
+
 int main(void) {
     start_in_root();
     RUN(a_quota_binds_all_below_it);
+    RUN(rivals_share_by_weight);
 }

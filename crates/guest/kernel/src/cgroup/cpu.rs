@@ -1,12 +1,16 @@
 //! A group's share of the CPU: its weight against its siblings, and its quota in each period.
 
-use super::Cgroup;
+use super::{Cgroup, Controllers};
 use crate::{
     prelude::*,
-    sched::{Timer, clock},
+    sched::{self, Task, Timer, clock},
 };
+use smallvec::SmallVec;
 
-pub const DEFAULT_WEIGHT: u64 = 100;
+const DEFAULT_WEIGHT: u64 = 100;
+
+/// The root is not charged while it is the only group, so it goes by the scheduler's count.
+pub(super) static BUSY_AT_BOOT_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 #[derive(Clone, Copy)]
 pub struct Settings {
@@ -25,8 +29,21 @@ pub struct Counts {
     pub throttled_ns: u64,
 }
 
+/// CPU time that was had while others waited, divided by weight.
+#[derive(Default)]
+struct Standing {
+    /// Against its siblings.
+    of_group_ns: Cell<u64>,
+    /// That of its own threads, against its children, and how many were last seen waiting. Each has the default weight.
+    of_threads_ns: Cell<u64>,
+    threads: Cell<u64>,
+    /// The least among those inside it at the last choice. One that was asleep starts from here, and has saved nothing up.
+    floor_ns: Cell<u64>,
+}
+
 #[derive(Default)]
 pub struct Share {
+    standing: Standing,
     settings: Cell<Settings>,
     counts: Cell<Counts>,
     /// Of the quota. A thread runs on to the end of its slice, and the excess is owed to the next period.
@@ -71,16 +88,64 @@ impl Share {
     }
 }
 
-/// Charges a thread's groups with the CPU time that it has had since the last call.
-pub fn settle(thread: &Thread) {
-    let cpu_ns = thread.task.cpu_ns();
-    thread.process.cgroup().charge_cpu(cpu_ns - thread.settled_cpu_ns.replace(cpu_ns));
+/// A thread has had the CPU for this long. It `is_contested` if another is waiting.
+pub fn charge(task: &Task, ran_ns: u64, is_contested: bool) {
+    let own = group_of(task);
+    for group in core::iter::successors(Some(&own), |group| group.parent.as_ref()) {
+        group.cpu.count(|counts| counts.used_ns += ran_ns);
+        if group.cpu.spend(ran_ns, clock::now()) && !group.cpu.is_throttled() {
+            group.set_throttled(true);
+        }
+    }
+    if is_contested {
+        let mut weighed = weighed_ancestry(&own).peekable();
+        let Standing { of_threads_ns, threads, .. } = &weighed.peek().expect("the root is weighed").cpu.standing;
+        of_threads_ns.update(|ns| ns + ran_ns / threads.get().max(1));
+        for Cgroup { cpu, .. } in weighed {
+            cpu.standing.of_group_ns.update(|ns| ns + ran_ns * DEFAULT_WEIGHT / cpu.settings().weight);
+        }
+    }
+}
+
+fn group_of(task: &Task) -> Rc<Cgroup> {
+    task.cgroup.borrow().clone().unwrap_or_else(super::root)
+}
+
+/// The groups that have a weight, upward from this one. The threads of any other count as its parent's.
+fn weighed_ancestry(group: &Cgroup) -> impl Iterator<Item = &Cgroup> {
+    group.ancestry().skip_while(|group| !group.controllers().contains(Controllers::CPU))
+}
+
+/// Groups, from a thread's own up to the one in which it competes.
+type Path<'a> = SmallVec<[&'a Cgroup; 6]>;
+
+/// The place in a queue of the thread to run next. From the root down, the choice falls on whichever has had least:
+/// one of a group's children, or its own threads. Of equals, it is the one that has waited longest.
+pub fn most_deserving(queue: &VecDeque<Rc<Task>>) -> usize {
+    let groups: SmallVec<[_; 8]> = queue.iter().map(|task| group_of(task)).collect();
+    let mut rivals: SmallVec<[(usize, Path); 8]> =
+        groups.iter().map(|group| weighed_ancestry(group).collect()).enumerate().collect();
+    loop {
+        let level = rivals.iter_mut().filter_map(|(_, path)| path.pop()).last().expect("all are in one group");
+        let standing = &level.cpu.standing;
+        let had_ns = |path: &[&Cgroup]| {
+            let had_ns = path.last().map_or(&standing.of_threads_ns, |child| &child.cpu.standing.of_group_ns);
+            had_ns.update(|ns| ns.max(standing.floor_ns.get()));
+            had_ns.get()
+        };
+        let least = rivals.iter().map(|(at, path)| (had_ns(path), *at, path.last().copied())).min_by_key(|it| it.0);
+        let (least_ns, at, child) = least.expect("the queue is not empty");
+        standing.floor_ns.set(least_ns);
+        standing.threads.set(rivals.iter().filter(|(_, path)| path.is_empty()).count() as u64);
+        let Some(child) = child else { return at };
+        rivals.retain(|(_, path)| path.last().is_some_and(|other| core::ptr::eq(*other, child)));
+    }
 }
 
 impl Cgroup {
-    pub fn cpu_counts(self: &Rc<Self>) -> Counts {
-        self.all_living().iter().flat_map(|process| process.threads()).for_each(|thread| settle(&thread));
-        self.cpu.counts.get()
+    pub fn cpu_counts(&self) -> Counts {
+        let counts = self.cpu.counts.get();
+        if self.is_root() { Counts { used_ns: sched::busy_ns() - BUSY_AT_BOOT_NS.get(), ..counts } } else { counts }
     }
 
     pub fn set_cpu_settings(self: &Rc<Self>, new: Settings) {
@@ -94,16 +159,6 @@ impl Cgroup {
 
     pub(super) fn forget_cpu_settings(self: &Rc<Self>) {
         self.set_cpu_settings(Settings::default());
-    }
-
-    /// One of its threads has had the CPU for this long.
-    fn charge_cpu(self: &Rc<Self>, ran_ns: u64) {
-        for group in core::iter::successors(Some(self), |group| group.parent.as_ref()) {
-            group.cpu.count(|counts| counts.used_ns += ran_ns);
-            if group.cpu.spend(ran_ns, clock::now()) && !group.cpu.is_throttled() {
-                group.set_throttled(true);
-            }
-        }
     }
 
     fn set_throttled(self: &Rc<Self>, throttled: bool) {

@@ -3,6 +3,7 @@
 //! Programs take pages without the kernel's knowledge, so the rule is that a limit is judged each time that a thread
 //! under it enters the kernel. Measuring takes host calls, and is left out while too little real time has passed for
 //! the limit to have been reached. That saves work, and never changes where a kill falls.
+//! A replay measures nothing: the recording has each kill and each delay.
 
 use super::Cgroup;
 use crate::{
@@ -14,7 +15,7 @@ use crate::{
 };
 use core::cell::OnceCell;
 use linux_raw_sys::general::SIGKILL;
-use lockstep_platform::meter::host_now_ns;
+use lockstep_platform::meter;
 
 /// No host gives a process new pages faster than this.
 const MOST_BYTES_PER_NS: u64 = 16;
@@ -42,6 +43,15 @@ pub enum Event {
     Oom,
     OomKill,
     OomGroupKill,
+}
+
+/// Why a limit is looked at.
+#[derive(Clone, Copy)]
+pub(super) enum Occasion {
+    Entry,
+    Burst,
+    Setting,
+    Growth,
 }
 
 #[derive(Default)]
@@ -102,22 +112,23 @@ impl Drop for FileCharge {
     }
 }
 
-/// Holds a thread's groups to their limits. It may kill the thread, or delay it.
-pub(super) fn enforce(own: &Rc<Cgroup>, thread: &Thread) {
-    let groups = core::iter::successors(Some(own), |group| group.parent.as_ref());
+/// Holds a thread's groups to their limits. It may kill the thread, or on an entry delay it.
+pub(super) fn enforce(thread: &Thread, occasion: Occasion) {
+    let own = thread.task.cgroup.borrow().clone();
+    let groups = core::iter::successors(own.as_ref(), |group| group.parent.as_ref());
     for group in groups.filter(|group| group.memory.lowest_limit().is_some()) {
-        if host_now_ns() >= group.memory.safe_until_host_ns.get() {
-            let deadline_ns = clock::now() + group.delay_ns(group.kill_down_to_max());
+        let used = group.kill_down_to_max(thread, occasion);
+        if let (Occasion::Entry, Some(high)) = (occasion, group.memory.settings().high)
+            && let Some(delay_ns) =
+                sched::sighted(group.watcher(thread, Occasion::Growth), || group.delay_ns(high, used?))
+        {
+            group.note(Event::High);
+            let deadline_ns = clock::now() + delay_ns;
             while clock::now() < deadline_ns && !thread.is_ending() {
                 sched::block_uninterruptibly(deadline_ns);
             }
         }
     }
-}
-
-pub(super) fn kill_if_over(own: &Rc<Cgroup>) {
-    let groups = core::iter::successors(Some(own), |group| group.parent.as_ref());
-    groups.filter(|group| group.memory.lowest_limit().is_some()).for_each(|group| _ = group.kill_down_to_max());
 }
 
 /// Linux's delay for growing by `grown` bytes to be `excess` above `high`.
@@ -130,10 +141,10 @@ fn delay_ns(high: u64, excess: u64, grown: u64) -> u64 {
 impl Cgroup {
     pub fn set_memory_settings(self: &Rc<Self>, settings: Settings) {
         self.memory.settings.set(settings);
-        if settings.max.is_some() {
-            self.kill_down_to_max();
-        }
         self.doubt_memory();
+        if settings.max.is_some() {
+            self.kill_down_to_max(&process::current(), Occasion::Setting);
+        }
     }
 
     /// Has the next entry to the kernel measure, since more than time has passed.
@@ -143,32 +154,46 @@ impl Cgroup {
 
     /// The memory of its processes and of those below, apart from files.
     pub fn anonymous_bytes(self: &Rc<Self>) -> u64 {
-        process::total_bytes(&self.all_living())
+        sched::measured(|| process::total_bytes(&self.all_living()))
     }
 
-    /// Gives what is used afterwards.
-    fn kill_down_to_max(self: &Rc<Self>) -> u64 {
-        loop {
-            let mut living = self.all_living();
-            living.retain(|process| process.is_alive());
-            let measured_host_ns = host_now_ns();
-            let used = process::total_bytes(&living) + self.memory.file_bytes.get();
-            let room = self.memory.lowest_limit().unwrap_or(0).saturating_sub(used);
-            self.memory.safe_until_host_ns.set(measured_host_ns + room / MOST_BYTES_PER_NS);
-            let Some(max) = self.memory.settings().max.filter(|&max| used > max) else { return used };
-            let Some((_, victim)) = process::choose_victim(&living, max, Process::measure_resident_bytes) else {
-                return used;
-            };
+    fn watcher(&self, thread: &Thread, occasion: Occasion) -> u64 {
+        u64::from(thread.tid()) << 16 | (self.ancestry().count() as u64) << 8 | occasion as u64
+    }
+
+    /// Kills until the group is within `memory.max`. Gives what it then uses, if that was measured.
+    fn kill_down_to_max(self: &Rc<Self>, thread: &Thread, occasion: Occasion) -> Option<u64> {
+        let mut used = None;
+        while let Some(pid) = sched::sighted(self.watcher(thread, occasion), || self.look(&mut used))
+            && let Some(victim) = process::find(pid as u32)
+        {
             self.note(Event::Max);
             self.note(Event::Oom);
             machine::notice(&format!(
                 "out of memory: {} was killed, since the cgroup {} went past its `memory.max` of {} MiB",
                 victim.describe(),
                 String::from_utf8_lossy(&self.path_from(&super::root())),
-                max >> 20,
+                self.memory.settings().max.unwrap_or(0) >> 20,
             ));
             self.kill_for_memory(&victim);
         }
+        used
+    }
+
+    /// Measures what is `used`, if that may be too much. Gives the id of the process to kill if it is.
+    fn look(self: &Rc<Self>, used: &mut Option<u64>) -> Option<u64> {
+        if meter::host_now_ns() < self.memory.safe_until_host_ns.get() {
+            return None;
+        }
+        meter::lap();
+        let mut living = self.all_living();
+        living.retain(|process| process.is_alive());
+        let used = *used.insert(process::total_bytes(&living) + self.memory.file_bytes.get());
+        // No program ran meanwhile, and none is to be charged for it.
+        let room_ns = self.memory.lowest_limit().unwrap_or(0).saturating_sub(used) / MOST_BYTES_PER_NS;
+        self.memory.safe_until_host_ns.set(meter::restart() + room_ns);
+        let max = self.memory.settings().max.filter(|&max| used > max)?;
+        process::choose_victim(&living, max, Process::measure_resident_bytes).map(|(_, victim)| victim.pid.into())
     }
 
     /// Kills a process because this group is short of memory, and with it any group inside that dies together.
@@ -185,15 +210,11 @@ impl Cgroup {
         }
     }
 
-    fn delay_ns(&self, used: u64) -> u64 {
-        let Some(high) = self.memory.settings().high else { return 0 };
+    fn delay_ns(&self, high: u64, used: u64) -> Option<u64> {
         let excess = used.saturating_sub(high);
         let grown = excess.saturating_sub(self.memory.excess_bytes.replace(excess));
-        if grown > 0 {
-            self.note(Event::High);
-        }
         // Each batch costs more than the last, so take the one in the middle.
-        delay_ns(high, excess - grown / 2, grown)
+        (grown > 0).then(|| delay_ns(high, excess - grown / 2, grown))
     }
 
     fn note(&self, event: Event) {

@@ -10,8 +10,8 @@ pub use devices::{DeviceAccess, require_device};
 
 use crate::{
     prelude::*,
-    process::{self, Process, State, Status},
-    sched::{self, clock},
+    process::{self, Process, Status},
+    sched,
     vfs::{generated::Changes, tree::Name},
 };
 use bitflags::bitflags;
@@ -71,6 +71,8 @@ pub struct TaskLimit {
 
 static ROOT: Global<LazyCell<RefCell<Rc<Cgroup>>>> = Global::new(LazyCell::new(RefCell::default));
 
+static IS_DIVIDED: Global<Cell<bool>> = Global::new(Cell::new(false));
+
 pub fn root() -> Rc<Cgroup> {
     ROOT.borrow().clone()
 }
@@ -78,24 +80,27 @@ pub fn root() -> Rc<Cgroup> {
 /// Comes after every process has ended.
 pub fn power_off() {
     ROOT.take().subtree().iter().for_each(|group| drop(group.children.take()));
+    IS_DIVIDED.set(false);
+    cpu::BUSY_AT_BOOT_NS.set(sched::busy_ns());
 }
 
-/// Holds the running thread to its groups' limits, as it enters the kernel. It may be delayed, or killed.
+/// Whether there have been any groups but the root since the boot.
+#[inline]
+pub fn is_divided() -> bool {
+    IS_DIVIDED.get()
+}
+
+/// Holds the running thread to its groups' limits on memory, as it enters the kernel. It may be delayed, or killed.
 #[inline]
 pub fn enforce(thread: &Thread) {
-    if thread.process.cgroup.borrow().as_ref().is_some_and(|group| !group.is_root()) {
-        memory::enforce(&thread.process.cgroup(), thread);
-        cpu::settle(thread);
-        sched::preempt_point();
+    if is_divided() {
+        memory::enforce(thread, memory::Occasion::Entry);
     }
 }
 
 /// The same for a thread in a long burst, which cannot be delayed.
 pub fn enforce_in_burst(thread: &Thread) {
-    if thread.process.cgroup.borrow().as_ref().is_some_and(|group| !group.is_root()) {
-        memory::kill_if_over(&thread.process.cgroup());
-        cpu::settle(thread);
-    }
+    memory::enforce(thread, memory::Occasion::Burst);
 }
 
 impl Cgroup {
@@ -145,6 +150,7 @@ impl Cgroup {
             () => {}
         }
         let child = Self { parent: Some(self.clone()), name: name.into(), ..Self::default() };
+        IS_DIVIDED.set(true);
         self.children.borrow_mut().insert(name.into(), Rc::new(child));
         Ok(())
     }
@@ -254,7 +260,6 @@ impl Cgroup {
 
     /// Takes in a process that is new, or has not ended. Its memory comes with it.
     pub fn admit(self: &Rc<Self>, process: &Rc<Process>) {
-        process.threads().iter().for_each(|thread| cpu::settle(thread));
         let old = process.cgroup.replace(Some(self.clone()));
         self.count_population(1);
         if let Some(old) = old {
@@ -314,10 +319,6 @@ impl Cgroup {
 
 fn update_holds(process: &Process) {
     process.threads.borrow().iter().for_each(|thread| thread.update_hold());
-    if process.state() == State::Running && process.cgroup().holds_threads() {
-        // The running thread may be one of them.
-        clock::request_reschedule();
-    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use super::{Process, State, Status, groups};
 use crate::{
-    cgroup,
     file::FdTable,
     futex, io, ipc,
     ns::{self, PidNamespace},
@@ -63,7 +62,6 @@ pub(super) fn end_thread(thread: &Thread) {
     thread.leave_space();
     thread.files.replace(FdTable::new(0));
     thread.task.set_space(None);
-    cgroup::cpu::settle(thread);
     process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
     process.threads.borrow_mut().retain(|other| other.tid() != thread.tid());
     if thread.tid() != process.pid {

@@ -44,6 +44,7 @@ impl Tracing {
 impl Thread {
     /// Keeps it off the CPU while its process is stopped, frozen or throttled, or its tracer holds it.
     pub fn update_hold(&self) {
+        self.task.cgroup.replace(Some(self.process.cgroup()).filter(|group| !group.is_root()));
         let is_stopped = self.tracing.stop.get().is_some() || self.process.state() == State::Stopped;
         self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
     }

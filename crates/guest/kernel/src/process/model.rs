@@ -192,8 +192,6 @@ pub struct Thread {
     pub signals: ThreadSignals,
     pub scheduling: Cell<Scheduling>,
     pub seccomp: RefCell<Seccomp>,
-    /// How much of its CPU time its cgroups have been charged.
-    pub settled_cpu_ns: Cell<u64>,
     pub futex: FutexState,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
@@ -234,7 +232,6 @@ impl Thread {
                 signals: ThreadSignals::default(),
                 scheduling: Cell::default(),
                 seccomp: RefCell::default(),
-                settled_cpu_ns: Cell::new(0),
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),

@@ -1,4 +1,5 @@
 //! Who has the member's CPU: round robin with a fixed slice, and those that a timer or a packet woke go first.
+//! Control groups share it by their weights.
 //!
 //! A task keeps the CPU across the end of a turn, so nothing here shows where one ended.
 
@@ -8,7 +9,7 @@ use super::{
     burst, charge, clock,
     task::{State, TIMER_SLACK_NS},
 };
-use crate::{mm::counter::COUNT, prelude::*};
+use crate::{cgroup, mm::counter::COUNT, prelude::*};
 
 pub const SLICE_NS: u64 = 1_000_000;
 /// How long a task may keep the CPU from one that a timer or a packet woke.
@@ -122,6 +123,10 @@ pub fn end_slice() {
     task.cpu_ns.update(|total| total + ran_ns);
     CPU.busy_ns.update(|total| total + ran_ns);
     clock::set_slice_end(NEVER);
+    if cgroup::is_divided() {
+        let is_contested = !(CPU.waiting.borrow().is_empty() && CPU.urgent.borrow().is_empty());
+        cgroup::cpu::charge(&task, ran_ns, is_contested);
+    }
     if task.state.get() == State::Running {
         task.state.set(State::Runnable);
         CPU.waiting.borrow_mut().push_back(task);
@@ -141,6 +146,16 @@ pub fn end_expired_slice() -> bool {
     expired
 }
 
+#[inline]
+fn next_waiting() -> Option<Rc<Task>> {
+    let mut waiting = CPU.waiting.borrow_mut();
+    if waiting.len() > 1 && cgroup::is_divided() {
+        let at = cgroup::cpu::most_deserving(&waiting);
+        return waiting.remove(at);
+    }
+    waiting.pop_front()
+}
+
 /// Gives the CPU to the next thread if it is free.
 #[inline]
 pub fn demand() -> Demand {
@@ -153,7 +168,7 @@ pub fn demand() -> Demand {
             None => {}
         }
         let urgent = CPU.urgent.borrow_mut().pop_front();
-        let Some(task) = urgent.or_else(|| CPU.waiting.borrow_mut().pop_front()) else { return Demand::None };
+        let Some(task) = urgent.or_else(next_waiting) else { return Demand::None };
         if task.is_held() {
             task.state.set(State::Held);
             continue;

@@ -15,6 +15,8 @@ pub(super) enum Entry {
     /// The thread is charged this long, and its burst goes on.
     Progress(u64),
     Value(u64),
+    /// Who saw something rare, and what.
+    Sighting(u64, u64),
 }
 
 struct Log {
@@ -71,7 +73,7 @@ pub(super) fn write(entry: Entry) {
 
 /// Takes the next entry to follow, if it is for this step and `wanted` picks it. The new log gets it too.
 #[inline]
-pub(super) fn follow(wanted: fn(Entry) -> Option<u64>) -> Option<u64> {
+pub(super) fn follow(wanted: impl Fn(Entry) -> Option<u64>) -> Option<u64> {
     let (_, entry) = LOG.next.get().filter(|(at, _)| *at <= step())?;
     let value = wanted(entry)?;
     write(entry);
@@ -101,6 +103,18 @@ pub fn measured(measure: impl FnOnce() -> u64) -> u64 {
         write(Entry::Value(value));
         value
     })
+}
+
+/// As [`measured`], for something that is seldom there. Only a sighting is logged.
+/// `watcher` tells this look from any other that may come in the same step.
+#[inline]
+pub fn sighted(watcher: u64, look: impl FnOnce() -> Option<u64>) -> Option<u64> {
+    if is_following() {
+        return follow(
+            |entry| if let Entry::Sighting(who, value) = entry { (who == watcher).then_some(value) } else { None },
+        );
+    }
+    look().inspect(|&value| write(Entry::Sighting(watcher, value)))
 }
 
 /// Adds a piece of the log to follow. From the first, even an empty one, nothing is measured.

@@ -16,7 +16,7 @@ pub use charge::{book_laps, start_charging, throttle};
 pub use cpu::{Demand, SLICE_NS, busy_ns, current, demand, end_expired_slice, end_slice, note_woken, paid_by_ns};
 pub use cpu::{pay, run, run_killed, run_services, try_current, used_ns};
 pub use lockstep_device::NEVER;
-pub use measured::{add_to_follow, measure_afresh, measured, take_measurements};
+pub use measured::{add_to_follow, measure_afresh, measured, sighted, take_measurements};
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
 pub use task::{pay_charge, preempt_point, spend, yield_now};
 pub use timer::Timer;

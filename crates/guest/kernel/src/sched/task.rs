@@ -2,6 +2,7 @@
 
 use super::{Timer, account, account::Account, clock, cpu};
 use crate::{
+    cgroup::Cgroup,
     mm::{AddressSpace, counter},
     prelude::*,
 };
@@ -60,6 +61,8 @@ pub struct Task {
     pub charge_ns: Cell<u64>,
     pub(super) loop_count: Cell<counter::Count>,
     pub timer_slack_ns: Cell<u64>,
+    /// Whose share of the CPU it uses, unless that is the root.
+    pub cgroup: RefCell<Option<Rc<Cgroup>>>,
 }
 
 /// Makes a runnable task, which first runs after the caller gives way.
@@ -81,6 +84,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             cost_ns: Cell::new(0),
             charge_ns: Cell::new(0),
             loop_count: Cell::new(counter::FIRST_COUNT),
+            cgroup: RefCell::default(),
             timer_slack_ns: Cell::new(cpu::try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }
     });
