@@ -4,7 +4,7 @@ import itertools
 import time
 from typing import Any
 
-import pymysql
+import pymysql  # type: ignore[import-untyped]
 
 SERVERS = ["db0", "db1", "db2"]
 BEGIN_AT, END_AT = 50, 150

@@ -4,7 +4,7 @@ import itertools
 import time
 from typing import Any
 
-import pika
+import pika  # type: ignore[import-not-found]
 
 SERVERS = itertools.cycle(["rabbit0", "rabbit1", "rabbit2"])
 BEGIN_AT, END_AT = 45, 200

@@ -18,3 +18,15 @@ fn a_live_process_is_saved_with_all_its_threads() {
     assert_eq!(farm.clock_ns(&id), 5_000_000_000);
     assert!(farm.lockstep(&["core", &id, "guest", "99"]).stderr.contains("guest has no process 99"));
 }
+
+#[test]
+fn a_crash_leaves_a_core_only_when_it_is_replayed() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/crasher.c", &["-g", "-O0"]);
+    let printed = scratch.run(&program_episode("1m", &[]), &[]).exits(1).stdout;
+    assert!(printed.contains("lockstep replay out/episode") && !scratch.path("out/episode/guest.2.core").exists());
+    let printed = scratch.lockstep(&["replay", "out/episode"]).exits(1).stdout;
+    assert!(printed.contains("replays/episode/guest.2.core"), "{printed}");
+    let said = backtraces(&scratch, "replays/episode/guest.2.core");
+    assert!(["SIGSEGV", "settle (account", "balance = 4711"].iter().all(|words| said.contains(words)), "{said}");
+}

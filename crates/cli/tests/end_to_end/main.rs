@@ -30,6 +30,7 @@ mod mounts;
 mod network;
 mod power_loss;
 mod programs;
+mod replay;
 mod reports;
 mod run;
 mod search;

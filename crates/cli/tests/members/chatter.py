@@ -60,7 +60,7 @@ def work() -> None:
             seen = job()
         except OSError as error:
             seen = error
-        print(time.time_ns(), job.__name__, seen)
+        print(time.time_ns(), job.__name__, seen, flush=True)
         time.sleep(random.random() / 2)
 
 

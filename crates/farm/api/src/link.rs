@@ -6,6 +6,7 @@
 use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
 use bytes::Bytes;
 use lockstep_episode::{Action, Branch, Episode};
+use lockstep_record::CounterSite;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
@@ -180,6 +181,16 @@ pub struct LaunchSpec {
     pub keeping: Keeping,
     /// A caller started it, and may ask for any fault.
     pub steered: bool,
+    pub counters: Counters,
+}
+
+/// What the farm knows of the loops with no calls in an episode's programs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// For each member.
+    pub known: Vec<Vec<CounterSite>>,
+    /// If the run finds another before any fork, it stops, and the farm starts it again.
+    pub may_start_again: bool,
 }
 
 /// What a part hands in when it ends, and its copies too.

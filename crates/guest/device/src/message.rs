@@ -51,7 +51,7 @@ pub enum ToGuest<'a> {
     Branched { entropy: [u8; 32], name: Option<&'a str> },
     /// The member is over its memory cap: its largest process is killed.
     OutOfMemory,
-    /// Asks for [`FromGuest::Core`]s, of which the last is empty.
+    /// Asks for a process as [`FromGuest::Core`]s.
     DumpCore { pid: u32 },
     /// Opens a byte stream for an outside caller.
     Open { channel: u64, to: Channel },
@@ -96,7 +96,7 @@ pub enum FromGuest<'a> {
     /// The next piece of the log of all that the kernel has measured.
     Measured(#[serde(serialize_with = "whole")] &'a [u8]),
     /// No replay could repeat this run.
-    NotReplayable { why: &'a str },
+    NotReplayable { at_ns: u64, why: &'a str },
     /// A loop had to be preempted. A run that boots with this site stops it at places that a replay can find.
     CounterLearned(CounterSite),
     /// A line written to `/run/lockstep/fault`.

@@ -2,7 +2,7 @@
 
 use crate::base::BaseDigests;
 use lockstep_device::Cpu;
-use lockstep_episode::{Episode, units::format_duration};
+use lockstep_episode::Episode;
 use lockstep_record::recording::{BaseEntry, MemberRecording, Recording};
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, sync::LazyLock};
 
@@ -44,11 +44,7 @@ impl Replay {
         until_ns = until_ns.map(|until_ns| until_ns.min(recording.clock_ns()).min(episode.limit_ns));
         if let Some(barred) = recording.barred().filter(|barred| barred.from_ns < until_ns.unwrap_or(u64::MAX)) {
             if pause_ns.is_none_or(|pause_ns| pause_ns > barred.from_ns) {
-                return Err(format!(
-                    "it cannot be replayed past {}: {}",
-                    format_duration(barred.from_ns),
-                    barred.reason
-                ));
+                return Err(format!("it cannot be replayed past {}: {}", seconds(barred.from_ns), barred.reason));
             }
             until_ns = Some(barred.from_ns);
         }
@@ -68,6 +64,11 @@ impl Replay {
         }
         Ok(Self { suspects: name_some(suspects), until_ns, recording })
     }
+}
+
+/// A cluster time as logs show it, and as `--until` takes it.
+pub fn seconds(ns: u64) -> String {
+    format!("{}.{:06}s", ns / 1_000_000_000, ns % 1_000_000_000 / 1000)
 }
 
 fn check_cpu(recorded: &MemberRecording) -> Result<(), String> {

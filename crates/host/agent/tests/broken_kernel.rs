@@ -70,6 +70,7 @@ impl Cage {
             cluster,
             submitted: episode.members.clone(),
             replay: None,
+            counters: Default::default(),
             episode,
             hosts: vec![],
             part: 0,

@@ -18,6 +18,7 @@
 
 mod batches;
 mod clusters;
+mod counters;
 mod hosts;
 mod placing;
 mod sweeper;
@@ -32,6 +33,7 @@ use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
 use axum::extract::ws::WebSocket;
 use batches::Batch;
 use clusters::Cluster;
+use counters::Counters;
 use hosts::Host;
 use lockstep_api::{ClusterId, Result};
 use parking_lot::{Mutex, MutexGuard};
@@ -57,6 +59,7 @@ struct Farm {
     /// Clusters that an earlier leader placed, and that nothing wants.
     orphans: Vec<ClusterId>,
     demands: placing::Demands,
+    counters: Counters,
 }
 
 pub struct Leader {
@@ -106,7 +109,7 @@ impl Leader {
             deposed,
         });
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm = Farm { hosts, batches, ..Farm::default() };
+        let mut farm = Farm { hosts, batches, counters: Counters::load(leader.store()).await?, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;

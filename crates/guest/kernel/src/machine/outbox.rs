@@ -64,7 +64,7 @@ pub(super) fn post() -> bool {
 
 /// Says why no replay could repeat this run.
 pub fn not_replayable(why: &str) {
-    send(&FromGuest::NotReplayable { why: clipped(why) });
+    send(&FromGuest::NotReplayable { at_ns: clock::now(), why: clipped(why) });
 }
 
 pub fn counter_learned(site: CounterSite) {

@@ -4,7 +4,7 @@ use super::{
     AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, region::Wishes,
     space::map_on_host,
 };
-use crate::{machine, prelude::*, user::Sink, vfs};
+use crate::{machine, prelude::*, sched::measured, user::Sink, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
 use lockstep_platform::map;
@@ -262,6 +262,11 @@ fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {
                 resident.iter_mut().take(in_file).for_each(|page| *page = 1);
             } else {
                 map::residency(start, Sink::Kernel(&mut resident))?;
+                // The host may have swapped pages out.
+                for pages in resident.chunks_mut(u64::BITS as usize) {
+                    let bits = measured(|| pages.iter().rfold(0, |bits, page| bits << 1 | u64::from(page & 1)));
+                    pages.iter_mut().enumerate().for_each(|(nth, page)| *page = (bits >> nth & 1) as u8);
+                }
             }
             vector.at((start - address) / PAGE).write_slice(&resident)?;
         }

@@ -35,10 +35,9 @@ pub(super) fn dump_crash(thread: &Thread, info: &Info) {
     }
 }
 
-/// It ends with an empty piece, which is all that it sends if there is no such process.
+/// Sends nothing if there is no such process.
 pub fn dump_core(pid: u32) {
     find(pid).into_iter().for_each(|process| dump(&process, None));
-    machine::send_core(pid, 0, &[]);
 }
 
 fn dump(process: &Process, crash: Option<(u32, &Info)>) {

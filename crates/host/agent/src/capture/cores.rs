@@ -30,9 +30,7 @@ impl CoreFiles {
         bytes: &[u8],
         most_bytes: u64,
     ) -> io::Result<bool> {
-        if bytes.is_empty() {
-            self.for_caller = false;
-        } else if !self.for_caller {
+        if !self.for_caller {
             // A file takes a block, however short it is.
             self.written_bytes += bytes.len().max(4096) as u64;
             if self.written_bytes > most_bytes {
@@ -49,10 +47,6 @@ impl CoreFiles {
     pub fn begin_for_caller(&mut self, folder: &Path) -> io::Result<()> {
         (self.open, self.for_caller) = (Some(tempfile::tempfile_in(folder)?), true);
         Ok(())
-    }
-
-    pub fn is_caller_waiting(&self) -> bool {
-        self.for_caller
     }
 
     /// Gives nothing if the kernel sent nothing.

@@ -2,7 +2,7 @@
 
 use super::{Flow, PartRunner, handle::CoreRequest};
 use crate::{Error, MemberState, capture::crash_core_path};
-use lockstep_device::{ToGuest, layout::MAILBOX_BYTES};
+use lockstep_device::ToGuest;
 use std::fs::File;
 
 /// A member's core files may take this many times its `memory`.
@@ -29,22 +29,15 @@ impl PartRunner {
         let Some(slot) = self.world.slot_of(member) else { return Ok(()) };
         let (state, name) = (self.world.members[slot].state(), self.world.members[slot].record.name.clone());
         let mut core = None;
-        if state == MemberState::Running {
+        if matches!(state, MemberState::Running | MemberState::Frozen) {
             self.slots[slot].cores.begin_for_caller(&self.folder)?;
             self.world.members[slot].inbox.push(now_ns, &ToGuest::DumpCore { pid });
-            for _ in 0..self.most_core_bytes(slot).div_ceil(MAILBOX_BYTES as u64) {
-                self.still_turn(slot)?;
-                if !self.slots[slot].cores.is_caller_waiting() {
-                    break;
-                }
-            }
+            self.still_turn(slot)?;
             core = self.slots[slot].cores.end_for_caller();
         }
         let core = core.or_else(|| File::open(crash_core_path(&self.folder, &name, pid)).ok());
-        let _ = answer.send(core.ok_or_else(|| match state {
-            MemberState::Frozen => Error::Refused(format!("{name} is frozen: thaw it first")),
-            _ => Error::Refused(format!("{name} has no process {pid}; its command is process 2")),
-        }));
+        let _ = answer
+            .send(core.ok_or_else(|| Error::Refused(format!("{name} has no process {pid}; its command is process 2"))));
         Ok(())
     }
 }

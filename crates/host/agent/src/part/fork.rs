@@ -177,7 +177,7 @@ impl PartRunner {
             callers,
             upkeep: Upkeep::new(CoreClaim::take(&self.host.0.cores)),
         };
-        copy.stop_following();
+        copy.record_as_copy();
         Ok((part, endpoint, copy))
     }
 }

@@ -4,10 +4,10 @@ use super::{
     Flow, PartRunner,
     world::{Ending, World},
 };
-use crate::replay::{Replay, TRAPS_CPUID, VERSION};
+use crate::replay::{Replay, TRAPS_CPUID, VERSION, seconds};
 use lockstep_api::word;
-use lockstep_device::{FromGuest, NEVER};
-use lockstep_episode::{Member, units::format_duration};
+use lockstep_device::{CounterSite, FromGuest, NEVER, ToGuest, layout::MAX_CHUNK_BYTES};
+use lockstep_episode::Member;
 use lockstep_record::{
     Difference, Outcome, Record,
     recording::{self, Barred, BaseEntry, MemberRecording, Piece, Verdict},
@@ -26,6 +26,8 @@ use std::{
 const MAX_KEPT_BYTES: usize = 256 << 20;
 /// What a trail's entry is, beside a packet, whose kind is its receiver's index.
 const OUTPUT_KIND: u32 = 1 << 16;
+const EXIT_KIND: u32 = 2 << 16;
+const MAX_COUNTERS_LEARNED: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct Recorder {
@@ -40,14 +42,29 @@ pub(super) struct Recorder {
     barred: Option<Barred>,
     following: Option<Arc<Replay>>,
     differed: bool,
+    may_start_again: bool,
+    starts_again: bool,
 }
 
 impl Recorder {
-    pub fn new(world: &World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
+    pub fn new(
+        world: &mut World,
+        submitted: Vec<Member>,
+        following: Option<Arc<Replay>>,
+        may_start_again: bool,
+    ) -> Self {
+        if let Some(replay) = &following {
+            for member in &mut world.members {
+                // Even an empty log tells the kernel to measure nothing.
+                let pieces = replay.recording.member(member.record.index).measured.chunks(MAX_CHUNK_BYTES);
+                pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(0, &ToGuest::Recorded(piece)));
+            }
+        }
         let member = |index: u16| MemberRecording {
             index,
             cpu: world.plan.cpus[usize::from(index)],
             cpuid_trapped: *TRAPS_CPUID,
+            counter_sites: world.plan.counter_sites[usize::from(index)].clone(),
             ..MemberRecording::default()
         };
         // Few programs use what they should not see, so a replay is still tried.
@@ -59,8 +76,10 @@ impl Recorder {
             began: SystemTime::now(),
             kept_bytes: 0,
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
+            may_start_again: may_start_again && following.is_none(),
             following,
             differed: false,
+            starts_again: false,
         }
     }
 
@@ -81,12 +100,13 @@ impl Recorder {
         self.kept_bytes <= MAX_KEPT_BYTES
     }
 
-    /// Where a replay needs its next stop: where it stops following, or where it should end and then just past that.
+    /// Where a replay needs its next stop: at a memory kill, where it stops following, or where it should end and then
+    /// just past that.
     pub fn next_tick_ns(&self, now_ns: u64) -> u64 {
-        self.following.as_ref().map_or(NEVER, |replay| match replay.recording.clock_ns() {
-            end_ns if end_ns > now_ns => replay.until_ns.unwrap_or(end_ns),
-            end_ns => replay.until_ns.unwrap_or(end_ns + 1),
-        })
+        let Some(Replay { recording, until_ns, .. }) = self.following.as_deref() else { return NEVER };
+        let last_ns = until_ns.unwrap_or(recording.clock_ns().max(now_ns + 1));
+        let kills_ns = (0..recording.member_count() as u16).flat_map(|index| &recording.member(index).memory_kills_ns);
+        kills_ns.copied().filter(|kill_ns| *kill_ns > now_ns).fold(last_ns, u64::min)
     }
 
     pub fn fill_in(&self, record: &mut Record) {
@@ -94,7 +114,7 @@ impl Recorder {
             member.digest = Some(recorded.trail.digest());
         }
         record.not_replayable = self.barred.as_ref().map(|barred| barred.reason.clone());
-        record.differed = self.differed;
+        (record.differed, record.starts_again) = (self.differed, self.starts_again);
     }
 
     /// A difference is never a verdict.
@@ -112,6 +132,18 @@ impl PartRunner {
         let (at_ns, kind, bytes) = match *message {
             FromGuest::Packet { to, sent_ns, bytes } => (sent_ns, to.into(), bytes),
             FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
+            FromGuest::Exited { code, at_ns } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
+            FromGuest::Measured(bytes) => {
+                if self.recorder.has_room(bytes.len(), 0) {
+                    self.recorder.members[slot].measured.extend(bytes);
+                }
+                return Ok(());
+            }
+            FromGuest::NotReplayable { at_ns, why } => {
+                self.recorder.bar(at_ns, format!("in {}, {why}", self.world.members[slot].record.name));
+                return Ok(());
+            }
+            FromGuest::CounterLearned(site) => return self.learn_counter(slot, site),
             FromGuest::BaseUsed { path } => {
                 let path: PathBuf = Path::new("/").join(OsStr::from_bytes(path)).components().collect();
                 if !self.recorder.base.contains(&path)
@@ -132,8 +164,34 @@ impl PartRunner {
         checked.map_err(|difference| self.member_differs(slot, difference))
     }
 
+    fn learn_counter(&mut self, slot: usize, site: CounterSite) -> Flow {
+        let learned = &mut self.world.members[slot].record.counters_learned;
+        let is_known = learned.contains(&site) || self.recorder.members[slot].counter_sites.contains(&site);
+        if is_known || learned.len() >= MAX_COUNTERS_LEARNED {
+            return Ok(());
+        }
+        learned.push(site);
+        self.recorder.starts_again = self.recorder.may_start_again;
+        if self.recorder.starts_again { Err(Ending::failure("it found a loop that needs a counter")) } else { Ok(()) }
+    }
+
+    /// Has a member that is over its cap lose a process. A replay loses only those that its recording lost.
+    pub(super) fn note_out_of_memory(&mut self, slot: usize) {
+        let last_ns = self.recorder.members[slot].memory_kills_ns.last();
+        let is_pending = last_ns.is_some_and(|last_ns| *last_ns >= self.world.members[slot].activity.now_ns);
+        if !is_pending && !self.recorder.is_following() {
+            // It may have done some of what is due at this reading, and a replay could not tell how much.
+            self.kill_for_memory(slot, self.barrier.now_ns() + 1);
+        }
+    }
+
+    fn kill_for_memory(&mut self, slot: usize, at_ns: u64) {
+        self.recorder.members[slot].memory_kills_ns.push(at_ns);
+        self.world.members[slot].inbox.push(at_ns, &ToGuest::OutOfMemory);
+    }
+
     fn member_differs(&mut self, slot: usize, Difference { from_ns, to_ns }: Difference) -> Ending {
-        let (record, [from, to]) = (&self.world.members[slot].record, [from_ns, to_ns].map(format_duration));
+        let (record, [from, to]) = (&self.world.members[slot].record, [from_ns, to_ns].map(seconds));
         let how = format!("what {} printed and sent was the same at {from}, and not at {to}", record.name);
         self.recorder.differ(how, Some(record.index))
     }
@@ -154,12 +212,28 @@ impl PartRunner {
         if self.recorder.following.as_ref().is_some_and(|replay| replay.until_ns.is_some_and(|until| until <= now_ns)) {
             self.stop_following();
         }
+        let Some(replay) = self.recorder.following.clone() else { return Ok(()) };
+        for slot in 0..self.recorder.members.len() {
+            let own = &self.recorder.members[slot];
+            if replay.recording.member(own.index).memory_kills_ns.get(own.memory_kills_ns.len()) == Some(&now_ns) {
+                self.kill_for_memory(slot, now_ns);
+            }
+        }
         Ok(())
     }
 
     /// From this stop on, the run is a new one.
     pub(super) fn stop_following(&mut self) {
-        self.recorder.following = None;
+        if self.recorder.following.take().is_some() {
+            let now_ns = self.barrier.now_ns();
+            self.world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
+        }
+    }
+
+    /// A copy is a run of its own, whose boot its siblings share.
+    pub(super) fn record_as_copy(&mut self) {
+        self.stop_following();
+        self.recorder.may_start_again = false;
     }
 
     /// How a run ends at this stop, given how its world would end it.
@@ -178,7 +252,7 @@ impl PartRunner {
             _ => return own,
         };
         let culprit = own.and_then(|own| own.culprit).or(culprit);
-        Some(self.recorder.differ(format!("at {}, {how}", format_duration(end_ns)), culprit))
+        Some(self.recorder.differ(format!("at {}, {how}", seconds(end_ns)), culprit))
     }
 
     /// Comes last, once the members have had their last words.

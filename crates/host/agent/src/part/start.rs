@@ -82,6 +82,7 @@ impl PartRunner {
             episode,
             submitted,
             replay,
+            counters,
             hosts,
             part,
             placement,
@@ -92,9 +93,13 @@ impl PartRunner {
         } = spec;
         let mut plan = Plan::new(episode, hosts, part, &placement, epoch_ns, steered);
         if let Some(replay) = &replay {
-            (0..).zip(&mut plan.cpus).for_each(|(index, cpu)| *cpu = replay.recording.member(index).cpu);
+            let recorded = (0..placement.len() as u16).map(|index| replay.recording.member(index));
+            (plan.cpus, plan.counter_sites) = recorded.map(|member| (member.cpu, member.counter_sites.clone())).unzip();
+        } else {
+            plan.counter_sites.iter_mut().zip(counters.known).for_each(|(sites, known)| *sites = known);
         }
-        let world = World::new(plan, until_ns);
+        let mut world = World::new(plan, until_ns);
+        let recorder = Recorder::new(&mut world, submitted, replay, counters.may_start_again);
         let (plan, episode) = (&world.plan, &world.plan.episode);
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;
@@ -121,7 +126,7 @@ impl PartRunner {
             barrier: world.barrier(&host, Position::default()),
             pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
             record: Record { epoch_ns, seed: episode.seed, ..Record::default() },
-            recorder: Recorder::new(&world, submitted, replay),
+            recorder,
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),

@@ -5,7 +5,7 @@ use super::{
     world::{Ending, StopReason},
 };
 use crate::cores::{self, CoreClaim};
-use lockstep_device::{NEVER, ToGuest};
+use lockstep_device::NEVER;
 use lockstep_episode::units::{format_duration, format_size};
 use std::{io, sync::atomic::Ordering};
 
@@ -155,7 +155,7 @@ impl PartRunner {
         if self.slots[slot].memory.unmeasured_ns >= MEASURE_AFTER_NS {
             self.slots[slot].memory.unmeasured_ns = 0;
             if self.is_over_memory_cap(slot)? {
-                self.world.members[slot].inbox.push(self.barrier.now_ns(), &ToGuest::OutOfMemory);
+                self.note_out_of_memory(slot);
             }
         }
         Ok(())

@@ -42,6 +42,12 @@ impl Batches<'_> {
             self.leader.discard(farm, cluster, Vec::new());
             return None;
         }
+        if record.starts_again && !is_cut_off {
+            tracing::info!(%cluster, batch = id, "starting again, with a counter in a loop");
+            queue.put_back(slot);
+            self.leader.discard(farm, cluster, Vec::new());
+            return None;
+        }
         // A second try at a replay could hide the difference.
         let is_final = is_cut_off || record.differed;
         let Some(loss) = loss.filter(|_| !is_final) else { return Some(retries) };

@@ -207,16 +207,23 @@ impl Queue {
     /// Puts a slot back and gives the write that records why, unless it has had its last attempt.
     pub fn requeue(&mut self, id: &str, slot: Slot, mut loss: Loss) -> Option<Write> {
         loss.reason.truncate(loss.reason.floor_char_boundary(400));
-        let (open, losses) = (self.open.get_mut(&slot.root())?, self.losses.entry(slot).or_default());
+        self.open(slot)?;
+        let losses = self.losses.entry(slot).or_default();
         losses.push(loss);
         if losses.len() >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {
             return None;
         }
-        if !open.is_trunk(slot) {
+        let write = Write::put(loss_key(id, slot), &(slot, &losses));
+        self.put_back(slot);
+        Some(write)
+    }
+
+    /// Has a slot run again. A trunk needs nothing, since it boots again for the branches that still wait.
+    pub fn put_back(&mut self, slot: Slot) {
+        if let Some(open) = self.open.get_mut(&slot.root()).filter(|open| !open.is_trunk(slot)) {
             open.pending.insert(place_of(&open.job, slot.branch));
             self.waiting.insert(slot.root());
         }
-        Some(Write::put(loss_key(id, slot), &(slot, &losses)))
     }
 
     /// Makes the attempt that is under way a slot's last.

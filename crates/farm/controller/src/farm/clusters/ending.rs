@@ -68,6 +68,7 @@ impl Leader {
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
+        farm.counters.learn(&cluster.episode, &record).into_iter().for_each(|write| self.journal.write([write]));
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
         let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::own));
         if let Some(loss) = &loss {

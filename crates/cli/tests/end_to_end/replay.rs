@@ -1,0 +1,175 @@
+//! A folder of results runs again exactly, or says why it cannot.
+
+use crate::support::{
+    FOUR_HOSTS, Farm, Scratch, TWO_HOSTS,
+    members::{faults, judge, member, script, verdict_member},
+};
+use serde_json::Value;
+use std::fs;
+
+const TALKERS: [&str; 4] = ["m0", "m1", "m2", "judge"];
+
+/// Four members that trade packets and print all that chance or the host could change, under faults.
+fn chatter(keys: &str) -> String {
+    let lossy = "link = { from = 'm0', to = 'judge', latency = '1ms', jitter = '2ms', loss = 0.1 }";
+    let (others, judge) = (script("m", "chatter.py", &TALKERS), script("judge", "chatter.py", &TALKERS));
+    format!("{keys}\n{others}count = 3\n{judge}verdict = true\n{}", faults(&[(1, lossy), (2, "restart = 'm1'")]))
+}
+
+impl Scratch {
+    /// Replays `out/NAME`, which must end as it did, and checks that all its members did the same.
+    #[track_caller]
+    pub fn check_replay(&self, name: &str, flags: &[&str]) {
+        let run = self.report(name);
+        assert_eq!(run["not_replayable"], Value::Null);
+        let code = i32::from(run["outcome"] != "pass");
+        let replayed = self.lockstep(&[&["replay", &format!("out/{name}"), "--json"], flags].concat()).exits(code);
+        let replay: Value = serde_json::from_str(&replayed.stdout).unwrap();
+        for key in ["digest", "outcome", "reason", "cluster_seconds", "seed", "date", "exit_codes"] {
+            assert!(replay[key] == run[key] && (key == "reason" || !run[key].is_null()), "{key}: {replay:#} {run:#}");
+        }
+        self.shell(&format!(
+            "cd out/{name}; for file in *.std* *.index; do cmp $file ../../replays/{name}/$file; done"
+        ));
+    }
+}
+
+#[test]
+fn a_replay_is_the_same_traced_captured_and_on_any_hosts() {
+    let scratch = Scratch::new();
+    scratch.run(&chatter(""), &[TWO_HOSTS, &["--pcap"]].concat()).ok();
+    for flags in [&[][..], &["--strace", "m1", "--strace", "judge"], &["--spread", "4"]] {
+        scratch.check_replay("episode", flags);
+        scratch.shell("cmp out/episode/capture.pcap replays/episode/capture.pcap");
+    }
+}
+
+#[test]
+fn with_free_computing_the_seed_and_date_name_the_run() {
+    let (scratch, episode) = (Scratch::new(), chatter("computing = 'free'\ndate = '2030-01-01T00:00:00Z'"));
+    let digest = |seed: &str, flags: &[&str]| {
+        scratch.run(&episode, &[&["--seed", seed], flags].concat()).ok();
+        scratch.report("episode")["digest"].as_str().unwrap().to_owned()
+    };
+    let first = digest("1", &[]);
+    assert_eq!([digest("1", TWO_HOSTS), digest("1", FOUR_HOSTS)], [&*first; 2]);
+    assert_ne!(digest("2", &[]), first);
+}
+
+#[test]
+fn a_branch_replays_through_its_fork() {
+    let branches = "[[branch]]\nname = 'a'\nfault = [{ at = '2s', restart = 'm2' }]\n[[branch]]\nname = 'b'\n";
+    let scratch = Scratch::new();
+    scratch.run(&(chatter("fork_at = '2s'") + branches), &[]).ok();
+    assert_ne!(scratch.stdout("episode.a", "m0"), scratch.stdout("episode.b", "m0"));
+    scratch.check_replay("episode.a", &[]);
+    scratch.check_replay("episode.b", &["--spread", "2"]);
+}
+
+#[test]
+fn runs_that_end_in_other_ways_replay_too() {
+    let spinner = verdict_member("spinner", &["sh", "-c", "while :; do :; done"]);
+    let glutton = verdict_member("glutton", &["python3", "-c", "a = []\nwhile True: a.append(b'x' * 100000)"]);
+    for (episode, outcome) in [
+        (format!("limit = '1s'\n{spinner}"), "timeout"),
+        (format!("real_limit = '300ms'\n{spinner}"), "incomplete"),
+        (glutton + "memory = '64MiB'", "fail"),
+        (judge(1) + &faults(&[(5, "kill = 'judge'")]), "incomplete"),
+    ] {
+        let scratch = Scratch::new();
+        scratch.run(&episode, &[]).exits(1);
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
+fn a_moved_folder_replays_without_the_files_that_it_ran_with() {
+    let episode = verdict_member("reader", &["/bin/sh", "-c", "ls -li /app; cat /app/note; exit 1"])
+        + "image = 'root'\nfiles = { '/app' = 'app' }\n[[branch]]\nname = 'b'\n";
+    let (scratch, elsewhere) = (Scratch::new(), Scratch::new());
+    scratch.shell("mkdir -p root/bin; cp /bin/busybox root/bin/sh; ln -s sh root/bin/ls; ln -s sh root/bin/cat");
+    scratch.write("app/note", "as it was").run(&episode, &[]).exits(1);
+    elsewhere.shell(&format!("cp -r {0}out . && ! grep -rF {0} out", scratch.path("").display()));
+    drop(scratch);
+    elsewhere.check_replay("episode.b", &[]);
+    elsewhere.lockstep(&["run", "out/episode.b/branch.toml", "--out", "alone"]).exits(1);
+    assert!(elsewhere.read("alone/episode.b/reader.stdout").ends_with("as it was"));
+
+    elsewhere.shell("sed -i 's/as it was/as it is!/' out/episode.b/uploads/*");
+    let refusal = elsewhere.lockstep(&["replay", "out/episode.b"]).exits(2).stderr;
+    assert!(refusal.contains("/app of reader") && refusal.contains("has changed"), "{refusal}");
+}
+
+#[test]
+fn what_is_not_the_same_is_refused_by_name() {
+    let scratch = Scratch::new();
+    scratch.run(&judge(1), &[]).ok();
+    let path = scratch.path("out/episode/recording/0");
+    let whole = fs::read(&path).unwrap();
+    let refusal = |find: &[u8], skip: usize, reseal: bool| {
+        let mut bytes = whole.clone();
+        bytes[whole.windows(find.len()).position(|found| found == find).unwrap() + skip] ^= 1;
+        if reseal {
+            let (body, hash) = bytes.split_last_chunk_mut().unwrap();
+            *hash = blake3::hash(body).into();
+        }
+        fs::write(&path, bytes).unwrap();
+        scratch.lockstep(&["replay", "out/episode"]).exits(2).stderr
+    };
+    let vendor = scratch.shell("awk '/^vendor_id/ { printf $3; exit }' /proc/cpuinfo");
+    for (said, expected) in [
+        (refusal(b"bin/sleep", 9, true), "bin/sleep"),
+        (refusal(vendor.as_bytes(), 0, true), &vendor),
+        (refusal(env!("CARGO_PKG_VERSION").as_bytes(), 0, false), "only that version"),
+        (refusal(b"bin/sleep", 0, false), "damaged: recording/0"),
+    ] {
+        assert!(said.contains(expected), "{said}");
+    }
+}
+
+#[test]
+fn a_difference_stops_the_replay_and_is_no_verdict() {
+    let scratch = Scratch::new();
+    scratch.run(&(member("poet", &["sh", "-c", "echo one; sleep 7; echo two"]) + &judge(100)), &[]).ok();
+    scratch.shell("sed -i 's/echo two/echo owt/' out/episode/episode.json");
+    let said = scratch.lockstep(&["replay", "out/episode"]).exits(3).stdout;
+    assert!(said.contains("what poet printed and sent") && said.contains("not at 7.0"), "{said}");
+    let report: Value = serde_json::from_str(&scratch.read("replays/episode/report.json")).unwrap();
+    assert!(report["outcome"] == "cluster-failed" && report["attempts"] == 1, "{report:#}");
+    assert!(report["cluster_seconds"].as_f64().unwrap() < 100.0);
+}
+
+#[test]
+fn a_paused_replay_is_forked_and_looked_at_and_goes_on_the_same() {
+    let farm = Farm::up(2);
+    farm.run(&chatter(""), &[]).ok();
+    let id = farm.lockstep(&["replay", "out/episode", "--until", "1500ms", "--spread", "2"]).ok();
+    let copy = &farm.fork(&id, &["--paused"])[0];
+    farm.lockstep(&["exec", copy, "m1", "--", "true"]).ok();
+    farm.lockstep(&["core", &id, "m1", "2"]).ok();
+    let [replayed, copied] = [&id, copy].map(|id| {
+        farm.lockstep(&["resume", id]).ok();
+        farm.lockstep(&["wait", id, "--json"]).json()
+    });
+    assert_eq!(replayed["digest"], farm.report("episode")["digest"]);
+    assert_eq!(copied["not_replayable"], "a caller reached into m1 with `exec`");
+}
+
+#[test]
+fn callers_faults_and_forks_replay_through_the_api() {
+    let farm = Farm::up(1);
+    let source = farm.start(&chatter(""), &["--until", "1200ms"]);
+    farm.lockstep(&["fault", &source, "restart", "m0"]).ok();
+    let copy = &farm.fork(&source, &["--paused"])[0];
+    farm.lockstep(&["fault", copy, "restart", "m2"]).ok();
+    farm.lockstep(&["resume", copy]).ok();
+    let run = farm.lockstep(&["wait", copy, "--json"]).json();
+
+    let post = r#". farm/env; post() { curl -sSf -H "Authorization: Bearer $LOCKSTEP_TOKEN" --json @- "$LOCKSTEP_SERVER/v1/$1"; }"#;
+    let start = format!(
+        r#"{post}; echo "{{\"episode\": $(post clusters/{copy}/recording < /dev/null)}}" > start; post clusters < start"#
+    );
+    let started: Value = serde_json::from_str(&farm.shell(&start)).unwrap();
+    assert_eq!(farm.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"]).json()["digest"], run["digest"]);
+}
