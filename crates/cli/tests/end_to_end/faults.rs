@@ -357,3 +357,31 @@ fn a_crash_ends_a_member_in_the_middle_of_computing() {
     scratch.run(&(verdict_member("m", &["sh", "-c", spin]) + &faults(&[(1, "relaunch = 'm'")])), &[]).ok();
     assert_eq!(scratch.stdout("episode", "m"), "1\n");
 }
+
+#[test]
+fn a_guest_can_ask_for_these_faults_too_and_they_replay_exactly() {
+    let members = talkers(&[("a", &["b", "c"]), ("b", &["a", "c"]), ("c", &["a", "b"])])
+        .replace("files", "may_crash = true\nfiles");
+    let lines = [
+        "crash = 'a'",
+        "relaunch = 'a'",
+        "partition = [['a', 'b'], ['b', 'c']], one_way = true",
+        "link = { from = 'b', to = 'a', jitter = '300ms', duplicate = 0.5, loss = 0.2, bandwidth = '10kbit/s' }",
+        "disk = { member = 'c', fail = 0.5 }",
+        "relaunch = 'c'",
+        "disk = { member = 'c', full = true }",
+        "restart = 'c'",
+        "clock = { member = 'b', ahead = '1h' }",
+        "throttle = { member = 'b', by = 20 }",
+    ];
+    let asks: String = lines.iter().map(|line| format!("sleep 2; echo \"{line}\" > /run/lockstep/fault; ")).collect();
+    let driver = verdict_member("driver", &["sh", "-ec", &(asks + "sleep 2")]);
+    on_one_host_and_on(2, &format!("guest_faults = true\n{members}{driver}"), |run| {
+        let report = run.report("episode");
+        assert_eq!(report["faults"].as_array().unwrap().len(), lines.len());
+        assert_eq!(
+            run.lockstep(&["replay", "out/episode", "--out", "again", "--json"]).json()["digest"],
+            report["digest"]
+        );
+    });
+}

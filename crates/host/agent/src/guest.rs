@@ -1,7 +1,7 @@
 //! One member's host processes and device. Nothing that they write is trusted.
 
 use lockstep_device::{Device, Mapped, Phase, Window, Yield};
-use lockstep_sandbox::{Family, Launch, Member as Processes, MemoryFile};
+use lockstep_sandbox::{Launch, Member as Processes, MemoryFile, SandboxGroup};
 use std::{
     io,
     os::fd::BorrowedFd,
@@ -33,7 +33,7 @@ pub struct Guest {
 
 impl Guest {
     pub fn launch(
-        family: &Family,
+        sandbox_group: &SandboxGroup,
         warp_page: BorrowedFd,
         base: Option<&Path>,
         files: Option<&Path>,
@@ -44,7 +44,7 @@ impl Guest {
         let device = Mapped::<Device>::new(&memory)?;
         device.slot.store(slot as u32, Ordering::Relaxed);
         let processes =
-            family.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
+            sandbox_group.launch(Launch { memory: &memory, store: &store, warp_page, base, files, cpu: Some(core) })?;
         Ok(Self { processes, memory, store, device, process_count: 0, slot, status: Vec::new() })
     }
 

@@ -22,21 +22,21 @@ fn main() {
     let kernel = &*PROBE;
     let [mut first, mut namespaces, mut boots, mut forks, mut rounds] = Default::default();
     for _ in 0..ROUNDS / 10 {
-        timed(&mut first, || Sandbox::start(kernel).unwrap().family().unwrap());
+        timed(&mut first, || Sandbox::start(kernel).unwrap().sandbox_group().unwrap());
     }
     let sandbox = Sandbox::start(kernel).unwrap();
     for _ in 0..ROUNDS {
         timed(&mut rounds, || {
-            let family = timed(&mut namespaces, || sandbox.family().unwrap());
+            let sandbox_group = timed(&mut namespaces, || sandbox.sandbox_group().unwrap());
             let members = timed(&mut boots, || {
-                [(); MEMBERS].map(|()| Some(Probe::start(&family, None, None)).filter(Probe::is_alive).unwrap())
+                [(); MEMBERS].map(|()| Some(Probe::start(&sandbox_group, None, None)).filter(Probe::is_alive).unwrap())
             });
             timed(&mut forks, || members.each_ref().map(Probe::fork));
         });
     }
     for (name, mut times) in [
-        ("an agent's first family", first),
-        ("a later family", namespaces),
+        ("an agent's first sandbox group", first),
+        ("a later sandbox group", namespaces),
         ("starting 8 members", boots),
         ("copying 8 members", forks),
         ("a whole round, with clean-up", rounds),

@@ -12,7 +12,7 @@ use std::{
 };
 
 /// The most host processes in a cluster and all its forks together, on one host.
-pub const MAX_FAMILY_PROCESSES: u64 = 8192;
+pub const MAX_GROUP_PROCESSES: u64 = 8192;
 /// The user and group of guests whose agent is root. Root is exempt from the process limit, and owns secrets.
 pub const NOBODY: u32 = 65_534;
 /// A guest's descriptors stay below this. The kernel is executed from this very number, so no guest can exec again.
@@ -66,8 +66,8 @@ pub fn guest(cpu: Option<usize>) -> io::Result<()> {
         pin(None, cpu).doing(format_args!("moving to CPU {cpu}"))?;
     }
     for (resource, most) in [
-        (Resource::Nproc, MAX_FAMILY_PROCESSES),
-        (Resource::Sigpending, 4 * MAX_FAMILY_PROCESSES),
+        (Resource::Nproc, MAX_GROUP_PROCESSES),
+        (Resource::Sigpending, 4 * MAX_GROUP_PROCESSES),
         (Resource::Nofile, DESCRIPTOR_LIMIT as u64),
         (Resource::Memlock, 0),
         // Unlike zero, one also stops a dump into a pipe.

@@ -38,7 +38,7 @@ struct Warden {
 
 /// A cluster's members on this host, with all their copies. It lasts as long as any of them.
 #[derive(Clone)]
-pub struct Family(Arc<Shared>);
+pub struct SandboxGroup(Arc<Shared>);
 
 struct Shared {
     sandbox: Sandbox,
@@ -66,7 +66,7 @@ pub struct Launch<'a> {
 
 impl Sandbox {
     /// `kernel` is the static program that every member runs. The warden sets itself up in
-    /// the background, so a host that refuses namespaces shows in [`family`](Self::family).
+    /// the background, so a host that refuses namespaces shows in [`Self::sandbox_group`].
     pub fn start(kernel: &[u8]) -> io::Result<Self> {
         // Each member takes a few of the agent's descriptors, and the usual soft limit is only 1,024.
         let hard = process::getrlimit(Resource::Nofile).maximum;
@@ -81,13 +81,13 @@ impl Sandbox {
     }
 
     /// Makes the namespaces for a new cluster.
-    pub fn family(&self) -> io::Result<Family> {
-        let init = self.ask(&ToWarden::Family, &[self.kernel.as_fd()])?;
+    pub fn sandbox_group(&self) -> io::Result<SandboxGroup> {
+        let init = self.ask(&ToWarden::SandboxGroup, &[self.kernel.as_fd()])?;
         let (answer, enclosed) = wire::receive::<Answer>(&init, RecvFlags::empty()).doing("starting a sandbox")?;
         answer.map_err(io::Error::other)?;
         let init_pid = enclosed.sender.ok_or_else(|| io::Error::other("the sandbox's init gave no process id"))?;
         let (trees, census) = Default::default();
-        Ok(Family(Arc::new(Shared { sandbox: self.clone(), init, init_pid, trees, census })))
+        Ok(SandboxGroup(Arc::new(Shared { sandbox: self.clone(), init, init_pid, trees, census })))
     }
 
     fn ask(&self, request: &ToWarden, fds: &[BorrowedFd]) -> io::Result<OwnedFd> {
@@ -126,7 +126,7 @@ impl Drop for Warden {
     }
 }
 
-impl Family {
+impl SandboxGroup {
     /// Starts a member, without waiting for it. If it cannot start, [`Member::death`] says why.
     pub fn launch(&self, launch: Launch) -> io::Result<Member> {
         let base = self.tree(launch.base, Tree::HostBase)?;
@@ -163,7 +163,7 @@ impl Family {
         Ok(line)
     }
 
-    /// One listing covers the whole family, so members that can bear it share one up to `max_age` old.
+    /// One listing covers the whole sandbox group, so members that can bear it share one up to `max_age` old.
     pub(crate) fn processes_in(&self, group: Pid, max_age: Duration) -> io::Result<Vec<Pid>> {
         let mut slot = self.0.census.lock();
         let fresh = slot.take().filter(|(taken, census)| taken.elapsed() < max_age && census.contains_key(&group));

@@ -1,4 +1,4 @@
-//! The first process of a family's PID namespace, and the parent of all its guests' processes.
+//! The first process of a sandbox group's PID namespace, and the parent of all its guests' processes.
 //!
 //! A member is a process group. Guests cannot change groups, so every process is always in
 //! some member's. When this process ends, the host kills everything in the namespace.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! agent ── warden            one per agent: the empty network namespace, and the read-only trees
-//!            └─ init         one per family of forks: user and PID namespaces, an empty root
+//!            └─ init         one per sandbox group: user and PID namespaces, an empty root
 //!                 └─ guests  one process group per member, under seccomp and resource limits
 //! ```
 //!
@@ -20,8 +20,8 @@ mod trees;
 mod warden;
 mod wire;
 
-pub use confine::MAX_FAMILY_PROCESSES;
-pub use handles::{Family, Launch, Sandbox};
+pub use confine::MAX_GROUP_PROCESSES;
+pub use handles::{Launch, Sandbox, SandboxGroup};
 pub use member::Member;
 pub use memory::MemoryFile;
 pub use raw::{limit_allocator_arenas, set_preempting, shorten_time_slice, trap_cpuid};

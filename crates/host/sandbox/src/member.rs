@@ -1,7 +1,7 @@
 //! The agent's handle on one member's host processes.
 
 use crate::{
-    Doing, Family, MemoryFile, confine,
+    Doing, MemoryFile, SandboxGroup, confine,
     wire::{self, News, ToInit},
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -23,7 +23,7 @@ const CENSUS_AGE: Duration = Duration::from_millis(20);
 
 /// A running member or copy. Dropping it kills all its processes.
 pub struct Member {
-    family: Family,
+    sandbox_group: SandboxGroup,
     line: OwnedFd,
     control: OwnedFd,
     known: Mutex<Known>,
@@ -38,8 +38,8 @@ struct Known {
 }
 
 impl Member {
-    pub(crate) fn new(family: Family, line: OwnedFd, control: OwnedFd) -> Self {
-        Self { family, line, control, known: Mutex::default() }
+    pub(crate) fn new(sandbox_group: SandboxGroup, line: OwnedFd, control: OwnedFd) -> Self {
+        Self { sandbox_group, line, control, known: Mutex::default() }
     }
 
     /// Why the member is dead, if a process of its ended abnormally. It does not block.
@@ -63,7 +63,7 @@ impl Member {
     ) -> io::Result<Member> {
         let (control, guest_end) = wire::pair()?;
         sockopt::set_socket_passcred(&control, true)?;
-        let line = self.family.admit(&ToInit::Adopt { cpu }, &[control.as_fd()])?;
+        let line = self.sandbox_group.admit(&ToInit::Adopt { cpu }, &[control.as_fd()])?;
         wire::send(
             &self.control,
             &0u8,
@@ -71,7 +71,7 @@ impl Member {
             SendFlags::DONTWAIT,
         )
         .doing("handing a member its copy's descriptors")?;
-        Ok(Self::new(self.family.clone(), line, control))
+        Ok(Self::new(self.sandbox_group.clone(), line, control))
     }
 
     /// Waits until `count` processes of a copy have left their source's care.
@@ -138,7 +138,7 @@ impl Member {
 
     fn listed(&self, max_age: Duration) -> io::Result<Vec<Pid>> {
         let group = self.known().group;
-        group.map_or(Ok(Vec::new()), |group| self.family.processes_in(group, max_age))
+        group.map_or(Ok(Vec::new()), |group| self.sandbox_group.processes_in(group, max_age))
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {

@@ -1,4 +1,4 @@
-//! The long-lived process that holds what is slow to make, and starts an init for each family.
+//! The long-lived process that holds what is slow to make, and starts an init for each sandbox group.
 
 use crate::{
     Doing, confine, filter, init, raw,
@@ -27,7 +27,7 @@ pub fn run() -> io::Result<()> {
         let result = match (&trees, request) {
             (Err(error), _) => Err(io::Error::other(error.to_string())),
             (Ok(trees), ToWarden::Tree(tree)) => trees.open(&tree),
-            (Ok(trees), ToWarden::Family) => enclosed.exactly().and_then(|[kernel]| {
+            (Ok(trees), ToWarden::SandboxGroup) => enclosed.exactly().and_then(|[kernel]| {
                 start_init(|socket| {
                     // Otherwise the agent would not see the warden die.
                     rustix::stdio::dup2_stdin(rustix::stdio::stdout())?;

@@ -25,7 +25,7 @@ pub enum ToWarden {
     /// Asks for a read-only tree.
     Tree(Tree),
     /// Starts an init and asks for the socket to it. Carries the kernel's image.
-    Family,
+    SandboxGroup,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]

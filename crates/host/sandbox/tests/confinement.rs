@@ -4,7 +4,7 @@ mod probe;
 
 use libc::*;
 use lockstep_device::layout::*;
-use lockstep_sandbox::{MAX_FAMILY_PROCESSES, Sandbox};
+use lockstep_sandbox::{MAX_GROUP_PROCESSES, Sandbox};
 use probe::*;
 use rustix::process::{Pid, Signal};
 use std::{
@@ -24,7 +24,7 @@ fn proc_file(pid: Pid, name: &str) -> std::path::PathBuf {
 
 #[test]
 fn a_guest_has_its_descriptors_and_nothing_else() {
-    let probe = Probe::start(&family(), None, None);
+    let probe = Probe::start(&sandbox_group(), None, None);
     assert!(probe.is_alive());
     let read = |name| fs::read_to_string(proc_file(probe.pid(), name)).unwrap();
     assert_eq!(fs::read_dir(proc_file(probe.pid(), "fd")).unwrap().count(), STORE_FD as usize + 1);
@@ -43,7 +43,7 @@ fn a_guest_has_its_descriptors_and_nothing_else() {
 
 #[test]
 fn the_default_base_has_programs_and_no_secrets() {
-    let probe = Probe::start(&family(), None, None);
+    let probe = Probe::start(&sandbox_group(), None, None);
     for path in ["usr/bin/env", "bin/sh", "etc/passwd", "etc/ld.so.cache"] {
         assert!(probe.can_read(BASE_FD, path), "{path}");
     }
@@ -64,7 +64,7 @@ fn no_path_leads_out_of_a_folder() {
     fs::set_permissions(inner.join("private"), Permissions::from_mode(0o600)).unwrap();
     symlink("../secret", inner.join("relative")).unwrap();
     symlink(&secret, inner.join("absolute")).unwrap();
-    let probe = Probe::start(&family(), Some(&inner), Some(&inner));
+    let probe = Probe::start(&sandbox_group(), Some(&inner), Some(&inner));
     for folder in [BASE_FD, FILES_FD] {
         assert!(probe.can_read(folder, "private") && probe.can_read(folder, "../../private"));
         for path in ["../secret", "relative", "absolute", secret.to_str().unwrap()] {
@@ -75,8 +75,8 @@ fn no_path_leads_out_of_a_folder() {
 
 #[test]
 fn calls_off_the_allowlist_kill_only_their_member() {
-    let family = family();
-    let bystander = Probe::start(&family, None, None);
+    let sandbox_group = sandbox_group();
+    let bystander = Probe::start(&sandbox_group, None, None);
     let forbidden: &[(c_long, &[i32])] = &[
         (SYS_socket, &[AF_INET, SOCK_STREAM]),
         (SYS_kill, &[1, 0]),
@@ -105,7 +105,7 @@ fn calls_off_the_allowlist_kill_only_their_member() {
         (SYS_mmap, &[0, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1]),
     ];
     for (number, arguments) in forbidden {
-        let death = Probe::start(&family, None, None).call(*number, arguments).unwrap_err();
+        let death = Probe::start(&sandbox_group, None, None).call(*number, arguments).unwrap_err();
         assert!(death.contains("forbids"), "call {number}: {death}");
     }
     assert!(bystander.is_alive());
@@ -113,7 +113,7 @@ fn calls_off_the_allowlist_kill_only_their_member() {
 
 #[test]
 fn a_failing_guest_is_quoted() {
-    let probe = Probe::start(&family(), None, None);
+    let probe = Probe::start(&sandbox_group(), None, None);
     probe.call(SYS_write, &[2, probe.text("no vDSO"), 7]).unwrap();
     let death = probe.call(SYS_exit_group, &[3]).unwrap_err();
     assert_eq!(death, "one of its host processes exited with status 3: no vDSO");
@@ -125,10 +125,10 @@ fn a_fork_bomb_is_capped_and_leaves_nothing() {
     let one_at_a_time = fs::File::open("/tmp").unwrap();
     one_at_a_time.lock().unwrap();
     let sandbox = Sandbox::start(&PROBE).unwrap();
-    let bomb = Probe::start(&sandbox.family().unwrap(), None, None);
-    let made = bomb.order(BOMB, &[0, 2 * MAX_FAMILY_PROCESSES as i64]).unwrap();
-    assert!((100..MAX_FAMILY_PROCESSES as i64).contains(&made), "{made}");
-    let neighbour = Probe::start(&sandbox.family().unwrap(), None, None);
+    let bomb = Probe::start(&sandbox.sandbox_group().unwrap(), None, None);
+    let made = bomb.order(BOMB, &[0, 2 * MAX_GROUP_PROCESSES as i64]).unwrap();
+    assert!((100..MAX_GROUP_PROCESSES as i64).contains(&made), "{made}");
+    let neighbour = Probe::start(&sandbox.sandbox_group().unwrap(), None, None);
     assert_eq!(neighbour.order(BOMB, &[0, 10]), Ok(10));
     let pids = bomb.member.processes().unwrap();
     assert_eq!(pids.len() as i64, made + 1);
@@ -138,7 +138,7 @@ fn a_fork_bomb_is_capped_and_leaves_nothing() {
 
 #[test]
 fn a_copy_and_its_source_live_and_die_apart() {
-    let source = Probe::start(&family(), None, None);
+    let source = Probe::start(&sandbox_group(), None, None);
     rustix::io::pwrite(&source.memory, b"far", MEMORY_FILE_BYTES - 3).unwrap();
     let (copy, killed) = (source.fork(), source.fork());
     let mut far = [0; 3];
@@ -158,7 +158,7 @@ fn a_copy_and_its_source_live_and_die_apart() {
 
 #[test]
 fn a_frozen_store_cannot_be_changed() {
-    let probe = Probe::start(&family(), None, None);
+    let probe = Probe::start(&sandbox_group(), None, None);
     let map = |sharing| probe.call(SYS_mmap, &[0, 4096, PROT_READ | PROT_WRITE, sharing, STORE_FD]).unwrap();
     assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("a"), 1]), Ok(1));
     probe.store.seal().unwrap();
@@ -171,7 +171,7 @@ fn a_frozen_store_cannot_be_changed() {
 
 #[test]
 fn memory_is_counted_and_processes_move() {
-    let probe = Probe::start(&family(), None, None);
+    let probe = Probe::start(&sandbox_group(), None, None);
     let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
     probe.call(SYS_mmap, &[0, 16 << 20, PROT_READ | PROT_WRITE, flags, -1]).unwrap();
     assert_eq!(probe.member.private_bytes().unwrap() >> 20, 16);
@@ -185,7 +185,7 @@ fn memory_is_counted_and_processes_move() {
 #[test]
 fn no_guest_outlives_its_agent() {
     if std::env::var_os("BE_THE_AGENT").is_some() {
-        let source = Probe::start(&family(), None, None);
+        let source = Probe::start(&sandbox_group(), None, None);
         let copy = source.fork();
         println!("\npids {} {}", source.pid().as_raw_pid(), copy.pid().as_raw_pid());
         return std::thread::sleep(PATIENCE);

@@ -103,7 +103,7 @@ impl PartRunner {
         let (plan, episode) = (&world.plan, &world.plan.episode);
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;
-        let family = host.0.sandbox.family()?;
+        let sandbox_group = host.0.sandbox.sandbox_group()?;
         let claim = CoreClaim::take(&host.0.cores);
 
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
@@ -112,7 +112,8 @@ impl PartRunner {
             let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
             let base = member.image.as_ref().map(files::local).transpose()?;
             let files = tree.as_ref().map(|tree| tree.root());
-            let guest = Guest::launch(&family, log.page_file().as_fd(), base, files.as_deref(), claim.core, slot)?;
+            let guest =
+                Guest::launch(&sandbox_group, log.page_file().as_fd(), base, files.as_deref(), claim.core, slot)?;
             Ok(Slot {
                 guest,
                 console: Console::new(&folder, member),

@@ -2,7 +2,7 @@
 
 use libc::*;
 use lockstep_device::{Device, Mapped, Phase};
-use lockstep_sandbox::{Family, Launch, Member, MemoryFile, Sandbox};
+use lockstep_sandbox::{Launch, Member, MemoryFile, Sandbox, SandboxGroup};
 use rustix::process::Pid;
 use std::{
     fs,
@@ -31,8 +31,8 @@ pub static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     fs::read(folder.path().join("probe")).unwrap()
 });
 
-pub fn family() -> Family {
-    Sandbox::start(&PROBE).unwrap().family().unwrap()
+pub fn sandbox_group() -> SandboxGroup {
+    Sandbox::start(&PROBE).unwrap().sandbox_group().unwrap()
 }
 
 pub struct Probe {
@@ -42,11 +42,11 @@ pub struct Probe {
 }
 
 impl Probe {
-    pub fn start(family: &Family, base: Option<&Path>, files: Option<&Path>) -> Self {
+    pub fn start(sandbox_group: &SandboxGroup, base: Option<&Path>, files: Option<&Path>) -> Self {
         let (memory, warp_page) = (MemoryFile::new().unwrap(), tempfile::tempfile().unwrap());
         let store = MemoryFile::new().unwrap();
         let launch = Launch { memory: &memory, store: &store, warp_page: warp_page.as_fd(), base, files, cpu: None };
-        let member = family.launch(launch).unwrap();
+        let member = sandbox_group.launch(launch).unwrap();
         member.await_processes(1, PATIENCE).unwrap();
         Self { member, memory, store }
     }
