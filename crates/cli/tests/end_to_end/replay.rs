@@ -3,6 +3,7 @@
 use crate::support::{
     FOUR_HOSTS, Farm, Scratch, TWO_HOSTS,
     members::{faults, judge, member, script, verdict_member},
+    programs::program_episode,
 };
 use serde_json::Value;
 use std::fs;
@@ -81,6 +82,14 @@ fn runs_that_end_in_other_ways_replay_too() {
         assert_eq!(scratch.report("episode")["outcome"], outcome);
         scratch.check_replay("episode", &[]);
     }
+}
+
+#[test]
+fn an_episode_whose_loops_need_counters_starts_again_and_replays() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/waiting_loops.c", &[]).run(&program_episode("1m", &[]), &[]).ok();
+    assert_eq!(scratch.report("episode")["attempts"], 1);
+    scratch.check_replay("episode", &[]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! time, which only a loop that does nothing but wait can afford.
 
 use super::{
-    AddressSpace, Region,
+    AddressSpace, Backing, Region,
     patch::{allocate_stub, jump, overwrite_code, relative},
 };
 use crate::{machine, prelude::*};
@@ -76,12 +76,21 @@ pub(super) fn plant_known(space: &AddressSpace, region: &Region) {
     }
 }
 
+/// It has the file's own code, since what is mapped may have patches nearby that a later boot does not have yet.
+fn site_at(region: &Region, at: usize) -> Option<CounterSite> {
+    let (Backing::File(extent), mut code) = (&region.backing, [0; _]) else { return None };
+    extent.read(region.offset_of(at), &mut Writer::kernel(&mut code)).ok()?;
+    Some(CounterSite { offset: region.offset_of(at), code })
+}
+
 fn plant(space: &AddressSpace, region: &Region, site: &CounterSite) -> Option<()> {
     let within = usize::try_from(site.offset.checked_sub(region.offset)?).ok().filter(|it| *it < region.bytes())?;
     let at = region.start + within;
-    (Ptr::new(at).read() == Ok(site.code)).then_some(())?;
+    (site_at(region, at)? == *site).then_some(())?;
     let instruction = decode(&site.code).filter(is_movable)?;
     let len = length(&instruction);
+    // Another patch may have taken the place.
+    (Addr::new(at).read_vec(len).ok()? == site.code[..len]).then_some(())?;
     let counts = len >= JUMP_BYTES;
     let (rounds, saved) = (COUNT.as_ptr() as usize, COUNT.as_ptr() as usize + size_of::<u64>());
     let [store, load] = [0xa3, 0xa1].map(|opcode| move |at: usize| [&[0x48, opcode][..], &at.to_le_bytes()].concat());
@@ -92,7 +101,7 @@ fn plant(space: &AddressSpace, region: &Region, site: &CounterSite) -> Option<()
     let count = [&store(saved)[..], &load(rounds), &decrement, &store(rounds), &exchange, &over_the_rest, &restore];
     let mut code = if counts { count.concat() } else { Vec::new() };
 
-    let stub = allocate_stub(space, at, code.len() + len + JUMP_BYTES + restore.len() + 1).ok()?;
+    let stub = allocate_stub(space, at, code.len() + len.max(JUMP_BYTES) + JUMP_BYTES + restore.len() + 1).ok()?;
     let moved_to = stub + code.len();
     code.extend(moved(&instruction, &site.code[..len], at, moved_to)?);
     code.extend(jump(stub + code.len(), at + len));
@@ -125,10 +134,23 @@ fn is_movable(instruction: &Instruction) -> bool {
     let branches = opcode.is_jcc() || matches!(opcode, JMP | CALL | RETURN | JRCXZ | LOOP | LOOPZ | LOOPNZ | XBEGIN);
     !branches && !matches!(opcode, SYSCALL | INT | CPUID | RDTSC | RDTSCP) && !instruction.prefixes.rep_any()
         || opcode == NOP
+        || jump_offset(instruction).is_some()
+}
+
+/// Where a direct `jmp` leads, from its own end. An empty loop has no other instruction.
+fn jump_offset(instruction: &Instruction) -> Option<isize> {
+    match (instruction.opcode(), operands(instruction).next()?) {
+        (Opcode::JMP, Operand::ImmediateI8 { imm }) => Some(imm.into()),
+        (Opcode::JMP, Operand::ImmediateI32 { imm }) => Some(imm as isize),
+        _ => None,
+    }
 }
 
 /// The bytes of an instruction at `from`, for the address `to`.
 fn moved(instruction: &Instruction, bytes: &[u8], from: usize, to: usize) -> Option<Vec<u8>> {
+    if let Some(offset) = jump_offset(instruction) {
+        return Some(jump(to, (from + bytes.len()).wrapping_add_signed(offset)));
+    }
     let mut bytes = bytes.to_vec();
     let offset = operands(instruction).find_map(|operand| match operand {
         Operand::Disp { base: RegSpec::RIP, disp } => Some(disp),
@@ -181,7 +203,7 @@ pub fn learn_site(thread: &Thread, step: &dyn Fn() -> Trap) -> Search {
     let only_waits = seen.values().all(|(times, registers)| *times == 1 || registers.is_some());
     let candidate = |(&at, &(times, _)): (&usize, &(usize, _))| {
         let region = space.region_at(at).filter(is_file_code)?;
-        let site = CounterSite { offset: region.offset + (at - region.start) as u64, code: Ptr::new(at).read().ok()? };
+        let site = site_at(&region, at)?;
         let is_long = length(&decode(&site.code).filter(is_movable)?) >= JUMP_BYTES;
         // The outermost loop's counter costs least.
         (is_long || only_waits).then_some(((!is_long, times < 3, times), site, region))

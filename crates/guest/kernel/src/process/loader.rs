@@ -62,9 +62,8 @@ impl Executable {
         Self::parse(vfs::open_executable(AT_FDCWD, path, 0)?).map(Some).map_err(|_| Errno::ELIBBAD)
     }
 
-    /// Maps the segments from `start`, and returns what that adds to each linked address.
-    fn map(&self, space: &AddressSpace, start: u64) -> Result<u64> {
-        let bias = if self.elf.movable { start.wrapping_sub(self.elf.span.start) } else { 0 };
+    /// Maps the segments, with `bias` added to each linked address.
+    fn map(&self, space: &AddressSpace, bias: u64) -> Result<()> {
         for segment in &self.elf.segments {
             let [start, file_end, end] =
                 [segment.pages.start, segment.file_end, segment.pages.end].map(|at| at.wrapping_add(bias) as usize);
@@ -86,7 +85,12 @@ impl Executable {
                 space.map(pages(zeroes_start..end))?;
             }
         }
-        Ok(bias)
+        Ok(())
+    }
+
+    /// How far its addresses move if it goes at `start`, or where it must.
+    fn bias(&self, start: u64) -> u64 {
+        if self.elf.movable { start.wrapping_sub(self.elf.span.start) } else { 0 }
     }
 }
 
@@ -114,16 +118,19 @@ pub(super) fn load(
     stack_limit: u64,
 ) -> Result<(Program, UserContext)> {
     let (elf, stack_bytes) = (&executable.elf, stack_bytes(stack_limit));
-    let bias = executable.map(space, MOVABLE_BASE.next_multiple_of(elf.alignment))?;
+    let bias = executable.bias(MOVABLE_BASE.next_multiple_of(elf.alignment));
     let heap_start = elf.span.end.wrapping_add(bias) as usize;
+    // Counters are planted as code is mapped, and the heap's place tells where their stubs can go.
     space.heap.replace(heap_start..heap_start);
+    executable.map(space, bias)?;
     let protection = PROT_READ | PROT_WRITE | if elf.executable_stack { PROT_EXEC } else { 0 };
     space.map(Mapping::anonymous(Placement::Exactly(STACK_TOP - stack_bytes), stack_bytes, protection))?;
     let (mut entry, mut linker_bias) = (elf.entry.wrapping_add(bias), 0);
     if let Some(linker) = linker {
         let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;
         let start = space.map(Mapping::anonymous(Placement::Near(0), span_bytes, PROT_NONE))?;
-        linker_bias = linker.map(space, start as u64)?;
+        linker_bias = linker.bias(start as u64);
+        linker.map(space, linker_bias)?;
         entry = linker.elf.entry.wrapping_add(linker_bias);
     }
 

@@ -175,21 +175,21 @@ impl LongBurst<'_> {
                 trap => return end(task, trap, true),
             }
         }
-        task.charge_ns.update(|total| total + if charge::is_free() { 0 } else { charge::take_debt_ns() });
-        if PREEMPTS_FREELY.get() {
-            return End::Preempted;
+        if !PREEMPTS_FREELY.get() {
+            let search = counter::learn_site(self.thread, run_on);
+            // Stepping is not the program's own work.
+            meter::restart();
+            let why = match search {
+                Search::Ended(trap) => return end(task, trap, true),
+                Search::Planted => "a loop that had no counter yet",
+                Search::Failed => "a loop that cannot be given a counter, such as one in generated code",
+            };
+            let name = String::from_utf8_lossy(&self.thread.name()).into_owned();
+            machine::not_replayable(&format!("{name} was preempted in {why}"));
+            PREEMPTS_FREELY.set(matches!(search, Search::Failed));
         }
-        let search = counter::learn_site(self.thread, run_on);
-        // Stepping is not the program's own work.
-        meter::restart();
-        let name = String::from_utf8_lossy(&self.thread.name()).into_owned();
-        let why = match search {
-            Search::Ended(_) | Search::Planted => "a loop that had no counter yet",
-            Search::Failed => "a loop that cannot be given a counter, such as one in generated code",
-        };
-        machine::not_replayable(&format!("{name} was preempted in {why}"));
-        PREEMPTS_FREELY.set(matches!(search, Search::Failed));
-        if let Search::Ended(trap) = search { end(task, trap, true) } else { End::Preempted }
+        task.charge_ns.update(|total| total + if charge::is_free() { 0 } else { charge::take_debt_ns() });
+        End::Preempted
     }
 }
 
