@@ -9,6 +9,7 @@ unless every episode passed, each with one verdict. With --seconds the batch is 
 
 import collections
 import json
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -67,6 +68,10 @@ def summarize(batch: Batch, verdicts: list[tuple[float, Any]]) -> dict[str, Any]
     last = max((at for at, _ in verdicts), default=1.0)
     buckets = collections.Counter(int(at // BUCKET_SECONDS) for at, _ in verdicts)
     starts = batch.started + [last] * (max(numbers, default=0) + 1 - len(batch.started))
+    walls_by_host = collections.defaultdict(list)
+    for report in reports:
+        for host in set(report["hosts"].values()):
+            walls_by_host[host].append(report["wall_seconds"])
     return {
         "episodes": status["episodes"] if status["state"] == "finished" else len(reports),
         "outcomes": collections.Counter(report["outcome"] for report in reports),
@@ -78,6 +83,10 @@ def summarize(batch: Batch, verdicts: list[tuple[float, Any]]) -> dict[str, Any]
         "clusters_at_once": spread(batch.running),
         "start_to_verdict_seconds": spread(at - starts[n] for (at, _), n in zip(verdicts, numbers, strict=True)),
         "wall_seconds": spread(report["wall_seconds"] for report in reports),
+        # What holds the last episodes back: a late start, an uneven share, or a slow host.
+        "started_after_seconds": spread(batch.started),
+        "episodes_of_a_host": spread(map(len, walls_by_host.values())),
+        "median_wall_seconds_of_a_host": spread(map(statistics.median, walls_by_host.values())),
         "speed": spread(report["cluster_seconds"] / max(report["wall_seconds"], 1e-9) for report in reports),
         "warps": spread(report["warps"] for report in reports),
         # Each of these is one figure from each episode's report, so `max` bounds the figure for all warps together.

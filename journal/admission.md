@@ -38,3 +38,18 @@ the second was actually reached.
    with the square of the farm, and would be the first thing to change.
 4. **The leader's network.** All output passes through it on the way to the object store. The etcd episode's is 270 KB,
    so 35 a second is 10 MB/s. Agents could upload to signed URLs.
+
+## What holds the last of 300 long episodes back
+
+On 60 machines, 300 long episodes took 204 s where their median was 160 s. We suspected that some waited in the queue, or that some hosts
+got more than their share. Neither is so. With 60 agents of 8 cores each on one machine, 3e5d2b2 gave every agent exactly five of 300
+eight-member episodes, and all ended within a second of the first, in a first wave and in a second. One that had waited for a core would
+have ended at about 320 s, not 204.
+
+That leaves the hosts, whose speeds differ by up to a factor of two. On such a farm the profile, which computes until a time on its own
+clock, ran at 3.29 times real time at the median and 3.24 at the slowest. The etcd episode, which has a fixed amount of work, ran at 40 and
+23. A batch that fits in one wave ends when its slowest host does. This is an inference: we did not have the 204 s run's figures by host,
+and `benches/farm_load.py` now prints them.
+
+Weighting placement by a host's speed would not help, since one episode on the slowest host is enough. Only leaving such hosts empty
+would, which fills the others and slows those. We did not try that.

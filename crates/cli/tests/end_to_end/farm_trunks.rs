@@ -1,6 +1,7 @@
 //! One sweep on a whole farm: several trunks, late forks, and one trunk on several hosts.
 
-use crate::support::Scratch;
+use crate::support::nodes::{Nodes, kill, spawn};
+use crate::support::{Running, Scratch, eventually};
 use serde_json::Value;
 use std::collections::BTreeSet;
 
@@ -28,6 +29,15 @@ fn sweep(first: &str, spin: u32, table: &str) -> String {
     format!("name = 'e'\n{first}\n{members}[[sweep]]\nactions = ['freeze']\nlasting = ['1s', '2s']\n{table}")
 }
 
+/// An agent with one core, whose address makes it a machine of its own.
+fn machine(nodes: &Nodes, index: u8) -> Running {
+    let (name, listen) = (format!("h{index}"), format!("127.0.0.{}:0", index + 1));
+    let running =
+        spawn(nodes.command(&["agent", "--name", &name, "--data", &name, "--cores", "1", "--listen", &listen]));
+    nodes.await_host(&name, "state", "up");
+    running
+}
+
 /// Checks that each branch knew its own name, and gives the boots that they grew from.
 fn boots(scratch: &Scratch, count: usize) -> BTreeSet<String> {
     let boot = |branch: String| {
@@ -37,6 +47,10 @@ fn boots(scratch: &Scratch, count: usize) -> BTreeSet<String> {
         boot.to_owned()
     };
     (0..count).map(|index| boot(format!("sweep-{index}"))).collect()
+}
+
+fn hosts(reports: &[Value]) -> BTreeSet<&str> {
+    reports.iter().map(|report| report["hosts"]["m"].as_str().unwrap()).collect()
 }
 
 #[test]
@@ -61,4 +75,33 @@ fn branches_whose_first_fault_comes_after_the_end_are_incomplete_and_the_others_
     scratch.run(&format!("{}{branches}", MEMBERS.replace("SPIN", "0")), &[]).exits(1);
     let outcomes = ["early", "late", "later"].map(|name| scratch.report(&format!("episode.{name}"))["outcome"].clone());
     assert_eq!(outcomes, ["pass", "incomplete", "incomplete"]);
+}
+
+#[test]
+fn one_trunk_gives_branches_to_every_host() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agents) =
+        (nodes.controller(0, &["--data", "data"]), [0, 1, 2].map(|index| machine(&nodes, index)));
+    for (batch, fork_at) in [("exact", "fork_at = '5s'"), ("late", "")] {
+        nodes.submit(batch, &sweep(fork_at, 10_000_000, "count = 30\ntrunks = 1\ngap = ['5s', '20s']"), &[]);
+        let reports = nodes.collect(batch, 0);
+        assert_eq!((hosts(&reports).len(), boots(&nodes, 30).len()), (3, 1), "{batch}");
+        assert!(reports.iter().all(|report| report["attempts"] == 1), "{batch}");
+    }
+}
+
+#[test]
+fn a_trunks_branches_go_on_elsewhere_when_its_host_and_then_the_leader_die() {
+    let nodes = Nodes::new(1);
+    let (mut controller, mut first) = (nodes.controller(0, &["--data", "data"]), machine(&nodes, 0));
+    nodes.submit("e", &sweep("fork_at = '5s'", 10_000_000, "count = 40\ntrunks = 1"), &[]);
+    nodes.await_verdicts("e", 1);
+    let _second = machine(&nodes, 1);
+    eventually("the other host has a branch", || nodes.host("h1").filter(|host| host["clusters"].as_u64() > Some(1)));
+    kill(&mut first);
+    nodes.await_verdicts("e", 2);
+    kill(&mut controller);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let reports = nodes.collect("e", 0);
+    assert_eq!((hosts(&reports).len(), boots(&nodes, 40).len()), (2, 1));
 }

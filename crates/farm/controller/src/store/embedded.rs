@@ -3,32 +3,45 @@
 use super::{HEAD, Write};
 use lockstep_api::{ErrorKind, Result};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::InMemoryBackend};
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{
+    ops::Range,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
 
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("farm");
 const CACHE_BYTES: usize = 64 << 20;
 
-pub struct Embedded(Arc<Database>);
+pub struct Embedded {
+    database: Arc<Database>,
+    /// After one failure of its disk the library takes nothing more, and no longer says why.
+    first_failure: OnceLock<String>,
+}
 
 impl Embedded {
+    fn new(database: Database) -> Self {
+        Self { database: Arc::new(database), first_failure: OnceLock::new() }
+    }
+
     pub fn in_memory() -> Self {
         let database = Database::builder().create_with_backend(InMemoryBackend::new());
-        Self(Arc::new(database.expect("memory does not fail")))
+        Self::new(database.expect("memory does not fail"))
     }
 
     pub fn in_file(path: &Path) -> Result<Self> {
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path);
         let explain = |error| ErrorKind::BadInput.because(format!("cannot open {}: {error}", path.display()));
-        Ok(Self(Arc::new(database.map_err(explain)?)))
+        Ok(Self::new(database.map_err(explain)?))
     }
 
     async fn with<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
     ) -> Result<T> {
-        let database = self.0.clone();
+        let database = self.database.clone();
         let result = tokio::task::spawn_blocking(move || work(&database)).await?;
-        result.map_err(|error| ErrorKind::Internal.because(format!("the store failed: {error}")))
+        let explain = |error: redb::Error| self.first_failure.get_or_init(|| format!("the store failed: {error}"));
+        result.map_err(|error| ErrorKind::Internal.because(explain(error)))
     }
 
     pub async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {

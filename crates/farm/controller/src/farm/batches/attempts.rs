@@ -13,7 +13,7 @@ use lockstep_api::{BatchState, ClusterId, Outcome, Record};
 struct Heard {
     /// The writes that keep the cluster's results.
     kept: Vec<Write>,
-    /// The writes that forget lost attempts.
+    /// The writes that forget lost attempts and recordings.
     forgotten: Vec<Write>,
 }
 

@@ -24,7 +24,7 @@ use lockstep_api::{
 };
 use lockstep_episode::derive_seed;
 use lockstep_search::Search;
-use queue::loss_folder;
+use queue::{loss_folder, recording_folder};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashSet, btree_map::Entry},
@@ -246,6 +246,7 @@ impl<'a> Batches<'a> {
             fixed.restore(progress.as_deref(), later.iter().map(|verdict| verdict.slot))?;
         }
         queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));
+        queue.recordings.extend(self.leader.store().all(&recording_folder(id)).await?.into_iter().map(|(_, own)| own));
         Ok(())
     }
 
@@ -363,7 +364,11 @@ impl<'a> Batches<'a> {
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.record.ended_at_s.is_none()) else { return };
         (batch.queue, batch.record.state, batch.record.ended_at_s) = (None, state, Some(super::date().as_secs()));
         batch.progress.send_replace(());
-        self.leader.journal.write([batch.save(id), Write::delete_under(&loss_folder(id))]);
+        self.leader.journal.write([
+            batch.save(id),
+            Write::delete_under(&loss_folder(id)),
+            Write::delete_under(&recording_folder(id)),
+        ]);
         self.leader.packing.notify_one();
     }
 }

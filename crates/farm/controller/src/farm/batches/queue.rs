@@ -59,6 +59,11 @@ impl Open {
         slot.branch.is_none() && !self.job.branches.is_empty()
     }
 
+    /// Gives the write that lets a later leader go on with the same trunk.
+    pub fn save_recording(&self, id: &str) -> Write {
+        Write::put(recording_key(id, self.job.root), &(self.job.root, &self.recording))
+    }
+
     pub fn slot(&self, (_, branch): Pending) -> Slot {
         Slot { branch, ..self.job.root }
     }
@@ -79,6 +84,8 @@ pub struct Queue {
     /// The roots that have something pending.
     waiting: BTreeSet<Slot>,
     pub losses: BTreeMap<Slot, Vec<Loss>>,
+    /// What earlier leaders stored for trunks that this one has not come to.
+    pub recordings: HashMap<Slot, Recording>,
     hopeless: HashSet<Slot>,
     /// For each of the submitted episodes, the hosts that have said that they cannot run it.
     pub unfit: HashMap<u32, HashSet<String>>,
@@ -89,6 +96,14 @@ pub struct Queue {
 
 pub fn loss_folder(id: &str) -> String {
     format!("loss/{id}/")
+}
+
+pub fn recording_folder(id: &str) -> String {
+    format!("trunk/{id}/")
+}
+
+fn recording_key(id: &str, root: Slot) -> String {
+    format!("{}{}.{}", recording_folder(id), root.job, root.trunk)
 }
 
 fn loss_key(id: &str, slot: Slot) -> String {
@@ -102,9 +117,22 @@ fn own_failures(losses: &[Loss]) -> usize {
 
 impl Queue {
     pub fn new(source: Box<dyn Source>, jobs: Option<u32>, keeping: Keeping) -> Self {
-        let (open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns) = Default::default();
+        let (open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns) = Default::default();
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
-        Self { source, jobs, keeping, since, open, waiting, losses, hopeless, unfit, waiting_for, last_end_ns }
+        Self {
+            source,
+            jobs,
+            keeping,
+            since,
+            open,
+            waiting,
+            losses,
+            recordings,
+            hopeless,
+            unfit,
+            waiting_for,
+            last_end_ns,
+        }
     }
 
     pub fn source_as<T: Source>(&mut self) -> Option<&mut T> {
@@ -141,7 +169,8 @@ impl Queue {
 
     fn add(&mut self, job: Job) -> Slot {
         let root = job.root;
-        self.open.insert(root, Open::new(job));
+        let recording = self.recordings.remove(&root).unwrap_or(Recording::None);
+        self.open.insert(root, Open { recording, ..Open::new(job) });
         self.waiting.insert(root);
         root
     }
@@ -174,16 +203,19 @@ impl Queue {
         }
     }
 
-    /// Counts a claimed slot as ended, and gives the writes that forget the lost attempts which no longer matter.
+    /// Counts a claimed slot as ended, and gives the writes that forget what no longer matters.
     pub fn finish(&mut self, id: &str, slot: Slot) -> Vec<Write> {
         let Some(open) = self.open_mut(slot) else { return Vec::new() };
         open.unfinished -= 1;
         let is_last = open.unfinished == 0;
-        if is_last {
-            self.open.remove(&slot.root());
-        }
+        let closed = is_last.then(|| self.open.remove(&slot.root())).flatten();
+        let recording = closed.filter(|open| open.recording != Recording::None).map(|_| recording_key(id, slot));
         let over = [slot].into_iter().chain(is_last.then_some(slot.root()));
-        over.filter(|slot| self.losses.remove(slot).is_some()).map(|slot| Write::Delete(loss_key(id, slot))).collect()
+        over.filter(|slot| self.losses.remove(slot).is_some())
+            .map(|slot| loss_key(id, slot))
+            .chain(recording)
+            .map(Write::Delete)
+            .collect()
     }
 
     /// Each attempt that a slot has lost, its trunk's included.

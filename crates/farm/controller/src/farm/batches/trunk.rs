@@ -9,12 +9,13 @@ use crate::farm::{
 };
 use lockstep_api::ClusterId;
 use lockstep_episode::Source;
+use serde::{Deserialize, Serialize};
 
 /// If this many hosts cannot follow a recording, it is the recording that is at fault.
 const MAX_REFUSALS: usize = 3;
 
 /// What other hosts need to run a trunk.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Recording {
     None,
     /// The head must stay where it is meanwhile.
@@ -76,14 +77,29 @@ impl Farm {
     }
 
     pub(in crate::farm) fn replica_mut(&mut self, id: ClusterId) -> Option<&mut Replica> {
+        self.job_of(id)?.replica_mut(id)
+    }
+
+    pub(in crate::farm) fn job_of(&mut self, id: ClusterId) -> Option<&mut Open> {
         let Origin::Batch { batch, slot } = &self.clusters.get(&id)?.origin else { return None };
-        self.batches.get_mut(batch)?.queue.as_mut()?.open_mut(*slot)?.replica_mut(id)
+        self.batches.get_mut(batch)?.queue.as_mut()?.open_mut(*slot)
     }
 }
 
 impl Open {
     pub fn replica_mut(&mut self, cluster: ClusterId) -> Option<&mut Replica> {
         self.replicas.iter_mut().find(|replica| replica.cluster == cluster)
+    }
+
+    /// Takes in where an inherited replica is. One that is short of the recording's end can only be following it.
+    pub fn locate(&mut self, cluster: ClusterId, at_ns: u64) {
+        let horizon_ns = match self.recording {
+            Recording::Stored { until_ns, .. } if at_ns < until_ns => Some(until_ns),
+            _ => None,
+        };
+        if let Some(replica) = self.replica_mut(cluster) {
+            (replica.at_ns, replica.horizon_ns) = (at_ns, horizon_ns);
+        }
     }
 
     /// The pending branches that a replica can still get to.

@@ -10,9 +10,9 @@ use lockstep_api::{
 };
 use std::sync::Arc;
 
-fn make_idle(leader: &Leader, id: ClusterId, at_ns: Option<u64>) {
+fn make_idle(leader: &Leader, id: ClusterId) {
     if let Some(replica) = leader.farm().replica_mut(id) {
-        (replica.activity, replica.at_ns) = (Activity::Idle, at_ns.unwrap_or(replica.at_ns));
+        replica.activity = Activity::Idle;
     }
     leader.replan.notify_one();
 }
@@ -20,7 +20,7 @@ fn make_idle(leader: &Leader, id: ClusterId, at_ns: Option<u64>) {
 /// Waits for a replica that is on its way.
 pub async fn arrive(leader: &Leader, id: ClusterId) {
     if leader.await_pause(id).await.is_ok() {
-        make_idle(leader, id, None);
+        make_idle(leader, id);
     }
 }
 
@@ -34,7 +34,8 @@ pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
 pub async fn locate(leader: Arc<Leader>, id: ClusterId) {
     while leader.await_pause(id).await.is_ok() {
         if let Ok(status) = Inspector::of(&leader).status(id).await {
-            return make_idle(&leader, id, Some(status.clock_ns));
+            leader.farm().job_of(id).into_iter().for_each(|open| open.locate(id, status.clock_ns));
+            return make_idle(&leader, id);
         }
     }
 }
@@ -43,7 +44,7 @@ pub async fn fork(leader: Arc<Leader>, id: ClusterId, copies: Vec<ClusterId>) {
     if let Err(error) = leader.copy(id, &copies, true).await {
         copies.iter().for_each(|copy| leader.fail(&mut leader.farm(), *copy, error.clone().into()));
     }
-    make_idle(&leader, id, None);
+    make_idle(&leader, id);
 }
 
 /// Stores the recording of a head that is paused or has ended.
@@ -73,6 +74,7 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
         };
         if let Some(open) = task.farm().queue_mut(&batch).and_then(|queue| queue.open_mut(root)) {
             open.recording = recording;
+            task.journal.write([open.save_recording(&batch)]);
         }
         task.replan.notify_one();
     });
