@@ -6,10 +6,10 @@ use crate::{
     machine, ns,
     prelude::*,
     process::Process,
-    sched::{Events, NEVER, WaitQueue},
+    sched::{Events, WaitQueue, Woken},
     signal::{self, Info, LAST_SIGNAL, Notification},
     system::Buffered,
-    time::{Clock, Timespec},
+    time::{Deadline, Timespec},
     vfs::Credentials,
 };
 use core::cmp::Reverse;
@@ -115,12 +115,17 @@ impl NamedQueue {
         events
     }
 
-    fn await_event(&self, event: Events, open: &OpenFile, deadline_ns: u64) -> Result<()> {
-        let check = || if self.events().contains(event) { Ok(()) } else { Err(Errno::EAGAIN) };
-        match self.changed.retry(event, deadline_ns.min(open.deadline_ns()), check) {
-            Err(Errno::EAGAIN) if !open.has_flag(O_NONBLOCK) => Err(Errno::ETIMEDOUT),
-            outcome => outcome,
+    fn await_event(&self, thread: &Thread, event: Events, open: &OpenFile, deadline: Deadline) -> Result<()> {
+        let (_subscription, mut woken) = (self.changed.subscribe_current(event), Woken::Notified);
+        while !self.events().contains(event) {
+            woken = match woken {
+                _ if open.has_flag(O_NONBLOCK) => return Err(Errno::EAGAIN),
+                Woken::TimedOut => return Err(Errno::ETIMEDOUT),
+                Woken::Interrupted => return Err(Errno::ERESTARTSYS),
+                Woken::Notified => deadline.block(thread),
+            };
         }
+        Ok(())
     }
 
     fn listening_process(&self) -> Option<Rc<Process>> {
@@ -206,12 +211,12 @@ fn find(thread: &Thread, fd: i32, allows: fn(&OpenFile) -> bool) -> Result<(Rc<O
     Ok((open, descriptor))
 }
 
-fn read_deadline_ns(until: Ptr<Timespec>) -> Result<u64> {
-    until.read_optional()?.map_or(Ok(NEVER), |date| Ok(Clock::Real.deadline_ns(date.to_ns()?)))
+fn read_deadline(until: Ptr<Timespec>) -> Result<Deadline> {
+    until.read_optional()?.map_or(Ok(Deadline::NEVER), |date| date.to_ns().map(Deadline::Date))
 }
 
 fn send(thread: &Thread, fd: i32, from: Addr, len: usize, priority: u32, until: Ptr<Timespec>) -> Result<()> {
-    let deadline_ns = read_deadline_ns(until)?;
+    let deadline = read_deadline(until)?;
     if priority >= PRIORITIES {
         return Err(Errno::EINVAL);
     }
@@ -221,7 +226,7 @@ fn send(thread: &Thread, fd: i32, from: Addr, len: usize, priority: u32, until: 
         return Err(Errno::EMSGSIZE);
     }
     let text = from.read_vec(len)?;
-    queue.await_event(Events::OUT, &open, deadline_ns)?;
+    queue.await_event(thread, Events::OUT, &open, deadline)?;
     queue.messages.borrow_mut().insert((Reverse(priority), queue.sent.replace(queue.sent.get() + 1)), text);
     queue.note_change(queue.bytes.get() + len, Events::IN);
     if queue.len() == 1
@@ -239,14 +244,14 @@ fn send(thread: &Thread, fd: i32, from: Addr, len: usize, priority: u32, until: 
 }
 
 fn receive(thread: &Thread, fd: i32, to: Addr, room: usize, priority: Ptr<u32>, until: Ptr<Timespec>) -> Result {
-    let deadline_ns = read_deadline_ns(until)?;
+    let deadline = read_deadline(until)?;
     let (open, descriptor) = find(thread, fd, OpenFile::is_readable)?;
     let queue = &descriptor.queue;
     if room < queue.sizes[1] {
         return Err(Errno::EMSGSIZE);
     }
     queue.receivers.update(|count| count + 1);
-    let waited = queue.await_event(Events::IN, &open, deadline_ns);
+    let waited = queue.await_event(thread, Events::IN, &open, deadline);
     queue.receivers.update(|count| count - 1);
     waited?;
     let ((Reverse(rank), _), text) = queue.messages.borrow_mut().pop_first().ok_or(Errno::EAGAIN)?;
