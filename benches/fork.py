@@ -65,7 +65,7 @@ def run_many(farm: Farm, source: Cluster, count: int) -> None:
 
 def main() -> None:
     parser = flags(__doc__)
-    parser.add_argument("cases", nargs="*", default=["one", "four", "many", "memory", "disk", "kubernetes"])
+    parser.add_argument("cases", nargs="*", default=["one", "four", "many", "memory", "disk", "kubernetes", "pods"])
     parser.add_argument("--rounds", type=int, default=20)
     options = parser.parse_args()
     os.environ["LOCKSTEP_BINARY"] = options.lockstep
@@ -81,6 +81,9 @@ def main() -> None:
             elif case == "kubernetes":
                 source = farm.start(REPOSITORY / "examples/kubernetes/eviction.toml", until=100)
                 time_forks("Kubernetes", farm, source, options.rounds)
+            elif case == "pods":
+                source = farm.start(REPOSITORY / "examples/kubernetes/pods.toml", until=100)
+                time_forks("Kubernetes with real pods", farm, source, options.rounds)
             else:
                 source = farm.start(GUESTS / "etcd.toml", until=60, spread=hosts)
                 time_forks(f"etcd on {case}", farm, source, options.rounds)

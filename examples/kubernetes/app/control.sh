@@ -17,7 +17,8 @@ api)
     exec kube-apiserver --etcd-servers http://etcd:2379 --advertise-address "$ADDRESS" \
         --tls-cert-file certificate.pem --tls-private-key-file key.pem --token-auth-file tokens.csv \
         --service-account-key-file key.pem --service-account-signing-key-file key.pem \
-        --service-account-issuer https://api:6443 --service-cluster-ip-range 10.96.0.0/16
+        --service-account-issuer https://api:6443 --service-cluster-ip-range 10.96.0.0/16 \
+        --kubelet-preferred-address-types InternalIP --allow-privileged
     ;;
 controller)
     exec kube-controller-manager $client

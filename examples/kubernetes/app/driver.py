@@ -5,37 +5,18 @@ driver.py failover NODES    the leading controller manager loses power
 """
 
 import sys
-import time
-from collections.abc import Callable
-from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from kube import PODS, call, sleep_until, wait_for_api
+from steps import expect, wait_for_nodes
 
-T = TypeVar("T")
+from lockstep_guest import branch, fault, say
+
 DEPLOYMENTS = "/apis/apps/v1/namespaces/default/deployments"
 LEADER_LEASE = "/apis/coordination.k8s.io/v1/namespaces/kube-system/leases/kube-controller-manager"
 REPLICAS = 6
 FAULT_AT_SECONDS = 120
 EPISODE_SECONDS = 540
-
-
-def say(text: str) -> None:
-    print(f"{time.monotonic():5.0f} s  {text}", flush=True)
-
-
-def expect(what: str, between: tuple[int, int], probe: Callable[[], T | None]) -> T:
-    """Waits until `probe` gives something, which must happen within these seconds from now."""
-    began = time.monotonic()
-    while not (found := probe()):
-        if time.monotonic() - began > between[1]:
-            sys.exit(f"FAIL: {what}: not within {between[1]} s")
-        time.sleep(2)
-    took = time.monotonic() - began
-    if took < between[0]:
-        sys.exit(f"FAIL: {what}: after only {took:.0f} s")
-    say(f"{what}, after {took:.0f} s")
-    return found
 
 
 def running_nodes() -> list[str]:
@@ -45,11 +26,7 @@ def running_nodes() -> list[str]:
 
 
 def deploy(node_count: int) -> None:
-    def all_nodes_take_pods() -> bool:
-        nodes = call("GET", "/api/v1/nodes")["items"]
-        return sum("taints" not in node["spec"] for node in nodes) == node_count
-
-    expect(f"{node_count} nodes are ready", (0, 60), all_nodes_take_pods)
+    wait_for_nodes(node_count)
     labels = {"app": "web"}
     pod = {"metadata": {"labels": labels}, "spec": {"containers": [{"name": "web", "image": "web"}]}}
     spec = {"replicas": REPLICAS, "selector": {"matchLabels": labels}, "template": pod}
@@ -57,17 +34,12 @@ def deploy(node_count: int) -> None:
     expect(f"{REPLICAS} pods run", (0, 90), lambda: len(running_nodes()) == REPLICAS)
 
 
-def power_off(member: str) -> None:
-    Path("/run/lockstep/fault").write_text(f'kill = "{member}"\n')
-    say(f"{member} loses power")
-
-
 def eviction() -> None:
     # A branch named after a node loses that node.
-    victim = Path("/run/lockstep/branch").read_text().strip() or running_nodes()[0]
+    victim = branch() or running_nodes()[0]
     if victim not in running_nodes():
         sys.exit(f"FAIL: {victim} has no pod to evict")
-    power_off(victim)
+    fault(kill=victim)
 
     def eviction_taint() -> Any:
         taints = call("GET", f"/api/v1/nodes/{victim}")["spec"].get("taints", [])
@@ -84,7 +56,7 @@ def failover() -> None:
         return str(call("GET", LEADER_LEASE)["spec"]["holderIdentity"]).split("_")[0]
 
     old = leader()
-    power_off(old)
+    fault(kill=old)
     call("PATCH", f"{DEPLOYMENTS}/web", {"spec": {"replicas": 2 * REPLICAS}})
     # The lease lasts 15 s from its last renewal, which was up to 2 s before the fault.
     expect("the other controller manager leads", (13, 28), lambda: leader() != old)
@@ -102,7 +74,7 @@ def main() -> None:
     sleep_until(EPISODE_SECONDS)
     if sorted(running_nodes()) != settled:
         sys.exit("FAIL: pods moved after the recovery")
-    say("PASS")
+    say(f"PASS at {EPISODE_SECONDS} s")
 
 
 main()

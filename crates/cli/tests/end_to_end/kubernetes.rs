@@ -17,7 +17,7 @@ fn check(example: &str, branches: &[&str], flags: &[&str]) {
     scratch.run(&text, flags).exits(0);
     for (index, episode) in episodes.iter().enumerate() {
         let output = scratch.stdout(episode, "driver");
-        assert!(output.ends_with("540 s  PASS\n"), "{output}");
+        assert!(output.ends_with("PASS at 540 s\n"), "{output}");
         assert!(branches.get(index).is_none_or(|lost| output.contains(lost)), "{output}");
         assert!(scratch.skipped_seconds(episode) > 0.0);
     }
@@ -41,4 +41,17 @@ fn the_other_controller_manager_takes_over_in_a_copy_on_one_host() {
 #[test]
 fn the_other_controller_manager_takes_over_on_four_hosts() {
     check("failover", &[], FOUR_HOSTS);
+}
+
+#[test]
+fn real_nodes_keep_their_timers_in_two_branches() {
+    let scratch = Scratch::new();
+    scratch.lockstep(&["run", repository("examples/kubernetes/pods.toml").to_str().unwrap(), "--out", "out"]).exits(0);
+    for episode in ["kubernetes-pods.power-loss", "kubernetes-pods.partition"] {
+        let output = scratch.stdout(episode, "driver");
+        assert!(output.ends_with("PASS at 720 s\n"), "{output}");
+        // The pods would run even if the kubelet could not measure them.
+        let log = scratch.read(&format!("out/{episode}/node0.stderr"));
+        assert!(log.contains("Started kubelet") && !log.contains("failed to construct signal"), "{log}");
+    }
 }

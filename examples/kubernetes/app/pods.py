@@ -1,0 +1,130 @@
+"""Runs the pods of pods.yaml on real nodes, and checks through the API that Kubernetes' timers keep their times.
+
+At 120 s node2 loses power, or in the branch `partition` its network.
+"""
+
+import itertools
+import subprocess
+import sys
+import urllib.request
+from typing import Any
+
+from kube import PODS, call, sleep_until, wait_for_api
+from steps import expect, wait_for_nodes
+
+from lockstep_guest import branch, fault, say
+
+FAULT_AT_SECONDS = 120
+EPISODE_SECONDS = 720
+BACKOFF_SECONDS = [10, 20, 40, 80, 160, 300]
+# The kubelet looks at a failing pod every 10 to 15 s, and takes up to 3 s to see an exit and start a container.
+BACKOFF_SLACK_SECONDS = 18
+
+
+def kubectl(*words: str) -> str:
+    command = ["kubectl", "--kubeconfig", "/app/kubeconfig.yaml", *words]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def check(what: str, holds: bool) -> None:
+    if not holds:
+        sys.exit(f"FAIL: not so: {what}")
+    say(what)
+
+
+def pods(query: str) -> Any:
+    return call("GET", f"{PODS}?resourceVersion=0&{query}")["items"]
+
+
+def container(pod: str) -> Any:
+    return call("GET", f"{PODS}/{pod}")["status"].get("containerStatuses", [{"restartCount": 0, "state": {}}])[0]
+
+
+def serving() -> Any:
+    """The pod of `web` that is ready and not being deleted, if there is one."""
+    for pod in pods("labelSelector=app=web"):
+        ready = any(it["type"] == "Ready" and it["status"] == "True" for it in pod["status"].get("conditions", []))
+        if ready and "deletionTimestamp" not in pod["metadata"]:
+            return pod
+    return None
+
+
+def check_answers(pod: Any) -> None:
+    """Asks a pod of `web` which node it is on: from here, and from a pod on node1."""
+    url, node = f"http://{pod['status']['podIP']}:8080/", pod["spec"]["nodeName"]
+    with urllib.request.urlopen(url, timeout=10) as reply:
+        answers = {reply.read().decode(), kubectl("exec", "neighbour", "--", "wget", "-qO-", url)}
+    check(f"web answers from {node}, at {url}", answers == {f"{node}\n"})
+
+
+def start_pods() -> None:
+    wait_for_nodes(3)
+    expect("pods are admitted", (0, 30), lambda: call("GET", "/api/v1/namespaces/default/serviceaccounts")["items"])
+    kubectl("create", "--validate=false", "--filename", "/app/pods.yaml")
+    web = expect("web is ready", (0, 20), serving)
+    check("web is on node2", web["spec"]["nodeName"] == "node2")
+    # Three probes fail, 10 s apart.
+    expect("an HTTP probe restarts its container", (10, 45), lambda: container("http-probe")["restartCount"])
+    expect("an exec probe restarts its container", (0, 15), lambda: container("exec-probe")["restartCount"])
+    check("the pod over its limit is OOMKilled", container("greedy")["state"]["terminated"]["reason"] == "OOMKilled")
+    check_answers(web)
+    call("DELETE", f"{PODS}/stubborn")
+    expect("a deleted pod gets its grace period", (30, 36), lambda: not pods("fieldSelector=metadata.name=stubborn"))
+
+
+def lose_and_regain_node2() -> None:
+    def is_ready() -> bool:
+        conditions = call("GET", "/api/v1/nodes/node2")["status"]["conditions"]
+        return any(it["type"] == "Ready" and it["status"] == "True" for it in conditions)
+
+    lost = serving()["metadata"]["name"]
+    is_partition = branch() == "partition"
+    if is_partition:
+        fault(partition=[["node2"], ["node0", "node1", "api", "driver"]])
+    else:
+        fault(kill="node2")
+    # 50 s from its last renewal, which was up to 10 s before the fault. The controller looks every 5 s.
+    expect("node2 is NotReady", (40, 60), lambda: not is_ready())
+    expect("its pod is evicted", (298, 308), lambda: "deletionTimestamp" in call("GET", f"{PODS}/{lost}")["metadata"])
+    replacement = expect("a replacement is ready", (0, 20), serving)
+    check("it is on another node", replacement["spec"]["nodeName"] != "node2")
+    check_answers(replacement)
+
+    if is_partition:
+        fault(heal=True)
+    else:
+        fault(restart="node2")
+    expect("node2 is Ready again", (0, 40), is_ready)
+    expect("it clears the evicted pod away", (0, 120), lambda: not pods(f"fieldSelector=metadata.name={lost}"))
+    call("DELETE", f"{PODS}/{replacement['metadata']['name']}")
+    again = expect(
+        "it runs a new pod", (0, 30), lambda: (pod := serving()) and pod["spec"]["nodeName"] == "node2" and pod
+    )
+    check_answers(again)
+
+
+def check_the_other_pods() -> None:
+    starts = [int(line) for line in call("GET", f"{PODS}/crash/log").split()]
+    # The first restart is at once.
+    gaps = [later - earlier for earlier, later in itertools.pairwise(starts)][1:]
+    kept = len(gaps) == len(BACKOFF_SECONDS) and all(
+        0 <= gap - due <= BACKOFF_SLACK_SECONDS for gap, due in zip(gaps, BACKOFF_SECONDS, strict=True)
+    )
+    check(f"a crashing container backs off for {gaps} s", kept)
+    restarts = [container(pod)["restartCount"] for pod in ("http-probe", "exec-probe", "neighbour")]
+    check("the probes restarted only once", restarts[:2] == [1, 1])
+    check("the neighbour lived", restarts[2] == 0 and call("GET", f"{PODS}/neighbour/log") == "holding\n")
+
+
+def main() -> None:
+    subprocess.run(["sh", "/app/routes.sh"], check=True)
+    wait_for_api()
+    start_pods()
+    sleep_until(FAULT_AT_SECONDS)
+    lose_and_regain_node2()
+    sleep_until(EPISODE_SECONDS)
+    check_the_other_pods()
+    say(f"PASS at {EPISODE_SECONDS} s")
+
+
+main()

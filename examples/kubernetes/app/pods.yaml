@@ -1,0 +1,90 @@
+# The pods that pods.py watches. All but `web` stay on node0 and node1, which meet no fault.
+apiVersion: v1
+kind: List
+items:
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: http-probe }
+    spec:
+      nodeName: node0
+      terminationGracePeriodSeconds: 1
+      volumes: [{ name: state, emptyDir: { medium: Memory, sizeLimit: 1Mi } }]
+      containers:
+        - name: main
+          image: busybox:local
+          volumeMounts: [{ name: state, mountPath: /state }]
+          # It has a page to serve only once it has been restarted.
+          command: [sh, -c, "cd /state; [ -e started ] && touch healthy; touch started; exec httpd -f -p 8081"]
+          livenessProbe: { httpGet: { path: /healthy, port: 8081 } }
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: exec-probe }
+    spec:
+      nodeName: node1
+      terminationGracePeriodSeconds: 1
+      volumes: [{ name: state, emptyDir: {} }]
+      containers:
+        - name: main
+          image: busybox:local
+          volumeMounts: [{ name: state, mountPath: /state }]
+          command: [sh, -c, "cd /state; [ -e started ] && touch healthy; touch started; exec sleep 1d"]
+          livenessProbe: { exec: { command: [cat, /state/healthy] } }
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: crash }
+    spec:
+      nodeName: node0
+      volumes: [{ name: state, emptyDir: {} }]
+      containers:
+        - name: main
+          image: busybox:local
+          volumeMounts: [{ name: state, mountPath: /state }]
+          # Its log is the time of each of its starts.
+          command: [sh, -c, "date +%s >> /state/starts; cat /state/starts; exit 1"]
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: stubborn }
+    spec:
+      nodeName: node1
+      # As the first process of its namespace, it does not hear a SIGTERM that it has no handler for.
+      containers: [{ name: main, image: busybox:local, command: [sleep, 1d] }]
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: greedy }
+    spec:
+      nodeName: node1
+      restartPolicy: Never
+      containers:
+        - name: main
+          image: busybox:local
+          command: [sh, -c, 'sleep 5; all=x; while true; do all=$all$all; sleep 0.1; done']
+          resources: { limits: { memory: 32Mi } }
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: neighbour }
+    spec:
+      nodeName: node1
+      containers:
+        - name: main
+          image: busybox:local
+          # It holds more than the other pod may.
+          command: [sh, -c, 'all=$(head -c 40000000 /dev/zero | tr "\0" x); echo holding; while sleep 1d; do :; done']
+  - apiVersion: apps/v1
+    kind: Deployment
+    metadata: { name: web }
+    spec:
+      selector: { matchLabels: { app: web } }
+      template:
+        metadata: { labels: { app: web } }
+        spec:
+          affinity:
+            nodeAffinity:
+              preferredDuringSchedulingIgnoredDuringExecution:
+                - weight: 100
+                  preference: { matchExpressions: [{ key: kubernetes.io/hostname, operator: In, values: [node2] }] }
+          containers:
+            - name: main
+              image: busybox:local
+              env: [{ name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }]
+              command: [sh, -c, "echo $NODE > /tmp/index.html; exec httpd -f -p 8080 -h /tmp"]
+              readinessProbe: { httpGet: { port: 8080 } }

@@ -1,0 +1,39 @@
+"""Tests of a manifest on real nodes. The cluster boots once, and each test has a fork of its own."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from lockstep import Cluster
+
+SHOP = Path(__file__).parent / "shop.yaml"
+Kubectl = Callable[..., str]
+
+# The nodes are ready well before this.
+pytestmark = pytest.mark.episode("cluster.toml", until=40)
+
+
+def test_a_pod_can_be_read_and_entered(cluster: Cluster, kubectl: Kubectl) -> None:
+    kubectl("apply", "--filename", SHOP)
+    cluster.advance(15)
+    assert kubectl("logs", "deployment/shop") == "listening\n"
+    assert kubectl("exec", "deployment/shop", "--", "wget", "-qO-", "localhost:8080") == "open\n"
+
+
+def test_pods_on_every_node_reach_each_other(cluster: Cluster, kubectl: Kubectl) -> None:
+    kubectl("apply", "--filename", SHOP)
+    kubectl("scale", "deployment/shop", "--replicas=6")
+    cluster.advance(15)
+    assert set(kubectl("get", "pods", "--output=jsonpath={..nodeName}").split()) == {"node0", "node1", "node2"}
+    urls = [f"http://{address}:8080" for address in kubectl("get", "pods", "--output=jsonpath={..podIP}").split()]
+    assert kubectl("exec", "deployment/shop", "--", "wget", "-qO-", *urls) == "open\n" * 6
+
+
+def test_a_pod_comes_back_with_its_node(cluster: Cluster, kubectl: Kubectl) -> None:
+    assert kubectl("get", "pods", "--output=name") == ""
+    kubectl("apply", "--filename", SHOP)
+    cluster.advance(15)
+    cluster.restart(kubectl("get", "pods", "--output=jsonpath={..nodeName}"))
+    cluster.advance(45)
+    assert kubectl("get", "pods", "--no-headers").split()[1:4] == ["1/1", "Running", "1"]
