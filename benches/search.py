@@ -4,7 +4,6 @@
 import argparse
 import json
 import re
-import resource
 import shutil
 import statistics
 import subprocess
@@ -19,15 +18,16 @@ PLANTED = Path(__file__).parent / "planted"
 
 
 def lockstep(binary: str, *args: object) -> tuple[list[Any], float]:
-    """What a command printed, and the core-seconds of all its processes."""
-    before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    """What a command printed, and the core-seconds of all its processes. `getrusage` would leave out guests."""
     with tempfile.TemporaryDirectory() as out:
         command = [binary, *map(str, args), "--json", "--out", out]
-        ended = subprocess.run(command, capture_output=True, text=True, check=False)
+        counting = ["perf", "stat", "--event=task-clock", "--field-separator=,", f"--output={out}/perf"]
+        ended = subprocess.run(counting + command, capture_output=True, text=True, check=False)
+        milliseconds = float(Path(out, "perf").read_text().splitlines()[-1].split(",")[0])
     if ended.returncode > 1:
         raise SystemExit(ended.stderr)
     lines = [json.loads(line) for line in ended.stdout.splitlines()]
-    return lines, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
+    return lines, milliseconds / 1000
 
 
 def search(file: Path, flags: list[str], options: argparse.Namespace) -> str:
@@ -38,13 +38,14 @@ def search(file: Path, flags: list[str], options: argparse.Namespace) -> str:
             options.lockstep, "search", file, "--first", "--for", options.time, "--seed", seed, *flags
         )
         for finding in status["findings"]:
-            # The rest went into shrinking.
-            cost *= finding["found_after_seconds"] / (time.monotonic() - began)
+            # The rest went into shrinking. Of the shares of time and of runs, the larger counts.
+            of_runs = finding["found_after_branches"] / (status["branches"] + status["shrink_runs"])
+            cost *= max(of_runs, finding["found_after_seconds"] / (time.monotonic() - began))
             faults.append(finding["faults"])
         costs.append(cost)
         branches.append(min([status["branches"], *(found["found_after_branches"] for found in status["findings"])]))
     return (
-        f"found in {len(faults)} of {options.seeds}; median {statistics.median(costs):.1f} core-s "
+        f"found in {len(faults)} of {options.seeds}; median {statistics.median(costs):.2f} core-s "
         f"({min(costs):.1f} to {max(costs):.1f}), {statistics.median(branches):.0f} branches; shrunk to {faults}"
     )
 
@@ -60,7 +61,7 @@ def sweep(file: Path, flags: list[str], options: argparse.Namespace) -> str:
             reports += more
             cost += spent
     failed = sum(report["outcome"] == "fail" for report in reports)
-    each = f", {cost / failed:.1f} for each" if failed else ""
+    each = f", {cost / failed:.2f} for each" if failed else ""
     return f"{failed} of {len(reports)} branches failed in {cost:.0f} core-s{each}"
 
 

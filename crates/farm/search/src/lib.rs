@@ -37,8 +37,6 @@ pub struct Search {
     base: Episode,
     settings: SearchSettings,
     seed: u64,
-    /// The real time so far, as last told.
-    elapsed: Duration,
     jobs_given: u32,
     under_way: BTreeMap<u32, UnderWay>,
     explorer: Explorer,
@@ -90,7 +88,6 @@ impl Search {
             base: episode,
             settings,
             seed,
-            elapsed: Duration::ZERO,
             jobs_given: 0,
             under_way: BTreeMap::new(),
             explorer,
@@ -108,7 +105,6 @@ impl Search {
 
     /// The next job and its number, or `None` until more has been heard.
     pub fn next(&mut self, elapsed: Duration) -> Option<(u32, Job)> {
-        self.elapsed = elapsed;
         if self.is_done(elapsed) {
             return None;
         }
@@ -141,7 +137,14 @@ impl Search {
     }
 
     /// Hears how one run of a job ended, and says whether to keep its results.
-    pub fn hear(&mut self, job: u32, branch: Option<u32>, cluster: ClusterId, record: &Record) -> bool {
+    pub fn hear(
+        &mut self,
+        elapsed: Duration,
+        job: u32,
+        branch: Option<u32>,
+        cluster: ClusterId,
+        record: &Record,
+    ) -> bool {
         let Some(under_way) = self.under_way.get_mut(&job) else { return false };
         let Some(plan) = under_way.plans.remove(&branch.unwrap_or(0)) else { return false };
         let (purpose, ancestor) = (under_way.purpose, under_way.ancestor);
@@ -172,10 +175,10 @@ impl Search {
                 }
                 match purpose {
                     Purpose::Explore { sweep } => match Failed::of(run.clone().with_faults_of(&self.base), record) {
-                        Some(failed) => self.add_failure(failed),
+                        Some(failed) => self.add_failure(failed, elapsed),
                         None => self.explorer.hear(sweep, run, record),
                     },
-                    _ => Failed::of(run, record).is_some_and(|failed| self.add_failure(failed)),
+                    _ => Failed::of(run, record).is_some_and(|failed| self.add_failure(failed, elapsed)),
                 }
             }
         };
@@ -185,7 +188,7 @@ impl Search {
         self.kept.contains(&cluster)
     }
 
-    fn add_failure(&mut self, failed: Failed) -> bool {
+    fn add_failure(&mut self, failed: Failed, elapsed: Duration) -> bool {
         let Failed { run, failure, .. } = &failed;
         if let Some(found) = self.found.iter_mut().find(|found| failure::alike(&found.finding.failure, failure)) {
             found.finding.count += 1;
@@ -200,7 +203,7 @@ impl Search {
             cluster: run.cluster,
             failure: failure.clone(),
             count: 1,
-            found_after_seconds: self.elapsed.as_secs_f64(),
+            found_after_seconds: elapsed.as_secs_f64(),
             found_after_branches: self.status.branches,
             faults_found: faults,
             faults,

@@ -73,7 +73,7 @@ impl Source for Searching {
     }
 
     fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> bool {
-        self.search.hear(slot.job, slot.branch, cluster, record)
+        self.search.hear(self.elapsed(), slot.job, slot.branch, cluster, record)
     }
 
     fn left(&self) -> Option<u64> {

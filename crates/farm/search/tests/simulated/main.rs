@@ -42,7 +42,7 @@ impl Farm {
         }
         let (job, branch, episode) = self.waiting.pop_front().expect("a search that is not done has a job");
         self.runs += 1;
-        if self.search.hear(job, branch, ClusterId(self.runs), &run(&episode)) {
+        if self.search.hear(elapsed, job, branch, ClusterId(self.runs), &run(&episode)) {
             self.kept.insert(ClusterId(self.runs), episode);
         }
         for cluster in self.search.take_released() {
