@@ -73,6 +73,16 @@ static void a_store_is_a_change(void) {
     CHECK(status_of(fd).st_mtime > 1 && status_of(fd).st_blocks > 0);
 }
 
+// A kernel that made each of these a mapping of its own would pass the limit of 65,530.
+static void scattered_stores(void) {
+    for (int file = 0; file < 20; file++) {
+        int fd = OK(memfd_create("scattered", 0));
+        OK(ftruncate(fd, 4000 * PAGE));
+        volatile char *at = view(fd, 4000, RW, MAP_SHARED);
+        for (int page = 0; page < 4000; page += 2) at[page * PAGE] = 1;
+    }
+}
+
 static void private_views(void) {
     int fd = sized("file", 2 * PAGE);
     volatile char *reader = view(fd, 2, PROT_READ, MAP_PRIVATE), *writer = view(fd, 2, RW, MAP_PRIVATE);
@@ -171,6 +181,7 @@ int main(void) {
     RUN(the_end_of_a_file);
     RUN(the_kernel_stores_through_a_mapping);
     RUN(a_store_is_a_change);
+    RUN_APART(scattered_stores);
     RUN(private_views);
     RUN(seals);
     RUN(a_program_is_not_written_while_it_runs);

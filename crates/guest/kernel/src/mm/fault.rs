@@ -30,7 +30,8 @@ pub fn serve_fault(fault: Fault) -> Option<Fault> {
     match &region.backing {
         // A disk with no room for the page gives this too.
         Backing::File(_) if is_allowed && is_write && region.shared => {
-            view::admit_store(&region, page).err().map(|_| bus_error)
+            view::gather_pieces(&space);
+            view::admit_store(&space, &region, page).err().map(|_| bus_error)
         }
         Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
         _ => Some(fault),
@@ -41,12 +42,13 @@ pub fn serve_fault(fault: Fault) -> Option<Fault> {
 #[cold]
 pub fn admit_stores(range: Range<usize>) -> bool {
     let Some(space) = in_view() else { return false };
+    view::gather_pieces(&space);
     let mut page = page_floor(range.start);
     let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
     while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
         page = match region {
             Region { backing: Backing::File(_), shared: true, .. } => {
-                let Ok(end) = view::admit_store(&region, page) else { break };
+                let Ok(end) = view::admit_store(&space, &region, page) else { break };
                 changed = true;
                 end
             }

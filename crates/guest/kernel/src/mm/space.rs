@@ -97,6 +97,8 @@ pub struct AddressSpace {
     outdated: RefCell<RangeSet<usize>>,
     /// `mlockall` has asked for new mappings to be locked.
     pub(super) locks_new_mappings: Cell<bool>,
+    /// How many runs of its shared mappings have been made writable, since all were last read-only.
+    pub(super) openings: Cell<u32>,
     pub(super) traps: super::patch::TrapCounts,
 }
 
@@ -119,6 +121,7 @@ impl AddressSpace {
         let mut regions = self.regions.borrow().clone();
         regions.unlock_all();
         let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone());
+        child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         child.counters.replace(self.counters.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -149,6 +152,7 @@ impl AddressSpace {
             counters: RefCell::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(false),
+            openings: Cell::new(0),
             traps: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();

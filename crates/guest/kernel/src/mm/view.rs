@@ -1,14 +1,14 @@
 //! How a mapping of a file is laid out on the host, and kept in step with the file.
 //!
-//! Pages past the file's end have no access, and a fault there becomes `SIGBUS`. A shared mapping is read-only wherever
-//! its extent is not open, so the kernel hears of the first store to each page since it was last written back.
+//! Pages past the file's end have no access, and a fault there becomes `SIGBUS`. A shared mapping starts read-only, and
+//! so is each page again once it is written back. So the kernel hears of the store that makes a page dirty.
 //!
 //! A private mapping that has been writable or executable *borrows*: it is given the file's pages as they are, for
 //! the host to copy at a store, and gets copies before the file changes. Every other mapping *follows* its file.
 
 use super::{
     AddressSpace, Backing, Extent, Region,
-    extent::{Home, overlap, parts},
+    extent::{Home, overlap},
     pages_around,
     space::spaces,
 };
@@ -19,6 +19,9 @@ use lockstep_platform::{
     map::{self, Pages},
     store::Layer,
 };
+
+/// Each page that is made writable may cut a host mapping in three, and a host allows a process about 65,000.
+const OPENINGS_BEFORE_RESET: u32 = 12_000;
 
 pub(super) fn follows(region: &Region) -> bool {
     !region.borrows
@@ -56,9 +59,6 @@ pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
         };
         extent.top_is_borrowed.update(|before| before || is_top && matches!(pages, Pages::Layer(..)));
         show(&run, guarded, pages)?;
-        if is_top && guarded != region.protection {
-            parts(&extent.open.borrow(), &run).iter().try_for_each(|open| protect(region, open, region.protection))?;
-        }
     }
     Ok(())
 }
@@ -146,7 +146,7 @@ impl Extent {
 }
 
 /// Makes one page of a shared mapping writable, with what else is open around it. It returns the end of all that.
-pub(super) fn admit_store(region: &Region, page: usize) -> Result {
+pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) -> Result {
     let (Backing::File(extent), Some(file)) = (&region.backing, &region.file) else { return Err(Errno::EFAULT) };
     let offset = region.offset_of(page);
     if offset >= extent.mappable_bytes() {
@@ -161,5 +161,16 @@ pub(super) fn admit_store(region: &Region, page: usize) -> Result {
     };
     let opened = overlap(&opened.ok_or(Errno::EFAULT)?, &region.offsets());
     protect(region, &opened, region.protection)?;
+    space.openings.update(|count| count + 1);
     Ok(region.address_of(opened.end))
+}
+
+/// Makes a space's shared mappings read-only again if they may be in too many pieces. No program can tell.
+pub(super) fn gather_pieces(space: &AddressSpace) {
+    if space.openings.get() >= OPENINGS_BEFORE_RESET {
+        space.openings.set(0);
+        let is_cut =
+            |region: &Region| region.shared && region.is_writable() && matches!(region.backing, Backing::File(_));
+        space.regions().into_iter().filter(is_cut).for_each(|region| space.outdate(region.start..region.end));
+    }
 }
