@@ -56,3 +56,5 @@ The copies are in a slab of the store, and not in the kernel's heap, which would
   file's `fsync` commits the truncation at once. Beside a database, `echo new > file` was then empty for 5 s, where ext4 leaves a few
   milliseconds. An old test showed it. The close now writes the data, and the size goes in the journal.
 - A hole punched at the end of an unflushed append took away the page that was to carry the size, which no flush then saved. That was found by reading.
+- The limit on dirty memory first wrote a file back like any other write-back, which makes its pages read-only. A million random stores to a mapped file of 600 MB,
+  three times the limit, then took 59 s where they had taken 0.8. Such pages now stay writable, and their stores count as written. That takes 2.9 s, and 1.6 s on Linux.

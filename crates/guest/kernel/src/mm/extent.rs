@@ -17,6 +17,8 @@ use smallvec::SmallVec;
 const LEAST_CHUNK_BYTES: u64 = 64 << 10;
 /// Chunks grow with their offset, since a mapping may need a host mapping for each, and a host allows about 65,000.
 const CHUNKS_PER_DOUBLING: u64 = 2048;
+/// A file with this many separate runs open is opened by the chunk from then on.
+const MAX_SMALL_OPENINGS: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Home {
@@ -256,7 +258,7 @@ impl Extent {
     pub fn pages_to_open(&self, page: u64) -> Range<u64> {
         let (open, chunk) = (self.open.borrow(), overlap(&chunk_at(page), &(0..self.mappable_bytes())));
         match page.checked_sub(1) {
-            _ if open.len() as u64 >= CHUNKS_PER_DOUBLING => chunk,
+            _ if open.len() >= MAX_SMALL_OPENINGS => chunk,
             Some(before) if before > chunk.start + PAGE as u64 * 2 && open.contains(&before) => page..chunk.end,
             _ => page..page + PAGE as u64,
         }

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     entropy,
-    mm::Extent,
+    mm::{Extent, pages_around},
     prelude::*,
     sched::{NEVER, clock},
     time::SECOND_NS,
@@ -99,6 +99,12 @@ impl Regular {
 
     /// Writes a range back, or with `fails` records an error.
     fn write_back(&self, inode: &Rc<Inode>, range: &Range<u64>, fails: impl FnOnce() -> bool) -> WrittenBack {
+        self.extent.close(&pages_around(range)).expect("what was mapped can be mapped again");
+        self.write_through(inode, range, fails)
+    }
+
+    /// The same, but pages that mappings have open stay so. Later stores to them are durable at once.
+    fn write_through(&self, inode: &Rc<Inode>, range: &Range<u64>, fails: impl FnOnce() -> bool) -> WrittenBack {
         self.track(inode, |changes| {
             if !changes.is_dirty_in(range) {
                 return WrittenBack::Nothing;
@@ -107,7 +113,7 @@ impl Regular {
             if fails {
                 self.errors.record();
             }
-            match changes.write_back(&self.extent, range, fails).expect("what was mapped can be mapped again") {
+            match changes.write_back(&self.extent, range, fails) {
                 true => WrittenBack::Reshaped,
                 false => WrittenBack::InPlace,
             }
@@ -191,7 +197,7 @@ fn do_due_work() {
         journal::commit_oldest();
     }
     while first_due_ns() <= now_ns {
-        write_back_first();
+        write_first(|file, inode| file.write_back(inode, &WHOLE_FILE, fails));
     }
     DISK.next_work_ns.set(first_due_ns().min(journal::due_ns().unwrap_or(NEVER)));
 }
@@ -200,9 +206,9 @@ fn first_due_ns() -> u64 {
     DISK.files.borrow().first_key_value().map_or(NEVER, |(&(due_ns, _), _)| due_ns)
 }
 
-fn write_back_first() {
+fn write_first(write: impl Fn(&Regular, &Rc<Inode>) -> WrittenBack) {
     let first = DISK.files.borrow().values().next().and_then(Weak::upgrade).expect("a listed file is alive");
-    if first.regular().is_some_and(|file| file.write_back(&first, &WHOLE_FILE, fails) == WrittenBack::Reshaped) {
+    if first.regular().is_some_and(|file| write(file, &first) == WrittenBack::Reshaped) {
         journal::commit();
     }
 }
@@ -217,7 +223,8 @@ pub(super) fn make_room() {
     let holds_too_much = || old_pages::bytes_in_use() + DISK.removed_bytes.get() > budget_bytes();
     while holds_too_much() && journal::commit_oldest() {}
     while (DISK.dirty_bytes.get() > budget_bytes() || holds_too_much()) && first_due_ns() != NEVER {
-        write_back_first();
+        // Closing them would have a program that stores all over a large file fault at nearly every store.
+        write_first(|file, inode| file.write_through(inode, &WHOLE_FILE, fails));
     }
 }
 

@@ -117,7 +117,7 @@ impl Unflushed {
     }
 
     /// Writes a range's dirty pages to the disk, or fails to. It says whether that changed the file's size or blocks.
-    pub fn write_back(&mut self, extent: &Rc<Extent>, range: &Range<u64>, fails: bool) -> Result<bool> {
+    pub fn write_back(&mut self, extent: &Extent, range: &Range<u64>, fails: bool) -> bool {
         let (pages, size_before) = (pages_around(range), self.size);
         let mut took_blocks = false;
         for dirty in parts(&self.dirty, &pages) {
@@ -130,8 +130,7 @@ impl Unflushed {
         }
         self.clean(&pages);
         self.ends.retain(|&(_, end)| end > self.size);
-        extent.close(&pages)?;
-        Ok(took_blocks || self.size != size_before)
+        took_blocks || self.size != size_before
     }
 
     /// Takes a range's failed pages out of the cache, so that reads show what the disk has.
