@@ -122,6 +122,8 @@ pub fn put(topology: &mut Topology, request: &Request, may_make: bool) -> Result
         // These time the spanning tree, which stays off, and the forgetting of addresses, which are never learned.
         of_kind.pass_over(&[IFLA_BR_FORWARD_DELAY as u32, IFLA_BR_HELLO_TIME as u32, IFLA_BR_AGEING_TIME as u32]);
     }
+    // `ip` learns from this whether links can be made.
+    let if_absent = if may_make || index != 0 || change.name.is_some() { ENODEV } else { EINVAL };
     let may_make = may_make && request.has(NLM_F_CREATE);
     // A new link's name need only be free where it is to be.
     let home = change.namespace.filter(|_| may_make && index == 0).unwrap_or(namespace);
@@ -131,7 +133,7 @@ pub fn put(topology: &mut Topology, request: &Request, may_make: bool) -> Result
             of_kind.finish("this setting for a kind of link")?;
             return topology.change_link(id, &change);
         }
-        Err(error) if !may_make => return Err(error),
+        Err(_) if !may_make => return Err(Refusal::Errno(if_absent)),
         Err(_) => {}
     }
     let kind = match kind {
