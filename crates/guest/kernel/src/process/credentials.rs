@@ -1,6 +1,6 @@
 //! Who a thread acts as, and Linux's rules for changing that.
 
-use crate::prelude::*;
+use crate::{prelude::*, vfs::FileCapabilities};
 use linux_raw_sys::general::*;
 
 pub(super) const ALL_CAPABILITIES: u64 = (1 << (CAP_LAST_CAP + 1)) - 1;
@@ -116,22 +116,36 @@ impl Credentials {
         }
     }
 
-    /// What a thread has after it execs a file with this mode and these owners.
-    pub(super) fn after_exec(&self, mode: u32, uid: u32, gid: u32) -> Self {
+    /// What a thread has after it execs a file with this mode, these owners and these capabilities.
+    pub(super) fn after_exec(&self, mode: u32, uid: u32, gid: u32, of_file: Option<FileCapabilities>) -> Result<Self> {
         let switch = |ids: Ids, bits: u32, owner: u32| {
             let effective = if mode & bits == bits && !self.no_new_privileges { owner } else { ids.effective };
             Ids { real: ids.real, effective, saved: effective, fs: effective }
         };
         let (uid, gid) = (switch(self.uid, S_ISUID, uid), switch(self.gid, S_ISGID | S_IXGRP, gid));
         let switched = (uid.effective, gid.effective) != (self.uid.effective, self.gid.effective);
-        let ambient = if switched { 0 } else { self.ambient };
-        let is_root = |id: u32| id == 0 && !self.secure_bits.contains(SecureBits::NO_ROOT);
+        let (file, ambient) =
+            (of_file.unwrap_or_default(), if switched || of_file.is_some() { 0 } else { self.ambient });
+        let granted = (file.permitted & self.bounding | file.inheritable & self.inheritable) & ALL_CAPABILITIES;
+        // A program that does not raise its own would not notice that one is missing.
+        if file.is_effective && file.permitted & ALL_CAPABILITIES & !granted != 0 {
+            return Err(Errno::EPERM);
+        }
+        // One that is set-id root and has capabilities too gets only those.
+        let may_be_root = !self.secure_bits.contains(SecureBits::NO_ROOT) && (of_file.is_none() || uid.real == 0);
+        let is_root = |id: u32| id == 0 && may_be_root;
         let permitted =
-            if is_root(uid.real) || is_root(uid.effective) { self.bounding | self.inheritable } else { ambient };
-        let permitted = if self.no_new_privileges { permitted & self.permitted } else { permitted };
+            if is_root(uid.real) || is_root(uid.effective) { self.bounding | self.inheritable } else { granted };
+        let permitted = ambient | if self.no_new_privileges { permitted & self.permitted } else { permitted };
         let secure_bits = self.secure_bits - SecureBits::KEEP_CAPABILITIES;
-        let effective = if is_root(uid.effective) { permitted } else { ambient };
-        Self { uid, gid, effective, permitted, ambient, secure_bits, ..self.clone() }
+        let effective = if is_root(uid.effective) || file.is_effective { permitted } else { ambient };
+        Ok(Self { uid, gid, effective, permitted, ambient, secure_bits, ..self.clone() })
+    }
+
+    /// Whether a program that has just started has more rights than its user, and so must not trust its environment.
+    pub(super) fn is_raised(&self) -> bool {
+        let Self { uid, gid, .. } = self;
+        uid.real != uid.effective || gid.real != gid.effective || uid.real != 0 && self.permitted & !self.ambient != 0
     }
 }
 
@@ -164,7 +178,7 @@ mod tests {
         assert_eq!(left(SecureBits::empty()), [false, false]);
         assert_eq!(left(SecureBits::KEEP_CAPABILITIES), [true, false]);
         assert_eq!(left(SecureBits::NO_SETUID_FIXUP), [true, true]);
-        let after_set_id = |bits| as_user(bits).after_exec(S_ISUID, 0, 0).effective != 0;
+        let after_set_id = |bits| as_user(bits).after_exec(S_ISUID, 0, 0, None).unwrap().effective != 0;
         assert_eq!([SecureBits::empty(), SecureBits::NO_ROOT].map(after_set_id), [true, false]);
     }
 

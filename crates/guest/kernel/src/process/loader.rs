@@ -156,7 +156,7 @@ pub(super) fn load(
         (AT_EUID, uid.effective.into()),
         (AT_GID, gid.real.into()),
         (AT_EGID, gid.effective.into()),
-        (AT_SECURE, (uid.real != uid.effective || gid.real != gid.effective).into()),
+        (AT_SECURE, credentials.is_raised().into()),
         (AT_RANDOM, stack.push(&entropy::random::<[u8; 16]>())?),
         (AT_HWCAP2, HAS_FS_BASE_INSTRUCTIONS),
         (AT_EXECFN, path),

@@ -52,6 +52,7 @@ pub fn size_limit(needed: u64) -> Result<u64> {
 pub fn note_modified(path: &Path) {
     let inode = path.inode();
     inode.touch();
+    super::capabilities::revoke(inode);
     if inode.attributes().mode & (S_ISUID | S_ISGID) != 0 && !Credentials::effective().can(CAP_FSETID) {
         inode.edit(|attributes| attributes.mode &= !Credentials::effective().bits_to_drop(*attributes));
     }

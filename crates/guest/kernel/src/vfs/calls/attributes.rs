@@ -34,8 +34,15 @@ const OMIT: i64 = UTIME_OMIT as i64;
 /// The access and the modification time, each as seconds and a fraction.
 type Times = [[i64; 2]; 2];
 
-fn change(target: &Path, event: u32, edit: impl FnOnce(&mut Attributes)) -> Result<()> {
+fn change(target: &Path, event: u32, edit: impl Fn(&mut Attributes)) -> Result<()> {
     let inode = target.inode_to_change()?;
+    let rights = |Attributes { mode, uid, gid, .. }| (mode, uid, gid);
+    let (before, mut after) = (inode.attributes(), inode.attributes());
+    edit(&mut after);
+    // Such an inode is made anew at each lookup, so a group would not really be handed to another user.
+    if inode.volume.kind.magic == CGROUP2_SUPER_MAGIC && rights(after) != rights(before) {
+        return Err(crate::machine::unsupported("changing the owner or mode of a cgroup's file", Errno::EPERM));
+    }
     journal::note_attributes(inode);
     inode.change(edit);
     inotify::event(&target.dentry, event);
@@ -78,7 +85,9 @@ fn set_owner(target: &Path, uid: u32, gid: u32) -> Result<()> {
         attributes.uid = if uid == UNCHANGED { before.uid } else { uid };
         attributes.gid = if gid == UNCHANGED { before.gid } else { gid };
         attributes.mode &= !dropped;
-    })
+    })?;
+    crate::vfs::capabilities::revoke(target.inode());
+    Ok(())
 }
 
 fn utime(thread: &Thread, path: Addr, times: Ptr<[i64; 2]>) -> Result<()> {

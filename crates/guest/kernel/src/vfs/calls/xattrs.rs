@@ -5,7 +5,9 @@ use crate::{
     vfs::{
         Path,
         access::{Credentials, READ, WRITE},
-        at, inotify, layers,
+        at,
+        capabilities::{self, FileCapabilities},
+        inotify, layers,
     },
 };
 use linux_raw_sys::general::*;
@@ -55,6 +57,7 @@ fn checked_name(target: &Path, name: Addr, right: u32) -> Result<Vec<u8>> {
         b"user." if right == WRITE && is_sticky_folder && who.require_owner(inode).is_err() => return Err(refusal),
         b"user." if matches!(inode.kind(), S_IFREG | S_IFDIR) => who.require(inode, right)?,
         b"security." if right == READ => {}
+        b"security." if name == capabilities::XATTR => who.can(CAP_SETFCAP).then_some(()).ok_or(refusal)?,
         b"security." | b"trusted." if who.can(CAP_SYS_ADMIN) => {}
         b"user." | b"security." | b"trusted." => return Err(refusal),
         b"system." if right == WRITE => {
@@ -88,6 +91,9 @@ fn set(target: Path, name: Addr, value: Addr, len: usize, flags: u32) -> Result<
         return Err(Errno::E2BIG);
     }
     let (name, value) = (checked_name(&target, name, WRITE)?, value.read_vec(len)?);
+    if name == capabilities::XATTR && !value.is_empty() {
+        FileCapabilities::parse(&value)?;
+    }
     let mut all = inode.extras().xattrs.borrow_mut();
     let others: usize =
         all.iter().filter(|(other, _)| **other != name).map(|(name, value)| name.len() + value.len()).sum();
