@@ -115,6 +115,19 @@ fn patroni_promotes_a_replica_on_four_hosts() {
     check_reports_of_branches("patroni", ["cut-off", "power-loss"], FOUR_HOSTS);
 }
 
+#[test]
+fn nomad_moves_a_service_off_a_lost_client() {
+    check_reports_of_branches("nomad", ["power-loss", "partition"], &[]);
+}
+
+#[test]
+fn slurm_ends_jobs_through_their_cgroups_and_a_replay_agrees() {
+    let scratch = Scratch::new();
+    scratch.run_example("slurm", "slurm", &[]).ok();
+    assert!(scratch.stdout("slurm", "driver").ends_with("is back\n"));
+    scratch.lockstep(&["replay", "out/slurm", "--out", "again"]).ok();
+}
+
 /// The whole episode computes for nearly three minutes, so this is its first ten seconds.
 #[test]
 fn the_profiles_ring_passes_its_job_round() {

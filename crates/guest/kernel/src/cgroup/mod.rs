@@ -28,8 +28,9 @@ bitflags! {
     pub struct Controllers: u8 {
         const CPUSET = 1;
         const CPU = 2;
-        const MEMORY = 4;
-        const PIDS = 8;
+        const IO = 4;
+        const MEMORY = 8;
+        const PIDS = 16;
     }
 }
 

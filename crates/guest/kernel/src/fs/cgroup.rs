@@ -140,6 +140,8 @@ static CONTROLS: &[Control] = &[
     Control::new("cpuset.mems", CPUSET, |group| line(if group.cpuset.names_node.get() { "0" } else { "" }))
         .set_by(|group, text| parse_set(text, Errno::EINVAL).map(|named| group.cpuset.names_node.set(named))),
     Control::new("cpuset.mems.effective", CPUSET, |_| line(0)).also_in_root(),
+    // It has a line for each block device, and a guest has none.
+    Control::new("io.stat", Controllers::IO, |_| String::new()).also_in_root(),
     Control::new("memory.current", MEMORY, |group| line(group.anonymous_bytes() + group.memory.file_bytes.get())),
     Control::new("memory.events", MEMORY, |group| {
         let names = ["high", "max", "oom", "oom_kill", "oom_group_kill"];
@@ -165,6 +167,7 @@ static CONTROLS: &[Control] = &[
     })
     .also_in_root(),
     Control::new("memory.swap.current", MEMORY, |_| line(0)),
+    Control::new("memory.swap.events", MEMORY, |_| table([("high", 0), ("max", 0), ("fail", 0)])),
     memory_setting!("memory.swap.max", swap_max),
     Control::new("pids.current", PIDS, |group| line(group.task_count())),
     Control::new("pids.events", PIDS, |group| table([("max", group.pids.refusals.get())]))
