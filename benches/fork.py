@@ -48,7 +48,8 @@ def time_forks(label: str, farm: Farm, source: Cluster, rounds: int) -> None:
         times_ms.append(took_ms)
         copy.remove()
     print(
-        f"{label}: first {first_ms:.1f} ms, then median {statistics.median(times_ms):.1f} ms, from {min(times_ms):.1f} to {max(times_ms):.1f};",
+        f"{label}: first {first_ms:.1f} ms, then median {statistics.median(times_ms):.1f} ms,",
+        f"from {min(times_ms):.1f} to {max(times_ms):.1f};",
         f"a fresh copy takes {copy_mib:.1f} MiB, {copy_mib / before_mib:.0%} of its source's {before_mib:.0f} MiB",
     )
 

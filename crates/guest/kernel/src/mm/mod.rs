@@ -5,6 +5,7 @@ pub mod counter;
 mod extent;
 mod fault;
 mod layers;
+mod limits;
 mod locking;
 pub mod patch;
 mod region;

@@ -1,0 +1,69 @@
+//! Holding an address space to its process's limits as it grows.
+
+use super::{AddressSpace, Mapping, Placement, Region, space::MAPPINGS_TOP};
+use crate::prelude::*;
+use core::ops::Range;
+use linux_raw_sys::general::{PROT_NONE, RLIMIT_DATA, RLIMIT_STACK};
+
+/// How near a mapping that grows down may come to the one below it.
+const STACK_GAP_BYTES: usize = 1 << 20;
+
+impl AddressSpace {
+    /// Holds a region to the limits on data and on locked memory, in place of whatever is where it goes.
+    pub(super) fn check_room(&self, region: &Region) -> Result<()> {
+        self.check_limits(region, &(region.start..region.end), region.bytes())
+    }
+
+    /// The same for this many more bytes like a region's.
+    pub(super) fn check_growth(&self, region: &Region, len: usize) -> Result<()> {
+        self.check_limits(region, &(0..0), len)
+    }
+
+    fn check_limits(&self, region: &Region, replaced: &Range<usize>, len: usize) -> Result<()> {
+        let is_data = |region: &Region| {
+            region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= MAPPINGS_TOP
+        };
+        if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len) {
+            return Err(Errno::ENOMEM);
+        }
+        if region.wishes.locked && self.locks_too_much(replaced, len) { Err(Errno::EAGAIN) } else { Ok(()) }
+    }
+
+    /// Whether the regions that count for a limit of the running process would pass it, with `len` bytes in place of `replaced`.
+    pub(super) fn exceeds(
+        &self,
+        resource: u32,
+        counts: impl Fn(&Region) -> bool,
+        replaced: &Range<usize>,
+        len: usize,
+    ) -> bool {
+        let inside = |region: &Region| region.end.min(replaced.end).saturating_sub(region.start.max(replaced.start));
+        let others = || -> usize {
+            self.regions.borrow().iter().filter(|it| counts(it)).map(|region| region.bytes() - inside(region)).sum()
+        };
+        let limit = limit_of(resource);
+        limit != u64::MAX && others().saturating_add(len) as u64 > limit
+    }
+
+    /// Extends the mapping above a page that has none, if that one grows down and has room.
+    pub(super) fn grow_down_to(&self, page: usize) -> Result<()> {
+        let regions = self.regions.borrow();
+        let (above, below) = regions.around(page);
+        let above = above.filter(|above| above.wishes.grows_down).ok_or(Errno::EFAULT)?;
+        let is_in_the_way = |below: &Region| {
+            below.end + STACK_GAP_BYTES > page && below.protection != PROT_NONE && !below.wishes.grows_down
+        };
+        if below.is_some_and(is_in_the_way) || (above.end - page) as u64 > limit_of(RLIMIT_STACK) {
+            return Err(Errno::ENOMEM);
+        }
+        let growth = Mapping::anonymous(Placement::Exactly(page), above.start - page, above.protection);
+        let growth = Mapping { wishes: above.wishes, ..growth };
+        drop(regions);
+        self.map(growth).map(drop)
+    }
+}
+
+/// A limit of the running process.
+fn limit_of(resource: u32) -> u64 {
+    crate::process::try_current().map_or(u64::MAX, |thread| thread.process.limit(resource).soft)
+}
