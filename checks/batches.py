@@ -13,7 +13,7 @@ from pathlib import Path
 
 from client import PATIENCE_SECONDS, Client, Failed, persist
 from episodes import Episode
-from history import Batch, Cluster, Evidence, Json, Reference
+from history import Batch, Cluster, Evidence, Json, Reference, was_cut_off
 from removals import Removals
 
 
@@ -137,6 +137,9 @@ class Submission:
 def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iterator[Cluster]:
     report = verdict["report"]
     if episode.setup is None or report["outcome"] == "cluster-failed":
+        return
+    # Its probes may not have booted.
+    if was_cut_off(report) and report["cluster_seconds"] < 1:
         return
     setup = episode.setup.copy()
     setup["lossless"] &= not report["name"].endswith(".cut")

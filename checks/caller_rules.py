@@ -1,5 +1,6 @@
 """Rules about what a caller was told about one cluster."""
 
+from bisect import bisect_right
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -7,6 +8,7 @@ from guest_rules import Trace
 from history import Call, Cluster, Json
 
 STATUS_OPS = {"status", "pause", "resume", "born"}
+BASE_LATENCY_NS = 250_000
 DRIFT_NS = 20_000_000
 """Hosts' readings may differ by 10 ms, at both ends of a spell."""
 
@@ -50,7 +52,7 @@ def end_is_final(cluster: Cluster) -> Iterator[str]:
 
 
 def offsets_agree(cluster: Cluster) -> Iterator[str]:
-    """All members have one offset. It never falls, and the rest of the clock runs no faster than real time."""
+    """All members have one offset. It never falls, and neither does the rest of the clock."""
     statuses = live_statuses(cluster)
     for call, status in statuses:
         if len(offsets(status)) != 1:
@@ -58,8 +60,18 @@ def offsets_agree(cluster: Cluster) -> Iterator[str]:
     for (first, earlier), (second, later) in pairwise(statuses):
         skipped_ns = max(offsets(later)) - max(offsets(earlier))
         lived_ns = later["clock_ns"] - earlier["clock_ns"] - skipped_ns
-        if skipped_ns < 0 or not 0 <= lived_ns <= second["ended_ns"] - first["began_ns"] + DRIFT_NS:
+        if skipped_ns < 0 or lived_ns < 0:
             yield f"from {first['op']} to {second['op']}, {skipped_ns} ns were skipped and {lived_ns} ns were lived"
+
+
+def only_warps_skip_time(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    """The rest of the clock runs no faster than real time, but for the modelled cost of what the probes did."""
+    stamps_ns = sorted(stamp_ns for stamp_ns, _, _ in trace.evidence["lines"])
+    for (first, earlier), (second, later) in pairwise(live_statuses(cluster)):
+        lived_ns = later["clock_ns"] - earlier["clock_ns"] - (max(offsets(later)) - max(offsets(earlier)))
+        lines = bisect_right(stamps_ns, later["clock_ns"]) - bisect_right(stamps_ns, earlier["clock_ns"])
+        if lived_ns > second["ended_ns"] - first["began_ns"] + DRIFT_NS + lines * BASE_LATENCY_NS:
+            yield f"from {first['op']} to {second['op']}, {lived_ns} ns were lived in {lines} lines"
 
 
 def seen_warps_are_logged(cluster: Cluster, trace: Trace) -> Iterator[str]:

@@ -12,7 +12,7 @@ import farm_rules
 import guest_rules
 import history
 from guest_rules import Trace
-from history import Batch, Cluster, Entry, Resources
+from history import Batch, Cluster, Entry, Resources, was_cut_off
 
 GUEST_RULES = [
     guest_rules.readings_rise,
@@ -36,6 +36,7 @@ CALLER_RULES = [
     caller_rules.goes_on_or_fails,
 ]
 CALLER_AND_LOG_RULES = [
+    caller_rules.only_warps_skip_time,
     caller_rules.seen_warps_are_logged,
     caller_rules.nothing_seen_is_taken_back,
     caller_rules.no_warp_in_hold,
@@ -149,7 +150,8 @@ class Checker:
             self._apply(rule, batch["id"], batch)
         for verdict in batch["readings"][-1] if batch["readings"] else []:
             report = verdict["report"]
-            self.outcomes[report["name"], report["outcome"]] += 1
+            if not was_cut_off(report):
+                self.outcomes[report["name"], report["outcome"]] += 1
             self.seen[f"verdicts: {report['outcome']}"] += 1
             self.seen["attempts lost and run again"] += len(report["retries"])
             self._note_worst("attempts at most for one episode", report["attempts"])

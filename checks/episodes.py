@@ -70,7 +70,9 @@ class Episodes:
             self._probes("forked", {"forked.calm": "pass", "forked.cut": "fail"}, 'fork_at = "2500ms"', end=BRANCHES),
             Episode(self._write("flushed", POWER_LOSS.format(flush="sync /data")), {"flushed": "pass"}),
             Episode(self._write("unflushed", POWER_LOSS.format(flush="true")), {"unflushed": "fail"}),
-            self._probes("early", {"early.calm": "pass", "early.late": "pass"}, 'fork_at = "1m"', end=UNREACHED),
+            self._probes(
+                "early", dict.fromkeys(["early.calm", "early.late"], "incomplete"), 'fork_at = "1m"', end=UNREACHED
+            ),
         ]
 
     def long_lived(self, name: str, hours: int) -> Episode:

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import dropwhile, pairwise
 
-from history import Batch, Crash, Removal, Reread, Resources
+from history import Batch, Crash, Removal, Reread, Resources, was_cut_off
 
 MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
@@ -62,6 +62,8 @@ def verdicts_are_right(batch: Batch) -> Iterator[str]:
     for verdict in batch["readings"][-1] if batch["readings"] else []:
         report = verdict["report"]
         expected = batch["expected"].get(report["name"])
+        if was_cut_off(report) and batch["cancelled_at"] is not None:
+            continue
         if report["outcome"] == "cluster-failed" or expected not in (None, report["outcome"]):
             yield (
                 f"{report['name']} in {verdict['cluster']} is {report['outcome']}, not {expected}: "

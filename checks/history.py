@@ -156,3 +156,7 @@ def read(path: Path) -> Iterator[Entry]:
         if json.loads(file.readline()) != {"version": VERSION}:
             raise ValueError(f"{path} is not a record of version {VERSION}")
         yield from map(json.loads, file)
+
+
+def was_cut_off(report: Json) -> bool:
+    return bool(report["outcome"] == "incomplete" and report["reason"] == "its batch was cancelled")

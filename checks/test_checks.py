@@ -108,6 +108,10 @@ def unequal_offsets(record: Record) -> None:
     record.call("pause")[1]["members"]["probe2"]["offset_ns"] += 1
 
 
+def jump_with_no_warp(record: Record) -> None:
+    record.call("pause")[1]["clock_ns"] += 3600 * SECOND
+
+
 def early_timer(record: Record) -> None:
     record.edit_line("fired", lambda words: int(words[2]) - 1)
 
@@ -228,6 +232,7 @@ def no_load(record: Record) -> None:
 PLANTS = [
     (split_cluster, "never_split"),
     (unequal_offsets, "offsets_agree"),
+    (jump_with_no_warp, "only_warps_skip_time"),
     (early_timer, "no_early_timer"),
     (late_timer, "no_late_timer"),
     (clock_that_goes_back, "readings_rise"),
