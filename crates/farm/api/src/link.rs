@@ -16,6 +16,8 @@ pub const VERSION: u32 = 2;
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
 pub const SILENCE: Duration = Duration::from_secs(3);
+/// Why a copy ends whose fork was not committed in time.
+pub const UNCOMMITTED: &str = "the fork that made it was not completed";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {

@@ -77,7 +77,7 @@ impl PartRunner {
     pub(super) fn keep_up(&mut self, real_ns: u64) -> Flow {
         self.upkeep.due_real_ns = real_ns + PERIOD_NS;
         if real_ns >= self.upkeep.commit_by_real_ns {
-            return Err(Ending::failure("the fork that made it was not completed"));
+            return Err(Ending::failure(lockstep_api::link::UNCOMMITTED));
         }
         if let Some(ending) = self.first_death() {
             return Err(ending);

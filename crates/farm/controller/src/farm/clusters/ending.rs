@@ -70,7 +70,7 @@ impl Leader {
         let mut record = Record::merge(records(cluster).cloned());
         farm.counters.learn(&cluster.episode, &record).into_iter().for_each(|write| self.journal.write([write]));
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
-        let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::own));
+        let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::reported));
         if let Some(loss) = &loss {
             (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
             cluster.reached.raise((&record).into());

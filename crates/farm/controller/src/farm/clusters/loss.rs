@@ -1,6 +1,6 @@
 //! Attempts that gave no verdict.
 
-use lockstep_api::{Error, ErrorKind};
+use lockstep_api::{Error, ErrorKind, link::UNCOMMITTED};
 use serde::{Deserialize, Serialize};
 
 /// Why an attempt gave no verdict.
@@ -19,6 +19,11 @@ pub struct Loss {
 impl Loss {
     pub fn of_host(reason: String) -> Self {
         Self { of_host: true, ..Self::own(reason) }
+    }
+
+    /// A failure that the cluster's own parts tell of. A fork is left uncommitted when its leader or a link is lost.
+    pub fn reported(reason: String) -> Self {
+        Self { of_host: reason == UNCOMMITTED, ..Self::own(reason) }
     }
 
     pub fn own(reason: String) -> Self {
