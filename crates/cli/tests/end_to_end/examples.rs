@@ -134,6 +134,6 @@ fn the_profiles_ring_passes_its_job_round() {
     let text = std::fs::read_to_string(repository("examples/profile/profile.toml")).unwrap();
     let app = format!("= {:?}", repository("examples/profile/app"));
     let scratch = Scratch::new();
-    scratch.run(&text.replace(r#"= "app""#, &app).replace(r#""540""#, r#""10""#), &[]).exits(0);
+    scratch.run(&text.replace(r#"= "app""#, &app).replace(r#""10800""#, r#""100""#), &[]).exits(0);
     assert!(scratch.skipped_seconds("profile") > 0.0);
 }
