@@ -1,8 +1,9 @@
 //! A folder of results runs again exactly, or says why it cannot.
 
 use crate::support::{
-    FOUR_HOSTS, Farm, Scratch, TWO_HOSTS,
+    FOUR_HOSTS, Farm, Scratch, TWO_HOSTS, eventually,
     members::{faults, judge, member, script, verdict_member},
+    nodes::{Nodes, kill},
     programs::program_episode,
 };
 use serde_json::Value;
@@ -55,6 +56,24 @@ fn with_free_computing_the_seed_and_date_name_the_run() {
     let first = digest("1", &[]);
     assert_eq!([digest("1", TWO_HOSTS), digest("1", FOUR_HOSTS)], [&*first; 2]);
     assert_ne!(digest("2", &[]), first);
+}
+
+#[test]
+fn with_free_computing_a_run_that_lost_its_host_has_the_same_digest() {
+    let (scratch, nodes) = (Scratch::new(), Nodes::new(1));
+    let episode = chatter("computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'");
+    scratch.run(&episode, &[]).ok();
+    let (_controller, mut agent) = (nodes.controller(0, &[]), nodes.agent("first", 1));
+    // On the stock clock it is still running when its host dies.
+    nodes.submit("batch", &episode, &["--warp", "off"]);
+    eventually("it has run", || {
+        let clusters = nodes.lockstep(&["status", "--json"]).json_lines();
+        clusters.iter().any(|cluster| cluster["clock_ns"].as_u64() > Some(0)).then_some(())
+    });
+    kill(&mut agent);
+    let _successor = nodes.agent("second", 1);
+    let report = &nodes.collect("batch", 0)[0];
+    assert_eq!((&report["attempts"], &report["digest"]), (&2.into(), &scratch.report("episode")["digest"]));
 }
 
 #[test]

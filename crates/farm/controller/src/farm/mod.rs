@@ -109,7 +109,8 @@ impl Leader {
             deposed,
         });
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm = Farm { hosts, batches, counters: Counters::load(leader.store()).await?, ..Farm::default() };
+        let mut farm =
+            Farm { hosts, batches, counters: Counters::load(&leader.controller.config).await?, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;

@@ -210,6 +210,10 @@ pub fn learn_site(thread: &Thread, step: &dyn Fn() -> Trap) -> Search {
     };
     let mut candidates: Vec<_> = seen.iter().filter_map(candidate).collect();
     candidates.sort_by_key(|(rank, ..)| *rank);
+    // Where the trace began gives some instructions one round more, and must not decide among them.
+    let (is_short, is_rare, times) = candidates.first().map(|(rank, ..)| *rank).unwrap_or_default();
+    let tied = candidates.partition_point(|(rank, ..)| *rank <= (is_short, is_rare, times + 1));
+    candidates[..tied].sort_by_key(|(_, site, _)| *site);
     let Some((_, site, _)) = candidates.into_iter().find(|(_, site, region)| plant(&space, region, site).is_some())
     else {
         return Search::Failed;
