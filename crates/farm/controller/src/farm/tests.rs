@@ -1,7 +1,7 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
 use super::{
-    Batches, Inspector, Leader, Sweeper, Verdicts,
+    Batches, Inspector, Leader, Steering, Sweeper, Verdicts,
     batches::Replica,
     clusters::{Cluster, Loss, Origin, Reached, Standing},
     placing::Demand,
@@ -150,6 +150,26 @@ async fn a_cancelled_batch_keeps_the_output_of_a_running_cluster_once() {
         assert_eq!((cancelled.unwrap().running, clusters_of_verdicts(leader).await), (0, vec![id]));
     };
     Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn a_host_that_is_lost_while_its_cluster_is_being_stopped_gives_no_failure() {
+    for is_cancelled in [true, false] {
+        let work = async |leader: &Arc<Leader>| {
+            let id = add_trunk(leader).await;
+            leader.part_changed(&mut leader.farm(), HOST, id, PartState::Running);
+            let stop = async {
+                match is_cancelled {
+                    true => Batches::of(leader).cancel(BATCH).await.map(drop),
+                    false => Steering::of(leader).remove(id).await,
+                }
+            };
+            tokio::join!(biased; stop, async { lose(leader, id) }).0.unwrap();
+            Batches::of(leader).describe(BATCH).unwrap()
+        };
+        let batch = Stores::new().term(usize::MAX, work).await.unwrap();
+        assert_eq!((batch.running, batch.cluster_failed, batch.incomplete), (0, 0, if is_cancelled { 0 } else { 3 }));
+    }
 }
 
 #[tokio::test]

@@ -28,9 +28,12 @@ impl Batches<'_> {
         loss: Option<Loss>,
         record: &mut Record,
     ) -> Option<Vec<Loss>> {
-        let (source, is_cut_off) = farm.clusters.get(&cluster).map(|own| (own.source, own.cut_off.is_some()))?;
-        let Some(queue) = farm.queue_mut(id).filter(|queue| queue.open(slot).is_some()) else {
+        let (source, cut_off) = farm.clusters.get(&cluster).map(|own| (own.source, own.cut_off.clone()))?;
+        // A lost attempt has no output to keep, so its episode is dropped as those in the queue are.
+        let is_dropped = loss.is_some() && farm.batches.get(id)?.record.state == BatchState::Cancelled;
+        let Some(queue) = farm.queue_mut(id).filter(|queue| queue.open(slot).is_some() && !is_dropped) else {
             self.leader.discard(farm, cluster, Vec::new());
+            self.end_if_over(farm, id);
             return None;
         };
         let retries = queue.retries(slot);
@@ -42,15 +45,21 @@ impl Batches<'_> {
             self.leader.discard(farm, cluster, Vec::new());
             return None;
         }
-        if record.starts_again && !is_cut_off {
+        if let Some(why) = cut_off {
+            if let Some(loss) = loss {
+                (record.outcome, record.reason) =
+                    (Some(Outcome::Incomplete), Some(format!("{why}, and {}", loss.reason)));
+            }
+            return Some(retries);
+        }
+        if record.starts_again {
             tracing::info!(%cluster, batch = id, "starting again, with a counter in a loop");
             queue.put_back(slot);
             self.leader.discard(farm, cluster, Vec::new());
             return None;
         }
         // A second try at a replay could hide the difference.
-        let is_final = is_cut_off || record.differed;
-        let Some(loss) = loss.filter(|_| !is_final) else { return Some(retries) };
+        let Some(loss) = loss.filter(|_| !record.differed) else { return Some(retries) };
         let is_own = !loss.of_host;
         let Some(write) = queue.requeue(id, slot, loss) else { return Some(retries) };
         tracing::warn!(%cluster, batch = id, reason = record.reason, "attempt lost");
