@@ -63,7 +63,7 @@ fn with_free_computing_a_run_that_lost_its_host_has_the_same_digest() {
     let (scratch, nodes) = (Scratch::new(), Nodes::new(1));
     let episode = chatter("computing = 'free'\nseed = 1\ndate = '2030-01-01T00:00:00Z'");
     scratch.run(&episode, &[]).ok();
-    let (_controller, mut agent) = (nodes.controller(0, &[]), nodes.agent("first", 1));
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("first", 1));
     // On the stock clock it is still running when its host dies.
     nodes.submit("batch", &episode, &["--warp", "off"]);
     eventually("it has run", || {

@@ -18,7 +18,7 @@ use crate::{
 use lockstep_platform::{Trap, fiber, meter};
 
 /// The most CPU time that a burst gets once something is due that could see it.
-const WATCHDOG_NS: u64 = 100_000_000;
+const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
 const LONGEST_FREE_NS: u64 = 5_000_000_000;
 
