@@ -20,6 +20,17 @@ fn a_live_process_is_saved_with_all_its_threads() {
 }
 
 #[test]
+fn a_replay_shows_where_a_process_is_stuck_and_goes_on_the_same() {
+    let farm = Farm::up(1);
+    farm.compile("programs/crasher.c", &["-g", "-O0"]).run(&program_episode("300ms", &["stuck"]), &[]).exits(1);
+    let id = farm.lockstep(&["replay", "out/episode", "--until", "100ms"]).ok();
+    let said = backtraces(&farm, &farm.lockstep(&["core", &id, "guest", "2"]).ok());
+    assert!(said.contains("search_for_ever ()"), "{said}");
+    farm.lockstep(&["resume", &id]).ok();
+    assert!(farm.lockstep(&["wait", &id]).exits(1).stdout.contains("timeout"));
+}
+
+#[test]
 fn a_crash_leaves_a_core_only_when_it_is_replayed() {
     let scratch = Scratch::new();
     scratch.compile("programs/crasher.c", &["-g", "-O0"]);

@@ -112,6 +112,15 @@ fn an_episode_whose_loops_need_counters_starts_again_and_replays() {
 }
 
 #[test]
+fn stores_to_a_mapped_file_replay_when_they_are_read_or_cut_short_in_mid_loop() {
+    let scratch = Scratch::new();
+    let episode = program_episode("1m", &[]) + "[[fault]]\nat = '90ms'\nrestart = 'guest'\nlose_unsynced = false";
+    scratch.compile("programs/mapped_counter.c", &[]).run(&episode, &[]).ok();
+    assert_eq!(scratch.stdout("episode", "guest").lines().count(), 2);
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
 fn a_moved_folder_replays_without_the_files_that_it_ran_with() {
     let episode = verdict_member("reader", &["/bin/sh", "-c", "ls -li /app; cat /app/note; exit 1"])
         + "image = 'root'\nfiles = { '/app' = 'app' }\n[[branch]]\nname = 'b'\n";

@@ -1,4 +1,4 @@
-// Waits in one thread, and crashes in another after ten seconds.
+// Waits in one thread, and crashes in another after ten seconds. With an argument, it gets stuck instead.
 #include <pthread.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -18,7 +18,12 @@ static void settle(struct account *account) {
     *account->ledger = account->balance;
 }
 
-int main(void) {
+static void search_for_ever(void) {
+    for (volatile long tries = 0;; tries++) {}
+}
+
+int main(int count, char **arguments) {
+    if (count > 1) search_for_ever();
     pthread_t waiter;
     pthread_create(&waiter, NULL, wait_for_work, NULL);
     // It lies deep in memory that is otherwise untouched, which a core leaves out.

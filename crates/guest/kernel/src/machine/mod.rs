@@ -14,6 +14,6 @@ pub use outbox::{
     base_used, counter_learned, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace,
     unsupported,
 };
-pub use power::{boot, branch};
+pub use power::{boot, branch, is_on};
 pub use requests::{flush_disk, request_fault};
 pub use turn::run;

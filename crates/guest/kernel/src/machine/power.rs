@@ -27,7 +27,7 @@ pub(super) fn set_branch(name: &str) {
     BRANCH.replace(name.to_owned());
 }
 
-pub(super) fn is_on() -> bool {
+pub fn is_on() -> bool {
     IS_ON.get()
 }
 

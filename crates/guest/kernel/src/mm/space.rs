@@ -197,9 +197,14 @@ impl AddressSpace {
 
     /// Whether another space could see a store made in this one, or the other way round.
     pub fn shares_memory(&self) -> bool {
-        let is_fixed =
-            |it: &Region| matches!(&it.backing, Backing::File(extent) if extent.is_from_base() && !it.may_write);
-        self.regions.borrow().iter().any(|region| region.shared && !is_fixed(region))
+        self.shares_a_file() || self.regions.borrow().iter().any(|it| matches!(it.backing, Backing::Shared(_)))
+    }
+
+    /// Whether a store made here could show in a file, which outlasts the space, or a write to a file could show here.
+    pub fn shares_a_file(&self) -> bool {
+        let may_change =
+            |it: &Region| matches!(&it.backing, Backing::File(extent) if it.may_write || !extent.is_from_base());
+        self.regions.borrow().iter().any(|region| region.shared && may_change(region))
     }
 
     pub fn region_at(&self, address: usize) -> Option<Region> {

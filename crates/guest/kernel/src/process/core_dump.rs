@@ -37,7 +37,10 @@ pub(super) fn dump_crash(thread: &Thread, info: &Info) {
 
 /// Sends nothing if there is no such process.
 pub fn dump_core(pid: u32) {
-    find(pid).into_iter().for_each(|process| dump(&process, None));
+    if let Some(process) = find(pid) {
+        process.threads().iter().for_each(|thread| crate::sched::catch_up(&thread.task));
+        dump(&process, None);
+    }
 }
 
 fn dump(process: &Process, crash: Option<(u32, &Info)>) {

@@ -120,6 +120,7 @@ pub fn open_files() -> Vec<Rc<OpenFile>> {
 
 pub(super) fn find_target(caller: &Thread, tid: u32) -> Result<Rc<Thread>> {
     let target = caller.process.find_thread(tid).filter(|target| !target.is_ending()).ok_or(Errno::ESRCH)?;
+    crate::sched::note_inspected(&target.task);
     if target.process.options.is_undumpable.get() && target.process.pid != caller.process.pid {
         caller.credentials().require(CAP_SYS_PTRACE)?;
     }

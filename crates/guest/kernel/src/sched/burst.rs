@@ -11,7 +11,10 @@ use super::{
 };
 use crate::{
     cgroup, machine,
-    mm::counter::{self, Search},
+    mm::{
+        AddressSpace,
+        counter::{self, Search},
+    },
     prelude::*,
     signal,
 };
@@ -22,8 +25,17 @@ const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
 const LONGEST_FREE_NS: u64 = 5_000_000_000;
 
-/// A thread that has paid for part of a burst, and whether it must now finish.
-type Unfinished = (Rc<Task>, bool);
+/// A core file is of a burst that has run for as long as it has paid, or for this long.
+const LONGEST_CATCH_UP_NS: u64 = 1_000_000_000;
+
+/// A thread that has paid for part of a burst, and what it is being run out of turn for.
+type Unfinished = (Rc<Task>, Option<Call>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Call {
+    Finish,
+    CatchUp,
+}
 
 static UNFINISHED: Global<RefCell<Vec<Unfinished>>> = Global::new(RefCell::new(Vec::new()));
 /// No run of these programs can be replayed, so there is no point in waiting for a burst to finish.
@@ -51,7 +63,11 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
     };
     let recorded = recorded_progress_ns();
     match if recorded.is_some() { Trap::Tick } else { run_on() } {
-        Trap::Tick => LongBurst { thread, used_ns: 0, unspent_ns: 0, has_paid: false }.run(recorded, &run_on),
+        Trap::Tick => {
+            let reached = Cell::new(None);
+            let burst = LongBurst { thread, used_ns: 0, unspent_ns: 0, has_paid: false, reached: &reached };
+            burst.run(recorded, &|| reached.take().unwrap_or_else(run_on))
+        }
         trap => end(&thread.task, trap, false),
     }
 }
@@ -78,6 +94,8 @@ struct LongBurst<'a> {
     /// What it has paid by following a log, and so has yet to run.
     unspent_ns: u64,
     has_paid: bool,
+    /// The burst's end, if it came to that in catching up.
+    reached: &'a Cell<Option<Trap>>,
 }
 
 impl LongBurst<'_> {
@@ -101,9 +119,9 @@ impl LongBurst<'_> {
                 measured::set_steps(measured::step() + 1, 0);
                 self.has_paid = true;
                 cgroup::enforce_in_burst(self.thread);
-                let is_called = self.pay_unseen();
+                let is_called = self.pay_unseen(run_on);
                 if is_called || task.is_interrupted() {
-                    let end = if self.thread.is_ending() { End::Preempted } else { self.finish(run_on) };
+                    let end = if self.leaves_no_trace() { End::Preempted } else { self.finish(run_on) };
                     if is_called {
                         // It ran out of turn.
                         fiber::suspend();
@@ -122,6 +140,24 @@ impl LongBurst<'_> {
                     Trap::Tick => {}
                     trap => return end(task, trap, false),
                 }
+            }
+        }
+    }
+
+    /// Whether its thread is ending, and takes with it all that it has stored. A replay can then leave the burst out.
+    fn leaves_no_trace(&self) -> bool {
+        let outlasts = |space: Rc<AddressSpace>| space.shares_a_file() || (machine::is_on() && space.shares_memory());
+        self.thread.is_ending() && !self.thread.space().is_some_and(outlasts)
+    }
+
+    /// Runs what a replay has paid for and put off.
+    fn catch_up(&mut self, run_on: &dyn Fn() -> Trap) {
+        let mut left_ns = core::mem::take(&mut self.unspent_ns).min(LONGEST_CATCH_UP_NS);
+        measured::set_steps(measured::step(), 0);
+        while left_ns > 0 {
+            match run_on() {
+                Trap::Tick => left_ns = left_ns.saturating_sub(charge::sample()),
+                trap => return self.reached.set(Some(trap)),
             }
         }
     }
@@ -146,13 +182,20 @@ impl LongBurst<'_> {
     }
 
     /// Pays the charge, unless a handler is due or the thread ends. Returns early and true if another task wants the burst finished.
-    fn pay_unseen(&self) -> bool {
+    fn pay_unseen(&mut self, run_on: &dyn Fn() -> Trap) -> bool {
         let task = &self.thread.task;
         let is_own = |(other, _): &Unfinished| Rc::ptr_eq(other, task);
-        UNFINISHED.borrow_mut().push((task.clone(), false));
+        UNFINISHED.borrow_mut().push((task.clone(), None));
         let is_called = loop {
             pay_charge(task);
-            let is_called = UNFINISHED.borrow().iter().any(|entry| is_own(entry) && entry.1);
+            let take_call = || UNFINISHED.borrow_mut().iter_mut().find(|entry| is_own(entry))?.1.take();
+            let is_called = loop {
+                match take_call() {
+                    Some(Call::CatchUp) => self.catch_up(run_on),
+                    call => break call.is_some(),
+                }
+                fiber::suspend();
+            };
             if is_called || !task.is_interrupted() || self.thread.is_ending() || signal::has_handler_due(self.thread) {
                 break is_called;
             }
@@ -209,15 +252,31 @@ pub(super) fn finish_those_seen_by(task: &Rc<Task>) {
 
 #[cold]
 fn finish_for(task: &Rc<Task>) {
-    let is_seen = |other: &Rc<Task>| {
-        let spaces = other.space().zip(task.space());
-        spaces.is_some_and(|(its, own)| Rc::ptr_eq(&its, &own) || (its.shares_memory() && own.shares_memory()))
+    let is_seen = |(its, own): (Rc<AddressSpace>, Rc<AddressSpace>)| {
+        Rc::ptr_eq(&its, &own) || its.shares_a_file() || (its.shares_memory() && own.shares_memory())
     };
+    call(Call::Finish, |other| !Rc::ptr_eq(other, task) && other.space().zip(task.space()).is_some_and(is_seen));
+}
+
+/// Brings a thread to where its burst would be by now, for a debugger. Call it between tasks.
+pub fn catch_up(task: &Rc<Task>) {
+    call(Call::CatchUp, |other| Rc::ptr_eq(other, task));
+}
+
+fn call(what: Call, is_chosen: impl Fn(&Rc<Task>) -> bool) {
     let mut unfinished = UNFINISHED.borrow_mut();
-    let seen = unfinished.iter_mut().filter(|(other, _)| !Rc::ptr_eq(other, task) && is_seen(other));
-    let seen: Vec<_> = seen.map(|(other, called)| (other.clone(), *called = true).0).collect();
+    let chosen = unfinished.iter_mut().filter(|(task, _)| is_chosen(task));
+    let chosen: Vec<_> = chosen.map(|(task, call)| (task.clone(), *call = Some(what)).0).collect();
     drop(unfinished);
-    seen.iter().for_each(cpu::resume);
+    chosen.iter().for_each(cpu::resume);
+}
+
+/// Another process is about to read this thread's memory or registers, wherever its burst has got to.
+pub fn note_inspected(task: &Task) {
+    let space_of = |task: &Task| task.space().map(|space| Rc::as_ptr(&space));
+    if UNFINISHED.borrow().iter().any(|(other, _)| space_of(other) == space_of(task)) {
+        machine::not_replayable("one process inspected another in the middle of a long computation");
+    }
 }
 
 /// Makes a burst move the clock at once even with free computing, since its member is about to lose a process.

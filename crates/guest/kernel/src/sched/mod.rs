@@ -11,7 +11,7 @@ pub mod timer;
 mod wait;
 
 pub use account::accounts;
-pub use burst::{End as BurstEnd, hurry, run as run_burst};
+pub use burst::{End as BurstEnd, catch_up, hurry, note_inspected, run as run_burst};
 pub use charge::{book_laps, start_charging, throttle};
 pub use cpu::{Demand, SLICE_NS, busy_ns, current, demand, end_expired_slice, end_slice, note_woken, paid_by_ns};
 pub use cpu::{pay, run, run_killed, run_services, try_current, used_ns};
