@@ -105,19 +105,24 @@ pub fn shorten_time_slice() -> io::Result<()> {
     check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
 }
 
-/// Makes `cpuid` trap in this thread, as it does in guests, and returns whether the host can.
+/// Makes `cpuid` and `rdtsc` trap in this thread, as they do in guests, and returns whether the host can trap `cpuid`.
 ///
 /// The host writes a register, which in a VM takes microseconds, at each switch between a thread that traps and one that
-/// does not. A `cpuid` in this thread still works: it lifts the trap, until the next call of this function.
-pub fn trap_cpuid() -> bool {
+/// does not. Both still work in this thread: they lift the traps, until the next call of this function. The usual ways to
+/// read a clock use `rdtsc`, and [`monotonic_ns`] does not. A program that this thread started would inherit its trap.
+pub fn trap_like_guests() -> bool {
     const ARCH_GET_CPUID: c_int = 0x1011;
     static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
 
-    /// The instruction runs again on return. If it was no `cpuid`, it then meets the earlier handler.
+    /// The instruction runs again on return. If it was neither, it then meets the earlier handler.
     extern "C" fn on_fault(_: c_int) {
-        // SAFETY: these calls may be made in a handler, and read only the saved action, which is never freed.
+        // SAFETY: these calls may be made in a handler, and touch only that word and the saved action, which is never freed.
         unsafe {
-            if libc::syscall(libc::SYS_arch_prctl, ARCH_GET_CPUID, 0) == 0 {
+            let mut rdtsc = libc::PR_TSC_ENABLE;
+            libc::syscall(libc::SYS_prctl, libc::PR_GET_TSC, &raw mut rdtsc);
+            if rdtsc != libc::PR_TSC_ENABLE {
+                libc::syscall(libc::SYS_prctl, libc::PR_SET_TSC, libc::PR_TSC_ENABLE);
+            } else if libc::syscall(libc::SYS_arch_prctl, ARCH_GET_CPUID, 0) == 0 {
                 libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1);
             } else if let Some(earlier) = EARLIER.get() {
                 libc::sigaction(libc::SIGSEGV, earlier, std::ptr::null_mut());
@@ -133,8 +138,17 @@ pub fn trap_cpuid() -> bool {
             libc::sigaction(libc::SIGSEGV, &raw const action, &raw mut earlier);
             earlier
         });
+        libc::syscall(libc::SYS_prctl, libc::PR_SET_TSC, libc::PR_TSC_SIGSEGV);
         libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 0) == 0
     }
+}
+
+/// The host's `CLOCK_MONOTONIC`, by a real system call.
+pub fn monotonic_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes one timespec, which is what `time` is.
+    unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &raw mut time) };
+    time.tv_sec.unsigned_abs() * 1_000_000_000 + time.tv_nsec.unsigned_abs()
 }
 
 /// Sets `MOUNT_ATTR_*` flags on a whole tree. With `owners`, file owners are seen through that user namespace.

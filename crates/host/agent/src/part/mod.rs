@@ -34,7 +34,6 @@ use crate::{
 use lockstep_barrier::Barrier;
 use lockstep_device::{ClusterPage, Mapped};
 use lockstep_record::Record;
-use rustix::time::{ClockId, clock_gettime};
 use std::{io, path::PathBuf, sync::Arc};
 use world::{Ending, World};
 
@@ -72,8 +71,7 @@ struct Slot {
 
 /// The host's `CLOCK_MONOTONIC`. Nothing here reads the host's date, so stepping it changes nothing.
 fn real_ns() -> u64 {
-    let now = clock_gettime(ClockId::Monotonic);
-    now.tv_sec.unsigned_abs() * 1_000_000_000 + now.tv_nsec.unsigned_abs()
+    lockstep_sandbox::monotonic_ns()
 }
 
 /// The loop's steps end it by returning how the cluster ended.

@@ -152,7 +152,6 @@ impl PartRunner {
         if self.world.plan.is_spread() {
             lockstep_sandbox::shorten_time_slice()?;
         }
-        lockstep_sandbox::trap_cpuid();
         self.set_running(!self.world.control.paused)?;
         self.ask_next_tick();
         loop {

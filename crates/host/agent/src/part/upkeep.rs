@@ -88,7 +88,6 @@ impl PartRunner {
             self.is_over_memory_cap(check as usize % self.world.members.len())?;
         }
         self.update_gauges();
-        lockstep_sandbox::trap_cpuid();
         let contended = std::mem::take(&mut self.upkeep.waited_ns) > PERIOD_NS / 10;
         self.upkeep.claim.take_if(|_| self.world.control.paused);
         if self.upkeep.claim.as_mut().is_some_and(|claim| claim.rebalance(&self.host.0.cores, contended)) {

@@ -12,11 +12,14 @@ const STALLED_WINDOWS: u64 = 1 << 14;
 const LEAST_NS_A_WINDOW: u64 = 10;
 /// A window that lasts this long in real time has met a host tick in a long burst, and need not move the clock.
 const TICKED_REAL_NS: u64 = 1_000_000;
+/// Whatever reads a clock in this thread lifts its traps, so they are set again after this many windows.
+const WINDOWS_PER_TRAP: u64 = 32;
 /// No kernel has this many mailboxes full.
 const MAX_EXCHANGES: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct Turns {
+    opened: u64,
     /// The quick windows since the clock read `since_ns`.
     windows: u64,
     since_ns: u64,
@@ -50,6 +53,10 @@ impl PartRunner {
         };
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(slot))?;
+        self.turns.opened += 1;
+        if self.turns.opened.is_multiple_of(WINDOWS_PER_TRAP) {
+            lockstep_sandbox::trap_like_guests();
+        }
         self.open(TurnKind::Running, terms, first)?;
         self.crash_point("resume");
 
