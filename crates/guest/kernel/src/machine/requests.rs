@@ -7,9 +7,11 @@ use crate::{
 };
 use lockstep_device::FromGuest;
 
+/// With the timer slack of a short wait, a flush takes 200 µs, as on a quick SSD. Programs pace themselves by that time.
+const LEAST_FLUSH_NS: u64 = 150_000;
+
 struct Waiter {
     task: Rc<Task>,
-    is_flush: bool,
     answer: Option<bool>,
 }
 
@@ -19,6 +21,7 @@ struct Requests {
     /// How long each flush takes, and when the last one asked for ends.
     flush_ns: Cell<u64>,
     flushed_ns: Cell<u64>,
+    slow_until_ns: Cell<u64>,
     flushes: Cell<u64>,
 }
 
@@ -27,6 +30,7 @@ static REQUESTS: Global<Requests> = Global::new(Requests {
     last_id: Cell::new(0),
     flush_ns: Cell::new(0),
     flushed_ns: Cell::new(0),
+    slow_until_ns: Cell::new(0),
     flushes: Cell::new(0),
 });
 
@@ -36,13 +40,14 @@ pub fn flush_disk() -> Result<()> {
         return Err(Errno::EIO);
     }
     REQUESTS.flushes.update(|count| count + 1);
-    let end_ns = REQUESTS.flushed_ns.get().max(clock::now() + REQUESTS.flush_ns.get());
-    if end_ns > clock::now() {
-        REQUESTS.flushed_ns.set(end_ns);
+    let end_ns = REQUESTS.flushed_ns.get().max(clock::now() + REQUESTS.flush_ns.get().max(LEAST_FLUSH_NS));
+    REQUESTS.flushed_ns.set(end_ns);
+    // A quick one is within the base latency, so no warp can pass it anyway.
+    if end_ns > clock::now() + LEAST_FLUSH_NS {
+        REQUESTS.slow_until_ns.set(end_ns);
         outbox::note_in_flight();
-        wait(true, end_ns, drop)?;
     }
-    Ok(())
+    wait(end_ns, drop).map(drop)
 }
 
 /// It outlasts a power-off.
@@ -50,11 +55,15 @@ pub(super) fn set_flush_ns(flush_ns: u64) {
     REQUESTS.flush_ns.set(flush_ns);
 }
 
-/// How many flushes there have been, and whether one is in flight.
+/// How many flushes there have been, and whether a slow one is in flight.
 #[inline]
 pub(super) fn flushes() -> (u64, bool) {
-    let may_be = REQUESTS.flushed_ns.get() >= clock::now();
-    (REQUESTS.flushes.get(), may_be && REQUESTS.waiting.borrow().values().any(|waiter| waiter.is_flush))
+    (REQUESTS.flushes.get(), clock::now() < REQUESTS.slow_until_ns.get())
+}
+
+#[inline]
+pub(super) fn is_flushing() -> bool {
+    clock::now() < REQUESTS.flushed_ns.get()
 }
 
 /// Asks for a fault, and waits until it is in force.
@@ -63,12 +72,12 @@ pub fn request_fault(line: &str) -> Result<()> {
         return Err(Errno::EIO);
     }
     let ask = |id| outbox::send_in_flight(&FromGuest::Fault { id, at_ns: clock::now(), line: outbox::clipped(line) });
-    if wait(false, NEVER, ask)? { Ok(()) } else { Err(Errno::EINVAL) }
+    if wait(NEVER, ask)? { Ok(()) } else { Err(Errno::EINVAL) }
 }
 
-fn wait(is_flush: bool, until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
+fn wait(until_ns: u64, ask: impl FnOnce(u64)) -> Result<bool> {
     let id = REQUESTS.last_id.replace(REQUESTS.last_id.get() + 1);
-    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), is_flush, answer: None });
+    REQUESTS.waiting.borrow_mut().insert(id, Waiter { task: sched::current(), answer: None });
     ask(id);
     loop {
         sched::block_uninterruptibly(until_ns);
@@ -89,5 +98,6 @@ pub(super) fn answer(id: u64, accepted: bool) {
 
 pub(super) fn abandon_all() {
     REQUESTS.flushed_ns.set(0);
+    REQUESTS.slow_until_ns.set(0);
     REQUESTS.waiting.take().values().for_each(|waiter| waiter.task.wake());
 }

@@ -146,6 +146,7 @@ impl<'a> Turn<'a> {
                 }
                 sched::pay(clock::next_event_ns().min(clock::limit_ns()));
             }
+            Demand::None if requests::is_flushing() => return self.wait(timer::earliest()),
             Demand::None => return self.wait(timer::wake_ns(power::slack_ns())),
         }
         None
