@@ -41,6 +41,16 @@ fn a_sweep_finds_the_missing_fence() {
     assert!(printed.contains("lost update") && printed.contains(" passed, "), "{printed}");
 }
 
+#[test]
+fn a_hunt_finds_the_writes_that_sentinel_loses_and_a_replay_agrees() {
+    let scratch = Scratch::new();
+    let hunt = repository("examples/hunts/redis.toml");
+    let flags = ["--first", "--seed", "1", "--computing", "free", "--jobs", "4"];
+    scratch.lockstep(&[&["search", hunt.to_str().unwrap()], &flags[..]].concat()).exits(1);
+    let replay = scratch.lockstep(&["replay", "out/redis.failure-1"]).exits(1);
+    assert!(replay.stdout.contains("acknowledged writes, such as"), "{}", replay.stdout);
+}
+
 /// Runs an example on one host and on four, and checks that each branch passed with this in its verdict member's output.
 fn check_output_of_branches(name: &str, branches: &[&str], (member, words): (&str, &str)) {
     for flags in [&[], FOUR_HOSTS] {
