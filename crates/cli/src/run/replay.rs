@@ -18,7 +18,7 @@ use clap::value_parser;
 use futures_util::TryFutureExt;
 use lockstep_api::{Client, StartRequest, Submission};
 use lockstep_episode::{Episode, units};
-use std::path::PathBuf;
+use std::{collections::HashSet, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Replay {
@@ -48,7 +48,8 @@ pub struct Replay {
 impl Replay {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let folders = ResultFolder::find(&self.folder)?;
-        let episodes = folders.iter().map(|folder| self.load(folder)).collect::<Result<Vec<_>>>()?;
+        let mut taken = HashSet::new();
+        let episodes = folders.iter().map(|folder| self.load(folder, &mut taken)).collect::<Result<Vec<_>>>()?;
         let mut interrupt = Interrupt::catch()?;
         if let Some(until_ns) = self.until {
             return interrupt.or(self.start(&folders, episodes, until_ns, printer)).await;
@@ -60,10 +61,13 @@ impl Replay {
         self.replay(farm.client(), &folders, episodes, printer, &mut interrupt).await
     }
 
-    fn load(&self, folder: &ResultFolder) -> Result<Episode> {
+    fn load(&self, folder: &ResultFolder, taken: &mut HashSet<String>) -> Result<Episode> {
         let mut episode = folder.replay()?;
         episode.spread = self.spread;
         folder.spare(&self.out, &mut episode.name, "replay")?;
+        // Copies of one folder, or results of separate runs, may have one name.
+        let mut names = std::iter::once(episode.name.clone()).chain((2..).map(|nth| format!("{}.{nth}", episode.name)));
+        episode.name = names.find(|name| taken.insert(name.clone())).expect("the names never end");
         self.tracing.apply(&mut episode).map_err(Failure::bad_path(folder.path()))?;
         Ok(episode)
     }

@@ -21,8 +21,10 @@ pub const MAX_SMALL_NUMBER: u8 = 12;
 const NUMBERS_KEPT: usize = 4;
 const WORDS_KEPT: usize = 24;
 const BYTES_READ: usize = 400;
-/// Once this many lines differed only in words that were new, such words count as ids.
-const VARIANTS_OF_A_SHAPE: u32 = 32;
+/// If more lines than this differ only in a few rare words, those words are ids.
+const VARIANTS_OF_A_SHAPE: u32 = 20;
+/// A word is rare if it is in no more distinct lines than this, and a line has no more ids than this.
+const FEW: usize = 3;
 const MAX_REMEMBERED: usize = 1 << 16;
 /// A crash's message and its stack trace come within this time.
 const LAST_BURST_NS: u64 = 1_000_000_000;
@@ -47,13 +49,13 @@ pub struct Sign {
     pub numbers: Vec<u8>,
 }
 
-/// Gives each of a record's members its signs, from the output in a folder. One that printed nothing has none.
+/// Gives each of a record's members its signs, from the output in a folder.
 pub fn read_all(folder: &Path, record: &mut Record) {
     let faults = record.events.iter().filter(|event| event.kind == EventKind::Fault);
     let faults_ns: Vec<_> = faults.map(|event| event.at_ns).collect();
     for member in &mut record.members {
-        let lines = Lines::open(folder, &member.name).ok();
-        member.signs = lines.map(|lines| Signs::read(lines.map_while(Result::ok), &faults_ns, record.clock_ns));
+        let lines = || Lines::open(folder, &member.name).into_iter().flatten().map_while(Result::ok);
+        member.signs = Some(Signs::read(lines, &faults_ns, record.clock_ns));
     }
 }
 
@@ -91,25 +93,26 @@ fn split(text: &[u8]) -> (Vec<u32>, Vec<u8>) {
     (words, numbers)
 }
 
-/// Gives one member's lines their shapes, and learns where it prints random words.
-#[derive(Default)]
-struct Shapes {
-    words: HashSet<u32>,
-    /// By the shape of its known words, how often a line had new ones.
-    variants: HashMap<u32, u32>,
-}
-
-impl Shapes {
-    fn of(&mut self, words: &[u32]) -> u32 {
-        let (whole, known) = (join(words.iter()), join(words.iter().filter(|word| self.words.contains(word))));
-        if whole == known || self.words.len() >= MAX_REMEMBERED {
-            return known;
+/// For each shape that has random words in it, the shape without them.
+fn without_random_words(lines: impl Iterator<Item = Line>) -> HashMap<u32, u32> {
+    let mut distinct = HashSet::new();
+    for line in lines {
+        if distinct.insert(split(&line.text).0) && distinct.len() == MAX_REMEMBERED {
+            break;
         }
-        self.words.extend(words);
-        let variants = self.variants.entry(known).or_default();
-        *variants += 1;
-        if *variants > VARIANTS_OF_A_SHAPE { known } else { whole }
     }
+    let mut uses = HashMap::<u32, usize>::new();
+    distinct.iter().flatten().for_each(|word| *uses.entry(*word).or_default() += 1);
+    let blank = |words: &Vec<u32>| {
+        let is_rare = |word: &&u32| uses[*word] <= FEW;
+        let blanked = join(words.iter().map(|word| if is_rare(&word) { &0 } else { word }));
+        (words.iter().filter(is_rare).count() <= FEW.min(words.len() / 2)).then(|| (join(words.iter()), blanked))
+    };
+    let mut shapes: HashMap<_, _> = distinct.iter().filter_map(blank).collect();
+    let mut variants = HashMap::<u32, u32>::new();
+    shapes.values().for_each(|blanked| *variants.entry(*blanked).or_default() += 1);
+    shapes.retain(|_, blanked| variants[blanked] > VARIANTS_OF_A_SHAPE);
+    shapes
 }
 
 /// What has been seen of one shape.
@@ -140,16 +143,17 @@ impl Seen {
 }
 
 impl Signs {
-    /// Reads a member's lines. `faults_ns` has the times of the cluster's faults, in order.
-    pub fn read(lines: impl Iterator<Item = Line>, faults_ns: &[u64], end_ns: u64) -> Self {
-        let (mut shapes, mut seen) = (Shapes::default(), HashMap::<u32, Seen>::new());
+    /// Reads a member's lines, twice. `faults_ns` has the times of the cluster's faults, in order.
+    pub fn read<Lines: Iterator<Item = Line>>(lines: impl Fn() -> Lines, faults_ns: &[u64], end_ns: u64) -> Self {
+        let (shapes, mut seen) = (without_random_words(lines()), HashMap::<u32, Seen>::new());
         let (mut signs, mut last_words) = (Vec::new(), LastWords::default());
         let faults_by = |at_ns| faults_ns.partition_point(|fault_ns| *fault_ns <= at_ns);
-        let mut lines = lines.filter(|line| !line.text.trim_ascii().is_empty()).peekable();
+        let mut lines = lines().filter(|line| !line.text.trim_ascii().is_empty()).peekable();
         while let Some(line) = lines.next() {
             let (at_ns, next_ns) = (line.at_ns, lines.peek().map_or(end_ns, |next| next.at_ns));
             let (words, numbers) = split(&line.text);
-            let shape = shapes.of(&words);
+            let whole = join(words.iter());
+            let shape = shapes.get(&whole).copied().unwrap_or(whole);
             if seen.len() < MAX_REMEMBERED {
                 let (seen, faults) = (seen.entry(shape).or_default(), faults_by(at_ns));
                 // The last line before a fault tells what the fault interrupted.
@@ -199,7 +203,8 @@ mod tests {
     fn read(lines: impl IntoIterator<Item = impl Into<Vec<u8>>>, faults_ms: &[u64]) -> Signs {
         let line = |(ms, text): (u64, _)| Line { at_ns: ms * 1_000_000, stream: Stream::Stdout, text };
         let faults_ns: Vec<_> = faults_ms.iter().map(|ms| ms * 1_000_000).collect();
-        Signs::read((0..).zip(lines.into_iter().map(Into::into)).map(line), &faults_ns, u64::MAX)
+        let lines = Vec::from_iter((0..).zip(lines.into_iter().map(Into::into)).map(line));
+        Signs::read(|| lines.iter().cloned(), &faults_ns, u64::MAX)
     }
 
     #[test]
@@ -217,12 +222,12 @@ mod tests {
     }
 
     #[test]
-    fn random_words_soon_stop_making_shapes() {
+    fn random_words_make_no_shapes() {
         let word = |n: u32| String::from_iter([n % 26, n / 26 % 26, n / 676].map(|digit| (b'a' + digit as u8) as char));
         let signs =
             read((0..5000).map(|n| format!("stored X{}", word(n))).chain(["stored nothing at all".into()]), &[]);
         let shapes: HashSet<_> = signs.lines.iter().map(|sign| sign.shape).collect();
-        assert!(shapes.len() < 40, "{}", shapes.len());
+        assert_eq!(shapes.len(), 2);
     }
 
     #[test]

@@ -184,7 +184,11 @@ fn counts(status: &SearchStatus) -> String {
 /// How a failure was found, and how far it was shrunk.
 fn note(finding: &Finding, is_search: bool) -> String {
     let (before, now) = (counted(finding.faults_found.into(), "fault"), finding.faults);
-    let shrunk = format!("shrunk from {before} to {now}{}", if finding.shrunk { "" } else { " before time ran out" });
+    let shrunk = match finding.shrunk {
+        true if now == finding.faults_found => format!("no fewer than its {before} will do"),
+        true => format!("shrunk from {before} to {now}"),
+        false => format!("shrunk from {before} to {now} before it was stopped"),
+    };
     if !is_search {
         return shrunk;
     }

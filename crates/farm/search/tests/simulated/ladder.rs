@@ -88,8 +88,10 @@ impl Ladder {
             let own = lines.iter().filter(|(_, member, _)| *member == index);
             let own =
                 own.map(|(at_ns, _, text)| Line { at_ns: *at_ns, stream: Stream::Stdout, text: text.clone().into() });
-            let (exit_code, signs) =
-                ((index == 3).then_some((rung == self.depth).into()), Some(Signs::read(own, &faults_ns, end_ns)));
+            let (exit_code, signs) = (
+                (index == 3).then_some((rung == self.depth).into()),
+                Some(Signs::read(|| own.clone(), &faults_ns, end_ns)),
+            );
             MemberRecord { index, name, exit_code, signs, ..MemberRecord::default() }
         };
         Record {
