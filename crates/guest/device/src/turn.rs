@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub const NEVER: u64 = u64::MAX;
 
 /// The least time that a packet takes between members. An idle gap this short passes without a warp.
-pub const BASE_LATENCY_NS: u64 = 100_000;
+pub const BASE_LATENCY_NS: u64 = 250_000;
 
 /// What a member does with its turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
