@@ -119,8 +119,6 @@ pub struct Window {
     /// A bit for each slot that has had a turn.
     ran: [Word; MAX_SLOTS / 64],
     due_ns: [Word; MAX_SLOTS],
-    /// The host's time at which each slot's last turn ended.
-    ended_host_ns: [Word; MAX_SLOTS],
     pub bells: [Bell; MAX_SLOTS],
 }
 
@@ -244,20 +242,7 @@ impl Window {
         self.turns_left.set(self.turns_left.get().checked_sub(1)?);
         let (next, due_ns) = self.earliest();
         let can_run = due_ns < self.limit_ns() && (!self.needs_warp(due_ns) || self.may_warp(due_ns));
-        self.ended_host_ns[slot].set(host_ns);
-        if !can_run || next == slot {
-            return None;
-        }
-        let bound = (due_ns + 20_000).min(self.limit_ns());
-        let near = |other: &usize| {
-            *other != slot && self.due_ns[*other].get() < bound && !self.needs_warp(self.due_ns[*other].get())
-        };
-        Some(
-            (0..self.slots.get() as usize)
-                .filter(near)
-                .max_by_key(|other| self.ended_host_ns[*other].get())
-                .unwrap_or(next),
-        )
+        (can_run && next != slot).then_some(next)
     }
 
     /// The host's time when the turn before this one ended.
