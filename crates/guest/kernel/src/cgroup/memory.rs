@@ -13,7 +13,7 @@ use crate::{
     sched::{self, clock},
     vfs::generated::Changes,
 };
-use core::cell::OnceCell;
+use core::cell::{LazyCell, OnceCell};
 use linux_raw_sys::general::SIGKILL;
 use lockstep_platform::meter;
 
@@ -22,6 +22,8 @@ const MOST_BYTES_PER_NS: u64 = 16;
 /// Linux's delay for each batch of pages that is taken above `memory.high`.
 const BATCH_BYTES: u64 = 64 * PAGE as u64;
 const MAX_DELAY_NS: u128 = 2_000_000_000;
+
+type HostTime = LazyCell<u64>;
 
 /// `None` is no limit.
 #[derive(Clone, Copy)]
@@ -114,10 +116,11 @@ impl Drop for FileCharge {
 
 /// Holds a thread's groups to their limits. It may kill the thread, or on an entry delay it.
 pub(super) fn enforce(thread: &Thread, occasion: Occasion) {
-    let own = thread.task.cgroup.borrow().clone();
+    // Reading the host's clock is a host call, so the groups share one.
+    let (own, host_ns) = (thread.task.cgroup.borrow().clone(), HostTime::new(meter::host_now_ns));
     let groups = core::iter::successors(own.as_ref(), |group| group.parent.as_ref());
     for group in groups.filter(|group| group.memory.lowest_limit().is_some()) {
-        let used = group.kill_down_to_max(thread, occasion);
+        let used = group.kill_down_to_max(thread, occasion, &host_ns);
         if let (Occasion::Entry, Some(high)) = (occasion, group.memory.settings().high)
             && let Some(delay_ns) =
                 sched::sighted(group.watcher(thread, Occasion::Growth), || group.delay_ns(high, used?))
@@ -143,7 +146,7 @@ impl Cgroup {
         self.memory.settings.set(settings);
         self.doubt_memory();
         if settings.max.is_some() {
-            self.kill_down_to_max(&process::current(), Occasion::Setting);
+            self.kill_down_to_max(&process::current(), Occasion::Setting, &HostTime::new(meter::host_now_ns));
         }
     }
 
@@ -162,9 +165,9 @@ impl Cgroup {
     }
 
     /// Kills until the group is within `memory.max`. Gives what it then uses, if that was measured.
-    fn kill_down_to_max(self: &Rc<Self>, thread: &Thread, occasion: Occasion) -> Option<u64> {
+    fn kill_down_to_max(self: &Rc<Self>, thread: &Thread, occasion: Occasion, host_ns: &HostTime) -> Option<u64> {
         let mut used = None;
-        while let Some(pid) = sched::sighted(self.watcher(thread, occasion), || self.look(&mut used))
+        while let Some(pid) = sched::sighted(self.watcher(thread, occasion), || self.look(host_ns, &mut used))
             && let Some(victim) = process::find(pid as u32)
         {
             self.note(Event::Max);
@@ -181,8 +184,8 @@ impl Cgroup {
     }
 
     /// Measures what is `used`, if that may be too much. Gives the id of the process to kill if it is.
-    fn look(self: &Rc<Self>, used: &mut Option<u64>) -> Option<u64> {
-        if meter::host_now_ns() < self.memory.safe_until_host_ns.get() {
+    fn look(self: &Rc<Self>, host_ns: &HostTime, used: &mut Option<u64>) -> Option<u64> {
+        if used.is_none() && **host_ns < self.memory.safe_until_host_ns.get() {
             return None;
         }
         meter::lap();
