@@ -184,7 +184,10 @@ impl Cgroup {
     }
 
     /// Measures what is `used`, if that may be too much. Gives the id of the process to kill if it is.
-    fn look(self: &Rc<Self>, _: &HostTime, used: &mut Option<u64>) -> Option<u64> {
+    fn look(self: &Rc<Self>, host_ns: &HostTime, used: &mut Option<u64>) -> Option<u64> {
+        if used.is_none() && **host_ns < self.memory.safe_until_host_ns.get() {
+            return None;
+        }
         meter::lap();
         let mut living = self.all_living();
         living.retain(|process| process.is_alive());

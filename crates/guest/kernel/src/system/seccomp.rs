@@ -59,6 +59,9 @@ impl Filter {
 
     fn judge(&self, input: &[u32; INPUT_WORDS]) -> u32 {
         let remembered = self.always_allows.get(input[0] as usize);
+        if remembered.is_some_and(Cell::get) {
+            return SECCOMP_RET_ALLOW;
+        }
         let mut is_constant = true;
         let verdict = self.program.run(|index| {
             is_constant &= index < CONSTANT_WORDS;
