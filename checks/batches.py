@@ -4,6 +4,7 @@ import hashlib
 import io
 import json
 import math
+import random
 import subprocess
 import tarfile
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 
 from client import PATIENCE_SECONDS, Client, Failed, persist
 from episodes import Episode
-from history import Batch, Cluster, Evidence, Json, Reference, was_cut_off
+from history import Batch, Cluster, Evidence, Json, Reference
 from removals import Removals
 
 
@@ -34,26 +35,53 @@ def fetch_evidence(client: Client, cluster: str) -> Evidence:
         epoch_ns=record["epoch_ns"],
         clock_ns=record["clock_ns"],
         skipped_ns=record["skipped_ns"],
+        busy_ns=record["busy_ns"],
+        transit_ns=record["transit_ns"],
+        paced_ns=record["paced_ns"],
         wall_ns=record["wall_ns"],
         declined=record["declined"],
+        not_replayable=record["not_replayable"],
     )
 
 
 def digest_output(client: Client, cluster: str) -> str:
-    digest = hashlib.sha256(client.get(f"/clusters/{cluster}/logs").strip())
+    lines = hashlib.sha256(client.get(f"/clusters/{cluster}/logs").strip())
+    digest = hashlib.sha256()
     with tarfile.open(fileobj=io.BytesIO(client.get(f"/clusters/{cluster}/output")), ignore_zeros=True) as archive:
         files = [(entry.name, file.read()) for entry in archive if (file := archive.extractfile(entry))]
     for _, contents in sorted(files):
         digest.update(contents)
-    return digest.hexdigest()
+    return f"{lines.hexdigest()} {digest.hexdigest()}"
+
+
+def fetch_boots(client: Client, cluster: str, members: list[str]) -> dict[str, list[int]]:
+    boots = [(at_ns, member) for at_ns, member, text in fetch_lines(client, cluster) if text.startswith("booted")]
+    return {member: [at_ns for at_ns, booted in boots if booted == member] for member in members}
+
+
+def planned_faults(client: Client, files: list[str]) -> dict[str, list[tuple[int, str, bool]]]:
+    """As `lockstep check` spells them out, without running anything."""
+    planned = {}
+    for episode in map(json.loads, client.command("check", "--json", *files).splitlines()):
+        branches = {f"{episode['name']}.{branch['name']}": branch["faults"] for branch in episode["branches"]}
+        for name, faults in (branches or {episode["name"]: []}).items():
+            planned[name] = [(f["at_ns"], _key(f["action"]), f["optional"]) for f in episode["faults"] + faults]
+    return planned
+
+
+def _key(action: Json) -> str:
+    return action if isinstance(action, str) else str(next(iter(action)))
 
 
 class Submission:
     """Once the farm has accepted it, it must never say that it lacks the batch or a verdict's output."""
 
-    def __init__(self, client: Client, name: str, episodes: list[Episode], repeat: int) -> None:
+    def __init__(self, client: Client, name: str, episodes: list[Episode], repeat: int, every: int = 1) -> None:
+        """It reads the output of one verdict in `every`."""
         self.client = client
         self.episodes = episodes
+        self.files = [str(episode.path) for episode in episodes]
+        self.every = every
         self.path = f"/batches/{name}"
         expected = {name: outcome for episode in episodes for name, outcome in episode.outcomes.items()}
         self.entry = Batch(
@@ -61,8 +89,10 @@ class Submission:
             id=name,
             repeat=repeat,
             expected=expected,
+            planned=planned_faults(client, self.files),
             readings=[],
             outputs={},
+            boots={},
             states=[],
             cancelled_at=None,
             stuck=None,
@@ -70,16 +100,18 @@ class Submission:
         self.submit()
 
     def submit(self) -> None:
-        files = [str(episode.path) for episode in self.episodes]
         flags = ["--repeat", str(self.entry["repeat"]), "--batch", self.entry["id"], "--detach", "--keep-warps"]
-        persist(lambda: self.client.command("run", *files, *flags))
+        persist(lambda: self.client.command("run", *self.files, *flags))
 
     def read(self, all_output: bool = False) -> list[Json]:
-        """Reads its state, its verdicts, and the output of those that are new."""
+        """Reads its state, its verdicts from any place on, and the output of those that are new."""
         self.entry["states"].append(persist(lambda: self.client.call("GET", self.path), refusals=False)["state"])
-        verdicts = persist(lambda: self.client.lines(f"{self.path}/verdicts"), refusals=False)
+        known = self.entry["readings"][-1] if self.entry["readings"] and not all_output else []
+        verdicts = known[: random.choice([0, random.randint(0, len(known))])]
+        rest = f"{self.path}/verdicts?from={len(verdicts)}"
+        verdicts += persist(lambda: self.client.lines(rest), refusals=False)
         self.entry["readings"].append(verdicts)
-        for cluster in {verdict["cluster"] for verdict in verdicts}:
+        for cluster in {verdict["cluster"] for verdict in verdicts[:: self.every]}:
             if all_output or cluster not in self.entry["outputs"]:
                 digest = persist(partial(digest_output, self.client, cluster), refusals=False)
                 self.entry["outputs"].setdefault(cluster, []).append(digest)
@@ -101,7 +133,7 @@ class Submission:
         """Runs it to its end, or cancels it after some verdicts. It then stays on the farm until `close`."""
         try:
             if cancel_after is None:
-                self.follow(math.inf, 0.4)
+                self.follow(math.inf, 0.4 if self.every == 1 else 3)
             else:
                 self.follow(cancel_after, 0.02)
                 persist(lambda: self.client.call("POST", f"{self.path}/cancel"), refusals=False)
@@ -111,6 +143,10 @@ class Submission:
             self.submit()
             for verdict in verdicts:
                 yield from _traced(self.client, self.episodes[verdict["episode"]], verdict, calm)
+                cluster = verdict["cluster"]
+                if witnesses := [member for member in verdict["report"]["hosts"] if member.startswith("witness")]:
+                    fetch = partial(fetch_boots, self.client, cluster, witnesses)
+                    self.entry["boots"][cluster] = persist(fetch, refusals=False)
         except Failed as error:
             self.entry["stuck"] = str(error)
 
@@ -137,9 +173,6 @@ class Submission:
 def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iterator[Cluster]:
     report = verdict["report"]
     if episode.setup is None or report["outcome"] == "cluster-failed":
-        return
-    # Its probes may not have booted.
-    if was_cut_off(report) and report["cluster_seconds"] < 1:
         return
     setup = episode.setup.copy()
     setup["lossless"] &= not report["name"].endswith(".cut")

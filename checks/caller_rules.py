@@ -4,13 +4,11 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from itertools import pairwise
 
-from guest_rules import Trace
+from episodes import BASE_LATENCY_NS
+from guest_rules import DRIFT_NS, Trace
 from history import Call, Cluster, Json
 
 STATUS_OPS = {"status", "pause", "resume", "born"}
-BASE_LATENCY_NS = 250_000
-DRIFT_NS = 20_000_000
-"""Hosts' readings may differ by 10 ms, at both ends of a spell."""
 
 
 def replies(cluster: Cluster, *ops: str) -> Iterator[tuple[Call, Json]]:
@@ -89,18 +87,47 @@ def nothing_seen_is_taken_back(cluster: Cluster, trace: Trace) -> Iterator[str]:
                 yield f"{len(missing)} items of {op} are gone, such as {min(missing)}"
 
 
-def no_warp_in_hold(cluster: Cluster, trace: Trace) -> Iterator[str]:
-    spells = [("exec", trace.time(words[0]), trace.time(words[-1])) for _, words in replies(cluster, "exec")]
-    spells += [("forward", trace.time(read[0]), trace.time(read[-1])) for _, read in replies(cluster, "forward")]
-    granted_ns = 0
+def held_spells(cluster: Cluster, trace: Trace) -> Iterator[tuple[str, int, int, int]]:
+    """What held the cluster, from which reading to which, and for at most how much real time."""
+    for call, read in replies(cluster, "exec", "forward"):
+        yield call["op"], trace.time(read[0]), trace.time(read[-1]), call["ended_ns"] - call["began_ns"]
+    granted_ns = began_ns = 0
     for call, reply in replies(cluster, "hold", "keep", "release", "release-late"):
         if call["op"] == "hold":
-            granted_ns = reply["clock_ns"]
+            granted_ns, began_ns = reply["clock_ns"], call["began_ns"]
         else:
-            spells.append(("hold", granted_ns, reply["clock_ns"]))
-    for what, begin_ns, end_ns in spells:
+            yield "hold", granted_ns, reply["clock_ns"], call["ended_ns"] - began_ns
+
+
+def no_warp_in_hold(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    for what, begin_ns, end_ns, _ in held_spells(cluster, trace):
         if warp := trace.warp_between(begin_ns, end_ns):
             yield f"the warp {warp} is inside the {what} from {begin_ns} to {end_ns}"
+
+
+def holds_keep_real_time(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    for what, begin_ns, end_ns, real_ns in held_spells(cluster, trace):
+        if end_ns - begin_ns > real_ns + DRIFT_NS:
+            yield f"the {what} from {begin_ns} to {end_ns} took at most {real_ns} ns of real time"
+
+
+def entering_is_reported(cluster: Cluster, trace: Trace) -> Iterator[str]:
+    if any(replies(cluster, "exec", "forward", "stream")) and not trace.evidence["not_replayable"]:
+        yield "a caller entered it, and its record gives no reason why it cannot be replayed"
+
+
+def sessions_replay(cluster: Cluster) -> Iterator[str]:
+    """Pauses, holds, forks and callers' faults leave a run exact."""
+    for call, reply in replies(cluster, "replay"):
+        if reply != call["asked"]:
+            yield f"it stood at {call['asked']}, and its replay at {reply}"
+
+
+def streams_are_whole(cluster: Cluster) -> Iterator[str]:
+    """A command that was cut short never looks as if it had ended."""
+    for call in cluster["calls"]:
+        if call["op"] == "stream" and (call.get("reply") is False or call.get("error", "").startswith("exit 0")):
+            yield f"a command's output or exit code was not its own: {call}"
 
 
 def declines_are_counted(cluster: Cluster, trace: Trace) -> Iterator[str]:

@@ -1,7 +1,7 @@
 """Judges a record against every promise. It exits with 1 if one is broken, or if the record shows too little."""
 
 import argparse
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import islice
 from pathlib import Path
@@ -11,8 +11,9 @@ import caller_rules
 import farm_rules
 import guest_rules
 import history
+import run_rules
 from guest_rules import Trace
-from history import Batch, Cluster, Entry, Resources, was_cut_off
+from history import Batch, Cluster, Entry, Replay, Resources
 
 GUEST_RULES = [
     guest_rules.readings_rise,
@@ -21,6 +22,8 @@ GUEST_RULES = [
     guest_rules.no_early_timer,
     guest_rules.no_late_timer,
     guest_rules.packets_on_time,
+    guest_rules.no_warp_in_transit,
+    guest_rules.time_is_accounted,
     guest_rules.packets_arrive_once,
     guest_rules.no_warp_in_flush,
     guest_rules.only_cluster_time,
@@ -34,12 +37,16 @@ CALLER_RULES = [
     caller_rules.forks_are_all_or_none,
     caller_rules.disks_are_private,
     caller_rules.goes_on_or_fails,
+    caller_rules.sessions_replay,
+    caller_rules.streams_are_whole,
 ]
 CALLER_AND_LOG_RULES = [
     caller_rules.only_warps_skip_time,
     caller_rules.seen_warps_are_logged,
     caller_rules.nothing_seen_is_taken_back,
     caller_rules.no_warp_in_hold,
+    caller_rules.holds_keep_real_time,
+    caller_rules.entering_is_reported,
     caller_rules.declines_are_counted,
 ]
 BATCH_RULES = [
@@ -48,10 +55,15 @@ BATCH_RULES = [
     farm_rules.verdicts_are_right,
     farm_rules.batch_end_is_final,
     farm_rules.collect_is_whole,
+    run_rules.planned_faults_happen,
+    run_rules.faults_are_felt,
+    run_rules.runs_are_replayable,
 ]
+SEARCH_RULES = [run_rules.search_finds_the_bug, run_rules.search_keeps_its_findings]
 
-MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "verdicts: pass", "verdicts: fail", "verdicts: timeout"]
-MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "logs")]
+MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "planned faults", "replays", "searches", "free runs repeated"]
+MUST_BE_SEEN += [f"verdicts: {outcome}" for outcome in ("pass", "fail", "timeout", "incomplete")]
+MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "stream", "replay", "logs")]
 MUST_BE_SEEN += ["batches collected", "batches told to cancel", "removed batches", "removed clusters"]
 """A record without one of these would pass some rule for lack of evidence."""
 
@@ -72,6 +84,7 @@ class Checker:
         self.worst: Counter[str] = Counter()
         self.outcomes: Counter[tuple[str, str]] = Counter()
         self.references: dict[str, str] = {}
+        self.free_runs: dict[tuple[str, int], tuple[str, str]] = {}
         self.resources: list[Resources] = []
 
     def judge(self, entry: Entry) -> list[Violation]:
@@ -80,6 +93,12 @@ class Checker:
             self._judge_cluster(entry)
         elif entry["kind"] == "batch":
             self._judge_batch(entry)
+        elif entry["kind"] == "replay":
+            self._judge_replay(entry)
+        elif entry["kind"] == "search":
+            self.seen.update({"searches": 1, "searches' findings": len(entry["reports"])})
+            for rule in SEARCH_RULES:
+                self._apply(rule, entry["id"], entry)
         elif entry["kind"] == "removal":
             self.seen[f"removed {entry['path'].split('/')[1]}"] += 1
             self._apply(farm_rules.stays_removed, entry["path"], entry)
@@ -140,21 +159,38 @@ class Checker:
         self.seen.update(warps=len(trace.warps), timers=len(timers), packets=len(packets))
         self.seen.update(flushes=len(trace.lines["flushed"]))
         if setup["warp"] == "jump":
-            self._note_worst("ns at most from a timer to its guest's next reading", max(timers, default=0))
-            self._note_worst("ns at most from a packet being due to its guest's next reading", max(packets, default=0))
+            for what, lateness in ("timer", timers), ("packet", packets):
+                self._note_worst(f"ns late at most for a {what}, {setup['computing']}", max(lateness, default=0))
+
+    def _judge_replay(self, replay: Replay) -> None:
+        report = replay["original"]["report"]
+        self.seen["replays"] += 1
+        self.seen["replays on other hosts"] += bool(
+            replay["again"] and replay["again"]["report"]["hosts"] != report["hosts"]
+        )
+        self._apply(run_rules.replays_are_exact, report["name"], replay)
 
     def _judge_batch(self, batch: Batch) -> None:
         self.seen["batches collected"] += "collected" in batch
         self.seen["batches told to cancel"] += batch["cancelled_at"] is not None
         for rule in BATCH_RULES:
             self._apply(rule, batch["id"], batch)
-        for verdict in batch["readings"][-1] if batch["readings"] else []:
+        trunks: defaultdict[tuple[int, int, int], set[str]] = defaultdict(set)
+        verdicts = run_rules.last_verdicts(batch)
+        runs = [(verdict["report"]["name"], verdict["report"]["seed"]) for verdict in verdicts]
+        self.seen["free runs repeated"] += sum(run in self.free_runs for run in runs)
+        self._apply(run_rules.free_runs_agree, batch["id"], batch, self.free_runs)
+        for verdict in verdicts:
             report = verdict["report"]
-            if not was_cut_off(report):
+            if not run_rules.was_cancelled(batch, verdict):
                 self.outcomes[report["name"], report["outcome"]] += 1
+            if report["attempts"] == 1:
+                trunks[verdict["episode"], verdict["repeat"], report["seed"]].add(str(report["hosts"]))
+            self.seen["planned faults"] += len(report["faults"])
             self.seen[f"verdicts: {report['outcome']}"] += 1
             self.seen["attempts lost and run again"] += len(report["retries"])
             self._note_worst("attempts at most for one episode", report["attempts"])
+        self.seen["trunks on several hosts"] += sum(len(hosts) > 1 for hosts in trunks.values())
 
 
 def main() -> int:

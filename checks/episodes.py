@@ -8,10 +8,13 @@ from pathlib import Path
 from history import Setup
 
 PROBE = Path(__file__).with_name("probe.py").resolve()
+WITNESS = PROBE.with_name("witness.py")
 PROBES = ["probe0", "probe1", "probe2", "probe3"]
 PAYLOADS = 32
 FLUSH_NS = 5_000_000
 SLACK_NS = 10_000_000
+BASE_LATENCY_NS = 250_000
+FIXED = 'seed = {seed}\ndate = "2027-01-05T12:00:00Z"'
 
 CUT = '{ at = "3s", partition = [["probe0"], ["probe1", "probe2", "probe3"]] }, { at = "6s", heal = true }'
 
@@ -33,7 +36,7 @@ name = "late"
 """
 
 POWER_LOSS = """
-fault = [{{ at = "3s", restart = "writer", lose_unsynced = true }}]
+fault = [{{ at = "3s", {fault} }}]
 
 [[member]]
 name = "writer"
@@ -41,6 +44,106 @@ command = ["sh", "-c", '''
     [ -e /booted ] && exec grep -q saved /data
     touch /booted /data; sync; echo saved > /data; {flush}; sleep 60''']
 verdict = true
+"""
+
+BYSTANDER = """
+{top}
+
+[[member]]
+name = "judge"
+command = ["sleep", "3"]
+verdict = true
+
+[[member]]
+name = "bystander"
+command = ["sh", "-c", '''sleep 1; {script}''']
+{more}
+"""
+
+BROKEN_ASSERTION = (
+    """echo '{"antithesis_assert": {"assert_type": "always", "message": "sane", "hit": true, "must_hit": true, """
+    """"condition": false}}' > /run/lockstep/assertions"""
+)
+
+WORK = "sum(range(10**7))"
+"""Well over 20 ms of computing on any CPU, with no call."""
+
+OVERRUN = f"""
+[[member]]
+name = "worker"
+command = ["python3", "-ISc", "import time; began = time.time(); {WORK}; assert time.time() - began < 0.02"]
+verdict = true
+"""
+
+NEIGHBOURS = f"""
+spread = 1
+
+[[member]]
+name = "worker"
+count = 2
+command = ["python3", "-ISc", "import time; time.sleep(1); {WORK}"]
+
+[[member]]
+name = "sleeper"
+command = ["python3", "-ISc", '''
+import time
+for _ in range(100):
+    began = time.time()
+    time.sleep(0.02)
+    assert time.time() - began < 0.12''']
+verdict = true
+"""
+
+SWEEP_BRANCHES = 24
+SWEEP = """
+{top}
+
+[[member]]
+name = "witness"
+count = 3
+command = ["python3", "-IS", "/witness.py"]
+env = {{ PEERS = "witness0 witness1 witness2" }}
+files = {{ "/witness.py" = "{witness}" }}
+
+[[member]]
+name = "judge"
+command = ["sleep", "10"]
+verdict = true
+
+[[sweep]]
+seed = {seed}
+count = {count}
+trunks = 2
+faults = 4
+overlap = 2
+gap = ["100ms", "1s"]
+lasting = ["100ms", "1s"]
+delay = "5ms"
+actions = [
+    "kill", "crash", "freeze", "restart", "relaunch", "partition", "one_way", "bridge",
+    "link", "jitter", "duplicate", "bandwidth", "disk", "full", "fail", "clock", "throttle",
+]
+"""
+
+BUG = "the state is torn"
+SEARCHED = """
+[[member]]
+name = "keeper"
+count = 2
+command = ["sh", "-c", '''
+    [ -e /torn ] && {{ echo {bug}; exit 1; }}
+    while sleep 2; do echo saving; {save}; sync; sleep 0.5; rm -f /torn; sync; echo saved; done''']
+
+[[member]]
+name = "judge"
+command = ["sleep", "20"]
+verdict = true
+
+[[sweep]]
+actions = ["restart", "freeze"]
+faults = 3
+gap = ["1s", "3s"]
+lasting = ["1s", "2s"]
 """
 
 
@@ -54,26 +157,54 @@ class Episode:
 
 
 class Episodes:
-    """Writes into one folder, where a later episode replaces an earlier one of the same name."""
+    """Writes into one folder, where a later episode replaces an earlier one of the same name.
 
-    def __init__(self, folder: Path, hosts: int, draw: random.Random) -> None:
+    One whose name starts with `free` is the same for one `seed`, apart from its spread.
+    """
+
+    def __init__(self, folder: Path, hosts: int, seed: int, draw: random.Random) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder
         self.hosts = hosts
+        self.seed = seed
         self.draw = draw
 
     def with_verdicts(self) -> list[Episode]:
+        power_loss = 'restart = "writer", lose_unsynced = true'
+        early: dict[str, str | None] = {"early.calm": "incomplete", "early.late": "incomplete"}
         return [
             self._probes("calm", {"calm": "pass"}),
             self._probes("cut", {"cut": "fail"}, faults=CUT),
             self._probes("endless", {"endless": "timeout"}, top='limit = "6s"'),
             self._probes("forked", {"forked.calm": "pass", "forked.cut": "fail"}, 'fork_at = "2500ms"', end=BRANCHES),
-            Episode(self._write("flushed", POWER_LOSS.format(flush="sync /data")), {"flushed": "pass"}),
-            Episode(self._write("unflushed", POWER_LOSS.format(flush="true")), {"unflushed": "fail"}),
-            self._probes(
-                "early", dict.fromkeys(["early.calm", "early.late"], "incomplete"), 'fork_at = "1m"', end=UNREACHED
-            ),
+            self._probes("early", early, 'fork_at = "1m"', end=UNREACHED),
+            self._probes("free", {"free": "pass"}, FIXED.format(seed=self.seed)),
+            self._plain("flushed", "pass", POWER_LOSS.format(fault=power_loss, flush="sync /data")),
+            self._plain("unflushed", "fail", POWER_LOSS.format(fault=power_loss, flush="true")),
+            self._plain("torn", "pass", POWER_LOSS.format(fault='restart = "writer"', flush="sync /data")),
+            self._plain("relaunched", "pass", POWER_LOSS.format(fault='relaunch = "writer"', flush="true")),
+            self._bystander("crashed", "fail", "kill -SEGV $$"),
+            self._bystander("excused", "pass", "exit 1", more="may_crash = true"),
+            self._bystander("asserted", "fail", BROKEN_ASSERTION),
+            self._bystander("unfinished", "incomplete", "true", top='fault = [{ at = "4s", kill = "bystander" }]'),
+            self._plain("overrun", "fail", OVERRUN),
+            self._plain("neighbours", "pass", NEIGHBOURS),
         ]
+
+    def sweeps(self) -> list[Episode]:
+        """Their branches are forked at one time, or each at its first fault."""
+        free = 'computing = "free"\n' + FIXED.format(seed=self.seed)
+        return [
+            self._sweep("free-late", free, self.seed),
+            self._sweep("free-at-once", f'{free}\nfork_at = "1s"', self.seed),
+            self._sweep("charged", self.draw.choice(["", 'fork_at = "1s"']), self.draw.randrange(10**6)),
+        ]
+
+    def searched(self, buggy: bool) -> Path:
+        return self._write("searched", SEARCHED.format(bug=BUG, save="touch /torn" if buggy else "true"))
+
+    def trivial(self) -> Episode:
+        return self._plain("trivial", "pass", '[[member]]\nname = "only"\ncommand = ["echo", "done"]\nverdict = true')
 
     def long_lived(self, name: str, hours: int) -> Episode:
         """A cluster to work with. Its limit bounds its output when faults leave it running free."""
@@ -90,14 +221,18 @@ class Episodes:
         seconds: int = 9,
         longest_gap_ms: int = 1000,
     ) -> Episode:
-        warp = self.draw.choice(["jump"] * 4 + ["slack"])
+        draw = random.Random(self.seed) if name == "free" else self.draw
+        warp = draw.choice(["jump"] * 4 + ["slack"])
+        computing = "free" if name == "free" else draw.choice(["charged", "charged", "free"])
+        latency_ns = draw.choice([0, 0, 200_000, 400_000, 30_000_000])
         setup = Setup(
             warp=warp,
+            computing=computing,
             slack_ns=SLACK_NS if warp == "slack" else 0,
-            latency_ns=self.draw.choice([0, 0, 200_000, 30_000_000]),
+            latency_ns=max(latency_ns, BASE_LATENCY_NS),
             flush_ns=FLUSH_NS,
             lossless=not faults,
-            payload=f"payload{self.draw.randrange(PAYLOADS)}",
+            payload=f"payload{draw.randrange(PAYLOADS)}",
         )
         (self.folder / setup["payload"]).write_text(setup["payload"])
         # A farm keeps each distinct upload for a day, and a file's time is part of it.
@@ -106,7 +241,8 @@ class Episodes:
         text = f"""{top}
 warp = "{warp}"
 {f'slack = "{SLACK_NS}ns"' if warp == "slack" else ""}
-latency = "{setup["latency_ns"]}ns"
+computing = "{computing}"
+latency = "{latency_ns}ns"
 spread = {self.draw.randint(1, min(self.hosts, len(PROBES)))}
 fault = [{slow_disks}{faults}]
 
@@ -119,6 +255,18 @@ files = {{ "/probe.py" = "{PROBE}", "/payload" = "{setup["payload"]}" }}
 verdict = true
 {end}"""
         return Episode(self._write(name, text), outcomes, setup)
+
+    def _sweep(self, name: str, top: str, seed: int) -> Episode:
+        top += f"\nspread = {self.draw.randint(1, min(self.hosts, 2))}" if self.draw.random() < 0.3 else ""
+        text = SWEEP.format(top=top, witness=WITNESS, seed=seed, count=SWEEP_BRANCHES)
+        return Episode(self._write(name, text), {f"{name}.sweep-{index}": "pass" for index in range(SWEEP_BRANCHES)})
+
+    def _bystander(self, name: str, outcome: str, script: str, top: str = "", more: str = "") -> Episode:
+        top += f"\nspread = {self.draw.randint(1, min(self.hosts, 2))}"
+        return self._plain(name, outcome, BYSTANDER.format(top=top, script=script, more=more))
+
+    def _plain(self, name: str, outcome: str, text: str) -> Episode:
+        return Episode(self._write(name, text), {name: outcome})
 
     def _write(self, name: str, text: str) -> Path:
         path = self.folder / f"{name}.toml"

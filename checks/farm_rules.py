@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import dropwhile, pairwise
 
-from history import Batch, Crash, Removal, Reread, Resources, was_cut_off
+from history import Batch, Crash, Removal, Reread, Resources
+from run_rules import last_verdicts, was_cancelled
 
 MIB = 1 << 20
 ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * MIB, "disk": 16 * MIB, "keys": 0}
@@ -14,7 +15,7 @@ ALLOWED_GROWTH = {"descriptors": 24, "threads": 64, "mounts": 0, "memory": 64 * 
 def one_verdict_each(batch: Batch) -> Iterator[str]:
     if batch["stuck"]:
         yield batch["stuck"]
-    verdicts = batch["readings"][-1] if batch["readings"] else []
+    verdicts = last_verdicts(batch)
     got = Counter((verdict["report"]["name"], verdict["repeat"]) for verdict in verdicts)
     wanted = Counter((name, repeat) for name in batch["expected"] for repeat in range(batch["repeat"]))
     if got - wanted or (wanted - got and batch["cancelled_at"] is None):
@@ -59,11 +60,9 @@ def stays_removed(removal: Removal) -> Iterator[str]:
 
 
 def verdicts_are_right(batch: Batch) -> Iterator[str]:
-    for verdict in batch["readings"][-1] if batch["readings"] else []:
+    for verdict in last_verdicts(batch):
         report = verdict["report"]
-        expected = batch["expected"].get(report["name"])
-        if was_cut_off(report) and batch["cancelled_at"] is not None:
-            continue
+        expected = "incomplete" if was_cancelled(batch, verdict) else batch["expected"].get(report["name"])
         if report["outcome"] == "cluster-failed" or expected not in (None, report["outcome"]):
             yield (
                 f"{report['name']} in {verdict['cluster']} is {report['outcome']}, not {expected}: "

@@ -6,14 +6,17 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
+from episodes import BASE_LATENCY_NS
 from history import Evidence, Setup
 
-LATE_NS = 100_000_000
-"""The most that a guest may run after its timer or packet is due.
+LATE_NS = {"charged": 100_000_000, "free": 100_000}
+"""The most that a guest may run after its timer or packet is due, for its own computing or for its own calls.
 
-The documented lag between hosts is 10 ms. The rest is for the computing of the probes that share a host. Whether a warp
-made anything late is judged without any allowance.
+Whether a warp made anything late is judged without any allowance.
 """
+BOOT_NS = 1_000_000_000
+DRIFT_NS = 20_000_000
+"""How far cluster time may be ahead of real time where it is said to follow it."""
 TICK_NS = 10_000_000
 """The grain of /proc/uptime, and at most that of file times."""
 LONGEST_GAP_NS = 10_000_000_000
@@ -34,6 +37,7 @@ class Trace:
     def __init__(self, setup: Setup, evidence: Evidence) -> None:
         self.setup = setup
         self.evidence = evidence
+        self.late_ns = LATE_NS[setup["computing"]]
         self.warps = evidence["warps"]
         self.ends = [to_ns for _, _, to_ns in self.warps]
         self.lines: defaultdict[str, list[Line]] = defaultdict(list)
@@ -52,6 +56,13 @@ class Trace:
         """A warp that skipped any of the time between two readings."""
         index = bisect.bisect_right(self.ends, begin_ns)
         return self.warps[index] if index < len(self.warps) and self.warps[index][1] < end_ns else None
+
+    def flushing_ns(self, line: Line, due_ns: int) -> int:
+        """A probe that waits for its own flushes serves nothing else. Only free computing needs that allowed for."""
+        if self.setup["computing"] != "free" or line.now_ns <= due_ns + self.late_ns:
+            return 0
+        flushes = [flush for flush in self.lines["flushed"] if flush.member == line.member]
+        return sum(f.now_ns - self.time(f.words[0]) for f in flushes if due_ns <= f.now_ns <= line.now_ns)
 
     def waits(self) -> Iterator[tuple[Line, int]]:
         """The end of each wait, and when it was due."""
@@ -83,7 +94,7 @@ def never_split(trace: Trace) -> Iterator[str]:
         for line in lines:
             if warp := trace.warp_between(line.now_ns, line.now_ns):
                 yield f"{line} is inside the warp {warp}"
-            if not 0 <= line.stamp_ns - line.now_ns <= LATE_NS:
+            if not 0 <= line.stamp_ns - line.now_ns <= trace.late_ns:
                 yield f"{line} is stamped {line.stamp_ns - line.now_ns} ns after its reading"
 
 
@@ -110,14 +121,14 @@ def no_early_timer(trace: Trace) -> Iterator[str]:
 def no_late_timer(trace: Trace) -> Iterator[str]:
     slack_ns = trace.setup["slack_ns"]
     for line, due_ns in trace.waits():
-        if line.now_ns > due_ns + slack_ns + LATE_NS:
+        if line.now_ns > due_ns + slack_ns + trace.late_ns + trace.flushing_ns(line, due_ns):
             yield f"{line} is {line.now_ns - due_ns} ns late"
     for line in trace.lines["fired"]:
         due_ns = trace.time(line.words[0])
         if due_ns + slack_ns < line.now_ns and (warp := trace.warp_between(due_ns + slack_ns, line.now_ns)):
             yield f"the warp {warp} passed the timer of {line}, due at {due_ns}"
     for member, last_ns in {line.member: line.now_ns for line in trace.lines["fired"]}.items():
-        if trace.evidence["clock_ns"] > last_ns + LONGEST_GAP_NS + slack_ns + LATE_NS:
+        if trace.evidence["clock_ns"] > last_ns + LONGEST_GAP_NS + slack_ns + LATE_NS["charged"]:
             yield f"{member} has had no timer from {last_ns} to {trace.evidence['clock_ns']}"
 
 
@@ -127,17 +138,38 @@ def packets_on_time(trace: Trace) -> Iterator[str]:
         due_ns = sending.now_ns + latency_ns + trace.setup["slack_ns"]
         if receipt.now_ns < trace.time(sending.words[0]) + latency_ns:
             yield f"{receipt} is too early for {sending}"
-        elif receipt.now_ns > due_ns + LATE_NS:
+        elif receipt.now_ns > due_ns + trace.late_ns + trace.flushing_ns(receipt, due_ns):
             yield f"{receipt} is {receipt.now_ns - due_ns} ns late for {sending}"
         elif due_ns < receipt.now_ns and (warp := trace.warp_between(due_ns, receipt.now_ns)):
             yield f"the warp {warp} came between {sending} and {receipt}"
+
+
+def no_warp_in_transit(trace: Trace) -> Iterator[str]:
+    """A packet is in flight for the last base latency of its way. The call that sent it lies between two readings."""
+    latency_ns = trace.setup["latency_ns"]
+    for sending, _ in trace.deliveries():
+        begin_ns, end_ns = sending.now_ns + latency_ns - BASE_LATENCY_NS, trace.time(sending.words[0]) + latency_ns
+        if begin_ns < end_ns and (warp := trace.warp_between(begin_ns, end_ns)):
+            yield f"the warp {warp} came while {sending} was in flight"
+
+
+def time_is_accounted(trace: Trace) -> Iterator[str]:
+    """What no warp skipped was computed, or was waited for in real time, or is a base latency for some event."""
+    evidence = trace.evidence
+    parts = evidence["busy_ns"], evidence["transit_ns"], evidence["paced_ns"], evidence["skipped_ns"]
+    if sum(parts) != evidence["clock_ns"]:
+        yield f"busy, transit, paced and skipped are {parts}, and the clock is {evidence['clock_ns']}"
+    if evidence["paced_ns"] > evidence["wall_ns"] + DRIFT_NS:
+        yield f"{evidence['paced_ns']} ns were paced in {evidence['wall_ns']} ns of real time"
+    if evidence["transit_ns"] > BASE_LATENCY_NS * len(evidence["lines"]) + DRIFT_NS:
+        yield f"{evidence['transit_ns']} ns of transit passed for {len(evidence['lines'])} lines"
 
 
 def packets_arrive_once(trace: Trace) -> Iterator[str]:
     receivers = defaultdict(list)
     for line in trace.lines["received"]:
         receivers[line.words[0]].append(line.member)
-    settled_ns = trace.evidence["clock_ns"] - trace.setup["latency_ns"] - trace.setup["slack_ns"] - LATE_NS
+    settled_ns = trace.evidence["clock_ns"] - trace.setup["latency_ns"] - trace.setup["slack_ns"] - LATE_NS["charged"]
     for line in trace.lines["sent"]:
         _, packet, peer = line.words
         may_be_missing = not trace.setup["lossless"] or line.now_ns > settled_ns
@@ -169,7 +201,10 @@ def output_is_whole(trace: Trace) -> Iterator[str]:
     """Each probe boots once, with the uploaded file and no interface of its host's, and no line of it is missing."""
     yield from trace.other_output[-3:]
     boots = sorted((line.member, line.words) for line in trace.lines["booted"])
-    if boots != [(f"probe{index}", [trace.setup["payload"], "lo,eth0"]) for index in range(4)]:
+    wanted = [(f"probe{index}", [trace.setup["payload"], "lo,eth0"]) for index in range(4)]
+    if trace.evidence["clock_ns"] < BOOT_NS:  # It was cancelled, perhaps before all had booted.
+        wanted = [boot for boot in wanted if boot[0] in dict(boots)]
+    if boots != wanted:
         yield f"the boots were {boots}"
     counts: defaultdict[str, int] = defaultdict(int)
     for line in trace.lines["sent"]:

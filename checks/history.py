@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NotRequired, TypedDict
 
-VERSION = 2
+VERSION = 3
 
 Json = Any
 """A reply of the product, as it came."""
@@ -30,6 +30,7 @@ class Setup(TypedDict):
     """What an episode of probes asked for."""
 
     warp: str
+    computing: str
     slack_ns: int
     latency_ns: int
     flush_ns: int
@@ -45,8 +46,12 @@ class Evidence(TypedDict):
     epoch_ns: int
     clock_ns: int
     skipped_ns: int
+    busy_ns: int
+    transit_ns: int
+    paced_ns: int
     wall_ns: int
     declined: dict[str, int]
+    not_replayable: str | None
 
 
 class Cluster(TypedDict):
@@ -70,16 +75,49 @@ class Batch(TypedDict):
     repeat: int
     expected: dict[str, str | None]
     """The outcome of each episode by name, or None where only the run with `warp = "off"` can say."""
+    planned: dict[str, list[tuple[int, str, bool]]]
+    """The faults of each episode by name: the time, the action's key, and whether it is optional."""
     readings: list[list[Json]]
     """Its verdicts as read time after time, through any controller. The last is just before it is removed."""
     outputs: dict[str, list[str]]
-    """Digests of each verdict's lines and files, when it was new and at the end, by its cluster."""
+    """A digest of each verdict's lines and one of its files, when it was new and at the end, by its cluster."""
+    boots: dict[str, dict[str, list[int]]]
+    """When each witness said that it had booted, by its cluster."""
     states: list[str]
     """As read time after time."""
     cancelled_at: int | None
     """How many readings came before it was cancelled."""
     collected: NotRequired[list[Json]]
     """The reports that one `lockstep collect` printed, if one waited for it."""
+    stuck: str | None
+
+
+class Results(TypedDict):
+    """A folder of results."""
+
+    report: Json
+    printed: dict[str, str]
+    """A digest of each member's output, by its file."""
+
+
+class Replay(TypedDict):
+    kind: Literal["replay"]
+    original: Results
+    again: Results | None
+    error: str | None
+
+
+class Search(TypedDict):
+    kind: Literal["search"]
+    id: str
+    bug: str | None
+    """The last words of the one way in which the episode can fail."""
+    readings: list[Json]
+    """Its status as read time after time."""
+    collected: Json
+    """What `lockstep collect` printed, or None if `stuck` says why not."""
+    reports: list[Json]
+    """Those in the findings' folders."""
     stuck: str | None
 
 
@@ -135,7 +173,7 @@ class Resources(TypedDict):
     strays: list[str]
 
 
-Entry = Cluster | Batch | Removal | Reference | Fault | Crash | Reread | Resources
+Entry = Cluster | Batch | Replay | Search | Removal | Reference | Fault | Crash | Reread | Resources
 
 
 class Writer:
@@ -156,7 +194,3 @@ def read(path: Path) -> Iterator[Entry]:
         if json.loads(file.readline()) != {"version": VERSION}:
             raise ValueError(f"{path} is not a record of version {VERSION}")
         yield from map(json.loads, file)
-
-
-def was_cut_off(report: Json) -> bool:
-    return bool(report["outcome"] == "incomplete" and report["reason"] == "its batch was cancelled")

@@ -40,7 +40,8 @@ def gap_ns() -> int:
 def sleep_in_many_ways() -> None:
     never = threading.Event()
     epoll = select.epoll()
-    ways: list[Callable[[float], object]] = [time.sleep, never.wait, epoll.poll, lambda s: select.select([], [], [], s)]
+    ways: list[Callable[[float], object]] = [time.sleep, never.wait, lambda s: select.select([], [], [], s)]
+    ways.append(lambda s: epoll.poll(s - 0.0005))  # It rounds up to a millisecond, a float's error too.
     while True:
         milliseconds = 1 + gap_ns() // 10**6
         began_ns = time.time_ns()

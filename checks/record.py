@@ -13,6 +13,7 @@ import traceback
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import resources
@@ -20,11 +21,13 @@ from batches import Submission, run_reference
 from check import Checker
 from client import Client, Failed, persist
 from deposed import ask_deposed_leader
-from episodes import Episode, Episodes
+from episodes import BUG, Episode, Episodes
 from farm import Farm, enter_namespaces
 from faults import Faults
 from history import Crash, Entry, Writer
 from removals import Removals
+from replays import replay
+from searches import search
 from sessions import Handle, Session
 
 KEEP_SECONDS = 20
@@ -41,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=0)
     add("--batches", type=int, default=2, help="callers that submit batches")
     add("--sessions", type=int, default=2, help="callers that step, fork, hold and enter clusters")
+    add("--bulk", type=int, default=2100, help="the size of one batch in each round of faults, to fill several chunks")
     add("--episode", type=Path, action="append", default=[], help="also run this file now and then")
     add("--agents", type=int, default=4, help="how many to start, or with --server to wait for")
     add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
@@ -95,11 +99,12 @@ class Recorder:
     def new_work(self) -> tuple[str, Episodes]:
         number = next(self.numbers)
         draw = random.Random(f"{self.options.seed} {number}")
-        return f"{self.prefix}-{number}", Episodes(self.options.out / f"work/{number}", self.options.agents - 1, draw)
+        folder = self.options.out / f"work/{number}"
+        return f"{self.prefix}-{number}", Episodes(folder, self.options.agents - 1, self.options.seed, draw)
 
     def reference(self, extras: bool) -> None:
         _, source = self.new_work()
-        episodes = self.extras if extras else source.with_verdicts()
+        episodes = self.extras if extras else [*source.with_verdicts(), *source.sweeps(), source.trivial()]
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
 
     def batch(self, calm: bool) -> None:
@@ -107,7 +112,20 @@ class Recorder:
         episodes = source.with_verdicts()
         if self.extras and source.draw.random() < 0.15:
             episodes.append(source.draw.choice(self.extras))
-        batch = Submission(self.client, name, episodes, 1 if calm else source.draw.randint(1, 2))
+        self.finish(Submission(self.client, name, episodes, 1 if calm else source.draw.randint(1, 2)), source, calm)
+
+    def sweep(self, calm: bool) -> None:
+        """The calm round runs each twice, so that free runs are compared however short the rest is."""
+        for _ in range(2):
+            name, source = self.new_work()
+            episodes = source.sweeps() if calm else source.draw.sample(source.sweeps(), 1)
+            self.finish(Submission(self.client, name, episodes, 1), source, calm)
+
+    def bulk(self) -> None:
+        name, source = self.new_work()
+        self.finish(Submission(self.client, name, [source.trivial()], self.options.bulk, every=50), source, calm=False)
+
+    def finish(self, batch: Submission, source: Episodes, calm: bool) -> None:
         self.open_batches.append(batch)
         for entry in batch.run(calm):
             self.emit(entry)
@@ -128,10 +146,31 @@ class Recorder:
         time.sleep(source.draw.uniform(0, 2))
 
     def collect(self) -> None:
+        """The batch is gone from the farm by the time that its folders are replayed."""
         name, source = self.new_work()
-        batch = Submission(self.client, name, source.draw.sample(source.with_verdicts(), 3), 1)
+        episodes = source.draw.sample(source.with_verdicts(), 4)
+        episodes.append(source.draw.choice(source.sweeps() + self.extras))
+        batch = Submission(self.client, name, episodes, 1)
         batch.collect(source.folder / "out")
         self.emit(batch.close(self.removals))
+        folders = [Path(report["folder"]) for report in batch.entry.get("collected", [])]
+        source.draw.shuffle(folders)
+        for folder in {folder.name.split(".")[0]: folder for folder in folders}.values():
+            self.emit(replay(self.client, folder, source.draw.randint(1, source.hosts)))
+        shutil.rmtree(source.folder)
+        time.sleep(source.draw.uniform(0, 2))
+
+    def search(self, calm: bool) -> None:
+        name, source = self.new_work()
+        buggy = calm or source.draw.random() < 0.7
+        first = buggy and (calm or source.draw.random() < 0.5)
+        out = source.folder / "out"
+        entry = search(self.client, name, source.searched(buggy), BUG if buggy else None, out, first=first)
+        self.emit(entry)
+        found = entry["collected"] or {"findings": [], "folders": []}
+        self.removals.remove(f"/batches/{name}", *(f"/clusters/{f['cluster']}/logs" for f in found["findings"]))
+        for folder in found["folders"]:
+            self.emit(replay(self.client, Path(folder), source.draw.randint(1, source.hosts)))
         shutil.rmtree(source.folder)
         time.sleep(source.draw.uniform(0, 2))
 
@@ -165,7 +204,10 @@ class Recorder:
 
         threads = [self.thread(lambda: self.batch(calm), again) for _ in range(self.options.batches)]
         threads += [self.thread(lambda: self.session(calm), again) for _ in range(self.options.sessions)]
-        threads += [self.thread(job, again) for job in (lambda: self.cancel(calm), self.collect, self.watch)]
+        threads += [self.thread(partial(job, calm), again) for job in (self.cancel, self.sweep, self.search)]
+        threads += [self.thread(job, again) for job in (self.collect, self.watch)]
+        if self.options.bulk and not calm:
+            threads.append(self.thread(self.bulk))
         if faults:
             threads += [self.thread(lambda: faults.strike(self.options.gap), again) for _ in range(2)]
         for thread in threads:

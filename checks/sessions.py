@@ -1,6 +1,7 @@
 """The load from outside callers: starts a cluster, then steps, holds, forks and enters it in a random order."""
 
 import contextlib
+import hashlib
 import random
 import select
 import socket
@@ -10,12 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 from batches import fetch_evidence, fetch_lines, fetch_warps
 from client import REPLY_SECONDS, Client, Failed, Refused, persist
-from episodes import PROBES, Episode
+from episodes import FLUSH_NS, PROBES, Episode
 from history import Call, Cluster, Json, Setup
 from removals import Removals
 
 SECOND = 10**9
 CLOCK_PORT = 7001
+STREAM_LINES = 100_000
+"""More than the buffers on a command's way can hold."""
 
 
 class Handle:
@@ -96,11 +99,17 @@ class Session:
     def run(self, removals: Removals) -> list[Handle]:
         """Gives its clusters, which are still to be closed."""
         actions: list[Callable[[Handle], None]]
-        actions = [self.step, self.hold, self.abandon_a_hold, self.execute, self.forward, self.read_output]
-        actions += [self.fork_paused, self.fork_running, self.crowd, self.hold, self.execute]
+        entering = [self.execute, self.execute, self.forward, self.stream]
+        actions = [self.step, self.hold, self.hold, self.abandon_a_hold, self.read_output, self.fault]
+        actions += [self.fork_paused, self.fork_running, self.crowd, *entering]
+        self.draw.shuffle(actions)
+        # Entering a cluster ends its replays, so half of the sessions leave that until last.
+        if self.calm or self.draw.random() < 0.5:
+            actions.sort(key=entering.__contains__)
+        actions.insert(min(map(actions.index, entering)), self.replay)
         with contextlib.suppress(Failed):
             self.adopt(self.client.command("start", str(self.path), "--until", "3s").strip())
-            for action in self.draw.sample(actions, len(actions)):
+            for action in actions:
                 cluster = self.draw.choice(self.family)
                 if cluster.status()["state"] != "paused":
                     break
@@ -159,6 +168,39 @@ class Session:
         cluster.resume()
         cluster.record("exec", {"marks": cluster.marks.copy()}, lambda: self.client.command(*command).split())
         cluster.pause()
+
+    def stream(self, cluster: Handle) -> None:
+        command = ["exec", cluster.id, self.draw.choice(PROBES), "--", "sh", "-c", f"seq {STREAM_LINES}; exit 7"]
+        whole = "".join(f"{number + 1}\n" for number in range(STREAM_LINES))
+        cluster.resume()
+        cluster.record("stream", {}, lambda: self.client.command(*command, codes=(7,)) == whole)
+        cluster.pause()
+
+    def fault(self, cluster: Handle) -> None:
+        """It sets what is in force already, so only a replay can tell that it happened."""
+        words = ["disk", f"member={self.draw.choice(PROBES)}", f"flush={FLUSH_NS}ns"]
+        cluster.resume()
+        cluster.record("fault", {}, lambda: self.client.command("fault", cluster.id, *words))
+        cluster.pause()
+
+    def replay(self, cluster: Handle) -> None:
+        """The replay has the session's name, so it is removed with any other cluster that is not of the family."""
+
+        def standing(status: Json) -> dict[str, Json]:
+            lines = hashlib.sha256(self.client.get(f"/clusters/{status['id']}/logs").strip()).hexdigest()
+            return {"state": status["state"], "clock_ns": status["clock_ns"], "lines": lines}
+
+        def again() -> dict[str, Json]:
+            episode = self.client.call("POST", f"/clusters/{cluster.id}/recording")
+            episode["spread"] = self.draw.randint(1, 2)
+            status = self.client.call("POST", "/clusters", {"episode": episode, "until_ns": before["clock_ns"]})
+            if status["state"] == "failed" and not status["report"]["differed"]:
+                raise Failed(f"the replay lost a host: {status['report']['reason']}")
+            return standing(status)
+
+        before = standing(cluster.status())
+        if before["state"] == "paused":
+            cluster.record("replay", before, again)
 
     def forward(self, cluster: Handle) -> None:
         def ask_the_time() -> list[int]:

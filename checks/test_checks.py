@@ -9,9 +9,9 @@ from pathlib import Path
 import history
 import pytest
 from check import Checker
-from history import Batch, Cluster, Entry, Evidence, Json, Resources
+from history import Batch, Cluster, Entry, Evidence, Json, Replay, Resources, Search
 
-SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0"]
+SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
 SECOND = 10**9
 
 
@@ -45,8 +45,21 @@ class Record:
         return (entry for entry in self.entries if entry["kind"] == "cluster")
 
     def batch(self) -> Batch:
+        """The one with every kind of verdict."""
         batches = (e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is None)
-        return max(batches, key=lambda batch: len(batch["expected"]))
+        return max((batch for batch in batches if "cut" in batch["expected"]), key=lambda batch: len(batch["expected"]))
+
+    def report(self, name: str) -> Json:
+        return next(v["report"] for v in self.batch()["readings"][-1] if v["report"]["name"] == name)
+
+    def sweep(self) -> Batch:
+        return next(e for e in self.entries if e["kind"] == "batch" and len(e["boots"]) > 48)
+
+    def replay(self) -> Replay:
+        return next(entry for entry in self.entries if entry["kind"] == "replay")
+
+    def search(self) -> Search:
+        return next(entry for entry in self.entries if entry["kind"] == "search")
 
     def cancelled_batch(self) -> Batch:
         return next(e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is not None)
@@ -71,9 +84,10 @@ class Record:
     def call(self, op: str) -> tuple[Cluster, Json]:
         return next((c, call["reply"]) for c in self.clusters() for call in c["calls"] if call["op"] == op)
 
-    def edit_line(self, kind: str, reading: Callable[[list[str]], int]) -> None:
+    def edit_line(self, kind: str, reading: Callable[[list[str]], int], evidence: Evidence | None = None) -> None:
         """Changes the reading in a line of this kind, and moves the agent's stamp along."""
-        lines, logged_ns = self.evidence()["lines"], self.evidence()["warps"][0][2]
+        evidence = evidence or self.evidence()
+        lines, logged_ns = evidence["lines"], evidence["warps"][0][2]
         index = next(i for i, line in enumerate(lines) if line[0] > logged_ns and line[2].startswith(kind))
         stamp_ns, member, text = lines[index]
         words = text.split()
@@ -176,7 +190,7 @@ def replaced_verdict(record: Record) -> None:
 
 
 def failure_that_passes(record: Record) -> None:
-    next(v for v in record.batch()["readings"][-1] if v["report"]["name"] == "cut")["report"]["outcome"] = "pass"
+    record.report("cut")["outcome"] = "pass"
 
 
 def failed_cluster_with_an_old_clock(record: Record) -> None:
@@ -225,6 +239,109 @@ def leaked_descriptors(record: Record) -> None:
     record.resources()["amounts"]["descriptors"]["agent0"] += 25
 
 
+def crash_that_passes(record: Record) -> None:
+    record.report("crashed")["outcome"] = "pass"
+
+
+def computing_that_is_not_charged(record: Record) -> None:
+    record.report("overrun")["outcome"] = "pass"
+
+
+def cancellation_that_nobody_asked_for(record: Record) -> None:
+    record.report("calm").update(outcome="incomplete", reason="its batch was cancelled")
+
+
+def pass_before_its_fault(record: Record) -> None:
+    record.report("unfinished")["outcome"] = "pass"
+
+
+def skipped_fault(record: Record) -> None:
+    record.report("cut")["faults"].pop()
+
+
+def fault_at_another_time(record: Record) -> None:
+    record.report("flushed")["faults"][0]["at_ns"] += 1
+
+
+def restart_that_is_only_reported(record: Record) -> None:
+    for boots in record.sweep()["boots"].values():
+        del boots["witness0"][1:]
+
+
+def free_run_with_another_digest(record: Record) -> None:
+    next(v for v in record.sweep()["readings"][-1] if v["report"]["name"].startswith("free"))["report"]["digest"] = "0"
+
+
+def free_run_with_other_lines(record: Record) -> None:
+    for digests in record.sweep()["outputs"].values():
+        digests[:] = ["other lines"]
+
+
+def wait_for_a_core_on_a_free_clock(record: Record) -> None:
+    """It is well within the allowance of a run that is charged."""
+    runs = [c["evidence"] for c in record.clusters() if c["evidence"] and c["setup"]["computing"] == "free"]
+    free = max(runs, key=lambda evidence: len(evidence["warps"]))
+    record.edit_line("slept", lambda words: int(words[2]) + SECOND // 50, free)
+
+
+def warp_in_a_transit(record: Record) -> None:
+    evidence = record.evidence()
+    latency_ns = next(c for c in record.clusters() if c["evidence"] is evidence)["setup"]["latency_ns"]
+    arrival_ns = next(line[0] for line in evidence["lines"] if line[2].startswith("sent")) + latency_ns
+    evidence["warps"].append((0, arrival_ns - 240_000, arrival_ns - 10_000))
+    evidence["warps"].sort(key=lambda warp: warp[1])
+
+
+def time_that_nothing_explains(record: Record) -> None:
+    record.evidence()["transit_ns"] -= 1
+
+
+def hold_that_outruns_real_time(record: Record) -> None:
+    record.call("keep")[1]["clock_ns"] += 100 * SECOND
+
+
+def replay_with_another_digest(record: Record) -> None:
+    record.replay()["original"]["report"]["digest"] = "0"
+
+
+def replay_with_other_output(record: Record) -> None:
+    record.replay()["original"]["printed"].popitem()
+
+
+def replay_that_is_refused(record: Record) -> None:
+    record.replay()["again"] = None
+
+
+def excuse_for_not_replaying(record: Record) -> None:
+    record.report("calm")["not_replayable"] = "a caller used exec"
+
+
+def session_that_replays_otherwise(record: Record) -> None:
+    record.call("replay")[1]["lines"] = "others"
+
+
+def exec_that_is_not_owned_up_to(record: Record) -> None:
+    evidence = record.call("exec")[0]["evidence"]
+    assert evidence is not None
+    evidence["not_replayable"] = None
+
+
+def stream_that_is_cut_short(record: Record) -> None:
+    next(call for call in record.call("stream")[0]["calls"] if call["op"] == "stream")["reply"] = False
+
+
+def finding_that_is_no_bug(record: Record) -> None:
+    record.search()["collected"]["findings"][0]["failure"]["message"] = "host agent1 was lost"
+
+
+def finding_that_is_not_shrunk(record: Record) -> None:
+    record.search()["reports"][0]["faults"] *= 2
+
+
+def forgotten_finding(record: Record) -> None:
+    record.search()["collected"]["findings"].clear()
+
+
 def no_load(record: Record) -> None:
     record.entries.clear()
 
@@ -260,6 +377,29 @@ PLANTS = [
     (return_of_the_removed, "stays_removed"),
     (leaked_key, "no_leak"),
     (leaked_descriptors, "no_leak"),
+    (crash_that_passes, "verdicts_are_right"),
+    (computing_that_is_not_charged, "verdicts_are_right"),
+    (cancellation_that_nobody_asked_for, "verdicts_are_right"),
+    (pass_before_its_fault, "planned_faults_happen"),
+    (skipped_fault, "planned_faults_happen"),
+    (fault_at_another_time, "planned_faults_happen"),
+    (restart_that_is_only_reported, "faults_are_felt"),
+    (free_run_with_another_digest, "free_runs_agree"),
+    (free_run_with_other_lines, "free_runs_agree"),
+    (wait_for_a_core_on_a_free_clock, "no_late_timer"),
+    (warp_in_a_transit, "no_warp_in_transit"),
+    (time_that_nothing_explains, "time_is_accounted"),
+    (hold_that_outruns_real_time, "holds_keep_real_time"),
+    (replay_with_another_digest, "replays_are_exact"),
+    (replay_with_other_output, "replays_are_exact"),
+    (replay_that_is_refused, "replays_are_exact"),
+    (excuse_for_not_replaying, "runs_are_replayable"),
+    (session_that_replays_otherwise, "sessions_replay"),
+    (exec_that_is_not_owned_up_to, "entering_is_reported"),
+    (stream_that_is_cut_short, "streams_are_whole"),
+    (finding_that_is_no_bug, "search_finds_the_bug"),
+    (finding_that_is_not_shrunk, "search_finds_the_bug"),
+    (forgotten_finding, "search_keeps_its_findings"),
     (no_load, "coverage"),
 ]
 

@@ -1,0 +1,111 @@
+"""Rules about what a run amounts to: that its faults happened, that it repeats, and what a search finds."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+from history import Batch, Json, Replay, Search
+
+END_NS = 10_000_000
+"""The end of an episode takes effect at most this much later."""
+BOOT_NS = 1_000_000_000
+"""A witness that is left alone has printed its first line by then."""
+SURE_TO_FIND = 100
+"""About one blind branch in five meets the known bug."""
+REPLAYED = ["outcome", "reason", "culprit", "exit_codes", "cluster_seconds", "seed", "date", "faults", "digest"]
+
+
+def last_verdicts(batch: Batch) -> list[Json]:
+    return batch["readings"][-1] if batch["readings"] else []
+
+
+def was_cancelled(batch: Batch, verdict: Json) -> bool:
+    """Only a verdict that came after the batch was told to cancel may give that as its reason."""
+    if batch["cancelled_at"] is None or verdict in batch["readings"][batch["cancelled_at"] - 1]:
+        return False
+    return (verdict["report"]["outcome"], verdict["report"]["reason"]) == ("incomplete", "its batch was cancelled")
+
+
+def planned_faults_happen(batch: Batch) -> Iterator[str]:
+    """Each happens once, at its exact time, if the episode lasts until then. A pass lacks only optional ones."""
+    for verdict in last_verdicts(batch):
+        report = verdict["report"]
+        planned = batch["planned"].get(report["name"], [])
+        happened = Counter((fault["at_ns"], fault["action"].split()[0]) for fault in report["faults"])
+        due = Counter(
+            (at_ns, action)
+            for at_ns, action, optional in planned
+            if at_ns < report["cluster_seconds"] * 1e9 - END_NS or (report["outcome"] == "pass" and not optional)
+        )
+        surplus = happened - Counter((at_ns, action) for at_ns, action, _ in planned)
+        if due - happened or surplus:
+            yield f"{report['name']} is {report['outcome']}, without {list(due - happened)}, with {list(surplus)}"
+
+
+def faults_are_felt(batch: Batch) -> Iterator[str]:
+    """A witness boots again when the report says that it was started again, and only then."""
+    for verdict in last_verdicts(batch):
+        report = verdict["report"]
+        for member, boots_ns in batch["boots"].get(verdict["cluster"], {}).items():
+            its_own = [fault for fault in report["faults"] if f'"{member}"' in fault["action"]]
+            starts_ns = [0] + [f["at_ns"] for f in its_own if f["action"].startswith(("restart", "relaunch"))]
+            end_ns = report["cluster_seconds"] * 1e9
+            for start_ns, next_ns in pairwise([*starts_ns, end_ns]):
+                count = sum(start_ns < boot_ns <= next_ns for boot_ns in boots_ns)
+                disturbed = any(f["at_ns"] != start_ns and abs(f["at_ns"] - start_ns) < BOOT_NS for f in its_own)
+                if count > 1 or (count == 0 and not disturbed and start_ns + BOOT_NS < end_ns):
+                    yield f"{member} of {report['name']} was started at {starts_ns}, and booted at {boots_ns}"
+
+
+def free_runs_agree(batch: Batch, first_runs: dict[tuple[str, int], tuple[str, str]]) -> Iterator[str]:
+    """With free computing, a seed gives one run on any hosts. The lines' digest is the recorder's own."""
+    for verdict in last_verdicts(batch):
+        report, outputs = verdict["report"], batch["outputs"].get(verdict["cluster"])
+        if report["name"].startswith("free") and outputs and not was_cancelled(batch, verdict):
+            run = report["digest"], outputs[0].split()[0]
+            if run != (first := first_runs.setdefault((report["name"], report["seed"]), run)):
+                yield f"{report['name']} in {verdict['cluster']} on {report['hosts']} gave {run}, and before {first}"
+
+
+def runs_are_replayable(batch: Batch) -> Iterator[str]:
+    """No caller enters them, and they generate no code. That leaves the host's CPU as a reason."""
+    for verdict in last_verdicts(batch):
+        report = verdict["report"]
+        if batch["expected"].get(report["name"]) and "cpuid" not in (report["not_replayable"] or "cpuid"):
+            yield f"{report['name']} cannot be replayed: {report['not_replayable']}"
+
+
+def replays_are_exact(replay: Replay) -> Iterator[str]:
+    original, again = replay["original"], replay["again"]
+    if again is None:
+        yield f"it was not replayed: {replay['error']}"
+        return
+    for key in REPLAYED:
+        if original["report"][key] != again["report"][key]:
+            yield f"its {key} was {original['report'][key]}, and then {again['report'][key]}"
+    if original["printed"] != again["printed"]:
+        yield f"it printed {original['printed']}, and then {again['printed']}"
+
+
+def search_finds_the_bug(search: Search) -> Iterator[str]:
+    """It finds the one bug, shrinks it to its one fault, and takes no fault of the farm for another."""
+    if search["collected"] is None:
+        yield f"it got stuck: {search['stuck']}"
+        return
+    findings = search["collected"]["findings"]
+    messages = [finding["failure"]["message"] for finding in findings]
+    may_miss = search["bug"] is None or search["collected"]["branches"] < SURE_TO_FIND
+    if messages != [search["bug"]] and (messages or not may_miss):
+        yield f"in {search['collected']['branches']} branches it found {findings}, and the bug is {search['bug']}"
+    if len(findings) != len(search["reports"]):
+        yield f"{len(findings)} findings have {len(search['reports'])} folders"
+    for finding, report in zip(findings, search["reports"], strict=False):
+        if report["outcome"] != "fail" or (finding["shrunk"] and len(report["faults"]) != 1):
+            yield f"the folder of {finding} is {report['outcome']} with {report['faults']}"
+
+
+def search_keeps_its_findings(search: Search) -> Iterator[str]:
+    for earlier, later in pairwise(search["readings"] + ([search["collected"]] if search["collected"] else [])):
+        before, after = ([status["branches"], len(status["findings"])] for status in (earlier, later))
+        if any(then > now for then, now in zip(before, after, strict=True)):
+            yield f"its branches and findings were {before}, and then {after}"
