@@ -1,0 +1,53 @@
+# Process ids in namespaces, and who judges them
+
+## The problem
+
+A process id was one number, used as a key in 29 files. In a PID namespace a thread has a number at each level, and a program must see
+only its own level's, in results, `siginfo`, socket credentials, locks, System V objects, terminals and `/proc`.
+
+## The kernel keeps its numbers, and calls translate
+
+| option | why not, or why |
+|---|---|
+| A `Pid` object in place of every number, as Linux has | Translation cannot be forgotten, but every table and comparison changes, and the notices and core files still want one plain number. |
+| Plain ids, and two maps in each namespace | The least change. But a number must outlive its thread: a group's leader may be gone, and `GETPID` of a semaphore names a process that has been reaped. The maps would never know when to forget. |
+| Plain ids inside, with a counted `Pid` that reserves the numbers | Chosen (2df3590), and the only one built. A group, a session, a message's credentials and a semaphore hold one. All else stays a `u32`, which in the initial namespace needs no translation. |
+
+The price is that a new call can forget to translate, and would pass every test outside a namespace. `ns_pids.c` has a case for each way in
+and out.
+
+Linux keeps a namespace's first process waiting in its exit until the others are reaped. Here nothing waits: the process stays in its dying
+state with no thread, and the last reaping makes it a zombie. So a power-off has no sleeper to wake.
+
+Cloning into six new namespaces costs the same as a plain fork within the noise, 354 against 341 µs, since the host's fork is nearly all of it.
+
+## Linux under QEMU as the judge
+
+A user namespace would do for PID and mount tests, but it cannot write to control groups or load a device filter, and the tests must not
+change the machine that runs them. So `guest/root/` runs on Debian's Linux 6.1 under software emulation, at about 6 s a test. QEMU's clock
+counts instructions and skips idle time, so the tests of CPU shares and of a 3 s time-out do not depend on the host's load. That has a trap: a
+test that hung sat there until it was killed from outside, so the machine now ends it by its own clock.
+
+## Filters
+
+Both interpreters are our own, in about 450 lines. The maintained `rbpf` runs eBPF without `std`, but was not tried: it has no classic BPF, and what is wanted here is
+mostly Linux's rules for refusing a program, so that a run needs no checks.
+
+Tests feed the same random programs to both kernels and compare what is accepted and computed. That found one wrong guess at once: Linux lets
+a device filter read single bytes only of the context's first word.
+
+containerd's filter is a list of 983 instructions. With one of that length, a `getppid` took:
+
+| | ns |
+|---|---|
+| no filter | 52 |
+| the filter run at every call (2d26120) | 2,841 |
+| remembering each call that it allowed without reading an argument (50582b7) | 51 to 66 |
+
+Linux works those out when a filter is loaded. Noting them on the first run needs no second interpreter.
+
+The vDSO sometimes traps where Linux's would not, to let the scheduler in. Such a call skips the filters, or a filter that forbids
+`clock_gettime` would strike at a moment that the program cannot see.
+
+runc cannot attach a device filter until it has loaded a socket filter as a probe. So one of that type loads, if it reads nothing, and cannot
+be attached.
