@@ -59,3 +59,7 @@ folder was a new inode at each lookup, with no watches. The episode's test now a
 A node that lost power 15 s after starting a pod could never restart it, in about half of the runs. That looked like a fault in mounts, and
 was the disk model at work: containerd writes a CNI result without a flush, and then cannot read the empty file. Real clusters meet the
 same ([containerd's report](https://github.com/containerd/containerd/issues/8197)). The example's nodes now keep those files on a tmpfs.
+
+Once computing was charged only as debt, the nodes took 13 times as many turns. containerd times its own garbage collection, which is a
+commit with two flushes, and then sleeps for 50 times as long. A flush took no time, so it measured 700 ns and woke every millisecond. Alone
+for 100 s it made 102,686 warps; with flushes of 250 µs, 10,190; and with 1 ms, 3,393. So every flush now takes time (c87f662).

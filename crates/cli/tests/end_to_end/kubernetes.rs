@@ -44,7 +44,7 @@ fn the_other_controller_manager_takes_over_on_four_hosts() {
 }
 
 #[test]
-fn real_nodes_keep_their_timers_in_two_branches() {
+fn real_nodes_keep_their_timers_in_two_branches_and_in_a_replay() {
     let scratch = Scratch::new();
     scratch.lockstep(&["run", repository("examples/kubernetes/pods.toml").to_str().unwrap(), "--out", "out"]).exits(0);
     for episode in ["kubernetes-pods.power-loss", "kubernetes-pods.partition"] {
@@ -53,5 +53,11 @@ fn real_nodes_keep_their_timers_in_two_branches() {
         // The pods would run even if the kubelet could not measure them.
         let log = scratch.read(&format!("out/{episode}/node0.stderr"));
         assert!(log.contains("Started kubelet") && !log.contains("failed to construct signal"), "{log}");
+    }
+    scratch.lockstep(&["replay", "out/kubernetes-pods.power-loss", "--out", "again"]).exits(0);
+    for log in ["driver.stdout", "api.stderr", "node2.stderr"] {
+        let [first, second] =
+            ["out", "again"].map(|run| scratch.read(&format!("{run}/kubernetes-pods.power-loss/{log}")));
+        assert!(first == second, "{log} differs");
     }
 }
