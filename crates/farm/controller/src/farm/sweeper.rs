@@ -245,7 +245,7 @@ pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
 
 impl Farm {
     /// A batch's files stay as long as its results, since a folder of results has a copy of them.
-    fn files_in_use(&self) -> HashSet<String> {
+    pub(super) fn files_in_use(&self) -> HashSet<String> {
         let mut digests = HashSet::new();
         for batch in self.batches.values() {
             digests.extend(batch.uploads.iter().flatten().chain([&batch.record.submission]).cloned());

@@ -15,7 +15,7 @@ use lockstep_api::{
 use lockstep_episode::{Episode, Programs};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-const BATCH: &str = "batch";
+pub const BATCH: &str = "batch";
 const HOST: &str = "host";
 const BRANCHES: &str = "fork_at = '1s'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['true']\n\
                         [[branch]]\nname = 'x'\n[[branch]]\nname = 'y'\n[[branch]]\nname = 'z'";
@@ -32,13 +32,13 @@ async fn until(leader: &Leader, done: impl Fn(&super::Farm) -> bool) {
     leader.journal.durable().await.unwrap();
 }
 
-struct Stores {
+pub struct Stores {
     controller: Arc<Controller>,
     folder: tempfile::TempDir,
 }
 
 impl Stores {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (store, objects) = (Store::in_memory(), Objects::in_folder(folder.path(), false).unwrap());
         let (token, url, retention) = ("token".to_owned(), "http://127.0.0.1:1".to_owned(), Duration::MAX);
@@ -47,7 +47,7 @@ impl Stores {
     }
 
     /// Does the work in a new term, which ends early if it has more than this many writes to make.
-    async fn term<T>(&self, writes: usize, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> Option<T> {
+    pub async fn term<T>(&self, writes: usize, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> Option<T> {
         let store = &self.controller.config.store;
         let (journal, writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
         let leader = Leader::load(self.controller.clone(), journal).await.unwrap();
@@ -96,7 +96,7 @@ async fn add(leader: &Leader, id: ClusterId, origin: Origin) {
     leader.hand_in(id, 0, Upload::Output, stream::iter([Ok("output".into())]).boxed()).await.unwrap();
 }
 
-async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
+pub async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
     let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search: None };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());

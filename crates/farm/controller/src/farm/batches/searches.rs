@@ -9,6 +9,7 @@ use crate::{
     source::{Searching, Snapshot},
     store::Write,
 };
+use futures_util::future::try_join_all;
 use lockstep_api::{BatchState, ClusterId, ErrorKind, Result, SearchStatus};
 use lockstep_episode::Source;
 use serde::de::IgnoredAny;
@@ -95,6 +96,7 @@ impl<'a> Searches<'a> {
             Inspector::of(self.leader).wait(run).await?;
             self.leader.upload_recording(run).await
         };
+        let _accepting = self.leader.accepting.read().await;
         cell.get_or_try_init(upload).await.cloned()
     }
 
@@ -134,16 +136,27 @@ impl<'a> Searches<'a> {
             let snapshot = searching.snapshot(is_last);
             (folder, serde_json::to_vec(&snapshot)?, snapshot.status, is_last, batch.storing.token())
         };
+        // Nothing would ever delete the folder of a batch that the store does not get to know of.
+        self.leader.journal.durable().await?;
         let digest = self.leader.objects().put_in_batch(&folder, json).await?;
         let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, status), is_last);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
             self.leader.objects().delete_in_batch(&folder, &earlier).await?;
         }
-        for digest in uploads {
-            self.leader.objects().delete_file(&digest).await?;
+        self.delete_unused(uploads).await
+    }
+
+    /// Files are stored by content, and two runs can have the same recording.
+    async fn delete_unused(self, uploads: Vec<String>) -> Result<()> {
+        if uploads.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let _no_uploads = self.leader.accepting.write().await;
+        let in_use = self.leader.farm().files_in_use();
+        self.leader.journal.still_leads().await?;
+        let unused = uploads.iter().filter(|digest| !in_use.contains(*digest));
+        try_join_all(unused.map(|digest| self.leader.objects().delete_file(digest))).await.map(drop)
     }
 
     /// Gives the snapshot and the uploads that are to be deleted once this is durable.
@@ -178,5 +191,26 @@ impl<'a> Searches<'a> {
         }
         released.into_iter().for_each(|run| self.leader.discard(farm, run, vec![Write::Delete(kept_key(id, run))]));
         (earlier, unused.iter().filter_map(|recording| digest_of(recording).cloned()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::farm::tests::{BATCH, Stores, add_trunk};
+
+    #[tokio::test]
+    async fn a_recording_stays_while_any_kept_run_has_the_same_one() {
+        let work = async |leader: &Arc<Leader>| {
+            add_trunk(leader).await;
+            let digest = leader.objects().put_value(&"a recording").await.unwrap();
+            let twin = Arc::new(OnceCell::from(Source::Stored(digest.clone())));
+            for (recordings, stays) in [(HashMap::from([(ClusterId(1), twin)]), true), (HashMap::new(), false)] {
+                leader.farm().batches.get_mut(BATCH).unwrap().stored.recordings = recordings;
+                Searches::of(leader).delete_unused(vec![digest.clone()]).await.unwrap();
+                assert_eq!(leader.objects().file_date_s(&digest).await.unwrap().is_some(), stays);
+            }
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
     }
 }
