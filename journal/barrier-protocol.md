@@ -1,5 +1,7 @@
 # The barrier protocol
 
+The protocol below was replaced in 911f6f1; [time-model.md](time-model.md) says by what.
+
 ## The problem
 
 Seven etcd members and a driver go idle about 2,000 times per simulated second, so a nine-minute episode has a million chances to
@@ -10,7 +12,7 @@ took 180 µs, longer than most gaps, so most were declined: it made 171,000 warp
 
 Both protocols were built on one core, so that they shared the clock, the counts, the limit, the stops and the model check. The
 plain one differed in three rules: the token stayed on host 0, a host voted only when asked, and everyone was released after
-each warp. It is the default at the tag `baseline` (caf5ad6), and was last in the tree at b7f6742.
+each warp. It is the default at caf5ad6, and was last in the tree at b7f6742.
 
 The one that stayed has standing votes, a travelling token and loans, as [docs/warps.md](../docs/warps.md) describes.
 

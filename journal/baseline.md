@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit caf5ad6. It is the first that ran the etcd episode on four agents. It has the plain barrier (pause, vote, log,
+The baseline is commit caf5ad6. It is the first that ran the etcd episode on four agents. It has the plain barrier (pause, vote, log,
 resume, with a flush before the resume only under `LOCKSTEP_FLUSH_BEFORE_RESUME=1`), no loans, and a host call for every clock reading. It already patches call sites.
 
 Its figures, from single runs on a 32-vCPU Xeon VM at a load of 30 to 70:

@@ -1,5 +1,7 @@
 # The cost of a hand-off
 
+The relay became the window in 911f6f1; [twice-as-fast.md](twice-as-fast.md) goes on from here.
+
 **Problem.** On one host a warp itself is nearly free, and the time goes into switching between processes. An etcd episode
 (seven members and a driver, nine minutes) takes 550,000 to 680,000 turns. Of 550,000 in one run, 380,000 were a timer that
 woke a member which then sent nothing: about 10 µs each, and 2.5 µs more in the agent. A bare futex round trip through the agent is 4.3 µs.

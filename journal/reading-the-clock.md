@@ -1,5 +1,7 @@
 # How a guest reads the clock
 
+Since 911f6f1 the clock is [not the host's](time-model.md), and the trap is never lifted.
+
 **Problem.** `rdtsc` shows real time, so the host must trap it. But the trap is for the whole process, so the guest kernel loses
 the counter too, and each of its readings becomes a host call. A trace of one etcd leader showed 28,000 clock reads in 10 s
 beside 10,000 other calls.

@@ -1,5 +1,7 @@
 # Who runs next, and for how long
 
+These rules were replaced in 911f6f1; [time-model.md](time-model.md) says by what.
+
 **Problem.** A cluster's members on one host share a core and run in turns. While one computes, the clock passes others' timers and
 packets. On separate machines those would have been served at once, and jump mode promises that no timer is later than there.
 
