@@ -150,6 +150,27 @@ impl Action {
         }
     }
 
+    /// Makes two members change places.
+    pub fn swap(&mut self, one: u16, other: u16) {
+        let named = match self {
+            Self::Kill { member, .. }
+            | Self::Restart { member, .. }
+            | Self::Freeze { member }
+            | Self::Thaw { member }
+            | Self::Disk { member, .. }
+            | Self::Crash { member }
+            | Self::Relaunch { member }
+            | Self::Clock { member, .. }
+            | Self::Throttle { member, .. } => vec![member],
+            Self::Partition { sides, .. } => sides.iter_mut().flatten().collect(),
+            Self::Link { from, to, .. } => vec![from, to],
+            Self::Heal => Vec::new(),
+        };
+        for member in named.into_iter().filter(|member| [one, other].contains(member)) {
+            *member = if *member == one { other } else { one };
+        }
+    }
+
     /// The action that ends this one, if it lasts. `latency_ns` is the episode's.
     pub fn undoing(&self, latency_ns: u64) -> Option<Self> {
         let undoing = match *self {

@@ -3,6 +3,7 @@
 //! A fault that is not needed may still delay all that follows, so that without it the other faults miss their moments.
 //! A fault's *cue* is the line that came just before it. When a try shows that a cue has moved, the faults move with it.
 
+use crate::failure::table;
 use lockstep_episode::Span;
 use lockstep_record::{Record, signs::Sign};
 use serde::{Deserialize, Serialize};
@@ -38,7 +39,8 @@ impl Cue {
     }
 }
 
-/// Finds the first fault that missed its cue in a run, and moves it and all later ones to where that line came nearest.
+/// Finds the first fault that missed its cue in a run, and moves it and all later ones to where that line came nearest. If another
+/// member of the table printed it, as when another leads, the two change places in those faults.
 ///
 /// It forgets the cues up to that one, so that doing this again and again ends.
 pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> Option<()> {
@@ -51,10 +53,55 @@ pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> 
     // Faults that did not overlap must not come to.
     let earliest_ns =
         earlier.iter().map(|span| if span.end_ns() <= old_ns { span.end_ns() } else { span.start.at_ns }).max();
+    let table = table(&record.members.get(usize::from(cue.member))?.name);
+    let peers = record.members.iter().filter(|peer| self::table(&peer.name) == table);
+    let printed = peers.flat_map(|peer| lines(record, peer.index).iter().map(|line| (peer.index, line)));
     let cued =
-        lines(record, cue.member).iter().filter(|line| line.shape == cue.shape).map(|line| line.at_ns + cue.delay_ns);
-    let new_ns = cued.filter(|at_ns| Some(*at_ns) > earliest_ns).min_by_key(|at_ns| at_ns.abs_diff(old_ns))?;
+        printed.filter(|(_, line)| line.shape == cue.shape).map(|(peer, line)| (peer, line.at_ns + cue.delay_ns));
+    let cued = cued.filter(|(_, at_ns)| Some(*at_ns) > earliest_ns);
+    let (peer, new_ns) = cued.min_by_key(|(peer, at_ns)| (at_ns.abs_diff(old_ns), *peer != cue.member))?;
+    for fault in later.iter_mut().flat_map(|span| std::iter::once(&mut span.start).chain(&mut span.end)) {
+        fault.action.swap(cue.member, peer);
+    }
+    for later in cues.iter_mut().flatten().filter(|later| [cue.member, peer].contains(&later.member)) {
+        later.member = if later.member == peer { cue.member } else { peer };
+    }
     super::shift(spans, old_ns, new_ns);
     cues[..=missed].fill(None);
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::{Action, Fault};
+    use lockstep_record::{MemberRecord, signs::Signs};
+
+    /// Two nodes, one of which prints a line at this time.
+    fn record(printer: u16, at_ns: u64) -> Record {
+        let member = |index| {
+            let lines =
+                Vec::from_iter((index == printer).then(|| Sign { at_ns, quiet_ns: 0, shape: 1, numbers: Vec::new() }));
+            let signs = Some(Signs { lines, ..Signs::default() });
+            MemberRecord { index, name: format!("node{index}"), signs, ..MemberRecord::default() }
+        };
+        Record { members: (0..2).map(member).collect(), ..Record::default() }
+    }
+
+    fn freeze(member: u16, at_ns: u64) -> Span {
+        Span {
+            start: Fault::new(at_ns, Action::Freeze { member }),
+            end: Some(Fault::new(at_ns + 7, Action::Thaw { member })),
+        }
+    }
+
+    #[test]
+    fn faults_follow_their_cue_to_another_time_and_member() {
+        let mut spans = [freeze(0, 105), freeze(1, 200)];
+        let mut cues = [Cue::of(&spans[0], &record(0, 100)), None];
+        assert_eq!(follow(&mut spans, &mut cues, &record(0, 100)), None);
+        assert_eq!(follow(&mut spans, &mut cues, &record(1, 40)), Some(()));
+        assert_eq!(spans, [freeze(1, 45), freeze(0, 140)]);
+        assert_eq!(follow(&mut spans, &mut cues, &record(0, 900)), None);
+    }
 }
