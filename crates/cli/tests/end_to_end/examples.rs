@@ -75,7 +75,7 @@ fn go_node_and_tokio_retry_across_partitions() {
 }
 
 /// Runs an example, and checks that each branch passed at its first attempt and skipped time.
-fn check_reports_of_branches(name: &str, branches: [&str; 2], flags: &[&str]) {
+fn check_reports_of_branches(name: &str, branches: [&str; 2], flags: &[&str]) -> Scratch {
     let scratch = Scratch::new();
     scratch.run_example(name, name, flags).exits(0);
     for branch in branches {
@@ -83,6 +83,17 @@ fn check_reports_of_branches(name: &str, branches: [&str; 2], flags: &[&str]) {
         assert_eq!((&report["outcome"], &report["attempts"]), (&json!("pass"), &json!(1)), "{report:#}");
         assert!(report["skipped_seconds"].as_f64().unwrap() > 20.0, "{report:#}");
     }
+    scratch
+}
+
+#[test]
+fn rabbitmq_loses_no_confirmed_message_and_replays() {
+    check_reports_of_branches("rabbitmq", ["power-loss", "cut-off"], &[]).check_replay("rabbitmq.power-loss", &[]);
+}
+
+#[test]
+fn galera_catches_up_and_replays() {
+    check_reports_of_branches("galera", ["power-loss", "cut-off"], &[]).check_replay("galera.power-loss", &[]);
 }
 
 #[test]
@@ -96,8 +107,9 @@ fn supervisors_back_off_on_four_hosts() {
 }
 
 #[test]
-fn zookeeper_recovers_on_one_host() {
-    check_reports_of_branches("zookeeper", ["leader-loss", "session-expiry"], &[]);
+fn zookeeper_recovers_on_one_host_and_replays() {
+    let scratch = check_reports_of_branches("zookeeper", ["leader-loss", "session-expiry"], &[]);
+    scratch.check_replay("zookeeper.leader-loss", &[]);
 }
 
 #[test]

@@ -80,7 +80,8 @@ impl Region {
     fn is_continued_by(&self, next: &Self) -> bool {
         let follows = self.offset + self.bytes() as u64 == next.offset;
         let same_pages = match (&self.backing, &next.backing) {
-            (Backing::Zero, Backing::Zero) => true,
+            // A file such as a context of asynchronous I/O is found again through its page.
+            (Backing::Zero, Backing::Zero) => self.file.as_ref().map(Rc::as_ptr) == next.file.as_ref().map(Rc::as_ptr),
             (Backing::File(one), Backing::File(other)) => follows && Rc::ptr_eq(one, other),
             (Backing::Shared(one), Backing::Shared(other)) => follows && Rc::ptr_eq(one, other),
             _ => false,
