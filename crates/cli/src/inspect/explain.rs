@@ -8,7 +8,7 @@ use crate::{
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
-use lockstep_api::{Declined, Pauses, Record};
+use lockstep_api::{Declined, Pauses, RealTime, Record};
 use serde::Serialize;
 use std::{cmp::Reverse, fmt, path::PathBuf};
 
@@ -39,8 +39,14 @@ struct Explanation<'a> {
     cluster_ns: u64,
     wall_ns: u64,
     skipped_ns: u64,
-    /// Idle time that was lived through.
+    busy_ns: u64,
+    /// Idle time that was not skipped: the sum of the next two.
     waited_ns: u64,
+    transit_ns: u64,
+    paced_ns: u64,
+    /// Older results do not have it.
+    real_time: Option<RealTimeShares>,
+    would_gain_from_latency: bool,
     warps: u64,
     pause_us: Pauses,
     declined: Declined,
@@ -78,21 +84,58 @@ struct SlackGain {
     saved_ns: u64,
 }
 
+/// The four parts make up the real time. On several hosts, each is their mean.
+#[derive(Serialize)]
+struct RealTimeShares {
+    hosts: u64,
+    guests_ns: u64,
+    hand_offs_ns: u64,
+    agent_ns: u64,
+    waiting_ns: u64,
+}
+
+impl RealTimeShares {
+    fn new(record: &Record) -> Option<Self> {
+        let RealTime { hosts, guests_ns, hand_offs_ns, waiting_ns } = record.real_time;
+        let [guests_ns, hand_offs_ns, waiting_ns] = [guests_ns, hand_offs_ns, waiting_ns].map(|ns| ns / hosts.max(1));
+        let agent_ns = record.wall_ns.saturating_sub(guests_ns + hand_offs_ns + waiting_ns);
+        (hosts > 0).then_some(Self { hosts, guests_ns, hand_offs_ns, agent_ns, waiting_ns })
+    }
+
+    /// Hosts wait for each other at the end of every window, and `latency` bounds a window. Longer ones help only if
+    /// members have work at the same time: requests and replies alternate whatever the latency.
+    fn would_gain_from_latency(&self, record: &Record) -> bool {
+        let members_busy_ns: u64 = record.members.iter().map(|member| member.busy_ns).sum();
+        let work_overlaps = members_busy_ns > record.busy_ns + record.busy_ns / 4;
+        self.hosts > 1 && work_overlaps && self.waiting_ns.saturating_sub(record.paced_ns) > record.wall_ns / 4
+    }
+}
+
 impl SlackGain {
-    /// A slack warp goes to the last timer that is armed within the slack. So at best, warps shorter than the slack
-    /// join up into ones of that length. But the most frequent timer is only absorbed while another is in reach.
+    /// An idle member sleeps on to its last timer within the slack, so its most frequent one is absorbed while another
+    /// is in reach. Long waits end together, so at best, warps shorter than the slack join up into ones of that length.
     ///
-    /// A warp that goes saves its pause. What it saves of the programs' own work depends on them, and is left out.
+    /// A wake-up that goes saves its share of its thread's CPU time, and a warp that goes its share of the hand-offs.
     fn estimate(record: &Record, slack_ns: u64) -> Self {
+        let Declined { short, message, .. } = record.declined;
+        let (mut saved_ns, mut most_kept) = (0.0, 0.0_f64);
+        for member in &record.members {
+            let Some(most) = member.wakeups.values().max_by_key(|owner| owner.count) else { continue };
+            let others = member.wakeups.values().map(|owner| owner.count).sum::<u64>() - most.count;
+            // Where most idle spells are too short for a warp, the timer is one that polls in runs.
+            let (span_ns, spells) =
+                if short > record.warps { (record.transit_ns, short + message) } else { (record.clock_ns, most.count) };
+            let in_reach = others as f64 * slack_ns as f64 * spells as f64 / span_ns.max(1) as f64;
+            let absorbed = (in_reach / most.count.max(1) as f64).min(1.0);
+            saved_ns += absorbed * most.busy_ns as f64;
+            most_kept = most_kept.max((1.0 - absorbed) * most.count as f64);
+        }
         let kept = |(gap_ns, count): (u64, u64)| count as f64 * (gap_ns as f64 / slack_ns as f64).min(1.0);
         let joined: f64 = record.gaps.buckets().map(kept).sum();
-        let owners = record.members.iter().flat_map(|member| member.wakeups.values());
-        let most = owners.map(|owner| owner.count).max().unwrap_or(0).min(record.warps);
-        let in_reach = (record.warps - most) as f64 * slack_ns as f64 / record.clock_ns.max(1) as f64;
-        let warps = (joined.max(most as f64 * (1.0 - in_reach)).ceil() as u64).min(record.warps);
-        let paused_ns: f64 = record.pauses.buckets().map(|(pause_ns, count)| pause_ns as f64 * count as f64).sum();
-        let mean_pause_ns = paused_ns / record.pauses.count().max(1) as f64;
-        Self { slack_ns, warps, saved_ns: ((record.warps - warps) as f64 * mean_pause_ns) as u64 }
+        let warps = (joined.max(most_kept).ceil() as u64).min(record.warps);
+        let hand_offs_ns = record.real_time.hand_offs_ns as f64;
+        saved_ns += hand_offs_ns * (record.warps - warps) as f64 / (record.warps + message).max(1) as f64;
+        Self { slack_ns, warps, saved_ns: saved_ns as u64 / record.real_time.hosts.max(1) }
     }
 }
 
@@ -114,12 +157,19 @@ impl<'a> Explanation<'a> {
                 busy_ns: wakeups.busy_ns,
             })
         });
+        let (waited_ns, real_time) = (record.idle_ns.saturating_sub(record.skipped_ns), RealTimeShares::new(record));
         Self {
             name,
             cluster_ns: record.clock_ns,
             wall_ns: record.wall_ns,
             skipped_ns: record.skipped_ns,
-            waited_ns: record.idle_ns.saturating_sub(record.skipped_ns),
+            // Older results have only the idle time, all of which was paced or skipped.
+            busy_ns: record.clock_ns.saturating_sub(record.idle_ns),
+            waited_ns,
+            transit_ns: record.transit_ns,
+            paced_ns: waited_ns.saturating_sub(record.transit_ns),
+            would_gain_from_latency: real_time.as_ref().is_some_and(|real| real.would_gain_from_latency(record)),
+            real_time,
             warps: record.warps,
             pause_us: (&record.pauses).into(),
             declined: record.declined,
@@ -131,21 +181,46 @@ impl<'a> Explanation<'a> {
 
     fn write_totals(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { name, pause_us: Pauses { p50, p99, .. }, .. } = self;
-        let awake_ns = self.cluster_ns.saturating_sub(self.skipped_ns + self.waited_ns);
-        let [cluster, wall, skipped, waited, awake] =
-            [self.cluster_ns, self.wall_ns, self.skipped_ns, self.waited_ns, awake_ns].map(nanoseconds);
-        writeln!(out, "{name} covered {cluster} of cluster time in {wall}.")?;
-        writeln!(out, "  {awake:>7} awake: some member was running")?;
-        writeln!(out, "  {waited:>7} idle, but not skipped")?;
+        let [cluster, wall, busy, transit, paced, skipped] =
+            [self.cluster_ns, self.wall_ns, self.busy_ns, self.transit_ns, self.paced_ns, self.skipped_ns]
+                .map(nanoseconds);
+        writeln!(out, "{name} covered {cluster} of cluster time in {wall}.\n\nCluster time:")?;
+        writeln!(out, "  {busy:>7} busy: some member was computing")?;
+        writeln!(out, "  {transit:>7} transit: packets' flights and very short waits, which take no real time")?;
+        writeln!(out, "  {paced:>7} paced: idle, but held to the stock clock")?;
         let warps = HumanCount(self.warps);
         writeln!(out, "  {skipped:>7} skipped by {warps} warps, with pauses of {p50:.2}us (p50) and {p99:.2}us (p99)")
+    }
+
+    fn write_real_time(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Some(real) = &self.real_time else { return Ok(()) };
+        let (title, awaited) = match real.hosts {
+            1 => (String::new(), "waiting for the stock clock"),
+            hosts => (format!(", as the mean of {hosts} hosts"), "waiting for other hosts, or for the stock clock"),
+        };
+        writeln!(out, "\nReal time{title}:")?;
+        for (ns, meaning) in [
+            (real.guests_ns, "members' programs and kernels"),
+            (real.hand_offs_ns, "hand-offs between members, and waiting for the core"),
+            (real.agent_ns, "the agent: packets, output, logs and faults"),
+            (real.waiting_ns, awaited),
+        ] {
+            writeln!(out, "  {:>7} {:>3.0}% {meaning}", nanoseconds(ns), percent(ns, self.wall_ns))?;
+        }
+        if self.would_gain_from_latency {
+            writeln!(
+                out,
+                "Members compute at once, and their hosts wait for each other. A larger `latency`, up to 10ms,"
+            )?;
+            writeln!(out, "would buy some of that back.")?;
+        }
+        Ok(())
     }
 
     fn write_costs(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let all_busy_ns: u64 = self.members.iter().map(|member| member.busy_ns).sum();
         let members = self.members.iter().map(|member| {
-            let (busy, share) =
-                (nanoseconds(member.busy_ns), 100.0 * member.busy_ns as f64 / all_busy_ns.max(1) as f64);
+            let (busy, share) = (nanoseconds(member.busy_ns), percent(member.busy_ns, all_busy_ns));
             let counts = [member.turns, member.warps, member.packets_sent, member.flushes].map(HumanCount);
             format!("{}\t{busy}\t{share:.0}%\t{}", member.name, counts.iter().format("\t"))
         });
@@ -161,7 +236,12 @@ impl<'a> Explanation<'a> {
             let owner = harmless(timer.owner).replace('\t', " ");
             format!("{}\t{owner}\t{}\t{every}\t{busy}", timer.member, HumanCount(timer.wakeups))
         });
-        section(out, "Threads and timers, by how often they woke it", "MEMBER\tOWNER\tWAKE-UPS\tEVERY\tBUSY", timers)
+        section(
+            out,
+            "Threads and timers, by how often they woke it",
+            "MEMBER\tOWNER\tWAKE-UPS\tEVERY\tHOST CPU",
+            timers,
+        )
     }
 
     fn write_warps(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -177,13 +257,17 @@ impl<'a> Explanation<'a> {
         let declined = reasons.iter().filter(|(count, ..)| *count > 0).sorted().rev();
         let declined = declined.map(|(count, reason, meaning)| format!("{reason}\t{}\t{meaning}", HumanCount(*count)));
         section(out, "What declined warps", "REASON\tTIMES\tMEANING", declined)?;
-        let gains = self.slack.iter().filter(|gain| gain.warps < self.warps).map(|gain| {
+        let gains = self.slack.iter().filter(|gain| gain.warps < self.warps || gain.saved_ns > 0).map(|gain| {
             let slack = lockstep_episode::units::format_duration(gain.slack_ns);
-            let share = 100.0 * gain.saved_ns as f64 / self.wall_ns.max(1) as f64;
+            let share = percent(gain.saved_ns, self.wall_ns);
             format!("--slack {slack}\t{}\t{} ({share:.0}%)", HumanCount(gain.warps), nanoseconds(gain.saved_ns))
         });
-        section(out, "What slack would gain, roughly", "WITH\tWARPS\tPAUSES SAVED", gains)
+        section(out, "What slack would gain, roughly", "WITH\tWARPS\tREAL TIME SAVED", gains)
     }
+}
+
+fn percent(part: u64, whole: u64) -> f64 {
+    100.0 * part as f64 / whole.max(1) as f64
 }
 
 fn section(out: &mut fmt::Formatter, title: &str, header: &str, mut rows: impl Iterator<Item = String>) -> fmt::Result {
@@ -201,6 +285,7 @@ fn section(out: &mut fmt::Formatter, title: &str, header: &str, mut rows: impl I
 impl fmt::Display for Explanation<'_> {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         self.write_totals(out)?;
+        self.write_real_time(out)?;
         self.write_costs(out)?;
         self.write_warps(out)
     }
@@ -212,10 +297,10 @@ mod tests {
 
     #[test]
     fn slack_joins_short_warps_and_leaves_long_ones() {
-        let mut record = Record { warps: 1010, ..Record::default() };
+        let real_time = RealTime { hosts: 1, hand_offs_ns: 7070, ..RealTime::default() };
+        let mut record = Record { warps: 1010, real_time, ..Record::default() };
         (0..1000).for_each(|_| record.gaps.record(1023));
         (0..10).for_each(|_| record.gaps.record(1 << 30));
-        record.pauses.record(7);
         assert_eq!(SlackGain::estimate(&record, 1000), SlackGain { slack_ns: 1000, warps: 1010, saved_ns: 0 });
         assert_eq!(SlackGain::estimate(&record, 1 << 20), SlackGain { slack_ns: 1 << 20, warps: 11, saved_ns: 6993 });
     }

@@ -23,7 +23,7 @@ pub use cluster::{
 };
 pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
-pub use lockstep_record::{Declined, Outcome, Record};
+pub use lockstep_record::{Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
 pub use report::{AppliedFault, Notice, Pauses, Report};
 pub use search::{FailureKind, Finding, Goal, SearchSettings, SearchStatus};

@@ -49,6 +49,8 @@ pub struct Record {
     pub seed: Option<u64>,
     /// The real time for which the cluster was running.
     pub wall_ns: u64,
+    #[serde(default)]
+    pub real_time: RealTime,
     pub warps: u64,
     /// The time in which all members were idle, skipped or not.
     pub idle_ns: u64,
@@ -87,6 +89,29 @@ pub struct Record {
     /// It stopped early, to be started again with the counters that it has learned.
     #[serde(default)]
     pub starts_again: bool,
+}
+
+/// Where the real time went, summed over the cluster's hosts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RealTime {
+    /// Zero in results that do not say.
+    pub hosts: u64,
+    /// The CPU time of members' programs and kernels.
+    pub guests_ns: u64,
+    /// Passing the turn on, and waiting for the core.
+    pub hand_offs_ns: u64,
+    /// Waiting for other hosts, or for the stock clock.
+    pub waiting_ns: u64,
+}
+
+impl RealTime {
+    fn merge(&mut self, other: Self) {
+        self.hosts += other.hosts;
+        self.guests_ns += other.guests_ns;
+        self.hand_offs_ns += other.hand_offs_ns;
+        self.waiting_ns += other.waiting_ns;
+    }
 }
 
 /// Idle spells that were not skipped at once, by reason.
@@ -229,6 +254,7 @@ impl Record {
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);
+        self.real_time.merge(other.real_time);
         self.warps = self.warps.max(other.warps);
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);
         // Each stretch of time is counted by the part that had the token.

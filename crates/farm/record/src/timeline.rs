@@ -1,6 +1,7 @@
 //! Where cluster time went, in bounded space however long the episode is.
 
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Series over cluster time. Item `i` of each covers `i * bucket_ns..(i + 1) * bucket_ns`, and missing items are zero.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,20 +26,16 @@ impl Timeline {
 
     pub fn add_skipped(&mut self, from_ns: u64, to_ns: u64) {
         self.cover(to_ns);
-        let shift = self.bucket_ns.trailing_zeros();
-        for bucket in from_ns >> shift..=to_ns >> shift {
-            let overlap_ns = to_ns.min((bucket + 1) << shift) - from_ns.max(bucket << shift);
-            add(&mut self.skipped_ns, bucket, overlap_ns);
-        }
+        spread(&mut self.skipped_ns, self.bucket_ns, from_ns..to_ns, to_ns - from_ns);
     }
 
-    /// Counts a short run in the bucket where it ended.
-    pub fn add_busy(&mut self, member: usize, at_ns: u64, busy_ns: u64) {
-        self.cover(at_ns);
+    /// A member ran for `busy_ns` of this span, at times that are not known.
+    pub fn add_busy(&mut self, member: usize, span_ns: Range<u64>, busy_ns: u64) {
+        self.cover(span_ns.end);
         if member >= self.busy_ns.len() {
             self.busy_ns.resize_with(member + 1, Vec::new);
         }
-        add(&mut self.busy_ns[member], at_ns >> self.bucket_ns.trailing_zeros(), busy_ns);
+        spread(&mut self.busy_ns[member], self.bucket_ns, span_ns, busy_ns);
     }
 
     /// Joins another part's timeline. Parts have their own members, and see the same warps.
@@ -66,12 +63,18 @@ impl Timeline {
     }
 }
 
-fn add(series: &mut Vec<u64>, bucket: u64, ns: u64) {
-    let bucket = bucket as usize;
-    if bucket >= series.len() {
-        series.resize(bucket + 1, 0);
+/// Shares `total_ns` evenly over a span.
+fn spread(series: &mut Vec<u64>, bucket_ns: u64, span_ns: Range<u64>, total_ns: u64) {
+    let shift = bucket_ns.trailing_zeros();
+    let (first, last) = ((span_ns.start >> shift) as usize, (span_ns.end >> shift) as usize);
+    series.resize(series.len().max(last + 1), 0);
+    let mut given_ns = 0;
+    for (bucket, sum) in series.iter_mut().enumerate().take(last).skip(first) {
+        let passed_ns = u128::from(((bucket as u64 + 1) << shift) - span_ns.start);
+        let share_ns = (passed_ns * u128::from(total_ns) / u128::from(span_ns.end - span_ns.start)) as u64;
+        *sum += share_ns - std::mem::replace(&mut given_ns, share_ns);
     }
-    series[bucket] += ns;
+    series[last] += total_ns - given_ns;
 }
 
 #[cfg(test)]
@@ -84,11 +87,13 @@ mod tests {
             let (mut timeline, mut now_ns) = (Timeline::default(), 0);
             for (bits, shift) in &gaps {
                 timeline.add_skipped(now_ns, now_ns + (bits >> shift));
+                timeline.add_busy(0, now_ns..now_ns + (bits >> shift), bits >> shift);
                 now_ns += bits >> shift;
-                timeline.add_busy(1, now_ns, 7);
+                timeline.add_busy(1, now_ns / 2..now_ns, 7);
             }
             assert_eq!(timeline.skipped_ns.iter().sum::<u64>(), now_ns);
-            assert_eq!(timeline.busy_ns.iter().flatten().sum::<u64>(), 7 * gaps.len() as u64);
+            assert_eq!(timeline.busy_ns.iter().flatten().sum::<u64>(), now_ns + 7 * gaps.len() as u64);
+            assert!(timeline.busy_ns.first().is_none_or(|busy_ns| *busy_ns == timeline.skipped_ns));
             assert!(timeline.skipped_ns.len() as u64 <= Timeline::MAX_BUCKETS);
             assert!(timeline.skipped_ns.iter().all(|ns| *ns <= timeline.bucket_ns));
         }

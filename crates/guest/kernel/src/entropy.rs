@@ -1,6 +1,6 @@
 //! The kernel's one source of random bytes. The agent seeds it at each boot and at each fork.
 
-use crate::prelude::*;
+use crate::{prelude::*, sched::surcharge};
 use rand_chacha::{
     ChaCha12Rng,
     rand_core::{RngCore, SeedableRng},
@@ -29,6 +29,7 @@ pub fn write_to(to: &mut Writer) -> Result {
     to.generate(usize::MAX, |to, len| {
         let block = &mut block[..len.min(256)];
         fill(block);
+        surcharge::add(block.len() as u64 * surcharge::RANDOM_BYTE_NS);
         to.write(block)
     })
 }

@@ -1,6 +1,8 @@
 //! The system call table, and how registers become a handler's typed arguments.
 
-use crate::{cgroup, futex, io, ipc, machine, mm, net, ns, prelude::*, process, signal, system, time, vfs};
+use crate::{
+    cgroup, futex, io, ipc, machine, mm, net, ns, prelude::*, process, sched::surcharge, signal, system, time, vfs,
+};
 
 const TABLE_LEN: usize = 512;
 
@@ -148,6 +150,7 @@ pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
     }
     match find(number) {
         Some(call) => {
+            surcharge::add(surcharge::of_call_ns(call.number));
             let outcome = (call.handler)(thread, arguments);
             crate::vfs::tree::durability::catch_up();
             outcome

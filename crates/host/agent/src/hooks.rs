@@ -7,8 +7,14 @@ pub use present::*;
 
 #[cfg(feature = "test-hooks")]
 mod present {
+    use lockstep_device::Terms;
     use rustix::process::{Signal, getpid, kill_process};
-    use std::{env, sync::LazyLock, time::Duration};
+    use std::{
+        env,
+        hash::{BuildHasher, RandomState},
+        sync::LazyLock,
+        time::Duration,
+    };
 
     /// From `LOCKSTEP_CRASH_AT=PART,SEQ,STEP`.
     static TARGET: LazyLock<Option<(u16, u64, String)>> = LazyLock::new(|| {
@@ -24,6 +30,16 @@ mod present {
         }
     }
 
+    /// With `LOCKSTEP_CUT_WINDOWS` set, a window ends at random, up to 16 ms after its first member is due.
+    pub fn cut_window(due_ns: u64, terms: &mut Terms) {
+        static CUTS: LazyLock<bool> = LazyLock::new(|| env::var_os("LOCKSTEP_CUT_WINDOWS").is_some());
+        if *CUTS {
+            let chance = RandomState::new().hash_one(due_ns);
+            let end_ns = due_ns.max(terms.now_ns) + 1 + (chance >> 40 >> (chance % 24));
+            (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(end_ns), terms.loan_until_ns.min(end_ns));
+        }
+    }
+
     /// What the agent sends to others is delayed at random, by up to this much.
     pub fn link_delay() -> Duration {
         Duration::from_micros(env::var("LOCKSTEP_LINK_DELAY_US").ok().and_then(|text| text.parse().ok()).unwrap_or(0))
@@ -32,7 +48,10 @@ mod present {
 
 #[cfg(not(feature = "test-hooks"))]
 mod absent {
+    use lockstep_device::Terms;
     use std::time::Duration;
+
+    pub fn cut_window(_due_ns: u64, _terms: &mut Terms) {}
 
     pub fn crash_point(_part: u16, _seq: u64, _step: &str) {}
 

@@ -35,6 +35,10 @@ struct Books {
     /// The step of the last sample, and how many to leave before the next.
     sampled_step: Cell<u64>,
     free_steps: Cell<u64>,
+    /// All that has been added to the debt since that step.
+    booked_ns: Cell<u64>,
+    /// What Linux would have spent beyond what is measured, since the last booking.
+    surcharge_ns: Cell<u64>,
 }
 
 static BOOKS: Global<Books> = Global::new(Books {
@@ -46,6 +50,8 @@ static BOOKS: Global<Books> = Global::new(Books {
     settled_ns: Cell::new(0),
     sampled_step: Cell::new(0),
     free_steps: Cell::new(1),
+    booked_ns: Cell::new(0),
+    surcharge_ns: Cell::new(0),
 });
 
 pub fn start_charging(is_free: bool, is_spread: bool) {
@@ -90,12 +96,20 @@ pub(super) fn note_charged(paid_ns: u64) {
     BOOKS.settled_ns.update(|settled_ns| settled_ns + paid_ns);
 }
 
+/// Linux would have taken this much longer over what the kernel is doing. It counts as if it had been measured.
+#[inline]
+pub fn add_unmeasured(more_ns: u64) {
+    BOOKS.surcharge_ns.update(|total| total + more_ns);
+}
+
 /// Adds CPU time to the debt, and takes off the time that has passed.
 #[inline]
 fn book(used_ns: u64) {
     cpu::add_to_account(used_ns);
     let passed_ns = clock::now().saturating_sub(BOOKS.settled_ns.replace(clock::now()));
-    let debt_ns = BOOKS.debt_ns.get() + slowed(used_ns).cast_signed();
+    let owed_ns = slowed(used_ns + BOOKS.surcharge_ns.take());
+    BOOKS.booked_ns.update(|total| total + owed_ns);
+    let debt_ns = BOOKS.debt_ns.get() + owed_ns.cast_signed();
     BOOKS.debt_ns.set(debt_ns.saturating_sub_unsigned(passed_ns).max(debt_ns.min(0)));
 }
 
@@ -113,13 +127,17 @@ pub fn book_laps() -> u64 {
 
 /// Brings the debt up to date, and returns the CPU time since that was last done.
 pub(super) fn sample() -> u64 {
+    meter::lap();
+    let used_ns = book_laps();
     if timer::take_tick() {
+        cpu::note_ticked();
+        // The burst that it met may owe a charge at its end.
+        measured::set_steps(measured::step(), 0);
         // The agent has its say every few milliseconds.
         cluster_page().window.close();
         clock::set_limit(clock::limit_ns().min(clock::now()));
     }
-    meter::lap();
-    book_laps()
+    used_ns
 }
 
 /// Takes the debt off the books, for the running thread to pay.
@@ -145,7 +163,8 @@ pub(super) fn end_burst() -> u64 {
 
 #[cold]
 fn end_burst_with_thought() -> u64 {
-    let (step, used_ns) = (measured::step(), sample());
+    let step = measured::step();
+    sample();
     let charge_ns = if measured::is_following() || is_free() {
         BOOKS.debt_ns.set(0);
         measured::follow(|entry| if let Entry::Charge(ns) = entry { Some(ns) } else { None }).unwrap_or(0)
@@ -157,7 +176,7 @@ fn end_burst_with_thought() -> u64 {
         0
     };
     let steps = step - BOOKS.sampled_step.replace(step);
-    let fitting = (steps * SAMPLE_EVERY_NS / slowed(used_ns).max(1)).min(2 * BOOKS.free_steps.get() + 1);
+    let fitting = (steps * SAMPLE_EVERY_NS / BOOKS.booked_ns.take().max(1)).min(2 * BOOKS.free_steps.get() + 1);
     BOOKS.free_steps.set(fitting.min(MOST_FREE_STEPS));
     measured::set_steps(step + 1, BOOKS.free_steps.get());
     charge_ns

@@ -5,7 +5,7 @@
 
 use super::{
     NEVER, Task, TaskKind,
-    account::Account,
+    account::{self, Account},
     burst, charge, clock,
     task::{State, TIMER_SLACK_NS},
 };
@@ -88,7 +88,11 @@ pub fn used_ns() -> u64 {
 
 pub(super) fn add_to_account(used_ns: u64) {
     CPU.used_ns.update(|total| total + used_ns);
-    CPU.account.borrow().iter().for_each(|account| account.used_ns.update(|total| total + used_ns));
+    account::note_used(used_ns);
+}
+
+pub(super) fn note_ticked() {
+    CPU.account.borrow().iter().for_each(|account| account.note_ticked());
 }
 
 pub(super) fn enqueue_woken(task: Rc<Task>) {

@@ -6,6 +6,7 @@ mod charge;
 pub mod clock;
 mod cpu;
 mod measured;
+pub mod surcharge;
 mod task;
 pub mod timer;
 mod wait;

@@ -1,6 +1,6 @@
 //! Green threads, and the ways in which one gives up the CPU.
 
-use super::{Timer, account, account::Account, clock, cpu};
+use super::{Timer, account, account::Account, clock, cpu, surcharge};
 use crate::{
     cgroup::Cgroup,
     mm::{AddressSpace, counter},
@@ -206,6 +206,7 @@ fn sleep(task: &Task, deadline_ns: u64) -> Woken {
         let is_short = deadline_ns - clock::now() < SHORT_WAIT_NS;
         task.timeout.set(deadline_ns + if is_short { task.timer_slack_ns.get().min(TIMER_SLACK_NS) } else { 0 });
         task.state.set(State::Blocked);
+        surcharge::add(surcharge::SWITCH_NS);
         fiber::suspend();
         task.timeout.cancel();
     }

@@ -41,6 +41,7 @@ impl PartRunner {
         } else if left >= LEAST_SLEEP {
             self.sleep(left)?;
         }
+        self.record.real_time.waiting_ns += (super::real_ns() - real_ns).min(self.upkeep.running_ns());
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     machine,
     prelude::*,
-    sched::{self, Events, clock},
+    sched::{self, Events, clock, surcharge},
     time::deadline_after,
 };
 use core::net::SocketAddr;
@@ -197,6 +197,7 @@ impl Family for Inet {
     }
 
     fn send(&self, message: &mut Outgoing, data: &mut Reader) -> Result<()> {
+        surcharge::add(surcharge::INET_SEND_NS);
         if self.is_stream() { self.send_stream(message.flags, data) } else { self.send_datagram(message, data) }
     }
 

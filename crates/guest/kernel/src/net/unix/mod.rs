@@ -14,7 +14,7 @@ use super::{
 use crate::{
     ns::NetNamespace,
     prelude::*,
-    sched::{Events, clock},
+    sched::{Events, clock, surcharge},
 };
 use core::{any::Any, fmt::Write};
 use linux_raw_sys::net::*;
@@ -233,6 +233,7 @@ impl Family for Unix {
     }
 
     fn send(&self, message: &mut Outgoing, data: &mut Reader) -> Result<()> {
+        surcharge::add(surcharge::UNIX_SEND_NS);
         let (stream, buffer_bytes) = (self.kind() == SOCK_STREAM, self.setting(SO_SNDBUF));
         if !stream && data.remaining() > buffer_bytes - 32 {
             return Err(Errno::EMSGSIZE);

@@ -2,6 +2,7 @@
 
 use crate::{
     guest::{self, garbled},
+    hooks,
     part::{Flow, PartRunner, real_ns, world::Ending},
 };
 use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
@@ -57,7 +58,10 @@ impl PartRunner {
         if self.turns.opened.is_multiple_of(WINDOWS_PER_TRAP) {
             lockstep_sandbox::trap_like_guests();
         }
+        hooks::cut_window(self.world.members[first].due_ns(), &mut terms);
+        let opened_real_ns = real_ns();
         self.open(TurnKind::Running, terms, first)?;
+        let closed_real_ns = real_ns();
         self.crash_point("resume");
 
         let (tally, mut ran) = (self.page.window.tally(), std::mem::take(&mut self.turns.ran));
@@ -70,7 +74,7 @@ impl PartRunner {
         let ended = self.barrier.end_window(&terms, now_ns, &tally, |nth| self.page.warps.read(nth));
         ended.map_err(|lie| self.blame(&ran, lie))?;
 
-        let (took_ns, turns_before) = (real_ns() - began_real_ns, self.turns_so_far(&ran));
+        let (took_ns, turns_before) = (closed_real_ns - opened_real_ns, self.turns_so_far(&ran));
         let mut used_ns = 0_u64;
         for &(slot, status) in &ran {
             let own_used_ns = status.used_ns.wrapping_sub(self.world.members[slot].activity.used_ns).min(took_ns);
@@ -79,6 +83,8 @@ impl PartRunner {
             // No guest can put off being measured by saying that it used nothing.
             self.after_turn(slot, own_used_ns.max(took_ns / ran.len() as u64))?;
         }
+        self.record.real_time.guests_ns += used_ns.min(took_ns);
+        self.record.real_time.hand_offs_ns += took_ns.saturating_sub(used_ns);
         self.note_waiting(took_ns.saturating_sub(used_ns), self.turns_so_far(&ran).wrapping_sub(turns_before));
         if self.turns.is_stalled(now_ns, took_ns) {
             return Err(self.blame(&ran, "a kernel keeps the clock from moving"));
@@ -164,12 +170,14 @@ impl PartRunner {
         if !(from_ns..=position.now_ns).contains(&to_ns) || (kind != TurnKind::Exchange && status.due_ns < to_ns) {
             return Err(member.lost("its clock went back, or past the cluster's"));
         }
+        // It slept until it was due, unless it was paying a charge.
+        let began_ns = if activity.busy_until_ns > from_ns { from_ns } else { activity.due_ns };
         if kind != TurnKind::Exchange {
             (activity.due_ns, activity.busy_until_ns) = (status.due_ns, status.busy_until_ns);
         }
         (activity.now_ns, activity.flushing, activity.used_ns) = (to_ns, status.flushing != 0, status.used_ns);
         let busy_ns = status.busy_ns.saturating_sub(record.busy_ns).min(to_ns - from_ns);
-        self.record.timeline.add_busy(record.index.into(), to_ns, busy_ns);
+        self.record.timeline.add_busy(record.index.into(), began_ns.clamp(from_ns, to_ns - busy_ns)..to_ns, busy_ns);
         (record.busy_ns, record.offset_ns) = (record.busy_ns + busy_ns, position.offset_ns);
         (record.turns, record.warps, record.flushes) = (status.turns, status.warps, status.flushes);
 

@@ -1,0 +1,205 @@
+//! Every member has a CPU of its own, and nothing of the host shows on its clock.
+
+use crate::support::{
+    FOUR_HOSTS, Running, Scratch, TWO_HOSTS, eventually,
+    members::{MILLISECOND_NS, faults, judge, member, on_one_host_and_on, rows, script, verdict_member},
+    processes::{crowd_one_core, guests_under},
+    programs::program_episode,
+    repository,
+};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{process::Stdio, thread::sleep, time::Duration};
+
+const SPIN: [&str; 3] = ["sh", "-c", "while :; do :; done"];
+const PLAIN_WORK: [&str; 4] = ["burst", "bursts", "children", "requests"];
+
+/// For each kind of `work.c`, its time in the guest over its CPU time on Linux.
+fn work_ratios(scratch: &Scratch, kinds: &[&str]) -> Vec<f64> {
+    let (linux, guest) = (scratch.shell(&format!("./program {}", kinds.join(" "))), scratch.stdout("episode", "guest"));
+    kinds.iter().map(|kind| rows(&guest, kind)[0][0] as f64 / rows(&linux, kind)[0][1] as f64).collect()
+}
+
+/// A core's speed changes from one moment to the next, so the bounds are wide. Sharing a CPU would give four or more.
+#[track_caller]
+fn check_work(scratch: &Scratch, kinds: &[&str]) {
+    let ratios = work_ratios(scratch, kinds);
+    assert!(
+        ratios.iter().all(|ratio| (0.6..1.7).contains(ratio)),
+        "{kinds:?} took {ratios:?} times as long as on Linux"
+    );
+}
+
+#[test]
+fn work_takes_its_cpu_time_beside_busy_members_on_any_hosts() {
+    let scratch = Scratch::new();
+    let episode = program_episode("1m", &PLAIN_WORK) + &member("busy", &SPIN) + "count = 3";
+    scratch.compile("programs/work.c", &[]);
+    for flags in [&[][..], FOUR_HOSTS] {
+        scratch.run(&episode, flags).exits(0);
+        check_work(&scratch, &PLAIN_WORK);
+    }
+}
+
+#[test]
+fn work_takes_its_cpu_time_on_a_crowded_core_and_beside_traffic() {
+    let scratch = Scratch::new();
+    let traffic = member("redis", &["redis-server", "--protected-mode", "no", "--save", ""])
+        + &member("load", &["sh", "-c", "until redis-benchmark -h redis -c 1 -t ping_inline -l -q; do :; done"]);
+    scratch.compile("programs/work.c", &[]);
+    let _loops = crowd_one_core(3);
+    scratch.run(&(program_episode("1m", &PLAIN_WORK) + &traffic), &[]).exits(0);
+    check_work(&scratch, &PLAIN_WORK);
+}
+
+/// The kernel's speed depends on how it was built, so there is only a lower bound.
+#[test]
+fn system_calls_take_time() {
+    let (scratch, kinds) = (Scratch::new(), ["long-call", "calls"]);
+    scratch.compile("programs/work.c", &[]).run(&program_episode("1m", &kinds), &[]).exits(0);
+    let ratios = work_ratios(&scratch, &kinds);
+    assert!(ratios.iter().all(|ratio| *ratio > 0.3), "{ratios:?}");
+}
+
+#[test]
+fn guests_that_the_host_stops_in_mid_burst_lose_no_time() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/work.c", &[]).write("episode.toml", program_episode("1m", &PLAIN_WORK));
+    let mut run =
+        Running(scratch.command(&["run", "episode.toml", "--out", "out"]).stdout(Stdio::null()).spawn().unwrap());
+    let signal_guests = |run: &Running, signal| {
+        for pid in guests_under(run) {
+            // It may have ended meanwhile.
+            let _ = kill_process(Pid::from_raw(pid).unwrap(), signal);
+        }
+    };
+    let status = eventually("the episode has ended", || {
+        sleep(Duration::from_millis(30));
+        signal_guests(&run, Signal::STOP);
+        sleep(Duration::from_millis(200));
+        signal_guests(&run, Signal::CONT);
+        run.0.try_wait().unwrap()
+    });
+    assert!(status.success());
+    check_work(&scratch, &PLAIN_WORK);
+}
+
+#[test]
+fn timers_signals_and_limits_are_on_time_during_charges() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/charges.c", &[]);
+    for (rounds, flags) in [("10000", &[][..]), ("20000000", TWO_HOSTS), ("0", &[])] {
+        scratch.run(&(program_episode("1m", &[rounds]) + &judge(1)), flags).exits(0);
+    }
+}
+
+#[test]
+fn heartbeats_keep_their_leases_beside_a_sibling_that_computes() {
+    let scratch = Scratch::new();
+    let python = "import threading, time
+threading.Thread(target=lambda: exec('while True: pass'), daemon=True).start()
+for _ in range(15):
+    last = time.monotonic()
+    time.sleep(0.1)
+    assert time.monotonic() - last < 0.5";
+    scratch.shell(&format!("javac -d classes {:?}", repository("crates/cli/tests/programs/Heartbeat.java")));
+    let java = verdict_member("java", &["java", "-cp", "/classes", "Heartbeat"]) + "files = { '/classes' = 'classes' }";
+    let episode = program_episode("1m", &[]) + &verdict_member("python", &["python3", "-c", python]) + &java;
+    scratch.compile("programs/heartbeat.go", &[]).run(&episode, &[]).exits(0);
+}
+
+#[test]
+fn spinners_reach_their_faults_and_their_limit() {
+    let plan = [
+        (100, "freeze = 'spinner'"),
+        (400, "thaw = 'spinner'"),
+        (500, "kill = 'spinner'"),
+        (600, "restart = 'spinner'"),
+    ];
+    let plan = plan.map(|(ms, fault)| format!("[[fault]]\nat = '{ms}ms'\n{fault}\n")).concat();
+    let episode = format!("limit = '700ms'\n{}{}{plan}", member("spinner", &SPIN), judge(9));
+    for computing in ["charged", "free"] {
+        let scratch = Scratch::new();
+        scratch.run(&episode, &["--computing", computing]).exits(1);
+        let (report, record) = (scratch.report("episode"), scratch.record("episode"));
+        assert!(report["outcome"] == "timeout" && report["faults"].as_array().unwrap().len() == 4, "{report}");
+        assert_eq!(record.clock_ns, 700 * MILLISECOND_NS);
+        assert_eq!((record.members[0].busy_ns + MILLISECOND_NS / 2) / MILLISECOND_NS, 300);
+        let timeline = record.timeline;
+        assert!(timeline.busy_ns[0].iter().all(|busy_ns| *busy_ns <= timeline.bucket_ns * 11 / 10), "{timeline:?}");
+    }
+}
+
+#[test]
+fn an_echo_takes_two_base_latencies_beside_busy_members() {
+    let server = "import socket
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.bind(('', 9))
+while True: own.sendto(*own.recvfrom(9))";
+    let client = "import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.connect(('server', 9))
+time.sleep(0.5)
+for _ in range(30):
+    time.sleep(0.005)
+    sent = time.monotonic_ns()
+    own.send(b'x')
+    own.recv(9)
+    print('echo', time.monotonic_ns() - sent)";
+    let episode = member("server", &["python3", "-c", server])
+        + &verdict_member("client", &["python3", "-c", client])
+        + &member("busy", &SPIN)
+        + "count = 2";
+    on_one_host_and_on(2, &episode, |scratch| {
+        let echoes_ns = scratch.rows("episode", "client", "echo").concat();
+        // A slow host may make either end owe a charge now and then.
+        let prompt = echoes_ns.iter().filter(|ns| (MILLISECOND_NS / 5..MILLISECOND_NS).contains(ns));
+        assert!(prompt.count() >= 27, "{echoes_ns:?}");
+    });
+}
+
+/// Members that trade packets, compute, flush and sleep, under faults.
+fn mixture(keys: &str) -> String {
+    const TALKERS: [&str; 3] = ["m0", "m1", "judge"];
+    let work =
+        "while :; do i=0; while [ $i -lt 5000 ]; do i=$((i+1)); done; date +%N | tee /f; sync /f; sleep 0.3; done";
+    let plan = faults(&[(1, "disk = { member = 'worker', flush = '20ms' }"), (2, "restart = 'm1'")]);
+    let (others, judge) = (script("m", "chatter.py", &TALKERS), script("judge", "chatter.py", &TALKERS));
+    format!("{keys}\n{others}count = 2\n{judge}verdict = true\n{}{plan}", member("worker", &["sh", "-c", work]))
+}
+
+#[test]
+fn all_cluster_time_and_all_real_time_is_accounted_for() {
+    on_one_host_and_on(4, &mixture(""), |scratch| {
+        let record = scratch.record("episode");
+        let parts_ns = [record.busy_ns, record.transit_ns, record.paced_ns, record.skipped_ns];
+        assert!(!parts_ns.contains(&0) && parts_ns.iter().sum::<u64>() == record.clock_ns, "{parts_ns:?}");
+        let real = &scratch.lockstep(&["explain", "out/episode", "--json"]).json()["real_time"];
+        let parts_ns = ["guests_ns", "hand_offs_ns", "agent_ns", "waiting_ns"].map(|key| real[key].as_u64().unwrap());
+        assert!(!parts_ns.contains(&0) && parts_ns.iter().sum::<u64>() == record.wall_ns, "{real}");
+    });
+}
+
+#[test]
+fn with_warps_off_the_clock_never_outruns_real_time() {
+    let naps = verdict_member("naps", &["perl", "-e", "select undef, undef, undef, 0.0001 for 1 .. 3000"]);
+    on_one_host_and_on(2, &format!("warp = 'off'\n{naps}{}", judge(1)), |scratch| {
+        let record = scratch.record("episode");
+        assert!(record.warps == 0 && record.wall_ns + 10 * MILLISECOND_NS > record.clock_ns, "{record:?}");
+    });
+}
+
+#[test]
+fn where_a_turn_ends_never_shows() {
+    let free = mixture("computing = 'free'\nseed = 7\ndate = '2027-01-05T12:00:00Z'");
+    let (whole, mut cut) = (Scratch::new(), Scratch::new());
+    cut.set_env("LOCKSTEP_CUT_WINDOWS", "1");
+    whole.run(&free, &[]).exits(0);
+    let turns = |scratch: &Scratch| scratch.record("episode").members.iter().map(|member| member.turns).sum::<u64>();
+    for flags in [&[][..], TWO_HOSTS] {
+        cut.run(&free, flags).exits(0);
+        assert!(turns(&cut) > turns(&whole));
+        assert_eq!(cut.record("episode").digest().unwrap(), whole.record("episode").digest().unwrap());
+        cut.run(&mixture(""), flags).exits(0);
+        cut.check_replay("episode", &[]);
+    }
+}
