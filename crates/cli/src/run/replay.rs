@@ -3,8 +3,8 @@
 use super::{
     ResultFolder,
     collect::{Collection, Destination},
+    place::{submit, temporary_farm},
     plan::Tracing,
-    submit, temporary_farm,
 };
 use crate::{
     cluster::Ownership,
@@ -57,7 +57,7 @@ impl Replay {
         if self.farm.is_given() {
             return self.replay(&self.farm.client()?, &folders, episodes, printer, &mut interrupt).await;
         }
-        let farm = temporary_farm(self.hosts.or(self.spread), false, &episodes, &mut interrupt).await?;
+        let farm = temporary_farm(self.hosts.or(self.spread), &episodes, &mut interrupt).await?;
         self.replay(farm.client(), &folders, episodes, printer, &mut interrupt).await
     }
 

@@ -44,6 +44,7 @@ fn a_search_hands_over_a_shrunk_failure_that_replays() {
     let replay =
         scratch.lockstep(&["replay", "out/episode.failure-1", "--json"]).exits(1).stdout.parse::<Value>().unwrap();
     assert!(report["digest"].is_string() && replay["digest"] == report["digest"]);
+    scratch.lockstep(&["run", "out/episode.failure-1/branch.toml", "--out", "again"]).exits(1);
 }
 
 #[test]

@@ -16,7 +16,8 @@ use crate::{
 use futures_util::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
-use lockstep_api::{BatchState, Client, Finding, Goal, Report, SearchStatus};
+use lockstep_api::{BatchState, Client, Finding, Goal, Report, SearchStatus, results};
+use lockstep_episode::Episode;
 use std::{fs, time::Duration};
 
 const POLL: Duration = Duration::from_millis(500);
@@ -142,9 +143,10 @@ impl Findings<'_> {
         let report = report.ok_or_else(|| Exit::SERVICE.because(format!("cluster {cluster} has no report")))?;
         folder.write_record(&name, download(self.client, cluster, &folder).await?)?;
         uploads.copy_into(&folder).await?;
+        let file = folder.write_episode(&Episode { name: name.clone(), ..results::read_episode(folder.path())? })?;
         let report = Report { name: name.clone(), ..report };
         folder.write_report(&report)?;
-        Ok(Finished::new(name, report, cluster, folder, None, None))
+        Ok(Finished::new(name, report, cluster, folder, None, Some(file)))
     }
 }
 
@@ -185,10 +187,11 @@ fn counts(status: &SearchStatus) -> String {
 fn note(finding: &Finding, is_search: bool) -> String {
     let (before, now) = (counted(finding.faults_found.into(), "fault"), finding.faults);
     let shrunk = match finding.shrunk {
-        true if now == finding.faults_found => format!("no fewer than its {before} will do"),
+        true if now == finding.faults_found => format!("no fewer than {before} will do"),
         true => format!("shrunk from {before} to {now}"),
         false => format!("shrunk from {before} to {now} before it was stopped"),
     };
+    let shrunk = shrunk + ", not counting undoings";
     if !is_search {
         return shrunk;
     }

@@ -7,19 +7,17 @@ pub use findings::Findings;
 use super::{
     ResultFolder,
     collect::Destination,
+    place::{Place, submit},
     plan::{self, Overrides},
-    submit, temporary_farm,
 };
 use crate::{
-    connection::Connection,
     exit::{Exit, Failure, Result},
     interrupt::Interrupt,
     print::Printer,
 };
-use clap::value_parser;
 use futures_util::TryFutureExt;
-use lockstep_api::{Client, Goal, Outcome, SearchSettings, Submission, word};
-use lockstep_episode::{Episode, Programs, units};
+use lockstep_api::{Goal, Outcome, SearchSettings, Submission, word};
+use lockstep_episode::{Episode, units};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -36,7 +34,7 @@ pub struct Search {
     #[arg(long, short, value_name = "DIR", default_value = "out")]
     out: PathBuf,
     #[command(flatten)]
-    place: Place,
+    shared: Shared,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -53,38 +51,25 @@ pub struct Shrink {
     #[arg(long, short, value_name = "DIR", default_value = "shrunk")]
     out: PathBuf,
     #[command(flatten)]
-    place: Place,
+    shared: Shared,
 }
 
-/// Where a search runs.
+/// The flags that both commands share.
 #[derive(clap::Args)]
-struct Place {
+struct Shared {
     /// Also write a JUnit XML report
     #[arg(long, value_name = "FILE")]
     junit: Option<PathBuf>,
-    /// How many agents the temporary farm has [default: 1]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
-    hosts: Option<u16>,
-    /// The most clusters at once [default: as many as the hosts can carry]
-    #[arg(long, short, value_name = "N", value_parser = value_parser!(u32).range(1..))]
-    jobs: Option<u32>,
-    /// Name the batch. The same command then picks it up again
-    #[arg(long, value_name = "NAME")]
-    batch: Option<String>,
-    /// Print the batch's name once the farm has accepted it, and leave it running
-    #[arg(long)]
-    detach: bool,
     #[command(flatten)]
-    farm: Connection,
+    place: Place,
 }
 
 impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let programs = if self.place.farm.is_given() { Programs::OnTheFarm } else { Programs::OnThisMachine };
-        let mut episode = plan::load_all(&[self.file], &self.overrides, programs)?.remove(0);
+        let mut episode = plan::load_all(&[self.file], &self.overrides, self.shared.place.programs())?.remove(0);
         episode.branches.retain(|_| episode.sweeps.is_empty());
         let settings = SearchSettings { goal: if self.first { Goal::First } else { Goal::All }, for_ns: self.for_ns };
-        self.place.run(episode, None, settings, self.out, printer).await
+        self.shared.run(episode, None, settings, self.out, printer).await
     }
 }
 
@@ -103,11 +88,11 @@ impl Shrink {
         episode.follow.take_if(|_| record.not_replayable.is_some());
         folder.spare(&self.out, &mut episode.name, "shrunk")?;
         let settings = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
-        self.place.run(episode, Some(folder.path()), settings, self.out, printer).await
+        self.shared.run(episode, Some(folder.path()), settings, self.out, printer).await
     }
 }
 
-impl Place {
+impl Shared {
     /// `results` is the folder that the episode came from, if it is a replay.
     async fn run(
         self,
@@ -118,27 +103,22 @@ impl Place {
         printer: Printer,
     ) -> Result<Exit> {
         let (destination, mut episodes) = (&Destination::at(out, self.junit), vec![episode]);
-        if !self.detach {
+        if !self.place.detach {
             destination.prepare()?;
         }
-        let (interrupt, mut temporary) = (&mut Interrupt::catch()?, None);
-        let client: &Client = &match self.farm.is_given() {
-            true => self.farm.client()?,
-            false => {
-                let stays = self.detach || self.batch.is_some();
-                temporary.insert(temporary_farm(self.hosts, stays, &episodes, interrupt).await?).client().clone()
-            }
-        };
+        let interrupt = &mut Interrupt::catch()?;
+        let (client, _temporary) = &self.place.connect(&episodes, interrupt).await?;
         match results {
             Some(folder) => interrupt.or(client.upload_replay(folder, &mut episodes[0]).err_into()).await?,
             None => interrupt.or(client.upload(&mut episodes).err_into()).await?,
         }
-        let submission = Submission { episodes, repeat: 1, jobs: self.jobs, keep_warps: false, search: Some(settings) };
-        let batch = submit(client, self.batch.as_deref(), &submission, interrupt).await?;
-        if self.detach {
+        let submission =
+            Submission { episodes, repeat: 1, jobs: self.place.jobs, keep_warps: false, search: Some(settings) };
+        let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
+        if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        Findings { client, id: &batch.id, destination, follow: true, cancels: self.batch.is_none() }
+        Findings { client, id: &batch.id, destination, follow: true, cancels: self.place.batch.is_none() }
             .run(printer, interrupt)
             .await
     }

@@ -213,7 +213,9 @@ impl Shrinker {
         let mut together = alone.clone();
         shift(&mut together, old_ns, new_ns);
         together.sort_by_key(|span| span.start.at_ns);
-        [together, alone].map(|spans| Try { spans, cues: Vec::new() }).into()
+        let mut edits = vec![together, alone];
+        edits.dedup();
+        edits.into_iter().map(|spans| Try { spans, cues: Vec::new() }).collect()
     }
 
     /// The next length to try for a fault, unless it is short enough.

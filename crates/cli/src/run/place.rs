@@ -1,0 +1,88 @@
+//! Where a batch runs, and handing it over.
+
+use crate::{
+    connection::Connection,
+    exit::{Exit, Failure, Result},
+    interrupt::Interrupt,
+    nodes::LocalFarm,
+};
+use clap::value_parser;
+use futures_util::TryFutureExt;
+use lockstep_api::{Batch, Client, Submission};
+use lockstep_episode::{Episode, Programs};
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// How many agents the temporary farm has [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    hosts: Option<u16>,
+    /// The most clusters at once [default: as many as the hosts can carry]
+    #[arg(long, short, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub jobs: Option<u32>,
+    /// Name the batch. The same command then picks it up again, and runs nothing twice
+    #[arg(long, value_name = "NAME")]
+    pub batch: Option<String>,
+    /// Print the batch's name once the farm has accepted it, and leave it running
+    #[arg(long)]
+    pub detach: bool,
+    #[command(flatten)]
+    farm: Connection,
+}
+
+impl Place {
+    pub fn programs(&self) -> Programs {
+        if self.farm.is_given() { Programs::OnTheFarm } else { Programs::OnThisMachine }
+    }
+
+    /// A client of the farm that was named, or else of a temporary one, which must be kept while it is used.
+    pub async fn connect(
+        &self,
+        episodes: &[Episode],
+        interrupt: &mut Interrupt,
+    ) -> Result<(Client, Option<LocalFarm>)> {
+        if self.farm.is_given() {
+            return Ok((self.farm.client()?, None));
+        }
+        if self.detach || self.batch.is_some() {
+            return Err(Exit::BAD_INPUT.because("--detach and --batch need a farm that stays up: give --server"));
+        }
+        let farm = temporary_farm(self.hosts, episodes, interrupt).await?;
+        Ok((farm.client().clone(), Some(farm)))
+    }
+}
+
+/// Starts a farm for the length of a command.
+pub async fn temporary_farm(hosts: Option<u16>, episodes: &[Episode], interrupt: &mut Interrupt) -> Result<LocalFarm> {
+    let hosts = hosts.unwrap_or(1);
+    if let Some(spread) = episodes.iter().filter_map(|episode| episode.spread).max().filter(|&most| most > hosts) {
+        let message = format!("a spread of {spread} needs more hosts than {hosts}; add --hosts {spread}");
+        return Err(Exit::BAD_INPUT.because(message));
+    }
+    interrupt.or(LocalFarm::start(hosts.into()).err_into()).await
+}
+
+/// Submits a batch, under a random name unless it is given one.
+pub async fn submit(
+    client: &Client,
+    name: Option<&str>,
+    submission: &Submission,
+    interrupt: &mut Interrupt,
+) -> Result<Batch> {
+    let id = name.map_or_else(lockstep_api::random_name, str::to_owned);
+    match interrupt.or(client.submit(&id, submission).err_into()).await {
+        // The farm may have accepted it all the same, and nobody knows its name.
+        Err(failure) if failure.exit == Exit::INTERRUPTED && name.is_none() => {
+            interrupt.or(async { Ok(client.cancel(&id).await.ok()) }).await?;
+            Err(failure)
+        }
+        submitted => submitted.map_err(|failure| with_help(failure, &id)),
+    }
+}
+
+/// A farm keeps a batch that it has accepted, whatever becomes of the command.
+pub fn with_help(mut failure: Failure, id: &str) -> Failure {
+    if failure.exit != Exit::BAD_INPUT {
+        failure.message += &format!("\n help: if the farm accepted the batch, try `lockstep collect {id}`");
+    }
+    failure
+}
