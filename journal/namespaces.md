@@ -21,6 +21,24 @@ state with no thread, and the last reaping makes it a zombie. So a power-off has
 
 Cloning into six new namespaces costs the same as a plain fork within the noise, 354 against 341 µs, since the host's fork is nearly all of it.
 
+## Ids after a restart
+
+The Nomad example failed now and then: a client exited with 137 just after its restart. A trace showed why. Nomad 1.6 sends `SIGKILL` to
+the stored id of each plugin that it cannot reach (its issue 23969, since fixed). Each boot counted from 2 again, so the stored ids
+began at 77 and the new client's threads had reached about 76. In the failed run, 77 was a thread that it had made 1 ms before.
+
+The fault is Nomad's, and Linux allows it. But a real machine starts hundreds of processes before its services, and not the same number each
+time, so there it should be a rare accident (a judgement, not measured). Here it was built into every restart, for every program that keeps a pid file.
+
+| ids after a restart | |
+|---|---|
+| from 2 again | 5 of 20 runs failed |
+| from a number drawn from the seed | Not built. It is closest to a real machine, but a hit is then too rare for a search to count on, and still fails a long batch now and then. |
+| on from the last boot | Chosen. None of 60 runs failed. |
+
+The command stays process 2, which the manual promises. The cost is that a power loss alone does not find such a fault.
+A new PID namespace counts from 1 at each start, and does.
+
 ## Linux under QEMU as the judge
 
 A user namespace would do for PID and mount tests, but it cannot write to control groups or load a device filter, and the tests must not

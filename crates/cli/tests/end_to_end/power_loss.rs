@@ -25,6 +25,13 @@ fn the_disk_survives_a_power_off_and_memory_volumes_do_not() {
 }
 
 #[test]
+fn a_stored_process_id_names_nothing_after_a_restart() {
+    let before = "sleep 1h & echo $! > stored; sync";
+    let after = "for _ in $(seq 20); do sleep 1h & done; kill -0 $(cat stored) 2> /dev/null || echo free; echo $$";
+    assert_eq!(across_restart(false, before, after), "free\n2\n");
+}
+
+#[test]
 fn a_power_loss_takes_the_data_that_was_not_flushed() {
     let before = "
         echo flushed > log; sync log; echo forgotten >> log

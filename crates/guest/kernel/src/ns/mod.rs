@@ -36,6 +36,8 @@ pub struct Namespaces {
 }
 
 static INITIAL: Global<RefCell<Option<Rc<Namespaces>>>> = Global::new(RefCell::new(None));
+/// The last process id that earlier boots gave out.
+static LAST_ID: Global<Cell<u32>> = Global::new(Cell::new(0));
 
 /// The machine's own set, while it is on.
 pub fn try_initial() -> Option<Rc<Namespaces>> {
@@ -60,12 +62,13 @@ pub fn power_on() {
         ipc: Rc::default(),
         mount: fs::initial_namespace(),
         net,
-        pid: Rc::new(PidNamespace::initial()),
+        pid: Rc::new(PidNamespace::initial(LAST_ID.get())),
         uts,
     })));
 }
 
 /// Comes after every process has ended.
 pub fn power_off() {
+    LAST_ID.set(initial().pid.last_number());
     INITIAL.take();
 }

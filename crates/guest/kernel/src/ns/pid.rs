@@ -19,6 +19,8 @@ pub struct PidNamespace {
     level: usize,
     taken: RefCell<BTreeMap<u32, Weak<Numbers>>>,
     last_number: Cell<u32>,
+    /// Where the numbers go on once the first has been given out.
+    resume_after: Cell<u32>,
     thread_count: Cell<usize>,
     /// Its first process has ended, so no other can be born here.
     pub is_closed: Cell<bool>,
@@ -38,8 +40,14 @@ struct Numbers {
 }
 
 impl PidNamespace {
-    pub(super) fn initial() -> Self {
-        Self { last_number: INIT_PID.into(), ..Self::default() }
+    /// The member's command is always process 2. The rest go on after `last_id`, where the boot before left off, or an
+    /// id that a program has stored would name one of its own new threads far more often than on a real machine.
+    pub(super) fn initial(last_id: u32) -> Self {
+        Self { last_number: INIT_PID.into(), resume_after: last_id.into(), ..Self::default() }
+    }
+
+    pub(super) fn last_number(&self) -> u32 {
+        self.last_number.get().max(self.resume_after.get())
     }
 
     pub(super) fn new_child(self: &Rc<Self>) -> Result<Rc<Self>> {
@@ -79,9 +87,10 @@ impl PidNamespace {
 
     fn take_number(&self, holder: &Weak<Numbers>) -> u32 {
         let mut taken = self.taken.borrow_mut();
-        self.last_number.update(|last| next_id(last, |number| taken.contains_key(&number)));
-        taken.insert(self.last_number.get(), holder.clone());
-        self.last_number.get()
+        let number = next_id(self.last_number.get(), |number| taken.contains_key(&number));
+        self.last_number.set(number.max(self.resume_after.take()));
+        taken.insert(number, holder.clone());
+        number
     }
 
     /// Whoever has this number here. It may be a group's or a session's, whose leader has gone.
@@ -189,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_thread_is_seen_from_above_and_not_from_aside() {
-        let initial = Rc::new(PidNamespace::initial());
+        let initial = Rc::new(PidNamespace::initial(0));
         let (own, sibling) = (initial.new_child().unwrap(), initial.new_child().unwrap());
         let (outer, _neighbour, inner) = (initial.new_pid().unwrap(), sibling.new_pid(), own.new_pid().unwrap());
         assert_eq!([&initial, &own, &sibling].map(|viewer| inner.number_in(viewer)), [4, 1, 0]);
@@ -199,7 +208,7 @@ mod tests {
 
     #[test]
     fn numbers_are_free_once_nothing_holds_them() {
-        let initial = Rc::new(PidNamespace::initial());
+        let initial = Rc::new(PidNamespace::initial(0));
         let own = initial.new_child().unwrap();
         let held = own.new_pid().unwrap();
         drop(own.new_pid());
