@@ -24,7 +24,7 @@ use lockstep_api::{
     upload,
 };
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -92,8 +92,8 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
     let lines = match from_agents(&leader, id, usize::MAX, Target::Logs(query.clone())).await? {
         Some(mut parts) if parts.len() == 1 => parts.remove(0),
         Some(parts) => {
-            let parts = parts.into_iter().map(json_lines::<LogLine>);
-            let lines = if query.follow { stream::select_all(parts).boxed() } else { merge_in_time(parts.collect()) };
+            let parts: Vec<_> = parts.into_iter().map(json_lines::<LogLine>).collect();
+            let lines = if query.follow { stream::select_all(parts).boxed() } else { merge_in_time(parts, members) };
             let encode = |lines: Vec<Result<LogLine>>| {
                 let mut bytes = Vec::new();
                 lines.into_iter().try_for_each(|line| pipe::write_json_line(&mut bytes, &line?))?;
@@ -110,15 +110,23 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
     Ok(streamed(JSON_LINES, lines))
 }
 
-fn merge_in_time(parts: Vec<BoxStream<'static, Result<LogLine>>>) -> BoxStream<'static, Result<LogLine>> {
-    let parts: Vec<_> = parts.into_iter().map(|lines| (lines.fuse(), None::<LogLine>)).collect();
+type LogLines = BoxStream<'static, Result<LogLine>>;
+
+/// Lines of one nanosecond come in the order of `members`, as they do from one host and from the object store.
+fn merge_in_time(parts: Vec<LogLines>, members: Vec<String>) -> LogLines {
+    let places: Arc<HashMap<String, usize>> = Arc::new(members.into_iter().zip(0..).collect());
+    let ranked = |lines: LogLines| {
+        let places = places.clone();
+        lines.map_ok(move |line| ((line.at_ns, places.get(&line.member).copied()), line))
+    };
+    let parts: Vec<_> = parts.into_iter().map(|lines| (ranked(lines).fuse(), None)).collect();
     let merged = stream::try_unfold(parts, async |mut parts| {
         for (lines, head) in parts.iter_mut().filter(|(_, head)| head.is_none()) {
             *head = lines.try_next().await?;
         }
         let heads = parts.iter_mut().map(|(_, head)| head).filter(|head| head.is_some());
-        let earliest = heads.min_by_key(|head| head.as_ref().map(|line| line.at_ns)).and_then(Option::take);
-        Ok(earliest.map(|line| (line, parts)))
+        let earliest = heads.min_by_key(|head| head.as_ref().map(|(rank, _)| *rank)).and_then(Option::take);
+        Ok(earliest.map(|(_, line)| (line, parts)))
     });
     merged.boxed()
 }
@@ -229,4 +237,26 @@ async fn splice(
             () = input => {}
         }
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_record::output::Stream;
+
+    fn part(lines: &[(u64, &str)]) -> LogLines {
+        let line = |&(at_ns, member): &(u64, &str)| {
+            Ok(LogLine { at_ns, member: member.into(), stream: Stream::Stdout, text: String::new() })
+        };
+        stream::iter(lines.iter().map(line).collect::<Vec<_>>()).boxed()
+    }
+
+    #[tokio::test]
+    async fn lines_of_one_nanosecond_are_in_the_order_of_members_and_not_of_hosts() {
+        let parts = vec![part(&[(1, "app"), (2, "web"), (2, "app")]), part(&[(2, "db"), (2, "db"), (3, "db")])];
+        let merged = merge_in_time(parts, ["web", "db", "app"].map(String::from).into());
+        let merged: Vec<_> =
+            merged.map_ok(|line| format!("{}@{}", line.member, line.at_ns)).try_collect().await.unwrap();
+        assert_eq!(merged, ["app@1", "web@2", "db@2", "db@2", "app@2", "db@3"]);
+    }
 }
