@@ -19,7 +19,7 @@ mod wire;
 
 pub use datagram::{Datagram, Envelope, Refused};
 pub use lockstep_routing::MTU;
-pub use socket::{Error, Family, Options, Protocol, Ready, SocketId, Summary};
+pub use socket::{Error, IpFamily, Options, Protocol, Ready, SocketId, Summary};
 pub use stack::Stack;
 pub use tcp::{State, TcpInfo};
 pub use wire::Marks;

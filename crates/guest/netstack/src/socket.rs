@@ -12,12 +12,12 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 pub type SocketId = usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Family {
+pub enum IpFamily {
     V4,
     V6,
 }
 
-impl Family {
+impl IpFamily {
     pub fn unspecified(self) -> IpAddr {
         match self {
             Self::V4 => Ipv4Addr::UNSPECIFIED.into(),
@@ -154,7 +154,7 @@ impl Options {
 #[derive(Clone, Copy, Debug)]
 pub struct Summary {
     pub id: SocketId,
-    pub family: Family,
+    pub family: IpFamily,
     pub protocol: Protocol,
     pub local: SocketAddr,
     pub peer: Option<SocketAddr>,
@@ -183,7 +183,7 @@ pub(crate) enum Claim {
 }
 
 pub(crate) struct Socket {
-    pub family: Family,
+    pub family: IpFamily,
     pub protocol: Protocol,
     pub options: Options,
     /// The address given to `bind`. IPv4-mapped addresses are kept as IPv4, here and everywhere.
@@ -194,7 +194,7 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(family: Family, protocol: Protocol) -> Self {
+    pub fn new(family: IpFamily, protocol: Protocol) -> Self {
         let role = if protocol == Protocol::Tcp { Role::Fresh } else { Role::Datagrams(Mailbox::default()) };
         let bound_ip = family.unspecified();
         let (options, local) = (Options::new(protocol), (bound_ip, 0).into());
@@ -212,7 +212,7 @@ impl Socket {
 
     /// Of the sockets that cover an address, the one with the highest value gets its packets.
     pub fn specificity(&self) -> (bool, bool) {
-        (!self.local.ip().is_unspecified(), self.family == Family::V4)
+        (!self.local.ip().is_unspecified(), self.family == IpFamily::V4)
     }
 
     pub fn peer(&self) -> Option<SocketAddr> {

@@ -1,7 +1,7 @@
 //! The stack as a whole, and the calls that every kind of socket has.
 
 use crate::{
-    Error, Family, Options, Protocol, Ready, SocketId, State, Summary,
+    Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary,
     link::Link,
     socket::{Claim, Role, Socket},
     tcp::Tables,
@@ -135,7 +135,7 @@ impl Stack {
         }
     }
 
-    pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {
+    pub fn open(&mut self, family: IpFamily, protocol: Protocol) -> SocketId {
         let id = self.sockets.insert(Socket::new(family, protocol));
         if protocol == Protocol::RawIcmp {
             self.claim_port(id, 0, Claim::None);

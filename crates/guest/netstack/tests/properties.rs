@@ -3,7 +3,7 @@
 mod support;
 
 use fastrand::Rng;
-use lockstep_netstack::{Error, Family, Protocol, Ready, SocketId, Stack};
+use lockstep_netstack::{Error, IpFamily, Protocol, Ready, SocketId, Stack};
 use proptest::{prelude::*, test_runner::RngSeed};
 use support::*;
 
@@ -119,7 +119,7 @@ proptest! {
         let (mut pair, mut random) = (Pair::new(seed), Rng::with_seed(seed));
         let ends = pair.connect(|options| options.no_delay = true);
         pair.listen(1, |options| options.reuse_address = true);
-        pair.stacks[SERVER].open(Family::V4, Protocol::RawIcmp);
+        pair.stacks[SERVER].open(IpFamily::V4, Protocol::RawIcmp);
         for _ in 0..200 {
             let side = random.usize(..2);
             let _ = pair.stacks[side].send(ends[side], pair.now_ns, b"data", false);

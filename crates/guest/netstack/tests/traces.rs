@@ -2,7 +2,7 @@
 
 mod support;
 
-use lockstep_netstack::{Envelope, Error, Family, Protocol, Ready, State};
+use lockstep_netstack::{Envelope, Error, IpFamily, Protocol, Ready, State};
 use support::*;
 
 #[test]
@@ -108,7 +108,7 @@ fn a_simultaneous_close_ends_in_time_wait_with_no_timer() {
     pair.run_for(0);
     pair.expect(&["0 > F.", "0 < F.", "0 > .", "0 < ."]);
     pair.expect_silence();
-    let again = pair.stacks[SERVER].open(Family::V4, Protocol::Tcp);
+    let again = pair.stacks[SERVER].open(IpFamily::V4, Protocol::Tcp);
     let lapse_ns = pair.now_ns + 60 * SECOND;
     assert_eq!(pair.stacks[SERVER].bind(again, lapse_ns - 1, server_address()), Err(Error::AddressInUse));
     assert_eq!(pair.stacks[SERVER].bind(again, lapse_ns, server_address()), Ok(()));
@@ -134,7 +134,7 @@ fn a_restarted_client_can_reuse_its_port() {
     let listener = pair.listen(1, |options| options.reuse_address = true);
     let local = pair.stacks[SERVER].peer(server).unwrap();
     pair.stacks[CLIENT] = boot(CLIENT, 99);
-    let client = pair.stacks[CLIENT].open(Family::V4, Protocol::Tcp);
+    let client = pair.stacks[CLIENT].open(IpFamily::V4, Protocol::Tcp);
     pair.stacks[CLIENT].bind(client, pair.now_ns, local).unwrap();
     assert_eq!(pair.stacks[CLIENT].connect(client, pair.now_ns, server_address()), Err(Error::InProgress));
     pair.run_for(SECOND);
@@ -200,7 +200,7 @@ fn an_acknowledgement_wakes_no_writer_that_had_room() {
 #[test]
 fn a_datagram_to_a_closed_port_is_refused() {
     let mut pair = Pair::new(1);
-    let id = pair.stacks[CLIENT].open(Family::V4, Protocol::Udp);
+    let id = pair.stacks[CLIENT].open(IpFamily::V4, Protocol::Udp);
     pair.stacks[CLIENT].connect(id, pair.now_ns, server_address()).unwrap();
     pair.stacks[CLIENT].send_datagram(id, pair.now_ns, Envelope::default(), b"x").unwrap();
     pair.run_for(0);

@@ -3,7 +3,7 @@
 use super::{
     address::{self, Address, field},
     options::{BUFFER_BYTES, Name, Settings},
-    socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
+    socket::{Common, Incoming, Kind, Outgoing, SocketFamily, SocketFile},
 };
 use crate::{
     machine,
@@ -172,7 +172,7 @@ impl Netlink {
     }
 }
 
-impl Family for Netlink {
+impl SocketFamily for Netlink {
     fn bind(&self, address: &[u8]) -> Result<()> {
         self.connect(address)?;
         let [port, groups] = field(address, 4)?;

@@ -8,7 +8,7 @@ use super::{
 use crate::{ns::NetNamespace, prelude::*, sched::clock};
 use alloc::collections::BTreeSet;
 use core::net::{IpAddr, SocketAddr};
-use lockstep_netstack::{Family, Protocol, State, Summary};
+use lockstep_netstack::{IpFamily, Protocol, State, Summary};
 use lockstep_routing::{Address, LOOPBACK, Link, Route, RouteKind};
 
 /// A file's name, and what makes its text.
@@ -23,10 +23,10 @@ pub const PROC_FILES: &[ProcFile] = &[
     ("route", |it| routes_v4(&it.network)),
     ("snmp", |it| protocol_counts(&it.network)),
     ("sockstat", |it| socket_counts(&it.network)),
-    ("tcp", |it| sockets(&it.network, Family::V4, Protocol::Tcp)),
-    ("tcp6", |it| sockets(&it.network, Family::V6, Protocol::Tcp)),
-    ("udp", |it| sockets(&it.network, Family::V4, Protocol::Udp)),
-    ("udp6", |it| sockets(&it.network, Family::V6, Protocol::Udp)),
+    ("tcp", |it| sockets(&it.network, IpFamily::V4, Protocol::Tcp)),
+    ("tcp6", |it| sockets(&it.network, IpFamily::V6, Protocol::Tcp)),
+    ("udp", |it| sockets(&it.network, IpFamily::V4, Protocol::Udp)),
+    ("udp6", |it| sockets(&it.network, IpFamily::V6, Protocol::Udp)),
     ("unix", unix::table),
 ];
 
@@ -35,12 +35,12 @@ fn words(ip: IpAddr) -> String {
     octets(ip).as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word))).collect()
 }
 
-fn sockets(network: &Network, wanted_family: Family, wanted_protocol: Protocol) -> String {
+fn sockets(network: &Network, wanted_family: IpFamily, wanted_protocol: Protocol) -> String {
     let mut text = String::from(
         "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n",
     );
     let endpoint = |address: SocketAddr| {
-        let ip = if wanted_family == Family::V6 { as_v6(address.ip()).into() } else { address.ip() };
+        let ip = if wanted_family == IpFamily::V6 { as_v6(address.ip()).into() } else { address.ip() };
         format!("{}:{:04X}", words(ip), address.port())
     };
     let wanted = |socket: &Summary| (socket.family, socket.protocol) == (wanted_family, wanted_protocol);
@@ -70,7 +70,7 @@ fn flags(route: &Route) -> u32 {
 
 fn routes_v4(network: &Network) -> String {
     let line = |route @ &Route { net, link, gateway, metric, .. }: &Route| {
-        let [to, gateway, mask] = [net.addr(), gateway.unwrap_or(Family::V4.unspecified()), net.netmask()].map(words);
+        let [to, gateway, mask] = [net.addr(), gateway.unwrap_or(IpFamily::V4.unspecified()), net.netmask()].map(words);
         format!("{}\t{to}\t{gateway}\t{:04X}\t0\t0\t{metric}\t{mask}\t0\t0\t0\n", name_of(network, link), flags(route))
     };
     let lines: String =
@@ -138,7 +138,7 @@ fn count(network: &Network, chosen: impl Fn(&Summary) -> bool) -> usize {
 
 fn socket_counts(network: &Network) -> String {
     let of = |protocol| {
-        count(network, |it| (it.family, it.protocol) == (Family::V4, protocol) && it.state != State::TimeWait)
+        count(network, |it| (it.family, it.protocol) == (IpFamily::V4, protocol) && it.state != State::TimeWait)
     };
     let (tcp, udp, raw) = (of(Protocol::Tcp), of(Protocol::Udp), of(Protocol::RawIcmp));
     let (all, waiting) = (count(network, |_| true), count(network, |it| it.state == State::TimeWait));

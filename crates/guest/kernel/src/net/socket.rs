@@ -86,7 +86,7 @@ impl Common {
 }
 
 /// A family's behaviour. No method blocks: it gives `EAGAIN`, and notifies the socket's queue later.
-pub trait Family: Any {
+pub trait SocketFamily: Any {
     fn bind(&self, address: &[u8]) -> Result<()>;
     /// `EINPROGRESS` and `EALREADY` say that a later call gives the outcome.
     fn connect(&self, address: &[u8]) -> Result<()>;
@@ -148,13 +148,13 @@ pub trait Family: Any {
 
 pub struct SocketFile {
     pub common: Rc<Common>,
-    pub family: Rc<dyn Family>,
+    pub family: Rc<dyn SocketFamily>,
     /// When the last datagram that was read had arrived.
     last_arrival_ns: Cell<Option<u64>>,
 }
 
 impl SocketFile {
-    pub fn new(common: Rc<Common>, family: Rc<dyn Family>) -> Rc<Self> {
+    pub fn new(common: Rc<Common>, family: Rc<dyn SocketFamily>) -> Rc<Self> {
         Rc::new(Self { common, family, last_arrival_ns: Cell::new(None) })
     }
 

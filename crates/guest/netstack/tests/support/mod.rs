@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
-use lockstep_netstack::{Error, Family, Options, Protocol, SocketId, Stack};
+use lockstep_netstack::{Error, IpFamily, Options, Protocol, SocketId, Stack};
 use lockstep_routing::{Destination, cluster::member_v4};
 use smoltcp::wire::{Ipv4Packet, TcpPacket};
 use std::{collections::BTreeMap, net::SocketAddr};
@@ -55,7 +55,7 @@ impl Pair {
     }
 
     pub fn listen(&mut self, backlog: usize, change: impl FnOnce(&mut Options)) -> SocketId {
-        let id = self.stacks[SERVER].open(Family::V4, Protocol::Tcp);
+        let id = self.stacks[SERVER].open(IpFamily::V4, Protocol::Tcp);
         self.set(SERVER, id, change);
         self.stacks[SERVER].bind(id, self.now_ns, server_address()).unwrap();
         self.stacks[SERVER].listen(id, self.now_ns, backlog).unwrap();
@@ -63,7 +63,7 @@ impl Pair {
     }
 
     pub fn dial(&mut self, change: impl FnOnce(&mut Options)) -> SocketId {
-        let id = self.stacks[CLIENT].open(Family::V4, Protocol::Tcp);
+        let id = self.stacks[CLIENT].open(IpFamily::V4, Protocol::Tcp);
         self.set(CLIENT, id, change);
         assert_eq!(self.stacks[CLIENT].connect(id, self.now_ns, server_address()), Err(Error::InProgress));
         id

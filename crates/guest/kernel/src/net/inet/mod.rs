@@ -9,7 +9,7 @@ use super::{
     address::{self, Address},
     network::Network,
     options::{Name, Settings},
-    socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
+    socket::{Common, Incoming, Kind, Outgoing, SocketFamily, SocketFile},
 };
 use crate::{
     machine,
@@ -38,8 +38,8 @@ pub fn open(mut kind: Kind) -> Result<Rc<SocketFile>> {
     const TCP: u32 = IPPROTO_TCP as u32;
     const UDP: u32 = IPPROTO_UDP as u32;
     let (family, icmp) = match kind.domain {
-        AF_INET => (netstack::Family::V4, IPPROTO_ICMP as u32),
-        _ => (netstack::Family::V6, IPPROTO_ICMPV6),
+        AF_INET => (netstack::IpFamily::V4, IPPROTO_ICMP as u32),
+        _ => (netstack::IpFamily::V6, IPPROTO_ICMPV6),
     };
     let protocol;
     (protocol, kind.protocol) = match (kind.kind, kind.protocol) {
@@ -160,7 +160,7 @@ impl Drop for Inet {
     }
 }
 
-impl Family for Inet {
+impl SocketFamily for Inet {
     fn bind(&self, address: &[u8]) -> Result<()> {
         let own = self.common.kind.domain;
         let decoded = address::decode(address, own)?;

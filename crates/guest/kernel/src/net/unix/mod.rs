@@ -9,7 +9,7 @@ use super::{
     address::{self, Address},
     control::Credentials,
     options::Settings,
-    socket::{Common, Family, Incoming, Kind, Outgoing, SocketFile},
+    socket::{Common, Incoming, Kind, Outgoing, SocketFamily, SocketFile},
 };
 use crate::{
     ns::NetNamespace,
@@ -182,7 +182,7 @@ impl Drop for Unix {
     }
 }
 
-impl Family for Unix {
+impl SocketFamily for Unix {
     fn bind(&self, address: &[u8]) -> Result<()> {
         let mut name = names::parse(address)?;
         if !self.name.borrow().is_empty() {
