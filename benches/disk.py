@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Gives the CPU time of file operations on Linux and in a guest."""
+"""Gives the CPU time of file operations on Linux, and as a guest is charged for them."""
 
 import subprocess
 

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Times small round trips and a bulk transfer on one core, over Linux's loopback and between two members."""
+"""Times small round trips and a bulk transfer on one core, over Linux's loopback and between two members.
+
+The members' figures are by their own clocks, so each round trip includes two base latencies.
+"""
 
 import subprocess
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times hand-offs, signals, threads and processes on one core, on Linux and in a guest."""
+"""Times hand-offs, signals, threads and processes on one core, on Linux and by a guest's clock."""
 
 import subprocess
 

@@ -3,7 +3,7 @@
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number, no_offset},
     prelude::*,
-    sched::{Events, NEVER, WaitQueue},
+    sched::{Events, NEVER, WaitQueue, surcharge},
     signal,
     system::Buffered,
 };
@@ -188,6 +188,7 @@ impl Pipe {
                 Ok(bytes) => {
                     let start = self.consumed.get() + self.len();
                     self.packets.borrow_mut().extend(in_packets.then(|| start..start + bytes.len()));
+                    surcharge::add(bytes.len() as u64 * surcharge::PIPE_KIB_NS / 1024);
                     self.push(&bytes);
                 }
                 Err(error) if from.remaining() == total => return Err(error),
