@@ -93,13 +93,19 @@ fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
         }
         return Event::Interrupted;
     }
+    // A thread that gives way pays its charge too. Here that would depend on whether the turn happens to end.
+    let spend =
+        |cost_ns| if is_early { thread.task.charge_ns.update(|total| total + cost_ns) } else { sched::spend(cost_ns) };
     let is_breakpoint = fault.trap_number == BREAKPOINT_TRAP;
     if let Some(cost_ns) = with_registers(thread, |registers| counter::leave_stub(registers, is_breakpoint)) {
-        sched::spend(cost_ns);
+        spend(cost_ns);
         return Event::Interrupted;
     }
     // A program that does nothing but fault must still let time pass.
-    sched::spend(clock::call_ns());
+    spend(clock::call_ns());
+    if is_early {
+        sched::pay_charge(&thread.task);
+    }
     Event::Fault(fault)
 }
 
