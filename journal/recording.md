@@ -39,6 +39,9 @@ The controller first tried a replay that differed four times, like any lost atte
 
 We built none of those. The kernel names each path at its first use, and a thread of the agent hashes it while the run goes on, with a cache by inode and
 change time. Lists of folders and three files in `/etc` only explain a difference. Only `.py` files keep their times, which count as part of their digest.
+We had guessed that a folder's list never matters. Two shrunk failures then differed by 1 ns and 2 µs at a Python driver's exit, both recorded
+about when a package was installed. One replay named `dist-packages`. The other named nothing, most likely because the folder changed between the guest's
+listing and its digest, so a change during a run is now reported. Serving recorded lists to a replay would cure it, and is not built.
 Inode numbers were counted out as folders were listed, so an unrelated file shifted them. They are now hashes of paths.
 
 A temporary farm used to read `files` in place. An edit during a long sweep would then have changed later episodes, and left results that could not

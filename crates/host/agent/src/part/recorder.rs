@@ -264,15 +264,17 @@ impl PartRunner {
 
     /// Writes the recording so far to the part's folder. The cluster must be at a stop.
     pub(super) fn save_recording(&mut self, verdict: Option<Verdict>) -> io::Result<()> {
-        let (mut base, mut changed) = (Vec::new(), None);
+        let (mut base, mut changed) = (Vec::new(), Vec::new());
         for path in &self.recorder.base {
             let Some(found) = self.host.0.base.find(path) else { continue };
-            if !found.is_folder && (self.recorder.began..=SystemTime::now()).contains(&found.changed_at) {
-                changed.get_or_insert_with(|| format!("{} changed on its host while it ran", path.display()));
+            if (self.recorder.began..=SystemTime::now()).contains(&found.changed_at) {
+                // Another name in a folder seldom changes a run, so a replay is still tried.
+                let from_ns = if found.is_folder { NEVER } else { 0 };
+                changed.push((from_ns, format!("{} changed on its host while it ran", path.display())));
             }
             base.push(BaseEntry { path: path.as_os_str().as_bytes().to_vec(), digest: found.digest });
         }
-        changed.into_iter().for_each(|reason| self.recorder.bar(0, reason));
+        changed.into_iter().for_each(|(from_ns, reason)| self.recorder.bar(from_ns, reason));
 
         let (plan, Recorder { members, barred, submitted, .. }) = (&self.world.plan, &self.recorder);
         let (parts, clock_ns) = (plan.hosts.len().max(1) as u16, self.barrier.now_ns());
