@@ -93,7 +93,8 @@ fn no_warp_happens_inside_a_loop_on_the_clock_or_on_calls_that_never_block() {
         scratch.run(&verdict_member("loop", &["perl", "-e", program]), &[]).exits(0);
         let report = scratch.report("episode");
         assert_eq!(report["warps"], 0);
-        assert!(report["wall_seconds"].as_f64() >= report["cluster_seconds"].as_f64(), "{report}");
+        let seconds = |key: &str| report[key].as_f64().unwrap();
+        assert!(seconds("busy_seconds") + 0.001 >= seconds("cluster_seconds"), "{report}");
     }
 }
 
