@@ -45,12 +45,43 @@ The leases episode takes about 1,780 turns under every policy. At first we kept 
 about 2% of etcd's time, and removed the hold. That also removed a difference from Linux: a held ACK could be lost to a
 partition that began up to 150 ms after its data had arrived.
 
-## Why the wait went too
+## Why the wait went for a while
 
 A warp could pass an ACK that lay unread in an inbox. No program could tell, but only by an argument about TCP's states
 that every later change to the stack would have had to keep true. The promise is simpler: no warp happens while a message
-is in flight. 2% is no reason to bend it. 6547178 added the wait, and 5c6ab46 still has it. Now every packet gets a turn
-before the next warp, and an ACK is sent at the end of its sender's turn.
+is in flight. 2% was no reason to bend it. 6547178 added that wait, and 5c6ab46 still has it.
+
+## The wait that stayed
+
+Exact time changed both objections. Transit is now a modelled cost, so the barrier can live through an ACK's flight without
+waking anybody: its arrival counts as a timer of the agent's that does nothing. And a run with free computing has a digest,
+so "no program can tell" is something to test, and no longer to argue.
+
+The sender marks a *plain* ACK. A member that goes idle says whether such ACKs can wait, and takes them in when it next
+wakes, each at its own arrival time. The first sketch asked only whether some connection would react to one. That missed
+four cases, and each became a condition:
+
+| what could go wrong | the condition |
+|---|---|
+| The member wakes for a retransmission timer that the ACK would have cancelled, which costs the turn and a warp too. | It has an earlier timer of its own. |
+| The ACK arms a timer, and that is due before the member wakes. | It wakes within the least timeout, 200 ms, and no connection has more than a segment in flight. |
+| The connection has ended, or the member has rebooted, so the ACK needs a reset. | The ACK answers data that is under 2 ms old, and no connection has changed its state for 3 ms. |
+| Later data overtakes the ACK, which then needs an answer. Or the member is a router. | It takes exactly the base latency and no hop, and the member does not forward. |
+
+With free computing, seed 1 and one date, on one host:
+
+| | Sentinel turns | windows | warps | etcd turns | windows | warps |
+|---|---|---|---|---|---|---|
+| every ACK has a turn | 70,604 | 18,781 | 34,584 | 386,430 | 32,747 | 122,732 |
+| plain ACKs wait | 65,007 | 19,035 | 34,584 | 353,148 | 33,310 | 122,732 |
+
+That is 7.9% and 8.6% of the turns, against a bar of 8% for either that was set beforehand. Counts vary by about 0.5% with
+the host's ticks, and the windows are from a second pair of runs. Each episode's digest is the same before and after, and on
+one host and on two. We had counted 12% of etcd's turns as bare ACKs, and did not find out which condition keeps the rest.
+The machine was too loaded to time a gain this small: at 12 µs a turn it should be 0.4 s of etcd and 0.07 s of Sentinel.
+
+Members get no loan in a window that begins before such an arrival, so the agent makes more of the warps itself: 4,500
+instead of 270 for etcd. Episodes whose `latency` is above the base gain nothing.
 
 ## Where the time was
 

@@ -21,7 +21,7 @@ pub use datagram::{Datagram, Envelope, Refused};
 pub use lockstep_routing::MTU;
 pub use socket::{Error, IpFamily, Options, Protocol, Ready, SocketId, Summary};
 pub use stack::Stack;
-pub use tcp::{State, TcpInfo};
+pub use tcp::{State, TcpInfo, is_plain_ack};
 pub use wire::Marks;
 
 const MILLISECOND: u64 = 1_000_000;

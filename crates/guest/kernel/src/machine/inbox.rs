@@ -12,8 +12,15 @@ use crate::{
 use lockstep_device::{Delivery, ToGuest, decode};
 use lockstep_platform::turn::device;
 
+struct Entry {
+    at_ns: u64,
+    rank: u16,
+    is_ack: bool,
+    bytes: Vec<u8>,
+}
+
 /// In order of time, then of rank, then of coming.
-type Queue = RefCell<VecDeque<(u64, u16, Vec<u8>)>>;
+type Queue = RefCell<VecDeque<Entry>>;
 
 struct Inbox {
     /// Encoded `Delivery` values. At one instant they go before packets.
@@ -31,18 +38,18 @@ static INBOX: Global<Inbox> = Global::new(Inbox {
     is_frozen: Cell::new(false),
 });
 
-fn insert(queue: &Queue, at_ns: u64, rank: u16, bytes: &[u8]) {
+fn insert(queue: &Queue, entry: Entry) {
     let mut queue = queue.borrow_mut();
-    let place = queue.partition_point(|(other_ns, other_rank, _)| (*other_ns, *other_rank) <= (at_ns, rank));
-    queue.insert(place, (at_ns, rank, bytes.to_vec()));
+    let place = queue.partition_point(|other| (other.at_ns, other.rank) <= (entry.at_ns, entry.rank));
+    queue.insert(place, entry);
 }
 
 fn first_ns(queue: &Queue) -> u64 {
-    queue.borrow().front().map_or(NEVER, |(at_ns, ..)| *at_ns)
+    queue.borrow().front().map_or(NEVER, |entry| entry.at_ns)
 }
 
 fn take_due(queue: &Queue) -> Option<Vec<u8>> {
-    queue.borrow_mut().pop_front_if(|(at_ns, ..)| *at_ns <= clock::now()).map(|(.., bytes)| bytes)
+    queue.borrow_mut().pop_front_if(|entry| entry.at_ns <= clock::now()).map(|entry| entry.bytes)
 }
 
 fn note_next() {
@@ -60,6 +67,23 @@ pub(super) fn next_ns() -> u64 {
     first_ns(&INBOX.orders).min(if is_frozen() { NEVER } else { first_ns(&INBOX.packets) })
 }
 
+/// The next message that is not a plain acknowledgement.
+#[inline]
+pub(super) fn next_waking_ns() -> u64 {
+    let packet_ns = INBOX.packets.borrow().iter().find(|entry| !entry.is_ack).map_or(NEVER, |entry| entry.at_ns);
+    first_ns(&INBOX.orders).min(packet_ns)
+}
+
+/// Takes a member that has let acknowledgements wait through those that came before it wakes, each at its own time.
+#[inline]
+pub(super) fn receive_waiting_acks(wake_ns: u64) {
+    while first_ns(&INBOX.packets) < wake_ns {
+        clock::advance_to(first_ns(&INBOX.packets));
+        receive_due_packets();
+        net::flush();
+    }
+}
+
 /// Empties the device's inbox.
 #[inline]
 pub(super) fn collect() {
@@ -73,13 +97,16 @@ pub(super) fn collect() {
         let encoded = rest;
         let Delivery { at_ns, message } = decode(&mut rest).expect("the agent's messages are well formed");
         match message {
-            ToGuest::Packet { from, bytes } => insert(&INBOX.packets, at_ns, from, bytes),
+            ToGuest::Packet { from, is_ack, bytes } => {
+                insert(&INBOX.packets, Entry { at_ns, rank: from, is_ack, bytes: bytes.to_vec() })
+            }
             message if message.is_timeless() => obey(message),
             message => {
                 if message == ToGuest::OutOfMemory {
                     sched::hurry(true);
                 }
-                insert(&INBOX.orders, at_ns, 0, &encoded[..encoded.len() - rest.len()]);
+                let bytes = encoded[..encoded.len() - rest.len()].to_vec();
+                insert(&INBOX.orders, Entry { at_ns, rank: 0, is_ack: false, bytes });
             }
         }
     }

@@ -72,8 +72,8 @@ pub fn counter_learned(site: CounterSite) {
 }
 
 /// Sends an IP packet to the member with this index.
-pub fn send_packet(to: u16, bytes: &[u8]) {
-    send_in_flight(&FromGuest::Packet { to, sent_ns: clock::now(), bytes });
+pub fn send_packet(to: u16, is_ack: bool, bytes: &[u8]) {
+    send_in_flight(&FromGuest::Packet { to, sent_ns: clock::now(), is_ack, bytes });
 }
 
 pub(super) fn clipped(text: &str) -> &str {

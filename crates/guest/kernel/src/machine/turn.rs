@@ -32,6 +32,9 @@ pub fn run() -> ! {
         match kind {
             TurnKind::Running => Turn::new(&mut status, woke_host_ns).run(),
             TurnKind::Still => {
+                if core::mem::take(&mut status.lets_acks_wait) != 0 {
+                    inbox::receive_waiting_acks(window.limit_ns());
+                }
                 stand_still(window.limit_ns());
                 status.due_ns = if inbox::is_frozen() { inbox::next_ns() } else { clock::now() };
                 status.busy_until_ns = 0;
@@ -98,6 +101,7 @@ impl<'a> Turn<'a> {
 
     fn run(mut self) {
         clock::set_limit(self.horizon_ns());
+        self.status.lets_acks_wait = 0;
         (self.status.due_ns, self.status.busy_until_ns) = loop {
             if let Some(times_ns) = self.advance() {
                 break times_ns;
@@ -154,7 +158,9 @@ impl<'a> Turn<'a> {
 
     /// With nothing runnable, goes to `timer_ns` or to the next message, if the window allows.
     fn wait(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
-        let (page, arrival_ns) = (cluster_page(), inbox::next_ns());
+        let (page, lets_acks_wait) = (cluster_page(), net::only_notes_acks(timer_ns));
+        self.status.lets_acks_wait = lets_acks_wait.into();
+        let arrival_ns = if lets_acks_wait { inbox::next_waking_ns() } else { inbox::next_ns() };
         let due_ns = timer_ns.min(arrival_ns);
         if due_ns >= clock::limit_ns() {
             return Some((due_ns, 0));
@@ -172,6 +178,9 @@ impl<'a> Turn<'a> {
         };
         self.status.warps += u64::from(passage == Passage::Warped);
         self.woke_host_ns = None;
+        if core::mem::take(&mut self.status.lets_acks_wait) != 0 {
+            inbox::receive_waiting_acks(due_ns);
+        }
         clock::advance_to(due_ns);
         sched::note_woken(timer_ns <= arrival_ns);
         None

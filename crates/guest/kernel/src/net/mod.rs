@@ -13,7 +13,7 @@ mod proc_files;
 mod socket;
 mod unix;
 
-pub use network::{Network, flush, power_off, receive};
+pub use network::{Network, flush, only_notes_acks, power_off, receive};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;
 

@@ -138,6 +138,8 @@ pub struct Connection {
     pub connecting: bool,
     /// The listener whose handshake this is, until that completes.
     pub parent: Option<SocketId>,
+    /// The stack has counted it among those that await an acknowledgement.
+    pub(super) is_counted: bool,
     pub(super) send: Sender,
     pub(super) receive: Receiver,
     pub(super) round_trip: RoundTrip,
@@ -159,6 +161,7 @@ impl Connection {
             orphan: false,
             connecting: false,
             parent: None,
+            is_counted: false,
             send: Sender { origin, data_start: 1, segment_bytes: MAX_SEGMENT_BYTES, ..Sender::default() },
             receive,
             round_trip,

@@ -7,10 +7,12 @@ mod connection;
 mod input;
 mod listener;
 mod output;
+mod plain_ack;
 mod table;
 mod timers;
 
 pub(crate) use connection::Connection;
 pub use connection::{State, TcpInfo};
 pub(crate) use listener::Listener;
+pub use plain_ack::is_plain_ack;
 pub(crate) use table::Tables;

@@ -106,8 +106,9 @@ impl Connection {
         self.send_empty(context, TcpControl::None, self.send.highest);
     }
 
-    /// An old sequence number, which a live peer must answer.
+    /// An old sequence number, which a live peer must answer. With no echo, it is never taken for a plain acknowledgement.
     pub(super) fn send_probe(&mut self, context: &mut Context) {
+        self.receive.echo = None;
         self.send_empty(context, TcpControl::None, self.send.unacknowledged - 1);
     }
 

@@ -35,6 +35,10 @@ pub struct Tables {
     deadlines: BTreeSet<(u64, SocketId)>,
     /// Connections that end in silence at these times. An entry may be stale.
     lapsing: BTreeSet<(u64, SocketId)>,
+    /// How many connections would act on an acknowledgement.
+    pub(super) awaiting_acks: usize,
+    /// When a connection to another stack last changed its state.
+    pub(super) changed_ns: Option<u64>,
 }
 
 impl Tables {
@@ -80,7 +84,7 @@ impl Stack {
         let Socket { options, role: Role::Connection(connection), claim, .. } = &mut self.sockets[id] else {
             unreachable!("socket {id} is not a connection")
         };
-        let (was_closed, lapses_ns) = (connection.state == State::Closed, connection.timer.lapses_ns);
+        let (old_state, lapses_ns) = (connection.state, connection.timer.lapses_ns);
         let mut context = Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() };
         let (had_room, had_bytes) = (connection.has_room(options), connection.buffered_bytes());
         let result = step(connection, &mut context);
@@ -90,7 +94,12 @@ impl Stack {
         }
         if connection.reach == Reach::Local {
             connection.acknowledge(&mut context);
+        } else if connection.state != old_state {
+            self.tcp.changed_ns = Some(now_ns);
         }
+        let awaits_ack = connection.awaits_ack(options);
+        self.tcp.awaiting_acks += usize::from(awaits_ack);
+        self.tcp.awaiting_acks -= usize::from(core::mem::replace(&mut connection.is_counted, awaits_ack));
         if !context.wake.is_empty() && !connection.orphan {
             self.events.push_back((id, context.wake));
         }
@@ -104,7 +113,7 @@ impl Stack {
             self.tcp.lapsing.extend(connection.timer.lapses_ns.map(|at_ns| (at_ns, id)));
         }
         let closed = connection.state == State::Closed;
-        if closed && !was_closed {
+        if closed && old_state != State::Closed {
             self.tcp.connections.remove(&key(connection.local, connection.remote));
         }
         let (orphan, shared, ended_handshake) =

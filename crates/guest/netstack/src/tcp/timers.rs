@@ -5,7 +5,7 @@ use crate::{Error, MILLISECOND, Options, SECOND};
 use bytes::BytesMut;
 
 const FIRST_TIMEOUT_NS: u64 = SECOND;
-const MIN_TIMEOUT_NS: u64 = 200 * MILLISECOND;
+pub const MIN_TIMEOUT_NS: u64 = 200 * MILLISECOND;
 const MAX_TIMEOUT_NS: u64 = 120 * SECOND;
 /// `tcp_syn_linear_timeouts`: this many SYNs are repeated before backing off.
 const LINEAR_SYN_RETRIES: u32 = 4;

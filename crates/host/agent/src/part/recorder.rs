@@ -130,7 +130,7 @@ impl PartRunner {
     /// Sees each message of a guest before the part acts on it.
     pub(super) fn record_message(&mut self, slot: usize, message: &FromGuest) -> Flow {
         let (at_ns, kind, bytes) = match *message {
-            FromGuest::Packet { to, sent_ns, bytes } => (sent_ns, to.into(), bytes),
+            FromGuest::Packet { to, sent_ns, bytes, .. } => (sent_ns, to.into(), bytes),
             FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
             FromGuest::Exited { code, at_ns } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
             FromGuest::Measured(bytes) => {

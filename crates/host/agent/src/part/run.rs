@@ -62,7 +62,7 @@ impl PartRunner {
     /// What the barrier needs to know of this part's members.
     fn local(&mut self) -> Local {
         let mut local = Local {
-            due_ns: self.world.own_deadline_ns(),
+            due_ns: self.world.own_deadline_ns().min(self.world.ack_lands_ns(self.barrier.now_ns()).unwrap_or(NEVER)),
             held: self.callers.want_hold(),
             log_full: !self.log.has_room(),
             paused: self.world.control.paused || self.world.control.is_stopped_for_fork(),
@@ -87,8 +87,8 @@ impl PartRunner {
             moved |= !matches!(event, Event::Warp(_));
             match event {
                 Event::Warp(warp) => self.log_warp(warp)?,
-                Event::Packet(Packet { from, to, arrival_ns, bytes }) => {
-                    self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns());
+                Event::Packet(Packet { from, to, arrival_ns, is_ack, bytes }) => {
+                    self.world.receive(from, to, arrival_ns, is_ack, &bytes, self.barrier.now_ns());
                 }
                 Event::Stopped(stop) => {
                     self.log.commit()?;

@@ -12,19 +12,22 @@ pub struct Activity {
     pub due_ns: u64,
     pub busy_until_ns: u64,
     pub flushing: bool,
+    /// Plain acknowledgements do not wake it.
+    pub lets_acks_wait: bool,
     /// The host's CPU time that it says it has used.
     pub used_ns: u64,
 }
 
 impl Default for Activity {
     fn default() -> Self {
-        Self { now_ns: 0, due_ns: NEVER, busy_until_ns: 0, flushing: false, used_ns: 0 }
+        Self { now_ns: 0, due_ns: NEVER, busy_until_ns: 0, flushing: false, lets_acks_wait: false, used_ns: 0 }
     }
 }
 
 impl Member {
     /// When it next needs a turn.
     pub fn due_ns(&self) -> u64 {
-        self.activity.due_ns.min(self.inbox.due_ns())
+        let ack_ns = if self.activity.lets_acks_wait { NEVER } else { self.inbox.ack_due_ns() };
+        self.activity.due_ns.min(self.inbox.due_ns()).min(ack_ns)
     }
 }

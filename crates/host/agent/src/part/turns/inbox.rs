@@ -11,6 +11,7 @@ pub struct Inbox {
     /// Encoded deliveries, oldest first.
     queue: VecDeque<Vec<u8>>,
     due_ns: u64,
+    ack_due_ns: u64,
     /// Encoded messages from outside callers, which have no time yet.
     outside: Vec<Vec<u8>>,
     withheld: Vec<Vec<u8>>,
@@ -19,7 +20,14 @@ pub struct Inbox {
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { queue: VecDeque::new(), due_ns: NEVER, outside: Vec::new(), withheld: Vec::new(), withheld_bytes: 0 }
+        Self {
+            queue: VecDeque::new(),
+            due_ns: NEVER,
+            ack_due_ns: NEVER,
+            outside: Vec::new(),
+            withheld: Vec::new(),
+            withheld_bytes: 0,
+        }
     }
 }
 
@@ -35,13 +43,20 @@ impl Inbox {
         self.due_ns
     }
 
+    /// That of the earliest plain acknowledgement, which [`due_ns`](Self::due_ns) leaves out.
+    pub fn ack_due_ns(&self) -> u64 {
+        self.ack_due_ns
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
 
     /// The message takes effect at exactly `at_ns`, which the member must not have passed.
     pub fn push(&mut self, at_ns: u64, message: &ToGuest) {
-        if !message.is_timeless() {
+        if let ToGuest::Packet { is_ack: true, .. } = message {
+            self.ack_due_ns = self.ack_due_ns.min(at_ns);
+        } else if !message.is_timeless() {
             self.due_ns = self.due_ns.min(at_ns);
         }
         self.queue.push_back(encoded(&Delivery { at_ns, message: message.clone() }, message));
@@ -78,10 +93,10 @@ impl Inbox {
         self.queue.extend(mem::take(&mut self.withheld));
     }
 
-    /// Hands messages over in order, for as long as `load` has room. Returns when the earliest of them all is due.
-    pub fn load(&mut self, mut load: impl FnMut(&[u8]) -> bool) -> u64 {
+    /// Hands messages over in order, for as long as `load` has room. It forgets when they are due.
+    pub fn load(&mut self, mut load: impl FnMut(&[u8]) -> bool) {
         while self.queue.pop_front_if(|bytes| load(bytes)).is_some() {}
-        mem::replace(&mut self.due_ns, NEVER)
+        (self.due_ns, self.ack_due_ns) = (NEVER, NEVER);
     }
 }
 
@@ -102,7 +117,8 @@ mod tests {
     #[test]
     fn a_frozen_members_flood_is_bounded_and_keeps_its_order() {
         let mut inbox = Inbox::default();
-        (0..1000).for_each(|at_ns| inbox.withhold(at_ns, &ToGuest::Packet { from: 0, bytes: &[0; 60_000] }));
+        (0..1000)
+            .for_each(|at_ns| inbox.withhold(at_ns, &ToGuest::Packet { from: 0, is_ack: false, bytes: &[0; 60_000] }));
         assert!(inbox.is_empty() && inbox.due_ns() == NEVER);
         inbox.release_withheld();
         assert!(drain(&mut inbox).into_iter().eq((0..280).map(|at_ns| (at_ns, true))));

@@ -45,13 +45,19 @@ impl PartRunner {
         let Some(mut terms) = self.barrier.terms() else { return Ok(false) };
         let own_ns = self.world.own_deadline_ns();
         let due = self.world.members.iter().map(|member| member.due_ns()).enumerate();
-        let Some((first, _)) = due.min_by_key(|(_, due_ns)| *due_ns).filter(|(_, due_ns)| *due_ns < own_ns) else {
+        let (first, first_ns) = due.min_by_key(|(_, due_ns)| *due_ns).unwrap_or((0, NEVER));
+        let (next_ns, ack_ns) = (first_ns.min(own_ns), self.world.ack_lands_ns(terms.now_ns));
+        if next_ns >= terms.limit_ns || next_ns > terms.covered_ns {
+            // Only an acknowledgement was due.
+            return self.live_to(&terms, ack_ns.unwrap_or(terms.now_ns), began_real_ns);
+        }
+        if own_ns <= first_ns {
             self.world.serve_timers(own_ns);
-            let host_ns = began_real_ns;
-            let tally = Tally { began_host_ns: host_ns, ended_host_ns: host_ns, ..Tally::default() };
-            let ended = self.barrier.end_window(&terms, terms.now_ns.max(own_ns + 1), &tally, |_| None);
-            return ended.map(|()| true).map_err(Ending::failure);
-        };
+            return self.live_to(&terms, own_ns + 1, began_real_ns);
+        }
+        if ack_ns.is_some_and(|ack_ns| first_ns < ack_ns) {
+            terms.loan_until_ns = 0;
+        }
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(slot))?;
         self.turns.opened += 1;
@@ -92,6 +98,13 @@ impl PartRunner {
         ran.clear();
         self.turns.ran = ran;
         Ok(true)
+    }
+
+    /// Ends a window in which no member had to run.
+    fn live_to(&mut self, terms: &Terms, to_ns: u64, host_ns: u64) -> Flow<bool> {
+        let tally = Tally { began_host_ns: host_ns, ended_host_ns: host_ns, ..Tally::default() };
+        let ended = self.barrier.end_window(terms, terms.now_ns.max(to_ns), &tally, |_| None);
+        ended.map(|()| true).map_err(Ending::failure)
     }
 
     fn turns_so_far(&self, ran: &[(usize, Yield)]) -> u64 {
@@ -135,7 +148,8 @@ impl PartRunner {
         for _ in 0..MAX_EXCHANGES {
             let (member, guest) = (&mut self.world.members[slot], &self.slots[slot].guest);
             if !member.inbox.is_empty() {
-                member.activity.due_ns = member.activity.due_ns.min(member.inbox.load(|bytes| guest.offer(bytes)));
+                member.activity.due_ns = member.due_ns();
+                member.inbox.load(|bytes| guest.offer(bytes));
             }
             if member.inbox.is_empty() {
                 return Ok(());
@@ -174,6 +188,7 @@ impl PartRunner {
         let began_ns = if activity.busy_until_ns > from_ns { from_ns } else { activity.due_ns };
         if kind != TurnKind::Exchange {
             (activity.due_ns, activity.busy_until_ns) = (status.due_ns, status.busy_until_ns);
+            activity.lets_acks_wait = status.lets_acks_wait != 0;
         }
         (activity.now_ns, activity.flushing, activity.used_ns) = (to_ns, status.flushing != 0, status.used_ns);
         let busy_ns = status.busy_ns.saturating_sub(record.busy_ns).min(to_ns - from_ns);

@@ -49,6 +49,8 @@ pub struct World {
     faults: VecDeque<Fault>,
     findings: Findings,
     lineage: Lineage,
+    /// The latest arrival of a plain acknowledgement that a member here has been given.
+    last_ack_ns: u64,
 }
 
 impl World {
@@ -67,6 +69,7 @@ impl World {
             faults: episode.faults.iter().cloned().collect(),
             findings: Findings::new(episode.members.len()),
             lineage,
+            last_ack_ns: 0,
             plan: Arc::new(plan),
         }
     }
@@ -93,6 +96,11 @@ impl World {
     /// The earliest of the agent's own timers: delayed packets and late starts. Slack never delays these.
     pub fn own_deadline_ns(&self) -> u64 {
         self.members.iter().map(Member::own_deadline_ns).fold(self.switch.deadline_ns(), u64::min)
+    }
+
+    /// Until when an acknowledgement is in flight that may wake nobody. No warp may pass it all the same.
+    pub fn ack_lands_ns(&self, now_ns: u64) -> Option<u64> {
+        (self.last_ack_ns > now_ns).then_some(self.last_ack_ns)
     }
 
     /// The next reading at which the schedule needs a stop.

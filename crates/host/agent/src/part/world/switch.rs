@@ -66,6 +66,7 @@ fn dice(seed: &[u8; 32], (from, to): (u16, u16)) -> SmallRng {
 pub struct Delayed {
     pub from: u16,
     pub to: u16,
+    pub is_ack: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -177,9 +178,9 @@ impl Switch {
         arrivals_ns.map(|arrival_ns| arrival_ns.filter(|it| backlog.admits(sent_ns, *it, bytes))).into_iter().flatten()
     }
 
-    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, bytes: &[u8]) {
+    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, is_ack: bool, bytes: &[u8]) {
         self.delayed_count += 1;
-        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, bytes: bytes.to_vec() });
+        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, is_ack, bytes: bytes.to_vec() });
     }
 
     /// When the next held packet begins its last base latency, for which it is in flight.
@@ -305,7 +306,7 @@ mod tests {
         #[test]
         fn packets_leave_in_order_and_never_early(dues in proptest::collection::vec(0..20u64, 0..200)) {
             let mut switch = switch();
-            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, &[nth as u8]));
+            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, false, &[nth as u8]));
             let mut released = Vec::new();
             while switch.deadline_ns() != NEVER {
                 let now_ns = switch.deadline_ns();
