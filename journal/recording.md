@@ -63,7 +63,7 @@ All the examples and five other systems replayed at the first try. The faults we
 | `for (;;);` has no instruction but a jump. | One C test. | 935ced6 moves direct jumps. |
 | A site was known by 32 bytes of memory, which a neighbouring patch could have changed. | Reading the code. | 935ced6 reads the file. |
 | A loop that stored to a mapped file was read with `read`, or killed, wherever the host had got to. | 12 of 12 such runs were called replayable, and differed. | b51c150 finishes those bursts first. |
-| A fault at the end of a charged burst paid the charge first only if the turn ended there. | 2 of 5,040 mixed runs differed. In both, the replay lacked exactly one logged charge. | The charge is always paid first. |
+| A fault at the end of a charged burst paid the charge first only if the turn ended there. | 4 of 10,080 mixed runs differed, all of them C tests that fault on purpose. The two that we read each lacked exactly one logged charge. | 64da89e always pays first. One of those tests went from 11 differences in 1,200 runs to none. |
 | A replay pays for a burst before it runs it, so the core of a stuck process would have shown its last call. | Reading the code. | b51c150 catches the burst up. |
 
 A loop of only short instructions that also computes, such as `++*p` at `-O1`, still gets no counter. A breakpoint would slow it a thousandfold, and a

@@ -16,9 +16,12 @@ use crate::{
 };
 use clap::value_parser;
 use futures_util::TryFutureExt;
+use futures_util::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use lockstep_api::{Client, StartRequest, Submission};
 use lockstep_episode::{Episode, units};
 use std::{collections::HashSet, path::PathBuf};
+
+const UPLOADS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Replay {
@@ -82,9 +85,14 @@ impl Replay {
     ) -> Result<Exit> {
         let destination = &Destination::at(self.out.clone(), None);
         destination.prepare()?;
-        for (folder, episode) in folders.iter().zip(&mut episodes) {
-            interrupt.or(client.upload_replay(folder.path(), episode).err_into()).await?;
-        }
+        let mut uploads =
+            folders.iter().zip(&mut episodes).map(|(folder, episode)| client.upload_replay(folder.path(), episode));
+        let upload = async {
+            // Folders mostly share their files, so the first goes alone and the rest find those there.
+            OptionFuture::from(uploads.next()).await.transpose()?;
+            stream::iter(uploads).buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await
+        };
+        interrupt.or(upload.err_into()).await?;
         let submission = Submission { episodes, repeat: 1, jobs: None, keep_warps: false, search: None };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
         Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false, cancels: true }
