@@ -57,6 +57,7 @@ BATCH_RULES = [
     farm_rules.collect_is_whole,
     run_rules.planned_faults_happen,
     run_rules.faults_are_felt,
+    run_rules.no_attempt_fails_by_itself,
     run_rules.runs_are_replayable,
 ]
 SEARCH_RULES = [run_rules.search_finds_the_bug, run_rules.search_keeps_its_findings]

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -85,6 +86,7 @@ def measure(farm: Farm, client: Client) -> Resources:
 
 
 def panics(farm: Farm) -> Iterator[Crash]:
+    """No fault touches the object store, so an attempt that it fails has lost an object that was still in use."""
     for node in farm.controllers + farm.agents:
-        for text in node.log.read_text(errors="replace").split("panicked at")[1:]:
-            yield Crash(kind="crash", node=node.name, text="panicked at" + text[:300])
+        for found in re.finditer(r"panicked at|attempt lost.*object store failed", log := node.log.read_text("latin1")):
+            yield Crash(kind="crash", node=node.name, text=log[found.start() :][:400])

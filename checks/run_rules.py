@@ -75,6 +75,13 @@ def runs_are_replayable(batch: Batch) -> Iterator[str]:
             yield f"{report['name']} cannot be replayed: {report['not_replayable']}"
 
 
+def no_attempt_fails_by_itself(batch: Batch) -> Iterator[str]:
+    """A retry keeps the verdict right, and so would hide a fault of the product."""
+    for verdict in last_verdicts(batch):
+        if verdict["report"]["flaky"]:
+            yield f"{verdict['report']['name']} is flaky: {verdict['report']['retries']}"
+
+
 def replays_are_exact(replay: Replay) -> Iterator[str]:
     original, again = replay["original"], replay["again"]
     if again is None:

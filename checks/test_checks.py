@@ -342,6 +342,10 @@ def forgotten_finding(record: Record) -> None:
     record.search()["collected"]["findings"].clear()
 
 
+def attempt_that_failed_by_itself(record: Record) -> None:
+    record.report("calm")["flaky"] = True
+
+
 def no_load(record: Record) -> None:
     record.entries.clear()
 
@@ -400,6 +404,7 @@ PLANTS = [
     (finding_that_is_no_bug, "search_finds_the_bug"),
     (finding_that_is_not_shrunk, "search_finds_the_bug"),
     (forgotten_finding, "search_keeps_its_findings"),
+    (attempt_that_failed_by_itself, "no_attempt_fails_by_itself"),
     (no_load, "coverage"),
 ]
 
