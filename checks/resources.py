@@ -81,7 +81,9 @@ def measure(farm: Farm, client: Client) -> Resources:
     amounts["disk"]["objects"] = disk_bytes(farm.objects) - disk_bytes(farm.objects / "v1/files")
     if farm.etcds:
         command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--keys-only"]
-        amounts["keys"] = dict.fromkeys(subprocess.check_output(command, text=True).split(), 1)
+        keys = subprocess.check_output(command, text=True).split()
+        # The farm remembers the loops of each program that it has had to preempt.
+        amounts["keys"] = {key: 1 for key in keys if not key.startswith("/lockstep/counters/")}
     return Resources(kind="resources", amounts=amounts, strays=found)
 
 

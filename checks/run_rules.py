@@ -31,7 +31,8 @@ def planned_faults_happen(batch: Batch) -> Iterator[str]:
     for verdict in last_verdicts(batch):
         report = verdict["report"]
         planned = batch["planned"].get(report["name"], [])
-        happened = Counter((fault["at_ns"], fault["action"].split()[0]) for fault in report["faults"])
+        faults = [fault for fault in report["faults"] if fault["source"] != "guest"]
+        happened = Counter((fault["at_ns"], fault["action"].split()[0]) for fault in faults)
         due = Counter(
             (at_ns, action)
             for at_ns, action, optional in planned
