@@ -123,15 +123,16 @@ fn a_fork_that_would_not_fit_is_refused_and_its_source_goes_on() {
     // A thousand copies of this are more than the machine has.
     let bytes = rustix::system::sysinfo().totalram / 900;
     let fill = &format!(
-        "import mmap, time\nshared = mmap.mmap(-1, {bytes})\n\
-         shared.write(b'x' * {bytes})\nprint('filled', flush=True)\ntime.sleep(3600)"
+        "import mmap, os\nshared = mmap.mmap(-1, {bytes})\nos.mkfifo('/count')\n\
+         shared.write(b'x' * {bytes})\nprint('filled', flush=True)\n\
+         with open('/count', 'w') as count: print(shared[:].count(b'x'), file=count)\nos.mkfifo('/end')\nopen('/end')"
     );
     let source = farm.start(&member("node", &["python3", "-c", fill]), &["--warp", "off"]);
     eventually("it has filled its memory", || farm.lockstep(&["logs", &source]).ok().contains("filled").then_some(()));
     let refusal = farm.lockstep(&["fork", &source, "--count", "1000"]);
     assert!(refusal.code != Some(0) && refusal.stderr.contains("memory"), "{refusal:?}");
     assert_eq!(farm.lockstep(&["status", "--json"]).json_lines().len(), 1);
-    assert_eq!(farm.lockstep(&["exec", &source, "node", "--", "echo", "alive"]).ok(), "alive");
+    assert_eq!(farm.lockstep(&["exec", &source, "node", "--", "cat", "/count"]).ok(), bytes.to_string());
 }
 
 /// Starts a fork of many copies, and returns once its first processes have appeared.

@@ -212,7 +212,7 @@ fn off_keeps_to_the_stock_clock_across_hosts() {
     let mut ring = Ring::new(3, false);
     ring.run_for(400 * MS).unwrap();
     assert_eq!((ring.latest().seq, ring.late), (0, 0));
-    assert!((398 * MS..=400 * MS).contains(&ring.latest().now_ns));
+    assert!((399 * MS..=400 * MS).contains(&ring.latest().now_ns));
 }
 
 #[test]

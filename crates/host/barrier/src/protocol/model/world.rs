@@ -192,6 +192,13 @@ impl World {
     }
 
     pub fn apply(&mut self, act: Act) {
+        let before: Vec<_> = self.hosts.iter().map(|host| host.protocol.at.now_ns).collect();
+        self.act(act);
+        let forward = self.hosts.iter().zip(before).all(|(host, before_ns)| host.protocol.at.now_ns >= before_ns);
+        self.require(forward, "a clock went back");
+    }
+
+    fn act(&mut self, act: Act) {
         let budget = &mut self.scenario.budget;
         let at = match act {
             Act::Step(at) => return self.step(at, true),
@@ -290,7 +297,19 @@ impl World {
         host.gone |= stop.payload == LAST_STOP;
     }
 
+    /// Judges the moment at which a host's member is let run.
+    fn judge_turn(&mut self, at: usize) {
+        let Host { timer_ns, front_ns, .. } = self.hosts[at];
+        // Other members may be ahead of it, but by no more than the lookahead.
+        let reach_ns = timer_ns.saturating_add(self.scenario.lookahead_ns);
+        let is_within = self.hosts.iter().all(|host| host.protocol.at.now_ns <= reach_ns);
+        self.require(is_within && front_ns.saturating_sub(1) <= timer_ns, "a timer fired late");
+        let resumed = self.hosts.iter().all(|host| host.stops_seen == self.stops.len());
+        self.require(resumed, "a member ran during a stop");
+    }
+
     fn run(&mut self, at: usize, deed: Deed) {
+        self.judge_turn(at);
         let (host, budget) = (&mut self.hosts[at], &mut self.scenario.budget);
         let (terms, now_ns) = (host.protocol.terms().expect("only a host with terms runs"), host.due_ns());
         let knows = host.logged == self.warps.len();
