@@ -87,8 +87,9 @@ impl<'a> Searches<'a> {
         Ok(self.leader.objects().in_batch::<Snapshot<IgnoredAny>>(&folder, &digest).await?.status)
     }
 
-    /// The recording of a run that a search has kept, as an upload.
-    pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Source> {
+    /// The recording of a run that a search has kept, as an upload. There is none if the run's host was lost before it
+    /// had handed that in, and then the same seed and faults still come close.
+    pub(in crate::farm) async fn recording(self, id: &str, run: ClusterId) -> Result<Option<Source>> {
         let cell = |batch: &mut Batch| batch.stored.recordings.entry(run).or_default().clone();
         let cell = self.leader.farm().batches.get_mut(id).map(cell).ok_or_else(|| super::unknown(id))?;
         let upload = async || {
@@ -97,7 +98,10 @@ impl<'a> Searches<'a> {
             self.leader.upload_recording(run).await
         };
         let _accepting = self.leader.accepting.read().await;
-        cell.get_or_try_init(upload).await.cloned()
+        match cell.get_or_try_init(upload).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            recording => recording.cloned().map(Some),
+        }
     }
 
     /// The runs that are kept for a batch, by any leader.
@@ -198,6 +202,15 @@ impl<'a> Searches<'a> {
 mod tests {
     use super::*;
     use crate::farm::tests::{BATCH, Stores, add_trunk};
+
+    #[tokio::test]
+    async fn a_run_that_was_lost_with_its_host_leaves_nothing_to_follow() {
+        let work = async |leader: &Arc<Leader>| {
+            add_trunk(leader).await;
+            assert_eq!(Searches::of(leader).recording(BATCH, ClusterId(1)).await.unwrap(), None);
+        };
+        Stores::new().term(usize::MAX, work).await.unwrap();
+    }
 
     #[tokio::test]
     async fn a_recording_stays_while_any_kept_run_has_the_same_one() {

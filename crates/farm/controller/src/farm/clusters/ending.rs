@@ -137,7 +137,7 @@ impl Leader {
     ) -> Result<()> {
         let (id, term) = (status.id, self.journal.term());
         if is_withheld && !matches!(gone.run_until_cancelled(self.call(id, 0, Request::HandIn)).await, Some(Ok(_))) {
-            // The search finds that nothing grows from this run, and lets go of it.
+            // The jobs that were to follow this run start afresh from its seed and faults.
             self.discard(&mut self.farm(), id, Vec::new());
             return Ok(());
         }

@@ -54,10 +54,8 @@ impl Boot {
             Past::Head(follow) => Some(follow.clone()),
             Past::Ancestor(Ancestor { cluster, until_ns }) => {
                 let recording = Searches::of(leader).recording(&self.batch, *cluster).await;
-                Some(Follow {
-                    recording: recording.map_err(|error| (String::new(), error))?,
-                    until_ns: Some(*until_ns),
-                })
+                let recording = recording.map_err(|error| (String::new(), error))?;
+                recording.map(|recording| Follow { recording, until_ns: Some(*until_ns) })
             }
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
