@@ -151,10 +151,10 @@ class Submission:
             self.entry["stuck"] = str(error)
 
     def collect(self, out: Path) -> None:
-        """The command has to get through faults by itself. It exits with 1 if an episode does not pass."""
+        """The command exits with 1 if an episode does not pass."""
         command = ["collect", self.entry["id"], "--out", str(out), "--json"]
         try:
-            printed = self.client.command(*command, seconds=PATIENCE_SECONDS, codes=(0, 1))
+            printed = self.client.outlasting_command(*command, codes=(0, 1))
             self.entry["collected"] = [json.loads(line) for line in printed.splitlines()]
         except Failed as error:
             self.entry["stuck"] = f"collect gave up: {error}"

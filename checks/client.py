@@ -73,6 +73,18 @@ class Client:
             raise Failed(f"exit {process.returncode}: {errors.strip()}")
         return output
 
+    def outlasting_command(self, *arguments: str, codes: tuple[int, ...]) -> str:
+        """Once the farm has answered it, a command has to get through faults by itself. Until then, it takes an outage
+        for a wrong address, and only that is tried again."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            try:
+                return self.command(*arguments, seconds=PATIENCE_SECONDS, codes=codes)
+            except Failed as error:
+                if "no controller has answered yet" not in str(error) or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.3)
+
     def call(self, method: str, path: str, body: Json = None) -> Json:
         return json.loads(self._request(method, path, body) or "null")
 

@@ -4,7 +4,7 @@ import hashlib
 import json
 from pathlib import Path
 
-from client import PATIENCE_SECONDS, Client, Failed, persist
+from client import Client, Failed, persist
 from history import Replay, Results
 
 
@@ -17,14 +17,14 @@ def read_results(folder: Path) -> Results:
 
 
 def replay(client: Client, folder: Path, spread: int) -> Replay:
-    """The command has to get through faults by itself. It exits as the run did."""
+    """The command exits as the run did."""
     original = read_results(folder)
     entry = Replay(kind="replay", original=original, again=None, error=None)
     hosts = min(spread, len(original["report"]["hosts"]))
     command = ["replay", str(folder), "--spread", str(hosts), "--out", str(folder / "again"), "--json"]
     code = int(original["report"]["outcome"] != "pass")
     try:
-        report = json.loads(client.command(*command, seconds=PATIENCE_SECONDS, codes=(code,)))
+        report = json.loads(client.outlasting_command(*command, codes=(code,)))
         entry["again"] = read_results(Path(report["folder"]))
         status = persist(lambda: client.call("GET", f"/clusters/{report['cluster']}"), refusals=False)
         client.delete(f"/batches/{status['batch']}")

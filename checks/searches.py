@@ -23,7 +23,7 @@ def search(client: Client, name: str, episode: Path, bug: str | None, out: Path,
             time.sleep(0.3)
             state = persist(lambda: client.call("GET", path), refusals=False)["state"]
             entry["readings"].append(persist(lambda: client.call("GET", f"{path}/search"), refusals=False))
-        printed = client.command("collect", name, "--out", str(out), "--json", seconds=PATIENCE_SECONDS, codes=(0, 1))
+        printed = client.outlasting_command("collect", name, "--out", str(out), "--json", codes=(0, 1))
         entry["collected"] = collected = json.loads(printed)
         entry["reports"] = [json.loads(Path(folder, "report.json").read_text()) for folder in collected["folders"]]
     except Failed as error:

@@ -129,7 +129,9 @@ impl Client {
                 return Err(ErrorKind::Unauthorized.because("the token is not this farm's: its certificate differs"));
             }
             if !never_left || left == 0 {
-                return Err(error.kind.because(format!("cannot reach the farm: {error}")));
+                let so_far =
+                    if self.answered.load(Ordering::Relaxed) { "" } else { "; no controller has answered yet" };
+                return Err(error.kind.because(format!("cannot reach the farm: {error}{so_far}")));
             }
         }
     }
