@@ -36,7 +36,8 @@ def mixed_episodes(scratch: Scratch) -> list[str]:
     for source in sorted(TESTS.glob("guest/*.c")):
         program = scratch.folder / source.stem
         subprocess.run(["cc", "-O1", "-pthread", "-o", program, source], check=True)
-        tested = member("tested", ["/program"], {"/program": str(program)}, verdict=True, working_dir="/work")
+        path = f"/{source.stem}"
+        tested = member("tested", [path], {path: str(program)}, verdict=True, working_dir="/work")
         files.append(scratch.write(f"limit = '10m'\n{tested}", source.stem))
     for nth in range(len(files)):
         talker = ["python3", "-u", "/chatter.py", "m0", "m1", "m2", "judge"]
