@@ -75,6 +75,70 @@ core of the EPYC, and each figure is one run. Every run served all its requests 
 Seven members need more than one core. Plain Linux then lets them wait, and etcd answers with larger batches. Jump mode keeps their timers on
 time by [holding the clock](../docs/architecture.md), so they do the work of seven separate machines, and it is slower than `off`.
 
+## The sandbox
+
+`taskset -c 29 cargo bench -p lockstep-sandbox`, on one core of a shared 32-vCPU Intel Xeon VM under other load. The guest
+is a probe that does nothing, so this is the sandbox's share alone.
+
+| | median | p90 |
+|---|---|---|
+| an agent's first family, with its warden | 2.6 ms | 3.0 ms |
+| a later family | 0.48 ms | 0.67 ms |
+| starting 8 members | 5.1 ms | 5.8 ms |
+| copying 8 members | 0.91 ms | 1.0 ms |
+
+## How late timers are
+
+[`time_waits.c`](../crates/cli/tests/guest/time_waits.c) with the arguments `3 21` waits 3 ms, 21 times, in each of 29 ways.
+These are the lowest and highest of the ways' medians, on the same VM under other load, with a development build.
+
+| | median lateness |
+|---|---|
+| a guest on one host, in jump mode | 0.7 to 1.7 µs |
+| plain Linux | 32 to 112 µs; a socket's timeout, 9 ms |
+
+Waits under 1 ms get Linux's default timer slack of 50 µs in a guest too.
+
+## Files
+
+`benches/disk.py`, with a release build on a shared 32-vCPU Intel Xeon VM under other load. Each figure is the calling
+thread's mean CPU time over 16,384 calls, so a guest's flush leaves out the agent's share. Linux's goes to a real ext4 disk.
+
+| | Linux | guest | guest that [tracks unflushed writes](../docs/disk.md#flushes-and-power-loss) |
+|---|---|---|---|
+| `stat` of a file in the base | 0.41 µs | 0.34 µs | 0.34 µs |
+| open and close | 0.74 µs | 0.29 µs | 0.28 µs |
+| create and unlink | 6.6 µs | 0.81 µs | 0.88 µs |
+| read 4 KiB | 1.1 µs | 1.2 µs | 1.1 µs |
+| append 4 KiB and flush | 104 µs | 2.8 µs | 2.8 µs |
+| overwrite 4 KiB and flush | 36 µs | 2.4 µs | 6.9 µs |
+
+## The network
+
+`benches/network.py` times two Python members on one core of a shared 32-vCPU Intel Xeon VM under
+other load. The same script on plain Linux, over loopback and on one core, is beside it. Medians of 5 and 3 runs:
+
+| | guests | Linux |
+|---|---|---|
+| a round trip of 100 bytes over TCP | 16.6 µs | 7.2 µs |
+| a bulk transfer | 1,350 MB/s | 2,940 MB/s |
+
+Each packet passes through the agent, so a round trip takes four switches between processes where Linux takes two.
+
+## Threads and processes
+
+[`benches/processes.py`](../benches/processes.py), on one core of a shared 32-vCPU Intel Xeon
+VM under other load. Each figure is the middle one of three runs' medians, with a release build.
+
+| | a guest | plain Linux |
+|---|---|---|
+| a futex round trip between two threads | 0.82 µs | 2.2 µs |
+| starting and joining a thread | 6.4 µs | 13 µs |
+| a signal, its handler and the return | 1.8 µs | 1.4 µs |
+| fork and wait | 200 µs | 100 µs |
+| fork, exec of `/bin/true` and wait | 1,000 µs | 700 µs |
+| `posix_spawn` of `/bin/true` and wait | 960 µs | 640 µs |
+
 ## Commands
 
 `benches/commands.py`, with a release build on a shared 32-vCPU Intel Xeon VM under other load. Each figure is a whole process, and
