@@ -95,8 +95,17 @@ def replays_are_exact(replay: Replay) -> Iterator[str]:
         yield f"it printed {original['printed']}, and then {again['printed']}"
 
 
+def has_a_needless_fault(report: Json) -> bool:
+    """One restart in mid-save is enough. Earlier faults are needed only if they moved the culprit's save to there."""
+    faults = report["faults"]
+    if not faults or any(f'"{report["culprit"]}"' not in fault["action"] for fault in faults):
+        return True
+    # Left alone, a keeper saves in the last 0.5 s of every 2.5 s, a little later each time.
+    return len(faults) > 1 and faults[-1]["at_ns"] / 1e9 % 2.5 > 2.1
+
+
 def search_finds_the_bug(search: Search) -> Iterator[str]:
-    """It finds the one bug, shrinks it to its one fault, and takes no fault of the farm for another."""
+    """It finds the one bug, shrinks it until no fault can go, and takes no fault of the farm for another."""
     if search["collected"] is None:
         yield f"it got stuck: {search['stuck']}"
         return
@@ -108,7 +117,7 @@ def search_finds_the_bug(search: Search) -> Iterator[str]:
     if len(findings) != len(search["reports"]):
         yield f"{len(findings)} findings have {len(search['reports'])} folders"
     for finding, report in zip(findings, search["reports"], strict=False):
-        if report["outcome"] != "fail" or (finding["shrunk"] and len(report["faults"]) != 1):
+        if report["outcome"] != "fail" or (finding["shrunk"] and has_a_needless_fault(report)):
             yield f"the folder of {finding} is {report['outcome']} with {report['faults']}"
 
 

@@ -335,7 +335,7 @@ def finding_that_is_no_bug(record: Record) -> None:
 
 
 def finding_that_is_not_shrunk(record: Record) -> None:
-    record.search()["reports"][0]["faults"] *= 2
+    record.search()["reports"][0]["faults"].insert(0, {"at_ns": SECOND, "action": 'freeze = "judge"'})
 
 
 def forgotten_finding(record: Record) -> None:
