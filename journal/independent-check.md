@@ -111,8 +111,55 @@ million timers and 15.6 million packets, the latest in jump mode came 9.6 ms and
 No round left a process, a mount, a key or a result. The disk's growth is the size of the object store's two directories themselves.
 It leaves out 81 MiB of uploads and submitted episodes, which stay for at least a day.
 
+## Checking verdicts, replays and searches
+
+Two promises came later: that a verdict is one that separate machines could give, and that a run replays exactly.
+
+**Free computing is the sharpest witness.** A charged run is a new sample each time, so only its verdict can be compared. A free one
+must give the same lines at the same nanoseconds whatever the farm went through. That one comparison covers retries, spreads, forks and
+trunks that another host replayed. The recorder hashes the lines itself, so that a digest which left something out would not hide it.
+It also let the allowance for lateness fall from 100 ms to 100 µs. The latest free timer came 50,160 ns after it was due in every
+long run, which is Linux's timer slack and a few calls.
+
+**A report is not its own witness.** Its faults are compared with the plan that `lockstep check` prints, and its restarts with the
+boots that guests announce.
+
+**One rule had to go.** Time that was not skipped used to run no faster than real time, and a transit now takes none. Three rules
+stand in its place: a held cluster follows real time, the four kinds of time add up to the clock, and transit is at most a base
+latency for each line printed.
+
+The real machines were fifteen AMD EPYC VMs: six hosts of 4 cores, three etcd members, three controllers, SeaweedFS, a controller on
+the embedded store, and the recorder. They carried both farms at once. All hosts, all controllers and all of etcd each lost power
+together once. SeaweedFS does not flush, so it was killed with its page cache kept. An etcd member came back empty, and none on an old disk.
+
+| run | commit | faults | verdicts | replays | searches | free runs compared | violations |
+|---|---|---|---|---|---|---|---|
+| 1 minute | 75a17d5 | 23 | 3,241 | 35 | 12 | 349 | 1 leaked snapshot |
+| real machines, 6 minutes | 64f77c8 | 18 power losses, 6 pauses, 6 partitions | 19,540 | 420 | 123 | 4,256 | 4 logs in another order |
+| real machines, 4 minutes, with etcd's and the leases' examples | 64f77c8 | 17 power losses, 3 pauses, 5 partitions, 4 lossy links | 13,641 | 271 | 88 | 2,201 | 2 logs in another order |
+| 5 minutes on the embedded store, with NATS and Redis | 8f59e07 | 90 | 5,557 | 108 | 39 | 1,182 | 1 search that gave up, 1 folder of results left |
+FINAL_ROW
+
+No verdict was wrong, no planned fault was missing, and no digest differed. Kubernetes with real nodes passed both branches and one
+replay on 675ff7c under 18 faults, none of which cost it an attempt.
+
+| fault | how often | now |
+|---|---|---|
+| A search deleted a recording that its jobs still followed. Retries hid it, and only the controller's log showed it. | 2 in 223 searches | 675ff7c; the logs are now read for it |
+| A search's first snapshot stayed for ever if the leader died just after it was submitted. | once | 675ff7c |
+| A live cluster's merged log ordered the lines of one nanosecond by host. Only slack wakes members together often enough. | 6 in 161 live replays | fixed in dfaea24 |
+| A search gave up with "no cluster has the id" after two hosts were lost. It had kept a run whose results were gone. | 1 in 39 searches | SEARCH_NOW |
+| Results that were stored in the instant that the controller was killed stayed behind. | once in 10 kills | LEAK_NOW |
+
+**"The same programs" means more than programs.** Eight results of examples were taken to another machine. They were refused by name
+until their files had been copied there, and then they differed: the loader reads `ld.so.cache`, and Python lists its folders. With those
+and `/etc/passwd` copied too, all replayed exactly, on one host and on three. Hosts that are not installed alike need an image.
+
 ## Where the check itself was wrong
 
+- **A shrunk failure need not have one fault.** A restart moved a keeper's next save to where a second restart hit it, so neither
+  could go alone. The rule now asks for just that. Following the second fault's cue should have done better, and why it did not is not known.
+- **Python rounds `epoll`'s timeout up**, a float's error too. That showed as a timer 1 ms late once the allowance was 100 µs.
 - **A pool is not a leak.** An idle leader kept 22 threads for good, and a busy one about 100 for some seconds. A leak is now what
   stays, and the allowance is 64.
 - **An agent "crashed" with SIGHUP.** It was paused when the shell that had started the recorder ended. A paused `sleep` died the
