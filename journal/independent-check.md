@@ -138,7 +138,8 @@ together once. SeaweedFS does not flush, so it was killed with its page cache ke
 | real machines, 6 minutes | 64f77c8 | 18 power losses, 6 pauses, 6 partitions | 19,540 | 420 | 123 | 4,256 | 4 logs in another order |
 | real machines, 4 minutes, with etcd's and the leases' examples | 64f77c8 | 17 power losses, 3 pauses, 5 partitions, 4 lossy links | 13,641 | 271 | 88 | 2,201 | 2 logs in another order |
 | 5 minutes on the embedded store, with NATS and Redis | 8f59e07 | 90 | 5,557 | 108 | 39 | 1,182 | 1 search that gave up, 1 folder of results left |
-FINAL_ROW
+| 5 minutes on etcd | 7bff8f0 | 107 | 6,550 | 141 | 48 | 1,222 | none |
+| 90 seconds on the embedded store | 2e8f820 | 41 | 3,415 | 33 | 14 | 328 | none |
 
 No verdict was wrong, no planned fault was missing, and no digest differed. Kubernetes with real nodes passed both branches and one
 replay on 675ff7c under 18 faults, none of which cost it an attempt.
@@ -148,8 +149,8 @@ replay on 675ff7c under 18 faults, none of which cost it an attempt.
 | A search deleted a recording that its jobs still followed. Retries hid it, and only the controller's log showed it. | 2 in 223 searches | 675ff7c; the logs are now read for it |
 | A search's first snapshot stayed for ever if the leader died just after it was submitted. | once | 675ff7c |
 | A live cluster's merged log ordered the lines of one nanosecond by host. Only slack wakes members together often enough. | 6 in 161 live replays | fixed in dfaea24 |
-| A search gave up with "no cluster has the id" after two hosts were lost. It had kept a run whose results were gone. | 1 in 39 searches | SEARCH_NOW |
-| Results that were stored in the instant that the controller was killed stayed behind. | once in 10 kills | LEAK_NOW |
+| A search gave up with "no cluster has the id" after two hosts were lost. It had kept a run whose results were gone. | 1 in 39 searches | ed395b8 starts such jobs afresh. It has not come back, in too few searches to show much |
+| Results that were stored in the instant that the controller was killed stayed behind. | once in 10 kills | not fixed. They go after `--retention`, as the manual now says, and `no_leak` still objects |
 
 **"The same programs" means more than programs.** Eight results of examples were taken to another machine. They were refused by name
 until their files had been copied there, and then they differed: the loader reads `ld.so.cache`, and Python lists its folders. With those
