@@ -150,7 +150,7 @@ replay on 675ff7c under 18 faults, none of which cost it an attempt.
 | A search's first snapshot stayed for ever if the leader died just after it was submitted. | once | 675ff7c |
 | A live cluster's merged log ordered the lines of one nanosecond by host. Only slack wakes members together often enough. | 6 in 161 live replays | fixed in dfaea24 |
 | A search gave up with "no cluster has the id" after two hosts were lost. It had kept a run whose results were gone. | 1 in 39 searches | ed395b8 starts such jobs afresh. It has not come back, in too few searches to show much |
-| Results that were stored in the instant that the controller was killed stayed behind. | once in 10 kills | not fixed. They go after `--retention`, as the manual now says, and `no_leak` still objects |
+| Results that were stored in the instant that the controller was killed stayed behind. | once in 10 kills | A new leader kept a search's ended run, in case a later copy of the store had it as a finding, and no key named it. It now goes with its batch |
 
 **"The same programs" means more than programs.** Eight results of examples were taken to another machine. They were refused by name
 until their files had been copied there, and then they differed: the loader reads `ld.so.cache`, and Python lists its folders. With those
@@ -159,7 +159,7 @@ and `/etc/passwd` copied too, all replayed exactly, on one host and on three. Ho
 ## Where the check itself was wrong
 
 - **A shrunk failure need not have one fault.** A restart moved a keeper's next save to where a second restart hit it, so neither
-  could go alone. The rule now asks for just that. Following the second fault's cue should have done better, and why it did not is not known.
+  could go alone. The rule now asks for just that. Following the second fault's cue should have done better. A try that the farm lost counted as one that had not failed, which may be why; it is now made again.
 - **Python rounds `epoll`'s timeout up**, a float's error too. That showed as a timer 1 ms late once the allowance was 100 µs.
 - **A pool is not a leak.** An idle leader kept 22 threads for good, and a busy one about 100 for some seconds. A leak is now what
   stays, and the allowance is 64.

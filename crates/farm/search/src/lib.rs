@@ -13,7 +13,7 @@ pub use run::{Ancestor, Job};
 use explore::Explorer;
 use lockstep_api::{ClusterId, Finding, Goal, SearchSettings, SearchStatus};
 use lockstep_episode::Episode;
-use lockstep_record::{Assertion, AssertionKind, Outcome, Record};
+use lockstep_record::{Assertion, AssertionKind, Record};
 use oorandom::Rand64;
 use run::{Plan, Run};
 use serde::{Deserialize, Serialize};
@@ -152,7 +152,7 @@ impl Search {
             self.under_way.remove(&job);
         }
         let run = Run::new(cluster, plan, record);
-        let lost = record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed);
+        let lost = run::is_lost(record);
         if lost {
             self.status.lost_runs += 1;
             self.status.last_loss.clone_from(&record.reason);

@@ -2,7 +2,7 @@
 
 use lockstep_api::ClusterId;
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
-use lockstep_record::Record;
+use lockstep_record::{Outcome, Record};
 use serde::{Deserialize, Serialize};
 
 /// An episode to run, with all its branches if it has any.
@@ -83,4 +83,9 @@ fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
         }
     }
     spans
+}
+
+/// The farm gave the run no verdict.
+pub fn is_lost(record: &Record) -> bool {
+    record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed)
 }

@@ -9,7 +9,7 @@ use super::{
 use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    ClusterId, ErrorKind, Outcome, Record, Submission, VerdictLine,
+    ClusterId, ErrorKind, Goal, Outcome, Record, SearchSettings, Submission, VerdictLine,
     link::{PartState, Upload},
 };
 use lockstep_episode::{Episode, Programs};
@@ -97,7 +97,11 @@ async fn add(leader: &Leader, id: ClusterId, origin: Origin) {
 }
 
 pub async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
-    let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search: None };
+    add_first_job(leader, None).await
+}
+
+async fn add_first_job(leader: &Arc<Leader>, search: Option<SearchSettings>) -> ClusterId {
+    let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
     leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
@@ -139,6 +143,18 @@ async fn results_are_just_those_named(stores: &Stores, leader: &Arc<Leader>) {
 async fn the_verdicts_of_a_trunk_that_ended_early_keep_their_report() {
     let work = async |leader: &Arc<Leader>| end(leader, add_trunk(leader).await).await;
     Stores::cut_everywhere(work, results_are_just_those_named).await;
+}
+
+#[tokio::test]
+async fn the_runs_of_a_search_go_with_its_batch() {
+    let search = SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 };
+    let work = async |leader: &Arc<Leader>| end(leader, add_first_job(leader, Some(search)).await).await;
+    let check = async |stores: &Stores, leader: &Arc<Leader>| {
+        until(leader, |farm| farm.orphans.is_empty() && farm.discarded.is_empty()).await;
+        Sweeper::of(leader).delete_batch(BATCH).await.unwrap();
+        assert_eq!(stores.results(), BTreeSet::new());
+    };
+    Stores::cut_everywhere(work, check).await;
 }
 
 #[tokio::test]

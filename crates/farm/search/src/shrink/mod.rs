@@ -7,7 +7,7 @@ mod cues;
 
 use crate::{
     failure,
-    run::{Job, Plan, Run},
+    run::{Job, Plan, Run, is_lost},
 };
 use cues::Cue;
 use lockstep_api::FailureKind;
@@ -52,6 +52,8 @@ pub struct Failed {
 struct Try {
     spans: Vec<Span>,
     cues: Vec<Option<Cue>>,
+    /// How often the farm has lost it. That says nothing of the faults, so it is tried again.
+    losses: usize,
 }
 
 /// Names a try: its round, and its place in that.
@@ -122,9 +124,14 @@ impl Shrinker {
                 self.best.run.replayable = false;
                 self.begin(base, self.step);
             }
+            None if is_lost(record) && self.tries[nth].losses < TRIES => {
+                let again = Try { losses: self.tries[nth].losses + 1, ..self.tries[nth].clone() };
+                self.tries.insert(self.given, again);
+                self.heard += 1;
+            }
             None => {
-                let mut again =
-                    Try { spans: self.tries[nth].spans.clone(), cues: std::mem::take(&mut self.tries[nth].cues) };
+                let cues = std::mem::take(&mut self.tries[nth].cues);
+                let mut again = Try { cues, ..self.tries[nth].clone() };
                 let moved = cues::follow(&mut again.spans, &mut again.cues, record).is_some();
                 if moved && again.spans.iter().all(|span| span.end_ns() < base.limit_ns) {
                     self.tries.insert(self.given, again);
@@ -199,7 +206,7 @@ impl Shrinker {
         let without = |(first, follows_cues): (usize, bool)| {
             let kept = (0..first).chain(first + count..happened);
             let cues = kept.clone().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
-            Try { spans: kept.map(|nth| all[nth].clone()).collect(), cues }
+            Try { spans: kept.map(|nth| all[nth].clone()).collect(), cues, losses: 0 }
         };
         (0..times).flat_map(|time| firsts.clone().map(move |first| (first, time == 0))).map(without).collect()
     }
@@ -215,7 +222,7 @@ impl Shrinker {
         together.sort_by_key(|span| span.start.at_ns);
         let mut edits = vec![together, alone];
         edits.dedup();
-        edits.into_iter().map(|spans| Try { spans, cues: Vec::new() }).collect()
+        edits.into_iter().map(|spans| Try { spans, cues: Vec::new(), losses: 0 }).collect()
     }
 
     /// The next length to try for a fault, unless it is short enough.

@@ -182,6 +182,17 @@ fn shrinking_leaves_the_fewest_and_shortest_faults() {
 }
 
 #[test]
+fn a_try_that_the_farm_lost_is_made_again() {
+    let lost = Record { outcome: Some(Outcome::ClusterFailed), ..Record::default() };
+    let mut seen = BTreeMap::new();
+    let status = Farm::new(many_faults(), Goal::Shrink, 5000, 1).finish(|episode| {
+        let times = seen.entry(format!("{:?}", episode.faults)).and_modify(|times| *times += 1).or_insert(1);
+        if *times <= 3 { lost.clone() } else { needs_two_faults(episode) }
+    });
+    assert_eq!(status.findings[0].faults, 2);
+}
+
+#[test]
 fn another_failure_is_no_smaller_form_of_the_first() {
     let status = Farm::new(many_faults(), Goal::Shrink, 1000, 1).finish(|episode| match needs_two_faults(episode) {
         record if record.outcome == Some(Outcome::Fail) => record,

@@ -104,6 +104,12 @@ impl<'a> Searches<'a> {
         }
     }
 
+    /// Gives the write that has a run from an earlier term go with its batch, if that is a search. It cannot go sooner,
+    /// since a later copy of the store may have it as a finding.
+    pub(in crate::farm) fn adopt(farm: &Farm, id: &str, run: ClusterId) -> Option<Write> {
+        farm.batches.get(id)?.record.search.map(|_| Write::put(kept_key(id, run), &()))
+    }
+
     /// The runs that are kept for a batch, by any leader.
     pub(in crate::farm) async fn kept_runs(self, id: &str) -> Result<Vec<ClusterId>> {
         self.leader.journal.durable().await?;

@@ -2,7 +2,7 @@
 
 use super::{Cluster, Origin, Reached, Standing};
 use crate::{
-    farm::{Farm, Leader, placing::first_guess},
+    farm::{Farm, Leader, Searches, placing::first_guess},
     store::Write,
 };
 use futures_util::FutureExt;
@@ -66,6 +66,11 @@ impl Leader {
                 Origin::Batch { batch, slot } => farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id)),
             };
             let Some(episode) = episode else {
+                if let Origin::Batch { batch, .. } = &origin
+                    && let Some(write) = Searches::adopt(farm, batch, id)
+                {
+                    self.journal.write([write]);
+                }
                 farm.orphans.push(id);
                 continue;
             };
