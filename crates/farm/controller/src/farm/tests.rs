@@ -1,7 +1,7 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
 use super::{
-    Batches, Inspector, Leader, Steering, Sweeper, Verdicts,
+    Batches, Inspector, Leader, Searches, Steering, Sweeper, Verdicts,
     batches::Replica,
     clusters::{Cluster, Loss, Origin, Reached, Standing},
     placing::Demand,
@@ -155,6 +155,23 @@ async fn the_runs_of_a_search_go_with_its_batch() {
         assert_eq!(stores.results(), BTreeSet::new());
     };
     Stores::cut_everywhere(work, check).await;
+}
+
+#[tokio::test]
+async fn a_search_whose_time_is_up_waits_for_a_failure_that_is_being_stored() {
+    let work = async |leader: &Arc<Leader>| {
+        let time = Duration::from_secs(2);
+        let search = SearchSettings { goal: Goal::Shrink, for_ns: time.as_nanos() as u64 };
+        let id = add_first_job(leader, Some(search)).await;
+        tokio::time::sleep(time).await;
+        Batches::of(leader).end_if_over(&mut leader.farm(), BATCH);
+        Searches::of(leader).save(BATCH).await.unwrap();
+        end(leader, id).await;
+        Searches::of(leader).save(BATCH).await.unwrap();
+        assert_eq!(Searches::of(leader).status(BATCH).await.unwrap().findings.len(), 1);
+        assert!(leader.farm().batches[BATCH].queue.is_none());
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
 }
 
 #[tokio::test]

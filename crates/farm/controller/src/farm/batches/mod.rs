@@ -334,12 +334,15 @@ impl<'a> Batches<'a> {
     }
 
     /// Ends a batch whose source is done, and winds down one that was cancelled. A search is stored first.
-    pub(super) fn end_if_over(self, farm: &mut Farm, id: &str) {
+    pub(in crate::farm) fn end_if_over(self, farm: &mut Farm, id: &str) {
         let Some(batch) = farm.batches.get(id) else { return };
         if batch.running_queue().is_some() || batch.record.ended_at_s.is_some() {
             return;
         }
         if batch.record.search.is_some() && batch.queue.is_some() {
+            if farm.awaits_runs(id) {
+                return;
+            }
             farm.clusters_of(id).into_iter().for_each(|cluster| self.leader.discard(farm, cluster, Vec::new()));
             self.leader.search_over.notify_one();
         } else if batch.record.state == BatchState::Running && batch.queue.is_some() {

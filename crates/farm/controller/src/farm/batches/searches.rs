@@ -63,6 +63,15 @@ fn digest_of(recording: &OnceCell<Source>) -> Option<&String> {
     if let Source::Stored(digest) = recording.get()? { Some(digest) } else { None }
 }
 
+impl Farm {
+    /// A search hears of a pass at once, and of a failure once it is stored. If it ended in between, a slow store would
+    /// leave it with only the passes.
+    pub(super) fn awaits_runs(&self, id: &str) -> bool {
+        self.batches.get(id).is_some_and(|batch| batch.record.state == BatchState::Running)
+            && self.clusters.values().any(|run| run.is_handing_in && run.batch() == Some(id))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Searches<'a> {
     leader: &'a Arc<Leader>,
@@ -134,11 +143,12 @@ impl<'a> Searches<'a> {
     }
 
     /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
-    async fn save(self, id: &str) -> Result<()> {
+    pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
         let (folder, json, status, is_last, _storing) = {
             let farm = &mut *self.leader.farm();
+            let awaits_runs = farm.awaits_runs(id);
             let Some(batch) = farm.batches.get_mut(id) else { return Ok(()) };
-            let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none());
+            let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none() && !awaits_runs);
             let Some(searching) = batch.queue.as_mut().and_then(|queue| queue.source_as::<Searching>()) else {
                 return Ok(());
             };

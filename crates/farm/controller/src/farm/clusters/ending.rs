@@ -117,6 +117,7 @@ impl Leader {
                 .get(usize::from(part))
                 .filter(|part| !part.is_over() || cluster.is_wanted)
                 .ok_or_else(is_over)?;
+            cluster.is_handing_in |= matches!(kind, Upload::Output);
             let (objects, gone) = (self.objects().clone(), cluster.gone.clone());
             let body = stream::try_unfold((body, gone), move |(mut body, gone)| async move {
                 let chunk = gone.run_until_cancelled(body.try_next()).await.ok_or_else(is_over)??;

@@ -83,6 +83,8 @@ pub struct Cluster {
     recorded: Option<Shared<BoxFuture<'static, Result<()>>>>,
     /// The writes of its results that are under way.
     pub storing: TaskTracker,
+    /// A part has ended, and has begun to hand in its output.
+    pub is_handing_in: bool,
     pub loss: Option<Loss>,
     pub owner: Option<Owner>,
     /// The time since its owner was heard from.
@@ -114,6 +116,7 @@ impl Cluster {
             saved: Reached::default(),
             recorded: None,
             storing: TaskTracker::new(),
+            is_handing_in: false,
             loss: None,
             owner: None,
             unrenewed: Duration::ZERO,
