@@ -150,7 +150,7 @@ replay on 675ff7c under 18 faults, none of which cost it an attempt.
 | A search's first snapshot stayed for ever if the leader died just after it was submitted. | once | 675ff7c |
 | A live cluster's merged log ordered the lines of one nanosecond by host. Only slack wakes members together often enough. | 6 in 161 live replays | fixed in dfaea24 |
 | A search gave up with "no cluster has the id" after two hosts were lost. It had kept a run whose results were gone. | 1 in 39 searches | ed395b8 starts such jobs afresh. It has not come back, in too few searches to show much |
-| A 3 s search that ran while etcd had no quorum reported 103 branches and no failure. Passes are heard at once and failures once stored, and its time ran out in between. | 1 in 55 searches | A search now waits for the runs that are handing in their output |
+| A 3 s search that ran while etcd had no quorum reported 103 branches and no failure. Passes are heard at once and failures once stored, and its time ran out in between. | 1 in 55 searches | Since 1180b32 a search waits for the runs that are handing in their output. With etcd stopped for a search's whole time, 3 of 3 found nothing before, and 3 of 3 find the bug now |
 | Results that were stored in the instant that the controller was killed stayed behind. | once in 10 kills | A new leader kept a search's ended run, in case a later copy of the store had it as a finding, and no key named it. It now goes with its batch |
 
 **"The same programs" means more than programs.** Eight results of examples were taken to another machine. They were refused by name
