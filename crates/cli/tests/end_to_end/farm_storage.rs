@@ -1,17 +1,12 @@
 //! What a farm has confirmed stays, whatever happens to its two stores, and what it cannot give back it names.
 
 use crate::support::nodes::{Nodes, TOKEN, napper, spawn};
-use crate::support::{Running, eventually, repository};
+use crate::support::{Running, eventually, files_in};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::{fs, io::Write, net::TcpStream, path::PathBuf, process::Stdio};
 
 const DATA: &[&str] = &["--data", "data"];
-
-fn files_in(folder: PathBuf) -> Vec<PathBuf> {
-    let entries = walkdir::WalkDir::new(folder).into_iter().flatten();
-    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
-}
 
 fn result_file(nodes: &Nodes, report: &Value, kind: &str) -> PathBuf {
     let files = files_in(nodes.path("data/objects/v1/results").join(report["cluster"].as_str().unwrap()));
@@ -98,34 +93,6 @@ fn collect_gives_all_that_is_intact_and_names_the_rest() {
     });
     nodes.lockstep(&["cancel", "batch", "--delete"]).ok();
     eventually("the chunk has gone", || files_in(nodes.path("data/objects/v1/batches")).is_empty().then_some(()));
-}
-
-/// The archive has what `lockstep up` of that commit left when it was stopped: a batch and a cluster that had ended, and
-/// a batch with two verdicts, two lost attempts, a paused trunk, two running branches and two queued ones.
-#[test]
-fn the_store_and_queue_of_3e5d2b2_open_whole() {
-    let nodes = Nodes::new(1);
-    let archive = repository("crates/cli/tests/stored/farm-3e5d2b2.tar.gz");
-    nodes.shell(&format!("mkdir data && tar -xzmf '{}' -C data", archive.display()));
-    // The second leader finds what the first has packed.
-    for _ in 0..2 {
-        let (_controller, _agent) =
-            (nodes.controller(0, &["--data", "data", "--retention", "3650d"]), nodes.agent("host0", 2));
-        let mut ended: Vec<_> =
-            nodes.collect("ended", 1).iter().map(|it| format!("{} {}", it["name"], it["outcome"])).collect();
-        ended.sort();
-        assert_eq!(ended, [r#""early.x" "fail""#, r#""early.y" "fail""#, r#""good" "pass""#]);
-        assert_eq!([nodes.stdout("good", "m"), nodes.stdout("early.y", "m")], ["from a file\n", "too soon\n"]);
-        assert!(nodes.lockstep(&["logs", "a43ecafafd91569d"]).ok().contains("from a file"));
-
-        let half = nodes.collect("half", 0);
-        assert_eq!(half.len(), 6);
-        for (report, branch) in half.iter().map(|it| (it, it["name"].as_str().unwrap().replace("forked.", ""))) {
-            let output = nodes.read(&format!("{}/m.stdout", report["folder"].as_str().unwrap()));
-            assert_eq!(output.trim_end(), format!("from a file\n{branch}"));
-        }
-        eventually("both are packed", || (files_in(nodes.path("data/objects/v1/batches")).len() == 2).then_some(()));
-    }
 }
 
 #[test]

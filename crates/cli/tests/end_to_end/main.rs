@@ -35,6 +35,7 @@ mod replay;
 mod reports;
 mod run;
 mod search;
+mod stored;
 mod time;
 mod timers;
 mod verdicts;

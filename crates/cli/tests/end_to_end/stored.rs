@@ -1,0 +1,95 @@
+//! What earlier releases stored opens whole. The archives were made by those releases, and never change.
+
+use crate::support::{Running, eventually, files_in, nodes::Nodes, repository};
+use serde_json::Value;
+
+fn unpack(release: &str, into: &str) -> Nodes {
+    let (nodes, archive) = (Nodes::new(1), repository(&format!("crates/cli/tests/stored/farm-{release}.tar.gz")));
+    nodes.shell(&format!("mkdir -p {into} && tar -xzmf '{}' -C {into}", archive.display()));
+    nodes
+}
+
+fn start(nodes: &Nodes) -> [Running; 2] {
+    [nodes.controller(0, &["--data", "data", "--retention", "3650d"]), nodes.agent("host0", 2)]
+}
+
+fn check_the_ended_batch(nodes: &Nodes) {
+    let mut ended: Vec<_> =
+        nodes.collect("ended", 1).iter().map(|it| format!("{} {}", it["name"], it["outcome"])).collect();
+    ended.sort();
+    assert_eq!(ended, [r#""early.x" "fail""#, r#""early.y" "fail""#, r#""good" "pass""#]);
+    assert_eq!([nodes.stdout("good", "m"), nodes.stdout("early.y", "m")], ["from a file\n", "too soon\n"]);
+}
+
+/// The archive has what `lockstep up` of that commit left when it was stopped: a batch and a cluster that had ended, and
+/// a batch with two verdicts, two lost attempts, a paused trunk, two running branches and two queued ones.
+#[test]
+fn the_store_and_queue_of_3e5d2b2_open_whole() {
+    let nodes = unpack("3e5d2b2", "data");
+    // The second leader finds what the first has packed.
+    for _ in 0..2 {
+        let _running = start(&nodes);
+        check_the_ended_batch(&nodes);
+        assert!(nodes.lockstep(&["logs", "a43ecafafd91569d"]).ok().contains("from a file"));
+
+        let half = nodes.collect("half", 0);
+        assert_eq!(half.len(), 6);
+        for (report, branch) in half.iter().map(|it| (it, it["name"].as_str().unwrap().replace("forked.", ""))) {
+            let output = nodes.read(&format!("{}/m.stdout", report["folder"].as_str().unwrap()));
+            assert_eq!(output.trim_end(), format!("from a file\n{branch}"));
+        }
+        eventually("both are packed", || (files_in(nodes.path("data/objects/v1/batches")).len() == 2).then_some(()));
+    }
+}
+
+/// The archive has the same, and two searches that have found one failure: `found` had ended, and `hunt` was running.
+#[test]
+fn the_store_and_queue_of_596ea74_open_whole() {
+    let nodes = unpack("596ea74", ".");
+    let branches = || {
+        let answer = nodes.get(0, "/v1/batches/hunt/search").unwrap();
+        serde_json::from_str::<Value>(answer.split_once("\r\n\r\n").unwrap().1).unwrap()["branches"].as_u64().unwrap()
+    };
+    for is_first in [true, false] {
+        let _running = start(&nodes);
+        if is_first {
+            assert!(branches() >= 298);
+            eventually("the search goes on", || (branches() > 310).then_some(()));
+            nodes.lockstep(&["cancel", "hunt"]).ok();
+        }
+        check_the_ended_batch(&nodes);
+        assert_eq!(nodes.read("out/good/results/m/result"), "kept\n");
+        let warps = nodes.lockstep(&["warps", "73bf75523bcf683d"]).ok();
+        assert_eq!(warps, nodes.read("results/good/warps.jsonl").trim_end());
+        assert_eq!(nodes.status("a3949753e418d876")["report"]["outcome"], "pass");
+        assert!(nodes.lockstep(&["logs", "a3949753e418d876"]).ok().contains("from a file"));
+
+        let half = nodes.collect("half", 0);
+        assert_eq!(half.len(), 6);
+        for report in half {
+            assert_eq!(nodes.read(&format!("{}/m.stdout", report["folder"].as_str().unwrap())), "from a file\ndone\n");
+        }
+        for search in ["found", "hunt"] {
+            let out = format!("{search}-{is_first}");
+            nodes.lockstep(&["collect", search, "--out", &out]).exits(1);
+            assert!(nodes.read(&format!("{out}/hunt.failure-1/victim.stdout")).contains("booted twice"));
+        }
+    }
+}
+
+#[test]
+fn the_results_of_596ea74_open_whole() {
+    let nodes = unpack("596ea74", ".");
+    for (folder, line) in [("results/good", "from a file"), ("findings/hunt.failure-1", "booted twice")] {
+        assert!(nodes.lockstep(&["logs", folder]).ok().contains(line));
+        nodes.lockstep(&["explain", folder]).ok();
+        nodes.lockstep(&["timeline", folder, "--out", "timeline.html"]).ok();
+    }
+    let _running = [nodes.controller(0, &["--data", "new"]), nodes.agent("a", 2)];
+    nodes.lockstep(&["run", "findings/hunt.failure-1/branch.toml"]).exits(1);
+    // An episode that names a file as the results keep it.
+    let upload = files_in(nodes.path("results/good/uploads")).pop().unwrap();
+    let member = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['cat', '/given/text']";
+    nodes.run(&format!("{member}\nfiles = {{ '/given' = '{}' }}", upload.display()), &[]).exits(0);
+    assert_eq!(nodes.stdout("episode", "m"), "from a file\n");
+}
