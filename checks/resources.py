@@ -82,8 +82,7 @@ def measure(farm: Farm, client: Client) -> Resources:
     if farm.etcds:
         command = ["etcdctl", f"--endpoints={farm.store}", "get", "", "--prefix", "--keys-only"]
         keys = subprocess.check_output(command, text=True).split()
-        # The farm remembers the loops of each program that it has had to preempt.
-        amounts["keys"] = {key: 1 for key in keys if not key.startswith("/lockstep/counters/")}
+        amounts["keys"] = dict.fromkeys(keys, 1)
     return Resources(kind="resources", amounts=amounts, strays=found)
 
 

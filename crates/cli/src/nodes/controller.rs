@@ -114,15 +114,8 @@ impl Controller {
         let (listener, url) = listen(self.listen)?;
         let url = self.advertise.unwrap_or(url);
         tracing::info!(url, "listening");
-        let config = Config {
-            store,
-            objects: objects.clone(),
-            token,
-            url,
-            retention: self.retention.time,
-            shares_files: false,
-            cache: None,
-        };
+        let config =
+            Config { store, objects: objects.clone(), token, url, retention: self.retention.time, shares_files: false };
         let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
         super::serve_and_tidy(threads(), node, objects.abort_writes())
     }

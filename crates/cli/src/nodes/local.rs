@@ -162,8 +162,7 @@ impl LocalFarm {
             Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;
         let client = Client::new(&url, &token)?.sharing_files();
         let (store, objects) = (Store::in_memory(), Objects::in_folder(&folder.path().join("objects"), false)?);
-        let cache = dirs::cache_dir().map(|folder| folder.join("lockstep"));
-        let config = Config { store, objects, token, url, retention: Duration::MAX, shares_files: true, cache };
+        let config = Config { store, objects, token, url, retention: Duration::MAX, shares_files: true };
         let (agents, tasks) = starting.serve(listener, config, &client).await?;
         Ok(Self { client, _tasks: tasks, _agents: agents, _folder: folder })
     }

@@ -64,7 +64,6 @@ impl Up {
                 url: url.clone(),
                 retention: self.retention.time,
                 shares_files: false,
-                cache: None,
             };
             let (_agents, mut tasks) = starting.serve(listener, config, &client).await?;
             write_secret(&env, &variables).map_err(Failure::writing(&env))?;

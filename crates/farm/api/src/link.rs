@@ -6,12 +6,11 @@
 use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
 use bytes::Bytes;
 use lockstep_episode::{Action, Branch, Episode};
-use lockstep_record::CounterSite;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// An agent reports its load at least this often, and the controller answers each report.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
@@ -183,16 +182,6 @@ pub struct LaunchSpec {
     pub keeping: Keeping,
     /// A caller started it, and may ask for any fault.
     pub steered: bool,
-    pub counters: Counters,
-}
-
-/// What the farm knows of the loops with no calls in an episode's programs.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Counters {
-    /// For each member.
-    pub known: Vec<Vec<CounterSite>>,
-    /// If the run finds another before any fork, it stops, and the farm starts it again.
-    pub may_start_again: bool,
 }
 
 /// What a part hands in when it ends, and its copies too.

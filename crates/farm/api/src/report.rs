@@ -19,6 +19,7 @@ pub struct Report {
     /// How often it was started, the attempt that gave this report included.
     pub attempts: u32,
     pub cluster_seconds: f64,
+    /// The real time of all its attempts.
     pub wall_seconds: f64,
     pub warps: u64,
     /// The cluster time in which all members were idle.

@@ -32,8 +32,6 @@ pub struct Config {
     pub retention: Duration,
     /// Episodes may name files by their paths. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
-    /// For a temporary farm, a folder that keeps what it has learned of programs for the next one.
-    pub cache: Option<std::path::PathBuf>,
 }
 
 #[derive(Clone)]

@@ -24,7 +24,6 @@ mod trail;
 
 pub use assertion::{Assertion, AssertionKind};
 pub use histogram::Histogram;
-pub use lockstep_device::CounterSite;
 pub use record::{Declined, Event, EventKind, FaultSource, MemberRecord, Notice, Outcome, RealTime, Record, Wakeups};
 pub use timeline::Timeline;
 pub use trail::{Difference, Trail};

@@ -1,6 +1,6 @@
 //! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
 
-use crate::{Assertion, CounterSite, Histogram, Timeline, signs::Signs};
+use crate::{Assertion, Histogram, Timeline, signs::Signs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -86,9 +86,6 @@ pub struct Record {
     /// It followed a recording and did something else, so it failed with no verdict.
     #[serde(default)]
     pub differed: bool,
-    /// It stopped early, to be started again with the counters that it has learned.
-    #[serde(default)]
-    pub starts_again: bool,
 }
 
 /// Where the real time went, summed over the cluster's hosts.
@@ -147,10 +144,6 @@ pub struct MemberRecord {
     /// Of all that it printed and sent, with the cluster times. Results from before recordings have none.
     #[serde(default)]
     pub digest: Option<String>,
-    /// The loops in which it was preempted, and that a later run should boot with counters in.
-    #[serde(default)]
-    #[cfg_attr(feature = "openapi", schema(value_type = Vec<Object>))]
-    pub counters_learned: Vec<CounterSite>,
     /// Crashes, limits reached and the like. Past a limit, later ones are left out.
     pub notices: Vec<Notice>,
     /// How often it made each call that guests do not support.
@@ -250,7 +243,6 @@ impl Record {
         // A part that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.differed |= other.differed;
-        self.starts_again |= other.starts_again;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);

@@ -4,7 +4,7 @@
 //! text with the format and the version of Lockstep, a [`Piece`] in postcard's encoding, and a BLAKE3 hash of both.
 
 use crate::{Outcome, Trail};
-use lockstep_device::{CounterSite, Cpu};
+use lockstep_device::Cpu;
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::Path};
 
@@ -48,8 +48,6 @@ pub struct MemberRecording {
     pub cpu: Cpu,
     /// Its host made `cpuid` trap, so its programs saw that CPU and not the host's.
     pub cpuid_trapped: bool,
-    /// The loops that it booted with counters in.
-    pub counter_sites: Vec<CounterSite>,
     /// What its kernel measured on the host, in a form that only that kernel reads.
     pub measured: Vec<u8>,
     /// When it was told that it was over its memory cap.

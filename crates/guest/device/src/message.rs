@@ -101,8 +101,6 @@ pub enum FromGuest<'a> {
     Measured(#[serde(serialize_with = "whole")] &'a [u8]),
     /// No replay could repeat this run.
     NotReplayable { at_ns: u64, why: &'a str },
-    /// A loop had to be preempted. A run that boots with this site stops it at places that a replay can find.
-    CounterLearned(CounterSite),
     /// A line written to `/run/lockstep/fault`.
     Fault { id: u64, at_ns: u64, line: &'a str },
     /// The member's command ended by itself, with 128 plus the signal if it was killed. The member stays on.
@@ -171,13 +169,6 @@ pub enum Channel {
     ReadFiles { path: String },
 }
 
-/// An instruction in a loop with no calls: its offset in its file, and the code there, by which the file is known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CounterSite {
-    pub offset: u64,
-    pub code: [u8; 32],
-}
-
 /// All that a member needs to boot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Boot {
@@ -211,7 +202,6 @@ pub struct Boot {
     pub is_spread: bool,
     /// How late an idle member may let a timer be.
     pub slack_ns: u64,
-    pub counter_sites: Vec<CounterSite>,
 }
 
 /// Copies bytes in one piece. Left to itself, serde takes them one at a time.

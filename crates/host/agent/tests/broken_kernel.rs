@@ -70,7 +70,6 @@ impl Cage {
             cluster,
             submitted: episode.members.clone(),
             replay: None,
-            counters: Default::default(),
             episode,
             hosts: vec![],
             part: 0,

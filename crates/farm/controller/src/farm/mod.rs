@@ -18,7 +18,6 @@
 
 mod batches;
 mod clusters;
-mod counters;
 mod hosts;
 mod placing;
 mod sweeper;
@@ -33,7 +32,6 @@ use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
 use axum::extract::ws::WebSocket;
 use batches::Batch;
 use clusters::Cluster;
-use counters::Counters;
 use hosts::Host;
 use lockstep_api::{ClusterId, Result};
 use parking_lot::{Mutex, MutexGuard};
@@ -59,7 +57,6 @@ struct Farm {
     /// Clusters that an earlier leader placed, and that nothing wants.
     orphans: Vec<ClusterId>,
     demands: placing::Demands,
-    counters: Counters,
 }
 
 pub struct Leader {
@@ -109,8 +106,7 @@ impl Leader {
             deposed,
         });
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
-        let mut farm =
-            Farm { hosts, batches, counters: Counters::load(&leader.controller.config).await?, ..Farm::default() };
+        let mut farm = Farm { hosts, batches, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;

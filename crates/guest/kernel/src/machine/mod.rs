@@ -11,8 +11,7 @@ mod turn;
 
 pub use console::report_assertions;
 pub use outbox::{
-    base_used, counter_learned, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace,
-    unsupported,
+    base_used, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{flush_disk, request_fault};

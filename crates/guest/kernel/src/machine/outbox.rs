@@ -6,7 +6,7 @@ use crate::{
 };
 use core::panic::PanicInfo;
 use lockstep_device::{
-    CounterSite, FromGuest, Yield, encode,
+    FromGuest, Yield, encode,
     layout::{MAILBOX_BYTES, MAX_CHUNK_BYTES},
 };
 use lockstep_platform::turn::{abandon, cluster_page, device};
@@ -65,10 +65,6 @@ pub(super) fn post() -> bool {
 /// Says why no replay could repeat this run.
 pub fn not_replayable(why: &str) {
     send(&FromGuest::NotReplayable { at_ns: clock::now(), why: clipped(why) });
-}
-
-pub fn counter_learned(site: CounterSite) {
-    send(&FromGuest::CounterLearned(site));
 }
 
 /// Sends an IP packet to the member with this index.

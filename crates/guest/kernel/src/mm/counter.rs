@@ -8,9 +8,8 @@ use super::{
     AddressSpace, Backing, Region,
     patch::{allocate_stub, jump, overwrite_code, relative},
 };
-use crate::{machine, prelude::*};
+use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_WRITE, SIGTRAP};
-use lockstep_device::CounterSite;
 use lockstep_platform::{Registers, TRAP_FLAG, Trap};
 use yaxpeax_arch::LengthedInstruction;
 use yaxpeax_x86::long_mode::{InstDecoder, Instruction, Opcode, Operand, RegSpec};
@@ -28,6 +27,12 @@ const DEBUG_TRAP: u64 = 1;
 pub type Count = [u64; 2];
 pub const FIRST_COUNT: Count = [ROUNDS, 0];
 pub static COUNT: Global<Cell<Count>> = Global::new(Cell::new(FIRST_COUNT));
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CounterSite {
+    offset: u64,
+    code: [u8; 32],
+}
 
 /// A counter in one address space.
 #[derive(Clone, Copy)]
@@ -70,7 +75,7 @@ fn is_file_code(region: &Region) -> bool {
 /// Puts the known counters in code that has just been mapped.
 pub(super) fn plant_known(space: &AddressSpace, region: &Region) {
     if is_file_code(region) {
-        for site in machine::boot().counter_sites.iter().chain(&*LEARNED.borrow()) {
+        for site in &*LEARNED.borrow() {
             plant(space, region, site);
         }
     }
@@ -218,7 +223,6 @@ pub fn learn_site(thread: &Thread, step: &dyn Fn() -> Trap) -> Search {
     else {
         return Search::Failed;
     };
-    machine::counter_learned(site);
     LEARNED.borrow_mut().push(site);
     Search::Planted
 }

@@ -83,7 +83,7 @@ impl Node {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let node = self.clone();
         async move {
-            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, counters } = spec;
+            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -102,7 +102,6 @@ impl Node {
                 episode,
                 submitted,
                 replay,
-                counters,
                 hosts,
                 part,
                 placement,

@@ -177,7 +177,7 @@ impl PartRunner {
             callers,
             upkeep: Upkeep::new(CoreClaim::take(&self.host.0.cores)),
         };
-        copy.record_as_copy();
+        copy.stop_following();
         Ok((part, endpoint, copy))
     }
 }

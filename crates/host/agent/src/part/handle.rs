@@ -1,7 +1,6 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
 use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, State, bell::Bell};
-use lockstep_api::link::Counters;
 use lockstep_episode::{Branch, Episode, Member};
 use rustix::event::{PollFd, Timespec, poll};
 use serde::{Deserialize, Serialize};
@@ -43,7 +42,6 @@ pub struct PartSpec {
     /// What the episode follows, if it is a replay.
     pub replay: Option<Arc<Replay>>,
     /// A replay takes its recording's instead.
-    pub counters: Counters,
     /// Every part's host. It may be empty if there is only one part.
     pub hosts: Vec<PeerHost>,
     /// This part's place in `hosts`.

@@ -80,10 +80,7 @@ impl PartRunner {
                 (sums.count, sums.busy_ns) = (sums.count.saturating_add(count), sums.busy_ns.saturating_add(busy_ns));
             }
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
-            FromGuest::BaseUsed { .. }
-            | FromGuest::Measured(_)
-            | FromGuest::NotReplayable { .. }
-            | FromGuest::CounterLearned(_) => {}
+            FromGuest::BaseUsed { .. } | FromGuest::Measured(_) | FromGuest::NotReplayable { .. } => {}
             FromGuest::Panic { text } => return Err(member.lost(format_args!("its kernel hit a bug: {text}"))),
             FromGuest::ChannelOutput { .. }
             | FromGuest::ChannelFile { .. }

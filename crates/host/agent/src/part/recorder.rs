@@ -6,7 +6,7 @@ use super::{
 };
 use crate::replay::{Replay, TRAPS_CPUID, VERSION, seconds};
 use lockstep_api::word;
-use lockstep_device::{CounterSite, FromGuest, NEVER, ToGuest, layout::MAX_CHUNK_BYTES};
+use lockstep_device::{FromGuest, NEVER, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_episode::Member;
 use lockstep_record::{
     Difference, Outcome, Record,
@@ -27,7 +27,6 @@ const MAX_KEPT_BYTES: usize = 256 << 20;
 /// What a trail's entry is, beside a packet, whose kind is its receiver's index.
 const OUTPUT_KIND: u32 = 1 << 16;
 const EXIT_KIND: u32 = 2 << 16;
-const MAX_COUNTERS_LEARNED: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct Recorder {
@@ -42,17 +41,10 @@ pub(super) struct Recorder {
     barred: Option<Barred>,
     following: Option<Arc<Replay>>,
     differed: bool,
-    may_start_again: bool,
-    starts_again: bool,
 }
 
 impl Recorder {
-    pub fn new(
-        world: &mut World,
-        submitted: Vec<Member>,
-        following: Option<Arc<Replay>>,
-        may_start_again: bool,
-    ) -> Self {
+    pub fn new(world: &mut World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
         if let Some(replay) = &following {
             for member in &mut world.members {
                 // Even an empty log tells the kernel to measure nothing.
@@ -64,7 +56,6 @@ impl Recorder {
             index,
             cpu: world.plan.cpus[usize::from(index)],
             cpuid_trapped: *TRAPS_CPUID,
-            counter_sites: world.plan.counter_sites[usize::from(index)].clone(),
             ..MemberRecording::default()
         };
         // Few programs use what they should not see, so a replay is still tried.
@@ -76,10 +67,8 @@ impl Recorder {
             began: SystemTime::now(),
             kept_bytes: 0,
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
-            may_start_again: may_start_again && following.is_none(),
             following,
             differed: false,
-            starts_again: false,
         }
     }
 
@@ -114,7 +103,7 @@ impl Recorder {
             member.digest = Some(recorded.trail.digest());
         }
         record.not_replayable = self.barred.as_ref().map(|barred| barred.reason.clone());
-        (record.differed, record.starts_again) = (self.differed, self.starts_again);
+        record.differed = self.differed;
     }
 
     /// A difference is never a verdict.
@@ -143,7 +132,6 @@ impl PartRunner {
                 self.recorder.bar(at_ns, format!("in {}, {why}", self.world.members[slot].record.name));
                 return Ok(());
             }
-            FromGuest::CounterLearned(site) => return self.learn_counter(slot, site),
             FromGuest::BaseUsed { path } => {
                 let path: PathBuf = Path::new("/").join(OsStr::from_bytes(path)).components().collect();
                 if !self.recorder.base.contains(&path)
@@ -162,17 +150,6 @@ impl PartRunner {
             self.recorder.following.as_ref().filter(|replay| replay.until_ns.is_none_or(|until| at_ns < until));
         let checked = replay.map_or(Ok(()), |replay| replay.recording.member(*index).trail.check_latest(trail));
         checked.map_err(|difference| self.member_differs(slot, difference))
-    }
-
-    fn learn_counter(&mut self, slot: usize, site: CounterSite) -> Flow {
-        let learned = &mut self.world.members[slot].record.counters_learned;
-        let is_known = learned.contains(&site) || self.recorder.members[slot].counter_sites.contains(&site);
-        if is_known || learned.len() >= MAX_COUNTERS_LEARNED {
-            return Ok(());
-        }
-        learned.push(site);
-        self.recorder.starts_again = self.recorder.may_start_again;
-        if self.recorder.starts_again { Err(Ending::failure("it found a loop that needs a counter")) } else { Ok(()) }
     }
 
     /// Has a member that is over its cap lose a process. A replay loses only those that its recording lost.
@@ -228,12 +205,6 @@ impl PartRunner {
             let now_ns = self.barrier.now_ns();
             self.world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
         }
-    }
-
-    /// A copy is a run of its own, whose boot its siblings share.
-    pub(super) fn record_as_copy(&mut self) {
-        self.stop_following();
-        self.recorder.may_start_again = false;
     }
 
     /// How a run ends at this stop, given how its world would end it.

@@ -82,7 +82,6 @@ impl PartRunner {
             episode,
             submitted,
             replay,
-            counters,
             hosts,
             part,
             placement,
@@ -94,12 +93,10 @@ impl PartRunner {
         let mut plan = Plan::new(episode, hosts, part, &placement, epoch_ns, steered);
         if let Some(replay) = &replay {
             let recorded = (0..placement.len() as u16).map(|index| replay.recording.member(index));
-            (plan.cpus, plan.counter_sites) = recorded.map(|member| (member.cpu, member.counter_sites.clone())).unzip();
-        } else {
-            plan.counter_sites.iter_mut().zip(counters.known).for_each(|(sites, known)| *sites = known);
+            plan.cpus = recorded.map(|member| member.cpu).collect();
         }
         let mut world = World::new(plan, until_ns);
-        let recorder = Recorder::new(&mut world, submitted, replay, counters.may_start_again);
+        let recorder = Recorder::new(&mut world, submitted, replay);
         let (plan, episode) = (&world.plan, &world.plan.episode);
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;

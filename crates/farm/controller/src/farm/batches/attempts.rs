@@ -52,12 +52,6 @@ impl Batches<'_> {
             }
             return Some(retries);
         }
-        if record.starts_again {
-            tracing::info!(%cluster, batch = id, "starting again, with a counter in a loop");
-            queue.put_back(slot);
-            self.leader.discard(farm, cluster, Vec::new());
-            return None;
-        }
         // A second try at a replay could hide the difference.
         let Some(loss) = loss.filter(|_| !record.differed) else { return Some(retries) };
         let is_own = !loss.of_host;

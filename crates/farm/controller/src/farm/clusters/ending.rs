@@ -68,7 +68,6 @@ impl Leader {
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
-        farm.counters.learn(&cluster.episode, &record).into_iter().for_each(|write| self.journal.write([write]));
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
         let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::reported));
         if let Some(loss) = &loss {
@@ -81,14 +80,17 @@ impl Leader {
         let mut status = final_status(cluster, id, &record);
         let (mut retries, bad_input) = (Vec::new(), loss.as_ref().is_some_and(|loss| loss.bad_input));
         if let Origin::Batch { batch, slot } = cluster.origin.clone() {
-            let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), ..loss });
+            let loss = loss.map(|loss| Loss { hosts: cluster.hosts(), wall: cluster.placed.elapsed(), ..loss });
             let Some(lost) = Batches::of(self).judge(farm, &batch, slot, id, loss, &mut record) else { return };
             retries = lost;
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
         let flaky = !is_failed(&record) && retries.iter().any(|loss| !loss.of_host);
+        let lost_wall: Duration = retries.iter().map(|loss| loss.wall).sum();
         let retries = retries.into_iter().map(|loss| loss.reason).collect();
-        status.report = Some(Report { bad_input, flaky, ..Report::new(status.name.clone(), &record, hosts, retries) });
+        let report = Report::new(status.name.clone(), &record, hosts, retries);
+        status.report =
+            Some(Report { bad_input, flaky, wall_seconds: report.wall_seconds + lost_wall.as_secs_f64(), ..report });
         if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()
             && farm
                 .queue_mut(&batch)

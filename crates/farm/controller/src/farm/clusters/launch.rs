@@ -61,8 +61,7 @@ impl Leader {
             let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
-            let counters = farm.counters.for_launch(&episode, !steered);
-            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered, counters })
+            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered })
         };
         let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..spec.clone() }));
         let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];

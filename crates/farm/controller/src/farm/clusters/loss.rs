@@ -2,6 +2,7 @@
 
 use lockstep_api::{Error, ErrorKind, link::UNCOMMITTED};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Why an attempt gave no verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,6 +15,9 @@ pub struct Loss {
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// The real time from its placing until it was known to be lost.
+    #[serde(default)]
+    pub wall: Duration,
 }
 
 impl Loss {
@@ -27,7 +31,7 @@ impl Loss {
     }
 
     pub fn own(reason: String) -> Self {
-        Self { reason, of_host: false, bad_input: false, hosts: Vec::new() }
+        Self { reason, of_host: false, bad_input: false, hosts: Vec::new(), wall: Duration::ZERO }
     }
 }
 

@@ -27,7 +27,10 @@ use lockstep_api::{
 };
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub fn unknown_cluster(id: ClusterId) -> Error {
@@ -74,6 +77,7 @@ pub struct Cluster {
     pub kind: Kind,
     pub source: Option<ClusterId>,
     pub parts: Vec<Part>,
+    placed: Instant,
     /// What it is charged until it has been measured.
     pub expected: Demand,
     pub reached: Reached,
@@ -111,6 +115,7 @@ impl Cluster {
             episode,
             source: None,
             parts,
+            placed: Instant::now(),
             expected,
             reached: Reached::default(),
             saved: Reached::default(),

@@ -191,7 +191,6 @@ impl World {
             free_computing: episode.computing == Computing::Free,
             is_spread: self.plan.is_spread(),
             slack_ns: if let Warp::Slack { slack_ns } = episode.warp { slack_ns } else { 0 },
-            counter_sites: self.plan.counter_sites[usize::from(index)].clone(),
             dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));

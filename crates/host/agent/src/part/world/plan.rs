@@ -1,7 +1,7 @@
 //! What a part was asked to run, and where.
 
 use crate::PeerHost;
-use lockstep_device::{CounterSite, Cpu};
+use lockstep_device::Cpu;
 use lockstep_episode::Episode;
 
 /// What never changes, and is the same in every copy.
@@ -15,8 +15,6 @@ pub struct Plan {
     pub steered: bool,
     /// What each member is offered.
     pub cpus: Vec<Cpu>,
-    /// The loops that each member boots with counters in.
-    pub counter_sites: Vec<Vec<CounterSite>>,
 }
 
 impl Plan {
@@ -34,9 +32,8 @@ impl Plan {
             false => Home::On { part: usize::from(*on) },
         };
         let homes = placement.iter().enumerate().map(home).collect();
-        let counter_sites = vec![Vec::new(); placement.len()];
         let cpus = vec![Cpu::of_this_host(); placement.len()];
-        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, cpus, counter_sites }
+        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, cpus }
     }
 
     pub fn is_spread(&self) -> bool {
