@@ -15,10 +15,12 @@ mod path;
 
 pub use ipnet::IpNet;
 pub use links::{Change, Kind, Link};
+pub use lockstep_netlink::Refusal;
 pub use namespace::{Address, Namespace, Route, RouteKind};
 pub use path::{Destination, Fate, Reach, Unreachable};
 
 use linux_raw_sys::errno::ENOSPC;
+use lockstep_netlink::{Result, require};
 use slab::Slab;
 
 /// The namespace that has the link to the other members.
@@ -35,21 +37,6 @@ const MAX_ENTRIES: usize = 4096;
 pub type NamespaceId = usize;
 /// A namespace, and an index in it.
 pub type LinkId = (NamespaceId, u32);
-
-/// Why a change was not made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    /// Linux refuses it too, with this number.
-    Errno(u32),
-    /// Linux may not. It holds what was asked for.
-    Unsupported(&'static str),
-}
-
-type Result<T = (), E = Refusal> = core::result::Result<T, E>;
-
-fn require(condition: bool, errno: u32) -> Result {
-    if condition { Ok(()) } else { Err(Refusal::Errno(errno)) }
-}
 
 pub struct Topology {
     namespaces: Slab<Namespace>,

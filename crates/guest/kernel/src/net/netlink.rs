@@ -1,8 +1,9 @@
-//! `NETLINK_ROUTE` sockets. [`lockstep_routing::netlink`] answers their messages.
+//! Netlink sockets. Each of the [`PROTOCOLS`] answers its own messages.
 
 use super::{
     address::{self, Address, field},
-    options::{BUFFER_BYTES, Name, Settings},
+    network::Network,
+    options::{Name, Settings},
     socket::{Common, Incoming, Kind, Outgoing, SocketFamily, SocketFile},
 };
 use crate::{
@@ -15,33 +16,27 @@ use crate::{
 };
 use linux_raw_sys::{
     general::CAP_NET_ADMIN,
-    net::{AF_NETLINK, MSG_PEEK, SOCK_DGRAM, SOCK_RAW, SOL_NETLINK},
+    net::{AF_NETLINK, MSG_PEEK, SO_RCVBUF, SO_SNDBUF, SOCK_DGRAM, SOCK_RAW, SOL_NETLINK, SOL_SOCKET},
     netlink::*,
 };
+use lockstep_netlink::{Answer, Header, Message, Request, requests};
 use lockstep_routing::{
     NamespaceId,
-    netlink::{self, Message, Reference, Request, Snapshot},
+    netlink::{self, Reference, Snapshot},
 };
 
-/// Linux fills a page with the entries of a list, and programs read no more at once.
-const DATAGRAM_BYTES: usize = 3776;
-const HEADER_BYTES: usize = size_of::<Header>();
-const MAX_QUEUED_REPLIES: usize = 256;
+/// What the shortest reply takes of a socket's buffer on Linux.
+const REPLY_COST_BYTES: usize = 832;
 
-/// Linux's `nlmsghdr`.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Header {
-    len: u32,
-    kind: u16,
-    flags: u16,
-    sequence: u32,
-    port: u32,
-}
+/// Serves the requests of one datagram.
+type Protocol = fn(&Netlink, &[u8]);
+
+const PROTOCOLS: &[(u32, Protocol)] = &[(NETLINK_ROUTE, |socket, datagram| socket.serve_each(datagram, serve_route))];
 
 struct Netlink {
     this: Weak<Self>,
     common: Rc<Common>,
+    protocol: Protocol,
     /// Zero until it is bound.
     port: Cell<u32>,
     replies: RefCell<VecDeque<Vec<u8>>>,
@@ -55,16 +50,16 @@ struct Netlink {
 static SUBSCRIBERS: Global<RefCell<Vec<Weak<Netlink>>>> = Global::new(RefCell::new(Vec::new()));
 
 pub fn open(kind: Kind) -> Result<Rc<SocketFile>> {
-    match (kind.kind, kind.protocol) {
-        (SOCK_RAW | SOCK_DGRAM, NETLINK_ROUTE) => {}
-        (SOCK_RAW | SOCK_DGRAM, number) => {
-            return Err(machine::unsupported(&format!("netlink protocol {number}"), Errno::EPROTONOSUPPORT));
-        }
-        _ => return Err(Errno::ESOCKTNOSUPPORT),
+    if !matches!(kind.kind, SOCK_RAW | SOCK_DGRAM) {
+        return Err(Errno::ESOCKTNOSUPPORT);
     }
+    let Some(&(_, protocol)) = PROTOCOLS.iter().find(|(number, _)| *number == kind.protocol) else {
+        return Err(machine::unsupported(&format!("netlink protocol {}", kind.protocol), Errno::EPROTONOSUPPORT));
+    };
     let (common, (port, replies, overran, groups, known)) =
         (Common::new(kind, Settings::default()), Default::default());
-    let socket = Rc::new_cyclic(|this| Netlink { this: this.clone(), common, port, replies, overran, groups, known });
+    let socket =
+        Rc::new_cyclic(|this| Netlink { this: this.clone(), common, protocol, port, replies, overran, groups, known });
     Ok(SocketFile::new(socket.common.clone(), socket))
 }
 
@@ -75,7 +70,7 @@ pub(super) fn announce_changes() {
         let old = socket.known.replace(socket.snapshot());
         let changes = socket.known.borrow().changes_since(&old);
         for Message { kind, body } in changes {
-            socket.post(|| vec![Header::new_zeroed().message(kind, 0, &body)]);
+            socket.post(|| vec![Header::default().message(kind, 0, &body)]);
         }
     }
 }
@@ -97,12 +92,15 @@ fn resolve(reference: Reference) -> Result<NamespaceId> {
     }
 }
 
-impl Header {
-    /// A message with this one's sequence number and port.
-    fn message(self, kind: u32, flags: u32, body: &[u8]) -> Vec<u8> {
-        let len = (HEADER_BYTES + body.len()) as u32;
-        [Self { len, kind: kind as u16, flags: flags as u16, ..self }.as_bytes(), body].concat()
+fn serve_route(network: &Network, request: &Request) -> Result<Answer> {
+    let (kind, flags, body) = (request.kind(), request.header.flags.into(), request.body);
+    let (may_change, resolve) = (super::may(CAP_NET_ADMIN), &|named| resolve(named).map_err(|error| error.0));
+    let request = netlink::Request { namespace: network.id, kind, flags, body, may_change, resolve };
+    let outcome = netlink::serve(&mut network.topology.borrow_mut(), &request);
+    if request.is_change() {
+        announce_changes();
     }
+    Ok(outcome?)
 }
 
 impl Netlink {
@@ -117,7 +115,11 @@ impl Netlink {
         Snapshot::new(&network.topology.borrow(), network.id, self.groups.get())
     }
 
-    fn subscribe(&self, groups: u32) {
+    fn subscribe(&self, groups: u32) -> Result<()> {
+        let protocol = self.common.kind.protocol;
+        if groups != 0 && protocol != NETLINK_ROUTE {
+            return Err(machine::unsupported(&format!("listening to netlink protocol {protocol}"), Errno::EOPNOTSUPP));
+        }
         self.groups.set(groups);
         let mut subscribers = SUBSCRIBERS.borrow_mut();
         subscribers.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&self.this));
@@ -125,11 +127,12 @@ impl Netlink {
             subscribers.push(self.this.clone());
             self.known.replace(self.snapshot());
         }
+        Ok(())
     }
 
     /// Queues some datagrams, which are only made if there is room.
     fn post(&self, make: impl FnOnce() -> Vec<Vec<u8>>) {
-        if self.replies.borrow().len() < MAX_QUEUED_REPLIES {
+        if self.replies.borrow().len() < self.buffer_bytes(SO_RCVBUF) / REPLY_COST_BYTES {
             let datagrams = make();
             self.replies.borrow_mut().extend(datagrams);
         } else if !self.common.settings.borrow().is_set((SOL_NETLINK, NETLINK_NO_ENOBUFS)) {
@@ -138,37 +141,23 @@ impl Netlink {
         self.common.queue.notify(self.poll() - Events::OUT);
     }
 
-    fn serve(&self, header: Header, body: &[u8]) {
-        let (network, kind, flags) = (&self.common.namespace.network, header.kind.into(), header.flags.into());
-        let (may_change, resolve) = (super::may(CAP_NET_ADMIN), &|named| resolve(named).map_err(|error| error.0));
-        let request = Request { namespace: network.id, kind, flags, body, may_change, resolve };
-        let outcome = match flags & NLM_F_REQUEST != 0 && kind >= NLMSG_MIN_TYPE {
-            true => netlink::serve(&mut network.topology.borrow_mut(), &request).map_err(Errno::from),
-            false => Ok(Vec::new()),
-        };
-        if request.is_change() {
-            announce_changes();
+    fn buffer_bytes(&self, option: u32) -> usize {
+        self.common.settings.borrow().get((SOL_SOCKET, option)) as usize
+    }
+
+    fn reply(&self, request: &Request, outcome: Result<Answer>) {
+        let port = self.port();
+        if outcome != Ok(Answer::DONE) || request.has(NLM_F_ACK) {
+            self.post(|| request.replies(port, outcome.map_err(|error| error.0)));
         }
-        let reply = Header { port: self.port(), ..header };
-        let status =
-            |code: i32| reply.message(NLMSG_ERROR, NLM_F_CAPPED, &[code.as_bytes(), header.as_bytes()].concat());
-        self.post(|| match outcome {
-            Err(error) => vec![status(-error.0.cast_signed())],
-            Ok(entries) if request.is_dump() => {
-                let mut datagrams = Vec::<Vec<u8>>::new();
-                for entry in entries.iter().map(|entry| reply.message(entry.kind, NLM_F_MULTI, &entry.body)) {
-                    match datagrams.last_mut().filter(|last| last.len() + entry.len() <= DATAGRAM_BYTES) {
-                        Some(last) => last.extend(entry),
-                        None => datagrams.push(entry),
-                    }
-                }
-                datagrams.into_iter().chain([reply.message(NLMSG_DONE, NLM_F_MULTI, &[0; 4])]).collect()
-            }
-            Ok(answers) => {
-                let answers = answers.iter().map(|answer| reply.message(answer.kind, 0, &answer.body));
-                answers.chain((flags & NLM_F_ACK != 0).then(|| status(0))).collect()
-            }
-        });
+    }
+
+    /// For a protocol whose requests stand alone.
+    fn serve_each(&self, datagram: &[u8], serve: fn(&Network, &Request) -> Result<Answer>) {
+        for request in requests(datagram) {
+            let network = &self.common.namespace.network;
+            self.reply(&request, if request.is_for_protocol() { serve(network, &request) } else { Ok(Answer::DONE) });
+        }
     }
 }
 
@@ -181,8 +170,7 @@ impl SocketFamily for Netlink {
         }
         self.port.set(port);
         self.port();
-        self.subscribe(groups);
-        Ok(())
+        self.subscribe(groups)
     }
 
     fn set_option(&self, name: Name, value: &[u8]) -> Option<Result<()>> {
@@ -193,12 +181,12 @@ impl SocketFamily for Netlink {
         let (SOL_NETLINK, change @ (NETLINK_ADD_MEMBERSHIP | NETLINK_DROP_MEMBERSHIP)) = name else { return None };
         let group = field::<u32>(value, 0).and_then(|group| group.checked_sub(1).ok_or(Errno::EINVAL));
         // The higher groups are of things that a guest does not have.
-        Some(group.map(|group| 1u32.unbounded_shl(group)).map(|bit| {
+        Some(group.map(|group| 1u32.unbounded_shl(group)).and_then(|bit| {
             self.subscribe(if change == NETLINK_ADD_MEMBERSHIP {
                 self.groups.get() | bit
             } else {
                 self.groups.get() & !bit
-            });
+            })
         }))
     }
 
@@ -216,17 +204,10 @@ impl SocketFamily for Netlink {
     }
 
     fn send(&self, _: &mut Outgoing, data: &mut Reader) -> Result<()> {
-        if data.remaining() > BUFFER_BYTES as usize {
+        if data.remaining() > self.buffer_bytes(SO_SNDBUF) {
             return Err(Errno::EMSGSIZE);
         }
-        let bytes = data.read_vec(usize::MAX)?;
-        let mut rest = &bytes[..];
-        while let Ok(header) = field::<Header>(rest, 0)
-            && let Some(body) = rest.get(HEADER_BYTES..header.len as usize)
-        {
-            self.serve(header, body);
-            rest = rest.get((header.len as usize).next_multiple_of(4)..).unwrap_or_default();
-        }
+        (self.protocol)(self, &data.read_vec(usize::MAX)?);
         Ok(())
     }
 

@@ -48,6 +48,9 @@ impl From<Refusal> for Errno {
         match refusal {
             Refusal::Errno(number) => Self(number),
             Refusal::Unsupported(what) => machine::unsupported(what, Self::EOPNOTSUPP),
+            Refusal::Unknown(kind, name) => {
+                machine::unsupported(&format!("{kind} {}", name.escape_ascii()), Self::EOPNOTSUPP)
+            }
         }
     }
 }

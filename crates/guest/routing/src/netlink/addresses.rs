@@ -1,12 +1,10 @@
 //! Messages about addresses.
 
-use super::{
-    Request,
-    wire::{self, Body},
-};
+use super::Request;
 use crate::{Address, IpNet, Namespace, Refusal, Result, require};
 use alloc::vec::Vec;
 use linux_raw_sys::{errno::EINVAL, netlink::*};
+use lockstep_netlink::{self as wire, Body};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const FOREVER: u32 = u32::MAX;

@@ -1,12 +1,10 @@
 //! Messages about links.
 
-use super::{
-    Request,
-    wire::{self, Attributes, Body},
-};
+use super::Request;
 use crate::{Change, Kind, LinkId, NamespaceId, Refusal, Result, Topology, require};
 use alloc::vec::Vec;
 use linux_raw_sys::{errno::*, net::AF_BRIDGE, netlink::*};
+use lockstep_netlink::{self as wire, Attributes, Body};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const VETH_INFO_PEER: u32 = 1;

@@ -4,7 +4,6 @@
 mod addresses;
 mod links;
 mod routes;
-mod wire;
 
 use crate::{NamespaceId, Refusal, Result, Topology, require};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
@@ -12,7 +11,7 @@ use linux_raw_sys::{
     errno::{EINVAL, EPERM},
     netlink::*,
 };
-use wire::{Attributes, Body};
+use lockstep_netlink::{self as wire, Answer, Attributes, Body, Message};
 
 /// Messages come in fours, for one kind of object.
 const NEW: u32 = 0;
@@ -47,18 +46,7 @@ pub struct Request<'a> {
     pub resolve: &'a dyn Fn(Reference) -> Result<NamespaceId, u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Message {
-    pub kind: u32,
-    pub body: Vec<u8>,
-}
-
 impl Request<'_> {
-    /// Whether it asks for a list, whose end must be marked.
-    pub fn is_dump(&self) -> bool {
-        !self.is_change() && self.has(NLM_F_DUMP)
-    }
-
     pub fn is_change(&self) -> bool {
         self.kind % 4 != GET
     }
@@ -74,12 +62,14 @@ impl Request<'_> {
     }
 }
 
-/// Serves a request, and gives the answers other than an acknowledgement.
-pub fn serve(topology: &mut Topology, request: &Request) -> Result<Vec<Message>> {
+pub fn serve(topology: &mut Topology, request: &Request) -> Result<Answer> {
     let (object, verb) = (request.kind & !3, request.kind % 4);
     if !request.is_change() {
-        let bodies = if request.is_dump() { dump(topology, request) } else { vec![get(topology, request)?] };
-        return Ok(bodies.into_iter().map(|body| Message { kind: object, body: body.0 }).collect());
+        let message = |body: Body| Message { kind: object, body: body.0 };
+        return Ok(match request.has(NLM_F_DUMP) {
+            true => Answer::Dump(dump(topology, request).into_iter().map(message).collect()),
+            false => Answer::Messages(vec![message(get(topology, request)?)]),
+        });
     }
     require(request.may_change, EPERM)?;
     match (object, verb) {
@@ -91,7 +81,7 @@ pub fn serve(topology: &mut Topology, request: &Request) -> Result<Vec<Message>>
         (ROUTE, DELETE) => routes::delete(&mut topology[request.namespace], request),
         _ => Err(Refusal::Unsupported("changing anything but links, addresses and routes by netlink")),
     }
-    .and(Ok(Vec::new()))
+    .and(Ok(Answer::DONE))
 }
 
 fn dump(topology: &Topology, request: &Request) -> Vec<Body> {

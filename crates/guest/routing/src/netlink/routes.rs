@@ -1,9 +1,6 @@
 //! Messages about routes. There is only the main table.
 
-use super::{
-    Request,
-    wire::{self, Body},
-};
+use super::Request;
 use crate::{
     IpNet, LOOPBACK, Namespace, NamespaceId, Refusal, Result, Route, RouteKind, Topology, Unreachable, require,
 };
@@ -13,6 +10,7 @@ use linux_raw_sys::{
     errno::*,
     netlink::{rt_class_t::*, rt_scope_t::*, rtattr_type_t::*, *},
 };
+use lockstep_netlink::{self as wire, Body};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const KINDS: [RouteKind; 4] = [RouteKind::Unicast, RouteKind::Blackhole, RouteKind::Unreachable, RouteKind::Prohibit];
