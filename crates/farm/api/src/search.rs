@@ -54,6 +54,13 @@ pub struct SearchStatus {
     pub never_true: Vec<String>,
 }
 
+impl SearchStatus {
+    /// The runs that it points to, whose results outlast the search.
+    pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
+        self.findings.iter().map(|finding| finding.cluster)
+    }
+}
+
 /// One distinct failure.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Finding {

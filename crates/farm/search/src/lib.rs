@@ -213,6 +213,11 @@ impl Search {
         true
     }
 
+    /// The runs whose results it has asked to keep.
+    pub fn kept(&self) -> impl Iterator<Item = ClusterId> {
+        self.kept.iter().copied()
+    }
+
     /// The runs that were to be kept, and are no longer needed. A state that was stored earlier may still need them.
     pub fn take_released(&mut self) -> Vec<ClusterId> {
         let ancestors = self.under_way.values().filter_map(|job| job.ancestor);

@@ -109,16 +109,14 @@ impl<'a> Sweeper<'a> {
         let batches: Vec<_> = {
             let farm = self.leader.farm();
             strays.retain(|id| !farm.clusters.contains_key(id) && !farm.ended.contains_key(id));
-            farm.batches.iter().map(|(id, batch)| (id.clone(), batch.kept(), batch.record.search.is_some())).collect()
+            farm.batches.iter().map(|(id, batch)| (id.clone(), batch.kept())).collect()
         };
         if strays.is_empty() {
             return Ok(());
         }
-        for (id, kept, is_search) in batches {
-            if is_search {
-                for run in Searches::of(self.leader).kept_runs(&id).await? {
-                    strays.remove(&run);
-                }
+        for (id, kept) in batches {
+            for run in Searches::of(self.leader).kept_runs(&id).await? {
+                strays.remove(&run);
             }
             for seqs in by_chunk(0..kept) {
                 let verdicts = match Verdicts::of(self.leader).records(&id, seqs).await {

@@ -175,6 +175,37 @@ async fn a_search_whose_time_is_up_waits_for_a_failure_that_is_being_stored() {
 }
 
 #[tokio::test]
+async fn an_older_copy_of_the_store_goes_on_from_the_latest_snapshot_of_a_search() {
+    for (was_saved, has_ended) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (stores, key) = (Stores::new(), format!("batch/{BATCH}"));
+        let work = async |leader: &Arc<Leader>| {
+            let id = add_first_job(leader, Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 })).await;
+            if was_saved {
+                Searches::of(leader).save(BATCH).await.unwrap();
+            }
+            let backup: serde_json::Value = leader.store().get(&key).await.unwrap().unwrap();
+            end(leader, id).await;
+            if has_ended {
+                tokio::join!(biased; Batches::of(leader).cancel(BATCH), Searches::of(leader).save(BATCH)).0.unwrap();
+            }
+            Searches::of(leader).save(BATCH).await.unwrap();
+            leader.journal.write([crate::store::Write::put(key.clone(), &backup)]);
+            leader.journal.write([crate::store::Write::delete_under("kept/")]);
+            leader.journal.durable().await.unwrap();
+            id
+        };
+        let found = stores.term(usize::MAX, work).await.unwrap();
+        let check = async |leader: &Arc<Leader>| {
+            Searches::of(leader).save(BATCH).await.unwrap();
+            assert_eq!(Searches::of(leader).status(BATCH).await.unwrap().runs().collect::<Vec<_>>(), [found]);
+            assert_eq!(Searches::of(leader).kept_runs(BATCH).await.unwrap(), [found]);
+            assert!(!has_ended || leader.farm().batches[BATCH].queue.is_none());
+        };
+        stores.term(usize::MAX, check).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_cancelled_batch_keeps_the_output_of_a_running_cluster_once() {
     let work = async |leader: &Arc<Leader>| {
         let id = add_trunk(leader).await;

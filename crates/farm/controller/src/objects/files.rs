@@ -101,6 +101,12 @@ impl Objects {
         self.read_by_digest(&folder_of(batch), digest).await
     }
 
+    /// The digest of what was stored last.
+    pub(crate) async fn latest_in_batch(&self, batch: &str) -> Result<Option<String>> {
+        let latest = self.list(&folder_of(batch)).await?.into_iter().max_by_key(|object| object.last_modified);
+        Ok(latest.and_then(|object| object.location.filename().map(str::to_owned)))
+    }
+
     pub(crate) async fn delete_in_batch(&self, batch: &str, digest: &str) -> Result<()> {
         self.delete(&format!("{}/{digest}", folder_of(batch)).into()).await
     }

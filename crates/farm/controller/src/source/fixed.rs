@@ -1,8 +1,8 @@
 //! The episodes of a submission, each repeat and branch once.
 
-use super::{Job, Slot, Source};
+use super::{Job, Keep, Saved, Slot, Source};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use lockstep_api::{ClusterId, ErrorKind, Record, Result};
+use lockstep_api::{ClusterId, ErrorKind, Record, Result, link::Keeping};
 use lockstep_episode::{Episode, derive_seed, repeat_seed, trunk_seed};
 use roaring::RoaringBitmap;
 use std::{
@@ -21,6 +21,7 @@ pub struct Fixed {
     /// For the episodes that have none of their own. So every attempt has the same.
     seed: u64,
     date_ns: u64,
+    keeping: Keeping,
     /// The slots that have a verdict, by [`Fixed::number`].
     done: RoaringBitmap,
     /// The first job and trunk that have not been given.
@@ -31,7 +32,7 @@ pub struct Fixed {
 }
 
 impl Fixed {
-    pub fn new(episodes: Vec<Episode>, repeat: u32, seed: u64, date_ns: u64) -> Self {
+    pub fn new(episodes: Vec<Episode>, repeat: u32, seed: u64, date_ns: u64, keeping: Keeping) -> Self {
         let (mut trunks, mut offsets) = (Vec::new(), vec![0]);
         for episode in &episodes {
             let mut branches = BTreeMap::from([(0, Vec::new())]);
@@ -42,28 +43,7 @@ impl Fixed {
             offsets.push(offsets[offsets.len() - 1] + episode.branches.len().max(1) as u32);
         }
         let (episodes, (done, cursor, resumed)) = (episodes.into_iter().map(Arc::new).collect(), Default::default());
-        Self { episodes, trunks, offsets, repeat, seed, date_ns, done, cursor, resumed, under_way: 0 }
-    }
-
-    /// Which slots have a verdict, for a later leader.
-    pub fn save(&self) -> String {
-        let (mut done, mut bytes) = (self.done.clone(), Vec::new());
-        done.optimize();
-        done.serialize_into(&mut bytes).expect("a vector takes any bytes");
-        BASE64_STANDARD.encode(bytes)
-    }
-
-    /// Takes in what [`Fixed::save`] gave, and the slots that got a verdict after that.
-    pub fn restore(&mut self, saved: Option<&str>, later: impl IntoIterator<Item = Slot>) -> Result<()> {
-        if let Some(saved) = saved {
-            let done =
-                BASE64_STANDARD.decode(saved).ok().and_then(|bytes| RoaringBitmap::deserialize_from(&*bytes).ok());
-            self.done = done.ok_or_else(|| ErrorKind::Damaged.because("its progress cannot be read"))?;
-        }
-        for slot in later {
-            self.done.insert(self.number(slot));
-        }
-        Ok(())
+        Self { episodes, trunks, offsets, repeat, seed, date_ns, keeping, done, cursor, resumed, under_way: 0 }
     }
 
     /// A job's repeat, and its place in the submission.
@@ -117,14 +97,22 @@ impl Source for Fixed {
         }
     }
 
+    fn resumes(&self) -> bool {
+        true
+    }
+
     fn resume(&mut self, root: Slot) -> Option<Job> {
         self.resumed.insert(root);
         self.job(root)
     }
 
-    fn hear(&mut self, slot: Slot, _: ClusterId, _: &Record) -> bool {
+    fn hear(&mut self, slot: Slot, _: ClusterId, _: &Record) -> Keep {
         self.under_way -= 1;
-        self.done.insert(self.number(slot))
+        if self.done.insert(self.number(slot)) { Keep::Verdict } else { Keep::Nothing }
+    }
+
+    fn keeping(&self) -> Keeping {
+        self.keeping
     }
 
     fn left(&self) -> Option<u64> {
@@ -133,6 +121,26 @@ impl Source for Fixed {
 
     fn is_done(&self) -> bool {
         self.left() == Some(0) && self.under_way == 0
+    }
+
+    /// Which slots have a verdict.
+    fn progress(&self) -> Option<String> {
+        let (mut done, mut bytes) = (self.done.clone(), Vec::new());
+        done.optimize();
+        done.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        Some(BASE64_STANDARD.encode(bytes))
+    }
+
+    fn restore(&mut self, Saved { progress, later, .. }: Saved) -> Result<Vec<ClusterId>> {
+        if let Some(progress) = progress {
+            let done =
+                BASE64_STANDARD.decode(progress).ok().and_then(|bytes| RoaringBitmap::deserialize_from(&*bytes).ok());
+            self.done = done.ok_or_else(|| ErrorKind::Damaged.because("its progress cannot be read"))?;
+        }
+        for slot in later {
+            self.done.insert(self.number(slot));
+        }
+        Ok(Vec::new())
     }
 }
 
@@ -148,42 +156,43 @@ mod tests {
     }
 
     proptest::proptest! {
-        #[test]
-        fn each_slot_is_heard_once_with_one_seed_wherever_the_leader_changes(
-            trunks in vec(vec(0..3u16, 0..6), 1..4),
-            repeat in 1..4u32,
-            cuts: [Index; 2],
-        ) {
-            let episode = |trunks: &Vec<u16>| Episode {
-                branches: trunks.iter().map(|&trunk| Branch { name: String::new(), faults: Vec::new(), trunk }).collect(),
-                ..Episode::new("e", vec![Member::new("m", ["true"])])
-            };
-            let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0);
-            let drain = |source: &mut Fixed, first: Option<Job>| -> Vec<_> {
-                let jobs = first.into_iter().chain(std::iter::from_fn(|| source.next()));
-                jobs.flat_map(|job| slots(&job).into_iter().map(move |slot| (slot, job.seed))).collect()
-            };
-            let hear = |source: &mut Fixed, slots: &[(Slot, u64)]| {
-                assert!(slots.iter().all(|(slot, _)| source.hear(*slot, ClusterId(0), &Record::default())));
-            };
-            let mut first = new();
-            let (expected, all) = (first.left(), drain(&mut first, None));
-            assert_eq!((Some(all.len() as u64), first.left()), (expected, Some(0)));
-            let roots: HashSet<_> = all.iter().map(|(slot, _)| slot.root()).collect();
-            assert_eq!(all.iter().map(|(_, seed)| seed).collect::<HashSet<_>>().len(), roots.len());
+            #[test]
+            fn each_slot_is_heard_once_with_one_seed_wherever_the_leader_changes(
+                trunks in vec(vec(0..3u16, 0..6), 1..4),
+                repeat in 1..4u32,
+                cuts: [Index; 2],
+            ) {
+                let episode = |trunks: &Vec<u16>| Episode {
+                    branches: trunks.iter().map(|&trunk| Branch { name: String::new(), faults: Vec::new(), trunk }).collect(),
+                    ..Episode::new("e", vec![Member::new("m", ["true"])])
+                };
+                let new = || Fixed::new(trunks.iter().map(episode).collect(), repeat, 7, 0, Keeping::Output);
+                let drain = |source: &mut Fixed, first: Option<Job>| -> Vec<_> {
+                    let jobs = first.into_iter().chain(std::iter::from_fn(|| source.next()));
+                    jobs.flat_map(|job| slots(&job).into_iter().map(move |slot| (slot, job.seed))).collect()
+                };
+                let hear = |source: &mut Fixed, slots: &[(Slot, u64)]| {
+                    assert!(slots.iter().all(|(slot, _)| source.hear(*slot, ClusterId(0), &Record::default()) == Keep::Verdict));
+                };
+                let mut first = new();
+                let (expected, all) = (first.left(), drain(&mut first, None));
+                assert_eq!((Some(all.len() as u64), first.left()), (expected, Some(0)));
+                let roots: HashSet<_> = all.iter().map(|(slot, _)| slot.root()).collect();
+                assert_eq!(all.iter().map(|(_, seed)| seed).collect::<HashSet<_>>().len(), roots.len());
 
-            let heard = cuts[0].index(all.len());
-            let saved_at = cuts[1].index(heard + 1);
-            hear(&mut first, &all[..saved_at]);
-            let mut second = new();
-            second.restore(Some(&first.save()), all[saved_at..heard].iter().map(|(slot, _)| *slot)).unwrap();
-            let resumed = second.resume(all[all.len() - 1].0.root());
-            let mut rest = drain(&mut second, resumed);
-            rest.sort();
-            assert_eq!(rest, all[heard..]);
-            assert!(!second.is_done());
-            hear(&mut second, &rest);
-            assert!(second.is_done());
+                let heard = cuts[0].index(all.len());
+                let saved_at = cuts[1].index(heard + 1);
+                hear(&mut first, &all[..saved_at]);
+                let mut second = new();
+                let later = all[saved_at..heard].iter().map(|(slot, _)| *slot).collect();
+    second.restore(Saved { progress: first.progress(), later, snapshot: None }).unwrap();
+                let resumed = second.resume(all[all.len() - 1].0.root());
+                let mut rest = drain(&mut second, resumed);
+                rest.sort();
+                assert_eq!(rest, all[heard..]);
+                assert!(!second.is_done());
+                hear(&mut second, &rest);
+                assert!(second.is_done());
+            }
         }
-    }
 }

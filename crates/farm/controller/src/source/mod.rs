@@ -4,13 +4,15 @@ mod fixed;
 mod search;
 
 pub use fixed::Fixed;
-pub use search::{Searching, Snapshot};
+pub use search::status_in;
 
-use lockstep_api::{ClusterId, Record};
+use lockstep_api::{ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
 use lockstep_episode::Episode;
 use lockstep_search::Ancestor;
+use search::Searching;
 use serde::{Deserialize, Serialize};
-use std::{any::Any, ops::RangeInclusive, sync::Arc};
+use serde_json::value::RawValue;
+use std::{ops::RangeInclusive, sync::Arc};
 
 /// One episode of a batch, or one trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,19 +56,92 @@ pub struct Job {
     pub ancestor: Option<Ancestor>,
 }
 
-pub trait Source: Any + Send {
+/// What stays of a run that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keep {
+    Nothing,
+    /// Its results, under a verdict for callers to read.
+    Verdict,
+    /// Its results, until a [`Snapshot`] releases them.
+    Run,
+}
+
+/// What earlier leaders stored for a source.
+#[derive(Default)]
+pub struct Saved {
+    /// The last [`Source::progress`].
+    pub progress: Option<String>,
+    /// The slots that got a verdict after that.
+    pub later: Vec<Slot>,
+    /// The last [`Snapshot::json`].
+    pub snapshot: Option<Box<RawValue>>,
+}
+
+/// A source's whole state.
+pub struct Snapshot {
+    pub json: Vec<u8>,
+    pub status: SearchStatus,
+    /// The runs that it has let go of since the last. They are needed until this one is durable.
+    pub released: Vec<ClusterId>,
+}
+
+/// The source of a submission's episodes. Those that have no seed or date of their own get theirs from these.
+pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> {
+    let Submission { mut episodes, repeat, keep_warps, search, .. } = submission;
+    let keeping = if keep_warps { Keeping::OutputAndWarps } else { Keeping::Output };
+    match search {
+        Some(settings) => Box::new(Searching::new(episodes.remove(0), settings, seed, date_ns)),
+        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping)),
+    }
+}
+
+/// Why a submission of valid episodes cannot be opened, if it cannot.
+pub fn refusal(submission: &Submission) -> Option<&'static str> {
+    search::refusal(submission, submission.search?)
+}
+
+/// A source outlives its leader in one of two ways: by its verdicts and a note of its progress, or by snapshots.
+pub trait Source: Send {
     /// The next job, when the farm has room for it. There may be more once more has been heard.
     fn next(&mut self) -> Option<Job>;
+
+    /// Whether a later leader can go on with the jobs that are under way. If not, nothing is stored about them.
+    fn resumes(&self) -> bool;
 
     /// A job that an earlier leader began, if it is still wanted. [`Source::next`] will not give it.
     fn resume(&mut self, root: Slot) -> Option<Job>;
 
-    /// Takes in how a slot ended, and says whether to keep its results.
-    fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> bool;
+    /// Takes in how a slot ended, and says what to keep.
+    fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> Keep;
+
+    /// What its runs hand in.
+    fn keeping(&self) -> Keeping;
 
     /// How many episodes it has still to give, if it knows.
     fn left(&self) -> Option<u64>;
 
     /// Nothing that is queued or running is of any more use.
     fn is_done(&self) -> bool;
+
+    /// A short note for the batch's record, which is saved along with its verdicts.
+    fn progress(&self) -> Option<String> {
+        None
+    }
+
+    /// Whether it has heard things that only a snapshot stores. Its batch then ends with the last of those.
+    fn needs_snapshots(&self) -> bool {
+        false
+    }
+
+    /// What it has found, apart from verdicts.
+    fn status(&self) -> Option<SearchStatus> {
+        None
+    }
+
+    fn snapshot(&mut self, _is_last: bool) -> Result<Option<Snapshot>> {
+        Ok(None)
+    }
+
+    /// Goes on from what was stored, and gives the runs that it keeps.
+    fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>>;
 }

@@ -1,10 +1,11 @@
 //! A search, which chooses its next jobs by how its last ones ended.
 
-use super::{Job, Slot, Source};
-use lockstep_api::{ClusterId, Record, SearchSettings, SearchStatus};
+use super::{Job, Keep, Saved, Slot, Snapshot, Source};
+use lockstep_api::{ClusterId, ErrorKind, Record, Result, SearchSettings, SearchStatus, Submission, link::Keeping};
 use lockstep_episode::{Episode, derive_seed};
 use lockstep_search::Search;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde_json::value::RawValue;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -14,16 +15,43 @@ const SNAPSHOT_VERSION: u32 = 1;
 
 /// A search as it is stored. Every later version can read its status, with `S` as something that takes any JSON.
 #[derive(Serialize, Deserialize)]
-pub struct Snapshot<S = Search> {
+struct Stored<S> {
     version: u32,
-    pub status: SearchStatus,
+    status: SearchStatus,
     elapsed: Duration,
     /// Until it has ended.
     search: Option<S>,
 }
 
+fn read<'a, S: Deserialize<'a>>(snapshot: &'a RawValue) -> Result<Stored<S>> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u32,
+    }
+    let damaged = |why: String| ErrorKind::Damaged.because(format!("its search's state cannot be read: {why}"));
+    match serde_json::from_str(snapshot.get()) {
+        Ok(Versioned { version }) if version > SNAPSHOT_VERSION => {
+            Err(damaged(format!("a later release stored it, in version {version}")))
+        }
+        _ => serde_json::from_str(snapshot.get()).map_err(|error| damaged(error.to_string())),
+    }
+}
+
+pub fn status_in(snapshot: &RawValue) -> Result<SearchStatus> {
+    Ok(read::<IgnoredAny>(snapshot)?.status)
+}
+
+pub fn refusal(submission: &Submission, settings: SearchSettings) -> Option<&'static str> {
+    match &submission.episodes[..] {
+        [episode] if submission.repeat == 1 => Search::refusal(episode, settings),
+        _ => Some("a search takes one episode, and a repeat of 1"),
+    }
+}
+
 pub struct Searching {
-    pub search: Search,
+    search: Search,
+    /// How it ended, if a later copy of the store saw it to its end.
+    ended: Option<SearchStatus>,
     /// The time that it had under earlier leaders. That in which nobody led does not count.
     earlier: Duration,
     since: Instant,
@@ -32,24 +60,16 @@ pub struct Searching {
 impl Searching {
     pub fn new(mut episode: Episode, settings: SearchSettings, seed: u64, date_ns: u64) -> Self {
         episode.settle(seed, date_ns);
-        let seed = derive_seed(episode.seed.unwrap_or(seed), "search");
-        Self { search: Search::new(episode, settings, seed), earlier: Duration::ZERO, since: Instant::now() }
-    }
-
-    pub fn restore(&mut self, snapshot: Snapshot) {
-        if let Some(search) = snapshot.search {
-            (self.search, self.earlier) = (search, snapshot.elapsed);
-            self.search.restart();
-        }
-    }
-
-    pub fn snapshot(&self, is_last: bool) -> Snapshot<&Search> {
-        let (status, search) = (self.search.status(), Some(&self.search).filter(|_| !is_last));
-        Snapshot { version: SNAPSHOT_VERSION, status, elapsed: self.elapsed(), search }
+        let search = Search::new(episode.clone(), settings, derive_seed(episode.seed.unwrap_or(seed), "search"));
+        Self { search, ended: None, earlier: Duration::ZERO, since: Instant::now() }
     }
 
     fn elapsed(&self) -> Duration {
         self.earlier + self.since.elapsed()
+    }
+
+    fn found(&self) -> SearchStatus {
+        self.ended.clone().unwrap_or_else(|| self.search.status())
     }
 }
 
@@ -67,13 +87,22 @@ impl Source for Searching {
         })
     }
 
-    /// Its jobs are not stored, and it draws others.
+    /// It draws other jobs, and gives their numbers out again.
+    fn resumes(&self) -> bool {
+        false
+    }
+
     fn resume(&mut self, _: Slot) -> Option<Job> {
         None
     }
 
-    fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> bool {
-        self.search.hear(self.elapsed(), slot.job, slot.branch, cluster, record)
+    fn hear(&mut self, slot: Slot, cluster: ClusterId, record: &Record) -> Keep {
+        let keeps = self.search.hear(self.elapsed(), slot.job, slot.branch, cluster, record);
+        if keeps { Keep::Run } else { Keep::Nothing }
+    }
+
+    fn keeping(&self) -> Keeping {
+        Keeping::Failures
     }
 
     fn left(&self) -> Option<u64> {
@@ -81,6 +110,31 @@ impl Source for Searching {
     }
 
     fn is_done(&self) -> bool {
-        self.search.is_done(self.elapsed())
+        self.ended.is_some() || self.search.is_done(self.elapsed())
+    }
+
+    fn needs_snapshots(&self) -> bool {
+        true
+    }
+
+    fn status(&self) -> Option<SearchStatus> {
+        Some(self.found())
+    }
+
+    fn snapshot(&mut self, is_last: bool) -> Result<Option<Snapshot>> {
+        let released = self.search.take_released();
+        let (status, search) = (self.found(), Some(&self.search).filter(|_| !is_last));
+        let stored = Stored { version: SNAPSHOT_VERSION, status, elapsed: self.elapsed(), search };
+        Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, status: stored.status, released }))
+    }
+
+    fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>> {
+        let Some(snapshot) = saved.snapshot else { return Ok(Vec::new()) };
+        let Stored { status, elapsed, search, .. } = read(&snapshot)?;
+        self.earlier = elapsed;
+        let Some(search) = search else { return Ok(self.ended.insert(status).runs().collect()) };
+        self.search = search;
+        self.search.restart();
+        Ok(self.search.kept().collect())
     }
 }

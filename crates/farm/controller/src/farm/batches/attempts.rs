@@ -4,7 +4,7 @@ use super::{Batches, queue::Open, verdicts::VerdictRecord};
 use crate::{
     farm::{Farm, clusters::Loss, placing},
     objects::Ending,
-    source::Slot,
+    source::{Keep, Slot},
     store::Write,
 };
 use lockstep_api::{BatchState, ClusterId, Outcome, Record};
@@ -87,7 +87,7 @@ impl Batches<'_> {
         self.end_if_over(farm, id);
     }
 
-    /// Tells a search of a run whose output is still on its host, and says whether it wants that.
+    /// Tells a source of a run whose output is still on its host, and says whether it wants that.
     pub(in crate::farm) fn wants(
         self,
         farm: &mut Farm,
@@ -116,14 +116,13 @@ impl Batches<'_> {
             queue.last_end_ns = Some(record.clock_ns);
             queue.claim(slot);
             heard.forgotten.extend(queue.finish(id, slot));
-            if !queue.source.hear(slot, cluster, record) {
-                continue;
-            }
-            if batch.record.search.is_some() {
-                heard.kept.extend(batch.stored.keep(id, cluster));
-            } else {
-                let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                heard.kept.push(batch.append(id, &VerdictRecord { slot, outcome, cluster, term, name }));
+            match queue.source.hear(slot, cluster, record) {
+                Keep::Nothing => {}
+                Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
+                Keep::Verdict => {
+                    let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
+                    heard.kept.push(batch.append(id, &VerdictRecord { slot, outcome, cluster, term, name }));
+                }
             }
         }
         if batch.has_chunk_to_pack() {

@@ -16,14 +16,11 @@ pub use verdicts::{Verdicts, by_chunk};
 
 use super::{Farm, Leader, sweeper::uploads_of};
 use crate::{
-    source::{Fixed, Searching, Source},
+    source::{self, Saved},
     store::Write,
 };
-use lockstep_api::{
-    self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission, link::Keeping,
-};
+use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
 use lockstep_episode::derive_seed;
-use lockstep_search::Search;
 use queue::{loss_folder, recording_folder};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -54,8 +51,10 @@ pub struct BatchRecord {
     /// How many verdicts have each outcome. Until the batch ends, the store has more after those that this counts.
     outcomes: BTreeMap<Outcome, u64>,
     pub search: Option<SearchSettings>,
-    /// Which slots had a verdict by then, or the digest of its search's last snapshot.
+    /// Its source's note of how far it had got by then.
     progress: Option<String>,
+    /// The digest of its source's last snapshot.
+    snapshot: Option<String>,
     /// How many verdicts are in chunks.
     #[serde(default)]
     packed: u64,
@@ -83,19 +82,14 @@ fn key(id: &str) -> String {
     format!("{FOLDER}{id}")
 }
 
-fn search_refusal(submission: &Submission, settings: SearchSettings) -> Option<&'static str> {
-    match &submission.episodes[..] {
-        [episode] if submission.repeat == 1 => Search::refusal(episode, settings),
-        _ => Some("a search takes one episode, and a repeat of 1"),
-    }
-}
-
 fn unknown(id: &str) -> Error {
     ErrorKind::NotFound.because(format!("no batch has the id {id:?}"))
 }
 
 impl Batch {
-    fn new(record: BatchRecord) -> Self {
+    fn new(mut record: BatchRecord) -> Self {
+        // Formats 1 and 2 kept a search's snapshot there.
+        record.snapshot = record.snapshot.or(record.progress.take_if(|_| record.search.is_some()));
         Self {
             record,
             queue: None,
@@ -107,24 +101,16 @@ impl Batch {
         }
     }
 
-    fn open(&mut self, id: &str, submission: Submission) -> &mut Queue {
-        let Submission { mut episodes, repeat, jobs, keep_warps, search } = submission;
+    fn open(&mut self, id: &str, mut submission: Submission) -> &mut Queue {
         let (seed, date_ns) = (derive_seed(self.record.submitted_at_ns, id), self.record.submitted_at_ns);
-        self.uploads = Some(uploads_of(&mut episodes));
-        let source: Box<dyn Source> = match search {
-            Some(settings) => {
-                let searching = Searching::new(episodes.remove(0), settings, seed, date_ns);
-                self.stored.at_first = searching.search.status();
-                Box::new(searching)
-            }
-            None => Box::new(Fixed::new(episodes, repeat, seed, date_ns)),
-        };
-        let keeping = match (search, keep_warps) {
-            (Some(_), _) => Keeping::Failures,
-            (None, true) => Keeping::OutputAndWarps,
-            (None, false) => Keeping::Output,
-        };
-        self.queue.insert(Queue::new(source, jobs, keeping))
+        self.uploads = Some(uploads_of(&mut submission.episodes));
+        let jobs = submission.jobs;
+        self.queue.insert(Queue::new(source::open(submission, seed, date_ns), jobs))
+    }
+
+    /// Whether it cannot end before one more snapshot is stored.
+    fn owes_snapshot(&self) -> bool {
+        self.queue.as_ref().is_some_and(|queue| queue.source.needs_snapshots())
     }
 
     pub fn kept(&self) -> u64 {
@@ -150,9 +136,7 @@ impl Batch {
     }
 
     fn save(&mut self, id: &str) -> Write {
-        if self.record.search.is_none() {
-            self.record.progress = self.queue.as_mut().and_then(Queue::source_as::<Fixed>).map(|fixed| fixed.save());
-        }
+        self.record.progress = self.queue.as_ref().and_then(|queue| queue.source.progress());
         Write::put(key(id), &self.record)
     }
 
@@ -168,12 +152,7 @@ impl Batch {
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
         api::Batch {
             id: id.to_owned(),
-            // What a search has found is not final until then.
-            state: if self.record.search.is_some() && self.queue.is_some() {
-                BatchState::Running
-            } else {
-                self.record.state
-            },
+            state: if self.owes_snapshot() { BatchState::Running } else { self.record.state },
             episodes: self.record.slots,
             repeat: self.record.repeat,
             queued: self.queued(),
@@ -233,18 +212,10 @@ impl<'a> Batches<'a> {
         }
         let later = Verdicts::of(self.leader).loose_from(id, batch.kept()).await?;
         later.iter().for_each(|verdict| *batch.record.outcomes.entry(verdict.outcome).or_default() += 1);
-        let (folder, progress) = (batch.folder(id), batch.record.progress.clone());
-        let queue = batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
-        if let Some(searching) = queue.source_as::<Searching>() {
-            if let Some(digest) = progress {
-                searching.restore(self.leader.objects().in_batch(&folder, &digest).await?);
-            }
-            // Its jobs' numbers are given out again, so their losses are forgotten.
-            return Ok(());
-        }
-        if let Some(fixed) = queue.source_as::<Fixed>() {
-            fixed.restore(progress.as_deref(), later.iter().map(|verdict| verdict.slot))?;
-        }
+        let (progress, later) = (batch.record.progress.clone(), later.iter().map(|verdict| verdict.slot).collect());
+        batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
+        Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
+        let Some(queue) = batch.queue.as_mut().filter(|queue| queue.source.resumes()) else { return Ok(()) };
         queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));
         queue.recordings.extend(self.leader.store().all(&recording_folder(id)).await?.into_iter().map(|(_, own)| own));
         Ok(())
@@ -265,24 +236,26 @@ impl<'a> Batches<'a> {
         }
         let _accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
-        if let Some(why) = submission.search.and_then(|settings| search_refusal(&submission, settings)) {
+        if let Some(why) = source::refusal(&submission) {
             return refuse(why.to_owned());
         }
         let mut batch = Batch::new(BatchRecord {
             submission: self.leader.objects().put_value(&submission).await?,
             files: submission.episodes.len() as u32,
             repeat: submission.repeat,
-            slots: if submission.search.is_some() { 0 } else { slots },
+            slots: 0,
             search: submission.search,
             submitted_at_ns: super::date().as_nanos() as u64,
             state: BatchState::Running,
             outcomes: BTreeMap::new(),
             progress: None,
+            snapshot: None,
             packed: 0,
             ended_at_s: None,
             removed: false,
         });
-        batch.open(id, submission);
+        let source = &batch.open(id, submission).source;
+        (batch.record.slots, batch.stored.status) = (source.left().unwrap_or(0), source.status());
         match self.leader.farm().batches.entry(id.to_owned()) {
             Entry::Vacant(new) => self.leader.journal.write([new.insert(batch).save(id)]),
             Entry::Occupied(old) if old.get().record.removed => {
@@ -333,13 +306,13 @@ impl<'a> Batches<'a> {
         Ok(())
     }
 
-    /// Ends a batch whose source is done, and winds down one that was cancelled. A search is stored first.
+    /// Ends a batch whose source is done, and winds down one that was cancelled. A last snapshot is stored first.
     pub(in crate::farm) fn end_if_over(self, farm: &mut Farm, id: &str) {
         let Some(batch) = farm.batches.get(id) else { return };
         if batch.running_queue().is_some() || batch.record.ended_at_s.is_some() {
             return;
         }
-        if batch.record.search.is_some() && batch.queue.is_some() {
+        if batch.owes_snapshot() {
             if farm.awaits_runs(id) {
                 return;
             }

@@ -6,10 +6,9 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
-use lockstep_api::{ClusterId, link::Keeping};
+use lockstep_api::ClusterId;
 use lockstep_episode::Episode;
 use std::{
-    any::Any,
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::Instant,
@@ -77,7 +76,6 @@ pub struct Queue {
     pub source: Box<dyn Source>,
     /// The most clusters at once.
     pub jobs: usize,
-    pub keeping: Keeping,
     pub since: Instant,
     /// By root.
     open: BTreeMap<Slot, Open>,
@@ -116,27 +114,10 @@ fn own_failures(losses: &[Loss]) -> usize {
 }
 
 impl Queue {
-    pub fn new(source: Box<dyn Source>, jobs: Option<u32>, keeping: Keeping) -> Self {
+    pub fn new(source: Box<dyn Source>, jobs: Option<u32>) -> Self {
         let (open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns) = Default::default();
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
-        Self {
-            source,
-            jobs,
-            keeping,
-            since,
-            open,
-            waiting,
-            losses,
-            recordings,
-            hopeless,
-            unfit,
-            waiting_for,
-            last_end_ns,
-        }
-    }
-
-    pub fn source_as<T: Source>(&mut self) -> Option<&mut T> {
-        (&mut *self.source as &mut dyn Any).downcast_mut()
+        Self { source, jobs, since, open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns }
     }
 
     pub fn may_have_work(&self) -> bool {

@@ -3,16 +3,16 @@
 //! A search's whole state is stored as a snapshot about once a second, and a later leader goes on from the last one.
 //! Each run that it keeps has a key, from its end until a snapshot that does without it is durable.
 
-use super::{Batch, Batches};
+use super::{Batch, Batches, Queue};
 use crate::{
     farm::{Farm, Inspector, Leader},
-    source::{Searching, Snapshot},
+    source::{Saved, Snapshot, status_in},
     store::Write,
 };
 use futures_util::future::try_join_all;
 use lockstep_api::{BatchState, ClusterId, ErrorKind, Result, SearchStatus};
 use lockstep_episode::Source;
-use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
@@ -42,10 +42,10 @@ pub struct Stored {
     released: Vec<ClusterId>,
     /// The uploads that jobs follow, by the run that they were taken from.
     recordings: HashMap<ClusterId, Arc<OnceCell<Source>>>,
-    /// The status before there is a snapshot.
-    pub at_first: SearchStatus,
-    /// The last snapshot's digest and status.
-    snapshot: Option<(String, SearchStatus)>,
+    /// As of the last snapshot, or of the start.
+    pub status: Option<SearchStatus>,
+    /// The last snapshot's digest.
+    snapshot: Option<String>,
 }
 
 impl Stored {
@@ -86,14 +86,38 @@ impl<'a> Searches<'a> {
         let (folder, digest) = {
             let farm = self.leader.farm();
             let batch = farm.batch(id)?;
-            match (batch.record.search, &batch.stored.snapshot, &batch.record.progress) {
-                (None, ..) => return Err(ErrorKind::NotFound.because(format!("batch {id} is not a search"))),
-                (_, Some((_, status)), _) => return Ok(status.clone()),
-                (_, _, None) => return Ok(batch.stored.at_first.clone()),
-                (_, _, Some(digest)) => (batch.folder(id), digest.clone()),
+            match (&batch.stored.status, &batch.record.snapshot) {
+                (Some(status), _) => return Ok(status.clone()),
+                (_, Some(digest)) => (batch.folder(id), digest.clone()),
+                _ => {
+                    let unknown = || ErrorKind::NotFound.because(format!("batch {id} is not a search"));
+                    return Err(batch.damage.clone().unwrap_or_else(unknown));
+                }
             }
         };
-        Ok(self.leader.objects().in_batch::<Snapshot<IgnoredAny>>(&folder, &digest).await?.status)
+        status_in(&self.leader.objects().in_batch::<Box<RawValue>>(&folder, &digest).await?)
+    }
+
+    /// Has a batch's source go on from what was stored. An older copy of the store names a snapshot that is gone, or
+    /// none. The latest one then takes its place, with the runs that it keeps.
+    pub(super) async fn restore(self, id: &str, batch: &mut Batch, mut saved: Saved) -> Result<()> {
+        let (objects, folder) = (self.leader.objects(), batch.folder(id));
+        let mut named = Ok(None);
+        if let Some(digest) = &batch.record.snapshot {
+            named = objects.in_batch(&folder, digest).await.map(Some);
+        }
+        let is_behind = batch.owes_snapshot()
+            && named.as_ref().map_or_else(|error| error.kind == ErrorKind::Damaged, Option::is_none);
+        saved.snapshot = match if is_behind { objects.latest_in_batch(&folder).await? } else { None } {
+            Some(latest) => Some(objects.in_batch(&folder, &latest).await?),
+            None => named?,
+        };
+        let Some(Queue { source, .. }) = &mut batch.queue else { return Ok(()) };
+        for run in source.restore(saved)?.into_iter().filter(|_| is_behind) {
+            self.leader.journal.write([Write::put(kept_key(id, run), &())]);
+        }
+        batch.stored.status = source.status();
+        Ok(())
     }
 
     /// The recording of a run that a search has kept, as an upload. There is none if the run's host was lost before it
@@ -113,10 +137,10 @@ impl<'a> Searches<'a> {
         }
     }
 
-    /// Gives the write that has a run from an earlier term go with its batch, if that is a search. It cannot go sooner,
-    /// since a later copy of the store may have it as a finding.
+    /// Gives the write that has a run from an earlier term go with its batch. It cannot go sooner, since a later copy of
+    /// the store may have it as a finding.
     pub(in crate::farm) fn adopt(farm: &Farm, id: &str, run: ClusterId) -> Option<Write> {
-        farm.batches.get(id)?.record.search.map(|_| Write::put(kept_key(id, run), &()))
+        farm.batches.get(id).map(|_| Write::put(kept_key(id, run), &()))
     }
 
     /// The runs that are kept for a batch, by any leader.
@@ -127,8 +151,7 @@ impl<'a> Searches<'a> {
 
     pub(in crate::farm) async fn keep_saving(self) -> Infallible {
         loop {
-            let live =
-                |(id, batch): (&String, &Batch)| batch.record.search.and(batch.queue.as_ref()).map(|_| id.clone());
+            let live = |(id, batch): (&String, &Batch)| batch.owes_snapshot().then(|| id.clone());
             let (live, began): (Vec<_>, _) =
                 (self.leader.farm().batches.iter().filter_map(live).collect(), Instant::now());
             for id in live {
@@ -149,12 +172,10 @@ impl<'a> Searches<'a> {
             let awaits_runs = farm.awaits_runs(id);
             let Some(batch) = farm.batches.get_mut(id) else { return Ok(()) };
             let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none() && !awaits_runs);
-            let Some(searching) = batch.queue.as_mut().and_then(|queue| queue.source_as::<Searching>()) else {
-                return Ok(());
-            };
-            batch.stored.released.extend(searching.search.take_released());
-            let snapshot = searching.snapshot(is_last);
-            (folder, serde_json::to_vec(&snapshot)?, snapshot.status, is_last, batch.storing.token())
+            let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(is_last)).transpose()?;
+            let Some(Snapshot { json, status, released }) = snapshot.flatten() else { return Ok(()) };
+            batch.stored.released.extend(released);
+            (folder, json, status, is_last, batch.storing.token())
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
@@ -184,23 +205,23 @@ impl<'a> Searches<'a> {
         self,
         farm: &mut Farm,
         id: &str,
-        snapshot: (String, SearchStatus),
+        (digest, status): (String, SearchStatus),
         is_last: bool,
     ) -> (Option<String>, Vec<String>) {
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else {
             return Default::default();
         };
-        batch.record.progress = Some(snapshot.0.clone());
+        batch.record.snapshot = Some(digest.clone());
         let (stored, is_cancelled) = (&mut batch.stored, batch.record.state == BatchState::Cancelled);
         let mut released = std::mem::take(&mut stored.released);
         let mut unused: Vec<_> = released.iter().filter_map(|run| stored.recordings.remove(run)).collect();
         if is_last {
-            let is_finding = |run: &&ClusterId| snapshot.1.findings.iter().any(|finding| finding.cluster == **run);
-            released.extend(stored.runs.iter().filter(|run| !is_finding(run)));
+            released.extend(stored.runs.difference(&status.runs().collect()));
             unused.extend(stored.recordings.drain().map(|(_, recording)| recording));
         }
         released.retain(|run| stored.runs.remove(run));
-        let earlier = stored.snapshot.replace(snapshot).map(|(digest, _)| digest);
+        stored.status = Some(status);
+        let earlier = stored.snapshot.replace(digest);
         match is_last {
             true => Batches::of(self.leader).end(
                 farm,

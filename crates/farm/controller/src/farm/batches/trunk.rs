@@ -191,7 +191,7 @@ mod tests {
         let branch = |at_ns: &u64| Branch { name: String::new(), faults: vec![fault(*at_ns)], trunk: 0 };
         let branches = times_ns.iter().map(branch).collect();
         let episode = Episode { branches, ..Episode::new("e", vec![Member::new("m", ["true"])]) };
-        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0)), None, Default::default());
+        let mut queue = Queue::new(Box::new(Fixed::new(vec![episode], 1, 0, 0, Default::default())), None);
         queue.open_next();
         queue
     }

@@ -94,7 +94,7 @@ impl Leader {
         if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()
             && farm
                 .queue_mut(&batch)
-                .map(|queue| queue.keeping)
+                .map(|queue| queue.source.keeping())
                 .is_some_and(|keeping| keeping.withholds(farm.clusters[&id].parts.len(), &record))
         {
             if !Batches::of(self).wants(farm, &batch, slot, id, &record) {

@@ -66,10 +66,8 @@ impl Leader {
                 Origin::Batch { batch, slot } => farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id)),
             };
             let Some(episode) = episode else {
-                if let Origin::Batch { batch, .. } = &origin
-                    && let Some(write) = Searches::adopt(farm, batch, id)
-                {
-                    self.journal.write([write]);
+                if let Origin::Batch { batch, .. } = &origin {
+                    self.journal.write(Vec::from_iter(Searches::adopt(farm, batch, id)));
                 }
                 farm.orphans.push(id);
                 continue;
@@ -89,8 +87,8 @@ impl Leader {
     }
 
     pub(in crate::farm) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, mut cluster: Cluster) {
-        // No later leader would want a search's.
-        if cluster.batch().is_none_or(|batch| farm.batches[batch].record.search.is_none()) {
+        let queue = cluster.batch().and_then(|batch| farm.queue_mut(batch));
+        if queue.is_none_or(|queue| queue.source.resumes()) {
             drop(self.record(id, &mut cluster));
         }
         farm.clusters.insert(id, cluster);

@@ -212,7 +212,7 @@ impl Round<'_> {
 
     fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
-        let (queued_since, keeping) = (queue.since, queue.keeping);
+        let (queued_since, keeping) = (queue.since, queue.source.keeping());
         let open = queue.open_mut(root).expect("it is waiting");
         let Job { ref episode, file, seed, date_ns, ancestor, .. } = open.job;
         let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
