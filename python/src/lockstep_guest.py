@@ -99,10 +99,11 @@ class History:
         return result
 
     def compare_and_set(self, key: str, old: object, new: object, do: Callable[[], bool]) -> bool:
-        """``do`` returns whether the value was replaced."""
+        """``do`` returns whether the value was replaced. A refusal says that the key did not hold ``old``."""
         operation = self._begin(key, {"compare_and_set": [old, new]})
         replaced = do()
-        operation.update({"return_ns": time.monotonic_ns()} if replaced else {"action": None})
+        kind = "compare_and_set" if replaced else "refused_compare_and_set"
+        operation.update(action={kind: operation["action"]["compare_and_set"]}, return_ns=time.monotonic_ns())
         return replaced
 
     def read(self, key: str, do: Callable[[], T]) -> T:
@@ -120,8 +121,7 @@ class History:
         """Hands the history to Lockstep, which fails the episode if it is not linearizable."""
         by_key = defaultdict(list)
         for key, operation in self._operations.copy():
-            if operation["action"]:
-                by_key[key].append(operation)
+            by_key[key].append(operation.copy())
         with open(_FOLDER / "assertions", "w") as file:
             for key, operations in by_key.items():
                 line = json.dumps({"lockstep_history": {"name": self._name, "key": key, "operations": operations}})

@@ -22,6 +22,7 @@ fn main() {
         "../netstack",
         "../platform",
         "../routing",
+        "../voidstar",
         "../../../Cargo.toml",
     ] {
         println!("cargo::rerun-if-changed={source}");

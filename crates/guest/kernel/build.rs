@@ -1,7 +1,13 @@
-//! Packs `config` as `/proc/config.gz` gives it, and lets the unit tests link.
+//! Packs `config` as `/proc/config.gz` gives it, builds `libvoidstar.so`, and lets the unit tests link.
 
 use flate2::{Compression, write::GzEncoder};
-use std::{env, fs::File, io, path::PathBuf};
+use std::{
+    env,
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed=config");
@@ -10,7 +16,20 @@ fn main() -> io::Result<()> {
         println!("cargo::rustc-link-arg=-Wl,--defsym={symbol}=main");
     }
     let folder = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo names a folder"));
+    build_voidstar(&folder)?;
     let mut packed = GzEncoder::new(File::create(folder.join("config.gz"))?, Compression::best());
     io::copy(&mut File::open("config")?, &mut packed)?;
     packed.finish().map(drop)
+}
+
+fn build_voidstar(folder: &Path) -> io::Result<()> {
+    let source = "../voidstar/src/lib.rs";
+    println!("cargo::rerun-if-changed={source}");
+    let status = Command::new(env::var_os("RUSTC").expect("Cargo names its compiler"))
+        .args([source, "--edition=2024", "--crate-type=cdylib", "--crate-name=voidstar", "--cfg=shared"])
+        .args(["-Copt-level=s", "-Cpanic=abort", "-Cstrip=symbols", "-Clink-arg=-nostdlib"])
+        .args(["-Clink-arg=-Wl,-soname,libvoidstar.so", "--out-dir"])
+        .arg(folder)
+        .status()?;
+    status.success().then_some(()).ok_or_else(|| io::Error::other("libvoidstar.so did not build"))
 }

@@ -167,7 +167,7 @@ fn page(title: &str, summary: &[String], pictures: &[Picture]) -> Result<String>
     Ok(format!(
         include_str!("page/page.html"),
         style = include_str!("page/page.css"),
-        script = include_str!("page/page.js"),
+        script = concat!(include_str!("page/page.js"), include_str!("page/history.js")),
         data = data
     ))
 }

@@ -61,8 +61,9 @@ impl ResultFolder {
         for entry in fs::read_dir(&self.0)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let output =
-                [".stdout", ".stderr", ".index", ".strace", ".pcap", ".core"].iter().any(|end| name.ends_with(end));
+            let output = [".stdout", ".stderr", ".index", ".strace", ".histories", ".pcap", ".core"]
+                .iter()
+                .any(|end| name.ends_with(end));
             if name == REPORT || ours && (output || [RECORD, BRANCH, EPISODE_FILE, "warps.jsonl"].contains(&&*name)) {
                 fs::remove_file(&path)?;
             } else if ours && ["results", recording::FOLDER, UPLOADS_FOLDER].contains(&&*name) {

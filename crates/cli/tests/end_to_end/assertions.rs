@@ -97,3 +97,78 @@ fn a_history_that_is_too_hard_to_check_is_no_pass() {
         .exits(1);
     assert_eq!(scratch.report("episode")["outcome"], "incomplete");
 }
+
+#[test]
+fn events_are_logged_and_each_branch_draws_its_own_numbers() {
+    for language in ["rust", "python"] {
+        let scratch = Scratch::new();
+        let branches = "[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
+        scratch.run(&format!("fork_at = '5s'\n{}{}{branches}", judge(60), bank(language, 5)), &[]).exits(0);
+        let [first, second] = ["a", "b"].map(|branch| scratch.shell(&format!("cat out/episode.{branch}/bank.stderr")));
+        assert!(first.starts_with("event: {\"drew\":") && first.lines().count() == 1, "{first}");
+        assert_ne!(first, second);
+    }
+}
+
+#[test]
+fn an_assertion_that_stdio_is_never_told_to_flush_arrives() {
+    for (linking, sees_library) in [("", 1), ("-static", 0)] {
+        let scratch = Scratch::new();
+        scratch.shell(&format!("cc {linking} -o server {:?}", repository("crates/cli/tests/assertions/buffered.c")));
+        scratch
+            .run(&format!("{}{}files = {{ '/server' = 'server' }}\n", judge(60), member("m", &["/server"])), &[])
+            .exits(1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"one leader\"");
+        assert_eq!(
+            scratch.shell("cat out/episode/m.stderr").trim(),
+            format!("event: {{\"sees_library\":{sees_library}}}")
+        );
+    }
+}
+
+#[test]
+fn a_history_that_cannot_be_read_is_no_pass() {
+    let history = |key, end| {
+        format!(
+            r#"{{"lockstep_history":{{"name":"h","key":{key},"operations":[{{"action":{{"read":null}},"call_ns":5,{end}"#
+        )
+    };
+    for (line, newline, outcome) in [
+        (history("\"k\"", r#""return_ns":6}]}}"#), "\\n", "pass"),
+        (history("7", r#""return_ns":6}]}}"#), "\\n", "incomplete"),
+        (history("\"k\"", r#""returnNs":6}]}}"#), "\\n", "incomplete"),
+        (history("\"k\"", r#""return_ns":6"#), "", "incomplete"),
+    ] {
+        let scratch = Scratch::new();
+        scratch.run(
+            &verdict_member("m", &["sh", "-c", &format!("printf '{line}{newline}' > /run/lockstep/assertions")]),
+            &[],
+        );
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{line}");
+    }
+}
+
+#[test]
+fn a_wrong_refusal_fails_and_its_history_is_kept_and_drawn() {
+    let driver = "from lockstep_guest import History; h = History(); h.write('x', 777, lambda: None); \
+                  h.compare_and_set('x', 777, 2, lambda: False); h.check()";
+    let scratch = Scratch::new();
+    scratch
+        .run(&(verdict_member("m", &["python3", "-c", driver]) + "env = { PYTHONPATH = '/run/lockstep' }\n"), &[])
+        .exits(1);
+    let kept: Value = serde_json::from_str(&scratch.shell("cat out/episode/m.histories")).unwrap();
+    assert_eq!(kept["lockstep_history"]["operations"][0]["action"]["write"], 777);
+    let page = scratch.shell(&format!("{BINARY} timeline out/episode && cat timeline.html"));
+    assert!(page.contains(r#""role":"impossible","text":"refuse to replace 777 by 2""#), "{page}");
+    assert!(page.contains(r#""role":"conflicting","text":"write 777""#));
+}
+
+#[test]
+fn a_fault_that_can_do_nothing_says_so() {
+    let faults = ["kill = 's'", "freeze = 's'", "throttle = { member = 's', by = 10 }"];
+    let faults = faults.map(|fault| format!("[[fault]]\nat = '1s'\n{fault}\n")).concat();
+    let scratch = Scratch::new();
+    scratch.run(&format!("computing = 'free'\n{}{}{faults}", judge(5), member("s", &["sleep", "99"])), &[]).exits(0);
+    let notices = scratch.report("episode")["notices"].to_string();
+    assert_eq!(notices.matches("did nothing").count(), 2, "{notices}");
+}

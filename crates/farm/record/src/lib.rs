@@ -7,6 +7,7 @@
 //! | `<member>.stdout`, `<member>.stderr` | what the member printed |
 //! | `<member>.index` | when it printed it, for [`output::Lines`] |
 //! | `<member>.strace` | its system calls, if traced |
+//! | `<member>.histories` | the [`history`] of each key that it had checked, if any |
 //! | `results/<member>/<path>` | the files that it names as results |
 //! | `capture-<part>.pcap` | the packets that the part's members sent, if captured |
 //! | `<member>.<pid>.core` | a process that crashed in a replay |
@@ -15,6 +16,7 @@
 
 mod assertion;
 mod histogram;
+pub mod history;
 pub mod output;
 mod record;
 pub mod recording;

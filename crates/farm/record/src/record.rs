@@ -153,6 +153,9 @@ pub struct MemberRecord {
     /// Set at the end, if the episode asks for signs.
     #[serde(default)]
     pub signs: Option<Signs>,
+    /// The first of its histories that was not linearizable.
+    #[serde(default)]
+    pub broken_history: Option<crate::history::BrokenHistory>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

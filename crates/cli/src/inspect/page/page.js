@@ -52,6 +52,7 @@ class Panel {
     fillList(part(".faults"), faults.map(({ at_ns, text }) => `${(at_ns / 1e9).toFixed(6).padStart(11)}s  ${text}`));
     part("summary").textContent = `Faults (${faults.length})`;
     part("details").open = notes.length > 0;
+    part("canvas").before(...record.members.flatMap((member) => member.broken_history ?? []).map(historyFigure));
     document.querySelector("main").append(section);
 
     Object.assign(this, { record, lines, canvas: part("canvas"), log: part(".log") });

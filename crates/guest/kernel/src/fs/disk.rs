@@ -60,14 +60,15 @@ fn load_root() -> Rc<Dentry> {
     root
 }
 
-fn lacks(folder: &Path, name: &str) -> bool {
+pub(super) fn lacks(folder: &Path, name: &str) -> bool {
     matches!(folder.inode().find(name.as_bytes()), Ok(None))
 }
 
-fn write_file(folder: &Path, name: &str, text: &str) {
+pub(super) fn write_file(folder: &Path, name: &str, contents: impl AsRef<[u8]>) {
+    let bytes = contents.as_ref();
     let inode = place(folder, name.as_bytes(), S_IFREG | 0o644, Body::Regular(Regular::empty(&folder.inode().volume)));
     // A disk too small even for this has been reported as full.
-    let _ = inode.regular().map(|file| file.write(&inode, 0, text.len(), &mut Reader::kernel(text.as_bytes())));
+    let _ = inode.regular().map(|file| file.write(&inode, 0, bytes.len(), &mut Reader::kernel(bytes)));
 }
 
 /// Fills in a new disk.
@@ -88,11 +89,12 @@ pub fn format(boot: &Boot) {
     if lacks(&etc, "pam.d") && lacks(&etc, "pam.conf") {
         write_file(&make_folders(b"etc/pam.d", 0o755), "other", PAM_RULES);
     }
-    write_file(&etc, "hosts", &hosts(boot));
-    write_file(&etc, "hostname", &format!("{}\n", boot.members[usize::from(boot.index)]));
-    write_file(&etc, "machine-id", &format!("{:032x}\n", entropy::random::<u128>()));
+    write_file(&etc, "hosts", hosts(boot));
+    write_file(&etc, "hostname", format!("{}\n", boot.members[usize::from(boot.index)]));
+    write_file(&etc, "machine-id", format!("{:032x}\n", entropy::random::<u128>()));
     write_file(&etc, "nsswitch.conf", NAME_SERVICES);
-    write_file(&etc, "resolv.conf", &format!("nameserver {NAME_SERVER}\n"));
+    write_file(&etc, "resolv.conf", format!("nameserver {NAME_SERVER}\n"));
+    super::lockstep::install_voidstar(boot);
 }
 
 fn hosts(boot: &Boot) -> String {

@@ -1,16 +1,44 @@
 //! `/run/lockstep`, where a guest meets its episode.
 
+use super::{
+    boot::{make_folders, place},
+    disk,
+};
 use crate::{
     machine,
     prelude::*,
+    process,
     vfs::{
         Credentials,
-        generated::{Generator, Text, text},
+        generated::{Generator, Text, link, text},
         tree::{Body, Name},
     },
 };
+use linux_raw_sys::auxvec::AT_BASE;
+use lockstep_device::Boot;
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
+
+const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
+
+/// Puts the SDKs' library on a new disk, unless the member has its own or sends their lines elsewhere.
+///
+/// They find it through a link that only a program with a dynamic linker can follow, since one that sees the library and
+/// cannot load it gives up.
+pub fn install_voidstar(boot: &Boot) {
+    let is_wanted = boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions");
+    let libraries = make_folders(b"usr/lib", 0o755);
+    if is_wanted && disk::lacks(&libraries, "libvoidstar.so") {
+        disk::write_file(&make_folders(b"usr/lib/lockstep", 0o755), "libvoidstar.so", VOIDSTAR);
+        let (mode, body) = link("/run/lockstep/.voidstar");
+        place(&libraries, b"libvoidstar.so", mode, body);
+    }
+}
+
+fn has_dynamic_linker() -> bool {
+    let program = process::try_current().and_then(|thread| thread.process.program());
+    program.is_some_and(|program| program.auxv.iter().any(|&[key, value]| key == AT_BASE.into() && value != 0))
+}
 
 pub struct Files;
 
@@ -22,7 +50,8 @@ impl Generator for Files {
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let empty = Text::new(|| Ok(Vec::new()));
         match name {
-            b"assertions" => Some(empty.streamed_to(machine::report_assertions).entry()),
+            b"assertions" => Some(empty.streamed_to(machine::report_assertions).like_a_terminal().entry()),
+            b".voidstar" => has_dynamic_linker().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
             b"fault" => Some(empty.writable(request_faults).entry()),
             b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),

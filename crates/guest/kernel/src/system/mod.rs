@@ -5,6 +5,7 @@ mod cpu;
 mod identity;
 mod options;
 mod scheduling;
+mod sdk;
 pub mod seccomp;
 
 pub use buffers::{Buffered, buffered_bytes};
@@ -15,4 +16,4 @@ pub use scheduling::{Scheduling, set_timer_slack};
 
 use crate::prelude::*;
 
-pub const CALLS: &[&[Call]] = &[identity::CALLS, options::CALLS, scheduling::CALLS, seccomp::CALLS];
+pub const CALLS: &[&[Call]] = &[identity::CALLS, options::CALLS, scheduling::CALLS, sdk::CALLS, seccomp::CALLS];

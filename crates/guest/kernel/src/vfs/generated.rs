@@ -36,6 +36,7 @@ pub struct Text {
     make: Box<dyn Fn() -> Result<Vec<u8>>>,
     accept: Option<Accept>,
     pub(super) changes: Option<Rc<Changes>>,
+    pub(super) is_terminal: bool,
 }
 
 /// Tells those who poll or watch a generated file that it changed. It belongs to the state behind the file.
@@ -69,7 +70,7 @@ impl Changes {
 
 impl Text {
     pub fn new(make: impl Fn() -> Result<Vec<u8>> + 'static) -> Self {
-        Self { make: Box::new(make), accept: None, changes: None }
+        Self { make: Box::new(make), accept: None, changes: None, is_terminal: false }
     }
 
     /// Each write is one whole request, of a page at most.
@@ -85,6 +86,11 @@ impl Text {
 
     pub fn streamed_to(self, accept: impl Fn(&mut Reader) -> Result + 'static) -> Self {
         Self { accept: Some(Box::new(accept)), ..self }
+    }
+
+    /// Once open it passes for a terminal, so that C libraries hand over each line at once.
+    pub fn like_a_terminal(self) -> Self {
+        Self { is_terminal: true, ..self }
     }
 
     pub fn announced_by(self, changes: &Rc<Changes>) -> Self {

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     file::{File, OpenFile, Stat},
     fs::dev,
+    io::pty,
     machine,
     mm::{Backing, pages_around},
     prelude::*,
@@ -241,7 +242,9 @@ impl File for Handle {
     }
 
     fn stat(&self) -> Result<Stat> {
-        self.path.stat()
+        let stat = self.path.stat()?;
+        let is_terminal = matches!(&self.inode().body, Body::Text(text) if text.is_terminal);
+        Ok(if is_terminal { Stat { mode: stat.mode & !S_IFMT | S_IFCHR, ..stat } } else { stat })
     }
 
     fn name(&self) -> Vec<u8> {
@@ -252,6 +255,7 @@ impl File for Handle {
         match &self.inode().body {
             &Body::Device(device) => return dev::control(device, request, argument),
             Body::Namespace(namespace) => return namespace.control(request),
+            Body::Text(text) if text.is_terminal => return pty::answer_as_terminal(request, argument),
             _ => {}
         }
         let file = self.inode().regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;

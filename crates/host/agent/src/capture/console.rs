@@ -1,18 +1,22 @@
-//! One member's output and trace.
+//! One member's output, histories and trace.
 
 use super::{
     cap::{Cap, LimitReached},
     spool::Spool,
 };
 use lockstep_episode::Member;
-use lockstep_record::output::{Chunk, INDEX_HEADER, Stream, index_file_name};
+use lockstep_record::{
+    history,
+    output::{Chunk, INDEX_HEADER, Stream, index_file_name},
+};
 use std::{io, path::Path};
 
 pub struct Console {
-    /// Stdout, stderr, the index, and the trace if there is one. The index is written after what it describes.
+    /// Stdout, stderr, the index, the histories, and the trace if there is one. The index is written after what it describes.
     pub spools: Vec<Spool>,
     output: Cap,
     trace: Cap,
+    history_room_bytes: u64,
     growth_bytes: usize,
 }
 
@@ -28,8 +32,15 @@ impl Console {
         let mut spools =
             Vec::from(Stream::BOTH.map(|stream| Spool::new(folder.join(stream.file_name(&member.name)), b"")));
         spools.push(Spool::new(folder.join(index_file_name(&member.name)), &INDEX_HEADER));
+        spools.push(Spool::optional(folder.join(history::file_name(&member.name))));
         spools.extend(member.strace.then(|| Spool::new(folder.join(format!("{}.strace", member.name)), b"")));
-        Self { spools, output: Cap::new(member.output_bytes), trace: Cap::new(member.output_bytes), growth_bytes: 0 }
+        Self {
+            spools,
+            output: Cap::new(member.output_bytes),
+            trace: Cap::new(member.output_bytes),
+            history_room_bytes: member.output_bytes,
+            growth_bytes: 0,
+        }
     }
 
     pub fn fork(&self, folder: &Path) -> io::Result<Self> {
@@ -44,8 +55,16 @@ impl Console {
         result
     }
 
+    /// Keeps the line whole, or not at all.
+    pub fn keep_history(&mut self, line: &[u8]) -> Result<(), LimitReached> {
+        self.history_room_bytes = self.history_room_bytes.checked_sub(line.len() as u64 + 1).ok_or(LimitReached)?;
+        self.spools[3].pending.extend(line.iter().chain(b"\n"));
+        self.growth_bytes += line.len();
+        Ok(())
+    }
+
     pub fn trace(&mut self, at_ns: u64, line: &str) -> Result<(), LimitReached> {
-        let Some(Spool { pending, .. }) = self.spools.get_mut(3) else { return Ok(()) };
+        let Some(Spool { pending, .. }) = self.spools.get_mut(4) else { return Ok(()) };
         let line = format!("{}.{:09} {}\n", at_ns / 1_000_000_000, at_ns % 1_000_000_000, line.trim_end());
         let (head, result) = self.trace.add(at_ns, Stream::Stdout, line.as_bytes());
         pending.extend_from_slice(head);
@@ -56,7 +75,7 @@ impl Console {
     /// Adds the ends that were kept back. Nothing more may come.
     pub fn finish(&mut self) {
         self.output.take_tail(|at_ns, stream, bytes| store_output(&mut self.spools, at_ns, stream, bytes));
-        self.trace.take_tail(|_, _, bytes| self.spools[3].pending.extend_from_slice(bytes));
+        self.trace.take_tail(|_, _, bytes| self.spools[4].pending.extend_from_slice(bytes));
     }
 
     /// How many bytes it has taken since the last call.

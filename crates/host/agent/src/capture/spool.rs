@@ -14,12 +14,18 @@ pub struct Spool {
     prefix: Option<(Arc<File>, u64)>,
     /// The length on disk, once the file has been made.
     written_bytes: Option<u64>,
+    /// The file is made only once it has something in it.
+    is_optional: bool,
     pub pending: Vec<u8>,
 }
 
 impl Spool {
     pub fn new(path: PathBuf, header: &[u8]) -> Self {
-        Self { path, prefix: None, written_bytes: None, pending: header.to_vec() }
+        Self { path, prefix: None, written_bytes: None, is_optional: false, pending: header.to_vec() }
+    }
+
+    pub fn optional(path: PathBuf) -> Self {
+        Self { is_optional: true, ..Self::new(path, b"") }
     }
 
     /// A spool with the same name and contents in another folder.
@@ -28,11 +34,12 @@ impl Spool {
             Some(bytes @ 1..) => Some((Arc::new(File::open(&self.path)?), bytes)),
             _ => self.prefix.clone(),
         };
-        Ok(Self { prefix, ..Self::new(folder.join(self.path.file_name().unwrap_or_default()), &self.pending) })
+        let path = folder.join(self.path.file_name().unwrap_or_default());
+        Ok(Self { prefix, is_optional: self.is_optional, ..Self::new(path, &self.pending) })
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        if self.pending.is_empty() && self.written_bytes.is_some() {
+        if self.pending.is_empty() && (self.written_bytes.is_some() || self.is_optional && self.prefix.is_none()) {
             return Ok(());
         }
         let fresh = self.written_bytes.is_none();

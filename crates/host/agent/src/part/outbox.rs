@@ -68,9 +68,17 @@ impl PartRunner {
                 }
             }
             FromGuest::Assertions { thread, at_ns, bytes } => {
-                for reason in self.world.hear_assertions(slot, thread, at_ns, bytes) {
-                    self.ask_for_guest(slot, at_ns, reason, None);
+                let heard = self.world.hear_assertions(slot, thread, at_ns, bytes);
+                for event in heard.events {
+                    let line = [b"event: ", &event[..], b"\n"].concat();
+                    if self.slots[slot].console.print(at_ns, Stream::Stderr, &line).is_err() {
+                        cut_off(&mut self.world.members[slot], at_ns, "output");
+                    }
                 }
+                if heard.histories.iter().any(|line| self.slots[slot].console.keep_history(line).is_err()) {
+                    self.world.complain(slot, at_ns, "its histories are over its `output`, so not all are kept");
+                }
+                heard.news.into_iter().for_each(|reason| self.ask_for_guest(slot, at_ns, reason, None));
             }
             FromGuest::Buffers { bytes } => self.slots[slot].memory.buffered_bytes = bytes,
             FromGuest::Unsupported { call } => *validate::entry(&mut member.record.unsupported, call) += 1,

@@ -15,6 +15,15 @@ const CHANGES: [u32; 13] = [
     TCSETA, TCSETAW, TCSETAF, TCSETS, TCSETSW, TCSETSF, TCSETS2, TCSETSW2, TCSETSF2, TCSBRK, TCFLSH, TCXONC, TIOCSPGRP,
 ];
 
+/// Answers `isatty`, as glibc and musl ask it, for a file that only passes for a terminal.
+pub fn answer_as_terminal(request: u32, argument: Addr) -> Result {
+    match request {
+        TCGETS => argument.write_slice(&[0_u8; TERMIOS_BYTES]).and(Ok(0)),
+        TIOCGWINSZ => argument.cast().write(&[0_u16; 4]).and(Ok(0)),
+        _ => Err(Errno::ENOTTY),
+    }
+}
+
 impl End {
     pub(super) fn control(&self, request: u32, argument: Addr) -> Result {
         let terminal = &self.terminal;

@@ -3,6 +3,8 @@
 mod control;
 mod discipline;
 
+pub use control::answer_as_terminal;
+
 use crate::{
     file::{File, OpenFile, Stat, no_offset},
     fs::TerminalName,

@@ -1,4 +1,4 @@
-//! Reads the JSON lines in which Antithesis's SDKs report assertions, and those that hand over a history.
+//! Reads the JSON lines in which Antithesis's SDKs report assertions and events, and those that hand over a history.
 
 use super::{
     StopReason, World,
@@ -6,7 +6,7 @@ use super::{
     verdict::Failure,
 };
 use lockstep_record::{Assertion, AssertionKind};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{
     json,
     value::{RawValue, to_raw_value},
@@ -27,13 +27,26 @@ pub struct AssertionLines {
     unfinished: BTreeMap<u32, Vec<u8>>,
     /// One notice is enough.
     has_complained: bool,
+    /// A history was still being written when its writer went.
+    pub(super) lost_history: bool,
 }
 
-/// Other lines, such as an SDK's version, have other keys.
+/// What some lines of a member call for.
+#[derive(Default)]
+pub struct Heard {
+    /// What the cluster must stop to hear of.
+    pub news: Vec<StopReason>,
+    pub events: Vec<Vec<u8>>,
+    pub histories: Vec<Vec<u8>>,
+}
+
+/// A line with none of these keys is an event.
 #[derive(Deserialize)]
 struct Line {
     antithesis_assert: Option<Report>,
     lockstep_history: Option<History>,
+    antithesis_sdk: Option<IgnoredAny>,
+    antithesis_guidance: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -96,25 +109,25 @@ impl Report {
     }
 }
 
+fn names_a_history(line: &[u8]) -> bool {
+    String::from_utf8_lossy(line).contains("\"lockstep_history\"")
+}
+
 impl AssertionLines {
-    /// Takes a thread's next bytes, and returns the lines that they finish. `None` is one that cannot be read.
-    fn add(&mut self, thread: u32, bytes: &[u8]) -> Vec<Option<Line>> {
+    /// Takes a thread's next bytes, and returns the lines that they finish. One that finds no room is cut short.
+    fn add(&mut self, thread: u32, bytes: &[u8]) -> Vec<Vec<u8>> {
         let (mut line, mut lines) = (self.unfinished.remove(&thread).unwrap_or_default(), Vec::new());
         for piece in bytes.split_inclusive(|byte| *byte == b'\n') {
             line.extend_from_slice(piece);
             if piece.ends_with(b"\n") {
                 let line = mem::take(&mut line);
-                lines.extend((!line.trim_ascii().is_empty()).then(|| parse(&line).ok()));
+                lines.extend((!line.trim_ascii().is_empty()).then(|| line.trim_ascii().to_vec()));
             }
         }
         let room = MAX_UNFINISHED_BYTES.saturating_sub(self.unfinished.values().map(Vec::len).sum());
-        if line.ends_with(b"}")
-            && line.len() <= MAX_UNTERMINATED_BYTES
-            && let Ok(whole) = parse(&line)
-        {
-            lines.push(Some(whole));
-        } else if line.len() > room || (!line.is_empty() && self.unfinished.len() >= MAX_UNFINISHED_LINES) {
-            lines.push(None);
+        let is_whole = line.ends_with(b"}") && line.len() <= MAX_UNTERMINATED_BYTES && parse(&line).is_ok();
+        if is_whole || line.len() > room || (!line.is_empty() && self.unfinished.len() >= MAX_UNFINISHED_LINES) {
+            lines.push(line);
         } else if !line.is_empty() {
             self.unfinished.insert(thread, line);
         }
@@ -123,27 +136,36 @@ impl AssertionLines {
 
     /// The threads are gone, and others will get their numbers.
     pub(super) fn forget_unfinished(&mut self) {
-        self.unfinished.clear();
+        self.lost_history |= mem::take(&mut self.unfinished).values().any(|line| names_a_history(line));
     }
 }
 
 impl World {
-    /// Takes a piece of what a thread wrote to the file of assertions. Returns what the cluster must stop to hear of.
-    pub fn hear_assertions(&mut self, slot: usize, thread: u32, at_ns: u64, bytes: &[u8]) -> Vec<StopReason> {
-        let mut news = Vec::new();
+    /// Takes a piece of what a thread wrote to the file of assertions.
+    pub fn hear_assertions(&mut self, slot: usize, thread: u32, at_ns: u64, bytes: &[u8]) -> Heard {
+        let mut heard = Heard::default();
         for line in self.members[slot].assertion_lines.add(thread, bytes) {
-            match line {
-                Some(Line { antithesis_assert: Some(report), .. }) => news.extend(self.note(slot, at_ns, &report)),
-                Some(Line { lockstep_history: Some(history), .. }) => news.extend(self.check(slot, at_ns, &history)),
-                Some(_) => {}
-                None => self.complain(
+            match parse(&line) {
+                Ok(Line { antithesis_assert: Some(report), .. }) => heard.news.extend(self.note(slot, at_ns, &report)),
+                Ok(Line { lockstep_history: Some(history), .. }) => {
+                    heard.news.extend(self.check(slot, at_ns, &history));
+                    heard.histories.push(line);
+                }
+                Err(error) if names_a_history(&line) => {
+                    let (name, why) = (&self.members[slot].record.name, error.to_string());
+                    let why = if line.len() > MAX_UNFINISHED_BYTES { "it is over 16 MiB" } else { clipped(&why) };
+                    heard.news.push(StopReason::CutOff(format!("a history of {name} cannot be read: {why}")));
+                }
+                Ok(Line { antithesis_sdk: None, antithesis_guidance: None, .. }) => heard.events.push(line),
+                Ok(_) => {}
+                Err(_) => self.complain(
                     slot,
                     at_ns,
                     "a line in its file of assertions was malformed or too long, and was ignored",
                 ),
             }
         }
-        news
+        heard
     }
 
     /// A history counts as an `always`.
@@ -152,12 +174,11 @@ impl World {
         let details = match history.check() {
             Finding::Linearizable => None,
             Finding::NotLinearizable(misfit) => {
+                self.members[slot].record.broken_history.get_or_insert_with(|| history.excerpt(misfit));
                 to_raw_value(&json!({ "key": key, "impossible": misfit })).expect("it is plain data").into()
             }
-            Finding::TooHard => {
-                return Some(StopReason::CutOff(format!(
-                    "{name} has too many operations on {key:?} at once to be checked"
-                )));
+            Finding::Unchecked(why) => {
+                return Some(StopReason::CutOff(format!("{name} cannot be checked: on {key:?}, {why}")));
             }
         };
         let report = Report {
@@ -203,7 +224,7 @@ impl World {
         news
     }
 
-    fn complain(&mut self, slot: usize, at_ns: u64, text: &str) {
+    pub fn complain(&mut self, slot: usize, at_ns: u64, text: &str) {
         let member = &mut self.members[slot];
         if !mem::replace(&mut member.assertion_lines.has_complained, true) {
             member.add_notice(at_ns, text);
@@ -222,7 +243,7 @@ mod tests {
     }
 
     fn fails(text: &str) -> bool {
-        world_with_faults(&[]).hear_assertions(1, 7, 5, text.as_bytes()).len() == 1
+        world_with_faults(&[]).hear_assertions(1, 7, 5, text.as_bytes()).news.len() == 1
     }
 
     #[test]
@@ -244,13 +265,13 @@ mod tests {
     #[test]
     fn an_endless_line_and_endless_assertions_take_bounded_room_and_hide_no_failure() {
         let mut world = world_with_faults(&[]);
-        (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, 7, 5, &[b'x'; 32 << 10]), []));
+        (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, 7, 5, &[b'x'; 32 << 10]).news, []));
         assert!(world.members[1].assertion_lines.unfinished[&7].len() <= MAX_UNFINISHED_BYTES);
         for nth in 0..MAX_ASSERTIONS + 10 {
             let line = line("sometimes", [true; 3], "null").replace("\"m\"", &format!("\"{nth:05}\""));
             world.hear_assertions(1, 8, 5, line.as_bytes());
         }
-        assert!(world.hear_assertions(1, 8, 6, line("always", [true, true, false], "null").as_bytes()).len() == 1);
+        assert!(world.hear_assertions(1, 8, 6, line("always", [true, true, false], "null").as_bytes()).news.len() == 1);
         assert_eq!(world.assertions.len(), MAX_ASSERTIONS + 1);
     }
 
@@ -259,8 +280,8 @@ mod tests {
         fn a_line_counts_once_however_it_is_cut_and_whatever_other_threads_write(cut in 1..200usize, noise: Vec<u8>) {
             let (mut world, mut news) = (world_with_faults(&[]), Vec::new());
             for piece in (line("always", [true, true, false], r#"{"a":{"b":"é"}}"#) + "\n").as_bytes().chunks(cut) {
-                news.extend(world.hear_assertions(1, 7, 5, piece));
-                news.extend(world.hear_assertions(1, 8, 5, &noise));
+                news.extend(world.hear_assertions(1, 7, 5, piece).news);
+                news.extend(world.hear_assertions(1, 8, 5, &noise).news);
             }
             let failure = Failure { at_ns: 5, member: 1, reason: "server broke the assertion \"m\"".to_owned() };
             assert_eq!((news, world.assertions.len()), (vec![StopReason::Failed(failure)], 1));

@@ -1,9 +1,9 @@
 //! What each fault does to the world.
 
-use super::{Power, World, switch::Conditions};
+use super::{Member, Power, World, switch::Conditions};
 use crate::Error;
 use lockstep_device::ToGuest;
-use lockstep_episode::Action;
+use lockstep_episode::{Action, Computing};
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
 /// Linux's clocks end in 2262. Steps stop 30 years short of that, as they do there.
@@ -54,6 +54,9 @@ impl World {
             self.boot_if_due(slot, at_ns);
         }
         let member = &mut self.members[slot];
+        let did_nothing = |member: &mut Member, why: &str| {
+            member.add_notice(at_ns, &format!("`{}` did nothing, since {why}", action.to_line(&self.plan.names)));
+        };
         match *action {
             Action::Kill { lose_unsynced, .. } | Action::Restart { lose_unsynced, .. } => {
                 member.record.exit_code.get_or_insert(KILLED_CODE);
@@ -61,8 +64,11 @@ impl World {
                 return Some(PowerLoss { slot, reboots: matches!(action, Action::Restart { .. }) });
             }
             Action::Crash { .. } | Action::Relaunch { .. } if member.power != Power::On => {
-                let text = format!("`{}` did nothing, since the member was off", action.to_line(&self.plan.names));
-                member.add_notice(at_ns, &text);
+                did_nothing(member, "the member was off");
+            }
+            Action::Freeze { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
+            Action::Throttle { by, .. } if by > 1.0 && self.plan.episode.computing == Computing::Free => {
+                did_nothing(member, "computing is free");
             }
             Action::Crash { .. } => {
                 member.record.exit_code.get_or_insert(KILLED_CODE);
@@ -72,7 +78,7 @@ impl World {
                 member.record.exit_code = None;
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
             }
-            Action::Freeze { .. } => member.set_frozen(member.power != Power::Off, at_ns),
+            Action::Freeze { .. } => member.set_frozen(true, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),
             Action::Disk { flush_ns, full, fail, .. } => {
                 member.inbox.push(at_ns, &ToGuest::SlowDisk { flush_ns });

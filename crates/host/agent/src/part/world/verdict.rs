@@ -200,6 +200,12 @@ impl World {
         let decided_ns = self.judges().map(end_ns).max().unwrap_or(u64::MAX);
         let stands = ending.outcome == Outcome::ClusterFailed || self.findings.failure.is_some();
         let overtaken = self.findings.own_failure.clone().filter(|failure| !stands && failure.at_ns <= decided_ns);
-        overtaken.map_or(ending, Ending::from)
+        match self.members.iter().find(|member| member.assertion_lines.lost_history) {
+            Some(member) if overtaken.is_none() && ending.outcome == Outcome::Pass => {
+                let reason = format!("a history of {} was not checked, since its line never ended", member.record.name);
+                Ending::new(Outcome::Incomplete, reason, None)
+            }
+            _ => overtaken.map_or(ending, Ending::from),
+        }
     }
 }

@@ -1,0 +1,60 @@
+//! Operations on a key, as a driver records them.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operation {
+    pub action: Action,
+    pub call_ns: i64,
+    /// Without it, the operation may take effect at any time after its call, or never.
+    pub return_ns: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Read(Value),
+    Write(Value),
+    /// From the first value to the second.
+    CompareAndSet(Value, Value),
+    /// The key did not hold the first value.
+    RefusedCompareAndSet(Value, Value),
+}
+
+/// The part of a history that shows why it is not linearizable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct BrokenHistory {
+    pub name: String,
+    pub key: String,
+    /// In the order of their calls. Long values are cut.
+    pub operations: Vec<ShownOperation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ShownOperation {
+    /// Such as `read 7`.
+    pub text: String,
+    pub call_ns: i64,
+    pub return_ns: Option<i64>,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// The history was linearizable until this one returned.
+    Impossible,
+    /// It last showed or set the key's value before that one, or it wrote the value that that one names.
+    Conflicting,
+    Nearby,
+}
+
+/// The file in which a member's histories are kept, a line for each key.
+pub fn file_name(member: &str) -> String {
+    format!("{member}.histories")
+}

@@ -1,0 +1,110 @@
+//! Checks one key's history of operations for linearizability, and finds what conflicts in one that is not.
+
+mod register;
+#[cfg(test)]
+mod tests;
+
+use lockstep_record::history::{Action, BrokenHistory, Operation, Role, ShownOperation};
+use register::is_linearizable;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const MAX_SHOWN: usize = 24;
+const MAX_VALUE_BYTES: usize = 60;
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct History {
+    pub name: String,
+    pub key: String,
+    operations: Vec<Operation>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Finding<'a> {
+    Linearizable,
+    /// With the operation at whose return it stopped being so.
+    NotLinearizable(&'a Operation),
+    Unchecked(&'static str),
+}
+
+impl History {
+    pub fn check(&self) -> Finding<'_> {
+        if self.operations.iter().any(|operation| operation.return_ns.is_some_and(|ns| ns < operation.call_ns)) {
+            return Finding::Unchecked("an operation returns before its call");
+        }
+        match is_linearizable(&self.operations, i64::MAX) {
+            Some(true) => Finding::Linearizable,
+            Some(false) => Finding::NotLinearizable(self.first_impossible()),
+            None => Finding::Unchecked("too many operations overlap"),
+        }
+    }
+
+    fn first_impossible(&self) -> &Operation {
+        let mut returns: Vec<_> = self.operations.iter().filter_map(|it| Some((it.return_ns?, it))).collect();
+        // A write is never impossible, so of those that return together it is named last.
+        returns.sort_by_key(|(at_ns, operation)| (*at_ns, matches!(operation.action, Action::Write(_))));
+        let place = returns.partition_point(|(at_ns, _)| is_linearizable(&self.operations, *at_ns) != Some(false));
+        returns[place.min(returns.len() - 1)].1
+    }
+
+    /// The operations that bear most on one that is impossible.
+    pub fn excerpt(&self, impossible: &Operation) -> BrokenHistory {
+        let (call_ns, return_ns) = (impossible.call_ns, impossible.return_ns.unwrap_or(i64::MAX));
+        let last_before = |wanted: &dyn Fn(&Operation) -> bool| {
+            let earlier = self.operations.iter().filter(|it| it.return_ns.is_some_and(|ns| ns < call_ns) && wanted(it));
+            earlier.max_by_key(|operation| operation.call_ns)
+        };
+        let writer = self.operations.iter().filter(|it| it.call_ns <= return_ns && !std::ptr::eq(*it, impossible));
+        let conflicting = [
+            last_before(&|it| written(it).is_some()),
+            last_before(&|it| !matches!(it.action, Action::RefusedCompareAndSet(..))),
+            writer.filter(|it| written(it).is_some() && written(it) == named(impossible)).max_by_key(|it| it.call_ns),
+        ];
+        let role = |operation: &Operation| match () {
+            () if std::ptr::eq(operation, impossible) => Role::Impossible,
+            () if conflicting.iter().flatten().any(|other| std::ptr::eq(*other, operation)) => Role::Conflicting,
+            () => Role::Nearby,
+        };
+        let mut shown: Vec<_> = self.operations.iter().filter(|it| it.call_ns <= return_ns).collect();
+        shown.sort_by_key(|it| (role(it), call_ns.saturating_sub(it.return_ns.unwrap_or(it.call_ns)).max(0)));
+        shown.truncate(MAX_SHOWN);
+        shown.sort_by_key(|operation| operation.call_ns);
+        let show = |operation: &Operation| {
+            let Operation { action, call_ns, return_ns } = operation;
+            ShownOperation { text: words(action), call_ns: *call_ns, return_ns: *return_ns, role: role(operation) }
+        };
+        let [name, key] = [&self.name, &self.key].map(|text| clipped(text.clone()));
+        BrokenHistory { name, key, operations: shown.into_iter().map(show).collect() }
+    }
+}
+
+fn written(operation: &Operation) -> Option<&Value> {
+    match &operation.action {
+        Action::Write(new) | Action::CompareAndSet(_, new) => Some(new),
+        Action::Read(_) | Action::RefusedCompareAndSet(..) => None,
+    }
+}
+
+/// The value that it saw or compared with.
+fn named(operation: &Operation) -> Option<&Value> {
+    match &operation.action {
+        Action::Read(value) | Action::CompareAndSet(value, _) | Action::RefusedCompareAndSet(value, _) => Some(value),
+        Action::Write(_) => None,
+    }
+}
+
+fn clipped(text: String) -> String {
+    let end = text.floor_char_boundary(MAX_VALUE_BYTES);
+    if end < text.len() { format!("{}…", &text[..end]) } else { text }
+}
+
+fn words(action: &Action) -> String {
+    let text = |value: &Value| clipped(value.to_string());
+    match action {
+        Action::Read(value) => format!("read {}", text(value)),
+        Action::Write(new) => format!("write {}", text(new)),
+        Action::CompareAndSet(old, new) => format!("replace {} by {}", text(old), text(new)),
+        Action::RefusedCompareAndSet(old, new) => format!("refuse to replace {} by {}", text(old), text(new)),
+    }
+}
