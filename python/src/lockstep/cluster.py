@@ -248,6 +248,10 @@ class Cluster:
             host, local_port = ready["address"].rsplit(":", 1)
             yield Address(host, int(local_port))
 
+    def cp(self, member: str, path: str, to: str | os.PathLike[str]) -> None:
+        """Copies a member's file or folder to this machine. The cluster does not run, and stays replayable."""
+        self._connection.run("cp", "--", f"{self.id}:{member}:{path}", os.fspath(to))
+
     def core(self, member: str, pid: int, path: str | os.PathLike[str]) -> None:
         """Saves a process as a core file, which gdb opens. A member's own command is process 2."""
         self._connection.run("core", f"--out={os.fspath(path)}", "--", self.id, member, str(pid))

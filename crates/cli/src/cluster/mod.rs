@@ -1,6 +1,7 @@
 //! Commands that work with one cluster on a farm.
 
 mod action;
+mod copy;
 mod core;
 mod exec;
 mod forward;
@@ -90,6 +91,10 @@ pub enum Command {
     ///
     /// The cluster does not run meanwhile, and goes on as if nobody had asked.
     Core(core::Core),
+    /// Copy a member's file or folder to this machine
+    ///
+    /// The cluster does not run meanwhile, and goes on as if nobody had asked.
+    Cp(copy::Copy),
     /// Put a fault in force now
     #[command(after_help = action::EXAMPLES)]
     Fault {
@@ -149,6 +154,7 @@ impl Command {
             }
             Self::Exec(exec) => return exec.run(printer).await,
             Self::Hold(hold) => return hold.run(printer).await,
+            Self::Cp(copy) => copy.run(printer).await?,
             Self::Core(core) => core.run(printer).await?,
             Self::Forward(forward) => forward.run(printer).await?,
             Self::Fault { target, mut action, lose_unsynced } => {

@@ -8,6 +8,7 @@ mod bad_input;
 mod callers;
 mod commands;
 mod containers;
+mod copies;
 mod cores;
 mod disk;
 mod examples;

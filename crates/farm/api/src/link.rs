@@ -221,6 +221,11 @@ pub enum Target {
         member: u16,
         pid: u32,
     },
+    /// A file or folder as a tar archive.
+    Files {
+        member: u16,
+        path: String,
+    },
     /// A [`crate::LogLine`] a line.
     Logs(LogQuery),
     /// A [`crate::WarpRecord`] a line.

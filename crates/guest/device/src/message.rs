@@ -55,6 +55,8 @@ pub enum ToGuest<'a> {
     OutOfMemory,
     /// Asks for a process as [`FromGuest::Core`]s.
     DumpCore { pid: u32 },
+    /// Asks for the next [`FromGuest::Copied`]s of a file or folder. It comes again until they have ended.
+    CopyOut { path: &'a str },
     /// Opens a byte stream for an outside caller.
     Open { channel: u64, to: Channel },
     /// Input for a channel, within the credit given.
@@ -100,11 +102,21 @@ pub enum FromGuest<'a> {
     /// The next piece of the log of all that the kernel has measured.
     Measured(#[serde(serialize_with = "whole")] &'a [u8]),
     /// No replay could repeat this run.
-    NotReplayable { at_ns: u64, why: &'a str },
+    NotReplayable {
+        at_ns: u64,
+        why: &'a str,
+    },
     /// A line written to `/run/lockstep/fault`.
-    Fault { id: u64, at_ns: u64, line: &'a str },
+    Fault {
+        id: u64,
+        at_ns: u64,
+        line: &'a str,
+    },
     /// The member's command ended by itself, with 128 plus the signal if it was killed. The member stays on.
-    Exited { code: i32, at_ns: u64 },
+    Exited {
+        code: i32,
+        at_ns: u64,
+    },
     /// The next piece of what a thread wrote to `/run/lockstep/assertions`.
     Assertions {
         thread: u32,
@@ -113,16 +125,30 @@ pub enum FromGuest<'a> {
         bytes: &'a [u8],
     },
     /// What pipes, sockets and message queues hold now, to within 1 MiB.
-    Buffers { bytes: u64 },
+    Buffers {
+        bytes: u64,
+    },
     /// A program made a call that the kernel lacks.
-    Unsupported { call: &'a str },
+    Unsupported {
+        call: &'a str,
+    },
     /// A crash, a full disk or the like, in words for the report.
-    Notice { at_ns: u64, text: &'a str },
+    Notice {
+        at_ns: u64,
+        text: &'a str,
+    },
     /// One system call, when [`Boot::strace`] is set.
-    Trace { at_ns: u64, line: &'a str },
+    Trace {
+        at_ns: u64,
+        line: &'a str,
+    },
     /// How often this owner's timers ended an idle spell, since the last such message.
     /// Sent now and then, and at power-off.
-    Wakeups { owner: &'a str, count: u64, busy_ns: u64 },
+    Wakeups {
+        owner: &'a str,
+        count: u64,
+        busy_ns: u64,
+    },
     /// Output of a channel, within the credit given.
     ChannelOutput {
         channel: u64,
@@ -131,11 +157,20 @@ pub enum FromGuest<'a> {
         bytes: &'a [u8],
     },
     /// On a [`Channel::ReadFiles`], the output that follows belongs to this file.
-    ChannelFile { channel: u64, path: &'a str },
+    ChannelFile {
+        channel: u64,
+        path: &'a str,
+    },
     /// The agent may send this many more bytes.
-    Credit { channel: u64, bytes: u32 },
+    Credit {
+        channel: u64,
+        bytes: u32,
+    },
     /// A channel's last message: a command's exit code, zero otherwise, or why it failed.
-    Closed { channel: u64, result: Result<i32, &'a str> },
+    Closed {
+        channel: u64,
+        result: Result<i32, &'a str>,
+    },
     /// A program first read this file, followed this link or listed this folder of the host's own system folders.
     BaseUsed {
         #[serde(serialize_with = "whole")]
@@ -148,14 +183,34 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
+    Copied(#[serde(borrow)] Copied<'a>),
     /// The guest kernel hit a bug and cannot go on.
-    Panic { text: &'a str },
+    Panic {
+        text: &'a str,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stream {
     Stdout,
     Stderr,
+}
+
+/// The next piece of the files that a caller has asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copied<'a> {
+    /// `name` goes on from the path that was asked for. A regular file's bytes follow, and a link has a `target`.
+    Entry {
+        name: &'a [u8],
+        mode: u32,
+        modified_s: u64,
+        size: u64,
+        target: &'a [u8],
+    },
+    Bytes(#[serde(serialize_with = "whole")] &'a [u8]),
+    End {
+        why_not: Option<&'a str>,
+    },
 }
 
 /// What a channel leads to.

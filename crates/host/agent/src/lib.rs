@@ -31,7 +31,7 @@ pub use lockstep_api::{
     link::{Answer, Command},
 };
 pub use lockstep_device::Channel as ChannelTarget;
-pub use part::{CopySpec, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub use part::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
 pub use peer::Network;
 pub use replay::Replay;
 pub use state::{ChannelEvent, Error, State};

@@ -275,6 +275,11 @@ impl Client {
         self.download(&["clusters", &id.to_string(), "members", member, "cores", &pid.to_string()], &()).await
     }
 
+    /// A member's file or folder as a tar archive with one top entry. The run goes on as if nobody had asked.
+    pub async fn files(&self, id: ClusterId, member: &str, path: &str) -> Result<ByteStream> {
+        self.download(&["clusters", &id.to_string(), "members", member, "files"], &[("path", path)]).await
+    }
+
     /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
     pub async fn keep_recording(&self, id: ClusterId) -> Result<Episode> {
         self.ask_at_length(|| self.request(Method::POST, &["clusters", &id.to_string(), "recording"])).await

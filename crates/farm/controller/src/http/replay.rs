@@ -1,4 +1,4 @@
-//! Recordings and core files: the ways from a failure back to its cause.
+//! Recordings, core files and copies of files: the ways from a failure back to its cause.
 
 use super::{
     Failure, Leading, Reply,
@@ -7,10 +7,14 @@ use super::{
     streamed,
 };
 use crate::farm::{Inspector, Leader};
-use axum::{Extension, Json, extract::Path, response::Response};
+use axum::{
+    Extension, Json,
+    extract::{Path, Query},
+    response::Response,
+};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    ClusterId, ErrorKind, Result,
+    ByteStream, ClusterId, ErrorKind, Result,
     link::{Target, part_of},
     results, upload,
 };
@@ -22,7 +26,7 @@ use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
-    OpenApiRouter::new().routes(routes!(keep_recording)).routes(routes!(get_core))
+    OpenApiRouter::new().routes(routes!(keep_recording)).routes(routes!(get_core)).routes(routes!(get_files))
 }
 
 impl Leader {
@@ -65,9 +69,49 @@ struct ProcessPath {
 #[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/cores/{pid}", params(Id, ProcessPath),
     responses((status = 200, content_type = "application/x-coredump"), Failure))]
 async fn get_core(Extension(leader): Leading, Id(id): Id, Path(path): Path<ProcessPath>) -> Reply<Response> {
-    let (episode, parts) = Inspector::of(&leader).live(id).await?;
-    let member =
-        episode.member_index(&path.member).ok_or_else(|| unknown_member(&path.member, &episode.member_names()))?;
-    let socket = open(&leader, id, part_of(member.into(), parts), Target::Core { member, pid: path.pid }).await?;
-    Ok(streamed("application/x-coredump", bytes_of(socket)))
+    let core = extract(&leader, id, &path.member, |member| Target::Core { member, pid: path.pid }).await?;
+    Ok(streamed("application/x-coredump", core))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct MemberPath {
+    member: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct FilesQuery {
+    /// An absolute path in the member.
+    #[param(max_length = 4095)]
+    path: String,
+}
+
+/// A member's file or folder as a tar archive
+///
+/// The cluster does not run meanwhile, and goes on as if nobody had asked.
+#[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/files", params(Id, MemberPath, FilesQuery),
+    responses((status = 200, content_type = "application/x-tar"), Failure))]
+async fn get_files(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Path(MemberPath { member }): Path<MemberPath>,
+    Query(FilesQuery { path }): Query<FilesQuery>,
+) -> Reply<Response> {
+    if path.len() > 4095 || path.contains('\0') {
+        return Err(ErrorKind::BadInput.because("a path has at most 4,095 bytes, and no NUL").into());
+    }
+    Ok(streamed("application/x-tar", extract(&leader, id, &member, |member| Target::Files { member, path }).await?))
+}
+
+async fn extract(
+    leader: &Arc<Leader>,
+    id: ClusterId,
+    name: &str,
+    target: impl FnOnce(u16) -> Target,
+) -> Result<ByteStream> {
+    let (episode, parts) = Inspector::of(leader).live(id).await?;
+    let member = episode.member_index(name).ok_or_else(|| unknown_member(name, &episode.member_names()))?;
+    Ok(bytes_of(open(leader, id, part_of(member.into(), parts), target(member)).await?))
 }

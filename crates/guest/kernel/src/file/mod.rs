@@ -40,11 +40,20 @@ impl Stat {
     }
 }
 
+static LAST_INODE_NUMBER: Global<Cell<u64>> = Global::new(Cell::new(1));
+
 /// A number that no other inode of this member has had.
 pub fn new_inode_number() -> u64 {
-    static LAST: Global<Cell<u64>> = Global::new(Cell::new(1));
-    LAST.set(LAST.get() + 1);
-    LAST.get()
+    LAST_INODE_NUMBER.update(|last| last + 1);
+    LAST_INODE_NUMBER.get()
+}
+
+/// For a look from outside, which must keep no inode that it makes. Programs' later numbers do not show it.
+pub fn keeping_inode_numbers<T>(look: impl FnOnce() -> T) -> T {
+    let last = LAST_INODE_NUMBER.get();
+    let seen = look();
+    LAST_INODE_NUMBER.set(last);
+    seen
 }
 
 /// The behaviour of one open file description. It is dropped at the last close.

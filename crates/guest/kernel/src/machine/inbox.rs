@@ -1,6 +1,6 @@
 //! The agent's messages, each of which takes effect at its own time.
 
-use super::{channel, command, power, requests};
+use super::{channel, command, copy, power, requests};
 use crate::{
     entropy, mm, net,
     prelude::*,
@@ -29,6 +29,7 @@ struct Inbox {
     packets: Queue,
     buffer: RefCell<Vec<u8>>,
     is_frozen: Cell<bool>,
+    copying: Cell<Option<copy::Copying>>,
 }
 
 static INBOX: Global<Inbox> = Global::new(Inbox {
@@ -36,6 +37,7 @@ static INBOX: Global<Inbox> = Global::new(Inbox {
     packets: RefCell::new(VecDeque::new()),
     buffer: RefCell::new(Vec::new()),
     is_frozen: Cell::new(false),
+    copying: Cell::new(None),
 });
 
 fn insert(queue: &Queue, entry: Entry) {
@@ -162,6 +164,7 @@ fn obey(message: ToGuest) {
             process::kill_largest();
         }
         ToGuest::DumpCore { pid } => process::dump_core(pid),
+        ToGuest::CopyOut { path } => INBOX.copying.set(copy::copy_out(path, INBOX.copying.take())),
         ToGuest::Open { channel, to } => channel::open(channel, to),
         ToGuest::Input { channel, bytes } => channel::add_input(channel, bytes),
         ToGuest::InputEnd { channel } => channel::end_input(channel),

@@ -3,6 +3,7 @@
 mod channel;
 mod command;
 mod console;
+mod copy;
 mod inbox;
 mod outbox;
 mod power;

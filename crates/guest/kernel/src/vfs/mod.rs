@@ -90,21 +90,30 @@ pub fn find_socket(path: &[u8]) -> Result<Rc<Inode>> {
     if matches!(inode.body, Body::Socket) { Ok(inode) } else { Err(Errno::ECONNREFUSED) }
 }
 
-/// The path of every regular file at or under an absolute path, with a way to read it.
-/// It is called from a task that has no thread, also while the member is off.
-pub fn collect(path: &[u8]) -> Result<Vec<(Vec<u8>, Rc<OpenFile>)>> {
-    let mut pending = vec![(path.to_vec(), find_as_kernel(path)?)];
-    let mut files = Vec::new();
+/// All that is at or under an absolute path, with each folder before its entries, but nothing that the kernel makes up.
+/// It is called with no thread, also while the member is off.
+pub fn entries_under(path: &[u8], most: usize) -> Result<Vec<(Vec<u8>, Path)>> {
+    let mut pending = vec![(path.strip_suffix(b"/").unwrap_or(path).to_vec(), find_as_kernel(path)?)];
+    let mut entries = Vec::new();
     while let Some((path, found)) = pending.pop() {
         let inode = found.inode();
-        if inode.regular().is_some() {
-            files.push((path, open_path(found, O_RDONLY)?));
-        } else if inode.is_directory() && !inode.volume.is_generated() {
+        if inode.is_generated() || inode.volume.is_generated() || matches!(inode.body, Body::Text(_)) {
+            continue;
+        } else if entries.len() == most {
+            return Err(Errno::E2BIG);
+        } else if inode.is_directory() {
             for entry in found.dentry.own_inode().list()?.iter().rev() {
-                let path = [path.strip_suffix(b"/").unwrap_or(&path), b"/", &entry.name].concat();
+                let path = [&path[..], b"/", &entry.name].concat();
                 pending.extend(found.child(&entry.name)?.map(|child| (path, child.topmost())));
             }
         }
+        entries.push((path, found));
     }
-    Ok(files)
+    Ok(entries)
+}
+
+/// The regular files among those, with a way to read each.
+pub fn collect(path: &[u8]) -> Result<Vec<(Vec<u8>, Rc<OpenFile>)>> {
+    let files = entries_under(path, usize::MAX)?.into_iter().filter(|(_, found)| found.inode().regular().is_some());
+    files.map(|(path, found)| Ok((path, open_path(found, O_RDONLY)?))).collect()
 }

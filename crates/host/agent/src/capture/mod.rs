@@ -1,5 +1,6 @@
 //! The files that a part writes for its users. [`lockstep_record`] lists them.
 
+mod archive;
 mod cap;
 mod console;
 mod cores;
@@ -7,6 +8,7 @@ mod pcap;
 mod results;
 mod spool;
 
+pub use archive::Archive;
 pub use console::Console;
 pub use cores::{CoreFiles, crash_core_path};
 pub use pcap::Pcap;

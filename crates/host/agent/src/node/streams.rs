@@ -2,7 +2,8 @@
 
 use super::Node;
 use crate::{
-    ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Part, State, WARPS_FOLDER, warp_log,
+    ChannelEvent, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Extract, Part, State, WARPS_FOLDER,
+    warp_log,
 };
 use futures_util::{
     SinkExt, StreamExt, TryStreamExt,
@@ -51,7 +52,10 @@ impl Node {
                         }
                     }
                     Target::Warps => warps(&folder),
-                    Target::Core { member, pid } => upload::body_of(part.core(member, pid).await?),
+                    Target::Core { member, pid } => upload::body_of(part.extract(member, Extract::Core { pid }).await?),
+                    Target::Files { member, path } => {
+                        upload::body_of(part.extract(member, Extract::Files { path }).await?)
+                    }
                     Target::Recording => match part.command(Command::SaveRecording).await {
                         Ok(_) | Err(Error::Ended) => recording(folder),
                         Err(error) => return Err(error.into()),

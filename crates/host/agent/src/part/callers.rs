@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, MemberState,
+    capture::Archive,
     channel::{Channel, Overdrawn},
 };
 use lockstep_device::{FromGuest, NEVER, ToGuest};
@@ -39,6 +40,8 @@ pub(super) struct Callers {
     pub forks: Vec<ForkRequest>,
     /// Those that wait for it to reach a stop, to have its status there.
     early: Vec<(u64, Responder<Answer>)>,
+    /// The files that one is copying out.
+    pub archive: Option<Archive>,
     pub last_id: u64,
 }
 
@@ -146,7 +149,7 @@ impl PartRunner {
                 Request::Open(open) if self.world.plan.part == 0 => self.knock(open),
                 // Part 0 may have told this caller of a resume or a restart that this part has yet to hear of.
                 Request::Open(open) => self.ask(StopReason::Tick, Some(Waiter::Opener(open))),
-                Request::Core(core) => self.ask(StopReason::Tick, Some(Waiter::Dumper(core))),
+                Request::Extract(request) => self.ask(StopReason::Tick, Some(Waiter::Extractor(request))),
                 Request::Channel { channel, act } => self.act_on_channel(channel, act),
             }
         }

@@ -93,7 +93,7 @@ pub(crate) enum Request {
     Command(Command, Responder<Answer>),
     Fork(ForkRequest),
     Open(OpenRequest),
-    Core(CoreRequest),
+    Extract(ExtractRequest),
     Channel { channel: u64, act: ChannelAct },
 }
 
@@ -105,9 +105,16 @@ pub(crate) enum ChannelAct {
     Close,
 }
 
-pub(crate) struct CoreRequest {
+pub enum Extract {
+    /// A process as a core file.
+    Core { pid: u32 },
+    /// A file or folder as a tar archive.
+    Files { path: String },
+}
+
+pub(crate) struct ExtractRequest {
     pub member: u16,
-    pub pid: u32,
+    pub what: Extract,
     pub answer: Responder<File>,
 }
 
@@ -224,9 +231,9 @@ impl Part {
         self.ask(|answer| Request::Open(OpenRequest { member, to, answer })).await
     }
 
-    /// A core file of a process in one of this part's members. The run goes on as if nobody had asked.
-    pub async fn core(&self, member: u16, pid: u32) -> Result<File, Error> {
-        self.ask(|answer| Request::Core(CoreRequest { member, pid, answer })).await
+    /// Takes something out of one of this part's members. The run goes on as if nobody had asked.
+    pub async fn extract(&self, member: u16, what: Extract) -> Result<File, Error> {
+        self.ask(|answer| Request::Extract(ExtractRequest { member, what, answer })).await
     }
 
     /// Ends the part, and waits until it has let go of its guests and its files. Its peers see the cluster fail.

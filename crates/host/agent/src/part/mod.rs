@@ -5,8 +5,8 @@
 //! one such job, and `run` has the loop that calls them.
 
 mod callers;
-mod cores;
 mod ending;
+mod extracts;
 mod fork;
 mod handle;
 mod outbox;
@@ -20,7 +20,7 @@ mod upkeep;
 mod world;
 
 pub(crate) use handle::{ChannelAct, Mailbox, Request};
-pub use handle::{CopySpec, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
+pub use handle::{CopySpec, Extract, Gauges, Part, PartSpec, PeerHost, WARPS_FOLDER};
 pub(crate) use start::spawn;
 
 use crate::{

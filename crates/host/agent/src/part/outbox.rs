@@ -87,6 +87,7 @@ impl PartRunner {
                 let sums = validate::entry(&mut member.record.wakeups, owner);
                 (sums.count, sums.busy_ns) = (sums.count.saturating_add(count), sums.busy_ns.saturating_add(busy_ns));
             }
+            FromGuest::Copied(piece) => self.callers.archive.iter_mut().for_each(|archive| archive.add(piece)),
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
             FromGuest::BaseUsed { .. } | FromGuest::Measured(_) | FromGuest::NotReplayable { .. } => {}
             FromGuest::Panic { text } => return Err(member.lost(format_args!("its kernel hit a bug: {text}"))),

@@ -3,7 +3,7 @@
 use super::{
     Flow, PartRunner,
     callers::Farewell,
-    handle::{CoreRequest, OpenRequest, PartEndpoint, Responder},
+    handle::{ExtractRequest, OpenRequest, PartEndpoint, Responder},
     world::{Asked, Ending, PowerLoss, StopReason},
 };
 use crate::{Answer, State};
@@ -34,7 +34,7 @@ pub(super) enum Waiter {
     Caller(Responder<Answer>),
     Forker { lease_ms: u64, answer: Responder<Answer> },
     Opener(OpenRequest),
-    Dumper(CoreRequest),
+    Extractor(ExtractRequest),
     Leaver { channel: u64, farewell: Farewell },
     Guest { slot: usize, id: u64 },
 }
@@ -159,7 +159,7 @@ impl PartRunner {
                 self.callers.lease(Some(self.world.control.last_fork_stop()), lease_ms, clock_ns, answer);
             }
             Waiter::Opener(open) => self.knock(open),
-            Waiter::Dumper(core) => self.dump_core(core, clock_ns)?,
+            Waiter::Extractor(request) => self.extract(request, clock_ns)?,
             Waiter::Leaver { channel, farewell } => {
                 self.callers.visitors.remove(&channel);
                 drop(farewell);

@@ -23,6 +23,8 @@ pub struct Member {
     pub record: MemberRecord,
     pub power: Power,
     pub frozen: bool,
+    /// Until then it has no disk.
+    pub has_booted: bool,
     /// The sum of its date's steps. Like a hardware clock, it outlasts a power loss.
     pub(super) date_ahead_ns: u64,
     pub inbox: Inbox,
@@ -36,6 +38,7 @@ impl Member {
             record: MemberRecord { index, name: spec.name.clone(), ..MemberRecord::default() },
             power: Power::Waiting { start_ns: spec.start_ns },
             frozen: false,
+            has_booted: false,
             date_ahead_ns: 0,
             inbox: Inbox::default(),
             activity: Activity::default(),
@@ -194,7 +197,7 @@ impl World {
             dumps_cores: episode.follow.as_ref().is_some_and(|follow| follow.until_ns.is_none()),
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
-        (member.power, member.record.exit_code) = (Power::On, None);
+        (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, None);
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);
     }
