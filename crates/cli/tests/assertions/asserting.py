@@ -11,7 +11,7 @@ balance = int(sys.argv[1])
 sometimes(False, "a retry works", {})
 get_random()
 time.sleep(10)
-send_event("drew", {"number": get_random()})
+send_event("drew", {"number": str(get_random())})
 sometimes(True, "a retry works", {})
 always(balance >= 0, "no overdraft", {"balance": balance, "rate": float("nan"), "padding": "x" * 100_000})
 if balance == 1:

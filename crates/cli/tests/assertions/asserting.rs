@@ -11,7 +11,7 @@ fn main() {
     assert_sometimes!(false, "a retry works");
     get_random();
     sleep(Duration::from_secs(10));
-    send_event("drew", &serde_json::json!({ "number": get_random() }));
+    send_event("drew", &serde_json::json!({ "number": get_random().to_string() }));
     assert_sometimes!(true, "a retry works");
     let details = serde_json::json!({ "balance": balance, "padding": "x".repeat(100_000) });
     assert_always!(balance >= 0, "no overdraft", &details);

@@ -104,7 +104,8 @@ fn events_are_logged_and_each_branch_draws_its_own_numbers() {
         let scratch = Scratch::new();
         let branches = "[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'\n";
         scratch.run(&format!("fork_at = '5s'\n{}{}{branches}", judge(60), bank(language, 5)), &[]).exits(0);
-        let [first, second] = ["a", "b"].map(|branch| scratch.shell(&format!("cat out/episode.{branch}/bank.stderr")));
+        let [first, second] =
+            ["a", "b"].map(|branch| scratch.shell(&format!("grep drew out/episode.{branch}/bank.stderr")));
         assert!(first.starts_with("event: {\"drew\":") && first.lines().count() == 1, "{first}");
         assert_ne!(first, second);
     }

@@ -8,7 +8,7 @@ use crate::{
     prelude::*,
     sched::{Events, WaitQueue},
 };
-use linux_raw_sys::general::{IN_MODIFY, S_IFDIR, S_IFLNK, S_IFREG};
+use linux_raw_sys::general::{IN_MODIFY, S_IFCHR, S_IFDIR, S_IFLNK, S_IFREG};
 
 /// Makes up a folder's entries each time that they are wanted.
 pub trait Generator: core::any::Any {
@@ -88,7 +88,7 @@ impl Text {
         Self { accept: Some(Box::new(accept)), ..self }
     }
 
-    /// Once open it passes for a terminal, so that C libraries hand over each line at once.
+    /// It passes for a terminal, so that C libraries hand over each line at once.
     pub fn like_a_terminal(self) -> Self {
         Self { is_terminal: true, ..self }
     }
@@ -99,7 +99,8 @@ impl Text {
 
     /// What [`Generator::make`] gives for it.
     pub fn entry(self) -> (u32, Body) {
-        (S_IFREG | if self.is_writable() { 0o644 } else { 0o444 }, Body::Text(self))
+        let kind = if self.is_terminal { S_IFCHR } else { S_IFREG };
+        (kind | if self.is_writable() { 0o644 } else { 0o444 }, Body::Text(self))
     }
 
     pub fn read(&self) -> Result<Vec<u8>> {

@@ -242,9 +242,7 @@ impl File for Handle {
     }
 
     fn stat(&self) -> Result<Stat> {
-        let stat = self.path.stat()?;
-        let is_terminal = matches!(&self.inode().body, Body::Text(text) if text.is_terminal);
-        Ok(if is_terminal { Stat { mode: stat.mode & !S_IFMT | S_IFCHR, ..stat } } else { stat })
+        self.path.stat()
     }
 
     fn name(&self) -> Vec<u8> {

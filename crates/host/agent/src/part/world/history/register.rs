@@ -21,6 +21,7 @@ const BUDGET_BYTES: usize = 256 << 20;
 const STEP_BYTES: usize = 256;
 /// Past this many uncertain changes in a row, the search gives up before its stack does.
 const MAX_CHAIN: usize = 1000;
+const FRUGAL_WAYS: usize = 4;
 const NULL: u32 = 0;
 /// Stands for every value that no operation saw or compared with.
 const UNSEEN: u32 = 1;
@@ -71,15 +72,26 @@ struct State {
     ways: Vec<Way>,
 }
 
+/// With few values and many timeouts, explanations multiply. The first two searches avoid that, and most often decide.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rigour {
+    /// It keeps only the few that use the least, so an order that it finds is real.
+    Frugal,
+    /// An uncertain change may take effect again and again, so if it finds no order there is none.
+    Generous,
+    Exact,
+}
+
 #[derive(Debug)]
-struct Search {
+struct Search<'a> {
+    rigour: Rigour,
     /// The ranks of the uncertain operations, in order, by what each would do.
-    uncertain: BTreeMap<Change, Vec<usize>>,
+    uncertain: &'a BTreeMap<Change, Vec<usize>>,
     step_bytes: usize,
     bytes_left: AtomicUsize,
 }
 
-impl Search {
+impl Search<'_> {
     /// Once the budget is spent nothing fits, which ends the search.
     fn spend(&self, bytes: usize) -> bool {
         let take = |left: usize| Some(left.saturating_sub(bytes));
@@ -102,7 +114,8 @@ impl Search {
             _ if !self.spend(STEP_BYTES + 32 * (start.used.len() + ways.len())) => {}
             None => {
                 let mut used = (*start.used).clone();
-                chain.iter().for_each(|change| *used.entry(*change).or_default() += 1);
+                let spent = chain.iter().filter(|_| self.rigour != Rigour::Generous);
+                spent.for_each(|change| *used.entry(*change).or_default() += 1);
                 ways.push(Way { value: chain[0].to, used: used.into() });
             }
             Some(_) if chain.len() == MAX_CHAIN => self.bytes_left.store(0, Relaxed),
@@ -144,6 +157,11 @@ impl Search {
             let all = ways.clone();
             ways.retain(|way| !all.iter().any(|other| other != way && other.covers(way)));
         }
+        if self.rigour == Rigour::Frugal && ways.len() > FRUGAL_WAYS {
+            ways.sort_by_cached_key(|way| way.used.values().sum::<usize>());
+            ways.truncate(FRUGAL_WAYS);
+            ways.sort();
+        }
         ways
     }
 }
@@ -153,7 +171,7 @@ struct Register<'a>(PhantomData<&'a ()>);
 
 impl<'a> Model for Register<'a> {
     type State = State;
-    type Op = (Step, &'a Search);
+    type Op = (Step, &'a Search<'a>);
     type Metadata = ();
 
     fn init() -> State {
@@ -205,14 +223,23 @@ pub fn is_linearizable(operations: &[Operation], until_ns: i64) -> Option<bool> 
         }
     }
 
-    let search = Search { uncertain, step_bytes: STEP_BYTES + steps.len() / 8, bytes_left: BUDGET_BYTES.into() };
-    let steps = steps.into_iter().map(|(call_time, return_time, step)| porcupine_rs::Operation::<Register> {
-        client_id: None,
-        call_time,
-        return_time,
-        op: (step, &search),
-        metadata: None,
-    });
-    let found = check_operations(&steps.collect::<Vec<_>>());
-    (found || search.spend(0)).then_some(found)
+    let search = |rigour| {
+        let step_bytes = STEP_BYTES + steps.len() / 8;
+        let search = Search { rigour, uncertain: &uncertain, step_bytes, bytes_left: BUDGET_BYTES.into() };
+        let steps = steps.iter().map(|&(call_time, return_time, step)| porcupine_rs::Operation::<Register> {
+            client_id: None,
+            call_time,
+            return_time,
+            op: (step, &search),
+            metadata: None,
+        });
+        let found = check_operations(&steps.collect::<Vec<_>>());
+        (found || search.spend(0)).then_some(found)
+    };
+    if uncertain.is_empty() {
+        return search(Rigour::Exact);
+    }
+    (search(Rigour::Frugal).filter(|found| *found))
+        .or_else(|| search(Rigour::Generous).filter(|found| !found))
+        .or_else(|| search(Rigour::Exact))
 }
