@@ -13,10 +13,9 @@ from typing import Any
 
 import httpx
 
+from .controllers import EXTENSIONS, Controllers
 from .errors import LockstepError
 
-# A farm's certificate comes from its token, and has this name whatever its address.
-SERVER_NAME = "lockstep.invalid"
 # The farm removes a process's clusters this long after it last heard from it.
 OWNER_LEASE_S = 30.0
 
@@ -44,16 +43,17 @@ def background(command: list[str], env: dict[str, str] | None = None) -> Iterato
 class Connection:
     def __init__(self, server: str, token: str) -> None:
         self.env = os.environ | {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
-        self._servers = [url.strip().rstrip("/") for url in server.split(",")]
+        servers = [url.strip().rstrip("/") for url in server.split(",")]
         trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         if "https:" in server:
             trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
-        elif any(httpx.URL(url).host not in ("localhost", "127.0.0.1", "::1") for url in self._servers):
+        elif any(httpx.URL(url).host not in ("localhost", "127.0.0.1", "::1") for url in servers):
             raise LockstepError(f"{server} is not on this machine, so it needs https://", "bad_input")
         # Replies to `resume` and `wait` take as long as the cluster does.
         timeout = httpx.Timeout(None, connect=5)
         headers = {"Authorization": f"Bearer {token}"}
         self._http = httpx.Client(headers=headers, verify=trust, timeout=timeout, trust_env=False)
+        self._controllers = Controllers(self._http, servers)
         self._owner = secrets.token_hex(16)
         self._closed = threading.Event()
         self._renewer: threading.Thread | None = None
@@ -68,11 +68,9 @@ class Connection:
     def _keep_renewing(self) -> None:
         gap = OWNER_LEASE_S / 10
         while not self._closed.wait(gap):
-            for server in self._servers:
-                url, extensions = f"{server}/v1/owners/{self._owner}", {"sni_hostname": SERVER_NAME}
-                with contextlib.suppress(httpx.HTTPError):
-                    if self._http.put(url, timeout=gap, extensions=extensions).is_success:
-                        break
+            url = f"{self._controllers.choose()}/v1/owners/{self._owner}"
+            with contextlib.suppress(httpx.HTTPError):
+                self._http.put(url, timeout=gap, extensions=EXTENSIONS)
 
     def close(self) -> None:
         self._closed.set()
@@ -94,38 +92,45 @@ class Connection:
         return done.stdout
 
     def call(self, method: str, path: str, body: object = None) -> Any:
-        with self._send(method, path, json=body) as response:
-            return json.loads(response.read() or b"null")
+        with self._send(method, path, json=body) as chunks:
+            return json.loads(b"".join(chunks) or b"null")
 
     def lines(self, path: str, **query: object) -> Iterator[bytes]:
         """A reply's lines as they arrive. Only a newline ends one, whatever the text in it."""
-        with self._send("GET", path, params=query) as response:
+        with self._send("GET", path, params=query) as chunks:
             rest = b""
-            for chunk in response.iter_bytes():
+            for chunk in chunks:
                 *whole, rest = (rest + chunk).split(b"\n")
                 yield from whole
 
     @contextlib.contextmanager
-    def _send(self, method: str, path: str, **options: Any) -> Iterator[httpx.Response]:
+    def _send(self, method: str, path: str, **options: Any) -> Iterator[Iterator[bytes]]:
         try:
-            with contextlib.closing(self._reach(method, path, options)) as response:
+            server, response = self._reach(method, path, options)
+            with contextlib.closing(response):
                 if response.is_error:
                     raise _refusal(response)
-                yield response
+                chunks = response.iter_bytes()
+                yield iter(lambda: self._controllers.unless_stalled(server, lambda: next(chunks, b"")), b"")
         except httpx.HTTPError as error:
             raise LockstepError(f"cannot reach the farm: {error}") from error
 
-    def _reach(self, method: str, path: str, options: dict[str, Any]) -> httpx.Response:
-        """Goes on to the next controller only if the request never left."""
+    def _reach(self, method: str, path: str, options: dict[str, Any]) -> tuple[str, httpx.Response]:
+        """Goes on to another controller only if the request never left, or only reads."""
 
-        def send() -> httpx.Response:
-            url, extensions = f"{self._servers[0]}/v1/{path}", {"sni_hostname": SERVER_NAME}
-            return self._http.send(self._http.build_request(method, url, extensions=extensions, **options), stream=True)
+        def send() -> tuple[str, httpx.Response]:
+            server = self._controllers.choose()
+            request = self._http.build_request(method, f"{server}/v1/{path}", extensions=EXTENSIONS, **options)
+            return server, self._controllers.unless_stalled(server, lambda: self._http.send(request, stream=True))
 
-        for _ in self._servers[1:]:
-            with contextlib.suppress(httpx.ConnectError, httpx.ConnectTimeout):
-                return send()
-            self._servers = self._servers[1:] + self._servers[:1]
+        harmless = (httpx.TransportError,) if method == "GET" else (httpx.ConnectError, httpx.ConnectTimeout)
+        for _ in self._controllers.urls[1:]:
+            with contextlib.suppress(*harmless):
+                server, response = send()
+                if method != "GET" or response.status_code != httpx.codes.SERVICE_UNAVAILABLE:
+                    return server, response
+                response.close()
+            self._controllers.doubt()
         return send()
 
 

@@ -295,3 +295,22 @@ fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
     assert_eq!(nodes.status(&started)["state"], "running");
     assert_eq!(nodes.collect("batch", 1).len(), 200);
 }
+
+#[test]
+fn a_stalled_controller_is_passed_over_before_a_request_and_left_during_one() {
+    let nodes = Nodes::new(2);
+    let _etcd = [0, 1, 2].map(|index| nodes.etcd(index));
+    let flags = ["--etcd", &nodes.etcd_url(0), "--objects", "objects"];
+    let (_leader, follower) = (nodes.controller(1, &flags), nodes.controller(0, &flags));
+    let _agent = nodes.agent("a", 2);
+    let id = nodes.start("warp = 'off'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '5']");
+    // This caller does not know the leader, and finds only the follower at first.
+    let servers = [0, 2].map(|index| format!("http://{}", nodes.controller_address(index))).join(",");
+    let mut waiting = crate::support::nodes::spawn(nodes.command(&["wait", &id, "--server", &servers]));
+    std::thread::sleep(Duration::from_secs(1));
+    let _late = nodes.controller(2, &flags);
+    follower.signal(Signal::STOP);
+    // Neither has a time limit of its own.
+    nodes.start(&napper("e", 0.0, 0));
+    eventually("the wait has ended", || waiting.0.try_wait().unwrap().map(|status| assert!(status.success())));
+}

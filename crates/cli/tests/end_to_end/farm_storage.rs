@@ -147,3 +147,17 @@ fn a_controller_that_is_stopped_leaves_no_half_of_an_upload() {
     controller.0.wait().unwrap();
     assert_eq!(files_in(nodes.path("data/objects/v1/files")), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn a_batch_goes_on_by_itself_once_its_objects_are_back() {
+    let nodes = Nodes::new(1);
+    let controller = nodes.controller(0, DATA);
+    nodes.submit("batch", &napper("e", 0.0, 0), &["--repeat", "5"]);
+    drop(controller);
+    nodes.shell("mv data/objects away");
+    let _running = (nodes.controller(0, DATA), nodes.agent("a", 2));
+    assert!(nodes.batch("batch")["waiting_for"].as_str().unwrap().contains("is missing"));
+    nodes.shell("cp -an away/v1/files data/objects/v1");
+    eventually("it has ended", || (nodes.batch("batch")["state"] == "finished").then_some(()));
+    assert_eq!(nodes.collect("batch", 0).len(), 5);
+}

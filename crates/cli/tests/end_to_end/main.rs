@@ -17,6 +17,7 @@ mod farm_queue;
 mod farm_requests;
 mod farm_search;
 mod farm_setup;
+mod farm_shortages;
 mod farm_storage;
 mod farm_trunks;
 mod faults;

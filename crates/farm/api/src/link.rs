@@ -77,6 +77,10 @@ pub struct Agent {
 pub struct Load {
     pub available_memory_bytes: u64,
     pub available_disk_bytes: u64,
+    /// How many more processes the machine can spare.
+    pub available_processes: u64,
+    /// The most processes that a part and all its copies may have together.
+    pub group_processes: u64,
     pub parts: Vec<(ClusterId, PartLoad)>,
 }
 
@@ -85,6 +89,7 @@ pub struct PartLoad {
     /// The share of a core that it has used lately, once it has run long enough to tell.
     pub busy_cores: Option<f64>,
     pub memory_bytes: u64,
+    pub processes: u64,
     pub clock_ns: u64,
     pub warps: u64,
     pub skipped_ns: u64,

@@ -14,8 +14,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-/// The version of every record in the store. Format 1 is format 2 before any verdict is packed, so it opens as it is.
-const FORMAT: u32 = 2;
+/// The version of every record in the store. Each format only adds to the one before, so all open as they are.
+const FORMAT: u32 = 3;
 /// A leader commits at least this often.
 pub const RENEWAL: Duration = Duration::from_millis(500);
 /// The others look this often.

@@ -1,7 +1,7 @@
 //! Reading episodes of earlier format versions, wherever they are stored.
 
 use crate::{Episode, FORMAT_VERSION};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Serialize for Episode {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -12,6 +12,12 @@ impl Serialize for Episode {
 impl<'de> Deserialize<'de> for Episode {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut episode = Self::deserialize(deserializer)?;
+        if episode.version > FORMAT_VERSION {
+            return Err(D::Error::custom(format_args!(
+                "the episode has format version {}, and this build reads versions up to {FORMAT_VERSION}",
+                episode.version
+            )));
+        }
         if episode.version == 1 {
             episode.upgrade_from_version_1();
         }

@@ -10,7 +10,7 @@ use std::{
     io,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, mpsc},
+    sync::{Arc, mpsc},
     time::{Duration, SystemTime},
 };
 
@@ -21,14 +21,16 @@ const MAX_WAITING: usize = 4096;
 pub type Digest = [u8; 16];
 
 /// What a path holds now.
+#[derive(Clone, Copy)]
 pub struct Found {
     pub digest: Digest,
     pub is_folder: bool,
+    /// When it got these contents. A new link, owner or date is no change.
     pub changed_at: SystemTime,
 }
 
-/// A path's inode and the time of its last change, with its digest once that is known.
-type Cached = ((u64, SystemTime), Arc<OnceLock<Option<Digest>>>);
+/// A path's inode and that inode's time of change when it was last read, with what it held.
+type Cached = Arc<Mutex<Option<((u64, SystemTime), Found)>>>;
 
 #[derive(Default)]
 struct Cache(Mutex<HashMap<PathBuf, Cached>>);
@@ -49,12 +51,11 @@ impl BaseDigests {
 
     /// Has a file read in the background, so that a run need not wait for that at its end.
     pub fn prepare(&self, path: &Path) {
-        if !self.cache.0.lock().contains_key(path) {
-            let _ = self.wanted.try_send(path.to_owned());
-        }
+        let _ = self.wanted.try_send(path.to_owned());
     }
 
     /// Gives nothing for a path that guests cannot read, since paths come from guests and from recordings.
+    /// It reads a file only if its inode has changed since the last time.
     pub fn find(&self, path: &Path) -> Option<Found> {
         self.cache.find(path)
     }
@@ -62,20 +63,35 @@ impl BaseDigests {
 
 impl Cache {
     fn find(&self, path: &Path) -> Option<Found> {
-        let metadata = open(path, OFlags::PATH).ok()?.metadata().ok()?;
-        let changed_at =
+        self.look(path, &open(path, OFlags::PATH).ok()?.metadata().ok()?, digest_of)
+    }
+
+    fn look(
+        &self,
+        path: &Path,
+        metadata: &Metadata,
+        read: fn(&Path, &Metadata) -> io::Result<Digest>,
+    ) -> Option<Found> {
+        let touched_at =
             SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-        let (identity, mut entries) = ((metadata.ino(), changed_at), self.0.lock());
+        let (identity, mut entries) = ((metadata.ino(), touched_at), self.0.lock());
         if entries.len() >= MAX_CACHED {
             entries.clear();
         }
-        let digest = match entries.get(path) {
-            Some((known, digest)) if *known == identity => digest.clone(),
-            _ => entries.entry(path.to_owned()).insert_entry((identity, Arc::default())).get().1.clone(),
-        };
+        let entry = entries.entry(path.to_owned()).or_default().clone();
         drop(entries);
-        let digest = (*digest.get_or_init(|| digest_of(path, &metadata).ok()))?;
-        Some(Found { digest, is_folder: metadata.is_dir(), changed_at })
+        let mut known = entry.lock();
+        if known.as_ref().is_some_and(|(known, _)| *known == identity) {
+            return known.map(|(_, found)| found);
+        }
+        let digest = read(path, metadata).ok()?;
+        let changed_at = match *known {
+            Some((_, before)) if before.digest == digest => before.changed_at,
+            Some(_) => touched_at,
+            // With nothing to compare with, only a write or a new inode shows a change.
+            None => [metadata.modified(), metadata.created()].into_iter().flatten().max()?.min(touched_at),
+        };
+        Some(known.insert((identity, Found { digest, is_folder: metadata.is_dir(), changed_at })).1)
     }
 }
 
@@ -112,6 +128,29 @@ fn digest_of(path: &Path, metadata: &Metadata) -> io::Result<Digest> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_has_changed_only_if_its_contents_have() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, link, other] = ["file", "link", "other"].map(|name| folder.path().join(name));
+        let read = |path: &Path, _: &Metadata| Ok(fs::read(path)?.try_into().unwrap());
+        let changed_at = |cache: &Cache| cache.look(&path, &path.metadata().unwrap(), read).unwrap().changed_at;
+        // Files' times move in ticks of up to 10 ms.
+        let tick = || std::thread::sleep(Duration::from_millis(20));
+        fs::write(&path, [1; 16]).unwrap();
+        let cache = Cache::default();
+        let first = changed_at(&cache);
+
+        tick();
+        fs::hard_link(&path, link).unwrap();
+        assert_eq!([changed_at(&cache), changed_at(&Cache::default())], [first; 2]);
+        fs::write(&other, [1; 16]).and_then(|()| fs::rename(&other, &path)).unwrap();
+        assert_eq!(changed_at(&cache), first);
+
+        tick();
+        fs::write(&path, [2; 16]).and_then(|()| File::open(&path)?.set_modified(first)).unwrap();
+        assert!(changed_at(&cache) > first);
+    }
 
     #[test]
     fn only_what_guests_see_has_a_digest() {

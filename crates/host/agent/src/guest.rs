@@ -52,6 +52,11 @@ impl Guest {
         self.process_count > 0
     }
 
+    /// How many host processes it had at its last turn.
+    pub fn process_count(&self) -> u64 {
+        self.process_count.into()
+    }
+
     /// Adds a message to its inbox, if there is room.
     pub fn offer(&self, message: &[u8]) -> bool {
         self.device.inbox.append(message)
@@ -115,7 +120,7 @@ impl Guest {
         let prepare = || {
             let (memory, store) = (self.memory.copy()?, self.store.copy()?);
             let device = Mapped::new(&memory)?;
-            let processes = self.processes.fork(&memory, &store, warp_page, Some(core))?;
+            let processes = self.processes.fork(&memory, &store, warp_page, Some(core), self.process_count)?;
             io::Result::Ok(Self { processes, memory, store, device, status: Vec::new(), ..*self })
         };
         let copy = match prepare() {

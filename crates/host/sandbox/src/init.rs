@@ -26,12 +26,15 @@ use std::{
     collections::BTreeMap,
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
+    time::{Duration, Instant},
 };
 
 /// Event keys. A member's is its number, which counts up from `FIRST_MEMBER`.
 const AGENT: u64 = 0;
 const CHILD_ENDED: u64 = 1;
 const FIRST_MEMBER: u64 = 2;
+/// When members fail together, the first to be reaped takes the last words of all. For this long, they go for the rest too.
+const ECHO: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Member {
@@ -43,7 +46,8 @@ struct Member {
     group: Option<Pid>,
     cpu: Option<usize>,
     joined: u32,
-    reported: u32,
+    /// How many processes a copy has once it is whole.
+    expected: u32,
     dead: bool,
 }
 
@@ -53,6 +57,8 @@ struct Init<'a> {
     events: OwnedFd,
     /// The two ends of the pipe that is every guest's standard error.
     last_words: (OwnedFd, OwnedFd),
+    /// What was last read from it, and when.
+    heard: Option<(Instant, String)>,
     members: BTreeMap<u64, Member>,
     next_member: u64,
 }
@@ -67,6 +73,7 @@ pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram) -> io::Resu
         filter,
         events: epoll::create(epoll::CreateFlags::empty())?,
         last_words: pipe::pipe_with(PipeFlags::NONBLOCK)?,
+        heard: None,
         members: BTreeMap::new(),
         next_member: FIRST_MEMBER,
     };
@@ -107,8 +114,8 @@ impl Init<'_> {
         let mut member = Member { line: Some(line), ..Member::default() };
         let started = match request {
             ToInit::Launch { cpu } => self.launch(enclosed, cpu).and_then(|pid| self.join(&mut member, pid)),
-            ToInit::Adopt { cpu } => enclosed.exactly().and_then(|[arrivals]| {
-                member.cpu = cpu;
+            ToInit::Adopt { cpu, processes } => enclosed.exactly().and_then(|[arrivals]| {
+                (member.cpu, member.expected) = (cpu, processes);
                 self.watch(member.arrivals.insert(arrivals), number)
             }),
         };
@@ -146,6 +153,8 @@ impl Init<'_> {
             // A group's number is free for reuse once its last process is gone.
             self.members.values_mut().filter(|old| old.group == Some(group)).for_each(|old| old.group = None);
             member.report_joined(&[process::pidfd_open(pid, PidfdFlags::empty())?.as_fd()]);
+        } else if member.joined == member.expected {
+            member.report_joined(&[]);
         }
         Ok(member.cpu.map_or(Ok(()), |cpu| confine::pin(Some(pid), cpu))?)
     }
@@ -164,9 +173,6 @@ impl Init<'_> {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 _ => self.forget(&mut member.arrivals),
             }
-        }
-        if member.joined > member.reported {
-            member.report_joined(&[]);
         }
         let closed = |line| rustix::net::recv(line, &mut [0], RecvFlags::DONTWAIT) != Err(rustix::io::Errno::AGAIN);
         if member.line.as_ref().is_some_and(closed) {
@@ -195,8 +201,12 @@ impl Init<'_> {
             }
             if let Some(member) = self.members.values_mut().find(|member| member.group == Some(group) && !member.dead) {
                 let mut words = Vec::with_capacity(1024);
-                let _ = rustix::io::read(&self.last_words.0, spare_capacity(&mut words));
-                member.die(describe(status, String::from_utf8_lossy(&words).trim()));
+                if rustix::io::read(&self.last_words.0, spare_capacity(&mut words)).is_ok() {
+                    self.heard = Some((Instant::now(), String::from_utf8_lossy(&words).trim().to_owned()));
+                }
+                let is_its_own =
+                    |(at, _): &&(Instant, String)| !words.is_empty() || status.exited() && at.elapsed() < ECHO;
+                member.die(describe(status, self.heard.as_ref().filter(is_its_own).map_or("", |(_, words)| words)));
             }
         }
         Ok(())
@@ -210,8 +220,7 @@ impl Member {
         }
     }
 
-    fn report_joined(&mut self, fds: &[BorrowedFd]) {
-        self.reported = self.joined;
+    fn report_joined(&self, fds: &[BorrowedFd]) {
         self.tell(&News::Joined(self.joined), fds);
     }
 

@@ -52,18 +52,19 @@ impl Member {
         wire::send(&self.control, &0u8, &[store.as_fd()], SendFlags::DONTWAIT).doing("handing a member a new store")
     }
 
-    /// Hands a parked member the descriptors of its copy. The caller must then pass it `Phase::Fork`,
-    /// and wait for [`await_processes`](Self::await_processes) on the copy before either runs.
+    /// Hands a parked member the descriptors of its copy, which will have this many `processes`. The caller must then
+    /// pass it `Phase::Fork`, and wait for [`await_processes`](Self::await_processes) on the copy before either runs.
     pub fn fork(
         &self,
         memory: &MemoryFile,
         store: &MemoryFile,
         warp_page: BorrowedFd,
         cpu: Option<usize>,
+        processes: u32,
     ) -> io::Result<Member> {
         let (control, guest_end) = wire::pair()?;
         sockopt::set_socket_passcred(&control, true)?;
-        let line = self.sandbox_group.admit(&ToInit::Adopt { cpu }, &[control.as_fd()])?;
+        let line = self.sandbox_group.admit(&ToInit::Adopt { cpu, processes }, &[control.as_fd()])?;
         wire::send(
             &self.control,
             &0u8,

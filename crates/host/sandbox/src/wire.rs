@@ -43,13 +43,14 @@ pub enum ToInit {
     /// Also carries the guest's five descriptors, in order.
     Launch { cpu: Option<usize> },
     /// Also carries the agent's end of a copy's control socket, where its processes announce themselves.
-    Adopt { cpu: Option<usize> },
+    Adopt { cpu: Option<usize>, processes: u32 },
 }
 
 /// From an init, on a member's line.
 #[derive(Serialize, Deserialize)]
 pub enum News {
-    /// The member has this many processes in its group. The first such message carries the leader's pidfd.
+    /// The member has this many processes in its group. The first such message carries the leader's pidfd, and a
+    /// copy gets one more when it is whole. The agent may not be reading, and a full line would drop what matters.
     Joined(u32),
     Died(String),
 }

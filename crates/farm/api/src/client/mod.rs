@@ -1,10 +1,15 @@
 //! The Rust client.
 
+mod controllers;
 mod operations;
 
 use crate::{Error, ErrorKind, Result, socket::Socket, tls};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -41,6 +46,7 @@ pub struct Client {
     servers: Arc<[Url]>,
     /// Counts the controllers that have failed, and so picks the one to use.
     failures: Arc<AtomicUsize>,
+    chosen: Arc<Mutex<Option<controllers::Chosen>>>,
     /// Whether a controller has ever answered. Until one has, a failure is more likely a wrong address than an outage.
     answered: Arc<AtomicBool>,
     token: Arc<str>,
@@ -64,6 +70,7 @@ impl Client {
             http,
             servers,
             failures: Arc::default(),
+            chosen: Arc::default(),
             answered: Arc::default(),
             token: token.into(),
             shares_files: false,
@@ -84,16 +91,6 @@ impl Client {
         &self.servers
     }
 
-    /// The controller that requests go to now.
-    pub fn server(&self) -> &Url {
-        &self.servers[self.failures.load(Ordering::Relaxed) % self.servers.len()]
-    }
-
-    /// Sends later requests to the next controller.
-    pub fn fail_over(&self) {
-        self.failures.fetch_add(1, Ordering::Relaxed);
-    }
-
     /// The underlying connection pool, which trusts only this farm.
     pub fn http(&self) -> &reqwest::Client {
         &self.http
@@ -111,8 +108,8 @@ impl Client {
         let mut left = self.servers.len();
         loop {
             left -= 1;
-            let failures = self.failures.load(Ordering::Relaxed);
-            let error = match request().send().await {
+            let failures = self.choose().await;
+            let error = match self.unless_stalled(failures, request().send()).await? {
                 Ok(response) => {
                     // A controller that is cut off from the leader or the store is no use while it stays so.
                     if response.status() == reqwest::StatusCode::SERVICE_UNAVAILABLE {
@@ -176,18 +173,13 @@ impl Client {
         self.patiently(|| async { json(self.send(&request).await?).await }).await
     }
 
-    /// Gives up on a controller that is stalled, whose machine still keeps the connection open.
+    /// Gives up on a farm that is stalled as a whole, though its machines keep the connection open.
     async fn promptly<T>(&self, answer: impl Future<Output = Result<T>>) -> Result<T> {
         let failures = self.failures.load(Ordering::Relaxed);
         tokio::time::timeout(ANSWER_PATIENCE, answer).await.unwrap_or_else(|_| {
             self.fail_over_from(failures);
             Err(ErrorKind::Unavailable.because(format!("the farm did not answer within {ANSWER_PATIENCE:?}")))
         })
-    }
-
-    /// Of many requests that fail together, only one moves on to the next controller.
-    fn fail_over_from(&self, failures: usize) {
-        let _ = self.failures.compare_exchange(failures, failures + 1, Ordering::Relaxed, Ordering::Relaxed);
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
@@ -202,7 +194,14 @@ impl Client {
     pub async fn download(&self, path: &[&str], query: &(impl Serialize + ?Sized)) -> Result<ByteStream> {
         let response =
             self.patiently(|| self.promptly(self.send(|| self.request(Method::GET, path).query(query)))).await?;
-        Ok(response.bytes_stream().map_err(|error| Error::from(error).into()).boxed())
+        let from = self.servers.iter().position(|server| server.origin() == response.url().origin()).unwrap_or(0);
+        let chunks = stream::try_unfold((self.clone(), response), move |(client, mut response)| async move {
+            let failures = client.failures.load(Ordering::Relaxed);
+            let failures = if failures % client.servers.len() == from { failures } else { from };
+            let chunk = client.unless_stalled(failures, response.chunk()).await?.map_err(Error::from)?;
+            Ok(chunk.map(|chunk| (chunk, (client, response))))
+        });
+        Ok(chunks.fuse().boxed())
     }
 
     /// Opens a WebSocket.

@@ -87,7 +87,9 @@ impl Client {
         let unreadable = Arc::new(OnceLock::new());
         let noted = unreadable.clone();
         let body = body.inspect_err(move |error| drop(noted.set(ErrorKind::Internal.because(error))));
-        let sent = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send().await;
+        let failures = self.choose().await;
+        let sending = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send();
+        let sent = self.unless_stalled(failures, sending).await?;
         unreadable.get().cloned().map_or(Ok(()), Err)?;
         json(self.check(sent?).await?).await
     }

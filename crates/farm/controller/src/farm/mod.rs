@@ -52,6 +52,8 @@ struct Farm {
     clusters: HashMap<ClusterId, Cluster>,
     /// Callers' clusters that have ended, with the date, until they are removed.
     ended: HashMap<ClusterId, u64>,
+    /// Callers' clusters that have an owner.
+    leases: HashMap<ClusterId, clusters::Lease>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
     discarded: HashMap<ClusterId, TaskTracker>,
     /// Clusters that an earlier leader placed, and that nothing wants.
@@ -118,7 +120,8 @@ impl Leader {
         let never = tokio::select! {
             never = placing::keep_placing(self) => never,
             never = Hosts::of(self).keep_watching_leases() => never,
-            never = Steering::of(self).keep_watching_owners() => never,
+            never = self.keep_watching_owners() => never,
+            never = Batches::of(self).keep_reviving() => never,
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
             never = sweeper.keep_sweeping() => never,

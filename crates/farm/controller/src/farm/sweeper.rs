@@ -2,11 +2,11 @@
 
 use super::{
     Batches, Farm, Leader, Searches, Verdicts,
-    batches::{Batch, by_chunk},
+    batches::{Batch, Queue, by_chunk},
     clusters::Origin,
     hosts,
 };
-use crate::store::Write;
+use crate::{objects::check_version, store::Write};
 use futures_util::future::try_join_all;
 use lockstep_api::{ErrorKind, Result, Submission};
 use lockstep_episode::{Episode, Source};
@@ -90,7 +90,9 @@ impl<'a> Sweeper<'a> {
         let sure_since_s = if leader.journal.term() == 1 { now_s } else { 0 };
         let new = || Mark { version: MARK_VERSION, farm: rand::random(), sweeps: 0, sure_since_s };
         let mut mark = leader.store().get(MARK_KEY).await?.unwrap_or_else(new);
-        let found = leader.objects().mark().await?.map(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
+        check_version("the store's mark", mark.version, MARK_VERSION)?;
+        let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == MARK_VERSION);
+        let found = leader.objects().mark().await?.map(read);
         if let Some(found) = found
             && found.as_ref().is_none_or(|found| found.farm != mark.farm || found.sweeps > mark.sweeps)
         {
@@ -171,7 +173,7 @@ impl<'a> Sweeper<'a> {
         let unknown: Vec<_> = self.leader.farm().batches.iter().filter_map(unknown).collect();
         for (id, digest) in unknown {
             let uploads = match self.leader.objects().value::<Submission>(&digest).await {
-                Err(error) if error.kind == ErrorKind::Damaged => HashSet::new(),
+                Err(error) if error.kind == ErrorKind::Damaged => continue,
                 submission => uploads_of(&mut submission?.episodes),
             };
             self.leader.farm().batches.entry(id).and_modify(|batch| batch.uploads = Some(uploads));
@@ -184,6 +186,10 @@ impl<'a> Sweeper<'a> {
         let old = leader.objects().files_from(dates_s).await?;
         if !old.is_empty() {
             self.look_up_uploads().await?;
+        }
+        // What a batch uses is not known while its own objects are away, and they may come back.
+        if leader.farm().batches.values().any(|batch| batch.uploads.is_none() || batch.is_stranded()) {
+            return Ok(());
         }
         for digests in old.chunks(FILES_AT_ONCE) {
             let _no_submissions = leader.accepting.write().await;
@@ -247,7 +253,7 @@ impl Farm {
         let mut digests = HashSet::new();
         for batch in self.batches.values() {
             digests.extend(batch.uploads.iter().flatten().chain([&batch.record.submission]).cloned());
-            digests.extend(batch.stored.uploads().cloned());
+            digests.extend(batch.stored.uploads().chain(batch.queue.iter().flat_map(Queue::uploads)).cloned());
         }
         for cluster in self.clusters.values() {
             if let Origin::Caller { episode } = &cluster.origin

@@ -2,17 +2,17 @@
 
 use super::{
     Batches, Inspector, Leader, Searches, Steering, Sweeper, Verdicts,
-    batches::Replica,
+    batches::{Recording, Replica},
     clusters::{Cluster, Loss, Origin, Reached, Standing},
     placing::Demand,
 };
 use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
-    ClusterId, ErrorKind, Goal, Outcome, Record, SearchSettings, Submission, VerdictLine,
+    ClusterId, ErrorKind, Goal, Outcome, Owner, Record, SearchSettings, Submission, VerdictLine,
     link::{PartState, Upload},
 };
-use lockstep_episode::{Episode, Programs};
+use lockstep_episode::{Episode, Programs, Source};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub const BATCH: &str = "batch";
@@ -384,4 +384,89 @@ async fn what_a_killed_controller_was_writing_is_deleted_too() {
     objects.delete_results(vec![id]).await.unwrap();
     assert!(!unfinished[0].exists() && stores.results().is_empty());
     assert_eq!(objects.value::<String>(&digest).await.unwrap(), "whole");
+}
+
+#[tokio::test]
+async fn a_late_write_does_not_bring_a_removed_cluster_back() {
+    let work = async |leader: &Arc<Leader>| {
+        for is_callers in [true, false] {
+            let id = if is_callers { add_callers(leader).await } else { add_trunk(leader).await };
+            end(leader, id).await;
+            let status = leader.objects().status(id).await.unwrap();
+            match status.batch {
+                Some(_) => Sweeper::of(leader).delete_batch(BATCH).await.unwrap(),
+                None => Steering::of(leader).remove(id).await.unwrap(),
+            }
+            until(leader, |farm| farm.discarded.is_empty()).await;
+            leader.objects().put_ending(&status, &Record::default(), 0).await.unwrap();
+            assert_eq!(leader.check_not_removed(id).await.unwrap_err().kind, ErrorKind::NotFound);
+        }
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cluster_that_has_ended_goes_with_its_owner_even_under_a_later_leader() {
+    let (stores, id) = (Stores::new(), ClusterId::random());
+    let run = async |leader: &Arc<Leader>| {
+        let origin = Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap() };
+        let mut cluster = Cluster::new(origin, Arc::new(episode()), vec![HOST.to_owned()], Demand::default());
+        cluster.owner = Some(Owner { name: "me".to_owned(), lease_ms: 1 });
+        leader.add_cluster(&mut leader.farm(), id, cluster);
+        end(leader, id).await;
+    };
+    stores.term(usize::MAX, run).await.unwrap();
+    assert_eq!(stores.results(), [id].into());
+    let expire = async |leader: &Arc<Leader>| {
+        tokio::select! {
+            never = leader.keep_watching_owners() => match never {},
+            () = until(leader, |farm| farm.ended.is_empty() && farm.discarded.is_empty()) => {}
+        }
+        assert!(leader.store().all::<Owner>("owner/").await.unwrap().is_empty());
+    };
+    stores.term(usize::MAX, expire).await.unwrap();
+    assert!(stores.results().is_empty());
+}
+
+#[tokio::test]
+async fn a_trunks_recording_is_in_use_under_its_own_leader_and_the_next() {
+    let (stores, digest) = (Stores::new(), "0".repeat(64));
+    let record = async |leader: &Arc<Leader>| {
+        let id = add_trunk(leader).await;
+        let mut write = None;
+        if let Some(open) = leader.farm().job_of(id) {
+            open.recording = Recording::Stored { upload: Source::Stored(digest.clone()), until_ns: 1 };
+            write = Some(open.save_recording(BATCH));
+        }
+        leader.discard(&mut leader.farm(), id, Vec::from_iter(write));
+        until(leader, |farm| farm.discarded.is_empty()).await;
+        assert!(leader.farm().files_in_use().contains(&digest));
+    };
+    stores.term(usize::MAX, record).await.unwrap();
+    assert!(stores.term(usize::MAX, async |leader| leader.farm().files_in_use().contains(&digest)).await.unwrap());
+}
+
+#[tokio::test]
+async fn what_a_later_build_stored_is_refused_and_keeps_nobody_from_leading() {
+    let stores = Stores::new();
+    let spoil = async |leader: &Arc<Leader>| {
+        end(leader, add_trunk(leader).await).await;
+        Verdicts::of(leader).pack(BATCH).await.unwrap();
+        let folder = leader.farm().batches[BATCH].folder(BATCH);
+        let chunk = leader.objects().put_in_batch(&folder, br#"{"version":99,"verdicts":[]}"#.into()).await.unwrap();
+        let mark = serde_json::json!({"version": 99, "farm": 0, "sweeps": 0, "sure_since_s": 0});
+        let episode = leader.objects().put_value(&Episode { version: 99, ..episode() }).await.unwrap();
+        add(leader, ClusterId(1), Origin::Caller { episode }).await;
+        leader.journal.write([Write::put(format!("chunk/{BATCH}/0"), &chunk), Write::put("mark".to_owned(), &mark)]);
+        leader.journal.durable().await.unwrap();
+    };
+    stores.term(usize::MAX, spoil).await.unwrap();
+    let read = async |leader: &Arc<Leader>| {
+        assert!(leader.farm().clusters.is_empty());
+        let chunk = Verdicts::of(leader).records(BATCH, 0..3).await.map(drop);
+        for refused in [chunk, Sweeper::of(leader).delete_strays(u64::MAX).await] {
+            assert!(refused.unwrap_err().message.contains("version 99"));
+        }
+    };
+    stores.term(usize::MAX, read).await.unwrap();
 }

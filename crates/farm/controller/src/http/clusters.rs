@@ -176,5 +176,5 @@ async fn release_hold(Extension(leader): Leading, Id(id): Id, Path(path): Path<H
 #[utoipa::path(put, path = "/v1/owners/{name}", params(("name" = String, Path)),
     responses((status = 200, description = "It is renewed"), Failure))]
 async fn renew_owner(Extension(leader): Leading, Path(name): Path<String>) {
-    Steering::of(&leader).renew_owner(&name);
+    leader.renew_owner(&name);
 }

@@ -1,10 +1,11 @@
 //! Hosts, as callers see them.
 
-use super::{Failure, Leading, Reply};
+use super::{Failure, Leading, Reply, proxy::FORWARDED};
 use crate::farm::Hosts;
 use axum::{
     Extension, Json,
     extract::{Path, Query},
+    http::HeaderMap,
 };
 use lockstep_api::{DrainRequest, ErrorKind, Host};
 use serde::Deserialize;
@@ -12,7 +13,7 @@ use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
-    OpenApiRouter::new().routes(routes!(list_hosts)).routes(routes!(drain_host))
+    OpenApiRouter::new().routes(routes!(list_hosts)).routes(routes!(drain_host)).routes(routes!(ping))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -22,6 +23,14 @@ struct HostQuery {
     /// Wait until at least this many are up, or for 20 seconds.
     #[serde(default)]
     up: u32,
+}
+
+/// Whether the controller that was asked leads
+///
+/// The leader answers, so any answer shows that requests get through. A caller that knows several controllers asks all.
+#[utoipa::path(get, path = "/v1/ping", responses((status = 200, body = bool, content_type = "application/json"), Failure))]
+async fn ping(headers: HeaderMap) -> Json<bool> {
+    Json(!headers.contains_key(FORWARDED))
 }
 
 /// List the agents

@@ -14,7 +14,7 @@ use lockstep_api::{Client, Error, Result};
 use tokio::sync::watch;
 
 /// Marks a request that has been passed on, so that two controllers that each take the other for the leader stop.
-const FORWARDED: &str = "x-lockstep-forwarded";
+pub const FORWARDED: &str = "x-lockstep-forwarded";
 
 /// All that was passed on is cut when the role changes, since a leader that hangs would keep it open for ever.
 pub async fn forward(

@@ -1,6 +1,6 @@
 //! Objects that are named by their digests.
 
-use super::{Objects, altered, date_s, failed, found, missing, unless_gone};
+use super::{Objects, altered, date_s, failed, found, missing, unless_gone, unreadable};
 use lockstep_api::{ByteStream, Result, upload};
 use object_store::{ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
@@ -30,7 +30,7 @@ impl Objects {
         if blake3::hash(&bytes).to_hex().as_str() != digest {
             return Err(altered(&path));
         }
-        Ok(serde_json::from_slice(&bytes)?)
+        serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))
     }
 }
 

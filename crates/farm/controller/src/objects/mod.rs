@@ -177,6 +177,16 @@ fn altered(path: &Path) -> Error {
     ErrorKind::Damaged.because(format!("{path} has been altered in the object store"))
 }
 
+/// Refuses what a later build stored, whose meaning may differ even if it parses.
+pub(crate) fn check_version(what: &str, version: u32, known: u32) -> Result<()> {
+    let why = || format!("{what} has format version {version}, and this build reads versions up to {known}");
+    if version <= known { Ok(()) } else { Err(ErrorKind::Damaged.because(why())) }
+}
+
+fn unreadable(path: &Path, error: serde_json::Error) -> Error {
+    ErrorKind::Damaged.because(format!("cannot read {path}: {error}"))
+}
+
 fn missing(path: &Path) -> Error {
     ErrorKind::Damaged.because(format!("{path} is missing from the object store"))
 }

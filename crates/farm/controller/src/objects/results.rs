@@ -1,6 +1,6 @@
 //! What clusters leave behind.
 
-use super::{Objects, date_s, failed, found, missing, seal};
+use super::{Objects, date_s, failed, found, missing, seal, unreadable};
 use crate::farm::unknown_cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result, link::Upload};
@@ -116,8 +116,7 @@ impl Objects {
 
     async fn read_json<T: DeserializeOwned>(&self, path: Path) -> Result<T> {
         let bytes = self.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
-        serde_json::from_slice(&bytes)
-            .map_err(|error| ErrorKind::Damaged.because(format!("cannot read {path}: {error}")))
+        serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))
     }
 
     /// The clusters that have a result from between two dates.

@@ -115,10 +115,15 @@ impl Node {
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
             ToAgent::Call { call, cluster, request } => {
-                let (answer, outbox) = (self.call(cluster, request), outbox.clone());
-                tokio::spawn(
-                    async move { drop(outbox.send(ToController::Answer { call, cluster, answer: answer.await })) },
-                );
+                let (answer, outbox, node) = (self.call(cluster, request), outbox.clone(), self.clone());
+                tokio::spawn(async move {
+                    let answer = answer.await;
+                    if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Internal) {
+                        // The host may have run short of something.
+                        node.report_load();
+                    }
+                    let _ = outbox.send(ToController::Answer { call, cluster, answer });
+                });
             }
         }
         Ok(())

@@ -2,11 +2,12 @@
 
 use super::{Node, State};
 use crate::Gauges;
-use lockstep_api::link::{Agent, Load, PartLoad};
+use lockstep_api::link::{Agent, Load, PartLoad, ToController};
 use rustix::process::{Resource, getrlimit};
 use std::{
     fs, io,
     net::SocketAddr,
+    path::Path,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
@@ -45,6 +46,7 @@ impl Meter {
         PartLoad {
             busy_cores: self.busy_cores,
             memory_bytes: gauges.memory_bytes.load(Relaxed),
+            processes: gauges.processes.load(Relaxed),
             clock_ns: gauges.clock_ns.load(Relaxed),
             warps: gauges.warps.load(Relaxed),
             skipped_ns: gauges.skipped_ns.load(Relaxed),
@@ -70,15 +72,46 @@ pub fn describe(name: String, address: SocketAddr, cores: Option<usize>) -> io::
     })
 }
 
+/// How many more processes fit under the tightest of the machine's limits, its control groups' and its user's. An
+/// eighth of each is left for programs that start more than they were seen to have.
+fn available_processes(own_processes: u64) -> u64 {
+    let number = |path: &Path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok();
+    // Its fourth field is `runnable/all`.
+    let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    let tasks = averages.split([' ', '/']).nth(4).and_then(|tasks| tasks.parse().ok());
+    let of_machine =
+        ["pid_max", "threads-max"].map(|name| number(&Path::new("/proc/sys/kernel").join(name)).zip(tasks));
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group =
+        Path::new("/sys/fs/cgroup").join(groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or(""));
+    let of_group = |group: &Path| Some((number(&group.join("pids.max"))?, number(&group.join("pids.current"))?));
+    let of_user = getrlimit(Resource::Nproc).current.zip(Some(own_processes));
+    let limits = of_machine.into_iter().chain(group.ancestors().map(of_group)).chain([of_user]).flatten();
+    limits.map(|(most, used)| (most - most / 8).saturating_sub(used)).min().unwrap_or(u64::MAX)
+}
+
 impl Node {
-    /// A disk that cannot be measured counts as full, which keeps new work away.
+    /// A disk that cannot be measured, or has no inode left, counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
         let parts = state.parts.iter_mut();
-        let disk = rustix::fs::statvfs(&self.data.work);
+        let parts: Vec<_> =
+            parts.filter_map(|(id, held)| Some((*id, held.meter.read(held.part.as_ref()?.gauges())))).collect();
+        let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
+        let disk = rustix::fs::statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
         Load {
             available_memory_bytes: crate::memory::measure().free_bytes,
             available_disk_bytes: disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
-            parts: parts.filter_map(|(id, held)| Some((*id, held.meter.read(held.part.as_ref()?.gauges())))).collect(),
+            available_processes: available_processes(own_processes),
+            group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,
+            parts,
+        }
+    }
+
+    /// Reports the load out of turn, ahead of news that the controller will act on at once.
+    pub(super) fn report_load(&self) {
+        let state = &mut *self.state.lock();
+        if let Some(outbox) = state.outbox.clone() {
+            let _ = outbox.send(ToController::Load(self.measure(state)));
         }
     }
 }

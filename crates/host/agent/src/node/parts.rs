@@ -238,6 +238,10 @@ impl Node {
                 crate::State::Ended(record) => break record.clone(),
             };
             if self.state.lock().parts.get(&id).is_some_and(|held| held.state != now) {
+                if now == PartState::Paused {
+                    // Its copies are admitted on its size.
+                    self.report_load();
+                }
                 self.state.lock().report(id, now);
             }
             if states.changed().await.is_err() {
@@ -258,6 +262,10 @@ impl Node {
                 record.outcome = Some(Outcome::ClusterFailed);
                 record.reason = Some(format!("host {} could not hand in the output: {error}", self.agent.name));
             }
+        }
+        if record.outcome == Some(Outcome::ClusterFailed) {
+            // The host may have run short of something.
+            self.report_load();
         }
         self.state.lock().report(id, PartState::Ended(record));
     }

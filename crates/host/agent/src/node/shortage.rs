@@ -10,7 +10,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use lockstep_api::{ClusterId, link::PartState};
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Callers' requests wait while a cluster stands still, so each stop is short.
@@ -18,8 +18,9 @@ const STOP_FOR: Duration = Duration::from_millis(500);
 const STOP_LEASE_MS: u64 = 5000;
 const MAX_RESERVE_BYTES: u64 = 4 << 30;
 
-fn is_short(Memory { total_bytes, free_bytes }: Memory) -> bool {
-    free_bytes < MAX_RESERVE_BYTES.min(total_bytes / 10)
+/// The copy that goes on may yet write to all that it shares, so the largest must still fit a second time.
+fn is_short(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: u64) -> bool {
+    free_bytes < MAX_RESERVE_BYTES.min(total_bytes / 10) + largest_copy_bytes
 }
 
 impl Node {
@@ -27,7 +28,8 @@ impl Node {
         let mut was_short = false;
         loop {
             let copies = self.copies_to_stop();
-            let short = !copies.is_empty() && is_short(memory::measure());
+            let largest_bytes = copies.iter().map(|copy| copy.gauges().memory_bytes.load(Relaxed)).max();
+            let short = largest_bytes.is_some_and(|bytes| is_short(memory::measure(), bytes));
             if short && !was_short {
                 tracing::warn!(clusters = copies.len(), "memory is short, so forks take turns");
             }
@@ -56,5 +58,17 @@ async fn stop_briefly(part: &Part) {
     tokio::time::sleep_until(until).await;
     if let Ok(Ok(Answer::Lease { lease, .. })) = stopped {
         let _ = part.command(Command::Release { lease }).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_stop_while_one_of_them_could_still_rewrite_all_its_memory() {
+        let memory = |free_gib: u64| Memory { total_bytes: 64 << 30, free_bytes: free_gib << 30 };
+        assert_eq!([3, 11, 13].map(|free_gib| is_short(memory(free_gib), 8 << 30)), [true, true, false]);
+        assert!(!is_short(memory(5), 1 << 20));
     }
 }

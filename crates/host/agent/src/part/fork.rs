@@ -83,14 +83,17 @@ impl PartRunner {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
             self.world.check_fault(&fault.action)?;
         }
-        let mut copy_bytes = 0;
+        let (mut copy_bytes, mut shared_bytes) = (0, 0);
         for slot in &self.slots {
             // The last measurement is at most a few milliseconds of running old.
             let file_bytes = slot.guest.file_bytes()?;
-            copy_bytes += file_bytes + slot.memory.bytes.saturating_sub(file_bytes) / PRIVATE_SHARE;
+            let private_bytes = slot.memory.bytes.saturating_sub(file_bytes);
+            copy_bytes += file_bytes + private_bytes / PRIVATE_SHARE;
+            shared_bytes += private_bytes - private_bytes / PRIVATE_SHARE;
         }
-        let (needed_bytes, free_bytes) =
-            (copy_bytes.saturating_mul(specs.len() as u64), crate::memory::measure().free_bytes);
+        // Copies take turns while memory is short, so all can end if any one has the room to rewrite all that it shares.
+        let needed_bytes = copy_bytes.saturating_mul(specs.len() as u64).saturating_add(shared_bytes);
+        let free_bytes = crate::memory::measure().free_bytes;
         if needed_bytes > free_bytes {
             return Err(Error::NoRoom { needed_bytes, free_bytes });
         }

@@ -74,6 +74,7 @@ pub struct Gauges {
     pub warps: AtomicU64,
     pub skipped_ns: AtomicU64,
     pub memory_bytes: AtomicU64,
+    pub processes: AtomicU64,
     /// How long the thread has slept in all, and since when if it is asleep now.
     sleep: parking_lot::Mutex<(Duration, Option<Instant>)>,
 }

@@ -120,6 +120,7 @@ impl PartRunner {
         gauges.warps.store(position.seq, Ordering::Relaxed);
         gauges.skipped_ns.store(position.offset_ns, Ordering::Relaxed);
         gauges.memory_bytes.store(self.slots.iter().map(|slot| slot.memory.bytes).sum(), Ordering::Relaxed);
+        gauges.processes.store(self.slots.iter().map(|slot| slot.guest.process_count()).sum(), Ordering::Relaxed);
     }
 
     pub(super) fn set_running(&mut self, running: bool) -> io::Result<()> {

@@ -82,7 +82,7 @@ impl Probe {
     pub fn fork(&self) -> Self {
         let (memory, warp_page) = (self.memory.copy().unwrap(), tempfile::tempfile().unwrap());
         let store = self.store.copy().unwrap();
-        let member = self.member.fork(&memory, &store, warp_page.as_fd(), None).unwrap();
+        let member = self.member.fork(&memory, &store, warp_page.as_fd(), None, 1).unwrap();
         self.order(Phase::Fork, &[]).unwrap();
         member.await_processes(1, PATIENCE).unwrap();
         Self { member, memory, store }

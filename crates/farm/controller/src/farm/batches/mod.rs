@@ -25,6 +25,7 @@ use queue::{loss_folder, recording_folder};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashSet, btree_map::Entry},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
@@ -35,6 +36,7 @@ use tokio_util::task::TaskTracker;
 const MAX_SLOTS: u64 = 1_000_000;
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
+const REVIVAL_GAP: Duration = Duration::from_secs(1);
 const CANCELLED: &str = "its batch was cancelled";
 const FOLDER: &str = "batch/";
 
@@ -117,7 +119,7 @@ impl Batch {
         self.record.outcomes.values().sum()
     }
 
-    fn is_stranded(&self) -> bool {
+    pub fn is_stranded(&self) -> bool {
         self.damage.is_some() && self.record.ended_at_s.is_none()
     }
 
@@ -194,7 +196,7 @@ impl<'a> Batches<'a> {
         for (id, record) in self.leader.store().all::<BatchRecord>(FOLDER).await? {
             let mut batch = Batch::new(record);
             match self.load_queue(&id, &mut batch).await {
-                // One lost object must not keep every controller from leading. A later leader may find it restored.
+                // One lost object must not keep every controller from leading.
                 Err(error) if error.kind == ErrorKind::Damaged => {
                     tracing::error!(batch = id, %error, "a batch cannot go on");
                     (batch.queue, batch.damage) = (None, Some(error));
@@ -204,6 +206,33 @@ impl<'a> Batches<'a> {
             batches.insert(id, batch);
         }
         Ok(batches)
+    }
+
+    /// Lets stranded batches go on once their objects are back, as after a late mount.
+    pub(super) async fn keep_reviving(self) -> Infallible {
+        loop {
+            tokio::time::sleep(REVIVAL_GAP).await;
+            let stranded = |(id, batch): (&String, &Batch)| batch.is_stranded().then(|| id.clone());
+            let stranded: Vec<_> = self.leader.farm().batches.iter().filter_map(stranded).collect();
+            for id in stranded {
+                // It is still stranded, and says why.
+                let _ = self.revive(&id).await;
+            }
+        }
+    }
+
+    async fn revive(self, id: &str) -> Result<()> {
+        let mut batch = Batch::new(self.leader.store().get(&key(id)).await?.ok_or_else(|| unknown(id))?);
+        self.load_queue(id, &mut batch).await?;
+        let mut farm = self.leader.farm();
+        let is_same = |old: &&mut Batch| old.is_stranded() && old.folder(id) == batch.folder(id);
+        if let Some(old) = farm.batches.get_mut(id).filter(is_same) {
+            tracing::info!(batch = id, "a batch goes on, since its objects are back");
+            *old = batch;
+            self.leader.replan.notify_one();
+            self.leader.packing.notify_one();
+        }
+        Ok(())
     }
 
     async fn load_queue(self, id: &str, batch: &mut Batch) -> Result<()> {

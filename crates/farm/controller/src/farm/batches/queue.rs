@@ -140,6 +140,11 @@ impl Queue {
         self.open.values_mut()
     }
 
+    /// The digests of its trunks' recordings.
+    pub fn uploads(&self) -> impl Iterator<Item = &String> {
+        self.open.values().map(|open| &open.recording).chain(self.recordings.values()).filter_map(Recording::digest)
+    }
+
     pub fn open(&self, slot: Slot) -> Option<&Open> {
         self.open.get(&slot.root())
     }

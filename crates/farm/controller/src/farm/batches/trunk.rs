@@ -28,6 +28,12 @@ pub enum Recording {
     Impossible,
 }
 
+impl Recording {
+    pub fn digest(&self) -> Option<&String> {
+        if let Self::Stored { upload: Source::Stored(digest), .. } = self { Some(digest) } else { None }
+    }
+}
+
 /// A cluster that runs a trunk.
 #[derive(Clone, Copy, Debug)]
 pub struct Replica {

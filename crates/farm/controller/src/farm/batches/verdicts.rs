@@ -4,7 +4,7 @@
 //! A thousand at a time are then packed into a chunk in the object store, and one key with its digest takes their place.
 
 use super::Batch;
-use crate::{farm::Leader, source::Slot, store::Write};
+use crate::{farm::Leader, objects::check_version, source::Slot, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, word};
 use serde::{Deserialize, Serialize};
@@ -149,7 +149,8 @@ impl<'a> Verdicts<'a> {
         }
         let digest: Option<String> = leader.store().get(&chunk_key(id, seqs.start)).await?;
         let digest = digest.ok_or_else(|| ErrorKind::Damaged.because("it is missing from the store"))?;
-        let Chunk { verdicts, .. } = leader.objects().in_batch(&folder, &digest).await?;
+        let Chunk { version, verdicts } = leader.objects().in_batch(&folder, &digest).await?;
+        check_version("its chunk", version, CHUNK_VERSION)?;
         Ok(verdicts.into_iter().skip((seqs.start % CHUNK_VERDICTS) as usize).take(count).collect())
     }
 

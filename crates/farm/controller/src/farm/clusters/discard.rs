@@ -4,12 +4,12 @@
 //! its placement, and then its verdict, its `ended/` key or its `discarded/` key. So whatever a leader leaves undone,
 //! the next one finds.
 
-use super::{stored::ended_key, unknown_cluster};
+use super::{owners::owner_key, stored::ended_key, unknown_cluster};
 use crate::{
     farm::{Farm, Leader},
     store::Write,
 };
-use lockstep_api::{ClusterId, Result};
+use lockstep_api::{ClusterId, ErrorKind, Result};
 use std::{collections::hash_map::Entry, convert::Infallible, sync::Arc, time::Duration};
 use tokio_util::task::TaskTracker;
 
@@ -37,13 +37,15 @@ impl Leader {
             writes.push(Write::put(key(id), &()));
         }
         writes.extend(farm.ended.remove(&id).map(|_| Write::Delete(ended_key(id))));
+        writes.extend(farm.leases.remove(&id).map(|_| Write::Delete(owner_key(id))));
         self.retire(farm, id, writes);
         self.discarding.notify_one();
     }
 
-    /// A cluster is gone as soon as it or its batch is removed, though deleting the results takes a while.
+    /// A cluster is gone as soon as it or its batch is removed. The store decides that, since deleting the results
+    /// takes a while, and a dead leader's write may bring some back.
     pub async fn check_not_removed(&self, id: ClusterId) -> Result<()> {
-        let removed_batches: Vec<_> = {
+        {
             let farm = self.farm();
             if farm.discarded.contains_key(&id) {
                 return Err(unknown_cluster(id));
@@ -52,14 +54,14 @@ impl Leader {
             } else if farm.ended.contains_key(&id) {
                 return Ok(());
             }
-            farm.batches.iter().filter(|(_, batch)| batch.record.removed).map(|(id, _)| id.clone()).collect()
-        };
-        if !removed_batches.is_empty()
-            && self.objects().status(id).await?.batch.is_some_and(|batch| removed_batches.contains(&batch))
-        {
-            return Err(unknown_cluster(id));
         }
-        Ok(())
+        let batch = match self.objects().status(id).await {
+            // The rest of its results may still be read.
+            Err(error) if error.kind == ErrorKind::Damaged => return Ok(()),
+            status => status?.batch,
+        };
+        let is_kept = |batch: String| self.farm().batches.get(&batch).is_some_and(|batch| !batch.record.removed);
+        if batch.is_some_and(is_kept) { Ok(()) } else { Err(unknown_cluster(id)) }
     }
 
     pub(in crate::farm) async fn keep_deleting_discarded(self: &Arc<Self>) -> Infallible {

@@ -66,10 +66,16 @@ impl Leader {
     }
 
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
-        let Some(cluster) = farm.clusters.get_mut(&id) else { return };
+        let Some(cluster) = farm.clusters.get(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
         let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
-        let loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::reported));
+        let mut loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::reported));
+        match &mut loss {
+            Some(loss) if loss.is_shortage() => loss.of_host |= farm.note_shortage(id),
+            Some(_) => {}
+            None => farm.note_success(id),
+        }
+        let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         if let Some(loss) = &loss {
             (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
             cluster.reached.raise((&record).into());
@@ -160,7 +166,8 @@ impl Leader {
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);
-                self.retire(farm, id, vec![Write::put(ended_key(id), &ended_at_s)]);
+                let writes = [Write::put(ended_key(id), &ended_at_s)].into_iter().chain(farm.save_owner(id)).collect();
+                self.retire(farm, id, writes);
             }
         }
         self.controller.metrics.count(&ending.record);

@@ -4,6 +4,19 @@ use lockstep_api::{Error, ErrorKind, link::UNCOMMITTED};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// How guests' kernels, agents and the C library say that a host has run out of something that its clusters share.
+const SHORTAGES: [&str; 9] = [
+    "No space left on device",
+    "Disk quota exceeded",
+    "Too many open files",
+    "too many files are open",
+    "Resource temporarily unavailable",
+    "could not start a process",
+    "refused to start more processes",
+    "may have run out of memory",
+    "MiB are free",
+];
+
 /// Why an attempt gave no verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loss {
@@ -28,6 +41,10 @@ impl Loss {
     /// A failure that the cluster's own parts tell of. A fork is left uncommitted when its leader or a link is lost.
     pub fn reported(reason: String) -> Self {
         Self { of_host: reason == UNCOMMITTED, ..Self::own(reason) }
+    }
+
+    pub fn is_shortage(&self) -> bool {
+        SHORTAGES.iter().any(|words| self.reason.contains(words))
     }
 
     pub fn own(reason: String) -> Self {

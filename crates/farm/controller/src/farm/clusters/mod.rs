@@ -6,12 +6,14 @@ mod fork;
 mod inspector;
 mod launch;
 mod loss;
+mod owners;
 mod reached;
 mod steering;
 mod stored;
 
 pub use inspector::Inspector;
 pub use loss::Loss;
+pub use owners::Lease;
 pub use reached::Reached;
 pub use steering::Steering;
 
@@ -27,10 +29,7 @@ use lockstep_api::{
 };
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub fn unknown_cluster(id: ClusterId) -> Error {
@@ -91,8 +90,6 @@ pub struct Cluster {
     pub is_handing_in: bool,
     pub loss: Option<Loss>,
     pub owner: Option<Owner>,
-    /// The time since its owner was heard from.
-    unrenewed: Duration,
     /// Why it is to end now, with the output that it has.
     pub cut_off: Option<String>,
     /// An earlier leader placed it, and may have stored its ending.
@@ -124,7 +121,6 @@ impl Cluster {
             is_handing_in: false,
             loss: None,
             owner: None,
-            unrenewed: Duration::ZERO,
             cut_off: None,
             inherited: false,
             is_wanted: false,
@@ -169,11 +165,13 @@ impl Cluster {
             return None;
         }
         let cores = self.parts.iter().map(|part| part.load.busy_cores).sum::<Option<f64>>()?;
-        Some(Demand {
-            cores,
-            memory_bytes: self.parts.iter().map(|part| part.load.memory_bytes).sum(),
-            ..self.expected
-        })
+        Some(Demand { cores, ..self.size() })
+    }
+
+    /// Its memory and processes, as its hosts last reported them.
+    pub fn size(&self) -> Demand {
+        let sum = |of: fn(&PartLoad) -> u64| self.parts.iter().map(|part| of(&part.load)).sum();
+        Demand { memory_bytes: sum(|load| load.memory_bytes), processes: sum(|load| load.processes), ..self.expected }
     }
 }
 

@@ -10,12 +10,11 @@ use lockstep_api::{
     link::{Answer, Command, Keeping, Request},
 };
 use lockstep_episode::{Episode, derive_seed};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_LEASE_MS: u32 = 600_000;
-const OWNER_TICK: Duration = Duration::from_millis(500);
 const MAX_COPIES: u32 = 1000;
 
 fn of_a_batch(id: ClusterId, batch: &str) -> Error {
@@ -148,28 +147,6 @@ impl<'a> Steering<'a> {
         Ok(copies)
     }
 
-    pub fn renew_owner(self, name: &str) {
-        let is_theirs = |cluster: &&mut Cluster| cluster.owner.as_ref().is_some_and(|owner| owner.name == name);
-        self.leader.farm().clusters.values_mut().filter(is_theirs).for_each(|own| own.unrenewed = Duration::ZERO);
-    }
-
-    /// Time is counted in ticks, so that a controller that was stalled, or has just taken over, blames nobody.
-    pub(in crate::farm) async fn keep_watching_owners(self) -> Infallible {
-        loop {
-            tokio::time::sleep(OWNER_TICK).await;
-            let (farm, mut expired) = (&mut *self.leader.farm(), Vec::new());
-            for (id, cluster) in &mut farm.clusters {
-                let Some(owner) = &cluster.owner else { continue };
-                if cluster.unrenewed.as_millis() >= owner.lease_ms.into() {
-                    tracing::info!(cluster = %id, owner = owner.name, "removed, since its owner's lease ran out");
-                    expired.push(*id);
-                }
-                cluster.unrenewed += OWNER_TICK;
-            }
-            expired.into_iter().for_each(|id| self.leader.discard(farm, id, Vec::new()));
-        }
-    }
-
     /// A batch's cluster is only stopped. It gets the verdict `incomplete`, and the batch keeps its output.
     pub async fn remove(self, id: ClusterId) -> Result<()> {
         let live =
@@ -182,7 +159,6 @@ impl<'a> Steering<'a> {
             }
             Some((false, _)) => None,
             None if self.leader.farm().ended.contains_key(&id) => None,
-            // The store does not list a caller's cluster whose report a deposed leader wrote after it was removed.
             None => self.leader.objects().status(id).await?.batch,
         };
         if let Some(batch) = batch {

@@ -54,6 +54,7 @@ impl Leader {
         for (id, ended_at_s) in self.store().all(ENDED_FOLDER).await? {
             farm.ended.insert(id.parse()?, ended_at_s);
         }
+        self.load_owners(farm).await?;
         let mut episodes: HashMap<String, Arc<Episode>> = HashMap::new();
         for (id, ClusterRecord { origin, hosts, source, reached, owner }) in self.store().all(FOLDER).await? {
             let id = id.parse()?;
@@ -72,6 +73,7 @@ impl Leader {
                 farm.orphans.push(id);
                 continue;
             };
+            farm.lease(id, owner.clone());
             let expected = first_guess(&episode);
             let cluster = Cluster::new(origin, episode, hosts, expected);
             let recorded = Some(std::future::ready(Ok(())).boxed().shared());
@@ -91,6 +93,7 @@ impl Leader {
         if queue.is_none_or(|queue| queue.source.resumes()) {
             drop(self.record(id, &mut cluster));
         }
+        farm.lease(id, cluster.owner.clone());
         farm.clusters.insert(id, cluster);
     }
 

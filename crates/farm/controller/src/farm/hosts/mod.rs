@@ -1,5 +1,6 @@
 //! Agents: their leases, and what they report.
 
+mod crowding;
 mod link;
 
 pub use link::Link;
@@ -10,6 +11,7 @@ use super::{
     placing::Offer,
 };
 use crate::store::Write;
+use crowding::Crowding;
 use link::out_of_reach;
 use lockstep_api::{
     self as api, ClusterId, ErrorKind, HostState, Result,
@@ -47,8 +49,9 @@ pub struct Host {
     link: Option<Arc<Link>>,
     /// Counted in ticks, so that a controller that was itself stalled does not blame its agents.
     silence: Duration,
-    available_memory_bytes: u64,
-    available_disk_bytes: u64,
+    /// Its last report, without the parts.
+    load: Load,
+    crowding: Crowding,
 }
 
 pub fn key(name: &str) -> String {
@@ -57,7 +60,7 @@ pub fn key(name: &str) -> String {
 
 impl Host {
     fn new(record: HostRecord) -> Self {
-        Self { record, link: None, silence: Duration::ZERO, available_memory_bytes: 0, available_disk_bytes: 0 }
+        Self { record, link: None, silence: Duration::ZERO, load: Load::default(), crowding: Crowding::default() }
     }
 
     fn save(&self) -> [Write; 1] {
@@ -79,8 +82,23 @@ impl Host {
 
     pub fn offer(&self) -> Offer {
         let Agent { machine, cores, memory_bytes, descriptors, .. } = self.record.agent;
-        let open = self.state() == HostState::Up && self.available_disk_bytes >= LEAST_DISK_BYTES;
-        Offer { machine, cores, memory_bytes, available_bytes: self.available_memory_bytes, descriptors, open }
+        let Load { available_memory_bytes: available_bytes, available_processes, group_processes, .. } = self.load;
+        let (most_parts, open) = (self.crowding.most_parts(), self.state() == HostState::Up && self.has_disk());
+        Offer {
+            machine,
+            cores,
+            memory_bytes,
+            available_bytes,
+            descriptors,
+            available_processes,
+            group_processes,
+            most_parts,
+            open,
+        }
+    }
+
+    fn has_disk(&self) -> bool {
+        self.load.available_disk_bytes >= LEAST_DISK_BYTES
     }
 
     fn unlink(&mut self) {
@@ -199,13 +217,12 @@ impl<'a> Hosts<'a> {
         }
     }
 
-    fn take_load(self, farm: &mut Farm, name: &str, load: Load) {
+    fn take_load(self, farm: &mut Farm, name: &str, mut load: Load) {
         let Some(host) = farm.hosts.get_mut(name) else { return };
-        host.silence = Duration::ZERO;
-        host.available_memory_bytes = load.available_memory_bytes;
-        host.available_disk_bytes = load.available_disk_bytes;
+        let parts = std::mem::take(&mut load.parts);
+        (host.silence, host.load) = (Duration::ZERO, load);
         farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name) });
-        for (id, load) in load.parts {
+        for (id, load) in parts {
             let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(name)) else {
                 self.leader.disown(farm, name, id);
                 continue;
@@ -227,6 +244,7 @@ impl<'a> Hosts<'a> {
             let mut expired = Vec::new();
             for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.record.lost_at_s.is_none()) {
                 host.silence += LEASE_TICK;
+                host.crowding.tick(LEASE_TICK);
                 expired.extend((host.silence >= LEASE).then(|| name.clone()));
             }
             expired.iter().for_each(|name| self.lose_host(farm, name, "its lease ran out"));
@@ -285,7 +303,7 @@ impl<'a> Hosts<'a> {
             let (clusters, busy_cores) = work.get(name.as_str()).copied().unwrap_or_default();
             let Agent { pid, address, cores, memory_bytes, .. } = host.record.agent;
             let (name, state, address) = (name.clone(), host.state(), address.to_string());
-            let available_memory_bytes = host.available_memory_bytes;
+            let available_memory_bytes = host.load.available_memory_bytes;
             api::Host { name, pid, state, clusters, address, cores, busy_cores, memory_bytes, available_memory_bytes }
         };
         farm.hosts.iter().map(describe).collect()

@@ -31,7 +31,7 @@ pub struct Demands(HashMap<Kind, Demand>);
 /// A cluster keeps at most one core busy while it is on one host, and about one when it is spread.
 pub fn first_guess(episode: &Episode) -> Demand {
     let memory_bytes = episode.members.iter().map(|member| member.memory_bytes.min(FIRST_MEMBER_BYTES)).sum();
-    Demand { cores: 1.0, memory_bytes, members: episode.members.len() }
+    Demand { cores: 1.0, memory_bytes, processes: 2 * episode.members.len() as u64, members: episode.members.len() }
 }
 
 impl Demands {
@@ -60,6 +60,6 @@ impl Demands {
         // It rises faster than it falls, since a cluster that waits for a stalled peer looks idle.
         let weight = if measured.cores > known.cores { 0.3 } else { 0.1 };
         known.cores += (measured.cores - known.cores) * weight;
-        known.memory_bytes = known.memory_bytes.max(measured.memory_bytes);
+        *known = known.at_least(measured);
     }
 }

@@ -5,7 +5,7 @@ use crate::farm::{
     Farm,
     clusters::{Origin, Standing},
 };
-use lockstep_api::{Error, ErrorKind};
+use lockstep_api::{ClusterId, Error, ErrorKind};
 use lockstep_episode::Episode;
 use std::collections::HashMap;
 
@@ -17,6 +17,8 @@ const ENDING_CORES: f64 = 0.25;
 pub struct Plan {
     room: Room,
     names: Vec<String>,
+    /// How many processes each cluster has together with its copies.
+    groups: HashMap<ClusterId, u64>,
     /// How many clusters each batch has at work.
     pub running: HashMap<String, usize>,
 }
@@ -26,10 +28,16 @@ impl Plan {
         self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
     }
 
-    /// Takes room on these very hosts, if all of them have it. `idle` says that nothing would free any.
-    pub fn take_on(&mut self, hosts: &[String], demand: Demand, idle: bool) -> bool {
-        let hosts: Option<Vec<_>> = hosts.iter().map(|host| self.index(host)).collect();
-        hosts.is_some_and(|hosts| self.room.take_on(&hosts, demand, idle))
+    /// Takes room beside a cluster, on its hosts, if all of them have it. `idle` says that nothing would free any.
+    pub fn take_beside(&mut self, source: ClusterId, hosts: &[String], demand: Demand, idle: bool) -> bool {
+        let Some(hosts) = hosts.iter().map(|host| self.index(host)).collect::<Option<Vec<_>>>() else { return false };
+        let processes = self.groups.get(&source).unwrap_or(&0) + demand.processes;
+        let fits = |host: &usize| self.room.fits_in_group(*host, processes / hosts.len() as u64);
+        let is_taken = (idle || hosts.iter().all(fits)) && self.room.take_on(&hosts, demand, idle);
+        if is_taken {
+            self.groups.insert(source, processes);
+        }
+        is_taken
     }
 
     /// How many copies of a cluster its hosts have the descriptors for, and the host that has the fewest.
@@ -56,16 +64,20 @@ impl Plan {
 impl Farm {
     pub(in crate::farm) fn plan(&self) -> Plan {
         let room = Room::new(self.hosts.values().map(|host| host.offer()).collect());
-        let mut plan = Plan { room, names: self.hosts.keys().cloned().collect(), running: HashMap::new() };
+        let (names, (groups, running)) = (self.hosts.keys().cloned().collect(), Default::default());
+        let mut plan = Plan { room, names, groups, running };
         for (id, cluster) in &self.clusters {
             // A trunk that has been told to move on is no longer paused, though its hosts have not said so yet.
             let paused = cluster.is_paused() && self.replica(*id).is_none_or(|replica| replica.is_paused());
+            *plan.groups.entry(cluster.source.unwrap_or(*id)).or_default() +=
+                cluster.expected.at_least(cluster.size()).processes;
             let expected = cluster.expected.share(cluster.parts.len());
             for part in cluster.parts.iter().filter(|part| part.standing != Standing::Lost) {
                 let demand = match part.has_guests() {
                     true => Demand {
                         cores: if paused { 0.0 } else { part.load.busy_cores.unwrap_or(expected.cores) },
                         memory_bytes: expected.memory_bytes.saturating_sub(part.load.memory_bytes),
+                        processes: expected.processes.saturating_sub(part.load.processes),
                         ..expected
                     },
                     false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },

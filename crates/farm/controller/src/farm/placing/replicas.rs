@@ -61,6 +61,8 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
                 None => Recording::Stored { upload: task.upload_recording(head).await?, until_ns },
             })
         };
+        // Until it counts as in use, a search could delete it as its own twin.
+        let _accepting = task.accepting.read().await;
         let recording = match take().await {
             Ok(recording) => recording,
             Err(error) if error.kind == ErrorKind::Unavailable => {

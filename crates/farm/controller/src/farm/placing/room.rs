@@ -15,6 +15,7 @@ const RESERVED_MEMORY: f64 = 0.1;
 pub struct Demand {
     pub cores: f64,
     pub memory_bytes: u64,
+    pub processes: u64,
     pub members: usize,
 }
 
@@ -23,7 +24,17 @@ impl Demand {
         Self {
             cores: self.cores / parts as f64,
             memory_bytes: self.memory_bytes / parts as u64,
+            processes: self.processes.div_ceil(parts as u64),
             members: self.members.div_ceil(parts),
+        }
+    }
+
+    /// The same, but at least as large as something that has been measured.
+    pub fn at_least(self, size: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.max(size.memory_bytes),
+            processes: self.processes.max(size.processes),
+            ..self
         }
     }
 
@@ -42,6 +53,11 @@ pub struct Offer {
     pub available_bytes: u64,
     /// How many descriptors it can spare for parts.
     pub descriptors: u64,
+    pub available_processes: u64,
+    /// The most processes that a part and all its copies may have together.
+    pub group_processes: u64,
+    /// How many parts it is trusted with, after a shortage. At zero it takes no work from the queue, even if it is empty.
+    pub most_parts: usize,
     /// It may be given new work.
     pub open: bool,
 }
@@ -65,8 +81,9 @@ pub struct Room {
     offers: Vec<Offer>,
     machine_of: Vec<usize>,
     machines: Vec<Machine>,
-    /// What each host's parts have open, which also tells how many there are.
+    /// What each host's parts have open.
     descriptors: Vec<u64>,
+    parts: Vec<usize>,
 }
 
 impl Room {
@@ -78,15 +95,17 @@ impl Room {
         };
         let machine_of = offers.iter().map(&mut index_of).collect();
         let machines = (0..indexes.len()).map(|_| Machine::default()).collect();
-        Self { descriptors: vec![0; offers.len()], offers, machine_of, machines }
+        Self { descriptors: vec![0; offers.len()], parts: vec![0; offers.len()], offers, machine_of, machines }
     }
 
-    /// Counts a part. Its memory is only that which the host's own figure does not show yet.
+    /// Counts a part. Its memory and processes are only those which the host's own figures do not show yet.
     pub fn charge(&mut self, host: usize, part: Demand) {
         let machine = &mut self.machines[self.machine_of[host]];
         machine.used.cores += part.cores;
         machine.used.memory_bytes += part.memory_bytes;
+        machine.used.processes += part.processes;
         machine.parts += 1;
+        self.parts[host] += 1;
         self.descriptors[host] += part.descriptors();
     }
 
@@ -106,14 +125,25 @@ impl Room {
         let (offer, machine) = (&self.offers[host], &self.machines[self.machine_of[host]]);
         let reserved = (offer.memory_bytes as f64 * RESERVED_MEMORY) as u64;
         let has_memory = machine.used.memory_bytes + part.memory_bytes + reserved <= offer.available_bytes;
-        let has_cores = part.cores == 0.0 || machine.used.cores + part.cores <= offer.cores as f64 + SPARE_CORES;
-        has_memory && has_cores && self.descriptors[host] + part.descriptors() <= offer.descriptors
+        let has_cores = machine.used.cores + part.cores <= offer.cores as f64 + SPARE_CORES;
+        let has_processes = machine.used.processes + part.processes <= offer.available_processes;
+        let may_work = part.cores == 0.0 || has_cores && has_processes && self.parts[host] < offer.most_parts;
+        has_memory && may_work && self.descriptors[host] + part.descriptors() <= offer.descriptors
+    }
+
+    fn is_resting(&self, host: usize, part: Demand) -> bool {
+        part.cores > 0.0 && self.offers[host].most_parts == 0
+    }
+
+    /// Whether a part and its copies may have this many processes. A quarter is left for those that come and go.
+    pub fn fits_in_group(&self, host: usize, processes: u64) -> bool {
+        processes <= self.offers[host].group_processes / 4 * 3
     }
 
     /// Takes room on these very hosts, for a fork, if all of them have it. `idle` says that nothing would free any.
     pub fn take_on(&mut self, hosts: &[usize], demand: Demand, idle: bool) -> bool {
         let part = demand.share(hosts.len());
-        let fits = idle || hosts.iter().all(|host| self.has_room(*host, part));
+        let fits = hosts.iter().all(|host| !self.is_resting(*host, part) && (idle || self.has_room(*host, part)));
         if fits {
             hosts.iter().for_each(|host| self.charge(*host, part));
         }
@@ -133,6 +163,7 @@ impl Room {
         if hosts.len() < spread {
             return Err(Refusal::TooFewHosts);
         }
+        hosts.retain(|host| !self.is_resting(*host, part));
         hosts.retain(|host| self.machines[self.machine_of[*host]].parts == 0 || self.has_room(*host, part));
         if hosts.len() < spread {
             return Err(Refusal::Full);
@@ -155,10 +186,20 @@ mod tests {
     use std::collections::HashSet;
 
     const GIB: u64 = 1 << 30;
-    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, members: 1 };
+    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 10, members: 1 };
 
     fn offer(machine: u64, cores: usize) -> Offer {
-        Offer { machine, cores, memory_bytes: 100 * GIB, available_bytes: 100 * GIB, descriptors: 20_000, open: true }
+        Offer {
+            machine,
+            cores,
+            memory_bytes: 100 * GIB,
+            available_bytes: 100 * GIB,
+            descriptors: 20_000,
+            available_processes: 30_000,
+            group_processes: 8192,
+            most_parts: usize::MAX,
+            open: true,
+        }
     }
 
     fn fill(room: &mut Room, demand: Demand, spread: usize) -> Vec<Vec<usize>> {
@@ -176,6 +217,14 @@ mod tests {
         let idle = Demand { cores: 0.001, ..BUSY };
         assert_eq!(fill(&mut Room::new(vec![offer(0, 1)]), idle, 1).len(), 90);
         assert_eq!(fill(&mut Room::new(vec![Offer { descriptors: 140, ..offer(0, 1) }]), idle, 1).len(), 10);
+    }
+
+    #[test]
+    fn processes_and_past_shortages_limit_a_host_too() {
+        let fitting = |offer| fill(&mut Room::new(vec![offer]), BUSY, 1).len();
+        assert_eq!(fitting(Offer { available_processes: 35, ..offer(0, 8) }), 3);
+        assert_eq!([0, 2].map(|most_parts| fitting(Offer { most_parts, ..offer(0, 8) })), [0, 2]);
+        assert!(!Room::new(vec![Offer { most_parts: 0, ..offer(0, 8) }]).take_on(&[0], BUSY, true));
     }
 
     #[test]
@@ -201,7 +250,7 @@ mod tests {
             spread in 1..=4usize,
         ) {
             let mut room = Room::new(cores.iter().zip(0..).map(|(cores, machine)| offer(machine, *cores)).collect());
-            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0, members: 4 }, spread);
+            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0, processes: 0, members: 4 }, spread);
             assert!(!placed.is_empty());
             assert!(placed.iter().all(|hosts| hosts.iter().collect::<HashSet<_>>().len() == spread));
             for (host, cores) in cores.iter().enumerate() {

@@ -112,12 +112,13 @@ impl Round<'_> {
             let cluster = farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused())?;
             let next = open.next_for(replica).filter(|_| replica.activity == Activity::Idle)?;
             let (hosts, demand) = (cluster.hosts(), farm.demands.expected_of(cluster.kind, &cluster.episode));
-            let is_there = next.0 == replica.at_ns;
+            let (demand, is_there) = (demand.at_least(cluster.size()), next.0 == replica.at_ns);
             let needed = if is_there { demand } else { Demand { cores: demand.cores, ..Demand::default() } };
             let is_heard = |host: &String| matches!(farm.hosts[host].state(), HostState::Up | HostState::Draining);
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
             let may = (is_there || !is_needed_here) && hosts.iter().all(is_heard);
-            (may && plan.take_on(&hosts, needed, idle)).then(|| (*replica, next.0, open.slot(next), demand))
+            (may && plan.take_beside(replica.cluster, &hosts, needed, idle))
+                .then(|| (*replica, next.0, open.slot(next), demand))
         };
         let found =
             queue_of(farm, batch).waiting().find_map(|open| open.replicas.iter().find_map(|own| take(open, own)));

@@ -1,0 +1,81 @@
+"""Choosing among a farm's controllers. One that is stalled still accepts connections, so only a question shows it."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, as_completed, wait
+from functools import partial
+from typing import TypeVar
+
+import httpx
+
+T = TypeVar("T")
+
+# A farm's certificate comes from its token, and has this name whatever its address.
+EXTENSIONS = {"sni_hostname": "lockstep.invalid"}
+# A controller that answered this lately is used without a question.
+TRUST_S = 1.0
+# Longer than a takeover. After this, the request itself finds out what is wrong.
+CHOICE_PATIENCE_S = 6.0
+CHOICE_GAP_S = 0.1
+# A controller that keeps a request waiting is asked this often whether it is alive, and must say so in time.
+WATCH_GAP_S = 1.0
+STALL_S = 3.0
+
+
+def _begin(work: Callable[[], T]) -> Future[T]:
+    """An executor's threads would keep the program from ending while a controller is stalled."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(work())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name="lockstep-request", daemon=True).start()
+    return future
+
+
+class Controllers:
+    def __init__(self, http: httpx.Client, urls: list[str]) -> None:
+        self.urls = urls
+        self._http = http
+        self._chosen, self._trusted_until = urls[0], 0.0
+
+    def doubt(self) -> None:
+        self._trusted_until = 0.0
+
+    def choose(self) -> str:
+        """A controller through which the leader answers."""
+        if len(self.urls) > 1 and time.monotonic() > self._trusted_until and (url := self._first(self.urls, "v1/ping")):
+            self._chosen, self._trusted_until = url, time.monotonic() + TRUST_S
+        return self._chosen
+
+    def unless_stalled(self, url: str, work: Callable[[], T]) -> T:
+        """Waits for something from a controller, unless that stalls while another does not."""
+        if len(self.urls) == 1:
+            return work()
+        answer, others = _begin(work), [other for other in self.urls if other != url]
+        while not wait([answer], WATCH_GAP_S).done:
+            if not self._first([url], "healthz", STALL_S) and self._first(others, "healthz") and not answer.done():
+                self.doubt()
+                raise httpx.ReadTimeout(f"{url} has stalled")
+        return answer.result()
+
+    def _first(self, urls: list[str], path: str, patience_s: float = CHOICE_PATIENCE_S) -> str | None:
+        """The first of these to give any answer but "unavailable"."""
+        deadline = time.monotonic() + patience_s
+
+        def ask(url: str) -> str | None:
+            with contextlib.suppress(httpx.HTTPError):
+                while (left_s := deadline - time.monotonic()) > 0:
+                    answer = self._http.get(f"{url}/{path}", timeout=left_s, extensions=EXTENSIONS)
+                    if answer.status_code != httpx.codes.SERVICE_UNAVAILABLE:
+                        return url
+                    time.sleep(CHOICE_GAP_S)
+            return None
+
+        answers = as_completed([_begin(partial(ask, url)) for url in urls])
+        return next((url for answer in answers if (url := answer.result())), None)
