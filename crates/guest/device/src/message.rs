@@ -257,6 +257,8 @@ pub struct Boot {
     pub is_spread: bool,
     /// How late an idle member may let a timer be.
     pub slack_ns: u64,
+    /// Its command starts within this long.
+    pub skew_ns: u64,
 }
 
 /// Copies bytes in one piece. Left to itself, serde takes them one at a time.

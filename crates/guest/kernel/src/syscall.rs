@@ -150,8 +150,9 @@ pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
     }
     match find(number) {
         Some(call) => {
-            surcharge::add(surcharge::of_call_ns(call.number));
             let outcome = (call.handler)(thread, arguments);
+            let most_ns = if outcome.is_ok() { u64::MAX } else { surcharge::MOST_FOR_FAILURE_NS };
+            surcharge::add(surcharge::of_call_ns(call.number).min(most_ns));
             crate::vfs::tree::durability::catch_up();
             outcome
         }

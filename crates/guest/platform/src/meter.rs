@@ -13,9 +13,9 @@ use linux_raw_sys::general::{__NR_clock_gettime, CLOCK_MONOTONIC, CLOCK_THREAD_C
 use lockstep_device::layout::CLOCK_THREAD_TICKS;
 
 /// A lap this short cannot have waited for long enough to matter.
-const SHORT_LAP_NS: u64 = 200_000;
+const SHORT_LAP_NS: u64 = 50_000;
 /// The CPU clock also counts hand-offs, so it is read after this many of them, to keep their sum small.
-const HAND_OFFS_PER_READING: u32 = 64;
+const HAND_OFFS_PER_READING: u32 = 8;
 /// A lap may use this much with no host tick to show for it.
 const TICK_NS: u64 = 4_000_000;
 
@@ -27,6 +27,8 @@ static USED_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 pub(crate) struct Readings {
     cpu_ns: u64,
     ticked_ns: u64,
+    /// The CPU clock when the ticks were read.
+    ticks_read_ns: u64,
     /// The short laps since.
     counted_ns: u64,
     hand_offs: u32,
@@ -49,8 +51,13 @@ pub fn host_now_ns() -> u64 {
 /// Reads the CPU clocks, and returns the most that the present lap can have used.
 #[cold]
 fn read_cpu() -> u64 {
-    let (cpu_ns, ticked_ns) = (read(CLOCK_THREAD_CPUTIME_ID), read(CLOCK_THREAD_TICKS));
-    let old = private().readings.replace(Readings { cpu_ns, ticked_ns, ..Readings::default() });
+    let (cpu_ns, old) = (read(CLOCK_THREAD_CPUTIME_ID), private().readings.get());
+    // The ticks bound only a long lap, so they are read about once a tick.
+    let (ticked_ns, ticks_read_ns) = match cpu_ns.wrapping_sub(old.ticks_read_ns) {
+        ..TICK_NS => (old.ticked_ns, old.ticks_read_ns),
+        _ => (read(CLOCK_THREAD_TICKS), cpu_ns),
+    };
+    private().readings.set(Readings { cpu_ns, ticked_ns, ticks_read_ns, ..Readings::default() });
     let by_ticks_ns = (2 * ticked_ns.saturating_sub(old.ticked_ns)).max(TICK_NS);
     cpu_ns.saturating_sub(old.cpu_ns + old.counted_ns).min(by_ticks_ns)
 }

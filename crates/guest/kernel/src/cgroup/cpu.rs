@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 const DEFAULT_WEIGHT: u64 = 100;
 
 /// The root is not charged while it is the only group, so it goes by the scheduler's count.
-pub(super) static BUSY_AT_BOOT_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+pub(super) static USED_AT_BOOT_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 #[derive(Clone, Copy)]
 pub struct Settings {
@@ -145,7 +145,7 @@ pub fn most_deserving(queue: &VecDeque<Rc<Task>>) -> usize {
 impl Cgroup {
     pub fn cpu_counts(&self) -> Counts {
         let counts = self.cpu.counts.get();
-        if self.is_root() { Counts { used_ns: sched::busy_ns() - BUSY_AT_BOOT_NS.get(), ..counts } } else { counts }
+        if self.is_root() { Counts { used_ns: sched::cpu_ns() - USED_AT_BOOT_NS.get(), ..counts } } else { counts }
     }
 
     pub fn set_cpu_settings(self: &Rc<Self>, new: Settings) {

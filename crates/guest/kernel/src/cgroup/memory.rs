@@ -157,7 +157,7 @@ impl Cgroup {
 
     /// The memory of its processes and of those below, apart from files.
     pub fn anonymous_bytes(self: &Rc<Self>) -> u64 {
-        sched::measured(|| process::total_bytes(&self.all_living()))
+        sched::measured(|| sched::off_the_clock(|| process::total_bytes(&self.all_living())))
     }
 
     fn watcher(&self, thread: &Thread, occasion: Occasion) -> u64 {

@@ -82,7 +82,7 @@ pub fn root() -> Rc<Cgroup> {
 pub fn power_off() {
     ROOT.take().subtree().iter().for_each(|group| drop(group.children.take()));
     IS_DIVIDED.set(false);
-    cpu::BUSY_AT_BOOT_NS.set(sched::busy_ns());
+    cpu::USED_AT_BOOT_NS.set(sched::cpu_ns());
 }
 
 /// Whether there have been any groups but the root since the boot.

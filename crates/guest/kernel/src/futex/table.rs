@@ -7,8 +7,8 @@ const BUCKET_BITS: u32 = 6;
 pub(super) const ANY: u32 = u32::MAX;
 
 /// Waiters by the hash of their key, oldest first. Buckets keep their room, so a wait allocates nothing.
-type Bucket = RefCell<Vec<Waiter>>;
-static BUCKETS: Global<[Bucket; 1 << BUCKET_BITS]> = Global::new([const { RefCell::new(Vec::new()) }; _]);
+type Bucket = RefCell<VecDeque<Waiter>>;
+static BUCKETS: Global<[Bucket; 1 << BUCKET_BITS]> = Global::new([const { RefCell::new(VecDeque::new()) }; _]);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Key {
@@ -71,7 +71,7 @@ impl Default for FutexState {
 /// Sleeps until one of the words is woken, and gives its index.
 pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline: Deadline) -> Result {
     for (index, &key) in keys.iter().enumerate() {
-        key.bucket().borrow_mut().push(Waiter { key, bitset, index, thread: thread.to_rc() });
+        key.bucket().borrow_mut().push_back(Waiter { key, bitset, index, thread: thread.to_rc() });
     }
     let outcome = loop {
         match (deadline.block(thread), thread.futex.woken_by.take()) {
@@ -92,22 +92,26 @@ pub(super) fn wait(thread: &Thread, keys: &[Key], bitset: u32, deadline: Deadlin
 
 /// Returns how many it woke. A stopped or dying waiter cannot use a wake-up, so it does not count.
 pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
-    let mut count = 0;
-    key.bucket().borrow_mut().retain(|waiter| {
-        let thread = &waiter.thread;
-        let chosen = count < most && waiter.key == key && waiter.bitset & bitset != 0;
-        if chosen && thread.futex.woken_by.get().is_none() {
-            thread.futex.woken_by.set(Some(waiter.index));
+    let (mut bucket, mut at, mut count) = (key.bucket().borrow_mut(), 0, 0);
+    // It looks no further than it must, since thousands may wait on one word.
+    while count < most
+        && let Some(skipped) = bucket.range(at..).position(|waiter| waiter.key == key && waiter.bitset & bitset != 0)
+    {
+        at += skipped;
+        let Waiter { thread, index, .. } = bucket.remove(at).expect("it was found");
+        if thread.futex.woken_by.get().is_none() {
+            thread.futex.woken_by.set(Some(index));
             thread.task.wake();
             count += usize::from(!thread.task.is_held() && !thread.is_ending());
         }
-        !chosen
-    });
+    }
     count
 }
 
 pub(super) fn requeue(from: Key, to: Key, most: usize) -> usize {
-    let moved: Vec<_> = from.bucket().borrow_mut().extract_if(.., |waiter| waiter.key == from).take(most).collect();
+    let mut waiters = Vec::from(from.bucket().take());
+    let moved: Vec<_> = waiters.extract_if(.., |waiter| waiter.key == from).take(most).collect();
+    from.bucket().replace(waiters.into());
     moved.iter().for_each(|waiter| waiter.thread.futex.was_moved.set(true));
     let count = moved.len();
     to.bucket().borrow_mut().extend(moved.into_iter().map(|waiter| Waiter { key: to, ..waiter }));

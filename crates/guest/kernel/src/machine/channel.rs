@@ -98,7 +98,7 @@ impl Channel {
             (Some(self.end(None)), self.end(Some(Stream::Stdout)), self.end(Some(Stream::Stderr)));
         let channel = self.clone();
         let on_exit = Box::new(move |code| channel.finish(Ok(code)));
-        self.session.set(Some(process::launch(Launch { command, stdin, stdout, stderr, on_exit, delay_ns: 0 })));
+        self.session.set(Some(process::launch(Launch { command, stdin, stdout, stderr, on_exit, prelude: || {} })));
     }
 
     fn spawn(&self, work: impl FnOnce() + 'static) {

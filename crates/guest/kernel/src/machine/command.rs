@@ -5,13 +5,16 @@ use crate::{
     entropy,
     prelude::*,
     process::{self, Launch, Status},
-    sched::{self, TaskKind, clock},
+    sched::{self, NEVER, Task, TaskKind, Timer, Woken, clock},
 };
 use linux_raw_sys::general::SIGKILL;
 use lockstep_device::{FromGuest, Stream};
 
 /// Counts the command's starts and kills. An exit is the command's own only if this has not moved since its start.
 static RUN: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// The command's thread, until its skew has passed.
+static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 
 pub(super) fn start() {
     let run = next_run();
@@ -24,10 +27,27 @@ pub(super) fn start() {
         }
     });
     let (stdout, stderr) = (console::open(Stream::Stdout), console::open(Stream::Stderr));
-    let boot = power::boot();
-    // Programs seed their generators from the clock, so members that boot together start in different microseconds.
-    let delay_ns = u64::from(boot.index) * 1000 + entropy::random::<u64>() % 1000;
-    process::launch(Launch { command: boot.command.clone(), stdin: None, stdout, stderr, on_exit, delay_ns });
+    let command = power::boot().command.clone();
+    process::launch(Launch { command, stdin: None, stdout, stderr, on_exit, prelude: wait_out_skew });
+}
+
+/// Machines that are switched on together do not start together, so the seed says who is first.
+fn wait_out_skew() {
+    let (boot, task) = (power::boot(), sched::current());
+    // Programs seed their generators from the clock, so no two such members start in the same microsecond.
+    let round_ns = boot.members.len() as u64 * 1000;
+    let rounds = entropy::below((boot.skew_ns / round_ns).max(1));
+    let delay_ns = rounds * round_ns + u64::from(boot.index) * 1000 + entropy::below(1000);
+    let end = Timer::new(end_skew);
+    end.set(clock::now() + delay_ns);
+    STARTING.replace(Some(task));
+    while STARTING.borrow().is_some() && sched::block(NEVER) == Woken::Notified {}
+    STARTING.take();
+}
+
+/// Lets a command that has yet to start go now.
+pub(super) fn end_skew() {
+    STARTING.take().iter().for_each(Task::wake);
 }
 
 /// A relaunch waits until the killed processes are gone, since they hold ports and locks. As on Linux, one that waits

@@ -1,6 +1,6 @@
 //! The agent's messages, each of which takes effect at its own time.
 
-use super::{channel, command, copy, power, requests};
+use super::{channel, command, copy, jitter::Jitter, power, requests};
 use crate::{
     entropy, mm, net,
     prelude::*,
@@ -27,6 +27,7 @@ struct Inbox {
     orders: Queue,
     /// Ranked by sender.
     packets: Queue,
+    jitter: RefCell<Jitter>,
     buffer: RefCell<Vec<u8>>,
     is_frozen: Cell<bool>,
     copying: Cell<Option<copy::Copying>>,
@@ -35,6 +36,7 @@ struct Inbox {
 static INBOX: Global<Inbox> = Global::new(Inbox {
     orders: RefCell::new(VecDeque::new()),
     packets: RefCell::new(VecDeque::new()),
+    jitter: RefCell::new(Jitter::EMPTY),
     buffer: RefCell::new(Vec::new()),
     is_frozen: Cell::new(false),
     copying: Cell::new(None),
@@ -54,6 +56,11 @@ fn take_due(queue: &Queue) -> Option<Vec<u8>> {
     queue.borrow_mut().pop_front_if(|entry| entry.at_ns <= clock::now()).map(|entry| entry.bytes)
 }
 
+#[inline]
+fn landing_ns() -> u64 {
+    INBOX.jitter.borrow().next_ns()
+}
+
 fn note_next() {
     clock::set_next_arrival(next_ns());
 }
@@ -66,14 +73,14 @@ pub(super) fn is_frozen() -> bool {
 
 #[inline]
 pub(super) fn next_ns() -> u64 {
-    first_ns(&INBOX.orders).min(if is_frozen() { NEVER } else { first_ns(&INBOX.packets) })
+    first_ns(&INBOX.orders).min(if is_frozen() { NEVER } else { first_ns(&INBOX.packets).min(landing_ns()) })
 }
 
 /// The next message that is not a plain acknowledgement.
 #[inline]
 pub(super) fn next_waking_ns() -> u64 {
     let packet_ns = INBOX.packets.borrow().iter().find(|entry| !entry.is_ack).map_or(NEVER, |entry| entry.at_ns);
-    first_ns(&INBOX.orders).min(packet_ns)
+    first_ns(&INBOX.orders).min(packet_ns).min(if is_frozen() { NEVER } else { landing_ns() })
 }
 
 /// Takes a member that has let acknowledgements wait through those that came before it wakes, each at its own time.
@@ -118,13 +125,20 @@ pub(super) fn collect() {
 
 pub(super) fn obey_due_orders() {
     while let Some(bytes) = take_due(&INBOX.orders) {
-        obey(decode::<Delivery>(&mut &bytes[..]).expect("it was decoded before").message);
+        sched::off_the_clock(|| obey(decode::<Delivery>(&mut &bytes[..]).expect("it was decoded before").message));
     }
     note_next();
 }
 
 pub(super) fn receive_due_packets() {
-    while let Some(bytes) = take_due(&INBOX.packets) {
+    let next_due = || INBOX.packets.borrow_mut().pop_front_if(|entry| entry.at_ns <= clock::now());
+    while let Some(Entry { rank: from, is_ack, bytes, .. }) = next_due() {
+        // An acknowledgement that wakes nobody must arrive when the agent says that it does.
+        let delay_ns = if is_ack { 0 } else { Jitter::draw_ns(from) };
+        INBOX.jitter.borrow_mut().hold(from, clock::now() + delay_ns, bytes);
+    }
+    let next_landed = || INBOX.jitter.borrow_mut().release(clock::now());
+    while let Some(bytes) = next_landed() {
         if power::is_on() {
             net::receive(&bytes);
         }
@@ -138,11 +152,12 @@ fn obey(message: ToGuest) {
         ToGuest::PowerOff { lose_unsynced } => {
             // What waited for a frozen member must not be answered now.
             while take_due(&INBOX.packets).is_some() {}
+            INBOX.jitter.replace(Jitter::EMPTY);
             INBOX.is_frozen.set(false);
             power::switch_off(lose_unsynced);
         }
         ToGuest::Freeze(is_frozen) => {
-            sched::end_slice();
+            sched::end_slices();
             INBOX.is_frozen.set(is_frozen);
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
@@ -155,6 +170,8 @@ fn obey(message: ToGuest) {
         ToGuest::Forked => mm::remap_shared(),
         ToGuest::Branched { entropy, name } => {
             entropy::seed(entropy);
+            sched::dice::reseed();
+            command::end_skew();
             name.into_iter().for_each(power::set_branch);
         }
         ToGuest::Recorded(bytes) => sched::add_to_follow(bytes),

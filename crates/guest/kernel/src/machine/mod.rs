@@ -5,6 +5,7 @@ mod command;
 mod console;
 mod copy;
 mod inbox;
+mod jitter;
 mod outbox;
 mod power;
 mod requests;

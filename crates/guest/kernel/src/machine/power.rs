@@ -40,6 +40,7 @@ pub(super) fn slack_ns() -> u64 {
 pub(super) fn switch_on(boot: Boot) {
     switch_off(Some(false));
     entropy::seed(boot.entropy);
+    sched::dice::reseed();
     clock::boot(boot.epoch_ns);
     sched::start_charging(boot.free_computing, boot.is_spread);
     set_branch(&boot.branch);

@@ -7,7 +7,7 @@ use super::{inbox, outbox, power, requests};
 use crate::{
     mm, net,
     prelude::*,
-    sched::{self, Demand, NEVER, clock, timer},
+    sched::{self, Demand, LONG_CHARGE_NS, NEVER, clock, timer},
 };
 use lockstep_device::{BASE_LATENCY_NS, Passage, TurnKind, Yield};
 use lockstep_platform::{
@@ -17,8 +17,6 @@ use lockstep_platform::{
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
 const REPORT_EVERY_NS: u64 = 250_000_000;
-/// A thread that owes this much is computing. Acknowledgements do not wait for it, and the others need not either.
-const LONG_DEBT_NS: u64 = 50_000;
 
 /// The kernel's entry point.
 pub fn run() -> ! {
@@ -35,7 +33,7 @@ pub fn run() -> ! {
                 if core::mem::take(&mut status.lets_acks_wait) != 0 {
                     inbox::receive_waiting_acks(window.limit_ns());
                 }
-                stand_still(window.limit_ns());
+                sched::off_the_clock(|| stand_still(window.limit_ns()));
                 status.due_ns = if inbox::is_frozen() { inbox::next_ns() } else { clock::now() };
                 status.busy_until_ns = 0;
             }
@@ -73,13 +71,17 @@ pub fn run() -> ! {
 fn stand_still(at_ns: u64) {
     clock::set_limit(at_ns);
     while clock::now() < at_ns && !inbox::is_frozen() {
-        sched::end_expired_slice();
-        let Demand::Pay(_) = sched::demand() else { break };
-        sched::pay(at_ns);
+        sched::end_expired_slices();
+        let Demand::Pay(owed_ns) = sched::demand() else { break };
+        sched::pay(at_ns.min(clock::now() + owed_ns));
     }
     clock::advance_to(at_ns);
     inbox::obey_due_orders();
     sched::run_services();
+}
+
+fn pay(owed_ns: u64) {
+    sched::pay((clock::now() + owed_ns).min(clock::next_event_ns()).min(clock::limit_ns()));
 }
 
 struct Turn<'a> {
@@ -132,7 +134,7 @@ impl<'a> Turn<'a> {
         }
         timer::fire_due();
         sched::run_services();
-        if sched::end_expired_slice() {
+        if sched::end_expired_slices() {
             net::flush();
         }
         match sched::demand() {
@@ -140,15 +142,16 @@ impl<'a> Turn<'a> {
                 self.woke_host_ns = None;
                 sched::run();
             }
-            Demand::Pay(owed_ns) if owed_ns < LONG_DEBT_NS => sched::pay(clock::next_event_ns().min(clock::limit_ns())),
+            Demand::Pay(owed_ns) if owed_ns < LONG_CHARGE_NS => pay(owed_ns),
+            // Acknowledgements do not wait for a member that computes, and the other members need not either.
             _ if net::flush() => {}
-            Demand::Pay(_) => {
-                let (free_ns, busy_until_ns) = sched::paid_by_ns();
-                let due_ns = free_ns.min(clock::next_event_ns());
-                if due_ns >= clock::limit_ns() {
-                    return Some((due_ns, busy_until_ns));
+            Demand::Pay(owed_ns) => {
+                if clock::next_event_ns() >= clock::limit_ns()
+                    && let Some((free_ns, busy_until_ns)) = sched::paid_by_ns(clock::limit_ns())
+                {
+                    return Some((free_ns.min(clock::next_event_ns()), busy_until_ns));
                 }
-                sched::pay(clock::next_event_ns().min(clock::limit_ns()));
+                pay(owed_ns);
             }
             Demand::None if requests::is_flushing() => return self.wait(timer::earliest()),
             Demand::None => return self.wait(timer::wake_ns(power::slack_ns())),
@@ -166,6 +169,7 @@ impl<'a> Turn<'a> {
             return Some((due_ns, 0));
         }
         self.note_computed();
+        let idle_since_ns = clock::now();
         // What ran before a long gap is paid for by it.
         let idle_host_ns = match self.woke_host_ns {
             Some(_) => Some(page.window.handed_over_host_ns()),
@@ -182,7 +186,7 @@ impl<'a> Turn<'a> {
             inbox::receive_waiting_acks(due_ns);
         }
         clock::advance_to(due_ns);
-        sched::note_woken(timer_ns <= arrival_ns);
+        sched::note_woken(timer_ns <= arrival_ns, due_ns.saturating_sub(idle_since_ns));
         None
     }
 }

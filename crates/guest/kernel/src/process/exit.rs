@@ -37,7 +37,7 @@ pub fn kill(process: &Process, status: Status) {
 impl Thread {
     /// Whether its end would be its process's.
     pub fn is_last(&self) -> bool {
-        self.process.threads.borrow().iter().filter(|other| !other.is_ending()).count() == 1
+        self.process.threads.borrow().iter().filter(|other| !other.is_ending()).take(2).count() == 1
     }
 
     /// Makes it unwind.
@@ -63,11 +63,13 @@ pub(super) fn end_thread(thread: &Thread) {
     thread.files.replace(FdTable::new(0));
     thread.task.set_space(None);
     process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
-    process.threads.borrow_mut().retain(|other| other.tid() != thread.tid());
+    process.threads.borrow_mut().retain(|other| !core::ptr::eq(&**other, thread));
     if thread.tid() != process.pid {
         thread.numbers().set_thread(None);
     }
-    signal::retarget(process);
+    if !process.signals.pending().is_empty() {
+        signal::retarget(process);
+    }
     hand_on_children(thread);
     if let State::Dying(status) = process.state()
         && process.threads.borrow().is_empty()
@@ -82,7 +84,9 @@ pub(super) fn end_thread(thread: &Thread) {
 
 /// As on Linux, the parent whose death a child can ask to hear of is one thread.
 fn hand_on_children(thread: &Thread) {
-    let heir = thread.process.threads().into_iter().min_by_key(|other| other.is_ending());
+    let threads = thread.process.threads.borrow();
+    let heir = threads.iter().find(|other| !other.is_ending()).or(threads.first()).cloned();
+    drop(threads);
     for child in thread.process.children() {
         // An adopted child counts as the first thread's.
         let maker = child.maker.borrow().upgrade().filter(|maker| maker.process.pid == thread.process.pid);
@@ -160,6 +164,7 @@ pub fn notify_parent(process: &Process, status: Status) {
     };
     let signal = if ended { process.exit_signal.get() } else { SIGCHLD };
     if signal != 0 && parent.signals.hears_of_child(signal, ended) {
+        parent.signals.offer_first_to(process.maker.borrow().clone(), signal);
         let _ = signal::send(&parent, None, Info::of_child(signal, process, status, &parent));
     }
     if ended && signal == SIGCHLD && parent.signals.leaves_no_zombies() {

@@ -20,8 +20,8 @@ use lockstep_platform::UserContext;
 
 /// A command that the machine starts, in a session of its own, with the boot's environment and working folder.
 pub struct Launch {
-    /// How long it computes before its first instruction.
-    pub delay_ns: u64,
+    /// What its thread does before its first instruction.
+    pub prelude: fn(),
     /// The program is looked up in `PATH`.
     pub command: Vec<String>,
     /// `/dev/null` if there is none.
@@ -35,7 +35,7 @@ pub struct Launch {
 
 /// Starts a command and returns its process id. It may be called outside any task.
 pub fn launch(launch: Launch) -> u32 {
-    let Launch { command, stdin, stdout, stderr, on_exit, delay_ns } = launch;
+    let Launch { command, stdin, stdout, stderr, on_exit, prelude } = launch;
     let namespaces = ns::initial();
     let pid = namespaces.pid.new_pid().expect("the kernel is the first process here, and never ends");
     let process = Rc::new(Process { on_exit: Cell::new(Some(on_exit)), ..Process::new(pid.clone()) });
@@ -53,13 +53,13 @@ pub fn launch(launch: Launch) -> u32 {
         if thread.is_ending() {
             return;
         }
-        thread.task.charge_ns.set(delay_ns);
         if let Err(why) = start(thread, &command, stdin, [stdout, stderr.clone()]) {
             let text = format!("cannot start `{}`: {why}", command.first().map_or("", String::as_str));
             let _ = stderr.write(None, &mut Reader::kernel(format!("{text}\n").as_bytes()));
             machine::notice(&text);
             kill(&thread.process, Status::Exited(127));
         }
+        prelude();
     });
     pid.id()
 }

@@ -15,6 +15,18 @@ use lockstep_platform::map;
 /// Of a longer mapping, only this much at each end is measured. Sanitizers map terabytes, which would take seconds.
 const MEASURED_END_BYTES: usize = 16 << 30;
 
+/// A sample stands for this much of its process's CPU time, in which it could touch a few MiB, and for this much cluster time.
+const SAMPLE_CPU_NS: u64 = 2_000_000;
+const SAMPLE_AGE_NS: u64 = 1_000_000_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    mapped_bytes: usize,
+    resident_bytes: usize,
+    cpu_ns: u64,
+    at_ns: u64,
+}
+
 /// Which processes may share private pages through forks.
 #[derive(Clone, Default)]
 pub struct Lineage {
@@ -50,19 +62,24 @@ impl Process {
         Lineage { inherited_bytes, ..self.lineage.borrow().clone() }
     }
 
-    /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands for 20 ms of CPU time.
+    /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands while little can have changed.
     pub fn recent_memory_bytes(&self) -> (usize, usize) {
         let Some(space) = self.space() else { return (0, 0) };
-        if self.cpu_ns() >= self.memory_sample.get().1 {
-            let mapped = space.regions().iter().map(|region| region.end - region.start).sum();
-            self.memory_sample.set(((mapped, self.resident_bytes()), self.cpu_ns() + 20_000_000));
-        }
-        self.memory_sample.get().0
+        let mapped_bytes = space.regions().iter().map(|region| region.end - region.start).sum();
+        let (cpu_ns, at_ns) = (self.cpu_ns(), sched::clock::now());
+        let stands = |old: &Sample| {
+            let is_fresh = cpu_ns < old.cpu_ns + SAMPLE_CPU_NS && at_ns < old.at_ns + SAMPLE_AGE_NS;
+            old.mapped_bytes == mapped_bytes && (is_fresh || cpu_ns == old.cpu_ns)
+        };
+        let take = || Sample { mapped_bytes, resident_bytes: self.resident_bytes(), cpu_ns, at_ns };
+        let sample = self.memory_sample.get().filter(stands).unwrap_or_else(take);
+        self.memory_sample.set(Some(sample));
+        (mapped_bytes, sample.resident_bytes)
     }
 
     /// Its private memory that is in use, for a program to see.
     pub fn resident_bytes(&self) -> usize {
-        let bytes = sched::measured(|| self.measure_resident_bytes() as u64) as usize;
+        let bytes = sched::measured(|| sched::off_the_clock(|| self.measure_resident_bytes() as u64)) as usize;
         self.peak_bytes.update(|peak| peak.max(bytes));
         bytes
     }

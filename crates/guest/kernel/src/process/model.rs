@@ -100,8 +100,7 @@ pub struct Process {
     pub(super) children_cpu_ns: Cell<u64>,
     pub(super) lineage: RefCell<Lineage>,
     pub(super) peak_bytes: Cell<usize>,
-    /// Its mapped and resident bytes, and the CPU time until which those figures stand.
-    pub(super) memory_sample: Cell<((usize, usize), u64)>,
+    pub(super) memory_sample: Cell<Option<super::memory::Sample>>,
     /// Announces that one of its threads ended, and `HUP` when it is reaped.
     pub(super) endings: WaitQueue,
     /// Announces each child's [`Status`].

@@ -7,20 +7,14 @@ use crate::{
     sched, signal, syscall,
     trap::{self, Event},
 };
-use linux_raw_sys::general::__NR_rt_sigreturn;
 use lockstep_platform::Registers;
 
 pub(super) fn run(thread: &Thread) {
     let traced = machine::boot().strace;
     let (task, mut unfinished) = (&thread.task, None);
-    // The rest of a charge that a handler has interrupted.
-    let mut put_off_ns = 0;
     loop {
         // Signals come first, or another thread might take the one for which a call gave up its wait.
         if task.is_interrupted() || unfinished.is_some() {
-            if signal::has_handler_due(thread) {
-                put_off_ns = task.charge_ns.take();
-            }
             signal::deliver(thread, unfinished.take());
             if thread.is_ending() {
                 return exit::end_thread(thread);
@@ -41,9 +35,6 @@ pub(super) fn run(thread: &Thread) {
                 let &mut Registers { rax: number, rdi, rsi, rdx, r10, r8, r9, .. } = context.registers();
                 let arguments = [rdi, rsi, rdx, r10, r8, r9];
                 drop(context);
-                if number == u64::from(__NR_rt_sigreturn) {
-                    task.charge_ns.set(core::mem::take(&mut put_off_ns));
-                }
                 let serve = if traced { trace::dispatch } else { syscall::dispatch };
                 let value = match serve(thread, number, &arguments) {
                     Ok(value) => value as u64,

@@ -68,7 +68,7 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
             let burst = LongBurst { thread, used_ns: 0, unspent_ns: 0, has_paid: false, reached: &reached };
             burst.run(recorded, &|| reached.take().unwrap_or_else(run_on))
         }
-        trap => end(&thread.task, trap, false),
+        trap => end(thread, trap, false),
     }
 }
 
@@ -78,12 +78,14 @@ fn recorded_progress_ns() -> Option<u64> {
 }
 
 #[inline]
-fn end(task: &Task, trap: Trap, is_early: bool) -> End {
-    let charge_ns = charge::end_burst();
-    if charge_ns == 0 && !is_early {
+fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
+    let (task, is_call) = (&thread.task, matches!(trap, Trap::DirectCall | Trap::DispatchedCall));
+    let charge_ns = charge::end_burst(task, is_call.then(|| thread.context.borrow_mut().registers().rax));
+    if is_early {
+        task.charge_ns.update(|total| total + charge_ns);
+    } else if charge_ns == 0 || charge::pay_in_place(task, charge_ns) {
         return End::Trap(trap);
     }
-    task.charge_ns.update(|total| total + charge_ns);
     End::Early(trap)
 }
 
@@ -138,7 +140,7 @@ impl LongBurst<'_> {
                 self.note_running();
                 match run_on() {
                     Trap::Tick => {}
-                    trap => return end(task, trap, false),
+                    trap => return end(self.thread, trap, false),
                 }
             }
         }
@@ -215,7 +217,7 @@ impl LongBurst<'_> {
         while measured::is_following() || (used_ns < WATCHDOG_NS && !PREEMPTS_FREELY.get()) {
             match run_on() {
                 Trap::Tick => used_ns += charge::sample(),
-                trap => return end(task, trap, true),
+                trap => return end(self.thread, trap, true),
             }
         }
         if !PREEMPTS_FREELY.get() {
@@ -223,7 +225,7 @@ impl LongBurst<'_> {
             // Stepping is not the program's own work.
             meter::restart();
             let why = match search {
-                Search::Ended(trap) => return end(task, trap, true),
+                Search::Ended(trap) => return end(self.thread, trap, true),
                 Search::Planted => "a loop that had no counter yet",
                 Search::Failed => "a loop that cannot be given a counter, such as one in generated code",
             };

@@ -1,26 +1,58 @@
 //! Charging for computing: run first, and pay afterwards.
 //!
-//! The host's CPU time that is not yet on the clock is debt. Time that passes for any other reason pays it off, so a
-//! member that mostly waits is never charged. Once the debt is large, the running thread must pay it before it goes on.
+//! The host's CPU time that is not yet on the clock is debt, and belongs to the process that used it. Once there is enough,
+//! its running thread must pay before it goes on. Idle time pays what is left over, which still counts as CPU time.
 
 use super::{
-    clock, cpu,
+    Task, clock, cpu,
     measured::{self, Entry},
+    sampling::{self, Sampler, Step},
 };
 use crate::prelude::*;
 use lockstep_platform::{meter, timer, turn::cluster_page};
 
-const DUE_DEBT_NS: i64 = 2_000_000;
-/// The debt is brought up to date after about this much CPU time, going by how long the latest steps took.
-const SAMPLE_EVERY_NS: u64 = 250_000;
-const MOST_FREE_STEPS: u64 = 512;
+const DUE_DEBT_NS: u64 = 50_000;
+/// Work that idle time has paid for is logged, and becomes CPU time, once there is this much.
+const DUE_OFF_CLOCK_NS: u64 = 500_000;
+/// What a sample adds to the lap that it ends.
+const SAMPLE_NS: u64 = 250;
 /// On several hosts, charges end near multiples of this, so that busy members meet in one window and run side by side.
 const GRID_NS: u64 = 2_000_000;
 /// They still end this far apart, or programs would read the same time and seed their generators alike.
 const GRID_SPREAD_NS: u64 = 100_000;
+/// There, a member that stays busy may owe this share of its busy spell, up to the grid's size.
+const SPELLS_PER_DEBT: u64 = 8;
 /// With free computing, a thread that never waits pays up to this many times the fixed costs, or a loop that is
 /// paced by the clock would go round far more often than on Linux.
 const MOST_HASTE: u32 = 64;
+
+/// What the threads of one address space owe. Passing the CPU among them then needs no reading of the host's clock.
+#[derive(Default)]
+pub(super) struct Tab {
+    /// Below zero by what was paid in advance.
+    debt_ns: Cell<i64>,
+    /// What idle time has paid, and no thread's CPU time has yet.
+    off_clock_ns: Cell<u64>,
+    /// The member's idle time when one of them last ran.
+    idle_seen_ns: Cell<u64>,
+    sampler: Sampler,
+}
+
+impl Tab {
+    #[inline]
+    fn owed_ns(&self) -> u64 {
+        self.debt_ns.get().max(0).cast_unsigned()
+    }
+
+    #[inline]
+    fn note_paid(&self, paid_ns: u64) {
+        self.debt_ns.update(|debt_ns| debt_ns.saturating_sub_unsigned(paid_ns));
+    }
+}
+
+pub(super) fn new_tab() -> Rc<Tab> {
+    Rc::new(Tab { idle_seen_ns: BOOKS.idle_ns.clone(), ..Tab::default() })
+}
 
 struct Books {
     is_free: Cell<bool>,
@@ -28,17 +60,18 @@ struct Books {
     /// How long computing takes. Floating point would disturb a program's rounding mode and flags, which stay in the CPU.
     percent: Cell<u64>,
     haste: Cell<u32>,
-    /// Below zero by what was paid in advance.
-    debt_ns: Cell<i64>,
-    /// Time up to this reading has been set against the debt.
-    settled_ns: Cell<u64>,
-    /// The step of the last sample, and how many to leave before the next.
-    sampled_step: Cell<u64>,
-    free_steps: Cell<u64>,
-    /// All that has been added to the debt since that step.
-    booked_ns: Cell<u64>,
-    /// What Linux would have spent beyond what is measured, since the last booking.
+    /// The tab that what is measured goes on, unless that is Lockstep's own work.
+    tab: RefCell<Option<Rc<Tab>>>,
+    is_own_work: Cell<bool>,
+    /// While a task runs, the reading up to which its fixed costs are in `fixed_ns`.
+    counted_ns: Cell<Option<u64>>,
+    /// Since the last booking: the fixed costs paid, and what Linux would have spent beyond what is measured.
+    fixed_ns: Cell<u64>,
     surcharge_ns: Cell<u64>,
+    /// All the member's idle time, how far into it debts have been paid, and when it last ended.
+    idle_ns: Cell<u64>,
+    idle_spent_ns: Cell<u64>,
+    busy_since_ns: Cell<u64>,
 }
 
 static BOOKS: Global<Books> = Global::new(Books {
@@ -46,23 +79,36 @@ static BOOKS: Global<Books> = Global::new(Books {
     on_grid: Cell::new(false),
     percent: Cell::new(100),
     haste: Cell::new(1),
-    debt_ns: Cell::new(0),
-    settled_ns: Cell::new(0),
-    sampled_step: Cell::new(0),
-    free_steps: Cell::new(1),
-    booked_ns: Cell::new(0),
+    tab: RefCell::new(None),
+    is_own_work: Cell::new(false),
+    counted_ns: Cell::new(None),
+    fixed_ns: Cell::new(0),
     surcharge_ns: Cell::new(0),
+    idle_ns: Cell::new(0),
+    idle_spent_ns: Cell::new(0),
+    busy_since_ns: Cell::new(0),
 });
+
+#[inline]
+fn with_tab<T: Default>(work: impl FnOnce(&Tab) -> T) -> T {
+    BOOKS.tab.borrow().as_deref().map(work).unwrap_or_default()
+}
 
 pub fn start_charging(is_free: bool, is_spread: bool) {
     BOOKS.is_free.set(is_free);
     BOOKS.on_grid.set(is_spread);
-    BOOKS.debt_ns.set(0);
+    BOOKS.tab.take();
     set_haste(1);
 }
 
 pub(super) fn is_free() -> bool {
     BOOKS.is_free.get()
+}
+
+/// Whether charges come from the host's clock.
+#[inline]
+fn is_measuring() -> bool {
+    !is_free() && !measured::is_following()
 }
 
 /// Makes computing take this share of its usual time. It outlasts a power-off.
@@ -82,18 +128,61 @@ pub(super) fn note_whole_slice() {
     }
 }
 
-/// The member has been idle up to now.
+/// The member has been idle for this long, up to now.
 #[inline]
-pub(super) fn note_idle() {
+pub(super) fn note_idle(idle_ns: u64) {
     if BOOKS.haste.get() > 1 {
         set_haste(1);
     }
-    book(meter::take_used_ns());
+    book_laps();
+    BOOKS.idle_ns.update(|total| total + idle_ns);
+    BOOKS.busy_since_ns.set(clock::now());
 }
 
-/// A charge is paying for its own debt, and for no other.
-pub(super) fn note_charged(paid_ns: u64) {
-    BOOKS.settled_ns.update(|settled_ns| settled_ns + paid_ns);
+/// A task's code is about to go on, in its own host process. Moving there has ended a lap.
+#[inline]
+pub(super) fn note_resumed(task: &Task) {
+    count_fixed_costs();
+    BOOKS.counted_ns.set(Some(clock::now()));
+    let Some(tab) = &*task.tab.borrow() else { return };
+    if !BOOKS.tab.borrow().as_ref().is_some_and(|open| Rc::ptr_eq(open, tab)) {
+        open(tab);
+    }
+    let idle_ns = BOOKS.idle_ns.get();
+    // No two processes are paid for by the same idle time.
+    let from_ns = tab.idle_seen_ns.replace(idle_ns).max(BOOKS.idle_spent_ns.get());
+    let paid_ns = tab.owed_ns().min(idle_ns - from_ns);
+    if paid_ns > 0 {
+        BOOKS.idle_spent_ns.set(from_ns + paid_ns);
+        tab.note_paid(paid_ns);
+        tab.off_clock_ns.update(|total| total + paid_ns);
+    }
+}
+
+fn open(tab: &Rc<Tab>) {
+    book_laps();
+    if let Some(ended) = BOOKS.tab.replace(Some(tab.clone())).and_then(Rc::into_inner) {
+        // Ending a process or a program is work too, and whatever comes next waits for it.
+        tab.debt_ns.update(|debt_ns| debt_ns.saturating_add_unsigned(ended.owed_ns()));
+        tab.idle_seen_ns.update(|seen_ns| seen_ns.max(ended.idle_seen_ns.get()));
+    }
+    if is_measuring() {
+        tab.sampler.note_opened();
+    }
+}
+
+#[inline]
+pub(super) fn note_suspended() {
+    count_fixed_costs();
+    BOOKS.counted_ns.set(None);
+}
+
+#[inline]
+fn count_fixed_costs() {
+    if let Some(counted_ns) = BOOKS.counted_ns.get() {
+        BOOKS.fixed_ns.update(|total| total + clock::now() - counted_ns);
+        BOOKS.counted_ns.set(Some(clock::now()));
+    }
 }
 
 /// Linux would have taken this much longer over what the kernel is doing. It counts as if it had been measured.
@@ -102,47 +191,72 @@ pub fn add_unmeasured(more_ns: u64) {
     BOOKS.surcharge_ns.update(|total| total + more_ns);
 }
 
-/// Adds CPU time to the debt, and takes off the time that has passed.
-#[inline]
-fn book(used_ns: u64) {
-    cpu::add_to_account(used_ns);
-    let passed_ns = clock::now().saturating_sub(BOOKS.settled_ns.replace(clock::now()));
-    let owed_ns = slowed(used_ns + BOOKS.surcharge_ns.take());
-    BOOKS.booked_ns.update(|total| total + owed_ns);
-    let debt_ns = BOOKS.debt_ns.get() + owed_ns.cast_signed();
-    BOOKS.debt_ns.set(debt_ns.saturating_sub_unsigned(passed_ns).max(debt_ns.min(0)));
+/// Does work that no program would wait for on Linux, and so is charged to none. It must not block.
+pub fn off_the_clock<T>(work: impl FnOnce() -> T) -> T {
+    meter::lap();
+    book_laps();
+    let was_own_work = BOOKS.is_own_work.replace(true);
+    let outcome = work();
+    meter::lap();
+    book_laps();
+    BOOKS.is_own_work.set(was_own_work);
+    outcome
 }
 
-fn slowed(used_ns: u64) -> u64 {
-    used_ns.saturating_mul(BOOKS.percent.get()) / 100
-}
-
-/// Books what has been measured, and returns how much CPU time that was.
+/// Adds what has been measured to the open tab. Returns the CPU time, and what is now owed for it.
 #[inline]
-pub fn book_laps() -> u64 {
+fn book() -> (u64, u64) {
     let used_ns = meter::take_used_ns();
-    book(used_ns);
-    used_ns
+    if used_ns == 0 {
+        return (0, 0);
+    }
+    cpu::add_to_account(used_ns);
+    count_fixed_costs();
+    let work_ns = (used_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
+    let owed_ns = (work_ns.saturating_mul(BOOKS.percent.get()) / 100).saturating_sub(BOOKS.fixed_ns.take());
+    if BOOKS.is_own_work.get() {
+        return (0, 0);
+    }
+    with_tab(|tab| {
+        tab.sampler.note_lap(work_ns, is_measuring());
+        if is_measuring() {
+            tab.debt_ns.update(|debt_ns| debt_ns.saturating_add_unsigned(owed_ns));
+        }
+    });
+    (used_ns, owed_ns)
+}
+
+#[inline]
+pub fn book_laps() {
+    book();
 }
 
 /// Brings the debt up to date, and returns the CPU time since that was last done.
 pub(super) fn sample() -> u64 {
+    sample_lap().0
+}
+
+#[inline]
+fn sample_lap() -> (u64, u64) {
     meter::lap();
-    let used_ns = book_laps();
+    let lap = book();
     if timer::take_tick() {
         cpu::note_ticked();
         // The burst that it met may owe a charge at its end.
-        measured::set_steps(measured::step(), 0);
+        sampling::sample_next_step();
         // The agent has its say every few milliseconds.
         cluster_page().window.close();
         clock::set_limit(clock::limit_ns().min(clock::now()));
     }
-    used_ns
+    lap
 }
 
 /// Takes the debt off the books, for the running thread to pay.
 pub(super) fn take_debt_ns() -> u64 {
-    let debt_ns = BOOKS.debt_ns.get().max(0).cast_unsigned();
+    take_ns(with_tab(Tab::owed_ns))
+}
+
+fn take_ns(debt_ns: u64) -> u64 {
     let end_ns = (clock::now() + debt_ns + GRID_NS / 2) / GRID_NS * GRID_NS + debt_ns % GRID_SPREAD_NS;
     let on_grid = BOOKS.on_grid.get() && debt_ns >= GRID_NS;
     let charge_ns = if on_grid { end_ns - clock::now() } else { debt_ns };
@@ -152,32 +266,56 @@ pub(super) fn take_debt_ns() -> u64 {
 
 /// The clock has had this much that the next measurements will show.
 pub(super) fn note_prepaid(paid_ns: u64) {
-    BOOKS.debt_ns.update(|debt_ns| debt_ns.saturating_sub_unsigned(paid_ns));
+    with_tab(|tab| tab.note_paid(paid_ns));
 }
 
-/// Takes the step that ends a burst, and returns what its thread must pay first.
+/// Takes the step that ends a burst, and returns what its thread must pay first. `call` is the number of the one that it makes.
 #[inline]
-pub(super) fn end_burst() -> u64 {
-    if !timer::has_ticked() && measured::try_step() { 0 } else { end_burst_with_thought() }
+pub(super) fn end_burst(task: &Task, call: Option<u64>) -> u64 {
+    let step = if is_measuring() { Step::of(call) } else { Step::Other };
+    if !timer::has_ticked() && sampling::try_pass(step) { 0 } else { end_burst_with_thought(task, step) }
 }
 
-#[cold]
-fn end_burst_with_thought() -> u64 {
-    let step = measured::step();
-    sample();
-    let charge_ns = if measured::is_following() || is_free() {
-        BOOKS.debt_ns.set(0);
-        measured::follow(|entry| if let Entry::Charge(ns) = entry { Some(ns) } else { None }).unwrap_or(0)
-    } else if BOOKS.debt_ns.get() >= DUE_DEBT_NS {
-        let charge_ns = take_debt_ns();
-        measured::write(Entry::Charge(charge_ns));
-        charge_ns
-    } else {
-        0
-    };
-    let steps = step - BOOKS.sampled_step.replace(step);
-    let fitting = (steps * SAMPLE_EVERY_NS / BOOKS.booked_ns.take().max(1)).min(2 * BOOKS.free_steps.get() + 1);
-    BOOKS.free_steps.set(fitting.min(MOST_FREE_STEPS));
-    measured::set_steps(step + 1, BOOKS.free_steps.get());
+#[inline(never)]
+fn end_burst_with_thought(task: &Task, step: Step) -> u64 {
+    let (_, lap_ns) = sample_lap();
+    let off_clock_ns = measured::decide(Entry::OffClock, || {
+        let is_due = |tab: &Tab| tab.off_clock_ns.get() >= DUE_OFF_CLOCK_NS;
+        with_tab(|tab| if is_due(tab) { tab.off_clock_ns.take() } else { 0 })
+    });
+    if off_clock_ns > 0 {
+        cpu::add_cpu_time(task, off_clock_ns);
+    }
+    let charge_ns = measured::decide(Entry::Charge, || take_ns(due_ns(lap_ns, step)));
+    let free_steps = with_tab(|tab| tab.sampler.steps_to_leave(is_measuring()));
+    sampling::take_step(free_steps);
     charge_ns
+}
+
+/// What to charge after a lap that has added this much to the debt.
+fn due_ns(lap_ns: u64, step: Step) -> u64 {
+    let debt_ns = with_tab(Tab::owed_ns);
+    let may_wait = BOOKS.on_grid.get() && step != Step::Effect && !with_tab(|tab| tab.sampler.has_met_long_burst());
+    let spell_ns = if may_wait { clock::now() - BOOKS.busy_since_ns.get() } else { 0 };
+    if debt_ns < (spell_ns / SPELLS_PER_DEBT).clamp(DUE_DEBT_NS, GRID_NS) {
+        return 0;
+    }
+    // An older remainder would make one job read too long.
+    if lap_ns >= DUE_DEBT_NS && debt_ns < lap_ns + DUE_DEBT_NS { lap_ns.min(debt_ns) } else { debt_ns }
+}
+
+/// Pays a short charge without giving up the CPU, so that the trap need not be made again. Returns whether it is paid.
+#[inline]
+pub(super) fn pay_in_place(task: &Task, charge_ns: u64) -> bool {
+    let is_short = charge_ns < cpu::LONG_CHARGE_NS && !task.is_interrupted();
+    count_fixed_costs();
+    if is_short && clock::try_advance(charge_ns) {
+        BOOKS.counted_ns.set(Some(clock::now()));
+        return true;
+    }
+    task.charge_ns.update(|total| total + charge_ns);
+    is_short && {
+        lockstep_platform::fiber::suspend();
+        !task.is_interrupted() && task.charge_ns.get() == 0
+    }
 }

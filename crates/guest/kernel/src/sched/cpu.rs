@@ -1,65 +1,84 @@
-//! Who has the member's CPU: round robin with a fixed slice, and those that a timer or a packet woke go first.
-//! Control groups share it by their weights.
+//! Who has the member's CPUs. A thread that has one pays what it owes, beside those that have the others.
 //!
-//! A task keeps the CPU across the end of a turn, so nothing here shows where one ended.
+//! Only one thread's code runs at a time: the *runner's*. It stays the runner across the end of a turn, and CPUs change hands
+//! only while there is none. So nothing here shows where a turn ended.
 
 use super::{
     NEVER, Task, TaskKind,
     account::{self, Account},
     burst, charge, clock,
+    dice::{self, Draw},
+    queue::Queue,
     task::{State, TIMER_SLACK_NS},
 };
 use crate::{cgroup, mm::counter::COUNT, prelude::*};
 
+/// The seed draws each slice's length from between these.
 pub const SLICE_NS: u64 = 1_000_000;
-/// How long a task may keep the CPU from one that a timer or a packet woke.
+pub(super) const LONGEST_SLICE_NS: u64 = 3_000_000;
+/// How long a task may keep a CPU from one that a timer or a packet woke.
 const SHORT_SLICE_NS: u64 = TIMER_SLACK_NS;
+/// How long the runner may go on while a thread on another CPU is ready to.
+const RUN_ON_NS: u64 = 10_000;
+/// A thread that owes this much is computing. A shorter charge may or may not come through the scheduler, by where a turn
+/// happens to end, so nothing may depend on that.
+pub const LONG_CHARGE_NS: u64 = 100_000;
 
-type Queue = RefCell<VecDeque<Rc<Task>>>;
+/// A thread's hold on one CPU.
+struct Slice {
+    task: Rc<Task>,
+    began_ns: u64,
+    end_ns: u64,
+}
 
-struct Cpu {
-    services: Queue,
-    urgent: Queue,
-    waiting: Queue,
-    /// The thread whose slice this is.
-    holder: RefCell<Option<Rc<Task>>>,
-    slice_began_ns: Cell<u64>,
+struct Cpus {
+    count: Cell<usize>,
+    services: RefCell<VecDeque<Rc<Task>>>,
+    queue: RefCell<Queue>,
+    slices: RefCell<Vec<Slice>>,
+    /// If the first slice is the runner's, until when.
+    runs_until_ns: Cell<Option<u64>>,
     /// The task whose code is running.
     current: RefCell<Option<Rc<Task>>>,
     /// That of the task that ran last.
     account: RefCell<Option<Rc<Account>>>,
     /// A timer has ended an idle spell, and has woken nobody yet.
     blames_timer: Cell<bool>,
+    /// The time for which any CPU was held, before the spell that began at `busy_since_ns`.
     busy_ns: Cell<u64>,
+    busy_since_ns: Cell<u64>,
+    cpu_ns: Cell<u64>,
     used_ns: Cell<u64>,
 }
 
-static CPU: Global<Cpu> = Global::new(Cpu {
+static CPUS: Global<Cpus> = Global::new(Cpus {
+    count: Cell::new(1),
     services: RefCell::new(VecDeque::new()),
-    urgent: RefCell::new(VecDeque::new()),
-    waiting: RefCell::new(VecDeque::new()),
-    holder: RefCell::new(None),
-    slice_began_ns: Cell::new(0),
+    queue: RefCell::new(Queue::EMPTY),
+    slices: RefCell::new(Vec::new()),
+    runs_until_ns: Cell::new(None),
     current: RefCell::new(None),
     account: RefCell::new(None),
     blames_timer: Cell::new(false),
     busy_ns: Cell::new(0),
+    busy_since_ns: Cell::new(0),
+    cpu_ns: Cell::new(0),
     used_ns: Cell::new(0),
 });
 
-/// What the threads want of the CPU.
+/// What the threads want of the CPUs.
 pub enum Demand {
     None,
-    /// The holder's code can go on.
+    /// The runner's code can go on.
     Run,
-    /// The holder must first have the CPU for this long.
+    /// Those that have CPUs must first pay for this long.
     Pay(u64),
 }
 
 /// The running task. Timer callbacks and the agent's messages run outside any.
 #[inline]
 pub fn try_current() -> Option<Rc<Task>> {
-    CPU.current.borrow().clone()
+    CPUS.current.borrow().clone()
 }
 
 #[inline]
@@ -68,190 +87,301 @@ pub fn current() -> Rc<Task> {
 }
 
 pub(super) fn is_current(task: &Task) -> bool {
-    CPU.current.borrow().as_deref().is_some_and(|current| core::ptr::eq(current, task))
+    CPUS.current.borrow().as_deref().is_some_and(|current| core::ptr::eq(current, task))
 }
 
 pub(super) fn present_slice_ns(task: &Task) -> u64 {
-    let holds = CPU.holder.borrow().as_deref().is_some_and(|holder| core::ptr::eq(holder, task));
-    if holds { clock::now() - CPU.slice_began_ns.get() } else { 0 }
+    let slices = CPUS.slices.borrow();
+    slices.iter().find(|slice| core::ptr::eq(&*slice.task, task)).map_or(0, |slice| clock::now() - slice.began_ns)
 }
 
-/// The time for which threads have had the CPU, since the launch.
+/// The time for which any thread has had a CPU, since the launch.
 pub fn busy_ns() -> u64 {
-    CPU.busy_ns.get() + CPU.holder.borrow().as_deref().map_or(0, present_slice_ns)
+    CPUS.busy_ns.get() + if CPUS.slices.borrow().is_empty() { 0 } else { clock::now() - CPUS.busy_since_ns.get() }
+}
+
+/// The CPU time of all threads, since the launch.
+pub fn cpu_ns() -> u64 {
+    CPUS.cpu_ns.get() + CPUS.slices.borrow().iter().map(|slice| clock::now() - slice.began_ns).sum::<u64>()
 }
 
 /// The host's CPU time that the member has used, since the launch.
 pub fn used_ns() -> u64 {
-    CPU.used_ns.get()
+    CPUS.used_ns.get()
 }
 
 pub(super) fn add_to_account(used_ns: u64) {
-    CPU.used_ns.update(|total| total + used_ns);
+    CPUS.used_ns.update(|total| total + used_ns);
     account::note_used(used_ns);
 }
 
 pub(super) fn note_ticked() {
-    CPU.account.borrow().iter().for_each(|account| account.note_ticked());
+    CPUS.account.borrow().iter().for_each(|account| account.note_ticked());
 }
 
-pub(super) fn enqueue_woken(task: Rc<Task>) {
+/// Adds to a thread's CPU time, and to its groups'.
+#[inline]
+pub(super) fn add_cpu_time(task: &Task, ran_ns: u64) {
+    task.cpu_ns.update(|total| total + ran_ns);
+    task.claim.note_ran(ran_ns);
+    CPUS.cpu_ns.update(|total| total + ran_ns);
+    if cgroup::is_divided() {
+        let is_contested = !CPUS.queue.borrow().is_empty();
+        cgroup::cpu::charge(task, ran_ns, is_contested);
+    }
+}
+
+/// Has the scheduler look again at this time, at the latest.
+fn stop_runner_by(at_ns: u64) {
+    if let Some(until_ns) = CPUS.runs_until_ns.get() {
+        CPUS.runs_until_ns.set(Some(until_ns.min(at_ns)));
+        clock::set_slice_end(clock::slice_end_ns().min(at_ns));
+    }
+}
+
+fn cut_short(slice: &mut Slice, end_ns: u64) {
+    slice.end_ns = slice.end_ns.min(end_ns);
+    clock::set_slice_end(clock::slice_end_ns().min(end_ns));
+}
+
+/// Tells the clock of the next time at which a slice or a run ends.
+#[inline]
+fn note_next_end() {
+    let runs_until_ns = CPUS.runs_until_ns.get().unwrap_or(NEVER);
+    clock::set_slice_end(CPUS.slices.borrow().iter().map(|slice| slice.end_ns).fold(runs_until_ns, u64::min));
+}
+
+/// Makes a task runnable. One that `is_new` never takes its maker's CPU, as on Linux.
+pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
     task.state.set(State::Runnable);
-    let queue = if task.kind == TaskKind::Service {
+    if task.kind == TaskKind::Service {
         clock::request_reschedule();
-        &CPU.services
-    } else if CPU.current.borrow().is_some() {
-        &CPU.waiting
-    } else {
-        if CPU.blames_timer.take() {
+        return CPUS.services.borrow_mut().push_back(task);
+    }
+    let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
+    let free = CPUS.count.get() - slices.len();
+    let Some(waker) = &*CPUS.current.borrow() else {
+        if CPUS.blames_timer.take() {
             task.account.borrow().wakeups.update(|count| count + 1);
         }
-        if CPU.holder.borrow().is_some() {
-            clock::set_slice_end(clock::slice_end_ns().min(CPU.slice_began_ns.get() + SHORT_SLICE_NS));
+        queue.push_urgent(task);
+        if queue.urgent_count() > free {
+            slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));
         }
-        &CPU.urgent
+        return if free > 0 {
+            stop_runner_by(now_ns)
+        };
     };
-    queue.borrow_mut().push_back(task);
-}
-
-/// An idle spell has ended.
-pub fn note_woken(by_timer: bool) {
-    CPU.blames_timer.set(by_timer);
-    charge::note_idle();
-}
-
-/// Ends the present slice, if there is one.
-pub fn end_slice() {
-    let Some(task) = CPU.holder.take() else { return };
-    let ran_ns = clock::now() - CPU.slice_began_ns.get();
-    task.cpu_ns.update(|total| total + ran_ns);
-    CPU.busy_ns.update(|total| total + ran_ns);
-    clock::set_slice_end(NEVER);
-    if cgroup::is_divided() {
-        let is_contested = !(CPU.waiting.borrow().is_empty() && CPU.urgent.borrow().is_empty());
-        cgroup::cpu::charge(&task, ran_ns, is_contested);
+    if free > 0 {
+        stop_runner_by(now_ns + if dice::preempts() { 0 } else { RUN_ON_NS });
+    } else if let Some(slice) = slices.first_mut().filter(|slice| Rc::ptr_eq(&slice.task, waker))
+        && !is_new
+        && queue.can_favour()
+        && !task.claim.is_nicer_than(&waker.claim)
+        && dice::preempts()
+    {
+        cut_short(slice, now_ns);
+        return queue.push_favoured(task);
     }
-    if task.state.get() == State::Running {
-        task.state.set(State::Runnable);
-        CPU.waiting.borrow_mut().push_back(task);
+    queue.push(task);
+}
+
+/// Ends the running thread's slice, and lets the others go first.
+pub(super) fn make_way() {
+    if let Some(slice) = CPUS.slices.borrow_mut().iter_mut().find(|slice| is_current(&slice.task)) {
+        CPUS.queue.borrow().put_behind(&slice.task.claim);
+        cut_short(slice, clock::now());
     }
 }
 
-/// Ends a slice that has run out. Returns whether it did.
+/// An idle spell of this length has ended.
+pub fn note_woken(by_timer: bool, idle_ns: u64) {
+    CPUS.blames_timer.set(by_timer);
+    charge::note_idle(idle_ns);
+}
+
+/// Ends the present run, and the chosen slices. Returns whether there were any.
 #[inline]
-pub fn end_expired_slice() -> bool {
-    let expired = clock::now() >= clock::slice_end_ns();
-    if expired {
-        if clock::now() - CPU.slice_began_ns.get() >= SLICE_NS {
+fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
+    CPUS.runs_until_ns.set(None);
+    let take_next = || {
+        let mut slices = CPUS.slices.borrow_mut();
+        slices.iter().position(&is_chosen).map(|at| (slices.remove(at), slices.is_empty()))
+    };
+    let mut has_ended = false;
+    while let Some((Slice { task, began_ns, .. }, was_last)) = take_next() {
+        has_ended = true;
+        if was_last {
+            CPUS.busy_ns.update(|total| total + clock::now() - CPUS.busy_since_ns.get());
+        }
+        add_cpu_time(&task, clock::now() - began_ns);
+        if task.state.get() == State::Running {
+            task.state.set(State::Runnable);
+            CPUS.queue.borrow_mut().push(task);
+        }
+    }
+    note_next_end();
+    has_ended
+}
+
+pub fn end_slices() {
+    end_slices_if(|_| true);
+}
+
+/// Ends the slices that have run out. Returns whether there were any.
+#[inline]
+pub fn end_expired_slices() -> bool {
+    let now_ns = clock::now();
+    now_ns >= clock::slice_end_ns() && {
+        if CPUS.slices.borrow().iter().any(|slice| now_ns >= slice.end_ns.max(slice.began_ns + SLICE_NS)) {
             charge::note_whole_slice();
         }
-        end_slice();
+        end_slices_if(|slice| now_ns >= slice.end_ns)
     }
-    expired
 }
 
-#[inline]
-fn next_waiting() -> Option<Rc<Task>> {
-    let mut waiting = CPU.waiting.borrow_mut();
-    if waiting.len() > 1 && cgroup::is_divided() {
-        let at = cgroup::cpu::most_deserving(&waiting);
-        return waiting.remove(at);
-    }
-    waiting.pop_front()
-}
-
-/// Gives the CPU to the next thread if it is free.
+/// Gives out the CPUs that are free, and picks a runner, unless there is one.
 #[inline]
 pub fn demand() -> Demand {
-    loop {
-        let holder = CPU.holder.borrow().as_ref().map(|task| (task.is_held(), task.owed_ns()));
-        match holder {
-            Some((false, 0)) => return Demand::Run,
-            Some((false, owed_ns)) => return Demand::Pay(owed_ns),
-            Some((true, _)) => end_slice(),
-            None => {}
+    if CPUS.runs_until_ns.get().is_some() {
+        let runner = &CPUS.slices.borrow()[0].task;
+        match (runner.is_held(), runner.owed_ns()) {
+            (false, 0) => return Demand::Run,
+            (false, owed_ns @ ..LONG_CHARGE_NS) => return Demand::Pay(owed_ns),
+            _ => {}
         }
-        let urgent = CPU.urgent.borrow_mut().pop_front();
-        let Some(task) = urgent.or_else(next_waiting) else { return Demand::None };
+    }
+    if !CPUS.slices.borrow().is_empty() {
+        end_slices_if(|slice| slice.task.is_held());
+    }
+    fill_cpus();
+    let demand = pick_runner();
+    note_next_end();
+    demand
+}
+
+#[inline]
+fn fill_cpus() {
+    let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
+    while slices.len() < CPUS.count.get()
+        && let Some(task) = queue.pop()
+    {
         if task.is_held() {
             task.state.set(State::Held);
             continue;
         }
+        if slices.is_empty() {
+            CPUS.busy_since_ns.set(now_ns);
+        }
         task.state.set(State::Running);
-        CPU.holder.replace(Some(task));
-        CPU.blames_timer.set(false);
-        CPU.slice_began_ns.set(clock::now());
-        clock::set_slice_end(clock::now() + if CPU.urgent.borrow().is_empty() { SLICE_NS } else { SHORT_SLICE_NS });
+        CPUS.blames_timer.set(false);
+        let is_wanted = queue.urgent_count() >= CPUS.count.get() - slices.len();
+        let slice_ns =
+            if is_wanted { SHORT_SLICE_NS } else { SLICE_NS + dice::below(Draw::Slice, LONGEST_SLICE_NS - SLICE_NS) };
+        slices.push(Slice { task, began_ns: now_ns, end_ns: now_ns + slice_ns });
     }
 }
 
-/// The soonest that any thread's code can go on, and the time by which all have paid. Call it after [`Demand::Pay`].
-pub fn paid_by_ns() -> (u64, u64) {
-    let (holder, urgent, waiting) = (CPU.holder.borrow(), CPU.urgent.borrow(), CPU.waiting.borrow());
-    let owed_ns = holder.iter().chain(&*urgent).chain(&*waiting).filter(|task| !task.is_held()).map(|it| it.owed_ns());
-    let (least_ns, sum_ns) = owed_ns.fold((NEVER, 0), |(least, sum), owed_ns| (owed_ns.min(least), sum + owed_ns));
-    (clock::now().saturating_add(least_ns), clock::now() + sum_ns)
+#[inline]
+fn pick_runner() -> Demand {
+    let mut slices = CPUS.slices.borrow_mut();
+    let owed_ns = |slice: &Slice| slice.task.owed_ns();
+    let ready = match slices.iter().filter(|slice| owed_ns(slice) == 0).count() {
+        0 => return slices.iter().map(owed_ns).min().map_or(Demand::None, Demand::Pay),
+        1 => 0,
+        count => dice::below(Draw::Runner, count as u64) as usize,
+    };
+    let at = (0..slices.len()).filter(|at| owed_ns(&slices[*at]) == 0).nth(ready).expect("it was counted");
+    slices.swap(0, at);
+    // A signal can make another ready before it has paid, so the run is short in any case.
+    let run_ns = slices[1..].iter().map(owed_ns).min().map(|ns| ns.clamp(RUN_ON_NS, SHORT_SLICE_NS));
+    CPUS.runs_until_ns.set(Some(run_ns.map_or(NEVER, |run_ns| clock::now() + run_ns)));
+    Demand::Run
 }
 
-/// Moves the clock while the holder pays: to the end of its debt or of its slice, or to `until_ns`.
+/// If no thread's code can go on before `limit_ns`, the soonest that one can, and until when some CPU is sure to be paying.
+/// Call it after [`Demand::Pay`].
+pub fn paid_by_ns(limit_ns: u64) -> Option<(u64, u64)> {
+    let (slices, queue, now_ns) = (CPUS.slices.borrow(), CPUS.queue.borrow(), clock::now());
+    let mut tasks = slices.iter().map(|slice| &slice.task).chain(queue.iter()).filter(|task| !task.is_held());
+    let (least_ns, most_ns, sum_ns) = tasks.try_fold((NEVER, 0, 0), |(least_ns, most_ns, sum_ns), task| {
+        let owed_ns = task.owed_ns();
+        (now_ns + owed_ns >= limit_ns).then(|| (owed_ns.min(least_ns), owed_ns.max(most_ns), sum_ns + owed_ns))
+    })?;
+    Some((now_ns.saturating_add(least_ns), now_ns + most_ns.max(sum_ns / CPUS.count.get() as u64)))
+}
+
+/// Moves the clock while those that have CPUs pay: to the end of a slice, or to `until_ns`.
+/// That must not be past what [`Demand::Pay`] asked for.
 pub fn pay(until_ns: u64) {
-    let holder = CPU.holder.borrow();
-    let task = holder.as_ref().expect("a thread has the CPU");
-    let paid_ns = until_ns.min(clock::slice_end_ns()).saturating_sub(clock::now()).min(task.owed_ns());
-    charge::note_charged(paid_ns.saturating_sub(task.cost_ns.get()));
-    task.note_paid(paid_ns);
+    let paid_ns = until_ns.min(clock::slice_end_ns()).saturating_sub(clock::now());
+    CPUS.slices.borrow().iter().for_each(|slice| slice.task.note_paid(paid_ns));
     clock::advance_to(clock::now() + paid_ns);
 }
 
-/// Runs the holder's code until it needs the scheduler. Call it after [`Demand::Run`].
+/// Runs the runner's code until it needs the scheduler. Call it after [`Demand::Run`].
 #[inline]
 pub fn run() {
-    let task = CPU.holder.borrow().clone().expect("a thread has the CPU");
+    let (task, began_ns) = (CPUS.slices.borrow()[0].task.clone(), clock::now());
     burst::finish_those_seen_by(&task);
     resume(&task);
+    CPUS.slices.borrow()[1..].iter().for_each(|other| other.task.note_paid(clock::now() - began_ns));
     if task.state.get() != State::Running {
-        end_slice();
+        end_slices_if(|slice| Rc::ptr_eq(&slice.task, &task));
     }
 }
 
 #[inline]
 pub(super) fn resume(task: &Rc<Task>) {
-    CPU.current.replace(Some(task.clone()));
-    CPU.account.replace(Some(task.account.borrow().clone()));
+    CPUS.current.replace(Some(task.clone()));
+    CPUS.account.replace(Some(task.account.borrow().clone()));
     task.enter_space();
+    charge::note_resumed(task);
     clock::note_rescheduled();
     COUNT.set(task.loop_count.get());
     let finished = task.fiber.borrow_mut().resume();
     task.loop_count.set(COUNT.get());
-    CPU.current.take();
+    charge::note_suspended();
+    CPUS.current.take();
     if finished {
         task.state.set(State::Finished);
         task.set_space(None);
     }
 }
 
-/// Runs a task from this queue with the clock standing still. Returns false if there was none.
-fn run_timelessly(queue: &Queue) -> bool {
-    let Some(task) = queue.borrow_mut().pop_front() else { return false };
-    let slice_end_ns = clock::slice_end_ns();
+/// Runs a task with the clock standing still, and queues it again if it has not blocked or ended.
+fn run_timelessly(task: Rc<Task>) {
     clock::set_slice_end(0);
     task.state.set(State::Running);
     resume(&task);
-    clock::set_slice_end(slice_end_ns);
+    note_next_end();
     if task.state.get() == State::Running {
         task.state.set(State::Runnable);
-        queue.borrow_mut().push_back(task);
+        match task.kind {
+            TaskKind::Service => CPUS.services.borrow_mut().push_back(task),
+            TaskKind::Thread => CPUS.queue.borrow_mut().push(task),
+        }
     }
-    true
+}
+
+fn next_service() -> Option<Rc<Task>> {
+    CPUS.services.borrow_mut().pop_front()
 }
 
 #[inline]
 pub fn run_services() {
-    while run_timelessly(&CPU.services) {}
+    if !CPUS.services.borrow().is_empty() {
+        charge::off_the_clock(|| core::iter::from_fn(next_service).for_each(run_timelessly));
+    }
 }
 
 /// Lets tasks that have been killed unwind. They run none of their program, so that takes no time.
 pub fn run_killed() {
-    end_slice();
-    while [&CPU.services, &CPU.urgent, &CPU.waiting].into_iter().any(run_timelessly) {}
+    end_slices();
+    let next_thread = || CPUS.queue.borrow_mut().pop();
+    core::iter::from_fn(|| next_service().or_else(next_thread)).for_each(|task| {
+        // One that has yet to finish must not keep the others from it.
+        CPUS.queue.borrow().put_behind(&task.claim);
+        run_timelessly(task);
+    });
 }

@@ -17,6 +17,8 @@ pub(super) enum Entry {
     Value(u64),
     /// Who saw something rare, and what.
     Sighting(u64, u64),
+    /// The thread has used this much CPU time that idle time has paid for.
+    OffClock(u64),
 }
 
 struct Log {
@@ -79,6 +81,20 @@ pub(super) fn follow(wanted: impl Fn(Entry) -> Option<u64>) -> Option<u64> {
     write(entry);
     read_next();
     Some(value)
+}
+
+/// An amount for this step, which is logged as this kind of entry unless it is zero. A replay gets the same one.
+#[inline]
+pub(super) fn decide(kind: impl Fn(u64) -> Entry, measure: impl FnOnce() -> u64) -> u64 {
+    if is_following() {
+        let amount = |entry| if let Entry::Charge(ns) | Entry::OffClock(ns) = entry { Some(ns) } else { None };
+        return follow(|entry| amount(entry).filter(|ns| kind(*ns) == entry)).unwrap_or(0);
+    }
+    let amount = measure();
+    if amount > 0 {
+        write(kind(amount));
+    }
+    amount
 }
 
 fn read_next() {

@@ -14,6 +14,9 @@ pub const INET_SEND_NS: u64 = 2600;
 pub const RANDOM_BYTE_NS: u64 = 1;
 pub const PIPE_KIB_NS: u64 = 130;
 
+/// A call that fails has got no further than looking up a path.
+pub const MOST_FOR_FAILURE_NS: u64 = 450;
+
 #[inline]
 #[expect(non_upper_case_globals, reason = "they are Linux's names")]
 pub fn of_call_ns(number: u32) -> u64 {

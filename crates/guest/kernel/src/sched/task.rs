@@ -1,6 +1,6 @@
 //! Green threads, and the ways in which one gives up the CPU.
 
-use super::{Timer, account, account::Account, clock, cpu, surcharge};
+use super::{Timer, account, account::Account, charge, charge::Tab, clock, cpu, queue::Claim, surcharge};
 use crate::{
     cgroup::Cgroup,
     mm::{AddressSpace, counter},
@@ -54,6 +54,9 @@ pub struct Task {
     space: RefCell<Option<Rc<AddressSpace>>>,
     owner: RefCell<Option<Weak<dyn Any>>>,
     pub(super) account: RefCell<Rc<Account>>,
+    /// Shared by the tasks of its address space.
+    pub(super) tab: RefCell<Option<Rc<Tab>>>,
+    pub(super) claim: Claim,
     pub(super) cpu_ns: Cell<u64>,
     /// What is left of a fixed cost, which it pays whatever happens.
     pub(super) cost_ns: Cell<u64>,
@@ -80,6 +83,8 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             space: RefCell::new(None),
             owner: RefCell::new(None),
             account: RefCell::new(account::named("kernel")),
+            tab: RefCell::new(None),
+            claim: Claim::default(),
             cpu_ns: Cell::new(0),
             cost_ns: Cell::new(0),
             charge_ns: Cell::new(0),
@@ -88,7 +93,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             timer_slack_ns: Cell::new(cpu::try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }
     });
-    task.wake();
+    cpu::enqueue_woken(task.clone(), true);
     task
 }
 
@@ -96,7 +101,7 @@ impl Task {
     /// Makes a blocked task runnable.
     pub fn wake(self: &Rc<Self>) {
         if self.is_blocked() {
-            cpu::enqueue_woken(self.clone());
+            cpu::enqueue_woken(self.clone(), false);
         }
     }
 
@@ -120,7 +125,7 @@ impl Task {
             // It may be the one running.
             clock::request_reschedule();
         } else if self.state.get() == State::Held {
-            cpu::enqueue_woken(self.clone());
+            cpu::enqueue_woken(self.clone(), false);
         }
     }
 
@@ -140,7 +145,12 @@ impl Task {
 
     pub(super) fn note_paid(&self, paid_ns: u64) {
         let cost_ns = self.cost_ns.replace(self.cost_ns.get().saturating_sub(paid_ns));
-        self.charge_ns.update(|charge_ns| charge_ns - paid_ns.saturating_sub(cost_ns));
+        self.charge_ns.update(|charge_ns| charge_ns.saturating_sub(paid_ns.saturating_sub(cost_ns)));
+    }
+
+    /// Weighs its share of a CPU that others want too.
+    pub fn set_nice(&self, nice: i32) {
+        self.claim.set_nice(nice);
     }
 
     /// The memory that the task sees.
@@ -150,9 +160,16 @@ impl Task {
 
     /// Moves the task to another address space, at once if it is the one running.
     pub fn set_space(&self, space: Option<Rc<AddressSpace>>) {
+        let is_in = |task: &Rc<Self>, space| task.space().is_some_and(|its| Rc::ptr_eq(&its, space));
+        let tab = space.as_ref().map(|space| {
+            let sibling = cpu::try_current().filter(|maker| is_in(maker, space));
+            sibling.and_then(|sibling| sibling.tab.borrow().clone()).unwrap_or_else(charge::new_tab)
+        });
+        self.tab.replace(tab);
         let old = self.space.replace(space);
         if cpu::is_current(self) {
             self.enter_space();
+            charge::note_resumed(self);
         }
         drop(old);
     }
@@ -178,7 +195,7 @@ impl Task {
         self.account.replace(account::named(name));
     }
 
-    /// The cluster time for which the task has had the CPU.
+    /// The cluster time for which it has had a CPU, and its work that idle time has paid for.
     pub fn cpu_ns(&self) -> u64 {
         self.cpu_ns.get() + cpu::present_slice_ns(self)
     }
@@ -215,7 +232,7 @@ fn sleep(task: &Task, deadline_ns: u64) -> Woken {
 
 /// Goes to the back of the run queue.
 pub fn yield_now() {
-    clock::set_slice_end(clock::now());
+    cpu::make_way();
     fiber::suspend();
 }
 

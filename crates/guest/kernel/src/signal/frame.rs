@@ -17,6 +17,8 @@ const CONTEXT_FLAGS: u64 = 7;
 const SEGMENTS: [u16; 4] = [0x33, 0, 0, 0x2b];
 /// The direction, trap and resume flags, which a handler starts without.
 const CLEARED_FLAGS: u64 = 0x1_0500;
+/// No charge is this long, so a frame that says so was made by the program.
+const MOST_PUT_OFF_NS: u64 = 1 << 48;
 
 /// An XSAVE area starts with an FXSAVE area, whose spare bytes say that more follows.
 const LEGACY_BYTES: usize = 512;
@@ -65,7 +67,10 @@ struct Context {
     old_mask: SignalSet,
     fault_address: u64,
     extended_state: Addr,
-    reserved: [u64; 8],
+    /// The rest of the charge that the handler interrupted, and its complement. Linux leaves these words unused.
+    /// Here it follows the frame through nested handlers, and a jump out of the handler abandons it with the work.
+    put_off_ns: [u64; 2],
+    reserved: [u64; 6],
     mask: SignalSet,
 }
 
@@ -99,6 +104,7 @@ pub(super) fn push(thread: &Thread, info: &Info, action: &Action, mask: SignalSe
     let fault = thread.signals.last_fault();
     let [error_code, trap_number, fault_address] =
         fault.map_or([0; 3], |it| [it.error_code, it.trap_number, it.address]);
+    let put_off_ns = thread.task.charge_ns.take();
     let context = Context {
         flags: CONTEXT_FLAGS,
         stack: stack.shown(0),
@@ -109,6 +115,7 @@ pub(super) fn push(thread: &Thread, info: &Info, action: &Action, mask: SignalSe
         old_mask: mask,
         fault_address,
         extended_state,
+        put_off_ns: [put_off_ns, !put_off_ns],
         mask,
         ..Context::new_zeroed()
     };
@@ -151,6 +158,11 @@ fn pop(thread: &Thread) -> Result<u64> {
     }
     *cpu.registers() = context.registers;
     send::set_mask(thread, context.mask);
+    if let [put_off_ns @ ..MOST_PUT_OFF_NS, complement] = context.put_off_ns
+        && complement == !put_off_ns
+    {
+        thread.task.charge_ns.update(|total| total + put_off_ns);
+    }
     let _ = set_alt_stack(thread, context.stack, context.registers.rsp);
     Ok(context.registers.rax)
 }

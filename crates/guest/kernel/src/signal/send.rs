@@ -86,16 +86,23 @@ pub fn raise(signal: u32) {
 }
 
 /// Interrupts exactly the threads that have something to take. A signal for
-/// the whole process goes to those in `sigtimedwait` for it, or else to the oldest that does not block it.
+/// the whole process goes to those in `sigtimedwait` for it, or else to its first taker or the oldest that does not block it.
 pub fn retarget(process: &Process) {
     let threads = process.threads.borrow();
     let living = || threads.iter().filter(|thread| !thread.is_ending());
     let mut unclaimed = living().fold(process.signals.pending(), |set, thread| set & !thread.signals.awaited.get());
+    let (taker, offered) = process.signals.first_taker.borrow().clone();
+    let taker = taker.upgrade().filter(|taker| !taker.is_ending() && taker.process.pid == process.pid);
+    let offered =
+        taker.as_ref().map_or_else(SignalSet::default, |taker| unclaimed & offered & !taker.signals.blocked());
+    unclaimed = unclaimed & !offered;
     for thread in living() {
+        let is_taker = taker.as_ref().is_some_and(|taker| Rc::ptr_eq(taker, thread));
         let (own, open) = (thread.signals.pending(), !thread.signals.blocked());
         let awaited = (own | process.signals.pending()) & thread.signals.awaited.get();
         let was_stopped = thread.signals.was_stopped.get() == Some(true);
-        thread.task.set_interrupted(was_stopped || !((own | unclaimed) & open | awaited).is_empty());
+        let has_any = (is_taker && !offered.is_empty()) || !((own | unclaimed) & open | awaited).is_empty();
+        thread.task.set_interrupted(was_stopped || has_any);
         unclaimed = unclaimed & !open;
     }
 }
@@ -105,6 +112,9 @@ pub(super) fn take(thread: &Thread, wanted: SignalSet) -> Option<Info> {
     let signals = &thread.process.signals;
     let mut info = thread.signals.pending.take(wanted).or_else(|| signals.pending.take(wanted))?;
     signals.timers.note_taken(&mut info);
+    if signals.first_taker.borrow().1.has(info.signal) {
+        signals.first_taker.take();
+    }
     retarget(&thread.process);
     Some(info)
 }

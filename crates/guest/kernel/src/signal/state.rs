@@ -81,11 +81,18 @@ pub struct ProcessSignals {
     actions: RefCell<Rc<Actions>>,
     pub(super) pending: Pending,
     pub(super) timers: Timers,
+    /// A thread, and the signal that it is to take if it can.
+    pub(super) first_taker: RefCell<(Weak<Thread>, SignalSet)>,
     /// It is the first of a PID namespace, and so takes only the signals that it has handlers for.
     pub is_protected: Cell<bool>,
 }
 
 impl ProcessSignals {
+    /// As on Linux, a child's signal goes to the thread that made the child. If that one is in `wait`, it has the status first.
+    pub fn offer_first_to(&self, thread: Weak<Thread>, signal: u32) {
+        self.first_taker.replace((thread, SignalSet::one(signal)));
+    }
+
     pub(super) fn action(&self, signal: u32) -> Action {
         self.actions.borrow().0[signal as usize - 1].get()
     }

@@ -12,7 +12,7 @@ pub use buffers::{Buffered, buffered_bytes};
 pub use cpu::{cpu_info, emulate_cpuid};
 pub use identity::{RELEASE, VERSION, domain_name, host_name};
 pub use options::Options;
-pub use scheduling::{Scheduling, set_timer_slack};
+pub use scheduling::{Scheduling, set_scheduling, set_timer_slack};
 
 use crate::prelude::*;
 

@@ -1,4 +1,4 @@
-//! Scheduling on one CPU. Every thread takes equal turns, so niceness is only read back, and real-time policies are refused.
+//! Scheduling policies and priorities. Niceness weighs a thread's share, and real-time policies are refused.
 
 use crate::{
     prelude::*,
@@ -29,6 +29,9 @@ pub const CALLS: &[Call] = calls![
     __NR_membarrier => membarrier,
 ];
 
+/// The niceness that has the weight of `SCHED_IDLE`.
+const IDLE_NICE: i32 = 25;
+
 #[derive(Clone, Copy, Default)]
 pub struct Scheduling {
     /// It may include `SCHED_RESET_ON_FORK`.
@@ -45,6 +48,12 @@ impl Scheduling {
         let kept = if is_reset { Self { nice: self.nice.max(0), ..Self::default() } } else { self };
         Self { first_slack_ns: Some(slack_ns), ..kept }
     }
+}
+
+/// Gives a thread its settings, and the scheduler their effect.
+pub fn set_scheduling(thread: &Thread, settings: Scheduling) {
+    thread.scheduling.set(settings);
+    thread.task.set_nice(if settings.policy & !SCHED_RESET_ON_FORK == SCHED_IDLE { IDLE_NICE } else { settings.nice });
 }
 
 /// Zero restores what the thread started with.
@@ -105,7 +114,7 @@ fn set_policy(thread: &Thread, tid: i32, policy: u32, priority: u32) -> Result<(
     if priority > 0 {
         return Err(crate::machine::unsupported("real-time scheduling", Errno::EPERM));
     }
-    target.scheduling.update(|old| Scheduling { policy, ..old });
+    set_scheduling(&target, Scheduling { policy, ..target.scheduling.get() });
     Ok(())
 }
 
@@ -182,7 +191,7 @@ fn setpriority(thread: &Thread, kind: u32, id: u32, nice: i32) -> Result<()> {
         if nice < target.scheduling.get().nice && rank(nice) > target.process.limit(RLIMIT_NICE).soft {
             credentials.require(CAP_SYS_NICE).or(Err(Errno::EACCES))?;
         }
-        target.scheduling.update(|old| Scheduling { nice, ..old });
+        set_scheduling(&target, Scheduling { nice, ..target.scheduling.get() });
     }
     Ok(())
 }

@@ -62,7 +62,10 @@ impl PartRunner {
     /// What the barrier needs to know of this part's members.
     fn local(&mut self) -> Local {
         let mut local = Local {
-            due_ns: self.world.own_deadline_ns().min(self.world.ack_lands_ns(self.barrier.now_ns()).unwrap_or(NEVER)),
+            due_ns: self
+                .world
+                .own_deadline_ns()
+                .min(self.world.last_arrival_ns(self.barrier.now_ns()).unwrap_or(NEVER)),
             held: self.callers.want_hold(),
             log_full: !self.log.has_room(),
             paused: self.world.control.paused || self.world.control.is_stopped_for_fork(),

@@ -46,16 +46,16 @@ impl PartRunner {
         let own_ns = self.world.own_deadline_ns();
         let due = self.world.members.iter().map(|member| member.due_ns()).enumerate();
         let (first, first_ns) = due.min_by_key(|(_, due_ns)| *due_ns).unwrap_or((0, NEVER));
-        let (next_ns, ack_ns) = (first_ns.min(own_ns), self.world.ack_lands_ns(terms.now_ns));
+        let (next_ns, arrival_ns) = (first_ns.min(own_ns), self.world.last_arrival_ns(terms.now_ns));
         if next_ns >= terms.limit_ns || next_ns > terms.covered_ns {
-            // Only an acknowledgement was due.
-            return self.live_to(&terms, ack_ns.unwrap_or(terms.now_ns), began_real_ns);
+            // Only a packet that wakes nobody was due.
+            return self.live_to(&terms, arrival_ns.unwrap_or(terms.now_ns), began_real_ns);
         }
         if own_ns <= first_ns {
             self.world.serve_timers(own_ns);
             return self.live_to(&terms, own_ns + 1, began_real_ns);
         }
-        if ack_ns.is_some_and(|ack_ns| first_ns < ack_ns) {
+        if arrival_ns.is_some_and(|arrival_ns| first_ns < arrival_ns) {
             terms.loan_until_ns = 0;
         }
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));

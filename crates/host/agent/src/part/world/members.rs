@@ -10,6 +10,8 @@ use lockstep_episode::{Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{EventKind, MemberRecord, Notice};
 
 const MAX_NOTICES: usize = 100;
+/// A command starts up to this long after its member boots.
+const MOST_SKEW_NS: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Power {
@@ -27,6 +29,8 @@ pub struct Member {
     pub has_booted: bool,
     /// The sum of its date's steps. Like a hardware clock, it outlasts a power loss.
     pub(super) date_ahead_ns: u64,
+    /// That of the packets that it has been given, or would have been if it were on.
+    pub(super) last_arrival_ns: u64,
     pub inbox: Inbox,
     pub activity: Activity,
     pub(super) assertion_lines: AssertionLines,
@@ -40,6 +44,7 @@ impl Member {
             frozen: false,
             has_booted: false,
             date_ahead_ns: 0,
+            last_arrival_ns: 0,
             inbox: Inbox::default(),
             activity: Activity::default(),
             assertion_lines: AssertionLines::default(),
@@ -117,6 +122,7 @@ impl World {
         if is_ack {
             self.last_ack_ns = self.last_ack_ns.max(arrival_ns);
         }
+        member.last_arrival_ns = member.last_arrival_ns.max(arrival_ns);
         match member.power {
             Power::Off => {}
             Power::Waiting { start_ns } if arrival_ns < start_ns => {}
@@ -175,7 +181,11 @@ impl World {
         let mut env = spec.env.clone();
         env.entry("PATH".to_owned()).or_insert_with(|| DEFAULT_PATH.to_owned());
         env.entry("ANTITHESIS_SDK_LOCAL_OUTPUT".to_owned()).or_insert_with(|| "/run/lockstep/assertions".to_owned());
+        // A member with a later `start` is meant to come later.
+        let later_ns = episode.members.iter().map(|other| other.start_ns).filter(|start_ns| *start_ns > at_ns);
+        let skew_ns = later_ns.map(|start_ns| (start_ns - at_ns) / 2).fold(MOST_SKEW_NS, u64::min);
         let boot = Boot {
+            skew_ns,
             index,
             members: self.plan.names.clone(),
             command: spec.command.clone(),

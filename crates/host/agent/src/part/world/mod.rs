@@ -98,9 +98,11 @@ impl World {
         self.members.iter().map(Member::own_deadline_ns).fold(self.switch.deadline_ns(), u64::min)
     }
 
-    /// Until when an acknowledgement is in flight that may wake nobody. No warp may pass it all the same.
-    pub fn ack_lands_ns(&self, now_ns: u64) -> Option<u64> {
-        (self.last_ack_ns > now_ns).then_some(self.last_ack_ns)
+    /// Until when a packet is in flight that may wake nobody: an acknowledgement, or one whose member is not running.
+    /// No warp may pass it all the same.
+    pub fn last_arrival_ns(&self, now_ns: u64) -> Option<u64> {
+        let deaf = self.members.iter().filter(|member| member.frozen || member.power != Power::On);
+        Some(deaf.map(|member| member.last_arrival_ns).fold(self.last_ack_ns, u64::max)).filter(|ns| *ns > now_ns)
     }
 
     /// The next reading at which the schedule needs a stop.
