@@ -5,7 +5,7 @@ use crate::{
     entropy,
     prelude::*,
     process::{self, Launch, Status},
-    sched::{self, NEVER, Task, TaskKind, Timer, Woken, clock},
+    sched::{self, Task, TaskKind, clock},
 };
 use linux_raw_sys::general::SIGKILL;
 use lockstep_device::{FromGuest, Stream};
@@ -32,22 +32,23 @@ pub(super) fn start() {
 }
 
 /// Machines that are switched on together do not start together, so the seed says who is first.
+/// The member is busy meanwhile, but that is not the command's CPU time.
 fn wait_out_skew() {
     let (boot, task) = (power::boot(), sched::current());
     // Programs seed their generators from the clock, so no two such members start in the same microsecond.
     let round_ns = boot.members.len() as u64 * 1000;
     let rounds = entropy::below((boot.skew_ns / round_ns).max(1));
     let delay_ns = rounds * round_ns + u64::from(boot.index) * 1000 + entropy::below(1000);
-    let end = Timer::new(end_skew);
-    end.set(clock::now() + delay_ns);
-    STARTING.replace(Some(task));
-    while STARTING.borrow().is_some() && sched::block(NEVER) == Woken::Notified {}
+    task.charge_ns.set(delay_ns);
+    STARTING.replace(Some(task.clone()));
+    sched::pay_charge(&task);
     STARTING.take();
+    task.forget_cpu_time();
 }
 
 /// Lets a command that has yet to start go now.
 pub(super) fn end_skew() {
-    STARTING.take().iter().for_each(Task::wake);
+    STARTING.take().iter().for_each(|task| task.charge_ns.set(0));
 }
 
 /// A relaunch waits until the killed processes are gone, since they hold ports and locks. As on Linux, one that waits

@@ -122,7 +122,7 @@ pub(super) fn note_ticked() {
 /// Adds to a thread's CPU time, and to its groups'.
 #[inline]
 pub(super) fn add_cpu_time(task: &Task, ran_ns: u64) {
-    task.cpu_ns.update(|total| total + ran_ns);
+    task.cpu_ns.update(|total| total.wrapping_add(ran_ns));
     task.claim.note_ran(ran_ns);
     CPUS.cpu_ns.update(|total| total + ran_ns);
     if cgroup::is_divided() {

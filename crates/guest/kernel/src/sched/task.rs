@@ -197,7 +197,12 @@ impl Task {
 
     /// The cluster time for which it has had a CPU, and its work that idle time has paid for.
     pub fn cpu_ns(&self) -> u64 {
-        self.cpu_ns.get() + cpu::present_slice_ns(self)
+        self.cpu_ns.get().wrapping_add(cpu::present_slice_ns(self))
+    }
+
+    /// Makes that count from now.
+    pub fn forget_cpu_time(&self) {
+        self.cpu_ns.set(cpu::present_slice_ns(self).wrapping_neg());
     }
 }
 
