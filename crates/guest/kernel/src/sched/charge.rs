@@ -215,7 +215,7 @@ fn book() -> (u64, u64) {
     let work_ns = (used_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
     let owed_ns = (work_ns.saturating_mul(BOOKS.percent.get()) / 100).saturating_sub(BOOKS.fixed_ns.take());
     if BOOKS.is_own_work.get() {
-        return (0, 0);
+        return (used_ns, 0);
     }
     with_tab(|tab| {
         tab.sampler.note_lap(work_ns, is_measuring());
