@@ -25,7 +25,11 @@ class File:
         self.snapshot = self.take_snapshot()
 
     def take_snapshot(self) -> tuple[mmap.mmap, bytes]:
-        return mmap.mmap(self.fd, 0, mmap.MAP_PRIVATE), bytes(self.model)
+        """A private mapping, with a store to each page so that none follows the file."""
+        view, expected = mmap.mmap(self.fd, 0, mmap.MAP_PRIVATE), self.model.copy()
+        for page in range(0, MOST_BYTES, mmap.PAGESIZE):
+            view[page] = expected[page] = expected[page] ^ 0xFF
+        return view, bytes(expected)
 
     def resize(self, size: int) -> None:
         os.ftruncate(self.fd, size)
@@ -44,7 +48,9 @@ class File:
         elif action == "flush":
             os.fsync(self.fd)
         else:
-            self.put(action, start, bytes(length) if action == "punch" else data)
+            with mmap.mmap(self.fd, 0, mmap.MAP_PRIVATE) as untouched:
+                self.put(action, start, bytes(length) if action == "punch" else data)
+                assert "store" in action or untouched[:] == self.model, "an untouched private mapping is stale"
 
     def put(self, action: str, start: int, data: bytes) -> None:
         span = slice(start, start + len(data))

@@ -95,6 +95,21 @@ static void private_views(void) {
     CHECK(reader[1] == 'b' && writer[0] == 'a' && get("file")[0] == 'a');
 }
 
+static void a_private_page_follows_its_file_until_it_is_stored_to(void) {
+    int fd = sized("followed", 2 * PAGE);
+    volatile char *at = view(fd, 2, RW, MAP_PRIVATE);
+    at[0] = 'w';
+    for (const char *letter = "ab"; *letter; letter++) {
+        OK(pwrite(fd, letter, 1, 0)), OK(pwrite(fd, letter, 1, PAGE));
+        CHECK(at[0] == 'w' && at[PAGE] == *letter);
+    }
+    OK(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, PAGE, PAGE));
+    CHECK(at[PAGE] == 0);
+    at[PAGE + 1] = 'w';
+    OK(pwrite(fd, "c", 1, PAGE));
+    CHECK(at[PAGE] == 0);
+}
+
 static void seals(void) {
     int fd = OK(memfd_create("sealed", MFD_ALLOW_SEALING));
     OK(ftruncate(fd, PAGE));
@@ -183,6 +198,7 @@ int main(void) {
     RUN(a_store_is_a_change);
     RUN_APART(scattered_stores);
     RUN(private_views);
+    RUN(a_private_page_follows_its_file_until_it_is_stored_to);
     RUN(seals);
     RUN(a_program_is_not_written_while_it_runs);
     RUN(a_mapping_grows_down);

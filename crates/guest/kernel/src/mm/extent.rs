@@ -169,15 +169,16 @@ impl Extent {
         }
         let start = self.window()?.locate(offset, (range.end - offset) as usize)?;
         self.clear_tail(offset)?;
-        view::detach_borrowers(self, &range)?;
-        self.lift(&range)?;
-        let written = from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))?;
-        let range = offset..offset + written as u64;
-        if written > 0 {
-            self.written.borrow_mut().insert(pages_around(&range));
-            self.set_size(self.size().max(range.end))?;
-        }
-        Ok(written)
+        view::change_for_borrowers(self, &range, || {
+            self.lift(&range)?;
+            let written = from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))?;
+            let range = offset..offset + written as u64;
+            if written > 0 {
+                self.written.borrow_mut().insert(pages_around(&range));
+                self.set_size(self.size().max(range.end))?;
+            }
+            Ok(written)
+        })
     }
 
     pub fn resize(self: &Rc<Self>, size: u64) -> Result<()> {
@@ -209,8 +210,11 @@ impl Extent {
         if range.is_empty() || self.homes.borrow().is_empty() {
             return Ok(());
         }
+        view::change_for_borrowers(self, &range, || self.make_hole(range.clone()))
+    }
+
+    fn make_hole(self: &Rc<Self>, range: Range<u64>) -> Result<()> {
         let start = self.window()?.start;
-        view::detach_borrowers(self, &range)?;
         for edge in [range.start, range.end] {
             if chunk_at(edge).start != edge && self.homes.borrow().contains_key(&edge) {
                 self.lift(&(edge..edge + 1))?;

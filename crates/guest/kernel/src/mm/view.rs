@@ -4,7 +4,8 @@
 //! so is each page again once it is written back. So the kernel hears of the store that makes a page dirty.
 //!
 //! A private mapping that has been writable or executable *borrows*: it is given the file's pages as they are, for
-//! the host to copy at a store, and gets copies before the file changes. Every other mapping *follows* its file.
+//! the host to copy at a store, and gets copies before the file changes. A write then updates those copies that were
+//! still the same as the file. Every other mapping *follows* its file.
 
 use super::{
     AddressSpace, Backing, Extent, Region,
@@ -115,23 +116,60 @@ pub(super) fn outdate(extent: &Rc<Extent>, pages: &Range<u64>, is_affected: impl
     })
 }
 
-/// Gives the borrowers of a range copies of it, before it changes.
-pub(super) fn detach_borrowers(extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
+/// Calls `each` with the address and the offset of every page that a borrower has of a range, while it may be written.
+fn for_each_borrowed_page(
+    extent: &Rc<Extent>,
+    pages: &Range<u64>,
+    mut each: impl FnMut(Ptr<[u8; PAGE]>, u64) -> Result<()>,
+) -> Result<()> {
     if !extent.was_borrowed.get() {
         return Ok(());
     }
-    for_each_mapping(extent, &overlap(&pages_around(range), &(0..extent.mappable_bytes())), |space, region| {
+    for_each_mapping(extent, pages, |space, region| {
         if follows(&region) {
             return Ok(());
         }
         space.visit(|| {
             protect(&region, &region.offsets(), PROT_READ | PROT_WRITE)?;
-            for byte in (region.start..region.end).step_by(PAGE).map(Addr::new) {
-                byte.write(&byte.read()?)?;
+            for offset in region.offsets().step_by(PAGE) {
+                each(Addr::new(region.address_of(offset)).cast(), offset)?;
             }
             protect(&region, &region.offsets(), region.protection)
         })
     })
+}
+
+fn mappable_pages(extent: &Extent, range: &Range<u64>) -> Range<u64> {
+    overlap(&pages_around(range), &(0..extent.mappable_bytes()))
+}
+
+/// Gives the borrowers of a range copies of it, before it changes unseen.
+pub(super) fn detach_borrowers(extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
+    for_each_borrowed_page(extent, &mappable_pages(extent, range), |page, _| page.write(&page.read()?))
+}
+
+/// Changes a range, and shows that to each borrower in the pages that it has not changed itself.
+pub(super) fn change_for_borrowers<T>(
+    extent: &Rc<Extent>,
+    range: &Range<u64>,
+    change: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let (pages, mut are_unchanged) = (mappable_pages(extent, range), VecDeque::new());
+    let in_file = |offset| {
+        let mut bytes = [0; PAGE];
+        extent.read(offset, &mut Writer::kernel(&mut bytes)).map(|_| bytes)
+    };
+    for_each_borrowed_page(extent, &pages, |page, offset| {
+        let bytes = page.read()?;
+        are_unchanged.push_back(bytes == in_file(offset)?);
+        page.write(&bytes)
+    })?;
+    let outcome = change();
+    for_each_borrowed_page(extent, &pages, |page, offset| match are_unchanged.pop_front() {
+        Some(true) => page.write(&in_file(offset)?),
+        _ => Ok(()),
+    })?;
+    outcome
 }
 
 impl Extent {
