@@ -1,5 +1,7 @@
 # How the disk forks
 
+**Partly replaced** by [disk-layers.md](disk-layers.md): a fork now shares what was written, and copies none of it.
+
 ## The problem
 
 A cluster is forked with its programs running, so the disk must be copied with files open, locked and mapped. etcd is

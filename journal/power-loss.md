@@ -1,5 +1,7 @@
 # What a power loss takes
 
+**Replaced** by [write-back.md](write-back.md), which [ext4.md](ext4.md) corrects.
+
 ## The problem
 
 `lose_unsynced` must catch a program that forgets to flush, and must not blame one that is safe on real disks. POSIX

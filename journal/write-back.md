@@ -1,6 +1,6 @@
 # One model of a power loss
 
-This replaces the model in [power-loss.md](power-loss.md).
+This replaces the model in [power-loss.md](power-loss.md). [ext4.md](ext4.md) compares it with real power cuts, and corrects it.
 
 ## The problem
 

@@ -9,7 +9,7 @@ import random
 import sys
 from pathlib import Path
 
-ROUNDS, SECTOR, TABLE_BYTES = 120, 512, 40_960
+ROUNDS, SECTOR, BLOCK, TABLE_BYTES = 240, 512, 4096, 40_960
 Step = tuple[str, int, bytes]
 
 
@@ -63,12 +63,18 @@ def check(steps: list[Step]) -> set[str]:
         else:
             flushed = bytes(newest)
 
-    assert written.startswith(log) and len(log) >= flushed_bytes, (
-        "the log is not a prefix that has all that was flushed"
-    )
-    assert state in [data for _, data in versions], "a file that was replaced by a rename is not whole"
-    kept_version = next(number for number, data in versions if data == state)
-    names += [(number, number <= kept_version) for number, _ in versions[1:]]
+    # What fitted in the last block of the flushed log may have its size and not its data.
+    is_zeroed = flushed_bytes < len(log) <= -(-flushed_bytes // BLOCK) * BLOCK and not any(log[flushed_bytes:])
+    assert written.startswith(log[:flushed_bytes] if is_zeroed else log), "the log is not a prefix of what was written"
+    assert flushed_bytes <= len(log) <= len(written), "the log lacks what was flushed, or is too long"
+    if state and not any(state):
+        # The last commit overtook the data.
+        last_flush = max(number for number, (kind, _, _) in enumerate(steps) if kind.startswith("flush"))
+        assert any(len(data) == len(state) for number, data in versions[1:] if number < last_flush), "stray zeroes"
+    else:
+        assert state in [data for _, data in versions], "a file that was replaced by a rename is not whole"
+        kept_version = next(number for number, data in versions if data == state)
+        names += [(number, number <= kept_version) for number, _ in versions[1:]]
     fates = [kept for _, kept in sorted(names)]
     assert fates == sorted(fates, reverse=True), "a name was kept, and an earlier one lost"
     assert all(kept for number, kept in names if number < committed), "an append was kept, and an earlier name lost"
@@ -81,7 +87,7 @@ def check(steps: list[Step]) -> set[str]:
         return "unchanged" if old == new else "dropped" if found == old else "kept" if found == new else "torn"
 
     return {
-        f"log:{kind_of(len(log), flushed_bytes, len(written))}",
+        "log:zeroed" if is_zeroed else f"log:{kind_of(len(log), flushed_bytes, len(written))}",
         f"table:{kind_of(table, flushed, newest)}",
         f"names:{'kept' if all(fates) else 'torn'}",
     }

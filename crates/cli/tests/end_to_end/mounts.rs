@@ -77,3 +77,12 @@ fn each_branch_has_its_own_mounts() {
     assert_eq!(scratch.stdout("episode.left", "node"), "before\nshared\nleft\nlower/file right/file\n");
     assert_eq!(scratch.stdout("episode.right", "node"), "before\nshared\nright\nleft/file lower/file\n");
 }
+
+#[test]
+fn a_refused_option_is_counted_as_unsupported() {
+    let scratch = Scratch::new();
+    let script = "! mount -t proc -o hidepid=2 proc /mnt && ! mount -t tmpfs -o huge=always tmpfs /mnt";
+    scratch.write("script.sh", script).run(crate::disk::MEMBER, &[]).exits(0);
+    let calls = &scratch.report("episode")["unsupported_calls"]["m"];
+    assert!(calls["mount with hidepid"] == 1 && calls["mount with huge"] == 1, "{calls}");
+}

@@ -4,6 +4,7 @@ use crate::{
     disk::MEMBER,
     support::{Farm, Scratch},
 };
+use std::collections::BTreeSet;
 
 /// Runs `before`, restarts the member at once, and gives what `after` prints.
 fn across_restart(lose_unsynced: bool, before: &str, after: &str) -> String {
@@ -25,10 +26,15 @@ fn the_disk_survives_a_power_off_and_memory_volumes_do_not() {
 }
 
 #[test]
-fn a_stored_process_id_names_nothing_after_a_restart() {
-    let before = "sleep 1h & echo $! > stored; sync";
-    let after = "for _ in $(seq 20); do sleep 1h & done; kill -0 $(cat stored) 2> /dev/null || echo free; echo $$";
-    assert_eq!(across_restart(false, before, after), "free\n2\n");
+fn process_ids_start_over_at_some_boots_and_go_on_at_most() {
+    let scratch = Scratch::new();
+    let script = "sleep 1h & echo $$ $!; printf x >> boots; sync
+        [ $(wc -c < boots) = 100 ] || echo 'restart = \"m\"' > /run/lockstep/fault";
+    scratch.write("script.sh", script).run(&format!("seed = 1\nguest_faults = true\n{MEMBER}"), &[]).exits(0);
+    let output = scratch.stdout("episode", "m");
+    let ids: Vec<u32> = output.lines().map(|line| line.strip_prefix("2 ").unwrap().parse().unwrap()).collect();
+    assert!(ids.windows(2).all(|pair| pair[1] == ids[0] || pair[1] > pair[0]), "{ids:?}");
+    assert!((3..30).contains(&ids.iter().filter(|&&id| id == ids[0]).count()), "{ids:?}");
 }
 
 #[test]
@@ -207,7 +213,7 @@ fn what_is_older_than_the_write_back_is_kept() {
 import mmap, os, time
 view = mmap.mmap(os.open('old', os.O_RDWR), 0)
 view[:1] = b'c'
-time.sleep(31)
+time.sleep(41)
 view[:1] = b'x'\"
         echo young > young; sleep 6; echo youngest > youngest";
     assert_eq!(across_restart(true, before, "cat old; wc -c young; ! ls youngest"), "cld\n0 young\n");
@@ -251,11 +257,132 @@ fn only_a_fifth_of_the_memory_is_ever_dirty() {
 fn the_seed_keeps_drops_and_tears_in_the_orders_of_ext4() {
     let scratch = Scratch::new();
     scratch.write("script.sh", "exec python3 /losses.py").write("losses.py", include_str!("../disk/losses.py"));
-    let episode = format!("seed = 1\nguest_faults = true\n{MEMBER}files.'/losses.py' = 'losses.py'");
+    let episode =
+        format!("seed = 1\ncomputing = 'free'\nguest_faults = true\n{MEMBER}files.'/losses.py' = 'losses.py'");
     scratch.run(&episode, &[]).exits(0);
     let outcomes = scratch.stdout("episode", "m");
-    for outcome in "log:kept log:dropped log:torn table:kept table:dropped table:torn names:kept names:torn".split(' ')
-    {
-        assert!(outcomes.matches(outcome).count() >= 10, "few rounds had {outcome}:\n{outcomes}");
+    let kinds = "log:kept log:dropped log:torn table:kept table:dropped table:torn names:kept names:torn";
+    for outcome in kinds.split(' ') {
+        assert!(outcomes.matches(outcome).count() >= 20, "few rounds had {outcome}:\n{outcomes}");
     }
+    // It needs a flush of the log in the same round.
+    assert!(outcomes.contains("log:zeroed"), "{outcomes}");
+}
+
+/// Runs Python with `file` open on "old", which is flushed, and each flush taking 100 ms. It gives what is left of it.
+fn after_slow_flush(work: &str) -> String {
+    let before = format!(
+        "printf old > file; sync; echo 'disk = {{ member = \"m\", flush = \"100ms\" }}' > /run/lockstep/fault
+        python3 -c \"
+import mmap, os, threading, time
+file = os.open('file', os.O_RDWR)
+flusher = threading.Thread(target=os.fsync, args=(file,), daemon=True)
+{work}
+with open('/run/lockstep/fault', 'w') as fault:
+    print('restart = \\'m\\', lose_unsynced = true', file=fault)\""
+    );
+    across_restart(true, &before, "cat file; [ ! -e later ] || echo +later")
+}
+
+#[test]
+fn a_flush_covers_only_what_came_before_it() {
+    let work = "os.write(file, b'first'); flusher.start(); time.sleep(0.05)
+os.pwrite(file, b'the second', 0); mmap.mmap(file, 0)[0] = 33; os.mkdir('later'); flusher.join()";
+    assert_eq!(after_slow_flush(work), "first");
+}
+
+#[test]
+fn a_flush_that_the_power_cuts_short_promises_nothing() {
+    let work = "os.write(file, b'first'); flusher.start(); time.sleep(0.05); os.pwrite(file, b'the second', 0)";
+    assert_eq!(after_slow_flush(work), "old");
+}
+
+#[test]
+fn a_flush_waits_for_the_pages_that_another_has_taken() {
+    assert_eq!(
+        after_slow_flush("os.write(file, b'first'); flusher.start(); time.sleep(0.05); os.fsync(file)"),
+        "first"
+    );
+}
+
+#[test]
+fn a_flush_takes_time_by_its_bytes_and_no_warp_passes_it() {
+    let scratch = Scratch::new();
+    let script = "head -c 40000000 /dev/zero > big; python3 -c \"
+import os, time
+file = os.open('big', os.O_RDONLY)
+for _ in range(2):
+    start = time.monotonic(); os.fsync(file); print(round((time.monotonic() - start) * 1000))\"";
+    scratch.write("script.sh", script).run(&format!("computing = 'free'\n{MEMBER}"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "10\n0\n");
+    assert_eq!(scratch.report("episode")["warps"], 0);
+}
+
+#[test]
+fn a_power_loss_takes_extended_attributes_and_does_not_close_files() {
+    let before = "printf old > file; python3 -c \"
+import os
+os.setxattr('file', 'user.a', b'kept')
+file = os.open('file', os.O_RDWR | os.O_TRUNC)
+os.write(file, b'kept'); os.fsync(file); os.pwrite(file, b'lost', 0); os.pwrite(file, b'lost', 8192)
+os.setxattr('file', 'user.a', b'lost'); os.setxattr('file', 'user.b', b'lost')
+os.fork() or os.read(os.pipe()[0], 1)\"";
+    let after = "cat file; python3 -c \"import os; print([os.getxattr('file', it) for it in os.listxattr('file')])\"";
+    assert_eq!(across_restart(true, before, after), "kept[b'kept']\n");
+}
+
+#[test]
+fn a_read_waits_for_what_is_not_cached() {
+    let scratch = Scratch::new();
+    let script = "python3 -c \"
+import os, time
+def timed(pages):
+    start = time.monotonic()
+    for page in pages: os.pread(file, 4096, page * 4096)
+    print(round((time.monotonic() - start) * 1e4), flush=True)
+file = os.open('big', os.O_RDWR | os.O_CREAT)
+if not os.fstat(file).st_size:
+    os.write(file, bytes(990 * 4096)); os.fsync(file)
+    timed(range(0, 990, 99))
+    os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+    timed(range(0, 990, 99)); timed(range(0, 990, 99))
+    os.write(os.open('/run/lockstep/fault', os.O_WRONLY), b'restart = \\'m\\'\\n')
+timed(range(330))\"";
+    scratch.write("script.sh", script).run(&format!("guest_faults = true\ncomputing = 'free'\n{MEMBER}"), &[]).exits(0);
+    let waits: Vec<u32> = scratch.stdout("episode", "m").lines().map(|line| line.parse().unwrap()).collect();
+    // In units of one read's 100 µs. Reading in order fetches 33 pages at a time.
+    assert!(matches!(waits[..], [0, 10..=11, 0, 13..=17]), "{waits:?}");
+}
+
+#[test]
+fn unmounting_an_overlay_flushes_it() {
+    let before =
+        "mkdir lower upper work both; mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay both
+        echo kept > both/file; umount both";
+    assert_eq!(across_restart(true, before, "cat upper/file"), "kept\n");
+}
+
+/// `benches/power_cuts.py` recorded these by cutting the power under Linux. Each boot draws anew, as a seed does.
+#[test]
+fn what_power_cuts_left_on_real_ext4_comes_up_here() {
+    let mut missing: BTreeSet<_> = include_str!("../disk/ext4-outcomes.txt").lines().collect();
+    assert!(missing.len() > 100);
+    let scratch = Scratch::new();
+    scratch.compile("disk/patterns.c", &["-static"]);
+    for seed in 0..20 {
+        let cases: BTreeSet<_> = missing.iter().map(|line| line.split(' ').take(2).collect::<Vec<_>>()).collect();
+        let lines: String = cases.iter().map(|case| case.join(" ") + "\n").collect();
+        let episode = format!(
+            "seed = {seed}\nguest_faults = true\ncomputing = 'free'\nlimit = '1d'\n[[member]]\nname = 'm'\nverdict = true
+            command = ['/program', '{}']\nfiles = {{ '/program' = 'program', '/cases' = 'cases' }}",
+            10 * cases.len()
+        );
+        scratch.write("cases", lines).run(&episode, &[]).exits(0);
+        let outcomes = scratch.stdout("episode", "m");
+        missing.retain(|missing| !outcomes.lines().any(|outcome| outcome == *missing));
+        if missing.is_empty() {
+            return;
+        }
+    }
+    panic!("200 power losses never gave {missing:#?}");
 }

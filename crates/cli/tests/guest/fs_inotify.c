@@ -53,6 +53,10 @@ int main(void) {
     EQ(inotify_add_watch(queue, "folder/a", IN_MODIFY), 4);
     STEP((put("folder/a", "merged"), put("folder/a", "merged")));
     STEP(OK(inotify_rm_watch(queue, 4)));
+    int held = OK(open("folder/b", O_RDONLY));
+    EQ(inotify_add_watch(queue, "folder/b", IN_ALL_EVENTS), 5);
+    STEP(OK(unlink("folder/b")));
+    STEP(OK(close(held)));
     pid_t child = CHILD(sleep_ms(10); OK(rmdir("watched")));
     EQ(poll(&(struct pollfd){queue, POLLIN}, 1, -1), 1);
     FAILS(read(queue, &byte, 1), EINVAL);

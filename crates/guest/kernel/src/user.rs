@@ -324,6 +324,10 @@ impl<'a> Writer<'a> {
         self.cursor.is_aligned(bytes)
     }
 
+    pub fn is_user(&self) -> bool {
+        self.kernel.is_none()
+    }
+
     /// How many bytes have been written.
     pub fn done(&self) -> usize {
         self.cursor.done

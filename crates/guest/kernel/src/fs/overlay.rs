@@ -31,7 +31,7 @@ impl Folders {
             *text = options.value(name, |text| Some(text.to_owned()))?;
         }
         for (name, values) in FEATURES {
-            options.value(name, |value| values.contains(&value).then_some(()))?;
+            options.accept(name, values);
         }
         options.finish().map(|()| Self(folders))
     }
@@ -40,6 +40,11 @@ impl Folders {
 impl Settings for Folders {
     fn spell(&self) -> String {
         self.0.iter().filter_map(|(name, text)| Some(format!(",{name}={}", text.as_ref()?))).collect()
+    }
+
+    fn allows_writes(&self) -> bool {
+        let [_, (_, upper), _] = &self.0;
+        upper.is_some()
     }
 
     /// A remount may repeat the options, and cannot change them.

@@ -74,7 +74,7 @@ impl Settings for Instance {
         // These are so already: there is no swap, there are no huge pages, and numbers have 64 bits.
         options.flag("noswap")?;
         options.flag("inode64")?;
-        options.value("huge", |choice| (choice == "never").then_some(()))?;
+        options.accept("huge", &["never"]);
         // As on Linux, a remount may repeat these, and leaves the root as it is.
         take_root_options(options)?;
         options.finish()?;

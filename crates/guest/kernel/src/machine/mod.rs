@@ -16,5 +16,5 @@ pub use outbox::{
     base_used, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
-pub use requests::{flush_disk, request_fault};
+pub use requests::{await_disk, read_disk, request_fault, start_flush};
 pub use turn::run;

@@ -9,6 +9,12 @@ use lockstep_device::FromGuest;
 
 /// With the timer slack of a short wait, a flush takes 200 µs, as on a quick SSD. Programs pace themselves by that time.
 const LEAST_FLUSH_NS: u64 = 150_000;
+/// With that slack, a read takes 100 µs.
+const LEAST_READ_NS: u64 = 50_000;
+/// With that slack, such a request is within the base latency, so no warp can pass it anyway.
+const QUICK_NS: u64 = 200_000;
+/// 4 GB/s, as on a quick SSD.
+const BYTES_PER_NS: u64 = 4;
 
 struct Waiter {
     task: Rc<Task>,
@@ -18,9 +24,11 @@ struct Waiter {
 struct Requests {
     waiting: RefCell<BTreeMap<u64, Waiter>>,
     last_id: Cell<u64>,
-    /// How long each flush takes, and when the last one asked for ends.
+    /// How long each flush takes, and when the disk's last request ends.
     flush_ns: Cell<u64>,
     flushed_ns: Cell<u64>,
+    /// When the bytes of all reads and flushes have been moved. They share the disk's rate.
+    moved_ns: Cell<u64>,
     slow_until_ns: Cell<u64>,
     flushes: Cell<u64>,
 }
@@ -30,22 +38,43 @@ static REQUESTS: Global<Requests> = Global::new(Requests {
     last_id: Cell::new(0),
     flush_ns: Cell::new(0),
     flushed_ns: Cell::new(0),
+    moved_ns: Cell::new(0),
     slow_until_ns: Cell::new(0),
     flushes: Cell::new(0),
 });
 
-/// Waits until the disk has flushed. Flushes end in the order asked for, even if the disk has become faster since.
-pub fn flush_disk() -> Result<()> {
+/// Gives the disk a flush, and says when it ends. Flushes end in the order asked for, even if the disk has become faster since.
+pub fn start_flush(bytes: u64) -> u64 {
+    REQUESTS.flushes.update(|count| count + 1);
+    let end_ns = REQUESTS.flushed_ns.get().max(move_bytes(bytes) + REQUESTS.flush_ns.get().max(LEAST_FLUSH_NS));
+    keep_busy_until(end_ns);
+    end_ns
+}
+
+/// Waits for bytes that are not in the cache.
+pub fn read_disk(bytes: u64) -> Result<()> {
+    let end_ns = move_bytes(bytes) + LEAST_READ_NS;
+    keep_busy_until(end_ns);
+    await_disk(end_ns)
+}
+
+/// Says when they have been moved, after all that were asked for before.
+fn move_bytes(bytes: u64) -> u64 {
+    REQUESTS.moved_ns.update(|moved_ns| moved_ns.max(clock::now()) + bytes / BYTES_PER_NS);
+    REQUESTS.moved_ns.get()
+}
+
+fn keep_busy_until(end_ns: u64) {
+    REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.max(end_ns));
+    if end_ns > clock::now() + QUICK_NS {
+        REQUESTS.slow_until_ns.update(|until_ns| until_ns.max(end_ns));
+        outbox::note_in_flight();
+    }
+}
+
+pub fn await_disk(end_ns: u64) -> Result<()> {
     if !power::is_on() {
         return Err(Errno::EIO);
-    }
-    REQUESTS.flushes.update(|count| count + 1);
-    let end_ns = REQUESTS.flushed_ns.get().max(clock::now() + REQUESTS.flush_ns.get().max(LEAST_FLUSH_NS));
-    REQUESTS.flushed_ns.set(end_ns);
-    // A quick one is within the base latency, so no warp can pass it anyway.
-    if end_ns > clock::now() + LEAST_FLUSH_NS {
-        REQUESTS.slow_until_ns.set(end_ns);
-        outbox::note_in_flight();
     }
     wait(end_ns, drop).map(drop)
 }
@@ -98,6 +127,7 @@ pub(super) fn answer(id: u64, accepted: bool) {
 
 pub(super) fn abandon_all() {
     REQUESTS.flushed_ns.set(0);
+    REQUESTS.moved_ns.set(0);
     REQUESTS.slow_until_ns.set(0);
     REQUESTS.waiting.take().values().for_each(|waiter| waiter.task.wake());
 }

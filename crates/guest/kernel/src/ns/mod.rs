@@ -38,6 +38,9 @@ pub struct Namespaces {
 static INITIAL: Global<RefCell<Option<Rc<Namespaces>>>> = Global::new(RefCell::new(None));
 /// The last process id that earlier boots gave out.
 static LAST_ID: Global<Cell<u32>> = Global::new(Cell::new(0));
+/// One boot in so many gives out the same ids again, so that a stale pid file can name a live process. A member has so
+/// few processes that doing it always would make that far likelier than on a real machine.
+const BOOTS_PER_FRESH_COUNT: u64 = 8;
 
 /// The machine's own set, while it is on.
 pub fn try_initial() -> Option<Rc<Namespaces>> {
@@ -57,6 +60,9 @@ pub fn power_on() {
     let boot = machine::boot();
     let uts = UtsNamespace::new(boot.members[usize::from(boot.index)].as_bytes(), b"(none)");
     let net = Rc::new(NetNamespace::of_machine());
+    if LAST_ID.get() > 0 && crate::entropy::below(BOOTS_PER_FRESH_COUNT) == 0 {
+        LAST_ID.set(0);
+    }
     INITIAL.replace(Some(Rc::new(Namespaces {
         cgroup: CgroupNamespace::new(crate::cgroup::root()),
         ipc: Rc::default(),

@@ -40,8 +40,7 @@ struct Numbers {
 }
 
 impl PidNamespace {
-    /// The member's command is always process 2. The rest go on after `last_id`, where the boot before left off, or an
-    /// id that a program has stored would name one of its own new threads far more often than on a real machine.
+    /// The member's command is always process 2. The rest go on after `last_id`.
     pub(super) fn initial(last_id: u32) -> Self {
         Self { last_number: INIT_PID.into(), resume_after: last_id.into(), ..Self::default() }
     }

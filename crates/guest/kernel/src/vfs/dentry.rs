@@ -146,6 +146,9 @@ impl Dentry {
 
 impl Drop for Dentry {
     fn drop(&mut self) {
+        if self.is_removed() && self.inode().regular().is_some() {
+            super::inotify::released(self);
+        }
         // A path can be too deep to drop by recursion.
         let mut place = self.place.take();
         while let Some((parent, _)) = place.filter(|(parent, _)| Rc::strong_count(parent) == 1) {

@@ -79,7 +79,6 @@ impl Handle {
         if !self.inode().volume.is_disk() {
             return Ok(());
         }
-        machine::flush_disk()?;
         let flushed = durability::flush(self.inode(), range, metadata);
         self.inode().regular().map_or(Ok(()), |file| file.errors.report(&self.heard_errors)).and(flushed)
     }
@@ -91,11 +90,19 @@ impl Handle {
         if is_direct && !is_whole() { Err(Errno::EINVAL) } else { Ok(is_direct) }
     }
 
-    fn read_regular(&self, file: &Regular, open: &OpenFile, start: u64, to: &mut Writer) -> Result {
-        if start < file.size() && to.remaining() > 0 && self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
-            file.evict(self.inode(), &pages_around(&(start..start + to.remaining() as u64)))?;
+    /// Waits for what a read needs from the disk. The kernel's own reads do not, since their callers may not block.
+    fn await_pages(&self, file: &Regular, open: &OpenFile, start: u64, to: &Writer) -> Result<()> {
+        let range = start..start.saturating_add(to.remaining() as u64).min(file.size());
+        if range.is_empty() || !self.inode().volume.is_disk() {
+            return Ok(());
         }
-        file.read(start, to)
+        let bytes = if self.is_direct(open, start, |bytes| to.is_aligned(bytes))? {
+            file.evict(self.inode(), &pages_around(&range))?;
+            range.end - range.start
+        } else {
+            file.fetch(&range)
+        };
+        if bytes > 0 && to.is_user() { machine::read_disk(bytes) } else { Ok(()) }
     }
 
     fn changes(&self) -> Option<&Rc<Changes>> {
@@ -177,9 +184,13 @@ impl Drop for Handle {
 
 impl File for Handle {
     fn read(&self, open: &OpenFile, offset: Option<u64>, to: &mut Writer) -> Result {
+        if let Some(file) = self.inode().regular() {
+            self.await_pages(file, open, offset.unwrap_or(self.position.get()), to)?;
+        }
+        // Another reader may have moved the position meanwhile.
         let start = offset.unwrap_or(self.position.get());
         let read = match &self.inode().body {
-            Body::Regular(file) => self.read_regular(file, open, start, to)?,
+            Body::Regular(file) => file.read(start, to)?,
             Body::Text(text) => self.read_text(text, start, to)?,
             &Body::Device(device) => return dev::read(device, to),
             Body::Namespace(_) => return Err(Errno::EINVAL),

@@ -248,7 +248,12 @@ pub fn unlinked(entry: &Dentry) {
     if !entry.inode().is_directory() {
         own_event(entry.own_inode(), IN_ATTRIB);
     }
-    if entry.is_nameless() {
+    released(entry);
+}
+
+/// A removed entry is done with. As on Linux, a file is deleted only once nobody has it open.
+pub fn released(entry: &Dentry) {
+    if entry.is_nameless() && entry.inode().regular().is_none_or(|file| file.opens.get() == 0) {
         own_event(entry.own_inode(), IN_DELETE_SELF);
     }
 }

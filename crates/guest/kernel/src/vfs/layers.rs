@@ -7,8 +7,7 @@
 use super::{
     Dentry, Volume,
     tree::{
-        Attributes, Body, Directory, Inode, Listed, Name, Regular,
-        durability::{self, Metadata, WHOLE_FILE},
+        Attributes, Body, Directory, Inode, Listed, Name, Regular, durability,
         journal::{self, Assignment},
         now_ns,
     },
@@ -187,9 +186,7 @@ fn copy_of(original: &Inode, volume: &Rc<Volume>, with_contents: bool) -> Result
             to.resize(&copy, from.size())?;
         }
         // Or a power loss could leave an empty copy that hides the original.
-        if volume.is_disk() {
-            durability::flush(&copy, &WHOLE_FILE, Metadata::Needed)?;
-        }
+        durability::save_at_once(&copy)?;
     }
     Ok(copy)
 }

@@ -75,11 +75,11 @@ pub fn open_null() -> Rc<OpenFile> {
 }
 
 /// Makes the node that a Unix socket is bound to.
-pub fn bind_socket(path: &[u8]) -> Result<Rc<Inode>> {
+pub fn bind_socket(path: &[u8]) -> Result<Path> {
     let (walk, last) = at::last(AT_FDCWD, path)?;
     match names::create(&walk, &last, S_IFSOCK | 0o777, |_| Body::Socket) {
         Err(Errno::EEXIST) => Err(Errno::EADDRINUSE),
-        outcome => Ok(outcome?.inode().clone()),
+        outcome => outcome,
     }
 }
 

@@ -4,7 +4,7 @@ use super::{
     dentry::Dentry,
     generated::Generator,
     mount::Options,
-    tree::{Attributes, Body, Directory, Inode, Quota, now_ns},
+    tree::{Attributes, Body, Directory, Inode, Quota, durability, now_ns},
 };
 use crate::prelude::*;
 use core::{any::Any, cell::LazyCell};
@@ -37,6 +37,10 @@ pub trait Settings: Any {
     fn spell(&self) -> String;
     /// Takes the options of a remount. It changes nothing unless [`Options::finish`] has passed.
     fn change(&self, options: &mut Options) -> Result<()>;
+
+    fn allows_writes(&self) -> bool {
+        true
+    }
 }
 
 /// One instance of a file system, which may be mounted in many places. Links and renames stay within one.
@@ -114,10 +118,18 @@ impl Volume {
         if read_only && self.writers.get() > 0 {
             return Err(Errno::EBUSY);
         }
+        if !read_only && self.settings.as_ref().is_some_and(|settings| !settings.allows_writes()) {
+            return Err(Errno::EROFS);
+        }
         self.settings.iter().try_for_each(|settings| settings.change(options))?;
         options.finish()?;
-        self.is_read_only.set(read_only);
-        if read_only && self.is_disk() { super::calls::contents::sync_disk() } else { Ok(()) }
+        let was_read_only = self.is_read_only.replace(read_only);
+        if read_only && !was_read_only { self.flush() } else { Ok(()) }
+    }
+
+    /// Flushes the disk, if what is written here goes there.
+    pub(super) fn flush(&self) -> Result<()> {
+        if Rc::ptr_eq(&self.quota, Quota::disk()) { durability::flush_all() } else { Ok(()) }
     }
 
     pub fn is(&self, other: &Self) -> bool {

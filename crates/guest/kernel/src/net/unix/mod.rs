@@ -37,6 +37,8 @@ pub struct Unix {
     common: Rc<Common>,
     name: Rc<RefCell<Vec<u8>>>,
     key: RefCell<Option<names::Key>>,
+    /// What it is bound to, whose mount is busy meanwhile.
+    node: core::cell::OnceCell<crate::vfs::Path>,
     role: RefCell<Role>,
     incoming: RefCell<Queue>,
     /// Sockets that wait for room in `incoming`, or in the backlog.
@@ -85,7 +87,21 @@ impl Unix {
         let common = Common::new(kind, settings);
         Rc::new_cyclic(|this| {
             let this = this.clone();
-            Self { this, common, name, key, role, incoming, waiting, peer_credentials, read_shut, write_shut, error }
+            let node = Default::default();
+            Self {
+                this,
+                common,
+                name,
+                key,
+                node,
+                role,
+                incoming,
+                waiting,
+                peer_credentials,
+                read_shut,
+                write_shut,
+                error,
+            }
         })
     }
 

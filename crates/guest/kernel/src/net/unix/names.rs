@@ -46,7 +46,10 @@ pub fn claim(socket: &Unix, name: &mut Vec<u8>) -> Result<Key> {
             }
         },
         [0, ..] => Key::Abstract(socket.kind(), name.clone()),
-        [path @ .., _] => Key::Inode(vfs::bind_socket(path)?.number),
+        [path @ .., _] => {
+            let node = vfs::bind_socket(path)?;
+            Key::Inode(socket.node.get_or_init(|| node).inode().number)
+        }
     };
     let mut bound = key.table(&socket.common.namespace).borrow_mut();
     if bound.contains_key(&key) {

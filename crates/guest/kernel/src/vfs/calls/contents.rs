@@ -127,16 +127,12 @@ pub fn punch_mapped(open: &Rc<OpenFile>, range: Range<u64>) -> Result<()> {
 
 /// It reports no error.
 fn sync(_: &Thread) -> Result<()> {
-    let _ = sync_disk();
+    let _ = durability::flush_all();
     Ok(())
 }
 
-pub fn sync_disk() -> Result<()> {
-    machine::flush_disk().and_then(|()| durability::flush_all())
-}
-
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
-    if inode_of(&thread.files().get(fd)?).volume.is_disk() { sync_disk() } else { Ok(()) }
+    location_of(&thread.files().get(fd)?).dentry.volume().flush()
 }
 
 /// As on Linux, this promises nothing about a power loss.
@@ -148,23 +144,29 @@ fn sync_file_range(thread: &Thread, fd: i32, offset: i64, len: i64, flags: u32) 
     if matches!(inode.kind(), S_IFREG | S_IFDIR) { Ok(()) } else { Err(Errno::ESPIPE) }
 }
 
-/// The cache holds everything, so only one piece of advice can be seen to act.
+/// Only the advice that a program could tell from none is taken.
 fn fadvise(thread: &Thread, fd: i32, offset: i64, len: i64, advice: u32) -> Result<()> {
     let inode = inode_of(&thread.files().get(fd)?);
     match inode.regular() {
         _ if inode.kind() == S_IFIFO => Err(Errno::ESPIPE),
         _ if len < 0 || advice > POSIX_FADV_NOREUSE => Err(Errno::EINVAL),
-        Some(file) if advice == POSIX_FADV_DONTNEED => {
-            let (start, len) = (offset.max(0) as u64, len as u64);
-            file.evict(&inode, &(start..if len == 0 { WHOLE_FILE.end } else { start + len }))
+        Some(file) if advice == POSIX_FADV_DONTNEED => file.evict(&inode, &advised(offset, len)),
+        Some(file) if advice == POSIX_FADV_WILLNEED => {
+            file.fetch(&advised(offset, len));
+            Ok(())
         }
         _ => Ok(()),
     }
 }
 
-fn readahead(thread: &Thread, fd: i32) -> Result<()> {
+fn advised(offset: i64, len: i64) -> Range<u64> {
+    let start = (offset.max(0) as u64).min(WHOLE_FILE.end - 1);
+    start..if len <= 0 { WHOLE_FILE.end } else { (start + len as u64).min(WHOLE_FILE.end) }
+}
+
+fn readahead(thread: &Thread, fd: i32, offset: i64, len: i64) -> Result<()> {
     let open = Some(thread.files().get(fd)?).filter(|open| open.is_readable()).ok_or(Errno::EBADF)?;
-    inode_of(&open).regular().map(drop).ok_or(Errno::EINVAL)
+    inode_of(&open).regular().map(|file| _ = file.fetch(&advised(offset, len))).ok_or(Errno::EINVAL)
 }
 
 /// `F_GET_SEALS` and `F_ADD_SEALS`.

@@ -8,6 +8,7 @@ use crate::{
         at,
         capabilities::{self, FileCapabilities},
         inotify, layers,
+        tree::journal,
     },
 };
 use linux_raw_sys::general::*;
@@ -77,7 +78,8 @@ fn answer(bytes: &[u8], to: Addr, len: usize) -> Result {
     }
 }
 
-fn note_change(target: &Path) {
+fn note_change(target: &Path, name: Vec<u8>, before: Option<Vec<u8>>) {
+    journal::note_xattr(target.inode(), name, before);
     target.inode().change(|_| ());
     inotify::event(&target.dentry, IN_ATTRIB);
 }
@@ -97,13 +99,13 @@ fn set(target: Path, name: Addr, value: Addr, len: usize, flags: u32) -> Result<
     let mut all = inode.extras().xattrs.borrow_mut();
     let others: usize =
         all.iter().filter(|(other, _)| **other != name).map(|(name, value)| name.len() + value.len()).sum();
-    match all.contains_key(&name) {
+    let before = match all.contains_key(&name) {
         true if flags & XATTR_CREATE != 0 => return Err(Errno::EEXIST),
         false if flags & XATTR_REPLACE != 0 => return Err(Errno::ENODATA),
         _ if others + name.len() + len > MAX_TOTAL_BYTES => return Err(Errno::ENOSPC),
-        _ => all.insert(name, value),
+        _ => all.insert(name.clone(), value),
     };
-    note_change(&target);
+    note_change(&target, name, before);
     Ok(())
 }
 
@@ -124,7 +126,7 @@ fn list(target: Path, to: Addr, len: usize) -> Result {
 fn remove(target: Path, name: Addr) -> Result<()> {
     let inode = target.inode_to_change()?;
     let name = checked_name(&target, name, WRITE)?;
-    inode.extras().xattrs.borrow_mut().remove(&name).ok_or(Errno::ENODATA)?;
-    note_change(&target);
+    let before = inode.extras().xattrs.borrow_mut().remove(&name).ok_or(Errno::ENODATA)?;
+    note_change(&target, name, Some(before));
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! `mount`, `umount2` and `pivot_root`.
 
-use super::{Flags, Mount, MountNamespace, Options, Propagation};
+use super::{Flags, Mount, MountNamespace, Options, Propagation, attributes::mount_setattr};
 use crate::{
     fs::FILE_SYSTEMS,
     machine,
@@ -11,6 +11,7 @@ use linux_raw_sys::general::*;
 
 pub const CALLS: &[Call] = calls![
     __NR_mount => mount,
+    __NR_mount_setattr => mount_setattr,
     __NR_umount2 => umount,
     __NR_pivot_root => pivot_root,
 ];
@@ -23,7 +24,7 @@ const MNT_EXPIRE: u32 = 4;
 const UMOUNT_NOFOLLOW: u32 = 8;
 
 /// The caller's namespace, if it may change it.
-fn namespace_of(thread: &Thread) -> Result<Rc<MountNamespace>> {
+pub(super) fn namespace_of(thread: &Thread) -> Result<Rc<MountNamespace>> {
     if thread.credentials().can(CAP_SYS_ADMIN) { Ok(thread.namespaces().mount.clone()) } else { Err(Errno::EPERM) }
 }
 
@@ -87,14 +88,18 @@ fn remount(mount: &Mount, mut bits: u32, options: Option<Options>) -> Result<()>
     Ok(())
 }
 
+pub(super) fn propagation_of(bits: u32) -> Result<Propagation> {
+    match bits {
+        MS_SHARED => Ok(Propagation::Shared),
+        MS_SLAVE => Ok(Propagation::Slave),
+        MS_PRIVATE => Ok(Propagation::Private),
+        MS_UNBINDABLE => Ok(Propagation::Unbindable),
+        _ => Err(Errno::EINVAL),
+    }
+}
+
 fn set_propagation(mount: &Rc<Mount>, bits: u32) -> Result<()> {
-    let propagation = match bits & !(MS_REC | MS_SILENT) {
-        MS_SHARED => Propagation::Shared,
-        MS_SLAVE => Propagation::Slave,
-        MS_PRIVATE => Propagation::Private,
-        MS_UNBINDABLE => Propagation::Unbindable,
-        _ => return Err(Errno::EINVAL),
-    };
+    let propagation = propagation_of(bits & !(MS_REC | MS_SILENT))?;
     mount.subtree_where(|_| bits & MS_REC != 0).iter().for_each(|mount| mount.set_propagation(propagation));
     Ok(())
 }
@@ -112,7 +117,13 @@ fn umount(thread: &Thread, target: Addr, flags: u32) -> Result<()> {
         // The caller's root cannot go, so as on Linux it is closed to writes.
         return namespace.mount_at(&target)?.volume().reconfigure(true, &mut Options::parse(""));
     }
-    namespace.unmount(target, lazy)
+    let (volume, root) = (target.mount.volume().clone(), Rc::downgrade(&target.mount.root));
+    namespace.unmount(target, lazy)?;
+    if root.strong_count() == 0 && !volume.is_read_only.get() {
+        // An overlay's last mount has gone. As on Linux, a failure here is not reported.
+        let _ = volume.flush();
+    }
+    Ok(())
 }
 
 fn pivot_root(thread: &Thread, new: Addr, put_old: Addr) -> Result<()> {

@@ -3,6 +3,7 @@
 //! This file has one mount and its links. [`namespace`] changes trees by Linux's rules, [`propagation`] finds
 //! where else a change must happen, and [`calls`](mod@calls) unpacks the arguments.
 
+mod attributes;
 mod calls;
 mod flags;
 mod namespace;

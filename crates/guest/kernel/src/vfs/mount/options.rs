@@ -1,6 +1,6 @@
 //! The list of `name` and `name=value` that `mount` hands to a file system.
 
-use crate::prelude::*;
+use crate::{machine, prelude::*};
 use linux_raw_sys::general::MS_RDONLY;
 
 /// The options that nobody has taken yet.
@@ -19,6 +19,11 @@ impl Options {
     pub fn value<T>(&mut self, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Option<T>> {
         let mut given = self.0.extract_if(.., |(other, _)| other == name);
         given.try_fold(None, |_, (_, value)| value.as_deref().and_then(&parse).map(Some).ok_or(Errno::EINVAL))
+    }
+
+    /// Takes an option where its value describes what is done anyway, and leaves any other value to be refused.
+    pub fn accept(&mut self, name: &str, values: &[&str]) {
+        self.0.retain(|(other, value)| other != name || !value.as_deref().is_some_and(|value| values.contains(&value)));
     }
 
     /// Takes permissions in octal.
@@ -43,9 +48,10 @@ impl Options {
         given.fold(bits, |bits, (name, _)| if name == "ro" { bits | MS_RDONLY } else { bits & !MS_RDONLY })
     }
 
-    /// Refuses what is left.
+    /// Refuses what is left, and counts it as unsupported.
     pub fn finish(&self) -> Result<()> {
-        if self.0.is_empty() { Ok(()) } else { Err(Errno::EINVAL) }
+        let Some((name, _)) = self.0.first() else { return Ok(()) };
+        Err(machine::unsupported(&format!("mount with {name}"), Errno::EINVAL))
     }
 }
 
@@ -68,9 +74,10 @@ mod tests {
     }
 
     #[test]
-    fn an_option_that_nobody_takes_is_refused() {
-        let mut options = Options::parse("modes=7");
+    fn an_option_that_nobody_takes_is_left() {
+        let mut options = Options::parse("modes=7,huge=never,huge=always");
+        options.accept("huge", &["never"]);
         assert_eq!(options.mode("mode"), Ok(None));
-        assert_eq!(options.finish(), Err(Errno::EINVAL));
+        assert_eq!(options.0, Options::parse("modes=7,huge=always").0);
     }
 }

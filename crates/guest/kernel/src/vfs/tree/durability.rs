@@ -5,12 +5,13 @@
 
 use super::{
     Inode, Quota, Regular,
+    flushes::{self, Flush},
     journal::{self, Undo},
     old_pages::{self, OldPages},
-    unflushed::{Fate, Unflushed},
+    unflushed::{Fate, Sent, Unflushed},
 };
 use crate::{
-    entropy,
+    entropy, machine,
     mm::{Extent, pages_around},
     prelude::*,
     sched::{NEVER, clock},
@@ -18,17 +19,22 @@ use crate::{
 };
 use core::ops::Range;
 
-/// `vm.dirty_expire_centisecs`: a file is written back whole, this long after it became dirty.
-const EXPIRE_NS: u64 = 30 * SECOND_NS;
-/// What was sent to the disk's own cache is durable by the journal's next commit.
-const STARTED_NS: u64 = 5 * SECOND_NS;
+/// A file is durable this long after it became dirty: 30 s of `vm.dirty_expire_centisecs`, then 5 s until the flusher
+/// next looks, and 5 s until the journal commits. A power loss may find it written sooner.
+const EXPIRE_NS: u64 = 40 * SECOND_NS;
+/// In the last part of that time, its write-back may have begun.
+const WRITING_NS: u64 = 10 * SECOND_NS;
 /// `vm.dirty_ratio`: at most this share of the memory is dirty.
 const DIRTY_SHARE: u64 = 5;
+/// What chance draws from for each file.
+const FATES: [Fate; 7] =
+    [Fate::Dropped, Fate::Kept, Fate::Zeroed, Fate::Zeroed, Fate::Torn, Fate::Torn, Fate::Scattered];
 pub const WHOLE_FILE: Range<u64> = 0..Extent::BYTES;
 
 struct Disk {
     /// Programs run. What a boot writes before that is durable, and no fault touches it.
     is_on: Cell<bool>,
+    losses: Cell<u32>,
     is_full: Cell<bool>,
     fail_ppm: Cell<u32>,
     /// The files that differ from the disk, by when they are written back and by their number.
@@ -41,6 +47,7 @@ struct Disk {
 
 static DISK: Global<Disk> = Global::new(Disk {
     is_on: Cell::new(false),
+    losses: Cell::new(0),
     is_full: Cell::new(false),
     fail_ppm: Cell::new(0),
     files: RefCell::new(BTreeMap::new()),
@@ -94,39 +101,38 @@ impl Regular {
     }
 
     pub(super) fn take_changes(&self) -> Option<Unflushed> {
-        self.pending.take().map(|pending| pending.unlist())
+        let mut pending = self.pending.take()?;
+        pending.changes.may_be_in_flight |= pending.key.0 <= clock::now() + WRITING_NS;
+        Some(pending.unlist())
     }
 
-    /// Writes a range back, or with `fails` records an error.
-    fn write_back(&self, inode: &Rc<Inode>, range: &Range<u64>, fails: impl FnOnce() -> bool) -> WrittenBack {
-        self.extent.close(&pages_around(range)).expect("what was mapped can be mapped again");
-        self.write_through(inode, range, fails)
-    }
-
-    /// The same, but pages that mappings have open stay so. Later stores to them are durable at once.
-    fn write_through(&self, inode: &Rc<Inode>, range: &Range<u64>, fails: impl FnOnce() -> bool) -> WrittenBack {
+    /// Sends a range's dirty pages to the disk, if there are any. With `fails` it records an error.
+    fn send(&self, inode: &Rc<Inode>, range: &Range<u64>, fails: impl FnOnce() -> bool) -> Option<Sent> {
         self.track(inode, |changes| {
-            if !changes.is_dirty_in(range) {
-                return WrittenBack::Nothing;
-            }
-            let fails = fails();
+            let fails = changes.is_dirty_in(range).then(fails)?;
             if fails {
                 self.errors.record();
             }
-            match changes.write_back(&self.extent, range, fails) {
-                true => WrittenBack::Reshaped,
-                false => WrittenBack::InPlace,
-            }
+            Some(changes.write_back(&self.extent, range, fails))
         })
     }
-}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum WrittenBack {
-    Nothing,
-    InPlace,
-    /// The file's size or blocks changed, which only a commit of the journal makes durable.
-    Reshaped,
+    /// Has the next store through a mapping make its page dirty again.
+    fn watch_stores(&self, range: &Range<u64>) {
+        self.extent.close(&pages_around(range)).expect("what was mapped can be mapped again");
+    }
+
+    /// Writes the file back at once, and says whether that changed its size or blocks.
+    fn write_back(&self, inode: &Rc<Inode>) -> bool {
+        self.watch_stores(&WHOLE_FILE);
+        self.write_through(inode)
+    }
+
+    /// The same, but pages that mappings have open stay so. Later stores to them are durable at once.
+    fn write_through(&self, inode: &Rc<Inode>) -> bool {
+        flushes::finish_for(inode);
+        self.send(inode, &WHOLE_FILE, fails).is_some_and(|sent| sent.reshapes)
+    }
 }
 
 /// A file's failed write-backs. As on Linux, each open file hears of them once, and a later one only if none has.
@@ -193,22 +199,25 @@ pub fn catch_up() {
 #[cold]
 fn do_due_work() {
     let now_ns = clock::now();
+    while flushes::due_ns().is_some_and(|due_ns| due_ns <= now_ns) {
+        flushes::finish(1);
+    }
     while journal::due_ns().is_some_and(|due_ns| due_ns <= now_ns) {
         journal::commit_oldest();
     }
     while first_due_ns() <= now_ns {
-        write_first(|file, inode| file.write_back(inode, &WHOLE_FILE, fails));
+        write_first(Regular::write_back);
     }
-    DISK.next_work_ns.set(first_due_ns().min(journal::due_ns().unwrap_or(NEVER)));
+    DISK.next_work_ns.set([journal::due_ns(), flushes::due_ns()].into_iter().flatten().fold(first_due_ns(), u64::min));
 }
 
 fn first_due_ns() -> u64 {
     DISK.files.borrow().first_key_value().map_or(NEVER, |(&(due_ns, _), _)| due_ns)
 }
 
-fn write_first(write: impl Fn(&Regular, &Rc<Inode>) -> WrittenBack) {
+fn write_first(write: impl Fn(&Regular, &Rc<Inode>) -> bool) {
     let first = DISK.files.borrow().values().next().and_then(Weak::upgrade).expect("a listed file is alive");
-    if first.regular().is_some_and(|file| write(file, &first) == WrittenBack::Reshaped) {
+    if first.regular().is_some_and(|file| write(file, &first)) {
         journal::commit();
     }
 }
@@ -224,7 +233,7 @@ pub(super) fn make_room() {
     while holds_too_much() && journal::commit_oldest() {}
     while (DISK.dirty_bytes.get() > budget_bytes() || holds_too_much()) && first_due_ns() != NEVER {
         // Closing them would have a program that stores all over a large file fault at nearly every store.
-        write_first(|file, inode| file.write_through(inode, &WHOLE_FILE, fails));
+        write_first(Regular::write_through);
     }
 }
 
@@ -240,32 +249,55 @@ pub enum Metadata {
     All,
 }
 
-/// Makes a range of an inode durable. A file's errors are recorded, for [`Errors::report`].
+/// Waits until a range of an inode is durable as it is now. A file's errors are recorded, for [`Errors::report`].
 pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) -> Result<()> {
-    catch_up();
-    let fails = fails();
-    let written = inode.regular().map(|file| file.write_back(inode, range, || fails));
-    let commits = match written {
-        None => !fails,
-        Some(WrittenBack::Reshaped) => true,
-        // Its time of last change is in the journal.
-        Some(WrittenBack::InPlace) if metadata == Metadata::All => true,
-        Some(_) => inode.journaled_at.get() > journal::start(),
-    };
-    if commits {
-        journal::commit();
-    }
-    if fails { Err(Errno::EIO) } else { Ok(()) }
+    flush_with(Some(inode), |flush, fails| {
+        let Some(file) = inode.regular() else { return !fails };
+        file.watch_stores(range);
+        let sent = file.send(inode, range, || fails);
+        // Its time of last change is in the journal too.
+        let has_changed = sent.as_ref().is_some_and(|sent| sent.reshapes || metadata == Metadata::All);
+        sent.into_iter().for_each(|sent| flush.add(inode, sent));
+        has_changed || inode.journaled_at.get() > journal::start()
+    })
 }
 
 pub fn flush_all() -> Result<()> {
-    catch_up();
-    let fails = fails();
-    for inode in listed_files() {
-        inode.regular().map(|file| file.write_back(&inode, &WHOLE_FILE, || fails));
+    flush_with(None, |flush, fails| {
+        for inode in listed_files() {
+            let Some(file) = inode.regular() else { continue };
+            file.watch_stores(&WHOLE_FILE);
+            file.send(&inode, &WHOLE_FILE, || fails).into_iter().for_each(|sent| flush.add(&inode, sent));
+        }
+        true
+    })
+}
+
+/// `gather` is told whether the disk fails the flush. It adds the pages, and says whether the journal is committed.
+fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
+    if !DISK.is_on.get() || !machine::is_on() {
+        return Err(Errno::EIO);
     }
-    journal::commit();
+    catch_up();
+    let (mut flush, fails) = (Flush::default(), fails());
+    if gather(&mut flush, fails) {
+        flush.commits_to = journal::end();
+        flushes::overtake_unawaited(&flush, only);
+    }
+    let end_ns = machine::start_flush(flush.bytes());
+    flush.begin(end_ns);
+    machine::await_disk(end_ns)?;
     if fails { Err(Errno::EIO) } else { Ok(()) }
+}
+
+/// Makes a file durable with no wait, for a caller that cannot block.
+pub fn save_at_once(inode: &Rc<Inode>) -> Result<()> {
+    let Some(file) = inode.regular().filter(|_| prepare(inode)) else { return Ok(()) };
+    let heard = Cell::new(file.errors.past());
+    if file.write_back(inode) || inode.journaled_at.get() > journal::start() {
+        journal::commit();
+    }
+    file.errors.report(&heard)
 }
 
 fn listed_files() -> Vec<Rc<Inode>> {
@@ -273,11 +305,13 @@ fn listed_files() -> Vec<Rc<Inode>> {
 }
 
 /// ext4's `auto_da_alloc`. A file that is renamed over another, or closed after it was emptied, has its data written
-/// before the journal's next commit.
+/// before the journal's next commit, if any of that still needs a block. A close by a power loss writes nothing.
 pub fn write_back_replacement(inode: &Rc<Inode>) {
-    let Some(file) = inode.regular().filter(|_| prepare(inode)) else { return };
-    let before = file.track(inode, |changes| changes.size);
-    if file.write_back(inode, &WHOLE_FILE, fails) == WrittenBack::Reshaped {
+    let Some(file) = inode.regular().filter(|_| machine::is_on() && prepare(inode)) else { return };
+    let (before, needs_blocks) = file.track(inode, |changes| (changes.size, changes.fills_holes()));
+    let is_preallocated = file.size() <= file.preallocated_to.get();
+    if needs_blocks && !is_preallocated && file.write_back(inode) {
+        flushes::note_unawaited(inode, before.next_multiple_of(PAGE as u64)..file.size());
         // Its size may reach the journal in steps.
         let halfway = before.midpoint(file.size()) / PAGE as u64 * PAGE as u64;
         for size in [before].into_iter().chain((halfway > before).then_some(halfway)) {
@@ -289,13 +323,13 @@ pub fn write_back_replacement(inode: &Rc<Inode>) {
     }
 }
 
-/// Starts a file's write-back, and does not wait for it.
+/// Starts a file's write-back, and does not wait for it. It is durable by the journal's next commit.
 pub fn start_write_back(inode: &Rc<Inode>) {
     catch_up();
     let Some(file) = inode.regular() else { return };
     if let Some(mut pending) = file.pending.take() {
         if pending.key.0 != NEVER {
-            pending.reschedule(inode, pending.key.0.min(clock::now() + STARTED_NS));
+            pending.reschedule(inode, pending.key.0.min(clock::now() + journal::COMMIT_AFTER_NS));
         }
         file.pending.set(Some(pending));
     }
@@ -306,9 +340,15 @@ pub fn start_write_back(inode: &Rc<Inode>) {
 pub fn trim(inode: &Inode) {
     if let Some(file) = inode.regular().filter(|file| inode.attributes().links == 0 && file.opens.get() == 0) {
         catch_up();
+        flushes::finish_for(inode);
         file.lose(Fate::Dropped, 0).expect("the store takes back what it held");
         file.set_removed(true);
     }
+}
+
+/// How often the power has failed.
+pub(super) fn losses() -> u32 {
+    DISK.losses.get()
 }
 
 pub fn power_on() {
@@ -320,9 +360,16 @@ pub fn power_on() {
 pub fn power_off(lose_unsynced: Option<bool>) {
     catch_up();
     DISK.is_on.set(false);
+    DISK.losses.update(|count| count + 1);
     Quota::disk().is_filled.set(false);
     // With many files, chance for each would hardly ever give the two extremes.
     let loses_all = lose_unsynced.or_else(|| [Some(true), Some(false), None, None, None][entropy::below(5) as usize]);
+    flushes::finish(match loses_all {
+        Some(true) => 0,
+        None if flushes::count() > 0 => entropy::below(flushes::count() as u64 + 1) as usize,
+        _ => flushes::count(),
+    });
+    flushes::abandon();
     let kept = match loses_all {
         Some(true) => journal::start(),
         None if entropy::below(2) == 0 => journal::start() + entropy::below(journal::end() - journal::start() + 1),
@@ -331,8 +378,8 @@ pub fn power_off(lose_unsynced: Option<bool>) {
     let fate = || match loses_all {
         Some(true) => Fate::Dropped,
         Some(false) => Fate::Kept,
-        None => [Fate::Dropped, Fate::Kept, Fate::Torn, Fate::Torn, Fate::Scattered][entropy::below(5) as usize],
+        None => FATES[entropy::below(FATES.len() as u64) as usize],
     };
     let lost = listed_files().iter().filter_map(|inode| inode.regular()).try_for_each(|file| file.lose(fate(), kept));
-    lost.and_then(|()| journal::roll_back(kept)).expect("the store takes back what it held");
+    lost.and_then(|()| journal::roll_back(kept, lose_unsynced.is_none())).expect("the store takes back what it held");
 }

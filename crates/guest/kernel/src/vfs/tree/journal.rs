@@ -1,4 +1,4 @@
-//! Changes to names, sizes, modes and owners that the disk does not have yet.
+//! Changes to names, sizes, modes, owners and extended attributes that the disk does not have yet.
 //!
 //! As in ext4's journal, they reach it in order: a commit makes all of them durable, and a power loss undoes the
 //! newest few. Each call's change is kept or lost whole.
@@ -7,8 +7,8 @@ use super::{Attributes, Inode, Name, durability, old_pages::OldPages};
 use crate::{prelude::*, sched::clock, time::SECOND_NS};
 use core::ops::Range;
 
-/// ext4's default `commit` interval.
-const COMMIT_AFTER_NS: u64 = 5 * SECOND_NS;
+/// ext4's default `commit` interval of 5 s, whose timer Linux rounds up to a whole second.
+pub(super) const COMMIT_AFTER_NS: u64 = 6 * SECOND_NS;
 /// Older changes become durable by themselves, as when a real journal fills up.
 const MAX_CHANGES: usize = 16_384;
 
@@ -28,8 +28,20 @@ type Entry = (Rc<Inode>, Name, Option<Rc<Inode>>);
 /// The way back from one change. It holds a file only weakly: one that has no name, now or after an undo, is of no account.
 pub(super) enum Undo {
     Names(Vec<Entry>),
-    Contents { file: Weak<Inode>, size: u64, cut: Range<u64>, pages: OldPages },
+    Contents {
+        file: Weak<Inode>,
+        size: u64,
+        cut: Range<u64>,
+        pages: OldPages,
+    },
+    /// New blocks read as zeroes until the journal says that they were written.
+    Written(Weak<Inode>, Range<u64>),
     Attributes(Weak<Inode>, Attributes),
+    Xattr {
+        inode: Weak<Inode>,
+        name: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
 }
 
 /// Each change with its time, oldest first.
@@ -77,6 +89,13 @@ pub fn note_attributes(inode: &Rc<Inode>) {
     }
 }
 
+/// Called when a program changes an extended attribute, with the value that it had.
+pub fn note_xattr(inode: &Rc<Inode>, name: Vec<u8>, value: Option<Vec<u8>>) {
+    if durability::prepare(inode) {
+        record(inode, Undo::Xattr { inode: Rc::downgrade(inode), name, value });
+    }
+}
+
 pub(super) fn record(inode: &Inode, undo: Undo) {
     inode.journaled_at.set(end() + 1);
     push(undo);
@@ -104,11 +123,15 @@ pub(super) fn commit_oldest() -> bool {
 
 /// Makes every change durable, which frees the files that only the journal still held.
 pub(super) fn commit() {
-    while commit_oldest() {}
+    commit_to(end());
 }
 
-/// Undoes the changes from `kept` on, and makes the others durable.
-pub(super) fn roll_back(kept: Position) -> Result<()> {
+pub(super) fn commit_to(position: Position) {
+    while start() < position && commit_oldest() {}
+}
+
+/// Undoes the changes from `kept` on, and makes the others durable. Only if `may_zero` can a size outlast its data.
+pub(super) fn roll_back(kept: Position, may_zero: bool) -> Result<()> {
     let first_lost = (kept - start()) as usize;
     for (_, undo) in CHANGES.take().drain(first_lost..).rev() {
         match undo {
@@ -120,6 +143,16 @@ pub(super) fn roll_back(kept: Position) -> Result<()> {
             }
             Undo::Contents { file, size, cut, pages } => {
                 file.upgrade().as_deref().and_then(Inode::regular).map_or(Ok(()), |it| it.undo(size, &cut, &pages))?;
+            }
+            Undo::Written(file, range) => {
+                let file = file.upgrade().filter(|_| may_zero);
+                file.as_deref().and_then(Inode::regular).map_or(Ok(()), |file| file.extent.discard(range))?;
+            }
+            Undo::Xattr { inode, name, value } => {
+                let Some(inode) = inode.upgrade() else { continue };
+                let mut all = inode.extras().xattrs.borrow_mut();
+                all.remove(&name);
+                all.extend(value.map(|value| (name, value)));
             }
             Undo::Attributes(inode, Attributes { mode, uid, gid, .. }) => {
                 inode.upgrade().inspect(|inode| inode.edit(|now| (now.mode, now.uid, now.gid) = (mode, uid, gid)));

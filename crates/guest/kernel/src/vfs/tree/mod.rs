@@ -3,8 +3,10 @@
 //! It starts as a view of the read-only base and is filled in as names are looked up. Files' contents are in
 //! [extents](crate::mm::Extent). Both outlive a power-off and pass to a fork with no work here.
 
+mod cache;
 mod directory;
 pub mod durability;
+mod flushes;
 mod inode;
 pub mod journal;
 mod lower;

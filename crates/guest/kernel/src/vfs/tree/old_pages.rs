@@ -80,14 +80,23 @@ impl OldPages {
         Ok(())
     }
 
-    /// Drops the copies of whole pages, and says whether each had one.
-    pub fn forget(&mut self, pages: &Range<u64>) -> bool {
-        self.0.extract_if(pages.clone(), |_, _| true).count() as u64 * PAGE_BYTES == pages.end - pages.start
+    pub fn has(&self, page: u64) -> bool {
+        self.0.contains_key(&page)
+    }
+
+    /// The bytes of the pages that were not holes.
+    pub fn bytes(&self) -> u64 {
+        self.0.len() as u64 * PAGE_BYTES
+    }
+
+    /// Takes the copies of whole pages away.
+    pub fn take(&mut self, pages: &Range<u64>) -> Self {
+        Self(self.0.extract_if(pages.clone(), |_, _| true).collect())
     }
 
     /// Takes the bytes of a range away, and leaves zeroes.
     pub fn split_off(&mut self, range: &Range<u64>) -> Result<Self> {
-        let taken = Self(self.0.extract_if(pages_around(range), |_, _| true).collect());
+        let taken = self.take(&pages_around(range));
         for (&page, old) in &taken.0 {
             let cut = overlap(range, &(page..page + PAGE_BYTES));
             if cut.end - cut.start < PAGE_BYTES {

@@ -2,7 +2,9 @@
 
 use super::{
     Inode, Quota, Volume,
+    cache::Cache,
     durability::{self, Errors, Pending},
+    flushes,
     journal::{self, Position, Undo},
     old_pages::OldPages,
     unflushed::Fate,
@@ -27,6 +29,7 @@ pub struct Regular {
     /// Set while the disk has something else.
     pub(super) pending: Cell<Option<Box<Pending>>>,
     pub errors: Errors,
+    cache: Cache,
     /// The whole pages that count against the cap. Those that were only reserved take no memory.
     allocated: RefCell<RangeSet<u64>>,
     quota: Rc<Quota>,
@@ -37,6 +40,8 @@ pub struct Regular {
     is_removed: Cell<bool>,
     /// It was cut to nothing since it was last closed.
     pub was_emptied: Cell<bool>,
+    /// `fallocate` has given it blocks from its start up to here.
+    pub(super) preallocated_to: Cell<u64>,
     /// How many open file descriptions it has.
     pub opens: Cell<u32>,
     /// How many of those may write, and how many processes run it. As on Linux, each kind keeps out the other.
@@ -53,12 +58,14 @@ impl Regular {
             extent: Rc::new(extent),
             pending: Cell::new(None),
             errors: Errors::default(),
+            cache: Cache::default(),
             allocated: RefCell::default(),
             quota: volume.quota.clone(),
             charged_bytes: Cell::new(0),
             in_memory: (volume.kind.storage == Storage::Memory).then(FileCharge::default),
             is_removed: Cell::new(false),
             was_emptied: Cell::new(false),
+            preallocated_to: Cell::new(0),
             opens: Cell::new(0),
             writers: Cell::new(0),
             runners: Cell::new(0),
@@ -119,6 +126,7 @@ impl Regular {
         if !durability::prepare(inode) {
             return write();
         }
+        self.cache.fill(&self.extent, &piece);
         self.track(inode, |changes| {
             changes.note_write(&self.extent, &piece)?;
             let written = write()?;
@@ -136,6 +144,7 @@ impl Regular {
         let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
         self.reserve(&pages)?;
         if durability::prepare(inode) {
+            self.cache.fill(&self.extent, &pages);
             self.track(inode, |changes| changes.note_write(&self.extent, &pages))?;
         }
         self.extent.open(pages.clone())?;
@@ -154,6 +163,7 @@ impl Regular {
     pub fn allocate(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
         self.refuse_if_sealed(0, range.end)?;
         self.reserve(&range)?;
+        self.preallocated_to.update(|end| if range.start <= end { end.max(range.end) } else { end });
         if keep_size || range.end <= self.size() { Ok(()) } else { self.reshape(inode, 0..0, Some(range.end)) }
     }
 
@@ -171,6 +181,8 @@ impl Regular {
         if !durability::prepare(inode) {
             return apply();
         }
+        flushes::finish_for(inode);
+        self.cache.fill(&self.extent, &cut);
         let cut_bytes = || self.extent.data_in(&cut).iter().map(|data| data.end - data.start).sum::<u64>();
         let can_undo = cut.is_empty() || cut_bytes() <= durability::budget_bytes();
         let undo = self.track(inode, |changes| {
@@ -191,9 +203,20 @@ impl Regular {
         Ok(())
     }
 
-    /// Drops from the cache what differs from the disk though it counts as clean.
+    /// Brings a range into the cache, and says how many bytes the disk had to give.
+    pub fn fetch(&self, range: &Range<u64>) -> u64 {
+        self.cache.fetch(&self.extent, range)
+    }
+
+    /// Drops a range's clean pages from the cache, also those that differ from the disk.
     pub fn evict(&self, inode: &Rc<Inode>, range: &Range<u64>) -> Result<()> {
-        if durability::prepare(inode) { self.track(inode, |it| it.evict(&self.extent, range)) } else { Ok(()) }
+        if !durability::prepare(inode) {
+            return Ok(());
+        }
+        self.track(inode, |changes| {
+            changes.clean_parts(range).for_each(|clean| self.cache.evict(&self.extent, &clean));
+            changes.evict(&self.extent, range)
+        })
     }
 
     /// The pages for a mapping, and whether a shared one may store to them.
@@ -249,6 +272,7 @@ impl Regular {
     fn release(&self, range: Range<u64>) {
         let pages = pages_inside(&range);
         if !pages.is_empty() {
+            self.preallocated_to.update(|end| end.min(pages.start));
             self.allocated.borrow_mut().remove(pages);
             self.recount();
         }

@@ -11,6 +11,7 @@ use crate::{
 };
 use core::ops::Range;
 use rangemap::RangeSet;
+use smallvec::SmallVec;
 
 /// What a disk writes whole or not at all.
 pub const SECTOR_BYTES: u64 = 512;
@@ -27,6 +28,8 @@ pub enum Fate {
     Torn,
     /// Each had been written or not, by chance.
     Scattered,
+    /// The journal has a size that ext4 recorded ahead of the data.
+    Zeroed,
 }
 
 pub struct Unflushed {
@@ -41,6 +44,24 @@ pub struct Unflushed {
     pub size: u64,
     /// Sizes that appends have given it since, each with the journal's end at the time.
     ends: Vec<(Position, u64)>,
+    /// Its write-back may have begun, which records the size before the new blocks are written.
+    pub may_be_in_flight: bool,
+}
+
+/// The pages of one write-back, and the file as the disk had it before.
+pub struct Sent {
+    runs: SmallVec<[Range<u64>; 2]>,
+    old: OldPages,
+    size: u64,
+    ends: Vec<(Position, u64)>,
+    /// It changes the file's size or blocks, which only a commit of the journal makes durable.
+    pub reshapes: bool,
+}
+
+impl Sent {
+    pub fn bytes(&self) -> u64 {
+        bytes_in(self.runs.iter().cloned())
+    }
 }
 
 fn bytes_in(parts: impl IntoIterator<Item = Range<u64>>) -> u64 {
@@ -50,15 +71,24 @@ fn bytes_in(parts: impl IntoIterator<Item = Range<u64>>) -> u64 {
 impl Unflushed {
     pub fn new(size: u64) -> Self {
         let (dirty, failed, old, ends) = Default::default();
-        Self { dirty, dirty_bytes: 0, failed, old, size, ends }
+        Self { dirty, dirty_bytes: 0, failed, old, size, ends, may_be_in_flight: false }
     }
 
     pub fn dirty_bytes(&self) -> u64 {
         self.dirty_bytes
     }
 
+    /// Whether the disk has no block yet for some dirty page.
+    pub fn fills_holes(&self) -> bool {
+        self.dirty_bytes > self.old.bytes()
+    }
+
     pub fn has_failed_pages(&self) -> bool {
         !self.failed.is_empty()
+    }
+
+    pub fn clean_parts<'a>(&'a self, range: &'a Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.dirty.gaps(range)
     }
 
     /// The runs of pages that are as the disk has them.
@@ -69,14 +99,17 @@ impl Unflushed {
     /// Called before a range is written.
     pub fn note_write(&mut self, extent: &Extent, range: &Range<u64>) -> Result<()> {
         let pages = pages_around(range);
-        let new_bytes = bytes_in(self.dirty.gaps(&pages));
-        if new_bytes > 0 {
+        if self.dirty.gaps(&pages).next().is_some() {
             self.unchanged(&pages).iter().try_for_each(|pages| self.old.save(extent, pages))?;
-            self.failed.remove(pages.clone());
-            self.dirty.insert(pages);
-            self.dirty_bytes += new_bytes;
+            self.mark_dirty(pages);
         }
         Ok(())
+    }
+
+    fn mark_dirty(&mut self, pages: Range<u64>) {
+        self.dirty_bytes += bytes_in(self.dirty.gaps(&pages));
+        self.failed.remove(pages.clone());
+        self.dirty.insert(pages);
     }
 
     pub fn note_append(&mut self, size: u64) {
@@ -116,28 +149,40 @@ impl Unflushed {
         self.dirty.overlaps(&pages_around(range))
     }
 
-    /// Writes a range's dirty pages to the disk, or fails to. It says whether that changed the file's size or blocks.
-    pub fn write_back(&mut self, extent: &Extent, range: &Range<u64>, fails: bool) -> bool {
-        let (pages, size_before) = (pages_around(range), self.size);
-        let mut took_blocks = false;
-        for dirty in parts(&self.dirty, &pages) {
-            self.size = self.size.max(dirty.end.min(extent.size()));
-            if fails {
-                self.failed.insert(dirty);
-            } else {
-                took_blocks |= !self.old.forget(&dirty);
-            }
-        }
+    /// Sends a range's dirty pages to the disk, which may fail them.
+    pub fn write_back(&mut self, extent: &Extent, range: &Range<u64>, fails: bool) -> Sent {
+        let (pages, size) = (pages_around(range), self.size);
+        let (mut runs, mut old) = (parts(&self.dirty, &pages), OldPages::default());
+        self.size = runs.last().map_or(size, |last| size.max(last.end.min(extent.size())));
         self.clean(&pages);
-        self.ends.retain(|&(_, end)| end > self.size);
-        took_blocks || self.size != size_before
+        if fails {
+            self.failed.extend(runs.drain(..));
+        } else {
+            old = self.old.take(&pages);
+            // The disk still has these as they were.
+            parts(&self.failed, &pages).iter().for_each(|failed| self.old.append(old.take(failed)));
+        }
+        let ends = self.ends.drain(..self.ends.partition_point(|&(_, end)| end <= self.size)).collect();
+        let reshapes = self.size != size || old.bytes() != bytes_in(runs.iter().cloned());
+        Sent { runs, old, size, ends, reshapes }
+    }
+
+    /// Undoes a write-back that the disk never finished.
+    pub fn take_back(&mut self, sent: Sent) {
+        for run in sent.runs {
+            self.old.take(&run);
+            self.mark_dirty(run);
+        }
+        self.old.append(sent.old);
+        (self.size, self.may_be_in_flight) = (sent.size, true);
+        self.ends.splice(..0, sent.ends);
     }
 
     /// Takes a range's failed pages out of the cache, so that reads show what the disk has.
     pub fn evict(&mut self, extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
         for pages in parts(&self.failed, &pages_inside(range)) {
             self.old.restore(extent, &pages)?;
-            self.old.forget(&pages);
+            self.old.take(&pages);
             self.failed.remove(pages);
         }
         Ok(())
@@ -148,13 +193,19 @@ impl Unflushed {
         extent.close(&(0..Extent::BYTES))?;
         let size = self.size_after_loss(fate, kept);
         extent.resize(size)?;
-        // ext4 records a size only once the data below it is written, so an append is never torn in its middle.
-        let appended = if size > self.size { pages_around(&(self.size..size)).start } else { size };
+        // An append's data is written in order, so it is never torn in its middle.
+        let is_whole = size > self.size && fate != Fate::Zeroed;
+        let appended = if is_whole { pages_around(&(self.size..size)).start } else { size };
         let overwritten = parts(&self.dirty, &(0..appended));
         let mut lost: Vec<_> = self.failed.iter().cloned().collect();
         match fate {
             Fate::Kept => {}
-            Fate::Dropped => lost.extend(overwritten),
+            // The blocks that it had needed no record, so they alone may have been written.
+            Fate::Zeroed if self.may_be_in_flight && entropy::below(2) == 0 => {
+                let pages = overwritten.into_iter().flat_map(|run| run.step_by(PAGE));
+                lost.extend(pages.filter(|&page| !self.old.has(page)).map(|page| page..page + PAGE_BYTES));
+            }
+            Fate::Dropped | Fate::Zeroed => lost.extend(overwritten),
             Fate::Torn => {
                 let sectors = bytes_in(overwritten.clone()).div_ceil(SECTOR_BYTES);
                 let mut written = entropy::below(sectors + 1) * SECTOR_BYTES;
@@ -178,6 +229,12 @@ impl Unflushed {
         match fate {
             Fate::Dropped => self.size,
             Fate::Kept => longest,
+            Fate::Zeroed if self.may_be_in_flight && entropy::below(2) == 0 => longest,
+            // What fits in the last block needs no new one, so its size is recorded at the write.
+            Fate::Zeroed if self.old.has(self.size / PAGE_BYTES * PAGE_BYTES) => {
+                longest.min(self.size.next_multiple_of(PAGE_BYTES))
+            }
+            Fate::Zeroed => self.size,
             _ if entropy::below(2) == 0 => ends[entropy::below(ends.len() as u64) as usize].1,
             _ => ((self.size + entropy::below(longest - self.size + 1)) / PAGE_BYTES * PAGE_BYTES).max(self.size),
         }

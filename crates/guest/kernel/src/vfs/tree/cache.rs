@@ -1,0 +1,60 @@
+//! Which of a file's pages a read must fetch from the disk. The host's memory has them all, so this only costs time.
+
+use super::durability;
+use crate::{
+    mm::{Extent, pages_around, pages_inside, parts},
+    prelude::*,
+};
+use core::{cell::RefMut, ops::Range};
+use rangemap::RangeSet;
+
+/// Linux's default `read_ahead_kb`.
+const READ_AHEAD_BYTES: u64 = 128 << 10;
+
+#[derive(Default)]
+pub(super) struct Cache {
+    uncached: RefCell<RangeSet<u64>>,
+    /// How many power losses it has heard of.
+    losses: Cell<u32>,
+}
+
+impl Cache {
+    /// A power loss leaves all pages uncached, which each file finds out when it is next used.
+    /// What comes from the base counts as cached, or every start of a program would wait.
+    fn uncached(&self, extent: &Extent) -> RefMut<'_, RangeSet<u64>> {
+        let mut uncached = self.uncached.borrow_mut();
+        if self.losses.replace(durability::losses()) != durability::losses() && !extent.is_from_base() {
+            *uncached = extent.data_in(&durability::WHOLE_FILE).into_iter().collect();
+        }
+        uncached
+    }
+
+    /// Called before a range is written, or made a hole.
+    pub fn fill(&self, extent: &Extent, range: &Range<u64>) {
+        let mut uncached = self.uncached(extent);
+        if !uncached.is_empty() && !range.is_empty() {
+            uncached.remove(pages_around(range));
+        }
+    }
+
+    pub fn evict(&self, extent: &Extent, range: &Range<u64>) {
+        let pages = pages_inside(range);
+        if !pages.is_empty() {
+            self.uncached(extent).extend(extent.data_in(&pages));
+        }
+    }
+
+    /// Brings a range in, with what follows if the reader seems to go in order. It says how many bytes that took.
+    pub fn fetch(&self, extent: &Extent, range: &Range<u64>) -> u64 {
+        let (mut uncached, mut pages) = (self.uncached(extent), pages_around(range));
+        if !uncached.overlaps(&pages) {
+            return 0;
+        }
+        if pages.start == 0 || !uncached.contains(&(pages.start - 1)) {
+            pages.end += READ_AHEAD_BYTES;
+        }
+        let bytes = parts(&uncached, &pages).iter().map(|part| part.end - part.start).sum();
+        uncached.remove(pages);
+        bytes
+    }
+}
