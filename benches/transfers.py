@@ -39,7 +39,7 @@ CASES = [Case(*it) for it in itertools.product(SIZES, [0.5, 20, 200], [0, 0.01, 
 CASES += [Case(1_000_000, 20, 0, 0, jitter_ms) for jitter_ms in (2, 50)]
 
 PACK = f"""
-mkdir -p root/bin root/proc root/sys root/dev root/var/run && cp /bin/busybox root/bin && cp $0 root/transfer
+mkdir -p root/bin root/proc root/sys root/dev root/run && cp /bin/busybox root/bin && cp $0 root/transfer
 cp {LINUX}/modules/veth.ko {LINUX}/modules/sch_netem.ko root && install init root && ln -s busybox root/bin/sh
 for tool in $(PATH=$PATH:/usr/sbin which ip tc); do
     cp -L $tool root && cp -L --parents $(ldd $tool | grep -o '/[^ ]*') root
@@ -57,7 +57,7 @@ def init_script(case: Case) -> str:
     segments = 1 if case.loss or case.kbit_s or case.jitter_ms else 65_535
     return f"""#!/bin/sh
 set -e
-busybox --install -s /bin; mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
+/bin/busybox --install -s /bin; mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
 insmod /veth.ko; insmod /sch_netem.ko; echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6
 /ip netns add n1; /ip netns add n2; /ip -n n1 link add eth0 type veth peer name eth0 netns n2
 for n in 1 2; do
@@ -82,7 +82,9 @@ def on_linux(program: Path, case: Case) -> float:
         options = "-nodefaults -display none -no-reboot -m 1024 -icount shift=0,sleep=off -initrd disk"
         qemu = ["qemu-system-x86_64", *options.split(), "-serial", "stdio", "-serial", "file:times"]
         qemu += ["-kernel", f"{LINUX}/vmlinuz", "-append", "console=ttyS0 quiet panic=-1 mitigations=off"]
-        console = subprocess.check_output(qemu, cwd=folder, stdin=subprocess.DEVNULL, text=True)
+        console = subprocess.check_output(
+            qemu, cwd=folder, stdin=subprocess.DEVNULL, stderr=subprocess.STDOUT, text=True
+        )
         return median(Path(folder, "times").read_text() or sys.exit(f"{case} on Linux:\n{console}"))
 
 
@@ -110,15 +112,14 @@ def main() -> None:
     with scratch_for(args.lockstep) as scratch, ThreadPoolExecutor(args.jobs) as pool:
         program = scratch.compile("transfer.c", "-static")
 
-        def both(case: Case) -> tuple[float, float]:
-            return linux.get(str(case)) or on_linux(program, case), in_guests(args.lockstep, program, case)
-
+        missing = [case for case in cases if str(case) not in linux]
+        linux |= zip(map(str, missing), pool.map(lambda case: on_linux(program, case), missing), strict=True)
+        if args.linux:
+            args.linux.write_text(json.dumps(linux))
         print("| bytes | round trip, ms | loss | kbit/s | jitter, ms | Linux, s | guests, s | ratio |")
-        for case, (linux[str(case)], guests) in zip(cases, pool.map(both, cases), strict=True):
+        for case, guests in zip(cases, pool.map(lambda it: in_guests(args.lockstep, program, it), cases), strict=True):
             ratios.append(guests / linux[str(case)])
             print("|", " | ".join(map(str, case)), f"| {linux[str(case)]:.4g} | {guests:.4g} | {ratios[-1]:.2f} |")
-            if args.linux:
-                args.linux.write_text(json.dumps(linux))
     print(f"the guests' times are {min(ratios):.2f} to {max(ratios):.2f} of Linux's")
     sys.exit(not all(0.5 <= ratio <= 2 for ratio in ratios))
 

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 /// Keys that mean `true` when they stand alone.
 const SWITCHES: [&str; 4] = ["heal", "lose_unsynced", "one_way", "full"];
-const NUMBERS: [&str; 4] = ["loss", "duplicate", "fail", "by"];
+const NUMBERS: [&str; 5] = ["port", "loss", "duplicate", "fail", "by"];
 /// The keys of tables whose values are text.
 const TEXTS: [&str; 8] = ["member", "from", "to", "latency", "jitter", "bandwidth", "flush", "ahead"];
 
@@ -14,6 +14,7 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID restart etcd0 lose_unsynced
   lockstep fault ID partition etcd0,etcd1 etcd2
   lockstep fault ID partition etcd0 etcd1,etcd2 one_way
+  lockstep fault ID partition etcd0 etcd1,etcd2 port=2380
   lockstep fault ID heal
   lockstep fault ID link from=etcd0 to=etcd1 latency=80ms loss=0.05
   lockstep fault ID disk member=etcd0 flush=50ms
@@ -30,7 +31,14 @@ pub fn to_line(arguments: &[String]) -> String {
     let (action, rest) = typed.trim().split_once(' ').unwrap_or((typed.trim(), ""));
     let (given, needed): (_, &[&str]) = match action {
         "partition" => {
-            let (listed, options) = rest.split_at(rest.find("one_way").unwrap_or(rest.len()));
+            // A member may be called `port` too.
+            let is_option = |at: &usize| {
+                rest[..*at].ends_with([' ', ','])
+                    && rest[at + 4..].strip_prefix(' ').is_some_and(|it| it.trim_start().starts_with(char::is_numeric))
+            };
+            let port = rest.match_indices("port").map(|(at, _)| at).find(is_option);
+            let (listed, options) =
+                rest.split_at(port.into_iter().chain(rest.find("one_way")).fold(rest.len(), usize::min));
             return format!("partition = {}, {}", Value::from_iter(sides(listed)), pairs(&words(options)));
         }
         "heal" => return pairs(&words(&typed)),
@@ -100,6 +108,8 @@ mod tests {
             ("kill a lose_unsynced=false", "kill = 'a', lose_unsynced = false"),
             ("partition a b,c one_way", "partition = [['a'], ['b', 'c']], one_way = true"),
             ("partition = [['a'], ['b']], one_way = true", "partition = [['a'], ['b']], one_way = true"),
+            ("partition a b port=2379 one_way", "partition = [['a'], ['b']], one_way = true, port = 2379"),
+            ("partition = [['a'], ['b']], port = 53", "partition = [['a'], ['b']], port = 53"),
             ("link a b jitter=5ms duplicate=0.5", "link = { from = 'a', to = 'b', jitter = '5ms', duplicate = 0.5 }"),
             ("link a b bandwidth=1Mbit/s", "link = { from = 'a', to = 'b', bandwidth = '1Mbit/s' }"),
             ("disk a full fail=0.1", "disk = { member = 'a', full = true, fail = 0.1 }"),

@@ -42,6 +42,9 @@ pub enum Action {
         /// Lose only what a side sends to the sides after it.
         #[serde(default)]
         one_way: bool,
+        /// Lose only TCP and UDP packets from or to this port.
+        #[serde(default)]
+        port: Option<u16>,
     },
     /// Ends the partition. Link settings stay.
     Heal,

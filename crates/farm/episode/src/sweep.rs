@@ -207,17 +207,19 @@ impl Sweep {
             SweepAction::Crash => Action::Crash { member },
             SweepAction::Relaunch => Action::Relaunch { member },
             SweepAction::Freeze => Action::Freeze { member },
-            SweepAction::Partition => Action::Partition { sides: split(random, member, rest), one_way: false },
+            SweepAction::Partition => {
+                Action::Partition { sides: split(random, member, rest), one_way: false, port: None }
+            }
             SweepAction::OneWay => {
                 let mut sides = split(random, member, rest);
                 sides.rotate_left(below(random, 2));
-                Action::Partition { sides, one_way: true }
+                Action::Partition { sides, one_way: true, port: None }
             }
             SweepAction::Bridge => {
                 let bridge = rest.remove(below(random, rest.len()));
                 let mut sides = split(random, member, rest);
                 sides.iter_mut().for_each(|side| side.push(bridge));
-                Action::Partition { sides, one_way: false }
+                Action::Partition { sides, one_way: false, port: None }
             }
             kind @ (SweepAction::Link | SweepAction::Jitter | SweepAction::Duplicate | SweepAction::Bandwidth) => {
                 let to = rest[below(random, rest.len())];

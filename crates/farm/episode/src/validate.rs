@@ -194,7 +194,10 @@ impl Action {
     /// Checks the action for a cluster of this many members.
     pub fn validate(&self, members: usize) -> Result<(), Invalid> {
         match *self {
-            Self::Partition { ref sides, .. } => check_sides(sides)?,
+            Self::Partition { ref sides, port, .. } => {
+                require!(port != Some(0), "port", "`port` cannot be 0", "leave it out to cut every port");
+                check_sides(sides)?;
+            }
             Self::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
                 require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
                 require!(bits_per_second != Some(0), "link", "`bandwidth` is zero", "use loss = 1 to cut the link");

@@ -43,7 +43,10 @@ fn faults_are_in_time_order_and_ties_keep_the_files_order() {
 fn a_tables_name_stands_for_its_members_in_a_partition() {
     let rest = "[[member]]\nname = 'app'\ncommand = ['sh']\n[[fault]]\nat = '1s'\npartition = [['db'], ['app']]";
     let episode = read(&format!("{MEMBERS}{rest}")).unwrap();
-    assert_eq!(episode.faults[0].action, Action::Partition { sides: vec![vec![0, 1, 2], vec![3]], one_way: false });
+    assert_eq!(
+        episode.faults[0].action,
+        Action::Partition { sides: vec![vec![0, 1, 2], vec![3]], one_way: false, port: None }
+    );
 }
 
 #[test]
@@ -75,6 +78,8 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("[vars]\nlist = [1]", 6, "one value", "in quotes"),
         ("[[fault]]\nat = '1h'\nkill = 'db0'", 6, "limit of 1h", "raise `limit`"),
         ("[[fault]]\nat = '1s'\nkill = 'db0'\none_way = true", 8, "no partition", "`partition`"),
+        ("[[fault]]\nat = '1s'\nkill = 'db0'\nport = 80", 8, "no partition", "`partition`"),
+        ("[[fault]]\nat = '1s'\npartition = [['db0'], ['db1']]\nport = 0", 8, "cannot be 0", "every port"),
         ("[[fault]]\nat = '1s'\nthrottle = { member = 'db', by = 0 }", 7, "cannot be 0", "usual speed"),
         ("[[fault]]\nat = '1s'\ndisk = { member = 'db', fail = 10 }", 7, "cannot be 10", "5%"),
         ("[[fault]]\nat = '1s'\nlink = { from = 'db', to = 'db', bandwidth = '9' }", 7, "bandwidth", "10Mbit/s"),
@@ -156,7 +161,7 @@ fn one_line_faults_are_checked_like_a_files() {
 fn a_one_line_partition_takes_a_tables_name() {
     let members = ["client", "db0", "db1", "db7"].map(String::from);
     let action = parse_fault("partition = [['db'], ['client']]", &members);
-    assert_eq!(action, Ok(vec![Action::Partition { sides: vec![vec![1, 2], vec![0]], one_way: false }]));
+    assert_eq!(action, Ok(vec![Action::Partition { sides: vec![vec![1, 2], vec![0]], one_way: false, port: None }]));
 }
 
 #[test]

@@ -36,8 +36,6 @@ pub enum ToGuest<'a> {
     /// An IPv4 or IPv6 packet. Those that arrive at one instant come in the order of their senders.
     Packet {
         from: u16,
-        /// A plain TCP acknowledgement, which does not wake a member that [lets them wait](crate::Yield::lets_acks_wait).
-        is_ack: bool,
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
@@ -87,8 +85,6 @@ pub enum FromGuest<'a> {
     Packet {
         to: u16,
         sent_ns: u64,
-        /// It is a plain TCP acknowledgement.
-        is_ack: bool,
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },

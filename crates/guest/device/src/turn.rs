@@ -42,7 +42,7 @@ pub struct Yield {
     pub processes: u32,
     /// Nonzero while a slow flush is in flight.
     pub flushing: u8,
-    /// Nonzero if it is idle, and plain TCP acknowledgements can wait until it is due.
+    /// Nonzero if it is idle, and quiet TCP acknowledgements can wait until it is due.
     pub lets_acks_wait: u8,
     /// Nonzero if it has messages that did not fit its outbox.
     pub has_more: u16,

@@ -51,6 +51,8 @@ pub struct Envelope {
     /// One of the member's addresses, in place of the socket's.
     pub source: Option<IpAddr>,
     pub marks: Marks,
+    /// It may not be cut into fragments.
+    pub must_fit: bool,
 }
 
 #[derive(Default)]
@@ -137,7 +139,9 @@ impl Stack {
         }
         let uncounted = if to.is_ipv6() && reach == Reach::Local { IPV6_HEADER_LEN } else { 0 };
         let ip_header = if to.is_ipv4() { IPV4_HEADER_LEN } else { IPV6_HEADER_LEN };
-        if ip_header + UDP_HEADER_LEN + data.len() > MTU + uncounted {
+        let most_bytes = if envelope.must_fit { self.link.mtu_to(to.ip()) } else { MTU + uncounted };
+        // An ICMP message comes with its own header.
+        if ip_header + usize::from(protocol == Protocol::Udp) * UDP_HEADER_LEN + data.len() > most_bytes {
             return Err(Error::MessageTooLong);
         }
         let mailbox = self.mailbox(id)?;

@@ -8,20 +8,24 @@
 extern crate alloc;
 
 mod datagram;
+mod frames;
 mod icmp;
 mod link;
 mod names;
 mod ports;
 mod socket;
 mod stack;
+mod sysctls;
 mod tcp;
 mod wire;
 
 pub use datagram::{Datagram, Envelope, Refused};
+pub use frames::{Frames, ports};
 pub use lockstep_routing::MTU;
 pub use socket::{Error, IpFamily, Options, Protocol, Ready, SocketId, Summary};
 pub use stack::Stack;
-pub use tcp::{State, TcpInfo, is_plain_ack};
+pub use sysctls::{MAX_BUFFER_BYTES, Sysctls};
+pub use tcp::{Algorithm, State, TcpInfo, is_quiet};
 pub use wire::Marks;
 
 const MILLISECOND: u64 = 1_000_000;

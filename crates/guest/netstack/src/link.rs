@@ -1,7 +1,7 @@
 //! A stack's place in its member's topology, and packets on their way out.
 
 use crate::{
-    Error, SocketId, icmp,
+    Error, MTU, icmp,
     wire::{IpPacket, Marks},
 };
 use alloc::{collections::VecDeque, rc::Rc, vec::Vec};
@@ -16,9 +16,6 @@ pub struct Link {
     pub namespace: NamespaceId,
     pub outgoing: VecDeque<(Destination, Vec<u8>)>,
     pub looped: VecDeque<Vec<u8>>,
-    /// Connections that may owe another stack an acknowledgement. It waits for the flush, in
-    /// case a reply carries it, and no longer: a timer for it would cost a warp.
-    pub owing: VecDeque<SocketId>,
 }
 
 impl From<Unreachable> for Error {
@@ -34,8 +31,8 @@ impl From<Unreachable> for Error {
 
 impl Link {
     pub fn new(topology: Rc<RefCell<Topology>>, namespace: NamespaceId) -> Self {
-        let (outgoing, looped, owing) = Default::default();
-        Self { topology, namespace, outgoing, looped, owing }
+        let (outgoing, looped) = Default::default();
+        Self { topology, namespace, outgoing, looped }
     }
 
     pub fn own(&self) -> Ref<'_, Namespace> {
@@ -54,6 +51,12 @@ impl Link {
             Reach::Remote => Ok(self.topology.borrow().check_route(self.namespace, to).and(Ok(Reach::Remote))?),
             reach => Ok(reach),
         }
+    }
+
+    /// That of the link that leads to an address.
+    pub fn mtu_to(&self, to: IpAddr) -> usize {
+        let link = self.topology.borrow().link_to(self.namespace, None, to).ok();
+        link.and_then(|link| Some(self.own().link(link).ok()?.mtu as usize)).unwrap_or(MTU).min(MTU)
     }
 
     /// The address that an unbound socket sends from.

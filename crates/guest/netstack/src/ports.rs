@@ -4,13 +4,8 @@ use crate::{
     Error, Protocol, SocketId, Stack,
     socket::{Claim, Role, Socket},
 };
-use core::{
-    net::{IpAddr, SocketAddr},
-    ops::RangeInclusive,
-};
+use core::net::{IpAddr, SocketAddr};
 use lockstep_routing::Reach;
-
-const EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 
 impl Stack {
     pub fn bind(&mut self, id: SocketId, now_ns: u64, address: SocketAddr) -> Result<(), Error> {
@@ -22,7 +17,7 @@ impl Stack {
         let ip = address.ip().to_canonical();
         let socket = &mut self.sockets[id];
         let ours = ip.is_unspecified() || self.link.reach(ip) != Reach::Remote;
-        if !ours && !socket.options.free_bind {
+        if !ours && !socket.options.free_bind && (self.sysctls.ip_nonlocal_bind == 0 || ip.is_ipv6()) {
             return Err(Error::AddressNotAvailable);
         }
         if socket.claim != Claim::None || (ip.is_ipv4() && socket.options.v6_only) {
@@ -57,8 +52,9 @@ impl Stack {
 
     /// Finds an ephemeral port, starting from a random one.
     pub(crate) fn pick_port(&mut self, usable: impl Fn(&Self, u16) -> bool) -> Option<u16> {
-        let first = self.random.u16(EPHEMERAL);
-        (first..=*EPHEMERAL.end()).chain(*EPHEMERAL.start()..first).find(|&port| usable(self, port))
+        let [least, most] = self.sysctls.ip_local_port_range.map(|port| port as u16);
+        let (first, reserved) = (self.random.u16(least..=most), &self.sysctls.ip_local_reserved_ports);
+        (first..=most).chain(least..first).find(|port| !reserved.contains(port) && usable(self, *port))
     }
 
     pub(crate) fn claim_port(&mut self, id: SocketId, port: u16, claim: Claim) {

@@ -1,8 +1,9 @@
 //! What every kind of socket has.
 
 use crate::{
-    SECOND,
+    Algorithm, Sysctls,
     datagram::Mailbox,
+    sysctls::buffer_bytes,
     tcp::{Connection, Listener, State},
 };
 use alloc::boxed::Box;
@@ -73,6 +74,8 @@ bitflags::bitflags! {
 }
 
 /// The socket options that change what the stack does. An accepted socket inherits its listener's.
+///
+/// Those that [`Sysctls::complete`] fills in follow the namespace while they are zero.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     pub reuse_address: bool,
@@ -89,6 +92,10 @@ pub struct Options {
     pub receive_errors: bool,
     pub send_buffer_bytes: usize,
     pub receive_buffer_bytes: usize,
+    /// The program has chosen the size, so it does not grow.
+    pub fixes_send_buffer: bool,
+    pub fixes_receive_buffer: bool,
+    pub algorithm: Algorithm,
     pub receive_low_water_bytes: usize,
     /// Writing waits while this much has yet to be sent. Zero is no limit.
     pub unsent_low_water_bytes: usize,
@@ -115,10 +122,12 @@ pub struct Options {
 }
 
 impl Options {
-    fn new(protocol: Protocol) -> Self {
-        // Linux grows a busy connection's buffers to about these sizes. Ours take memory only as they fill.
-        let (send_buffer_bytes, receive_buffer_bytes) =
-            if protocol == Protocol::Tcp { (2_626_560, 1 << 20) } else { (212_992, 212_992) };
+    fn new(protocol: Protocol, sysctls: &Sysctls) -> Self {
+        let [send_buffer_bytes, receive_buffer_bytes] = match protocol {
+            Protocol::Tcp => [sysctls.tcp_wmem[1], sysctls.tcp_rmem[1]],
+            _ => [sysctls.wmem_default, sysctls.rmem_default],
+        }
+        .map(buffer_bytes);
         Self {
             reuse_address: false,
             reuse_port: false,
@@ -131,20 +140,23 @@ impl Options {
             receive_errors: false,
             send_buffer_bytes,
             receive_buffer_bytes,
+            fixes_send_buffer: false,
+            fixes_receive_buffer: false,
+            algorithm: sysctls.tcp_congestion_control,
             receive_low_water_bytes: 1,
-            unsent_low_water_bytes: 0,
+            unsent_low_water_bytes: sysctls.tcp_notsent_lowat.try_into().map_or(0, |bytes: i32| bytes as usize),
             window_clamp_bytes: 0,
             no_delay: false,
             corked: false,
             defer_accept_retries: 0,
-            fin_wait_ns: Some(60 * SECOND),
+            fin_wait_ns: Some(0),
             max_segment_bytes: 0,
             linger_ns: None,
             keep_alive: false,
-            keep_idle_ns: 7200 * SECOND,
-            keep_interval_ns: 75 * SECOND,
-            keep_count: 9,
-            syn_retries: 6,
+            keep_idle_ns: 0,
+            keep_interval_ns: 0,
+            keep_count: 0,
+            syn_retries: 0,
             user_timeout_ns: 0,
         }
     }
@@ -194,10 +206,10 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(family: IpFamily, protocol: Protocol) -> Self {
+    pub fn new(family: IpFamily, protocol: Protocol, sysctls: &Sysctls) -> Self {
         let role = if protocol == Protocol::Tcp { Role::Fresh } else { Role::Datagrams(Mailbox::default()) };
         let bound_ip = family.unspecified();
-        let (options, local) = (Options::new(protocol), (bound_ip, 0).into());
+        let (options, local) = (Options::new(protocol, sysctls), (bound_ip, 0).into());
         Self { family, protocol, options, bound_ip, local, claim: Claim::None, role }
     }
 

@@ -1,10 +1,10 @@
 //! The stack as a whole, and the calls that every kind of socket has.
 
 use crate::{
-    Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary,
+    Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary, Sysctls,
     link::Link,
     socket::{Claim, Role, Socket},
-    tcp::Tables,
+    tcp::{Tables, grow_receive_buffer},
     wire::{IpPacket, Marks},
 };
 use alloc::{
@@ -25,6 +25,7 @@ use smoltcp::wire::IpProtocol;
 ///
 /// Calls never block: they give [`Error::WouldBlock`], and an [event](Self::next_event) follows.
 pub struct Stack {
+    pub sysctls: Sysctls,
     pub(crate) sockets: Slab<Socket>,
     pub(crate) ports: BTreeSet<(Protocol, u16, SocketId)>,
     pub(crate) tcp: Tables,
@@ -45,12 +46,23 @@ impl Stack {
     /// The stack of a new namespace of the same member. The namespace goes when its stack does.
     pub fn new_sibling(&self, seed: u64) -> Result<Self, Refusal> {
         let namespace = self.topology().borrow_mut().add_namespace()?;
-        Ok(Self::on(Link::new(self.topology().clone(), namespace), self.names.clone(), seed))
+        let link = Link::new(self.topology().clone(), namespace);
+        Ok(Self { sysctls: self.sysctls.inherited(), ..Self::on(link, self.names.clone(), seed) })
     }
 
     fn on(link: Link, names: Rc<[String]>, seed: u64) -> Self {
-        let (sockets, ports, tcp, events) = Default::default();
-        Self { sockets, ports, tcp, link, events, names, random: fastrand::Rng::with_seed(seed), buffered_bytes: 0 }
+        let (sysctls, sockets, ports, tcp, events) = Default::default();
+        Self {
+            sysctls,
+            sockets,
+            ports,
+            tcp,
+            link,
+            events,
+            names,
+            random: fastrand::Rng::with_seed(seed),
+            buffered_bytes: 0,
+        }
     }
 
     /// What all of the member's stacks share.
@@ -60,6 +72,11 @@ impl Stack {
 
     pub fn namespace(&self) -> NamespaceId {
         self.link.namespace
+    }
+
+    /// That of the link that leads to an address.
+    pub fn mtu_to(&self, to: IpAddr) -> usize {
+        self.link.mtu_to(to.to_canonical())
     }
 
     /// What all the sockets' buffers hold.
@@ -96,13 +113,14 @@ impl Stack {
 
     /// Sends the acknowledgements that no reply has carried. Call it when the member's turn ends or it goes idle.
     pub fn flush(&mut self, now_ns: u64) {
-        while let Some(id) = self.link.owing.pop_front() {
+        while let Some(id) = self.tcp.owing.pop_front() {
             self.acknowledge(id, now_ns);
+            self.loop_back(now_ns);
         }
     }
 
     pub fn owes_acknowledgement(&self) -> bool {
-        !self.link.owing.is_empty()
+        !self.tcp.owing.is_empty()
     }
 
     /// When [`run_timers`](Self::run_timers) must next be called.
@@ -136,7 +154,7 @@ impl Stack {
     }
 
     pub fn open(&mut self, family: IpFamily, protocol: Protocol) -> SocketId {
-        let id = self.sockets.insert(Socket::new(family, protocol));
+        let id = self.sockets.insert(Socket::new(family, protocol, &self.sysctls));
         if protocol == Protocol::RawIcmp {
             self.claim_port(id, 0, Claim::None);
         }
@@ -246,7 +264,11 @@ impl Stack {
         &self.sockets[id].options
     }
 
-    pub fn set_options(&mut self, id: SocketId, now_ns: u64, options: Options) {
+    pub fn set_options(&mut self, id: SocketId, now_ns: u64, mut options: Options) {
+        if self.sockets[id].protocol == Protocol::Tcp {
+            let window_bytes = options.receive_low_water_bytes;
+            grow_receive_buffer(&mut options, &self.sysctls, window_bytes);
+        }
         let before = core::mem::replace(&mut self.sockets[id].options, options);
         if let Role::Connection(_) = self.sockets[id].role {
             self.drive(id, now_ns, |connection, context| connection.options_changed(context, &before));

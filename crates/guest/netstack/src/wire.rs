@@ -1,4 +1,4 @@
-//! Packets as bytes. Checksums are left at zero, since nothing between members damages a packet.
+//! Packets as bytes. Checksums are not computed, since nothing between members damages a packet.
 
 use alloc::{vec, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
@@ -92,10 +92,12 @@ pub fn ip(from: IpAddr, to: IpAddr, protocol: IpProtocol, len: usize, fill: impl
     packet
 }
 
-pub fn tcp(from: IpAddr, to: IpAddr, segment: &TcpRepr) -> Vec<u8> {
+/// A TCP packet, whose data stands for segments of this size.
+pub fn batch(from: IpAddr, to: IpAddr, segment: &TcpRepr, segment_bytes: usize) -> Vec<u8> {
     ip(from, to, IpProtocol::Tcp, segment.buffer_len(), |payload| {
         let mut packet = TcpPacket::new_unchecked(payload);
         segment.emit(&mut packet, &from.into(), &to.into(), &ChecksumCapabilities::ignored());
+        packet.set_checksum(segment_bytes as u16);
     })
 }
 

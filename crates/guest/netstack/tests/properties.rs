@@ -61,10 +61,11 @@ fn exchange(
     let (mut pair, mut random) = (Pair::new(seed), Rng::with_seed(seed));
     let ends = pair.connect(|options| {
         (options.send_buffer_bytes, options.receive_buffer_bytes) = (2 * buffer_bytes, buffer_bytes);
+        (options.fixes_send_buffer, options.fixes_receive_buffer) = (seed & 4 == 0, seed & 8 == 0);
         options.no_delay = no_delay;
         options.unsent_low_water_bytes = if seed.is_multiple_of(3) { buffer_bytes / 2 } else { 0 };
     });
-    pair.link = Box::new(link);
+    (pair.link, pair.cuts_batches) = (Box::new(link), seed & 16 == 0);
     let mut programs = ends.map(|id| {
         let mut data = vec![0; random.usize(..buffer_bytes.min(50_000) * 20)];
         random.fill(&mut data);

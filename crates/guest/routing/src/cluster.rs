@@ -1,6 +1,6 @@
 //! The cluster's own addresses, and the network that a member boots with.
 
-use crate::{Address, ETHERNET, IpNet, Kind, LOOPBACK, Link, MTU, Namespace, Route};
+use crate::{Address, ETHERNET, IpNet, Kind, LOOPBACK, Link, Namespace, Route};
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 const NETWORK_V4: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
@@ -35,7 +35,7 @@ pub(crate) fn member_at(address: IpAddr) -> Option<u16> {
 
 pub(crate) fn initial_namespace(member: u16) -> Namespace {
     let (mut namespace, [a, b, c, d]) = (Namespace::new(), member_v4(member).octets());
-    namespace.insert_link(Link { mtu: MTU as u32, ..Link::new(ETHERNET, b"eth0", Kind::Cluster, [2, 0, a, b, c, d]) });
+    namespace.insert_link(Link::new(ETHERNET, b"eth0", Kind::Cluster, [2, 0, a, b, c, d]));
     let v4 = Address::new(ETHERNET, IpNet::new_assert(member_v4(member).into(), PREFIX_V4));
     namespace.addresses.push(Address { broadcast: Some(BROADCAST_V4.into()), ..v4 });
     namespace.addresses.push(Address::new(ETHERNET, IpNet::new_assert(member_v6(member).into(), PREFIX_V6)));

@@ -123,7 +123,7 @@ async fn each_lie_fails_the_cluster_and_names_the_member() {
 async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
     let stream = Stream::Stdout;
     let messages = [
-        FromGuest::Packet { to: 0, sent_ns: NEVER, is_ack: true, bytes: b"packet" },
+        FromGuest::Packet { to: 0, sent_ns: NEVER, bytes: b"packet" },
         FromGuest::Output { stream, at_ns: 0, bytes: b"output" },
         FromGuest::Measured(b"measured"),
         FromGuest::Fault { id: 2, at_ns: NEVER, line: "heal = 1" },

@@ -85,8 +85,6 @@ pub struct Packet {
     pub to: u16,
     /// It is in flight for one base latency before this, and until then it waits as under a timer.
     pub arrival_ns: u64,
-    /// A plain TCP acknowledgement, which need not wake its receiver.
-    pub is_ack: bool,
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }

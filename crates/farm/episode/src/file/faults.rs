@@ -79,12 +79,16 @@ impl Names {
     /// A table's one action, for each member that it names.
     fn actions(&self, table: &At<FaultTable>) -> Result<Vec<Action>, Problem> {
         let refuse = |key, message: &str, help: String| Err(Invalid::new(key, message, help)).within(table);
-        let FaultTable { lose_unsynced, one_way, .. } = **table;
+        let FaultTable { lose_unsynced, one_way, port, .. } = **table;
         if lose_unsynced == Some(true) && table.kill.is_none() && table.restart.is_none() {
             return refuse("lose_unsynced", "nothing powers off here", "use it with `kill` or `restart`".into());
         }
-        if one_way && table.partition.is_none() {
-            return refuse("one_way", "there is no partition here", "use it with `partition`".into());
+        if (one_way || port.is_some()) && table.partition.is_none() {
+            return refuse(
+                if one_way { "one_way" } else { "port" },
+                "there is no partition here",
+                "use it with `partition`".into(),
+            );
         }
         let written = [
             table.kill.as_ref().map(|name| self.each(name, |member| Action::Kill { member, lose_unsynced })),
@@ -95,7 +99,7 @@ impl Names {
             table.thaw.as_ref().map(|name| self.each(name, |member| Action::Thaw { member })),
             table.partition.as_ref().map(|sides| {
                 let sides = sides.iter().map(|side| self.many(side)).collect::<Result<_, _>>()?;
-                Ok(vec![Action::Partition { sides, one_way }])
+                Ok(vec![Action::Partition { sides, one_way, port }])
             }),
             (table.heal == Some(true)).then(|| Ok(vec![Action::Heal])),
             table.link.as_ref().map(|link| self.links(link)),

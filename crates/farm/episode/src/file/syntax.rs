@@ -157,6 +157,8 @@ pub struct FaultTable {
     /// With `partition`, lose only what a side sends to the sides after it.
     #[serde(default)]
     pub one_way: bool,
+    /// With `partition`, lose only TCP and UDP packets from or to this port.
+    pub port: Option<u16>,
     /// End the partition. Link settings stay.
     pub heal: Option<bool>,
     /// Replace one direction's conditions.

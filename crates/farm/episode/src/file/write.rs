@@ -74,9 +74,10 @@ impl Keys {
             }
             Action::Freeze { member } => self.set("freeze", name(member)),
             Action::Thaw { member } => self.set("thaw", name(member)),
-            Action::Partition { sides, one_way } => {
+            Action::Partition { sides, one_way, port } => {
                 self.set("partition", Vec::from_iter(sides.iter().map(|side| Vec::from_iter(side.iter().map(name)))));
                 self.set_if(*one_way, "one_way", true);
+                self.set_some("port", port.map(i64::from));
             }
             Action::Heal => self.set("heal", true),
             Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {

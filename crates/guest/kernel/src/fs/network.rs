@@ -1,7 +1,7 @@
 //! A network namespace's files: `/proc/PID/net`, `/proc/sys/net` and `/sys/class/net`.
 
 use crate::{
-    net,
+    machine, net,
     ns::{self, NetNamespace},
     prelude::*,
     process,
@@ -14,7 +14,9 @@ use crate::{
         tree::{Body, Name},
     },
 };
+use core::ops::RangeInclusive;
 use linux_raw_sys::general::CAP_NET_ADMIN;
+use lockstep_netstack::{Algorithm, Sysctls};
 use lockstep_routing::{Kind, LinkId, Namespace, Topology};
 
 /// `/proc/PID/net`.
@@ -26,17 +28,55 @@ pub struct Links;
 /// A link's folder there, by its index.
 struct LinkFiles(Rc<NetNamespace>, u32);
 
+/// One of the stack's [`Sysctls`], with the values that Linux allows.
+macro_rules! number {
+    ($name:ident, $range:expr) => {
+        Entry(|| numbers(|sysctls| core::array::from_mut(&mut sysctls.$name), $range))
+    };
+}
+
+const INT_MAX: u32 = i32::MAX as u32;
+
 /// `/proc/sys/net`, of the opener's namespace.
 pub const SETTINGS: &[(&str, Node)] = &[
-    ("core", Folder(&[("somaxconn", Fixed("4096\n"))])),
+    (
+        "core",
+        Folder(&[
+            ("rmem_default", number!(rmem_default, 2304..=INT_MAX)),
+            ("rmem_max", number!(rmem_max, 2304..=INT_MAX)),
+            ("somaxconn", number!(somaxconn, 0..=INT_MAX)),
+            ("wmem_default", number!(wmem_default, 4608..=INT_MAX)),
+            ("wmem_max", number!(wmem_max, 4608..=INT_MAX)),
+        ]),
+    ),
     (
         "ipv4",
         Folder(&[
             ("conf", Folder(&[("all", Folder(&[("forwarding", FORWARDS_V4)]))])),
             ("ip_forward", FORWARDS_V4),
-            ("ip_local_port_range", Fixed("32768\t60999\n")),
+            ("ip_local_port_range", Entry(local_ports)),
+            ("ip_local_reserved_ports", Entry(reserved_ports)),
+            ("ip_nonlocal_bind", number!(ip_nonlocal_bind, 0..=1)),
             ("ip_unprivileged_port_start", Entry(first_free_port)),
             ("ping_group_range", Entry(ping_groups)),
+            ("tcp_available_congestion_control", Fixed("reno cubic\n")),
+            ("tcp_congestion_control", Entry(congestion_control)),
+            ("tcp_fin_timeout", number!(tcp_fin_timeout, 0..=INT_MAX)),
+            ("tcp_keepalive_intvl", number!(tcp_keepalive_intvl, 0..=INT_MAX)),
+            ("tcp_keepalive_probes", number!(tcp_keepalive_probes, 0..=255)),
+            ("tcp_keepalive_time", number!(tcp_keepalive_time, 0..=INT_MAX)),
+            ("tcp_max_syn_backlog", number!(tcp_max_syn_backlog, 0..=INT_MAX)),
+            ("tcp_moderate_rcvbuf", number!(tcp_moderate_rcvbuf, 0..=255)),
+            ("tcp_notsent_lowat", number!(tcp_notsent_lowat, 0..=u32::MAX)),
+            ("tcp_orphan_retries", number!(tcp_orphan_retries, 0..=255)),
+            ("tcp_retries2", number!(tcp_retries2, 0..=255)),
+            ("tcp_rmem", Entry(|| numbers(|sysctls| &mut sysctls.tcp_rmem, 1..=INT_MAX))),
+            ("tcp_slow_start_after_idle", number!(tcp_slow_start_after_idle, 0..=255)),
+            ("tcp_syn_retries", number!(tcp_syn_retries, 1..=127)),
+            ("tcp_synack_retries", number!(tcp_synack_retries, 0..=255)),
+            ("tcp_syncookies", number!(tcp_syncookies, 0..=255)),
+            ("tcp_tw_reuse", number!(tcp_tw_reuse, 0..=2)),
+            ("tcp_wmem", Entry(|| numbers(|sysctls| &mut sysctls.tcp_wmem, 1..=INT_MAX))),
         ]),
     ),
     ("ipv6", Folder(&[("conf", Folder(&[("all", Folder(&[("forwarding", FORWARDS_V6)]))]))])),
@@ -58,19 +98,87 @@ const LINK_FILES: &[(&str, Describe)] = &[
     ("type", |topology, id| topology.link(id).hardware_kind().to_string()),
 ];
 
-/// A setting that is some numbers, which `set` may find out of range.
-fn setting<const LEN: usize>(
-    get: impl Fn(&NetNamespace) -> [u32; LEN] + 'static,
-    set: impl Fn(&NetNamespace, [u32; LEN]) -> Option<()> + 'static,
+/// A setting of the opener's namespace, which is one line of text.
+fn line(
+    get: impl Fn(&NetNamespace) -> String + 'static,
+    set: impl Fn(&NetNamespace, &str) -> Result<()> + 'static,
 ) -> (u32, Body) {
     let [read, written] = [(); 2].map(|()| ns::current().net.clone());
-    let file = Text::new(move || Ok((get(&read).map(|number| number.to_string()).join("\t") + "\n").into()));
     let accept = move |text: &str| {
         process::current().credentials().require(CAP_NET_ADMIN).or(Err(Errno::EACCES))?;
-        let numbers: Option<Vec<u32>> = text.split_whitespace().map(|word| word.parse().ok()).collect();
-        numbers.and_then(|numbers| set(&written, numbers.try_into().ok()?)).ok_or(Errno::EINVAL)
+        set(&written, text.trim())
     };
-    file.writable(accept).entry()
+    Text::new(move || Ok((get(&read) + "\n").into())).writable(accept).entry()
+}
+
+/// A setting that is some numbers, which `set` may find out of range. Those that a write leaves out stay as they are.
+fn setting<const LEN: usize>(
+    get: impl Fn(&NetNamespace) -> [u32; LEN] + Copy + 'static,
+    set: impl Fn(&NetNamespace, [u32; LEN]) -> Option<()> + 'static,
+) -> (u32, Body) {
+    line(
+        move |namespace| get(namespace).map(|number| number.to_string()).join("\t"),
+        move |namespace, text| {
+            let mut numbers = get(namespace);
+            for (number, word) in numbers.iter_mut().zip(text.split_whitespace()) {
+                *number = word.parse().or(Err(Errno::EINVAL))?;
+            }
+            set(namespace, numbers).ok_or(Errno::EINVAL)
+        },
+    )
+}
+
+fn sysctls(namespace: &NetNamespace) -> core::cell::RefMut<'_, Sysctls> {
+    core::cell::RefMut::map(namespace.network.stack.borrow_mut(), |stack| &mut stack.sysctls)
+}
+
+fn numbers<const LEN: usize>(field: fn(&mut Sysctls) -> &mut [u32; LEN], range: RangeInclusive<u32>) -> (u32, Body) {
+    setting(
+        move |namespace| *field(&mut sysctls(namespace)),
+        move |namespace, new| new.iter().all(|it| range.contains(it)).then(|| *field(&mut sysctls(namespace)) = new),
+    )
+}
+
+fn local_ports() -> (u32, Body) {
+    setting(
+        |namespace| sysctls(namespace).ip_local_port_range,
+        |namespace, [first, last]| {
+            let is_valid = (namespace.first_free_port.get().max(1).into()..=last).contains(&first) && last <= 65_535;
+            is_valid.then(|| sysctls(namespace).ip_local_port_range = [first, last])
+        },
+    )
+}
+
+/// A list such as `8080,9000-9100`.
+fn reserved_ports() -> (u32, Body) {
+    let get = |namespace: &NetNamespace| {
+        let ports = Vec::from_iter(sysctls(namespace).ip_local_reserved_ports.iter().copied());
+        let runs = ports.chunk_by(|port, next| port + 1 == *next).map(|run| match run {
+            [first, .., last] => format!("{first}-{last}"),
+            _ => run[0].to_string(),
+        });
+        Vec::from_iter(runs).join(",")
+    };
+    line(get, |namespace, text| {
+        let run = |item: &str| {
+            let (first, last) = item.split_once('-').unwrap_or((item, item));
+            Some(first.parse::<u16>().ok()?..=last.parse().ok()?).filter(|run| !run.is_empty())
+        };
+        let runs: Option<Vec<_>> = text.split(',').filter(|item| !item.is_empty()).map(run).collect();
+        sysctls(namespace).ip_local_reserved_ports = runs.ok_or(Errno::EINVAL)?.into_iter().flatten().collect();
+        Ok(())
+    })
+}
+
+fn congestion_control() -> (u32, Body) {
+    line(
+        |namespace| sysctls(namespace).tcp_congestion_control.name().into(),
+        |namespace, name| {
+            let unknown = || machine::unsupported(&format!("tcp_congestion_control {name}"), Errno::ENOENT);
+            sysctls(namespace).tcp_congestion_control = Algorithm::named(name).ok_or_else(unknown)?;
+            Ok(())
+        },
+    )
 }
 
 fn switch(field: fn(&mut Namespace) -> &mut bool) -> (u32, Body) {
@@ -84,17 +192,18 @@ fn switch(field: fn(&mut Namespace) -> &mut bool) -> (u32, Body) {
 }
 
 fn first_free_port() -> (u32, Body) {
-    const FIRST_EPHEMERAL_PORT: u32 = 32_768;
     setting(
         |namespace| [namespace.first_free_port.get().into()],
-        |namespace, [port]| (port <= FIRST_EPHEMERAL_PORT).then(|| namespace.first_free_port.set(port as u16)),
+        |namespace, [port]| {
+            (port <= sysctls(namespace).ip_local_port_range[0]).then(|| namespace.first_free_port.set(port as u16))
+        },
     )
 }
 
 fn ping_groups() -> (u32, Body) {
     setting(
         |namespace| namespace.ping_groups.get(),
-        |namespace, range| range.iter().all(|&gid| gid <= i32::MAX as u32).then(|| namespace.ping_groups.set(range)),
+        |namespace, range| range.iter().all(|&gid| gid <= INT_MAX).then(|| namespace.ping_groups.set(range)),
     )
 }
 

@@ -76,7 +76,7 @@ pub(super) fn next_ns() -> u64 {
     first_ns(&INBOX.orders).min(if is_frozen() { NEVER } else { first_ns(&INBOX.packets).min(landing_ns()) })
 }
 
-/// The next message that is not a plain acknowledgement.
+/// The next message that is not a quiet acknowledgement.
 #[inline]
 pub(super) fn next_waking_ns() -> u64 {
     let packet_ns = INBOX.packets.borrow().iter().find(|entry| !entry.is_ack).map_or(NEVER, |entry| entry.at_ns);
@@ -106,7 +106,8 @@ pub(super) fn collect() {
         let encoded = rest;
         let Delivery { at_ns, message } = decode(&mut rest).expect("the agent's messages are well formed");
         match message {
-            ToGuest::Packet { from, is_ack, bytes } => {
+            ToGuest::Packet { from, bytes } => {
+                let is_ack = lockstep_netstack::is_quiet(bytes, at_ns);
                 insert(&INBOX.packets, Entry { at_ns, rank: from, is_ack, bytes: bytes.to_vec() })
             }
             message if message.is_timeless() => obey(message),

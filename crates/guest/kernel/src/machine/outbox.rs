@@ -68,8 +68,8 @@ pub fn not_replayable(why: &str) {
 }
 
 /// Sends an IP packet to the member with this index.
-pub fn send_packet(to: u16, is_ack: bool, bytes: &[u8]) {
-    send_in_flight(&FromGuest::Packet { to, sent_ns: clock::now(), is_ack, bytes });
+pub fn send_packet(to: u16, bytes: &[u8]) {
+    send_in_flight(&FromGuest::Packet { to, sent_ns: clock::now(), bytes });
 }
 
 pub(super) fn clipped(text: &str) -> &str {

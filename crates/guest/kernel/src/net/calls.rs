@@ -25,8 +25,6 @@ pub const CALLS: &[Call] = calls![
 ];
 
 const KIND_MASK: u32 = 0xf;
-/// `somaxconn`.
-const MAX_BACKLOG: u32 = 4096;
 
 pub fn find(thread: &Thread, fd: i32) -> Result<(Rc<OpenFile>, Rc<SocketFile>)> {
     let open = thread.files().get(fd)?;
@@ -71,7 +69,9 @@ fn bind(thread: &Thread, fd: i32, address: Addr, len: i32) -> Result<()> {
 }
 
 fn listen(thread: &Thread, fd: i32, backlog: u32) -> Result<()> {
-    find(thread, fd)?.1.family.listen(backlog.min(MAX_BACKLOG) as usize)
+    let (_, socket) = find(thread, fd)?;
+    let most = socket.common.namespace.network.stack.borrow().sysctls.somaxconn;
+    socket.family.listen(backlog.min(most) as usize)
 }
 
 fn connect(thread: &Thread, fd: i32, address: Addr, len: i32) -> Result<()> {

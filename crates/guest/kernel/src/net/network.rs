@@ -7,7 +7,7 @@ use crate::{
     system::Buffered,
 };
 use core::cell::Ref;
-use lockstep_netstack::{Error, SocketId, Stack, is_plain_ack};
+use lockstep_netstack::{Error, SocketId, Stack};
 use lockstep_routing::{Destination, INITIAL, Namespace, NamespaceId, Refusal, Topology};
 
 /// One namespace's stack. Sockets hold on to it, so one that outlives its boot cannot touch the next.
@@ -111,7 +111,7 @@ impl Network {
         while let Some((to, packet)) = stack.next_packet() {
             match to {
                 _ if !self.on.get() => {}
-                Destination::Member(index) => machine::send_packet(index, is_plain_ack(&packet, clock::now()), &packet),
+                Destination::Member(index) => machine::send_packet(index, &packet),
                 Destination::Namespace(id) => CROSSING.borrow_mut().push_back((id, packet)),
             }
         }
@@ -185,10 +185,10 @@ pub fn receive(packet: &[u8]) {
     }
 }
 
-/// Whether plain acknowledgements can wait, if the member sleeps until `wake_ns`.
+/// Whether quiet acknowledgements can wait, if the member sleeps until `wake_ns`.
 #[inline]
 pub fn only_notes_acks(wake_ns: u64) -> bool {
-    find(INITIAL).is_some_and(|network| network.stack.borrow().only_notes_acks(clock::now(), wake_ns))
+    find(INITIAL).is_some_and(|network| network.stack.borrow().only_notes_acks(wake_ns))
 }
 
 /// Sends the acknowledgements that no reply has carried. It comes before the member sleeps or computes for long.

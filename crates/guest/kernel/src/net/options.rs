@@ -5,44 +5,38 @@ use super::{
     calls::find,
     control::Credentials,
     inet::{UDP_CORK, UDP_GRO, UDP_SEGMENT},
-    socket::SocketFile,
+    socket::{Common, SocketFile},
 };
 use crate::{machine, prelude::*, time::Timeval};
 use core::ops::RangeInclusive;
 use linux_raw_sys::{general::CAP_NET_ADMIN, net::*, netlink::*};
+use lockstep_netstack::Sysctls;
 
 pub const CALLS: &[Call] = calls![__NR_getsockopt => getsockopt, __NR_setsockopt => setsockopt];
 
 /// An option's level and number.
 pub type Name = (u32, u32);
 
-/// The default size of a buffer, which is also the most that a program may ask for.
-pub const BUFFER_BYTES: i32 = 212_992;
-/// The most that root may ask for. A Unix datagram of this size must still fit the kernel's heap.
-const MAX_FORCED_BYTES: i32 = 32 << 20;
+/// The most that anyone may ask for. A Unix datagram of this size must still fit the kernel's heap.
+const MAX_ASKED_BYTES: u32 = 32 << 20;
 const MAX_VALUE_BYTES: usize = 256;
 
 enum Values {
     Flag,
     /// Where it starts at -1, that value restores the default.
     Range(RangeInclusive<i32>),
-    /// A buffer's size, which Linux keeps below the range's end, doubles, and keeps above its start.
-    Size(RangeInclusive<i32>),
 }
 
 /// An integer option that is only stored, with its default. Whatever it governs looks it up.
 fn plain(name: Name) -> Option<(i32, Values)> {
     Some(match name {
-        (SOL_SOCKET, SO_SNDBUF) => (BUFFER_BYTES, Values::Size(4608..=BUFFER_BYTES)),
-        (SOL_SOCKET, SO_RCVBUF) => (BUFFER_BYTES, Values::Size(2304..=BUFFER_BYTES)),
-        (SOL_SOCKET, SO_SNDBUFFORCE) => (BUFFER_BYTES, Values::Size(4608..=MAX_FORCED_BYTES)),
-        (SOL_SOCKET, SO_RCVBUFFORCE) => (BUFFER_BYTES, Values::Size(2304..=MAX_FORCED_BYTES)),
         (SOL_SOCKET, SO_RCVLOWAT) => (1, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST | SO_PASSCRED)
         | (SOL_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS)
-        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS)
+        | (SOL_IPV6, IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS | IPV6_DONTFRAG)
         | (SOL_NETLINK, NETLINK_NO_ENOBUFS)
         | (SOL_UDP, UDP_CORK) => (0, Values::Flag),
+        (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => (1, Values::Range(0..=5)),
         (SOL_UDP, UDP_SEGMENT) => (0, Values::Range(0..=u16::MAX.into())),
         (SOL_IP, IP_TTL) | (SOL_IPV6, IPV6_UNICAST_HOPS) => (64, Values::Range(-1..=255)),
         (SOL_IP, IP_MULTICAST_TTL) | (SOL_IPV6, IPV6_MULTICAST_HOPS) => (1, Values::Range(-1..=255)),
@@ -59,11 +53,9 @@ fn hint(name: Name) -> Option<(i32, Values)> {
         (SOL_SOCKET, SO_INCOMING_NAPI_ID) => (0, Values::Range(0..=0)),
         (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_DEBUG | SO_DONTROUTE | SO_NO_CHECK) => (0, Values::Flag),
-        // No packet is too large for a link, and none has IP options or urgent data.
-        (SOL_IP, IP_MTU_DISCOVER) | (SOL_IPV6, IPV6_MTU_DISCOVER) => (1, Values::Range(0..=5)),
-        (SOL_IPV6, IPV6_DONTFRAG) | (SOL_IP, IP_RETOPTS) | (SOL_SOCKET, SO_OOBINLINE) => (0, Values::Flag),
-        // Acknowledgements are always quick, and datagrams need not be merged.
-        (SOL_TCP, TCP_QUICKACK) => (1, Values::Flag),
+        // No packet has IP options or urgent data.
+        (SOL_IP, IP_RETOPTS) | (SOL_SOCKET, SO_OOBINLINE) => (0, Values::Flag),
+        // Datagrams need not be merged.
         (SOL_UDP, UDP_GRO) => (0, Values::Flag),
         // By default Linux's servers give out no cookies, so every handshake is an ordinary one.
         (SOL_TCP, TCP_FASTOPEN) => (0, Values::Range(0..=i32::MAX)),
@@ -83,13 +75,27 @@ pub struct Settings {
     /// The kind of control message that tells when data arrived, if the program wants one.
     pub stamp: Option<u32>,
     linger: [i32; 2],
+    /// For sending and for receiving. Zero until the socket is made.
+    buffer_bytes: [i32; 2],
     plain: BTreeMap<Name, i32>,
 }
 
 impl Settings {
-    /// The value of a [`plain`] option.
+    /// Gives a new socket its namespace's sizes, unless it has inherited others.
+    pub fn choose_buffers(&mut self, sysctls: &Sysctls) {
+        if self.buffer_bytes == [0; 2] {
+            self.buffer_bytes =
+                [sysctls.wmem_default, sysctls.rmem_default].map(|it| it.min(2 * MAX_ASKED_BYTES) as i32);
+        }
+    }
+
+    /// The value of a [`plain`] option, or a buffer's size.
     pub fn get(&self, name: Name) -> i32 {
-        self.plain.get(&name).copied().or_else(|| Some(plain(name)?.0)).unwrap_or(0)
+        match name {
+            (SOL_SOCKET, SO_SNDBUF) => self.buffer_bytes[0],
+            (SOL_SOCKET, SO_RCVBUF) => self.buffer_bytes[1],
+            _ => self.plain.get(&name).copied().or_else(|| Some(plain(name)?.0)).unwrap_or(0),
+        }
     }
 
     pub fn set(&mut self, name: Name, value: i32) {
@@ -106,12 +112,21 @@ pub fn check_plain(name: Name, value: &[u8]) -> Result<i32> {
     let (default, values) = plain(name).ok_or_else(|| unknown(name))?;
     match (values, integer(name, value)?) {
         (Values::Flag, value) => Ok((value != 0).into()),
-        (Values::Size(range), value) => {
-            Ok((value.cast_unsigned().min(*range.end() as u32) as i32 * 2).max(*range.start()))
-        }
         (Values::Range(range), -1) if *range.start() == -1 => Ok(default),
         (Values::Range(range), value) => Some(value).filter(|value| range.contains(value)).ok_or(Errno::EINVAL),
     }
+}
+
+/// The size to give a buffer. Linux keeps it below the namespace's limit unless that is forced, and then doubles it.
+pub fn check_size(socket: &Common, name: Name, value: &[u8]) -> Result<u32> {
+    let sysctls = &socket.namespace.network.stack.borrow().sysctls;
+    let (least, most) = match name.1 {
+        SO_SNDBUF => (4608, sysctls.wmem_max),
+        SO_RCVBUF => (2304, sysctls.rmem_max),
+        SO_SNDBUFFORCE => (4608, u32::MAX),
+        _ => (2304, u32::MAX),
+    };
+    Ok((2 * integer(name, value)?.cast_unsigned().min(most).min(MAX_ASKED_BYTES)).max(least))
 }
 
 /// IP's options may be given as one byte.
@@ -164,6 +179,7 @@ fn get(socket: &SocketFile, name: Name) -> Result<Vec<u8>> {
         (SOL_SOCKET, SO_TYPE) => kind.kind,
         (SOL_SOCKET, SO_PROTOCOL) => kind.protocol,
         (SOL_SOCKET, SO_SNDLOWAT) => 1,
+        (SOL_SOCKET, SO_SNDBUF | SO_RCVBUF) => settings.get(name).cast_unsigned(),
         (SOL_SOCKET, SO_TIMESTAMP_OLD | SO_TIMESTAMPNS_OLD) => (settings.stamp == Some(name.1)).into(),
         (SOL_SOCKET, SO_ACCEPTCONN) => socket.family.is_listening().into(),
         (SOL_SOCKET, SO_ERROR) => socket.family.take_error().map_or(0, |error| error.0),
@@ -189,8 +205,10 @@ fn setsockopt(thread: &Thread, fd: i32, level: u32, number: u32, from: Addr, len
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout_ns = timeout_ns(&value)?,
         (SOL_SOCKET, SO_LINGER) => settings.linger = field(&value, 0)?,
         (SOL_SOCKET, SO_TYPE | SO_DOMAIN | SO_PROTOCOL | SO_ERROR | SO_SNDLOWAT) => return Err(Errno::ENOPROTOOPT),
-        (SOL_SOCKET, SO_SNDBUFFORCE) => settings.set((level, SO_SNDBUF), check_plain(name, &value)?),
-        (SOL_SOCKET, SO_RCVBUFFORCE) => settings.set((level, SO_RCVBUF), check_plain(name, &value)?),
+        (SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE | SO_RCVBUF | SO_RCVBUFFORCE) => {
+            let receives = matches!(number, SO_RCVBUF | SO_RCVBUFFORCE);
+            settings.buffer_bytes[usize::from(receives)] = check_size(&socket.common, name, &value)? as i32;
+        }
         (SOL_SOCKET, SO_TIMESTAMP_OLD | SO_TIMESTAMPNS_OLD) => {
             settings.stamp = (integer(name, &value)? != 0).then_some(number)
         }

@@ -74,7 +74,8 @@ impl Common {
         Self::within(ns::current().net.clone(), kind, settings)
     }
 
-    pub fn within(namespace: Rc<NetNamespace>, kind: Kind, settings: Settings) -> Rc<Self> {
+    pub fn within(namespace: Rc<NetNamespace>, kind: Kind, mut settings: Settings) -> Rc<Self> {
+        settings.choose_buffers(&namespace.network.stack.borrow().sysctls);
         Rc::new(Self {
             kind,
             namespace,

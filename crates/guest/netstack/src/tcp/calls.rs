@@ -34,10 +34,11 @@ impl Stack {
         let (source, remote) = self.endpoints(id, to)?;
         let reach = Some(self.link.route(remote.ip())?).filter(|&reach| reach != Reach::Everyone);
         let reach = reach.ok_or(Error::NetworkUnreachable)?;
-        // Like Linux, we let a loopback connection take the place of one in TIME_WAIT.
+        // A connection may take the place of one in TIME_WAIT, by default only on loopback.
+        let reuses = self.sysctls.tcp_tw_reuse == 1 || (self.sysctls.tcp_tw_reuse == 2 && reach == Reach::Local);
         let is_free = |stack: &Self, port: u16| {
             let old = stack.tcp.find((source, port).into(), remote);
-            old.is_none_or(|old| reach == Reach::Local && stack.summary(old).state == State::TimeWait)
+            old.is_none_or(|old| reuses && stack.summary(old).state == State::TimeWait)
         };
         if self.sockets[id].claim == Claim::None {
             let port = self.pick_port(|stack, port| {
@@ -104,8 +105,25 @@ impl Stack {
         self.loop_back(now_ns);
     }
 
+    /// Acts on `TCP_QUICKACK`, which lasts only until the traffic suggests otherwise.
+    pub fn set_quick_ack(&mut self, id: SocketId, now_ns: u64, is_quick: bool) {
+        if self.connection(id).is_some() {
+            self.drive(id, now_ns, |connection, _| connection.set_quick_ack(is_quick));
+            self.loop_back(now_ns);
+        }
+    }
+
     pub fn tcp_info(&self, id: SocketId) -> TcpInfo {
-        self.connection(id).map(Connection::info).unwrap_or_default()
+        match &self.sockets[id].role {
+            Role::Connection(connection) => connection.info(),
+            // Linux gives a listener's queue in these two.
+            Role::Listener(it) => TcpInfo {
+                unacknowledged_segments: it.accepted.len(),
+                sacked_segments: it.backlog,
+                ..TcpInfo::default()
+            },
+            _ => TcpInfo::default(),
+        }
     }
 
     /// Whether this connection has data or a FIN that its peer has not confirmed.

@@ -1,17 +1,22 @@
 //! One connection's state, and what a program can do to it.
 
-use super::timers::{RoundTrip, Timer};
-use crate::{Error, MTU, Options, Ready, SocketId, link::Link};
-use alloc::{collections::BTreeMap, vec::Vec};
+use super::{
+    buffers::Appetite,
+    congestion::Congestion,
+    receiver::{AckDue, Receiver},
+    recovery::{Phase, Recovery},
+    round_trip::RoundTrip,
+    scoreboard::{Fate, Scoreboard},
+    timers::Timer,
+};
+use crate::{Error, MTU, Options, Ready, SocketId, Sysctls, link::Link};
 use bytes::{Buf, BytesMut};
 use core::net::SocketAddr;
 use lockstep_routing::Reach;
 use smoltcp::wire::TcpSeqNumber;
 
 /// Leaves room for the largest IP and TCP headers that we send.
-pub const MAX_SEGMENT_BYTES: usize = MTU - 40 - 40;
-/// Windows are advertised in units of `1 << WINDOW_SHIFT` bytes.
-pub const WINDOW_SHIFT: u8 = 8;
+pub const MAX_BATCH_BYTES: usize = MTU - 40 - 60;
 
 /// The states of TCP, numbered as Linux does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +45,16 @@ pub struct TcpInfo {
     pub segment_bytes: usize,
     pub unsent_bytes: usize,
     pub unacknowledged_segments: usize,
+    pub sacked_segments: usize,
+    pub lost_segments: usize,
+    pub resent_segments: usize,
+    pub total_resent_segments: u32,
+    /// The congestion window and the end of slow start, in segments.
+    pub window: u32,
+    pub threshold: u32,
+    /// Linux's `tcp_ca_state`.
+    pub trouble: u8,
+    pub is_interactive: bool,
     pub acknowledged_bytes: u64,
     pub received_bytes: u64,
     /// When data last came, and when anything did.
@@ -66,12 +81,20 @@ impl Origin {
 
 /// What a connection needs from outside for one step.
 pub struct Context<'a> {
-    pub id: SocketId,
     pub now_ns: u64,
-    pub options: &'a Options,
+    pub options: &'a mut Options,
+    pub sysctls: &'a Sysctls,
     pub link: &'a mut Link,
     /// What the step made the socket newly ready for.
     pub wake: Ready,
+    /// The step brings the connection's deadline no further forward than this.
+    pub not_before_ns: u64,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(now_ns: u64, options: &'a mut Options, sysctls: &'a Sysctls, link: &'a mut Link) -> Self {
+        Self { now_ns, options, sysctls, link, wake: Ready::empty(), not_before_ns: 0 }
+    }
 }
 
 #[derive(Default)]
@@ -80,48 +103,22 @@ pub struct Sender {
     /// The position of the first byte of `Connection::outgoing`.
     pub data_start: Position,
     pub unacknowledged: Position,
-    /// What goes next. A timeout moves it back from `highest`.
+    /// The first position that has never been sent.
     pub next: Position,
-    pub highest: Position,
     pub window_end: Position,
     pub largest_window: Position,
-    pub segment_bytes: usize,
+    /// The peer advertises windows in units of `1 << window_shift` bytes.
+    pub window_shift: u8,
+    /// When data last went.
+    pub sent_ns: u64,
     /// The end of the last short segment. Nagle's rule allows one of them in flight.
     pub short_end: Position,
-    /// Holes below this have been sent again since the last timeout.
-    pub repaired: Position,
     /// The last write said that more follows.
     pub more: bool,
     /// No cork holds back the data below this.
     pub pushed: Position,
     /// The program has no more to send.
     pub shut: bool,
-}
-
-#[derive(Default)]
-pub struct Receiver {
-    pub origin: Origin,
-    pub next: Position,
-    /// The furthest that we have let the peer send.
-    pub window_end: Position,
-    /// Data that arrived past a hole.
-    pub early: BTreeMap<Position, Vec<u8>>,
-    pub early_bytes: usize,
-    /// Where the peer's FIN is, once a segment has shown it.
-    pub fin: Option<Position>,
-    /// The peer's last timestamp, until a segment echoes it.
-    pub echo: Option<u32>,
-    pub owes_ack: bool,
-    pub received_ns: u64,
-    pub ignores_probes_until_ns: u64,
-    /// The program or the peer ended this direction.
-    pub shut: bool,
-}
-
-impl Receiver {
-    pub fn forget_early(&mut self) {
-        (self.early, self.early_bytes) = Default::default();
-    }
 }
 
 pub struct Connection {
@@ -141,7 +138,11 @@ pub struct Connection {
     /// The stack has counted it among those that await an acknowledgement.
     pub(super) is_counted: bool,
     pub(super) send: Sender,
+    pub(super) flights: Scoreboard,
+    pub(super) congestion: Congestion,
+    pub(super) recovery: Recovery,
     pub(super) receive: Receiver,
+    pub(super) appetite: Appetite,
     pub(super) round_trip: RoundTrip,
     pub(super) timer: Timer,
 }
@@ -149,7 +150,7 @@ pub struct Connection {
 impl Connection {
     /// A connection that has yet to send its SYN.
     pub fn new(local: SocketAddr, remote: SocketAddr, reach: Reach, origin: Origin) -> Self {
-        let (outgoing, incoming, receive, round_trip, timer) = Default::default();
+        let (outgoing, incoming, congestion, recovery, receive, appetite, round_trip, timer) = Default::default();
         Self {
             state: State::SynSent,
             local,
@@ -162,8 +163,12 @@ impl Connection {
             connecting: false,
             parent: None,
             is_counted: false,
-            send: Sender { origin, data_start: 1, segment_bytes: MAX_SEGMENT_BYTES, ..Sender::default() },
+            send: Sender { origin, data_start: 1, ..Sender::default() },
+            flights: Scoreboard::new(536),
+            congestion,
+            recovery,
             receive,
+            appetite,
             round_trip,
             timer,
         }
@@ -189,7 +194,7 @@ impl Connection {
     }
 
     fn unsent_bytes(&self) -> usize {
-        (self.data_end() - self.send.highest.max(1)).max(0) as usize
+        (self.data_end() - self.send.next.max(1)).max(0) as usize
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -209,15 +214,13 @@ impl Connection {
 
     /// How many bytes a write would take now.
     pub fn room(&mut self, options: &Options) -> Result<usize, Error> {
-        // Like Linux, it passes the mark by up to a segment.
-        let below_mark = match options.unsent_low_water_bytes {
-            0 => usize::MAX,
-            limit => limit.saturating_sub(self.unsent_bytes()).next_multiple_of(MAX_SEGMENT_BYTES),
-        };
+        let (limit, unsent) = (options.unsent_low_water_bytes, self.unsent_bytes());
+        let below_mark = if limit == 0 { usize::MAX } else { limit.saturating_sub(unsent) };
         match options.send_buffer_bytes.saturating_sub(self.outgoing.len()).min(below_mark) {
             _ if self.send.shut => Err(self.error.take().unwrap_or(Error::BrokenPipe)),
             room if room == 0 || self.in_handshake() => Err(Error::WouldBlock),
-            room => Ok(room),
+            // Like Linux, it passes either limit to fill a segment.
+            room => Ok((unsent + room).next_multiple_of(self.full_bytes()) - unsent),
         }
     }
 
@@ -243,6 +246,10 @@ impl Connection {
 
     pub fn consume(&mut self, context: &mut Context, len: usize) {
         self.incoming.advance(len);
+        self.note_read(context, len);
+        if self.incoming.is_empty() {
+            self.receive.note_drained();
+        }
         self.reopen_window(context);
     }
 
@@ -301,9 +308,10 @@ impl Connection {
     pub fn finish(&mut self, context: &mut Context, error: Option<Error>) {
         self.state = State::Closed;
         self.error = error.or(self.error);
-        (self.send.shut, self.receive.shut, self.receive.owes_ack) = (true, true, false);
+        (self.send.shut, self.receive.shut, self.receive.ack_due) = (true, true, AckDue::Never);
         self.outgoing = BytesMut::new();
         self.receive.forget_early();
+        self.flights = Scoreboard::new(self.flights.segment_bytes);
         self.timer.stop();
         context.wake |= self.ready(context.options);
     }
@@ -315,10 +323,21 @@ impl Connection {
             timeout_ns: self.timeout_ns(),
             round_trip_ns: self.round_trip.mean_ns.unwrap_or(0),
             round_trip_variance_ns: self.round_trip.deviation_ns,
-            segment_bytes: self.send.segment_bytes,
+            segment_bytes: self.flights.segment_bytes,
             unsent_bytes: self.unsent_bytes(),
-            unacknowledged_segments: ((self.send.highest - self.send.unacknowledged) as usize)
-                .div_ceil(self.send.segment_bytes),
+            unacknowledged_segments: self.flights.unacknowledged() as usize,
+            sacked_segments: self.flights.count(Fate::Sacked) as usize,
+            lost_segments: (self.flights.count(Fate::Lost) + self.flights.count(Fate::Resent)) as usize,
+            resent_segments: self.flights.count(Fate::Resent) as usize,
+            total_resent_segments: self.flights.total_resent,
+            window: self.congestion.window,
+            threshold: self.congestion.threshold,
+            trouble: match self.recovery.phase {
+                Phase::Open => (!self.is_untroubled()).into(),
+                Phase::Repair => 3,
+                Phase::TimedOut => 4,
+            },
+            is_interactive: self.receive.is_interactive,
             acknowledged_bytes: self.send.unacknowledged as u64,
             received_bytes: (self.receive.next - 1).max(0) as u64,
             received_ns: self.receive.received_ns,

@@ -1,15 +1,18 @@
 //! What a connection does with a segment, after RFC 9293.
 
 use super::{
-    connection::{Connection, Context, Origin, Position, State, WINDOW_SHIFT},
-    output::{segment_limit, timestamp},
+    connection::{Connection, Context, MAX_BATCH_BYTES, Origin, Position, State},
+    scoreboard::Scoreboard,
 };
-use crate::{Error, MILLISECOND, Ready};
+use crate::{Error, MILLISECOND, Ready, frames::MIN_SEGMENT_BYTES};
 use bytes::{Buf, BytesMut};
-use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
+use smoltcp::wire::{TcpControl, TcpRepr};
 
 /// `tcp_invalid_ratelimit`. It also keeps two confused ends from answering each other without end.
 const PROBE_ANSWER_GAP_NS: u64 = 500 * MILLISECOND;
+
+/// What a timestamp takes of each segment.
+const OPTION_BYTES: usize = 12;
 
 /// The segment belongs to no connection that we know, and must be answered with a reset.
 pub struct Stray;
@@ -25,13 +28,18 @@ impl Connection {
     fn note_syn(&mut self, context: &Context, syn: &TcpRepr) {
         self.receive.origin = Origin(syn.seq_number);
         self.receive.next = 1;
-        self.note_timestamp(syn);
-        self.send.segment_bytes = segment_limit(context.options).min(syn.max_seg_size.unwrap_or(536).max(1).into());
+        self.receive.echo = syn.timestamp.map_or(0, |stamp| stamp.tsval);
+        let bytes = usize::from(self.segment_limit(context).min(syn.max_seg_size.unwrap_or(536)));
+        self.flights = Scoreboard::new(bytes.saturating_sub(OPTION_BYTES).clamp(MIN_SEGMENT_BYTES, MAX_BATCH_BYTES));
+        self.send.window_shift = syn.window_scale.unwrap_or(0);
         self.open_window(1, syn.window_len.into());
     }
 
-    fn note_timestamp(&mut self, segment: &TcpRepr) {
-        self.receive.echo = segment.timestamp.map(|stamp| stamp.tsval);
+    /// Keeps the timestamp to echo, by the rule of RFC 7323.
+    pub(super) fn note_timestamp(&mut self, segment: &TcpRepr, start: Position) {
+        if let Some(stamp) = segment.timestamp.filter(|_| start <= self.receive.acknowledged) {
+            self.receive.echo = stamp.tsval;
+        }
     }
 
     fn open_window(&mut self, acknowledged: Position, window: Position) {
@@ -42,7 +50,30 @@ impl Connection {
     fn establish(&mut self, context: &mut Context) {
         self.state = State::Established;
         (self.timer.keep_alive_from_ns, self.receive.received_ns) = (context.now_ns, context.now_ns);
+        self.grow_send_buffer(context);
+        // More than one lost handshake is a sign of congestion.
+        if self.timer.retransmits > 1 {
+            self.congestion.window = 1;
+        }
         context.wake |= Ready::WRITE;
+    }
+
+    /// A FIN takes no room, so what follows it may be one past the window.
+    fn is_in_window(&self, start: Position) -> bool {
+        (self.receive.next..=self.receive.window_end + 1).contains(&start)
+    }
+
+    /// Takes in a bare acknowledgement while there is nothing that it could let out. It is never answered.
+    pub(super) fn note_ack(&mut self, context: &mut Context, segment: &TcpRepr) {
+        let ack = segment.ack_number.map(|number| self.send.origin.position(number, self.send.unacknowledged));
+        let start = self.receive.origin.position(segment.seq_number, self.receive.next);
+        if let Some(ack) = ack.filter(|&ack| ack <= self.send.next && self.is_in_window(start)) {
+            self.take_ack(context, segment, ack);
+            self.note_timestamp(segment, start);
+            if self.has_undelivered() {
+                self.arm(context, false);
+            }
+        }
     }
 
     /// `may_establish` is false while the listener's queue is full.
@@ -52,14 +83,13 @@ impl Connection {
             return self.input_in_syn_sent(context, segment, ack);
         }
         let start = self.receive.origin.position(segment.seq_number, self.receive.next);
-        // A FIN takes no room, so what follows it may be one past the window.
-        let in_window = (self.receive.next..=self.receive.window_end + 1).contains(&start);
+        let in_window = self.is_in_window(start);
         let end = start + segment.segment_len() as Position;
         match (segment.control, ack) {
             (TcpControl::Rst, _) if in_window => self.reset(context),
             (TcpControl::Rst, _) => {}
             (TcpControl::Syn, None) if self.state == State::SynReceived && start == 0 => {
-                self.note_timestamp(segment);
+                self.note_timestamp(segment, start);
                 self.send_syn(context);
             }
             (TcpControl::Syn, Some(1)) if self.state == State::SynReceived && start == 0 => {
@@ -67,29 +97,28 @@ impl Connection {
                 self.take_ack(context, segment, 1);
             }
             // If the peer has restarted, this makes it reset the old connection.
-            (TcpControl::Syn, _) => self.send_ack(context),
+            (TcpControl::Syn, _) => self.send_probe(context, self.send.next),
             (_, None) => {}
             (_, Some(ack)) if self.state == State::SynReceived && ack != 1 => return Err(Stray),
             _ if self.state == State::SynReceived && !may_establish => {}
             _ if self.parent.is_some()
                 && segment.is_empty()
                 && self.timer.retransmits < context.options.defer_accept_retries => {}
-            (_, Some(ack)) if ack > self.send.highest => {}
+            (_, Some(ack)) if ack > self.send.next => {}
             (_, Some(ack)) if in_window || (start < self.receive.next && self.receive.next < end) => {
                 if self.state == State::SynReceived {
                     self.establish(context);
                 }
                 self.take_ack(context, segment, ack);
                 self.take_data(context, segment, start);
+                self.note_timestamp(segment, start);
                 self.transmit(context);
             }
-            _ if segment.is_empty() && context.now_ns < self.receive.ignores_probes_until_ns => {}
+            _ if !segment.is_empty() => self.take_misplaced(context, start..end),
+            _ if context.now_ns < self.receive.ignores_probes_until_ns => {}
             _ => {
-                if segment.is_empty() {
-                    self.receive.ignores_probes_until_ns = context.now_ns + PROBE_ANSWER_GAP_NS;
-                }
-                self.note_timestamp(segment);
-                self.owe_ack(context);
+                self.receive.ignores_probes_until_ns = context.now_ns + PROBE_ANSWER_GAP_NS;
+                self.send_ack(context);
             }
         }
         Ok(())
@@ -132,26 +161,15 @@ impl Connection {
             return;
         }
         if segment.control != TcpControl::Syn {
-            self.open_window(ack, Position::from(segment.window_len) << WINDOW_SHIFT);
+            self.open_window(ack, Position::from(segment.window_len) << self.send.window_shift);
         }
-        if ack > self.send.unacknowledged {
-            if let Some(stamp) = segment.timestamp.filter(|stamp| stamp.tsecr != 0) {
-                let micros = timestamp(context.now_ns).wrapping_sub(stamp.tsecr).cast_signed();
-                self.round_trip.sample(u64::try_from(micros).unwrap_or(0) * 1000);
-                // The first copy arrived after all, so the rest is only late too, as behind a narrow link (RFC 3522).
-                if self.timer.troubled_ns.is_some_and(|ns| stamp.tsecr.wrapping_sub(timestamp(ns)).cast_signed() < 0) {
-                    self.send.next = self.send.highest;
-                }
-            }
+        let (advances, is_cramped) = (ack > self.send.unacknowledged, !self.has_room(context.options));
+        if advances {
             self.advance(context, ack);
         }
-        if let Some((sacked, _)) = segment.sack_ranges[0] {
-            // What was sent before a delivered segment is taken for lost. If it was only overtaken, it arrives twice.
-            let hole_end = self.send.origin.position(TcpSeqNumber(sacked.cast_signed()), ack).min(self.send.next);
-            self.send.repaired = self.send.repaired.max(ack);
-            while self.send.repaired < hole_end {
-                self.send.repaired = self.resend(context, self.send.repaired, hole_end);
-            }
+        self.take_report(context, segment, ack, advances);
+        if is_cramped && self.flights.in_flight() < self.congestion.window {
+            self.grow_send_buffer(context);
         }
     }
 
@@ -160,7 +178,7 @@ impl Connection {
         let fin_acknowledged = ack > self.data_end();
         let data_start = ack.min(self.data_end());
         self.outgoing.advance((data_start - self.send.data_start) as usize);
-        (self.send.data_start, self.send.unacknowledged, self.send.next) = (data_start, ack, self.send.next.max(ack));
+        (self.send.data_start, self.send.unacknowledged) = (data_start, ack);
         self.timer.stop();
         if !fin_acknowledged {
             return;
@@ -176,63 +194,5 @@ impl Connection {
         if self.orphan || self.state == State::TimeWait {
             self.wait_out(context);
         }
-    }
-
-    fn take_data(&mut self, context: &mut Context, segment: &TcpRepr, start: Position) {
-        if segment.is_empty() || !matches!(self.state, State::Established | State::FinWait1 | State::FinWait2) {
-            return;
-        }
-        let end = start + segment.payload.len() as Position;
-        if !segment.payload.is_empty() && end > self.receive.next && self.receive.shut && self.send.shut {
-            return self.abort(context, Some(Error::Reset));
-        }
-        self.note_timestamp(segment);
-        let receive = &mut self.receive;
-        let data = &segment.payload[..(end.min(receive.window_end) - start).max(0) as usize];
-        if segment.control == TcpControl::Fin {
-            receive.fin = Some(end);
-        }
-        let before = receive.next;
-        if start <= before {
-            self.append(start, data);
-        } else if receive.early_bytes < 2 * context.options.receive_buffer_bytes {
-            receive.early_bytes += data.len();
-            receive.early_bytes -= receive.early.insert(start, data.to_vec()).map_or(0, |old| old.len());
-        }
-        while let Some(entry) = self.receive.early.first_entry().filter(|entry| *entry.key() <= self.receive.next) {
-            let (start, data) = entry.remove_entry();
-            self.receive.early_bytes -= data.len();
-            self.append(start, &data);
-        }
-        if self.receive.next > before {
-            self.receive.received_ns = context.now_ns;
-            context.wake |= self.ready(context.options) & Ready::READ;
-        }
-        self.owe_ack(context);
-        if self.receive.fin == Some(self.receive.next) {
-            self.take_fin(context);
-        }
-    }
-
-    /// Adds the part of `data` that is new.
-    fn append(&mut self, start: Position, data: &[u8]) {
-        let new = data.get((self.receive.next - start) as usize..).unwrap_or_default();
-        self.incoming.extend_from_slice(new);
-        self.receive.next += new.len() as Position;
-    }
-
-    fn take_fin(&mut self, context: &mut Context) {
-        self.receive.next += 1;
-        self.receive.shut = true;
-        self.receive.forget_early();
-        self.state = match self.state {
-            State::Established => State::CloseWait,
-            State::FinWait1 => State::Closing,
-            _ => State::TimeWait,
-        };
-        if self.state == State::TimeWait {
-            self.wait_out(context);
-        }
-        context.wake |= self.ready(context.options);
     }
 }

@@ -10,12 +10,12 @@ use core::net::SocketAddr;
 use lockstep_routing::Reach;
 use smoltcp::wire::TcpRepr;
 
-/// `somaxconn`. It also bounds the handshakes under way.
-const MAX_BACKLOG: usize = 4096;
+/// With SYN cookies Linux has no limit on the handshakes under way. Ours take memory.
+const MAX_HANDSHAKES: usize = 4096;
 
 #[derive(Default)]
 pub struct Listener {
-    backlog: usize,
+    pub backlog: usize,
     pub accepted: VecDeque<SocketId>,
     handshakes: BTreeSet<SocketId>,
 }
@@ -39,7 +39,7 @@ impl Stack {
             self.sockets[id].role = Role::Listener(Listener::default());
             self.tcp.listeners.insert((port, id));
         }
-        self.listener(id)?.backlog = backlog.min(MAX_BACKLOG);
+        self.listener(id)?.backlog = backlog;
         Ok(())
     }
 
@@ -80,9 +80,12 @@ impl Stack {
             return Ok(());
         }
         let (Socket { family, options, .. }, id) = (&self.sockets[parent], self.sockets.vacant_key());
-        let child = Socket { options: *options, bound_ip: local.ip(), local, ..Socket::new(*family, Protocol::Tcp) };
+        let fresh = Socket::new(*family, Protocol::Tcp, &self.sysctls);
+        let child = Socket { options: *options, bound_ip: local.ip(), local, ..fresh };
+        let (has_cookies, most) = (self.sysctls.tcp_syncookies != 0, self.sysctls.tcp_max_syn_backlog as usize);
+        let limit = |listener: &Listener| if has_cookies { MAX_HANDSHAKES } else { listener.backlog.min(most).max(1) };
         match self.listener(parent) {
-            Ok(listener) if listener.handshakes.len() < MAX_BACKLOG => listener.handshakes.insert(id),
+            Ok(listener) if listener.handshakes.len() < limit(listener) => listener.handshakes.insert(id),
             _ => return Ok(()),
         };
         self.sockets.insert(child);

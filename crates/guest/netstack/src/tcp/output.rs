@@ -1,8 +1,13 @@
 //! What a connection sends.
 
-use super::connection::{Connection, Context, MAX_SEGMENT_BYTES, Position, State, WINDOW_SHIFT};
-use crate::{Options, wire};
-use lockstep_routing::Reach;
+use super::{
+    buffers::window_shift,
+    connection::{Connection, Context, MAX_BATCH_BYTES, Position, State},
+    receiver::AckDue,
+    recovery::Phase,
+};
+use crate::wire;
+use core::ops::Range;
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber, TcpTimestampRepr};
 
 /// A segment with nothing optional.
@@ -28,92 +33,123 @@ pub fn timestamp(ns: u64) -> u32 {
     (ns / 1000) as u32
 }
 
-/// The largest segment that these options allow.
-pub fn segment_limit(options: &Options) -> usize {
-    if options.max_segment_bytes == 0 { MAX_SEGMENT_BYTES } else { options.max_segment_bytes }
-}
-
-fn largest_window(options: &Options) -> usize {
-    match options.window_clamp_bytes {
-        0 => options.receive_buffer_bytes,
-        clamp => clamp.min(options.receive_buffer_bytes),
-    }
-}
-
 impl Connection {
-    /// Sends what the window, Nagle's rule and a cork allow, and arms the timer for it.
+    /// The size of a segment that is worth sending without waiting for more.
+    pub(super) fn full_bytes(&self) -> usize {
+        self.flights.segment_bytes.min(self.send.largest_window as usize / 2).max(1)
+    }
+
+    /// How many segments of this size the congestion window allows in the next batch.
+    pub(super) fn quota(&self, segment_bytes: usize) -> usize {
+        (self.congestion.window.saturating_sub(self.flights.in_flight()) as usize).min(MAX_BATCH_BYTES / segment_bytes)
+    }
+
+    /// Sends what the windows, Nagle's rule and a cork allow, and arms the timer for it.
     pub(super) fn transmit(&mut self, context: &mut Context) {
         if self.in_handshake() || !self.has_undelivered() {
             return;
         }
-        let (data_end, highest) = (self.data_end(), self.send.highest);
-        let full = (self.send.segment_bytes as Position).min(self.send.largest_window / 2).max(1);
-        while self.send.next < data_end + Position::from(self.send.shut) {
-            let start = self.send.next;
-            let end = data_end.min(self.send.window_end).min(start + full).max(start);
-            let short = end - start < full;
-            let wait = if self.timer.retransmits > 0 || (short && end < data_end) {
-                // After a timeout one segment tests the path. And a sliver of window is not worth a segment.
-                start > self.send.unacknowledged || (end == start && end < data_end)
-            } else {
-                let nagle = !context.options.no_delay && self.send.short_end > self.send.unacknowledged;
-                let corked = (context.options.corked || self.send.more) && start >= self.send.pushed;
-                short && (nagle || corked) && !self.send.shut && start >= highest
-            };
-            if wait {
-                break;
-            }
-            if short {
-                self.send.short_end = end;
-            }
-            self.send.next = self.send_data(context, start, end);
-            self.send.highest = self.send.highest.max(self.send.next);
+        self.resend_lost(context);
+        let (before, full_bytes, timeout_ns) = (self.send.next, self.full_bytes(), self.round_trip.timeout_ns());
+        let shrinks = context.sysctls.tcp_slow_start_after_idle != 0 && self.recovery.phase == Phase::Open;
+        if before == self.send.unacknowledged {
+            let idle_ns = context.now_ns - core::mem::replace(&mut self.send.sent_ns, context.now_ns);
+            self.congestion.resume(idle_ns, if shrinks { idle_ns / timeout_ns } else { 0 });
         }
-        self.arm(context, self.send.highest > highest);
+        while let quota @ 1.. = self.quota(full_bytes)
+            && self.send_new(context, quota * full_bytes)
+        {}
+        let (sent_new, is_full) = (self.send.next > before, self.flights.in_flight() >= self.congestion.window);
+        if sent_new || is_full {
+            self.congestion.note_usage(
+                self.send.unacknowledged,
+                self.send.next,
+                self.flights.unacknowledged(),
+                is_full,
+            );
+            if shrinks {
+                self.congestion.shrink_if_unused(context.now_ns, timeout_ns);
+            }
+        }
+        self.arm(context, sent_new);
     }
 
-    /// Sends again the segment that starts at `start`, up to `limit` at most. Returns where it ended.
-    pub(super) fn resend(&mut self, context: &mut Context, start: Position, limit: Position) -> Position {
-        let end = limit.min(self.data_end()).min(start + self.send.segment_bytes as Position);
-        let end = self.send_data(context, start, end);
-        self.send.highest = self.send.highest.max(end);
-        end
+    /// Sends one batch of data that has not gone before, or the FIN. Returns whether there was any that could go.
+    pub(super) fn send_new(&mut self, context: &mut Context, most_bytes: usize) -> bool {
+        let (send, start, data_end) = (&self.send, self.send.next, self.data_end());
+        if start >= data_end + Position::from(send.shut) {
+            return false;
+        }
+        let mut end = data_end.min(send.window_end).min(start + most_bytes as Position).max(start);
+        let short_start = end - (end - start) % self.full_bytes() as Position;
+        let waits = if end < data_end {
+            // A sliver of window is not worth a segment.
+            short_start > send.unacknowledged
+        } else {
+            let nagle = !context.options.no_delay && send.short_end > send.unacknowledged;
+            let corked = (context.options.corked || send.more) && short_start >= send.pushed;
+            (nagle || corked) && !send.shut
+        };
+        if waits {
+            end = short_start;
+        } else if short_start < end {
+            self.send.short_end = end;
+        }
+        end += Position::from(self.send.shut && end == data_end);
+        if end > start {
+            self.send.next = end;
+            self.flights.add(start..end, context.now_ns);
+            self.send_data(context, start..end);
+        }
+        end > start
     }
 
-    /// Returns the position after the segment, which carries the FIN if that comes next.
-    fn send_data(&mut self, context: &mut Context, start: Position, end: Position) -> Position {
-        let fin = self.send.shut && end == self.data_end();
-        let control = if fin { TcpControl::Fin } else { TcpControl::Psh };
-        let header = self.header(context, control, start);
-        let offset = |position: Position| (position - self.send.data_start) as usize;
-        self.emit(context, &TcpRepr { payload: &self.outgoing[offset(start)..offset(end)], ..header });
-        end + Position::from(fin)
+    /// The range may end with the FIN's position.
+    pub(super) fn send_data(&mut self, context: &mut Context, range: Range<Position>) {
+        self.recovery.note_sent(self.flights.segments(range.clone()));
+        self.receive.note_reply(context.now_ns);
+        self.send.sent_ns = context.now_ns;
+        let control = if range.end > self.data_end() { TcpControl::Fin } else { TcpControl::Psh };
+        let header = self.header(context, control, range.start);
+        let offset = |position: Position| (position.min(self.data_end()) - self.send.data_start) as usize;
+        self.emit(context, &TcpRepr { payload: &self.outgoing[offset(range.start)..offset(range.end)], ..header });
     }
 
     /// Sends the SYN, with an ACK if the peer's has come.
     pub(super) fn send_syn(&mut self, context: &mut Context) {
+        if self.send.next == 0 {
+            self.receive.window_shift = window_shift(context.options, context.sysctls);
+        }
         let mut syn = self.header(context, TcpControl::Syn, 0);
         syn.ack_number = syn.ack_number.filter(|_| self.state == State::SynReceived);
         syn.window_len = u16::try_from(self.receive.window_end - self.receive.next).unwrap_or(u16::MAX);
-        syn.window_scale = Some(WINDOW_SHIFT);
-        syn.max_seg_size = u16::try_from(segment_limit(context.options)).ok();
+        syn.window_scale = Some(self.receive.window_shift);
+        syn.max_seg_size = Some(self.segment_limit(context));
         syn.sack_permitted = true;
-        (self.send.next, self.send.highest) = (1, 1);
+        self.send.next = 1;
         self.emit(context, &syn);
     }
 
-    pub(super) fn send_ack(&mut self, context: &mut Context) {
-        self.send_empty(context, TcpControl::None, self.send.highest);
+    /// The largest segment that the link and the program allow, with its options.
+    pub(super) fn segment_limit(&self, context: &Context) -> u16 {
+        let to = self.remote.ip();
+        let link_bytes = context.link.mtu_to(to).saturating_sub(if to.is_ipv4() { 40 } else { 60 });
+        Some(context.options.max_segment_bytes).filter(|&bytes| bytes > 0).unwrap_or(link_bytes).min(link_bytes) as u16
     }
 
-    /// An old sequence number, which a live peer must answer. With no echo, it is never taken for a plain acknowledgement.
-    pub(super) fn send_probe(&mut self, context: &mut Context) {
-        self.receive.echo = None;
-        self.send_empty(context, TcpControl::None, self.send.unacknowledged - 1);
+    pub(super) fn send_ack(&mut self, context: &mut Context) {
+        self.send_empty(context, TcpControl::None, self.send.next);
+    }
+
+    /// An acknowledgement that the peer must answer if it has no such connection, or if `position` is an old one.
+    pub(super) fn send_probe(&mut self, context: &mut Context, position: Position) {
+        let timestamp = Some(TcpTimestampRepr::new(timestamp(context.now_ns), 0));
+        let segment = TcpRepr { timestamp, ..self.header(context, TcpControl::None, position) };
+        self.emit(context, &segment);
     }
 
     pub(super) fn send_reset(&mut self, context: &mut Context) {
-        self.send_empty(context, TcpControl::Rst, self.send.highest);
+        self.send_empty(context, TcpControl::Rst, self.send.next);
     }
 
     fn send_empty(&mut self, context: &mut Context, control: TcpControl, position: Position) {
@@ -121,58 +157,32 @@ impl Connection {
         self.emit(context, &segment);
     }
 
-    /// Has an acknowledgement sent by the next flush, unless data carries it first.
-    pub(super) fn owe_ack(&mut self, context: &mut Context) {
-        if !core::mem::replace(&mut self.receive.owes_ack, true) && self.reach != Reach::Local {
-            context.link.owing.push_back(context.id);
-        }
-    }
-
-    /// Sends the acknowledgement that is owed, if any.
+    /// Sends the acknowledgement that is due now, if any.
     pub fn acknowledge(&mut self, context: &mut Context) {
-        if self.receive.owes_ack {
+        if self.receive.ack_due == AckDue::Now {
             self.send_ack(context);
-        }
-    }
-
-    /// How far the peer could be allowed to send now.
-    fn possible_window_end(&self, options: &Options) -> Position {
-        let free = options.receive_buffer_bytes.saturating_sub(self.incoming.len()).min(largest_window(options));
-        self.receive.next + (free >> WINDOW_SHIFT << WINDOW_SHIFT) as Position
-    }
-
-    /// Tells the peer of freed space, if the window that it knows could hold it up.
-    pub(super) fn reopen_window(&mut self, context: &mut Context) {
-        let capacity = largest_window(context.options) as Position;
-        let known = self.receive.window_end - self.receive.next;
-        let possible = self.possible_window_end(context.options) - self.receive.next;
-        let open = matches!(self.state, State::Established | State::FinWait1 | State::FinWait2);
-        if open && known <= capacity / 2 && possible - known >= (capacity / 4).min(MAX_SEGMENT_BYTES as Position) {
-            self.owe_ack(context);
         }
     }
 
     /// A header that acknowledges all that has come.
     fn header(&mut self, context: &Context, control: TcpControl, position: Position) -> TcpRepr<'static> {
-        let window_end = self.possible_window_end(context.options);
+        let window_end = self.receive.next + self.possible_window(context.options);
         let receive = &mut self.receive;
-        receive.owes_ack = false;
         receive.window_end = receive.window_end.max(window_end);
-        let echo = receive.echo.take();
-        let number = |position| receive.origin.number(position);
-        let sacked = receive.early.first_key_value().map(|(&start, data)| {
-            (number(start).0.cast_unsigned(), number(start + data.len() as Position).0.cast_unsigned())
-        });
+        let (ranges, window) = (receive.report(), (receive.window_end - receive.next).max(0));
+        let number = |position| receive.origin.number(position).0.cast_unsigned();
         TcpRepr {
-            ack_number: Some(number(receive.next)),
-            window_len: u16::try_from((receive.window_end - receive.next).max(0) >> WINDOW_SHIFT).unwrap_or(u16::MAX),
-            sack_ranges: [sacked, None, None],
-            timestamp: Some(TcpTimestampRepr::new(timestamp(context.now_ns), echo.unwrap_or(0))),
+            ack_number: Some(receive.origin.number(receive.next)),
+            window_len: u16::try_from(window >> receive.window_shift).unwrap_or(u16::MAX),
+            sack_ranges: ranges.map(|range| range.map(|range| (number(range.start), number(range.end)))),
+            timestamp: Some(TcpTimestampRepr::new(timestamp(context.now_ns), receive.echo)),
             ..bare_segment((self.local.port(), self.remote.port()), control, self.send.origin.number(position))
         }
     }
 
     fn emit(&self, context: &mut Context, segment: &TcpRepr) {
-        context.link.send(self.reach, wire::tcp(self.local.ip(), self.remote.ip(), segment));
+        context
+            .link
+            .send(self.reach, wire::batch(self.local.ip(), self.remote.ip(), segment, self.flights.segment_bytes));
     }
 }

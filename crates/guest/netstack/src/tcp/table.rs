@@ -4,6 +4,8 @@ use super::{
     connection::{Connection, Context, Origin, State},
     input::Stray,
     output::bare_segment,
+    quiet::says_little,
+    receiver::AckDue,
 };
 use crate::{
     Error, Ready, SocketId, Stack,
@@ -12,7 +14,7 @@ use crate::{
 };
 use alloc::{
     boxed::Box,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
 };
 use core::net::{IpAddr, SocketAddr};
 use lockstep_routing::Reach;
@@ -37,8 +39,8 @@ pub struct Tables {
     lapsing: BTreeSet<(u64, SocketId)>,
     /// How many connections would act on an acknowledgement.
     pub(super) awaiting_acks: usize,
-    /// When a connection to another stack last changed its state.
-    pub(super) changed_ns: Option<u64>,
+    /// Connections that may owe another stack an acknowledgement. It waits for the flush, in case a reply carries it.
+    pub(crate) owing: VecDeque<SocketId>,
 }
 
 impl Tables {
@@ -55,7 +57,7 @@ impl Stack {
     /// Sends the acknowledgement that a connection owes. The socket may be gone, or be another by now.
     pub(crate) fn acknowledge(&mut self, id: SocketId, now_ns: u64) {
         if let Some(Socket { options, role: Role::Connection(connection), .. }) = self.sockets.get_mut(id) {
-            connection.acknowledge(&mut Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() });
+            connection.acknowledge(&mut Context::new(now_ns, options, &self.sysctls, &mut self.link));
         }
     }
 
@@ -85,25 +87,27 @@ impl Stack {
             unreachable!("socket {id} is not a connection")
         };
         let (old_state, lapses_ns) = (connection.state, connection.timer.lapses_ns);
-        let mut context = Context { id, now_ns, options, link: &mut self.link, wake: Ready::empty() };
         let (had_room, had_bytes) = (connection.has_room(options), connection.buffered_bytes());
+        let owed_ack = connection.receive.ack_due == AckDue::Now;
+        let mut context = Context::new(now_ns, options, &self.sysctls, &mut self.link);
         let result = step(connection, &mut context);
         self.buffered_bytes = self.buffered_bytes + connection.buffered_bytes() - had_bytes;
-        if !had_room && connection.has_room(options) {
+        if !had_room && connection.has_room(context.options) {
             context.wake |= Ready::WRITE;
         }
         if connection.reach == Reach::Local {
             connection.acknowledge(&mut context);
-        } else if connection.state != old_state {
-            self.tcp.changed_ns = Some(now_ns);
+        } else if !owed_ack && connection.receive.ack_due == AckDue::Now {
+            self.tcp.owing.push_back(id);
         }
-        let awaits_ack = connection.awaits_ack(options);
+        let awaits_ack = connection.reach != Reach::Local && connection.awaits_ack(context.options);
         self.tcp.awaiting_acks += usize::from(awaits_ack);
         self.tcp.awaiting_acks -= usize::from(core::mem::replace(&mut connection.is_counted, awaits_ack));
         if !context.wake.is_empty() && !connection.orphan {
             self.events.push_back((id, context.wake));
         }
-        let deadline_ns = connection.deadline_ns(options);
+        let deadline_ns =
+            connection.deadline_ns(context.options, context.sysctls).map(|at_ns| at_ns.max(context.not_before_ns));
         let filed_ns = core::mem::replace(&mut connection.timer.filed_ns, deadline_ns);
         if filed_ns != deadline_ns {
             filed_ns.map(|at_ns| self.tcp.deadlines.remove(&(at_ns, id)));
@@ -159,8 +163,14 @@ impl Stack {
 
     pub(crate) fn receive_tcp(&mut self, now_ns: u64, packet: &IpPacket, back: Reach) {
         let Some(segment) = packet.tcp() else { return };
-        self.reap(now_ns);
         let (local, remote) = ((packet.to, segment.dst_port).into(), (packet.from, segment.src_port).into());
+        if back != Reach::Local && says_little(&segment, now_ns) {
+            let Some(id) = self.tcp.find(local, remote) else { return };
+            if self.connection(id).is_some_and(|it| it.reach != Reach::Local && !it.is_counted) {
+                return self.note_ack(id, now_ns, &segment);
+            }
+        }
+        self.reap(now_ns);
         let opens = segment.control == TcpControl::Syn && segment.ack_number.is_none();
         let mut found = self.tcp.find(local, remote);
         if let Some(id) = found.take_if(|&mut id| opens && self.summary(id).state == State::TimeWait) {
@@ -176,7 +186,7 @@ impl Stack {
             None => Err(Stray),
         };
         if outcome.is_err() && segment.control != TcpControl::Rst {
-            self.link.send(back, wire::tcp(packet.to, packet.from, &reset_for(&segment)));
+            self.link.send(back, wire::batch(packet.to, packet.from, &reset_for(&segment), 0));
         }
     }
 }

@@ -1,48 +1,24 @@
-//! When a connection tries again and when it gives up. The figures are Linux's defaults.
+//! When a connection tries again and when it gives up. The figures are Linux's.
 
-use super::connection::{Connection, Context, Position, State};
-use crate::{Error, MILLISECOND, Options, SECOND};
+use super::{
+    connection::{Connection, Context, State},
+    receiver::AckDue,
+    recovery::Phase,
+    round_trip::{FIRST_TIMEOUT_NS, MIN_TIMEOUT_NS, TICK_NS},
+};
+use crate::{Error, Options, SECOND, Sysctls};
 use bytes::BytesMut;
 
-const FIRST_TIMEOUT_NS: u64 = SECOND;
-pub const MIN_TIMEOUT_NS: u64 = 200 * MILLISECOND;
 const MAX_TIMEOUT_NS: u64 = 120 * SECOND;
 /// `tcp_syn_linear_timeouts`: this many SYNs are repeated before backing off.
 const LINEAR_SYN_RETRIES: u32 = 4;
-const SYN_ACK_RETRIES: u32 = 5;
-/// `tcp_retries2`.
-const RETRIES: u32 = 15;
+/// What a `tcp_orphan_retries` of zero stands for.
 const ORPHAN_RETRIES: u32 = 8;
 /// The length of TIME_WAIT.
 const WAIT_OUT_NS: u64 = 60 * SECOND;
-/// Linux's timers run on ticks, and its timeouts come out this much above their nominal value.
-const TICK_NS: u64 = 4 * MILLISECOND;
-
-/// The estimate of RFC 6298.
-#[derive(Default)]
-pub struct RoundTrip {
-    pub mean_ns: Option<u64>,
-    pub deviation_ns: u64,
-}
-
-impl RoundTrip {
-    pub fn sample(&mut self, ns: u64) {
-        (self.mean_ns, self.deviation_ns) = match self.mean_ns {
-            None => (Some(ns), ns / 2),
-            Some(mean_ns) => (Some((7 * mean_ns + ns) / 8), (3 * self.deviation_ns + mean_ns.abs_diff(ns)) / 4),
-        };
-    }
-
-    fn timeout_ns(&self) -> u64 {
-        let margin_ns = (4 * self.deviation_ns).max(MIN_TIMEOUT_NS);
-        self.mean_ns.map_or(FIRST_TIMEOUT_NS, |mean_ns| mean_ns + margin_ns + TICK_NS)
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Action {
-    /// The tail loss probe of RFC 8985: one early try that does not count as a timeout.
-    ProbeTail,
     Retransmit,
     ProbeWindow,
 }
@@ -50,6 +26,11 @@ enum Action {
 #[derive(Default)]
 pub struct Timer {
     armed: Option<(Action, u64)>,
+    /// When to send the tail loss probe of RFC 8985: one early try that does not count as a timeout.
+    tail_probe_ns: Option<u64>,
+    has_probed_tail: bool,
+    /// When to stop waiting for segments that others have overtaken.
+    overtaken_ns: Option<u64>,
     /// Timeouts in a row.
     pub retransmits: u32,
     /// Keep-alive or window probes that have had no answer.
@@ -70,11 +51,22 @@ impl Timer {
     /// Forgets the trouble so far, on progress or at the end.
     pub fn stop(&mut self) {
         (self.armed, self.troubled_ns, self.retransmits, self.backoff) = (None, None, 0, 0);
+        (self.tail_probe_ns, self.has_probed_tail, self.overtaken_ns) = (None, false, None);
+    }
+
+    pub fn await_overtaken(&mut self, now_ns: u64, due_ns: Option<u64>) {
+        self.overtaken_ns = due_ns.map(|due_ns| now_ns + in_ticks_ns(due_ns - now_ns));
+        self.tail_probe_ns = None;
     }
 
     pub fn heard(&mut self, now_ns: u64) {
         (self.heard_ns, self.probes) = (now_ns, 0);
     }
+}
+
+/// How long Linux's short timers take: half a tick is added, and they fire within the tick after the next whole one.
+fn in_ticks_ns(ns: u64) -> u64 {
+    (ns + TICK_NS / 2).next_multiple_of(TICK_NS) + TICK_NS / 2
 }
 
 /// How long Linux lets `retries` retransmissions take, whatever the real timeout is.
@@ -95,7 +87,11 @@ impl Connection {
     }
 
     pub(super) fn wait_out(&mut self, context: &mut Context) {
-        let wait_ns = if self.state == State::FinWait2 { context.options.fin_wait_ns } else { Some(WAIT_OUT_NS) };
+        let wait_ns = if self.state == State::FinWait2 {
+            context.sysctls.complete(context.options).fin_wait_ns
+        } else {
+            Some(WAIT_OUT_NS)
+        };
         let Some(wait_ns) = wait_ns else { return self.abort(context, None) };
         self.timer.lapses_ns = Some(context.now_ns + wait_ns);
         if self.orphan {
@@ -110,26 +106,43 @@ impl Connection {
 
     /// Arms the timer for what is undelivered. `sent_new` says that a segment just went for the first time.
     pub(super) fn arm(&mut self, context: &Context, sent_new: bool) {
-        let in_flight = self.send.highest > self.send.unacknowledged;
+        let in_flight = self.send.next > self.send.unacknowledged;
         match self.timer.armed {
             None if !in_flight => self.arm_for(context, Action::ProbeWindow),
             None | Some((Action::ProbeWindow, _)) if in_flight => {
-                self.timer.stop();
-                self.arm_tail_probe(context, u64::MAX);
+                (self.timer.troubled_ns, self.timer.backoff) = (None, 0);
+                self.restart_timeout(context);
+                self.arm_tail_probe(context);
             }
-            Some((Action::ProbeTail, at_ns)) if sent_new => self.arm_tail_probe(context, at_ns),
+            _ if sent_new => self.arm_tail_probe(context),
             _ => {}
         }
     }
 
-    /// With one segment in flight, the probe waits a whole timeout.
-    fn arm_tail_probe(&mut self, context: &Context, latest_ns: u64) {
-        let several = self.send.highest - self.send.unacknowledged > self.send.segment_bytes as Position;
-        let wait_ns = match self.round_trip.mean_ns {
-            Some(mean_ns) if several => 2 * (mean_ns + TICK_NS),
-            _ => u64::MAX,
-        };
-        self.timer.armed = Some((Action::ProbeTail, latest_ns.min(context.now_ns + wait_ns.min(self.timeout_ns()))));
+    pub(super) fn restart_timeout(&mut self, context: &Context) {
+        self.arm_for(context, Action::Retransmit);
+    }
+
+    /// With one segment in flight, the probe leaves time for a delayed acknowledgement.
+    fn arm_tail_probe(&mut self, context: &Context) {
+        let trips_ns = self.round_trip.mean_ns.map_or(FIRST_TIMEOUT_NS, |mean_ns| 2 * mean_ns);
+        let wait_ns = in_ticks_ns(trips_ns + if self.flights.unacknowledged() == 1 { MIN_TIMEOUT_NS } else { 0 });
+        let may_probe = self.is_untroubled() && !self.timer.has_probed_tail;
+        let armed = self.timer.armed.filter(|_| may_probe);
+        self.timer.tail_probe_ns = armed.map(|(_, timeout_ns)| timeout_ns.min(context.now_ns + wait_ns));
+    }
+
+    /// Sends new data if there is any that may go, and else the last segment again.
+    fn probe_tail(&mut self, context: &mut Context) {
+        self.timer.has_probed_tail = true;
+        if !self.send_new(context, self.full_bytes())
+            && let Some(tail) = self.flights.tail()
+        {
+            self.recovery.probed_end = Some(tail.end);
+            self.flights.resend(tail.clone(), context.now_ns);
+            self.send_data(context, tail);
+        }
+        self.restart_timeout(context);
     }
 
     fn arm_for(&mut self, context: &Context, action: Action) {
@@ -140,25 +153,43 @@ impl Connection {
         self.timer.armed = Some((action, give_up_ns.min(context.now_ns + self.timeout_ns())));
     }
 
-    pub fn deadline_ns(&self, options: &Options) -> Option<u64> {
-        let timer = &self.timer;
+    fn keep_alive_ns(&self, options: &Options, sysctls: &Sysctls) -> Option<u64> {
         let kept = matches!(self.state, State::Established | State::CloseWait | State::FinWait2) && !self.orphan;
-        match timer.armed {
-            Some((_, at_ns)) => Some(at_ns),
-            None if !(kept && options.keep_alive) => None,
-            None if timer.probes > 0 => Some(timer.probed_ns + options.keep_interval_ns),
-            None => Some(timer.heard_ns.max(timer.keep_alive_from_ns) + options.keep_idle_ns),
+        (kept && options.keep_alive && self.timer.armed.is_none()).then(|| match &self.timer {
+            timer if timer.probes > 0 => timer.probed_ns + sysctls.complete(options).keep_interval_ns,
+            timer => timer.heard_ns.max(timer.keep_alive_from_ns) + sysctls.complete(options).keep_idle_ns,
+        })
+    }
+
+    pub fn deadline_ns(&self, options: &Options, sysctls: &Sysctls) -> Option<u64> {
+        let Timer { armed, tail_probe_ns, overtaken_ns, .. } = self.timer;
+        let ack_ns = if let AckDue::At(at_ns) = self.receive.ack_due { Some(at_ns) } else { None };
+        let main_ns = armed.map(|(_, at_ns)| at_ns).or_else(|| self.keep_alive_ns(options, sysctls));
+        [main_ns, tail_probe_ns, overtaken_ns, ack_ns].into_iter().flatten().min()
+    }
+
+    /// Acts on one of the timers that are due.
+    pub fn on_deadline(&mut self, context: &mut Context) {
+        let now_ns = context.now_ns;
+        if matches!(self.receive.ack_due, AckDue::At(at_ns) if at_ns <= now_ns) {
+            self.set_quick_ack(true);
+        } else if self.timer.tail_probe_ns.take_if(|at_ns| *at_ns <= now_ns).is_some() {
+            self.probe_tail(context);
+        } else if self.timer.overtaken_ns.take_if(|at_ns| *at_ns <= now_ns).is_some() {
+            let was_open = self.recovery.phase == Phase::Open;
+            self.find_losses(context);
+            if was_open && self.recovery.phase == Phase::Repair {
+                self.pace_repair(1, false);
+            }
+            self.transmit(context);
+        } else if let Some((action, _)) = self.timer.armed.filter(|&(_, at_ns)| at_ns <= now_ns) {
+            self.try_again(context, action);
+        } else if self.keep_alive_ns(context.options, context.sysctls).is_some_and(|at_ns| at_ns <= now_ns) {
+            self.keep_alive(context);
         }
     }
 
-    /// Acts on the deadline, which has come.
-    pub fn on_deadline(&mut self, context: &mut Context) {
-        let Some((action, _)) = self.timer.armed else { return self.keep_alive(context) };
-        if action == Action::ProbeTail {
-            let last = self.send.highest.min(self.data_end()) - self.send.segment_bytes as Position;
-            self.resend(context, last.max(self.send.unacknowledged), self.send.highest);
-            return self.arm_for(context, Action::Retransmit);
-        }
+    fn try_again(&mut self, context: &mut Context, action: Action) {
         // With the window open, it was a cork that held the data.
         if action == Action::ProbeWindow && self.send.window_end > self.send.next {
             self.timer.stop();
@@ -166,19 +197,19 @@ impl Connection {
             return self.transmit(context);
         }
         let since_ns = *self.timer.troubled_ns.get_or_insert(context.now_ns);
-        if self.gives_up(context.options, action, context.now_ns - since_ns) {
+        if self.gives_up(context, action, context.now_ns - since_ns) {
             return self.finish(context, Some(Error::TimedOut));
         }
         if action == Action::ProbeWindow {
             self.timer.probes += 1;
-            self.send_probe(context);
+            self.send_probe(context, self.send.unacknowledged - 1);
         } else if self.in_handshake() {
             self.timer.retransmits += 1;
             self.send_syn(context);
         } else {
+            self.time_out(context);
             self.timer.retransmits += 1;
-            self.send.repaired = self.send.unacknowledged;
-            self.send.next = self.resend(context, self.send.unacknowledged, self.send.highest);
+            self.timer.await_overtaken(context.now_ns, None);
         }
         if self.state != State::SynSent || self.timer.retransmits > LINEAR_SYN_RETRIES {
             self.timer.backoff += 1;
@@ -186,9 +217,14 @@ impl Connection {
         self.arm_for(context, action);
     }
 
-    fn gives_up(&self, options: &Options, action: Action, elapsed_ns: u64) -> bool {
+    fn gives_up(&self, context: &Context, action: Action, elapsed_ns: u64) -> bool {
         let Timer { retransmits, probes, .. } = self.timer;
-        let retries = if self.orphan { ORPHAN_RETRIES } else { RETRIES };
+        let (options, sysctls) = (context.sysctls.complete(context.options), context.sysctls);
+        let retries = match sysctls.tcp_orphan_retries {
+            _ if !self.orphan => sysctls.tcp_retries2,
+            0 => ORPHAN_RETRIES,
+            retries => retries,
+        };
         let limit_ns = |default_ns| if options.user_timeout_ns == 0 { default_ns } else { options.user_timeout_ns };
         match self.state {
             State::SynSent => {
@@ -196,18 +232,19 @@ impl Connection {
                     || elapsed_ns >= limit_ns(patience_ns(options.syn_retries, FIRST_TIMEOUT_NS))
             }
             State::SynReceived => {
-                retransmits >= SYN_ACK_RETRIES.max(options.defer_accept_retries) || elapsed_ns >= limit_ns(u64::MAX)
+                retransmits >= sysctls.tcp_synack_retries.max(options.defer_accept_retries)
+                    || elapsed_ns >= limit_ns(u64::MAX)
             }
             _ if self.orphan && self.timeout_ns() == MAX_TIMEOUT_NS => true,
             _ if action == Action::ProbeWindow => probes >= retries || elapsed_ns >= limit_ns(u64::MAX),
-            _ => elapsed_ns >= limit_ns(patience_ns(retries, MIN_TIMEOUT_NS)),
+            _ => retransmits > 0 && elapsed_ns >= limit_ns(patience_ns(retries, MIN_TIMEOUT_NS)),
         }
     }
 
     fn keep_alive(&mut self, context: &mut Context) {
         let timer = &mut self.timer;
         let dead = match context.options.user_timeout_ns {
-            0 => timer.probes >= context.options.keep_count,
+            0 => timer.probes >= context.sysctls.complete(context.options).keep_count,
             limit_ns => timer.probes > 0 && context.now_ns - timer.heard_ns >= limit_ns,
         };
         if dead {
@@ -215,6 +252,6 @@ impl Connection {
         }
         timer.probes += 1;
         timer.probed_ns = context.now_ns;
-        self.send_probe(context);
+        self.send_probe(context, self.send.unacknowledged - 1);
     }
 }

@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
-use lockstep_netstack::{Error, IpFamily, Options, Protocol, SocketId, Stack};
+use lockstep_netstack::{Error, Frames, IpFamily, Options, Protocol, SocketId, Stack};
 use lockstep_routing::{Destination, cluster::member_v4};
 use smoltcp::wire::{Ipv4Packet, TcpPacket};
 use std::{collections::BTreeMap, net::SocketAddr};
@@ -25,6 +25,8 @@ pub struct Pair {
     pub now_ns: u64,
     /// Gives the delay of each copy of a packet that is to arrive.
     pub link: Box<dyn FnMut() -> Vec<u64>>,
+    /// The link takes a batch apart, and gives each segment a delay of its own.
+    pub cuts_batches: bool,
     /// How often a stack's timer has fired.
     pub timers_fired: usize,
     /// By arrival, and then in the order sent.
@@ -37,7 +39,16 @@ impl Pair {
     pub fn new(seed: u64) -> Self {
         let stacks = [boot(CLIENT, seed), boot(SERVER, !seed)];
         let (flying, trace) = Default::default();
-        Self { stacks, now_ns: SECOND, link: Box::new(|| vec![0]), timers_fired: 0, flying, sent: 0, trace }
+        Self {
+            stacks,
+            now_ns: SECOND,
+            link: Box::new(|| vec![0]),
+            cuts_batches: false,
+            timers_fired: 0,
+            flying,
+            sent: 0,
+            trace,
+        }
     }
 
     pub fn cut(&mut self) {
@@ -101,9 +112,14 @@ impl Pair {
         }
         while let Some((Destination::Member(to), packet)) = self.stacks[side].next_packet() {
             self.trace.push(format!("{} {} {}", (self.now_ns - SECOND) / MS, [">", "<"][side], describe(&packet)));
-            for delay_ns in (self.link)() {
-                self.sent += 1;
-                self.flying.insert((self.now_ns + delay_ns, self.sent), (to.into(), packet.clone()));
+            let frames = Frames::of(&packet);
+            let together = if self.cuts_batches && frames.are_segments() { 1 } else { frames.count() };
+            for first in (0..frames.count()).step_by(together) {
+                for delay_ns in (self.link)() {
+                    self.sent += 1;
+                    let piece = frames.cut(first, together).unwrap_or_else(|| packet.clone());
+                    self.flying.insert((self.now_ns + delay_ns, self.sent), (to.into(), piece));
+                }
             }
         }
     }

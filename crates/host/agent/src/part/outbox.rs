@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{channel::Overdrawn, guest::garbled};
 use lockstep_barrier::Packet;
-use lockstep_device::{BASE_LATENCY_NS, FromGuest};
+use lockstep_device::FromGuest;
 use lockstep_episode::units::format_size;
 use lockstep_record::output::Stream;
 use std::{mem, ops::RangeInclusive};
@@ -39,7 +39,7 @@ impl PartRunner {
         };
         match message {
             FromGuest::Packet { to, .. } if usize::from(to) >= self.world.plan.homes.len() => {}
-            FromGuest::Packet { to, sent_ns, is_ack, bytes } => {
+            FromGuest::Packet { to, sent_ns, bytes } => {
                 member.record.packets_sent += 1;
                 if let Some(pcap) = &mut self.pcap {
                     self.upkeep.unwritten_bytes += bytes.len();
@@ -47,7 +47,7 @@ impl PartRunner {
                         member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                     }
                 }
-                self.transmit(index, to, sent_ns, is_ack, bytes);
+                self.transmit(index, to, sent_ns, bytes);
             }
             FromGuest::Output { stream, at_ns, bytes } => {
                 if self.slots[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
@@ -102,14 +102,12 @@ impl PartRunner {
     }
 
     /// Puts a packet on its link. It waits for its time at its receiver's host.
-    fn transmit(&mut self, from: u16, to: u16, sent_ns: u64, is_ack: bool, bytes: &[u8]) {
-        for arrival_ns in self.world.switch.arrivals_ns(from, to, sent_ns, bytes.len()) {
-            // One that is delayed may be overtaken, or outlive its connection, and then it needs an answer.
-            let is_ack = is_ack && arrival_ns == sent_ns + BASE_LATENCY_NS;
+    fn transmit(&mut self, from: u16, to: u16, sent_ns: u64, bytes: &[u8]) {
+        for (arrival_ns, bytes) in self.world.switch.arrivals(from, to, sent_ns, bytes) {
             match self.world.plan.homes[usize::from(to)] {
-                Home::Here { .. } => self.world.receive(from, to, arrival_ns, is_ack, bytes, self.barrier.now_ns()),
+                Home::Here { .. } => self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns()),
                 Home::On { part } => {
-                    self.barrier.send_packet(part, Packet { from, to, arrival_ns, is_ack, bytes: bytes.to_vec() })
+                    self.barrier.send_packet(part, Packet { from, to, arrival_ns, bytes: bytes.into_owned() })
                 }
             }
         }

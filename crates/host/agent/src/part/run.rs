@@ -90,8 +90,8 @@ impl PartRunner {
             moved |= !matches!(event, Event::Warp(_));
             match event {
                 Event::Warp(warp) => self.log_warp(warp)?,
-                Event::Packet(Packet { from, to, arrival_ns, is_ack, bytes }) => {
-                    self.world.receive(from, to, arrival_ns, is_ack, &bytes, self.barrier.now_ns());
+                Event::Packet(Packet { from, to, arrival_ns, bytes }) => {
+                    self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns());
                 }
                 Event::Stopped(stop) => {
                     self.log.commit()?;

@@ -70,6 +70,9 @@ impl Inet {
         };
         let settings = self.common.settings.borrow();
         let mut marks = Marks { hop_limit: settings.get(hops) as u8, traffic_class: settings.get(class) as u8 };
+        let discovery = if destination.is_ipv4() { (SOL_IP, IP_MTU_DISCOVER) } else { (SOL_IPV6, IPV6_MTU_DISCOVER) };
+        let must_fit = matches!(settings.get(discovery) as u32, IP_PMTUDISC_DO..=IP_PMTUDISC_INTERFACE)
+            || (destination.is_ipv6() && settings.is_set((SOL_IPV6, IPV6_DONTFRAG)));
         let mut segment_bytes = settings.get((SOL_UDP, UDP_SEGMENT)) as usize;
         let mut source: IpAddr = match destination {
             IpAddr::V4(to) if to.is_multicast() => settings.get((SOL_IP, IP_MULTICAST_IF)).to_ne_bytes().into(),
@@ -99,7 +102,7 @@ impl Inet {
             }
         }
         let source = Some(source).filter(|source| !source.is_unspecified());
-        Ok(Unsent { envelope: Envelope { to, source, marks }, segment_bytes, bytes: Vec::new() })
+        Ok(Unsent { envelope: Envelope { to, must_fit, source, marks }, segment_bytes, bytes: Vec::new() })
     }
 
     pub(super) fn receive_datagram(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {

@@ -114,7 +114,9 @@ impl Inet {
     fn send_stream(&self, flags: u32, data: &mut Reader) -> Result<()> {
         let room = self.stack().send_room(self.id)?;
         let bytes = data.read_vec(room.min(CHUNK_BYTES))?;
-        self.act(|stack, id, now_ns| stack.send(id, now_ns, &bytes, flags & MSG_MORE != 0)).map(drop)
+        // Where a chunk ends must not leave a short segment.
+        let more = flags & MSG_MORE != 0 || (data.remaining() > 0 && bytes.len() == CHUNK_BYTES && room > CHUNK_BYTES);
+        self.act(|stack, id, now_ns| stack.send(id, now_ns, &bytes, more)).map(drop)
     }
 
     fn receive_stream(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {

@@ -6,7 +6,7 @@ use crate::{
     net::{
         address::{field, octets},
         interfaces,
-        options::{Name, check_plain, integer},
+        options::{Name, check_plain, check_size, integer},
     },
     prelude::*,
     sched::clock,
@@ -14,7 +14,7 @@ use crate::{
 };
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use linux_raw_sys::net::*;
-use lockstep_netstack::{MTU, Options, State};
+use lockstep_netstack::{Algorithm, MTU, Options, State};
 use lockstep_routing::Namespace;
 
 const MILLISECOND_NS: u64 = 1_000_000;
@@ -22,8 +22,6 @@ const MILLISECOND_NS: u64 = 1_000_000;
 const ICMP_FILTER: u32 = 1;
 /// The size of `tcp_info`.
 const INFO_BYTES: usize = 232;
-/// Those of a stock Linux, with its default first. They act alike, since the stack has no congestion window.
-const CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
 
 /// Where an integer option is kept.
 enum Slot<'a> {
@@ -71,13 +69,9 @@ fn deferred_seconds(retries: u32) -> u32 {
     (0..retries).map(|retry| (1 << retry.min(7)).min(120)).sum()
 }
 
-/// The place in [`CONGESTION_CONTROLS`] of a name.
-fn congestion_control(name: &[u8]) -> Result<i32> {
+fn congestion_control(name: &[u8]) -> Result<Algorithm> {
     let name = String::from_utf8_lossy(name.split(|&byte| byte == 0).next().unwrap_or_default());
-    let found = CONGESTION_CONTROLS.iter().position(|known| *known == name);
-    found
-        .map(|index| index as i32)
-        .ok_or_else(|| machine::unsupported(&format!("TCP_CONGESTION {name}"), Errno::ENOENT))
+    Algorithm::named(&name).ok_or_else(|| machine::unsupported(&format!("TCP_CONGESTION {name}"), Errno::ENOENT))
 }
 
 /// The address, as `in_addr` holds it, that an `in_addr`, an `ip_mreq` or an `ip_mreqn` picks.
@@ -96,23 +90,21 @@ fn multicast_source(tables: &Namespace, request: &[u8]) -> Result<i32> {
 impl Inet {
     /// That of the link that leads to its peer.
     fn mtu(&self) -> u32 {
-        let (peer, network) = (self.stack().summary(self.id).peer, &self.network);
-        let link = peer.and_then(|peer| network.topology.borrow().link_to(network.id, None, peer.ip()).ok());
-        link.and_then(|link| Some(network.tables().link(link).ok()?.mtu)).unwrap_or(u32::MAX).min(MTU as u32)
+        let stack = self.stack();
+        stack.summary(self.id).peer.map_or(MTU, |peer| stack.mtu_to(peer.ip())) as u32
     }
 
     pub(super) fn stack_option(&self, name: Name) -> Option<Vec<u8>> {
-        let mut options = *self.stack().options(self.id);
+        let own = *self.stack().options(self.id);
+        let mut options = self.stack().sysctls.complete(&own);
         let value = match name {
             (SOL_SOCKET, SO_LINGER) => {
                 let linger = options.linger_ns.map_or([0, 0], |ns| [1, (ns / SECOND_NS) as u32]);
                 return Some(linger.as_bytes().to_vec());
             }
             (SOL_TCP, TCP_INFO) => return Some(self.tcp_info()),
-            (SOL_TCP, TCP_CONGESTION) => {
-                let name = CONGESTION_CONTROLS[self.common.settings.borrow().get(name) as usize];
-                return Some(format!("{name:\0<16}").into());
-            }
+            (SOL_TCP, TCP_CONGESTION) => return Some(format!("{:\0<16}", options.algorithm.name()).into()),
+            (SOL_TCP, TCP_QUICKACK) => (!self.stack().tcp_info(self.id).is_interactive).into(),
             (SOL_TCP, TCP_DEFER_ACCEPT) => deferred_seconds(options.defer_accept_retries),
             (SOL_TCP, TCP_LINGER2) => options.fin_wait_ns.map_or(u32::MAX, |ns| (ns / SECOND_NS) as u32),
             (SOL_TCP, TCP_MAXSEG) => match (self.stack().tcp_info(self.id).segment_bytes, options.max_segment_bytes) {
@@ -148,7 +140,12 @@ impl Inet {
             (SOL_RAW | SOL_ICMPV6, ICMP_FILTER) => self.stack().set_icmp_filter(self.id, value)?,
             // ICMP always has its checksum.
             (SOL_RAW, IPV6_CHECKSUM) => {}
-            (SOL_TCP, TCP_CONGESTION) => self.common.settings.borrow_mut().set(name, congestion_control(value)?),
+            (SOL_TCP, TCP_CONGESTION) => options.algorithm = congestion_control(value)?,
+            (SOL_TCP, TCP_QUICKACK) => {
+                let is_quick = integer(name, value)? != 0;
+                self.network.with(|stack| stack.set_quick_ack(self.id, clock::now(), is_quick));
+                return Ok(true);
+            }
             (SOL_IP, IP_MULTICAST_IF) => {
                 self.common.settings.borrow_mut().set(name, multicast_source(&self.network.tables(), value)?)
             }
@@ -160,11 +157,16 @@ impl Inet {
             }
             (SOL_TCP, TCP_LINGER2) => {
                 let seconds = u64::try_from(integer(name, value)?).ok();
-                options.fin_wait_ns =
-                    seconds.map(|seconds| if seconds == 0 { 60 } else { seconds.min(120) } * SECOND_NS);
+                options.fin_wait_ns = seconds.map(|seconds| seconds.min(120) * SECOND_NS);
             }
-            (SOL_SOCKET, SO_SNDBUFFORCE) => options.send_buffer_bytes = check_plain(name, value)? as usize,
-            (SOL_SOCKET, SO_RCVBUFFORCE) => options.receive_buffer_bytes = check_plain(name, value)? as usize,
+            (SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE) => {
+                (options.send_buffer_bytes, options.fixes_send_buffer) =
+                    (check_size(&self.common, name, value)? as usize, true);
+            }
+            (SOL_SOCKET, SO_RCVBUF | SO_RCVBUFFORCE) => {
+                options.receive_buffer_bytes = check_size(&self.common, name, value)? as usize;
+                options.fixes_receive_buffer = true;
+            }
             (SOL_TCP, TCP_MAXSEG) => options.max_segment_bytes = within(88, 32_767).or_else(|_| within(0, 0))? as usize,
             (SOL_SOCKET, SO_LINGER) => {
                 let [on, seconds]: [u32; 2] = field(value, 0)?;
@@ -192,21 +194,26 @@ impl Inet {
 
     /// Linux's `tcp_info`. The fields that have no meaning here are zero.
     fn tcp_info(&self) -> Vec<u8> {
-        let stack = self.stack();
+        let (mtu, stack) = (self.mtu(), self.stack());
         let (summary, info) = (stack.summary(self.id), stack.tcp_info(self.id));
         let state = if summary.state == State::TimeWait { State::Closed } else { summary.state };
         let mut bytes = vec![0; INFO_BYTES];
-        bytes[..4].copy_from_slice(&[state as u8, 0, info.retransmits as u8, info.probes as u8]);
+        bytes[..4].copy_from_slice(&[state as u8, info.trouble, info.retransmits as u8, info.probes as u8]);
         let mut put = |offset: usize, value: u64| bytes[offset..][..4].copy_from_slice((value as u32).as_bytes());
         put(core::mem::offset_of!(tcp_info, tcpi_rto), info.timeout_ns / 1000);
         put(core::mem::offset_of!(tcp_info, tcpi_snd_mss), info.segment_bytes as u64);
         put(core::mem::offset_of!(tcp_info, tcpi_rcv_mss), info.segment_bytes as u64);
-        put(core::mem::offset_of!(tcp_info, tcpi_pmtu), MTU as u64);
+        put(core::mem::offset_of!(tcp_info, tcpi_pmtu), mtu.into());
+        put(core::mem::offset_of!(tcp_info, tcpi_snd_cwnd), info.window.into());
+        put(core::mem::offset_of!(tcp_info, tcpi_snd_ssthresh), info.threshold.into());
+        put(core::mem::offset_of!(tcp_info, tcpi_sacked), info.sacked_segments as u64);
+        put(core::mem::offset_of!(tcp_info, tcpi_lost), info.lost_segments as u64);
+        put(core::mem::offset_of!(tcp_info, tcpi_retrans), info.resent_segments as u64);
+        put(core::mem::offset_of!(tcp_info, tcpi_total_retrans), info.total_resent_segments.into());
         put(core::mem::offset_of!(tcp_info, tcpi_rtt), info.round_trip_ns / 1000);
         put(core::mem::offset_of!(tcp_info, tcpi_rttvar), info.round_trip_variance_ns / 1000);
         put(core::mem::offset_of!(tcp_info, tcpi_notsent_bytes), info.unsent_bytes as u64);
-        let unacknowledged = if state == State::Listen { summary.receive_queue } else { info.unacknowledged_segments };
-        put(core::mem::offset_of!(tcp_info, tcpi_unacked), unacknowledged as u64);
+        put(core::mem::offset_of!(tcp_info, tcpi_unacked), info.unacknowledged_segments as u64);
         if summary.peer.is_some() {
             let ms_since = |ns: u64| clock::now().saturating_sub(ns) / MILLISECOND_NS;
             put(core::mem::offset_of!(tcp_info, tcpi_last_data_recv), ms_since(info.received_ns));

@@ -12,7 +12,7 @@ pub struct Activity {
     pub due_ns: u64,
     pub busy_until_ns: u64,
     pub flushing: bool,
-    /// Plain acknowledgements do not wake it.
+    /// Quiet acknowledgements do not wake it.
     pub lets_acks_wait: bool,
     /// The host's CPU time that it says it has used.
     pub used_ns: u64,

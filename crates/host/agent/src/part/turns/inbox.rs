@@ -43,7 +43,7 @@ impl Inbox {
         self.due_ns
     }
 
-    /// That of the earliest plain acknowledgement, which [`due_ns`](Self::due_ns) leaves out.
+    /// That of the earliest quiet acknowledgement, which [`due_ns`](Self::due_ns) leaves out.
     pub fn ack_due_ns(&self) -> u64 {
         self.ack_due_ns
     }
@@ -54,7 +54,7 @@ impl Inbox {
 
     /// The message takes effect at exactly `at_ns`, which the member must not have passed.
     pub fn push(&mut self, at_ns: u64, message: &ToGuest) {
-        if let ToGuest::Packet { is_ack: true, .. } = message {
+        if matches!(message, ToGuest::Packet { bytes, .. } if lockstep_netstack::is_quiet(bytes, at_ns)) {
             self.ack_due_ns = self.ack_due_ns.min(at_ns);
         } else if !message.is_timeless() {
             self.due_ns = self.due_ns.min(at_ns);
@@ -117,8 +117,7 @@ mod tests {
     #[test]
     fn a_frozen_members_flood_is_bounded_and_keeps_its_order() {
         let mut inbox = Inbox::default();
-        (0..1000)
-            .for_each(|at_ns| inbox.withhold(at_ns, &ToGuest::Packet { from: 0, is_ack: false, bytes: &[0; 60_000] }));
+        (0..1000).for_each(|at_ns| inbox.withhold(at_ns, &ToGuest::Packet { from: 0, bytes: &[0; 60_000] }));
         assert!(inbox.is_empty() && inbox.due_ns() == NEVER);
         inbox.release_withheld();
         assert!(drain(&mut inbox).into_iter().eq((0..280).map(|at_ns| (at_ns, true))));

@@ -39,8 +39,8 @@ impl World {
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
         }
         match *action {
-            Action::Partition { ref sides, one_way } => self.switch.partition(sides, one_way),
-            Action::Heal => self.switch.partition(&[], false),
+            Action::Partition { ref sides, one_way, port } => self.switch.partition(sides, one_way, port),
+            Action::Heal => self.switch.partition(&[], false, None),
             Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
                 self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }

@@ -100,34 +100,34 @@ impl Member {
 
 impl World {
     /// Takes a packet for one of this part's members. It waits on its link until its last base latency has begun.
-    pub fn receive(&mut self, from: u16, to: u16, arrival_ns: u64, is_ack: bool, bytes: &[u8], now_ns: u64) {
+    pub fn receive(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8], now_ns: u64) {
         if self.switch.deadline_ns() == NEVER && arrival_ns < now_ns.saturating_add(BASE_LATENCY_NS) {
-            if !self.switch.cut(from, to) {
-                self.deliver(from, to, arrival_ns, is_ack, bytes);
+            if !self.switch.cut(from, to, bytes) {
+                self.deliver(from, to, arrival_ns, bytes);
             }
         } else {
-            self.switch.hold(arrival_ns, from, to, is_ack, bytes);
+            self.switch.hold(arrival_ns, from, to, bytes);
             now_ns.checked_sub(1).into_iter().for_each(|past_ns| self.release_packets(past_ns));
         }
     }
 
     fn release_packets(&mut self, now_ns: u64) {
         while let Some((arrival_ns, packet)) = self.switch.release(now_ns) {
-            self.deliver(packet.from, packet.to, arrival_ns, packet.is_ack, &packet.bytes);
+            self.deliver(packet.from, packet.to, arrival_ns, &packet.bytes);
         }
     }
 
-    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, is_ack: bool, bytes: &[u8]) {
+    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
         let Some(member) = self.slot_of(to).map(|slot| &mut self.members[slot]) else { return };
-        if is_ack {
+        if lockstep_netstack::is_quiet(bytes, arrival_ns) {
             self.last_ack_ns = self.last_ack_ns.max(arrival_ns);
         }
         member.last_arrival_ns = member.last_arrival_ns.max(arrival_ns);
         match member.power {
             Power::Off => {}
             Power::Waiting { start_ns } if arrival_ns < start_ns => {}
-            _ if member.frozen => member.inbox.withhold(arrival_ns, &ToGuest::Packet { from, is_ack, bytes }),
-            _ => member.inbox.push(arrival_ns, &ToGuest::Packet { from, is_ack, bytes }),
+            _ if member.frozen => member.inbox.withhold(arrival_ns, &ToGuest::Packet { from, bytes }),
+            _ => member.inbox.push(arrival_ns, &ToGuest::Packet { from, bytes }),
         }
     }
 

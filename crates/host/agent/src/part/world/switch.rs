@@ -1,8 +1,10 @@
 //! The conditions between members, and the packets that their delays hold. It does no I/O and reads no clock.
 
 use lockstep_device::{BASE_LATENCY_NS, NEVER};
+use lockstep_netstack::Frames;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
+    borrow::Cow,
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
 };
@@ -17,6 +19,9 @@ const MAX_REACH_NS: u64 = 10_000_000;
 
 /// What waits for a link with a bandwidth: netem's 1,000 packets of Ethernet's size. Later packets are dropped.
 const QUEUE_BYTES: usize = 1_500_000;
+
+/// When a packet, or a piece of a batch, arrives.
+type Arrival<'a> = (u64, Cow<'a, [u8]>);
 
 /// One direction between two members, as netem would make it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -39,6 +44,33 @@ struct Link {
 }
 
 impl Link {
+    /// Each frame has its own luck. A datagram needs all its fragments, and a batch falls apart into segments.
+    fn arrivals<'a>(&mut self, sent_ns: u64, packet: &'a [u8]) -> Vec<Arrival<'a>> {
+        let frames = Frames::of(packet);
+        if !frames.are_segments() {
+            let fates = (0..frames.count()).map(|nth| self.arrivals_ns(sent_ns, frames.bytes(nth)));
+            let whole = fates.reduce(|all, one| [0, 1].map(|copy| Some(all[copy]?.max(one[copy]?))));
+            return whole.into_iter().flatten().flatten().map(|arrival_ns| (arrival_ns, packet.into())).collect();
+        }
+        let (mut arrivals, together) = (Vec::new(), self.frames_together(frames.bytes(0)).min(frames.count()));
+        for first in (0..frames.count()).step_by(together) {
+            let bytes = (first..frames.count()).take(together).map(|nth| frames.bytes(nth)).sum();
+            let piece = || frames.cut(first, together).map_or(packet.into(), Cow::Owned);
+            arrivals.extend(self.arrivals_ns(sent_ns, bytes).into_iter().flatten().map(|it| (it, piece())));
+        }
+        arrivals
+    }
+
+    /// How many frames of this size can share one fate. A quick link hands over a base latency's worth at a time.
+    fn frames_together(&self, bytes: usize) -> usize {
+        let Conditions { loss, jitter_ns, duplicate, bits_per_second, .. } = self.conditions;
+        match bits_per_second {
+            _ if loss > 0.0 || jitter_ns > 0 || duplicate > 0.0 => 1,
+            Some(rate) => (rate / (8_000_000_000 / BASE_LATENCY_NS) / bytes as u64).max(1) as usize,
+            None => usize::MAX,
+        }
+    }
+
     fn arrivals_ns(&mut self, sent_ns: u64, bytes: usize) -> [Option<u64>; 2] {
         let mut happens = |share| usize::from(share > 0.0 && self.dice.random_bool(share));
         let copies = 1 + happens(self.conditions.duplicate) - happens(self.conditions.loss);
@@ -66,7 +98,6 @@ fn dice(seed: &[u8; 32], (from, to): (u16, u16)) -> SmallRng {
 pub struct Delayed {
     pub from: u16,
     pub to: u16,
-    pub is_ack: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -105,6 +136,8 @@ pub struct Switch {
     /// Each member's sides of the partition, in order.
     sides: Vec<Vec<usize>>,
     one_way: bool,
+    /// The partition cuts only what comes from or goes to this port.
+    port: Option<u16>,
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
@@ -120,6 +153,7 @@ impl Switch {
             links: BTreeMap::new(),
             sides: vec![Vec::new(); members],
             one_way: false,
+            port: None,
             delayed: BTreeMap::new(),
             delayed_count: 0,
             backlogs: vec![Backlog::default(); members],
@@ -141,8 +175,8 @@ impl Switch {
     }
 
     /// No sides heal the network.
-    pub fn partition(&mut self, sides: &[Vec<u16>], one_way: bool) {
-        self.one_way = one_way;
+    pub fn partition(&mut self, sides: &[Vec<u16>], one_way: bool, port: Option<u16>) {
+        (self.one_way, self.port) = (one_way, port);
         self.sides.iter_mut().for_each(Vec::clear);
         for (side, members) in sides.iter().enumerate() {
             members.iter().for_each(|member| self.sides[usize::from(*member)].push(side));
@@ -159,28 +193,37 @@ impl Switch {
         self.links.values().map(|link| link.conditions.latency_ns).fold(self.reach_ns(), u64::min)
     }
 
-    pub fn cut(&self, from: u16, to: u16) -> bool {
+    pub fn cut(&self, from: u16, to: u16, packet: &[u8]) -> bool {
         let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
         from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
             && !from.iter().any(|side| to.contains(side))
+            && self.port.is_none_or(|port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port)))
     }
 
-    /// When a packet of this length arrives: once as a rule, never if it is lost, and twice if it is duplicated.
-    pub fn arrivals_ns(&mut self, from: u16, to: u16, sent_ns: u64, bytes: usize) -> impl Iterator<Item = u64> + use<> {
-        let arrivals_ns = match self.cut(from, to) {
-            true => [None; 2],
-            false => match self.links.get_mut(&(from, to)) {
-                Some(link) => link.arrivals_ns(sent_ns, bytes),
-                None => [Some(sent_ns + self.latency_ns), None],
-            },
-        };
+    /// What arrives of a packet, and when: as a rule all of it, once.
+    pub fn arrivals<'a>(
+        &mut self,
+        from: u16,
+        to: u16,
+        sent_ns: u64,
+        packet: &'a [u8],
+    ) -> impl Iterator<Item = Arrival<'a>> + use<'a> {
+        let (mut whole, mut pieces) = (None, Vec::new());
+        if !self.cut(from, to, packet) {
+            match self.links.get_mut(&(from, to)) {
+                Some(link) => pieces = link.arrivals(sent_ns, packet),
+                None => whole = Some((sent_ns + self.latency_ns, packet.into())),
+            }
+        }
         let backlog = &mut self.backlogs[usize::from(from)];
-        arrivals_ns.map(|arrival_ns| arrival_ns.filter(|it| backlog.admits(sent_ns, *it, bytes))).into_iter().flatten()
+        let mut is_admitted = |(arrival_ns, bytes): &Arrival| backlog.admits(sent_ns, *arrival_ns, bytes.len());
+        pieces.retain(&mut is_admitted);
+        whole.filter(is_admitted).into_iter().chain(pieces)
     }
 
-    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, is_ack: bool, bytes: &[u8]) {
+    pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, bytes: &[u8]) {
         self.delayed_count += 1;
-        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, is_ack, bytes: bytes.to_vec() });
+        self.delayed.insert((arrival_ns, self.delayed_count), Delayed { from, to, bytes: bytes.to_vec() });
     }
 
     /// When the next held packet begins its last base latency, for which it is in flight.
@@ -192,7 +235,7 @@ impl Switch {
     pub fn release(&mut self, now_ns: u64) -> Option<(u64, Delayed)> {
         while self.deadline_ns() <= now_ns {
             let ((arrival_ns, _), packet) = self.delayed.pop_first()?;
-            if !self.cut(packet.from, packet.to) {
+            if !self.cut(packet.from, packet.to, &packet.bytes) {
                 return Some((arrival_ns, packet));
             }
         }
@@ -216,18 +259,22 @@ mod tests {
         switch
     }
 
+    fn arrivals_ns(switch: &mut Switch, (from, to): (u16, u16), sent_ns: u64, bytes: usize) -> Vec<u64> {
+        switch.arrivals(from, to, sent_ns, &vec![0; bytes]).map(|(arrival_ns, _)| arrival_ns).collect()
+    }
+
     fn delay_ns(switch: &mut Switch, from: u16, to: u16) -> Option<u64> {
-        switch.arrivals_ns(from, to, 0, 100).next()
+        arrivals_ns(switch, (from, to), 0, 100).first().copied()
     }
 
     /// The arrivals of this many packets from member 0 to member 1, all sent at time 0.
     fn burst(switch: &mut Switch, packets: usize, bytes: usize) -> Vec<u64> {
-        (0..packets).flat_map(|_| switch.arrivals_ns(0, 1, 0, bytes)).collect()
+        (0..packets).flat_map(|_| arrivals_ns(switch, (0, 1), 0, bytes)).collect()
     }
 
     fn cuts(sides: &[Vec<u16>], one_way: bool) -> Vec<(u16, u16)> {
         let mut switch = switch();
-        switch.partition(sides, one_way);
+        switch.partition(sides, one_way, None);
         let pairs = (0..4).flat_map(|from| (0..4).map(move |to| (from, to)));
         pairs.filter(|(from, to)| delay_ns(&mut switch, *from, *to).is_none()).collect()
     }
@@ -236,10 +283,10 @@ mod tests {
     fn a_partition_spares_members_on_no_side_and_healing_keeps_links() {
         let mut switch = switch();
         switch.set_link(0, 2, Conditions { latency_ns: BASE + 80, ..Conditions::default() });
-        switch.partition(&[vec![0, 1], vec![2]], false);
+        switch.partition(&[vec![0, 1], vec![2]], false, None);
         let delays = [(0, 1), (0, 2), (2, 1), (3, 2), (0, 3)].map(|(from, to)| delay_ns(&mut switch, from, to));
         assert_eq!(delays, [Some(BASE + 5), None, None, Some(BASE + 5), Some(BASE + 5)]);
-        switch.partition(&[], false);
+        switch.partition(&[], false, None);
         assert_eq!([delay_ns(&mut switch, 0, 2), delay_ns(&mut switch, 2, 0)], [Some(BASE + 80), Some(BASE + 5)]);
     }
 
@@ -273,7 +320,7 @@ mod tests {
             link(Conditions { latency_ns: BASE + 7, bits_per_second: Some(12_000_000), ..Conditions::default() });
         let arrivals = burst(&mut switch, 2000, 1500);
         assert!(arrivals.into_iter().eq((1..=1001).map(|nth| nth * 1_000_000 + BASE + 7)));
-        assert!(switch.arrivals_ns(0, 1, 5_000_000_000, 1500).eq([5_001_000_007 + BASE]));
+        assert_eq!(arrivals_ns(&mut switch, (0, 1), 5_000_000_000, 1500), [5_001_000_007 + BASE]);
     }
 
     #[test]
@@ -291,7 +338,7 @@ mod tests {
     fn one_members_flood_is_bounded_and_leaves_room_for_others() {
         let mut switch = switch();
         assert!((250..300).contains(&burst(&mut switch, 1000, 60_000).len()));
-        assert!(delay_ns(&mut switch, 2, 1).is_some() && switch.arrivals_ns(0, 1, BASE + 5, 60_000).count() == 1);
+        assert!(delay_ns(&mut switch, 2, 1).is_some() && arrivals_ns(&mut switch, (0, 1), BASE + 5, 60_000).len() == 1);
     }
 
     #[test]
@@ -306,7 +353,7 @@ mod tests {
         #[test]
         fn packets_leave_in_order_and_never_early(dues in proptest::collection::vec(0..20u64, 0..200)) {
             let mut switch = switch();
-            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, false, &[nth as u8]));
+            dues.iter().enumerate().for_each(|(nth, due_ns)| switch.hold(BASE + due_ns, 0, 1, &[nth as u8]));
             let mut released = Vec::new();
             while switch.deadline_ns() != NEVER {
                 let now_ns = switch.deadline_ns();

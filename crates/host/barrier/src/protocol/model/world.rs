@@ -329,7 +329,7 @@ impl World {
                 let arrival_ns = now_ns + self.scenario.latency_ns;
                 self.in_transit_ns.push(arrival_ns);
                 self.in_transit_ns.sort_unstable();
-                host.protocol.send_packet(to, Packet { from: 0, to: 0, arrival_ns, is_ack: false, bytes: vec![0] });
+                host.protocol.send_packet(to, Packet { from: 0, to: 0, arrival_ns, bytes: vec![0] });
             }
             Deed::AskStop => {
                 budget.guest_stops -= 1;

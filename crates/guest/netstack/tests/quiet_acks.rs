@@ -3,7 +3,7 @@
 mod support;
 
 use fastrand::Rng;
-use lockstep_netstack::{Stack, is_plain_ack};
+use lockstep_netstack::{Stack, is_quiet};
 use support::*;
 
 const LATENCY_NS: u64 = MS / 4;
@@ -20,21 +20,22 @@ fn converse(seed: u64) -> usize {
     let mut ends = pair
         .connect(|options| {
             (options.send_buffer_bytes, options.receive_buffer_bytes) = (buffer_bytes, buffer_bytes);
+            (options.fixes_send_buffer, options.fixes_receive_buffer) = (!seed.is_multiple_of(3), seed % 3 == 1);
             (options.no_delay, options.keep_alive, options.keep_idle_ns) = (no_delay, keep_alive, SECOND);
         })
         .map(Some);
     let (mut flying, mut now_ns, mut waited): ([Vec<Vec<u8>>; 2], _, _) = (Default::default(), pair.now_ns, 0);
     for _ in 0..500 {
         let is_silent = flying.iter().all(Vec::is_empty);
-        let (sent_ns, arriving) = (now_ns, std::mem::take(&mut flying));
+        let arriving = std::mem::take(&mut flying);
         now_ns += if is_silent { random.u64(..300 * MS) } else { LATENCY_NS };
         for (side, (stack, packets)) in pair.stacks.iter_mut().zip(arriving).enumerate() {
             let mut sent = Vec::new();
             for packet in packets.iter().filter(|_| random.u8(..50) != 0) {
                 sent.extend(flushed(stack, now_ns));
                 while stack.next_event().is_some() {}
-                let wake_ns = stack.deadline_ns().unwrap_or(u64::MAX).min(now_ns + 200 * MS) - 1;
-                let can_wait = is_plain_ack(packet, sent_ns) && stack.only_notes_acks(now_ns, wake_ns);
+                let wake_ns = stack.deadline_ns().unwrap_or(u64::MAX) - 1;
+                let can_wait = is_quiet(packet, now_ns) && stack.only_notes_acks(wake_ns);
                 stack.receive_packet(now_ns, packet);
                 if can_wait {
                     waited += 1;

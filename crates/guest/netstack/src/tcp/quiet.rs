@@ -1,0 +1,70 @@
+//! Acknowledgements that an idle member need not wake for.
+//!
+//! A *quiet* one answers recent data, and says nothing else. Unless its connection awaits it, it is only noted: by its
+//! [own path](Stack::note_ack), which sends nothing, wakes nobody and brings no timer forward. So it is all the same
+//! whether the member takes it on arrival, or later as of its arrival.
+
+use super::{
+    connection::{Connection, State},
+    output::timestamp,
+};
+use crate::{MILLISECOND, Options, SocketId, Stack, wire::IpPacket};
+use smoltcp::wire::{IpProtocol, TcpControl, TcpRepr};
+
+/// An IPv6 header, and a TCP header with a timestamp.
+const MOST_BYTES: usize = 40 + 32;
+/// No connection times out this soon after it has sent, so a younger answer never needs a reset.
+const RECENT_NS: u64 = 100 * MILLISECOND;
+
+/// Whether a packet that arrives at this time is a quiet acknowledgement.
+#[inline]
+pub fn is_quiet(packet: &[u8], arrival_ns: u64) -> bool {
+    let short = Some(packet).filter(|packet| packet.len() <= MOST_BYTES).and_then(IpPacket::parse);
+    let segment = short.filter(|packet| packet.protocol == IpProtocol::Tcp).and_then(|packet| packet.tcp());
+    segment.is_some_and(|segment| says_little(&segment, arrival_ns))
+}
+
+pub(super) fn says_little(segment: &TcpRepr, now_ns: u64) -> bool {
+    // Whatever needs an answer has no echo.
+    let is_recent = |echo: u32| echo != 0 && timestamp(now_ns).wrapping_sub(echo) < timestamp(RECENT_NS);
+    segment.control == TcpControl::None
+        && segment.payload.is_empty()
+        && segment.sack_ranges[0].is_none()
+        && segment.timestamp.is_some_and(|stamp| is_recent(stamp.tsecr))
+}
+
+impl Connection {
+    /// Whether an acknowledgement could change its state, release data or wake a writer.
+    pub(super) fn awaits_ack(&self, options: &Options) -> bool {
+        match self.state {
+            State::Closed | State::TimeWait => false,
+            State::Established | State::CloseWait | State::FinWait2 => {
+                self.send.next < self.data_end()
+                    || !self.has_room(options)
+                    || !self.is_untroubled()
+                    || self.recovery.probed_end.is_some()
+                    || self.timer.probes > 0
+            }
+            _ => true,
+        }
+    }
+}
+
+impl Stack {
+    /// Takes in a quiet acknowledgement that its connection does not await.
+    pub(super) fn note_ack(&mut self, id: SocketId, now_ns: u64, segment: &TcpRepr) {
+        self.drive(id, now_ns, |connection, context| {
+            context.not_before_ns = connection.timer.filed_ns.unwrap_or(0);
+            connection.note_ack(context, segment);
+        });
+    }
+
+    /// Whether a member that sleeps until `wake_ns` can leave quiet acknowledgements until then. A router cannot. Nor
+    /// should one that would wake for a timer that they may cancel.
+    #[inline]
+    pub fn only_notes_acks(&self, wake_ns: u64) -> bool {
+        self.tcp.awaiting_acks == 0
+            && wake_ns < self.deadline_ns().unwrap_or(u64::MAX)
+            && !(self.link.own().forwards_v4 || self.link.own().forwards_v6)
+    }
+}
