@@ -113,7 +113,7 @@ def main() -> None:
         program = scratch.compile("transfer.c", "-static")
 
         missing = [case for case in cases if str(case) not in linux]
-        linux |= zip(map(str, missing), pool.map(lambda case: on_linux(program, case), missing), strict=True)
+        linux.update(zip(map(str, missing), pool.map(lambda case: on_linux(program, case), missing), strict=True))
         if args.linux:
             args.linux.write_text(json.dumps(linux))
         print("| bytes | round trip, ms | loss | kbit/s | jitter, ms | Linux, s | guests, s | ratio |")
