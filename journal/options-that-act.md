@@ -1,5 +1,7 @@
 # Every option acts, or is refused and counted
 
+The choice of no `smaps` is replaced by [settings-and-memory-figures.md](settings-and-memory-figures.md).
+
 ## The problem
 
 An outside comparison found 24 calls that answered otherwise than Linux, and the Linux Test Project found more: of its 761 functional

@@ -23,9 +23,12 @@ fn pack_image(scratch: &Scratch) {
 }
 
 fn pack_image_as(scratch: &Scratch, owners: &str, user: &str) {
-    let sums = scratch.shell(&format!(
-        "for l in root upper; do tar -cf $l.tar {owners} -C $l .; sha256sum $l.tar; gzip -f $l.tar; done"
-    ));
+    scratch.shell(&format!("for l in root upper; do tar -cf $l.tar {owners} -C $l .; done"));
+    pack_layers(scratch, user);
+}
+
+fn pack_layers(scratch: &Scratch, user: &str) {
+    let sums = scratch.shell("for l in root upper; do sha256sum $l.tar; gzip -f $l.tar; done");
     let digests: Vec<_> = sums.lines().map(|line| format!("sha256:{}", &line[..64])).collect();
     let settings = json!({"Entrypoint": ["sh", "-c"], "Cmd": ["echo $A $B $PWD $(ls) $(cat greeting)"],
         "Env": ["A=image", "B=image"], "WorkingDir": "/srv", "User": user});
@@ -75,6 +78,45 @@ fn an_image_keeps_its_owners_and_its_user_unless_the_member_names_another() {
     assert_eq!(scratch.stdout("episode", "own"), "1001\n/data\n1001:50\nwrote\n");
     assert_eq!(scratch.stdout("episode", "other"), "7\n/\n1001:50\n");
     assert!(scratch.read("out/episode/absent.stderr").contains("its user `nobody` is not in /etc/passwd"));
+}
+
+#[test]
+fn an_image_keeps_its_run_folder_at_every_boot_and_can_log_through_process_one() {
+    let scratch = with_images();
+    scratch.write("root/run/db/.keep", "");
+    pack_image_as(&scratch, "--owner 999 --group 999", "999");
+    let episode = r#"
+        [[member]]
+        name = "box"
+        image = "image.tar"
+        command = ["sh", "-c", "exec >&-; ls /var/run/db > /proc/1/fd/1 && : > /run/db/lock && echo locked > /proc/1/fd/1; busybox sleep 2"]
+        verdict = true
+
+        [[fault]]
+        at = "1s"
+        restart = "box"
+    "#;
+    scratch.run(episode, &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "box"), "locked\nlocked\n");
+}
+
+#[test]
+fn an_images_program_keeps_its_capabilities_even_if_their_bytes_hold_a_line_feed() {
+    let scratch = with_images();
+    scratch.write("pack.py", r#"
+import struct, tarfile
+with tarfile.open("upper.tar", "w") as layer:
+    for name, bits in ("bound/grep", 1 << 10), ("feed/grep", 10), ("plain/grep", None):
+        entry = layer.gettarinfo("root/usr/bin/busybox", name)
+        if bits:
+            entry.pax_headers["SCHILY.xattr.security.capability"] = struct.pack("<5I", 0x02000001, bits, 0, 0, 0).decode()
+        layer.addfile(entry, open("root/usr/bin/busybox", "rb"))
+"#);
+    scratch.shell("tar -cf root.tar -C root .; python3 pack.py");
+    pack_layers(&scratch, "999");
+    let script = "for name in bound feed plain; do /$name/grep CapEff /proc/self/status; done";
+    scratch.run(&(verdict_member("box", &["sh", "-c", script]) + "image = 'image.tar'"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "box"), [0x400, 10, 0].map(|bits| format!("CapEff:\t{bits:016x}\n")).concat());
 }
 
 #[test]

@@ -108,6 +108,32 @@ static void a_background_job_stops_when_it_reads(void) {
     signal(SIGHUP, SIG_IGN);
 }
 
+static void a_background_job_stops_when_it_sets_through_the_master(void) {
+    int status;
+    struct termios settings;
+    open_pair();
+    OK(setsid()), OK(ioctl(slave, TIOCSCTTY, 0)), OK(tcgetattr(master, &settings));
+    pid_t job = CHILD(OK(setpgid(0, 0)); tcsetattr(master, TCSANOW, &settings));
+    EQ(waitpid(job, &status, WUNTRACED), job);
+    CHECK(WIFSTOPPED(status) && WSTOPSIG(status) == SIGTTOU);
+    OK(kill(job, SIGKILL));
+    EQ(wait_status(CHILD(OK(ioctl(slave, TIOCNOTTY)); FAILS(open("/dev/tty", O_RDWR), ENXIO))), 0);
+    OK(open("/dev/tty", O_RDWR));
+    signal(SIGHUP, SIG_IGN);
+}
+
+static void every_output_flag_acts(void) {
+    struct termios settings;
+    open_pair();
+    OK(tcgetattr(slave, &settings));
+    settings.c_oflag = OPOST | OLCUC | ONOCR | ONLRET | XTABS;
+    OK(tcsetattr(slave, TCSANOW, &settings));
+    put(slave, "\rab\tc\n\r\td\r");
+    expect(master, "AB      C\n        D\r");
+    OK(tcflow(slave, TCIOFF)), OK(tcflow(slave, TCION));
+    expect(master, "\023\021");
+}
+
 int main(void) {
     RUN(a_pair_has_a_name_and_a_size);
     RUN(lines_are_edited_and_echoed);
@@ -115,4 +141,6 @@ int main(void) {
     RUN(each_end_sees_the_other_close);
     RUN(a_terminal_signals_its_session);
     RUN_APART(a_background_job_stops_when_it_reads);
+    RUN_APART(a_background_job_stops_when_it_sets_through_the_master);
+    RUN(every_output_flag_acts);
 }

@@ -1,5 +1,6 @@
 // System V and POSIX message queues.
 #include "check.h"
+#include <semaphore.h>
 #include <mqueue.h>
 #include <poll.h>
 #include <sys/msg.h>
@@ -78,9 +79,23 @@ static void a_listener_hears_of_the_first_message_once(void) {
     OK(mq_notify(queue, &how));
 }
 
+static void announce(union sigval value) { sem_post(value.sival_ptr); }
+
+static void a_message_can_start_a_thread(void) {
+    char name[32];
+    sem_t heard;
+    sprintf(name, "/lockstep-thread-%d", getpid());
+    mqd_t queue = OK(mq_open(name, O_CREAT | O_RDWR, 0600, &(struct mq_attr){.mq_maxmsg = 1, .mq_msgsize = 8}));
+    OK(mq_unlink(name)), OK(sem_init(&heard, 0, 0));
+    OK(mq_notify(queue, &(struct sigevent){.sigev_notify = SIGEV_THREAD, .sigev_notify_function = announce, .sigev_value.sival_ptr = &heard}));
+    OK(mq_send(queue, "x", 1, 0));
+    OK(sem_wait(&heard));
+}
+
 int main(void) {
     RUN(system_v_messages_are_chosen_by_type);
     RUN(a_full_queue_holds_its_sender_until_it_has_room_or_goes);
     RUN(posix_messages_come_by_priority);
     RUN(a_listener_hears_of_the_first_message_once);
+    RUN(a_message_can_start_a_thread);
 }

@@ -1,5 +1,6 @@
 // System V shared memory and semaphores, as PostgreSQL uses them.
 #include "check.h"
+#include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 
@@ -64,8 +65,18 @@ static void semaphores(void) {
     EQ(wait_status(child), 0);
 }
 
+static void a_segment_is_detached_without_its_first_page(void) {
+    int id = OK(shmget(IPC_PRIVATE, 3 * 4096, 0600));
+    char *start = OK(shmat(id, NULL, 0));
+    OK(shmctl(id, IPC_RMID, NULL)), OK(munmap(start, 4096));
+    FAILS(shmdt(start + 4096), EINVAL);
+    OK(shmdt(start));
+    FAILS(shmctl(id, IPC_STAT, &(struct shmid_ds){0}), EINVAL);
+}
+
 int main(void) {
     RUN(keys);
     RUN(attachments);
     RUN(semaphores);
+    RUN(a_segment_is_detached_without_its_first_page);
 }

@@ -87,6 +87,24 @@ static void after_a_shutdown_only_a_read_that_would_block_gives_zero(void) {
     EQ(recv(receiver, buffer, 1, 0), 0);
 }
 
+static void a_group_can_be_joined_for_one_sender(void) {
+    int hearer = bound(SOCK_DGRAM, address_of("232.1.1.1", 0));
+    struct in_addr own = address_of("127.0.0.1", 0).v4.sin_addr;
+    struct ip_mreq_source wanted = {name_of(hearer).v4.sin_addr, own, address_of("127.0.0.3", 0).v4.sin_addr};
+    OK(setsockopt(hearer, SOL_IP, IP_ADD_SOURCE_MEMBERSHIP, &wanted, sizeof wanted));
+    FAILS(setsockopt(hearer, SOL_IP, IP_ADD_SOURCE_MEMBERSHIP, &wanted, sizeof wanted), EADDRNOTAVAIL);
+    for (const char **ip = (const char *[]){"127.0.0.2", "127.0.0.3", NULL}; *ip; ip++) {
+        int sender = bound(SOCK_DGRAM, address_of(*ip, 0));
+        Address group = name_of(hearer);
+        OK(setsockopt(sender, SOL_IP, IP_MULTICAST_IF, &own, sizeof own));
+        OK(sendto(sender, *ip, 10, 0, &group.any, group.len));
+    }
+    char heard[16];
+    OK(recv(hearer, heard, sizeof heard, 0));
+    CHECK(!strcmp(heard, "127.0.0.3"));
+    OK(setsockopt(hearer, SOL_IP, IP_DROP_SOURCE_MEMBERSHIP, &wanted, sizeof wanted));
+}
+
 int main(void) {
     for (int v6 = 0; v6 < 2; v6++) {
         loopback = v6 ? "::1" : "127.0.0.1";
@@ -97,4 +115,5 @@ int main(void) {
     }
     RUN(control_messages);
     RUN(after_a_shutdown_only_a_read_that_would_block_gives_zero);
+    RUN(a_group_can_be_joined_for_one_sender);
 }

@@ -77,6 +77,11 @@ static void measure(const char *name, void (*wait)(void)) {
 
 #define MEASURE(wait) measure(#wait, wait)
 
+static void some_clocks_have_no_timers(void) {
+    for (int clock = CLOCK_MONOTONIC_RAW; clock <= CLOCK_MONOTONIC_COARSE; clock++)
+        FAILS(syscall(SYS_timer_create, clock, NULL, &(int){0}), EOPNOTSUPP);
+}
+
 int main(int argc, char **argv) {
     if ((prints_lateness = argc == 3)) wait_ms = atoll(argv[1]), repeats = atoi(argv[2]);
     length = timespec_of(wait_ms * MS);
@@ -100,4 +105,5 @@ int main(int argc, char **argv) {
     MEASURE(by_nanosleep), MEASURE(by_futex), MEASURE(by_sigtimedwait), MEASURE(by_setitimer);
     MEASURE(by_poll), MEASURE(by_ppoll), MEASURE(by_select), MEASURE(by_pselect);
     MEASURE(by_epoll_wait), MEASURE(by_epoll_pwait2), MEASURE(by_socket_timeout);
+    RUN(some_clocks_have_no_timers);
 }

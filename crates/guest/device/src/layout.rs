@@ -17,8 +17,10 @@ pub const BASE_FD: i32 = 6;
 /// The root of a read-only tree that holds the member's `files` at their guest paths.
 pub const FILES_FD: i32 = 7;
 /// A sticky file or folder in those trees may have this extended attribute. It then holds what the guest shows, little-endian:
-/// two bytes of permission bits, and unless both are root's, four each for the owner and the group.
+/// two bytes of permission bits, four each for the owner and the group, and the value of `security.capability`.
+/// It may end after the bits if root owns the file, and after the group if there are no capabilities.
 pub const MODE_ATTRIBUTE: &core::ffi::CStr = c"user.lockstep.mode.v1";
+pub const MAX_MODE_RECORD_BYTES: usize = 34;
 /// The top layer of the store, which holds what was written to files since the last freeze. It is like the memory file.
 pub const STORE_FD: i32 = 8;
 /// The descriptors that a copy replaces.

@@ -235,6 +235,8 @@ pub struct Boot {
     pub working_dir: String,
     /// `CLOCK_REALTIME` at cluster time zero.
     pub epoch_ns: u64,
+    /// The same, for a member whose date was never stepped.
+    pub true_epoch_ns: u64,
     pub entropy: [u8; 32],
     pub cpu: Cpu,
     /// The base is the host's own system folders, and not an image.

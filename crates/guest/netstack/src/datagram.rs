@@ -65,7 +65,8 @@ pub(crate) struct Mailbox {
     refused: VecDeque<Refused>,
     /// What both queues cost.
     pub queued_bytes: usize,
-    groups: Vec<IpAddr>,
+    /// Each with one sender that it hears, or with none for any sender.
+    groups: Vec<(IpAddr, Option<IpAddr>)>,
     read_shut: bool,
     write_shut: bool,
 }
@@ -216,15 +217,25 @@ impl Stack {
         self.events.push_back((id, Ready::ERROR));
     }
 
-    /// Joins or leaves a multicast group.
-    pub fn set_membership(&mut self, id: SocketId, group: IpAddr, member: bool) -> Result<(), Error> {
+    /// Joins or leaves a multicast group, for one sender or for all.
+    pub fn set_membership(
+        &mut self,
+        id: SocketId,
+        group: IpAddr,
+        sender: Option<IpAddr>,
+        member: bool,
+    ) -> Result<(), Error> {
         let groups = &mut self.mailbox(id)?.groups;
-        match (groups.contains(&group), member) {
+        let is_meant = |&(other, from): &(IpAddr, _)| other == group && (sender.is_none() || from == sender);
+        match (groups.iter().any(is_meant), member) {
             _ if !group.is_multicast() => return Err(Error::Invalid),
-            (true, true) => return Err(Error::AddressInUse),
-            (false, false) => return Err(Error::AddressNotAvailable),
-            (false, true) => groups.push(group),
-            (true, false) => groups.retain(|&other| other != group),
+            (true, true) if sender.is_none() => return Err(Error::AddressInUse),
+            (true, true) | (false, false) => return Err(Error::AddressNotAvailable),
+            (false, true) => {
+                groups.retain(|&other| other != (group, None));
+                groups.push((group, sender));
+            }
+            (true, false) => groups.retain(|other| !is_meant(other)),
         }
         Ok(())
     }
@@ -232,7 +243,7 @@ impl Stack {
     /// The multicast groups that sockets have joined.
     pub fn groups(&self) -> impl Iterator<Item = IpAddr> {
         self.sockets.iter().flat_map(|(_, socket)| match &socket.role {
-            Role::Datagrams(mailbox) => mailbox.groups.clone(),
+            Role::Datagrams(mailbox) => mailbox.groups.iter().map(|&(group, _)| group).collect(),
             _ => Vec::new(),
         })
     }
@@ -267,9 +278,10 @@ impl Stack {
         let receivers: Vec<_> = receivers.filter(|&id| self.sockets[id].covers(to.ip())).collect();
         for id in receivers {
             let hears_all = self.sockets[id].options.multicast_all;
+            let own = self.mailbox(id).into_iter().flat_map(|mailbox| &mailbox.groups).filter(|it| it.0 == to.ip());
+            let admits = own.map(|(_, sender)| sender.is_none_or(|sender| sender == from.ip())).max();
             if !to.ip().is_multicast()
-                || self.mailbox(id).is_ok_and(|mailbox| mailbox.groups.contains(&to.ip()))
-                || (hears_all && self.groups().any(|group| group == to.ip()))
+                || admits.unwrap_or_else(|| hears_all && self.groups().any(|group| group == to.ip()))
             {
                 self.post(id, Datagram::new(now_ns, from, packet, data));
             }

@@ -12,7 +12,7 @@ use crate::{
 use alloc::{ffi::CString, vec::Vec};
 use core::{cell::Cell, ffi::CStr, mem::MaybeUninit};
 use linux_raw_sys::general::{__NR_close, __NR_pread64};
-use lockstep_device::layout::{BASE_FD, FILES_FD, MODE_ATTRIBUTE};
+use lockstep_device::layout::{BASE_FD, FILES_FD, MAX_MODE_RECORD_BYTES, MODE_ATTRIBUTE};
 use rustix::{
     fd::{BorrowedFd, IntoRawFd, OwnedFd},
     fs::{self, AtFlags, Mode, OFlags, RawDir},
@@ -52,18 +52,21 @@ impl Layer {
         )
     }
 
-    /// The mode and the owners are those that guests see, which the host's file may be unable to have.
-    pub fn stat(self, path: &CStr) -> Result<Stat> {
-        let (mut stat, mut record) = (self.stat_on_host(path)?, [0; 10]);
+    /// A file's status, and its capabilities if it has any. These, the mode and the owners are those that guests see,
+    /// which the host's file may be unable to have.
+    pub fn describe(self, path: &CStr) -> Result<(Stat, Vec<u8>)> {
+        let (mut stat, mut record) = (self.stat_on_host(path)?, [0; MAX_MODE_RECORD_BYTES]);
+        let mut capabilities = Vec::new();
         if stat.st_mode & Mode::SVTX.bits() != 0
             && matches!(FileType::from_raw_mode(stat.st_mode), FileType::RegularFile | FileType::Directory)
-            && matches!(self.read_mode(path, &mut record), Ok(2 | 10))
+            && let Ok(len @ (2 | 10..)) = self.read_mode(path, &mut record)
         {
             stat.st_mode = stat.st_mode & !0o7777 | u32::from(u16::from_le_bytes([record[0], record[1]])) & 0o7777;
+            capabilities.extend(record.get(10..len).unwrap_or_default());
         }
         let id_at = |at: usize| u32::from_le_bytes(core::array::from_fn(|byte| record[at + byte]));
         (stat.st_uid, stat.st_gid) = (id_at(2), id_at(6));
-        Ok(stat)
+        Ok((stat, capabilities))
     }
 
     fn read_mode(self, path: &CStr, record: &mut [u8]) -> Result<usize> {

@@ -9,8 +9,8 @@ use crate::{
     user::{Sink, check_range},
 };
 use linux_raw_sys::general::{
-    __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS, MAP_FIXED,
-    MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE,
+    __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS,
+    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, RUSAGE_SELF,
 };
 use lockstep_device::layout::{MEMORY_FD, STORE_FD};
 
@@ -71,4 +71,13 @@ pub fn relocate(from: usize, len: usize, to: usize, new_len: usize) -> Result<()
 pub fn residency(address: usize, to: Sink) -> Result<()> {
     let (vector, pages) = to.into_raw()?;
     on_range(__NR_mincore, address, pages.saturating_mul(crate::layout::PAGE), [vector, 0, 0, 0])
+}
+
+/// The most memory that the current space's host process has had at once, of every kind.
+pub fn peak_resident_bytes() -> usize {
+    const PEAK_KIB_AT: usize = 4;
+    let mut usage = [0_usize; 18];
+    // SAFETY: the array has the size of Linux's `rusage`, which is all that the call writes.
+    let asked = unsafe { host::call(__NR_getrusage, [RUSAGE_SELF as usize, usage.as_mut_ptr().expose_provenance()]) };
+    only_errors(asked, &[], format_args!("count a process's memory")).map_or(usize::MAX, |_| usage[PEAK_KIB_AT] << 10)
 }

@@ -3,7 +3,7 @@
 //! On the host none is set-id, and its owner can always read it, or fill and empty it. Where that hides the mode that a
 //! guest should see, or where the guest should see other owners than root, they are in [`MODE_ATTRIBUTE`].
 
-use lockstep_device::layout::MODE_ATTRIBUTE;
+use lockstep_device::layout::{MAX_MODE_RECORD_BYTES, MODE_ATTRIBUTE};
 use rustix::{
     fs::{Mode, XattrFlags, chmod, lgetxattr, lsetxattr},
     io::Errno,
@@ -20,22 +20,24 @@ pub const ROOT: Owners = [0, 0];
 
 /// Gives a file or folder the mode that guests will see, with root as its owner.
 pub fn set(path: &Path, mode: u32) -> io::Result<()> {
-    set_owned(path, mode, ROOT)
+    set_owned(path, mode, ROOT, &[])
 }
 
-/// Gives a file or folder the mode and the owners that guests will see. A link can keep neither, and is not followed.
-pub fn set_owned(path: &Path, mode: u32, owners: Owners) -> io::Result<()> {
+/// Gives a file or folder the mode, owners and capabilities that guests will see. A link can keep none, and is not followed.
+pub fn set_owned(path: &Path, mode: u32, owners: Owners, capabilities: &[u8]) -> io::Result<()> {
     let (found, mode) = (path.symlink_metadata()?, mode & 0o7777);
     if found.is_symlink() {
         return Ok(());
     }
     let mut on_host = mode & 0o1777 | if found.is_dir() { 0o700 } else { 0o400 };
+    let is_plain = owners == ROOT && capabilities.is_empty();
     // A mode that is sticky anyway is recorded too, or an earlier record would count for it.
-    if on_host != mode || mode & STICKY != 0 || owners != ROOT {
+    if on_host != mode || mode & STICKY != 0 || !is_plain {
         chmod(path, Mode::RWXU)?;
         let mut record = (mode as u16).to_le_bytes().to_vec();
-        if owners != ROOT {
+        if !is_plain {
             record.extend(owners.map(u32::to_le_bytes).as_flattened());
+            record.extend(capabilities);
         }
         match lsetxattr(path, MODE_ATTRIBUTE, &record, XattrFlags::empty()) {
             Ok(()) => on_host |= STICKY,
@@ -48,7 +50,7 @@ pub fn set_owned(path: &Path, mode: u32, owners: Owners) -> io::Result<()> {
 
 /// The mode that guests should see for a file or folder: a user's own, or one that [`set`] has marked.
 pub fn get(path: &Path) -> io::Result<u32> {
-    let (on_host, mut recorded) = (path.symlink_metadata()?.mode() & 0o7777, [0; 10]);
-    let is_marked = on_host & STICKY != 0 && matches!(lgetxattr(path, MODE_ATTRIBUTE, &mut recorded), Ok(2 | 10));
+    let (on_host, mut recorded) = (path.symlink_metadata()?.mode() & 0o7777, [0; MAX_MODE_RECORD_BYTES]);
+    let is_marked = on_host & STICKY != 0 && matches!(lgetxattr(path, MODE_ATTRIBUTE, &mut recorded), Ok(2 | 10..));
     Ok(if is_marked { u16::from_le_bytes([recorded[0], recorded[1]]).into() } else { on_host })
 }

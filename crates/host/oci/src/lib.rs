@@ -2,6 +2,7 @@
 
 mod archive;
 mod cache;
+mod headers;
 mod tree;
 
 use lockstep_episode::{DEFAULT_PATH, Member, Source};

@@ -3,7 +3,7 @@
 //! Symlinks in an image mean paths in the image, so they are followed here and never by the host.
 //! Nobody else can write to the folder meanwhile.
 
-use crate::{MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, invalid};
+use crate::{MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, headers::Headers, invalid};
 use lockstep_modes::{Owners, ROOT};
 use std::{
     collections::HashSet,
@@ -91,7 +91,8 @@ impl Tree {
     /// Lays a tar archive over what is there.
     pub fn lay(&mut self, layer: impl Read) -> io::Result<()> {
         self.fresh.clear();
-        for entry in tar::Archive::new(layer).entries()? {
+        let headers = Headers::default();
+        for entry in tar::Archive::new(headers.watch(layer)).entries()? {
             let mut entry = match entry {
                 // `umoci insert` does not pad its last file, and container runtimes accept that.
                 Err(error) if error.to_string() == MISSING_PADDING => break,
@@ -104,12 +105,14 @@ impl Tree {
                 return Err(invalid(format!("it unpacks to over {gibibytes} GiB or {MAX_IMAGE_ENTRIES} files")));
             }
             let path = entry.path()?.into_owned();
-            self.add(&path, &mut entry).map_err(about(format_args!("{path:?}")))?;
+            headers
+                .with_capabilities(|capabilities| self.add(&path, &mut entry, capabilities))
+                .map_err(about(format_args!("{path:?}")))?;
         }
         Ok(())
     }
 
-    fn add(&mut self, path: &Path, entry: &mut Entry<impl Read>) -> io::Result<()> {
+    fn add(&mut self, path: &Path, entry: &mut Entry<impl Read>, capabilities: &[u8]) -> io::Result<()> {
         let Some(place) = self.place(path)? else { return Ok(()) };
         let name = place.file_name().unwrap_or_default().as_bytes();
         match name.strip_prefix(WHITEOUT) {
@@ -135,7 +138,7 @@ impl Tree {
                 if io::copy(entry, &mut file)? != entry.size() {
                     return Err(invalid("it is cut short".to_owned()));
                 }
-                lockstep_modes::set_owned(&place, mode, owners)?;
+                lockstep_modes::set_owned(&place, mode, owners, capabilities)?;
                 let age = Duration::from_secs(entry.header().mtime()?);
                 file.set_modified(UNIX_EPOCH.checked_add(age).unwrap_or(UNIX_EPOCH))?;
             }
@@ -170,7 +173,7 @@ fn is_folder(path: &Path) -> bool {
 
 fn make_folder(path: &Path, mode: u32, owners: Owners) -> io::Result<()> {
     fs::create_dir_all(path)?;
-    lockstep_modes::set_owned(path, mode, owners)
+    lockstep_modes::set_owned(path, mode, owners, &[])
 }
 
 /// Removes whatever is at a path, if anything, without following it.

@@ -110,6 +110,18 @@ static void growth_past_high_is_slow(void) {
     CHECK(field("slow/memory.events", "high") > 0);
 }
 
+static void pages_that_are_only_read_cost_nothing(void) {
+    make("reader", "48M");
+    EQ(wait_status(CHILD_IN("reader",
+        volatile char *table = OK(mmap(NULL, 100 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+        for (int at = 0; at < 100 * MIB; at += 4096) EQ(table[at], 0);
+        CHECK(atoll(get("reader/memory.current")) < 24 * MIB);
+        OK(write(ready[1], "", 1));
+        for (int at = 0; at < 100 * MIB; at += 4096) table[at] = 0;
+        sleep_ms(1))), SIGKILL);
+    EQ(poll(&(struct pollfd){ready[0], POLLIN}, 1, 0), 1);
+}
+
 int main(void) {
     start_in_root();
     OK(pipe(ready));
@@ -119,4 +131,5 @@ int main(void) {
     RUN(the_victim_is_the_largest_after_adjustment);
     RUN_APART(adjustments);
     RUN(growth_past_high_is_slow);
+    RUN(pages_that_are_only_read_cost_nothing);
 }

@@ -1,5 +1,6 @@
 // What a step of the date does to those who wait. Linux's clock is set, and a guest asks for the fault.
 #include "../check.h"
+#include <sys/timex.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/timerfd.h>
@@ -96,9 +97,19 @@ static void signal_timers_count_what_was_skipped(void) {
     EQ(left.it_value.tv_sec / 10, 59);
 }
 
+static void a_stepped_clock_is_out_of_step(void) {
+    struct timex clock = {0};
+    EQ(adjtimex(&clock), TIME_ERROR);
+    printf("%d %ld %ld\n", clock.status, clock.maxerror, clock.esterror);
+}
+
 int main(void) {
+    // Linux is told that its clock is right, as a time daemon would tell it. A guest refuses, and says so already.
+    adjtimex(&(struct timex){.modes = ADJ_STATUS | ADJ_MAXERROR | ADJ_ESTERROR});
+    EQ(adjtimex(&(struct timex){0}), TIME_OK);
     RUN(only_the_date_moves);
     RUN(waits_for_a_date_end_sooner_and_others_do_not);
     RUN(timer_files_expire_or_are_cancelled);
     RUN(signal_timers_count_what_was_skipped);
+    RUN(a_stepped_clock_is_out_of_step);
 }

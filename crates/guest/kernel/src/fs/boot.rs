@@ -49,7 +49,7 @@ pub fn power_on() {
     let boot = machine::boot();
     Quota::disk().cap_bytes.set(boot.disk_bytes);
     Quota::memory().cap_bytes.set(boot.memory_bytes);
-    proc::machine_files::BOOT_ID.set(entropy::random());
+    proc::BOOT_ID.set(entropy::random());
     let is_first = NAMESPACE.borrow().is_none();
     mount_disk_alone();
     for (source, path, kind, options) in MOUNTS {
@@ -61,6 +61,7 @@ pub fn power_on() {
     for (name, (mode, body)) in dev::nodes() {
         place(&devices, name.as_bytes(), mode, body);
     }
+    copy_run_folder();
     make_folders(b"run/lock", 0o1777);
     let files = Body::Directory(Directory::generated(lockstep::Files));
     place(&make_folders(b"run", 0o755), b"lockstep", S_IFDIR | 0o755, files);
@@ -79,6 +80,20 @@ pub fn power_on() {
 pub fn power_off(lose_unsynced: Option<bool>) {
     mount_disk_alone();
     durability::power_off(lose_unsynced);
+}
+
+/// Images keep folders for their sockets and locks in `/run`, which container runtimes leave in place.
+fn copy_run_folder() {
+    let (source, folder) = (Lower::root(Layer::Base).join(b"run"), make_folders(b"run", 0o755));
+    let load = |source: Lower| source.load(&folder.inode().volume);
+    let Some(original) = (!machine::boot().host_base).then(|| load(source.clone())).flatten() else { return };
+    if original.is_directory() {
+        let Attributes { mode, uid, gid, .. } = original.attributes();
+        folder.inode().edit(|own| *own = Attributes { mode, uid, gid, ..*own });
+        for (name, _) in source.list() {
+            folder.inode().set_entry(&name, load(source.join(&name)).as_ref());
+        }
+    }
 }
 
 fn mount_disk_alone() {

@@ -211,6 +211,14 @@ pub(super) fn membership(group: &Cgroup) -> Vec<u8> {
     [b"0::", &group.path_from(&ns::current().cgroup.top)[..], ending].concat()
 }
 
+/// `/proc/cgroups`, by version 1's names. A JVM looks for its container's limits only if it finds them here.
+pub(super) fn controller_table() -> String {
+    let groups = crate::cgroup::root().subtree().len();
+    let names = ["cpuset", "cpu", "cpuacct", "blkio", "memory", "devices", "freezer", "pids"];
+    let rows = names.map(|name| format!("{name}\t0\t{groups}\t1\n"));
+    format!("#subsys_name\thierarchy\tnum_cgroups\tenabled\n{}", rows.concat())
+}
+
 fn line(value: impl core::fmt::Display) -> String {
     format!("{value}\n")
 }

@@ -18,7 +18,7 @@ pub use boot::{initial_namespace, power_off, power_on, working_folder};
 pub use cgroup::cgroup_of;
 pub use devpts::TerminalName;
 pub use proc::machine_files::free_memory_bytes;
-pub use proc::process_of_folder;
+pub use proc::{place_of_namespace, process_of_folder};
 pub use tmp::open_memory_file;
 
 use crate::vfs::FileSystem;

@@ -3,7 +3,7 @@
 use super::registry::*;
 use crate::{
     machine,
-    ns::Pid,
+    ns::{IpcNamespace, Pid},
     prelude::*,
     sched::{Events, NEVER, WaitQueue},
     system::Buffered,
@@ -20,9 +20,6 @@ const MSG_COPY: u32 = 0o40000;
 const MSG_STAT: u32 = 11;
 const MSG_INFO: u32 = 12;
 const MSG_STAT_ANY: u32 = 13;
-/// Linux's `msgmax` and `msgmnb`.
-pub const MAX_MESSAGE_BYTES: usize = 8192;
-pub const DEFAULT_CAPACITY: usize = 16_384;
 /// About what a message costs beyond its text.
 const OVERHEAD_BYTES: usize = 64;
 
@@ -90,13 +87,15 @@ fn choose(types: impl Iterator<Item = i64>, wanted: i64, is_excluded: bool) -> O
 }
 
 fn msgget(thread: &Thread, key: i32, flags: u32) -> Result<i32> {
-    let make = || Ok(Queue { capacity: Cell::new(DEFAULT_CAPACITY), ..Queue::default() });
+    let make = || {
+        Ok(Queue { capacity: Cell::new(thread.namespaces().ipc.limits.queue_bytes.get() as usize), ..Queue::default() })
+    };
     thread.namespaces().ipc.message_queues.open(key, flags, |_| true, make)
 }
 
 fn msgsnd(thread: &Thread, id: i32, from: Ptr<i64>, len: usize, flags: u32) -> Result<()> {
     let kind = from.read()?;
-    if kind < 1 || len > MAX_MESSAGE_BYTES {
+    if kind < 1 || len as u64 > thread.namespaces().ipc.limits.message_bytes.get() {
         return Err(Errno::EINVAL);
     }
     let (text, object) = (from.at(1).cast().read_vec(len)?, thread.namespaces().ipc.message_queues.get(id)?);
@@ -143,16 +142,18 @@ fn status(thread: &Thread, object: &Object<Queue>) -> Status {
 }
 
 fn msgctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
-    let queues = &thread.namespaces().ipc.message_queues;
+    let IpcNamespace { message_queues: queues, limits, .. } = &*thread.namespaces().ipc;
+    let [message_bytes, queue_bytes, most] =
+        [&limits.message_bytes, &limits.queue_bytes, &queues.most].map(|it| it.get() as usize);
     match command {
         IPC_INFO | MSG_INFO => {
             let all = queues.all();
             let total = |of: fn(&Queue) -> usize| all.iter().map(|it| of(&it.body)).sum();
             let [used, count, bytes] = match command {
                 MSG_INFO => [all.len(), total(Queue::len), total(|queue| queue.bytes.get())],
-                _ => [512_000, DEFAULT_CAPACITY, DEFAULT_CAPACITY],
+                _ => [512_000, 16_384, 16_384],
             };
-            let info = [used, count, MAX_MESSAGE_BYTES, DEFAULT_CAPACITY, MAX_OBJECTS, 16, bytes, u16::MAX.into()];
+            let info = [used, count, message_bytes, queue_bytes, most, 16, bytes, u16::MAX.into()];
             argument.cast().write(&info.map(|figure| figure as u32)).and(Ok(queues.highest_id()))
         }
         IPC_STAT | MSG_STAT | MSG_STAT_ANY => {
@@ -161,7 +162,7 @@ fn msgctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
         }
         IPC_SET => {
             let (capacity, object) = (argument.cast::<Status>().read()?.capacity, queues.get(id)?);
-            if capacity > DEFAULT_CAPACITY {
+            if capacity > queue_bytes {
                 thread.credentials().require(CAP_SYS_RESOURCE)?;
             }
             object.set_permissions(argument.cast())?;

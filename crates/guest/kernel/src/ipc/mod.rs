@@ -1,16 +1,18 @@
 //! System V shared memory, semaphores and message queues, and POSIX message queues.
 
+mod limits;
 mod messages;
 mod named_queues;
 mod registry;
 mod semaphores;
 mod shared_memory;
 
-pub use messages::{DEFAULT_CAPACITY as MESSAGE_QUEUE_BYTES, MAX_MESSAGE_BYTES, Queue as MessageQueue};
+pub use limits::Limits;
+pub use messages::Queue as MessageQueue;
 pub use named_queues::NamedQueue;
-pub use registry::{MAX_OBJECTS, Registry};
-pub use semaphores::{Set, limits as semaphore_limits, undo_changes};
-pub use shared_memory::Segment;
+pub use registry::Registry;
+pub use semaphores::{Set, undo_changes};
+pub use shared_memory::{Segment, force_removal};
 
 use crate::{
     prelude::*,

@@ -3,7 +3,8 @@
 use super::registry::{READ, WRITE};
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number},
-    machine, ns,
+    net::Cookie,
+    ns,
     prelude::*,
     process::Process,
     sched::{Events, WaitQueue, Woken},
@@ -46,6 +47,13 @@ struct Attributes {
 struct Listener {
     process: Weak<Process>,
     how: Notification,
+    cookie: Option<Cookie>,
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.cookie.take().into_iter().for_each(|cookie| cookie.send(false));
+    }
 }
 
 /// Orders messages by priority, and then by age.
@@ -72,13 +80,21 @@ struct Descriptor {
 }
 
 impl NamedQueue {
-    fn new(thread: &Thread, name: &[u8], mode: u32, asked: Option<Attributes>) -> Result<Rc<Self>> {
+    fn new(
+        thread: &Thread,
+        name: &[u8],
+        mode: u32,
+        asked: Option<Attributes>,
+        others: &BTreeMap<Vec<u8>, Rc<Self>>,
+    ) -> Result<Rc<Self>> {
         let (who, sizes) = (Credentials::effective(), asked.map_or(DEFAULT_SIZES, |asked| asked.sizes));
         let most = if who.can(CAP_SYS_RESOURCE) { HARD_SIZES } else { DEFAULT_SIZES };
         if sizes.iter().zip(most).any(|(size, most)| !(1..=most).contains(size)) {
             return Err(Errno::EINVAL);
         }
-        if (sizes[0] * (sizes[1] + OVERHEAD_BYTES)) as u64 > thread.process.limit(RLIMIT_MSGQUEUE).soft {
+        let room = |[count, len]: [usize; 2]| (count * (len + OVERHEAD_BYTES)) as u64;
+        let own = others.values().filter(|other| other.stat.uid == who.uid);
+        if room(sizes) + own.map(|other| room(other.sizes)).sum::<u64>() > thread.process.limit(RLIMIT_MSGQUEUE).soft {
             return Err(Errno::EMFILE);
         }
         let mode = S_IFREG | mode & 0o777 & !thread.fs().umask();
@@ -188,7 +204,7 @@ fn open(thread: &Thread, name: Addr, flags: u32, mode: u32, attributes: Ptr<Attr
         Some(queue) => queue.clone(),
         None if flags & O_CREAT == 0 => return Err(Errno::ENOENT),
         None if queues.len() >= MAX_QUEUES && !who.can(CAP_SYS_RESOURCE) => return Err(Errno::ENOSPC),
-        None => NamedQueue::new(thread, &name, mode, attributes)?,
+        None => NamedQueue::new(thread, &name, mode, attributes, &queues)?,
     };
     queues.insert(name, queue.clone());
     let descriptor = Rc::new(Descriptor { queue, has_listener: Cell::new(false) });
@@ -232,13 +248,14 @@ fn send(thread: &Thread, fd: i32, from: Addr, len: usize, priority: u32, until: 
     if queue.len() == 1
         && queue.receivers.get() == 0
         && let Some(process) = queue.listening_process()
-        && let Some(Listener { how, .. }) = queue.listener.take()
-        && how.how == SIGEV_SIGNAL
-        && how.signal != 0
+        && let Some(mut listener) = queue.listener.take()
     {
-        let mut info = Info::of_sender(how.signal, SI_MESGQ, thread);
-        info.value = how.value;
-        let _ = signal::send(&process, None, info);
+        listener.cookie.take().into_iter().for_each(|cookie| cookie.send(true));
+        if let Notification { how: SIGEV_SIGNAL, signal: signal @ 1.., value, .. } = listener.how {
+            let mut info = Info::of_sender(signal, SI_MESGQ, thread);
+            info.value = value;
+            let _ = signal::send(&process, None, info);
+        }
     }
     Ok(())
 }
@@ -261,18 +278,25 @@ fn receive(thread: &Thread, fd: i32, to: Addr, room: usize, priority: Ptr<u32>, 
 
 fn notify(thread: &Thread, fd: i32, how: Ptr<Notification>) -> Result<()> {
     let how = how.read_optional()?;
-    match how.as_ref().map(|it| (it.how, it.signal)) {
-        None | Some((SIGEV_NONE, _) | (SIGEV_SIGNAL, ..=LAST_SIGNAL)) => {}
-        Some((SIGEV_THREAD, _)) => return Err(machine::unsupported("mq_notify with SIGEV_THREAD", Errno::EINVAL)),
+    let cookie = match how.as_ref().map(|it| (it.how, it.signal, it.value)) {
+        None | Some((SIGEV_NONE, ..) | (SIGEV_SIGNAL, ..=LAST_SIGNAL, _)) => None,
+        Some((SIGEV_THREAD, socket, bytes)) => {
+            let bytes = Ptr::new(bytes as usize).read()?;
+            Some(Cookie::new(&*thread.files().get(socket as i32)?, bytes)?)
+        }
         _ => return Err(Errno::EINVAL),
-    }
+    };
     let (_, descriptor) = find(thread, fd, |_| true)?;
     match (descriptor.queue.listening_process(), how) {
         (Some(_), Some(_)) => return Err(Errno::EBUSY),
         (Some(other), None) if other.pid != thread.process.pid => {}
         (_, how) => {
             descriptor.has_listener.set(how.is_some());
-            descriptor.queue.listener.replace(how.map(|how| Listener { process: Rc::downgrade(&thread.process), how }));
+            descriptor.queue.listener.replace(how.map(|how| Listener {
+                process: Rc::downgrade(&thread.process),
+                how,
+                cookie,
+            }));
         }
     }
     Ok(())

@@ -16,7 +16,6 @@ pub const IPC_STAT: u32 = 2;
 pub const IPC_INFO: u32 = 3;
 pub const READ: u32 = 4;
 pub const WRITE: u32 = 2;
-pub const MAX_OBJECTS: usize = 4096;
 
 /// Linux's `ipc64_perm`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -40,6 +39,8 @@ pub struct Object<T> {
 pub struct Registry<T> {
     objects: RefCell<BTreeMap<i32, Rc<Object<T>>>>,
     next_id: Cell<i32>,
+    /// How many objects it may have.
+    pub most: Cell<u64>,
 }
 
 /// The date, in the whole seconds that these objects report.
@@ -80,7 +81,7 @@ impl<T> Object<T> {
 
 impl<T> Default for Registry<T> {
     fn default() -> Self {
-        Self { objects: RefCell::default(), next_id: Cell::new(0) }
+        Self { objects: RefCell::default(), next_id: Cell::new(0), most: Cell::new(4096) }
     }
 }
 
@@ -99,7 +100,7 @@ impl<T> Registry<T> {
             Some((_, object)) if !fits(&object.body) => Err(Errno::EINVAL),
             Some((&id, object)) => object.require((flags >> 6 | flags >> 3 | flags) & 7).map(|()| id),
             None if key != IPC_PRIVATE && flags & IPC_CREAT == 0 => Err(Errno::ENOENT),
-            None if objects.len() >= MAX_OBJECTS || self.next_id.get() == i32::MAX => Err(Errno::ENOSPC),
+            None if objects.len() as u64 >= self.most.get() || self.next_id.get() == i32::MAX => Err(Errno::ENOSPC),
             None => {
                 let who = Credentials::effective();
                 let (uid, gid, mode) = (who.uid, who.gid, flags & 0o777);

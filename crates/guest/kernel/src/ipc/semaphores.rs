@@ -30,8 +30,8 @@ const SEM_STAT: u32 = 18;
 const SEM_INFO: u32 = 19;
 const SEM_STAT_ANY: u32 = 20;
 const MAX_VALUE: i32 = 32_767;
-const MAX_SET_LEN: usize = 32_000;
-const MAX_OPERATIONS: usize = 500;
+/// An operation names its semaphore in 16 bits.
+const MAX_SET_LEN: u64 = 1 << 16;
 
 /// Linux's `sembuf`.
 #[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes)]
@@ -114,18 +114,25 @@ pub fn undo_changes(namespace: &IpcNamespace, process: &Process) {
 }
 
 fn semget(thread: &Thread, key: i32, len: i32, flags: u32) -> Result<i32> {
-    let len = usize::try_from(len).ok().filter(|&len| len <= MAX_SET_LEN).ok_or(Errno::EINVAL)?;
+    let IpcNamespace { semaphores: sets, limits, .. } = &*thread.namespaces().ipc;
+    let len =
+        u64::try_from(len).ok().filter(|&len| len <= limits.set_len.get().min(MAX_SET_LEN)).ok_or(Errno::EINVAL)?
+            as usize;
+    let in_use: usize = sets.all().iter().map(|set| set.body.len()).sum();
     let make = || match len {
         0 => Err(Errno::EINVAL),
+        _ if (in_use + len) as u64 > limits.semaphores.get() => Err(Errno::ENOSPC),
         _ => Ok(Set { semaphores: RefCell::new(vec![Semaphore::default(); len]), ..Set::default() }),
     };
-    thread.namespaces().ipc.semaphores.open(key, flags, |set| len <= set.len(), make)
+    sets.open(key, flags, |set| len <= set.len(), make)
 }
 
 fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, timeout: Ptr<Timespec>) -> Result<()> {
     let operations = match count as usize {
         0 => return Err(Errno::EINVAL),
-        count @ ..=MAX_OPERATIONS => operations.read_vec(count)?,
+        count if count as u64 <= thread.namespaces().ipc.limits.operations.get().min(MAX_SET_LEN) => {
+            operations.read_vec(count)?
+        }
         _ => return Err(Errno::E2BIG),
     };
     let deadline_ns = time::deadline_after(timeout.read_timeout_ns()?);
@@ -175,7 +182,7 @@ fn assign(object: &Object<Set>, first: usize, values: &[i32], pid: &Pid) -> Resu
 
 fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) -> Result {
     match command {
-        IPC_INFO | SEM_INFO => return summarize(&thread.namespaces().ipc.semaphores, command, argument.cast()),
+        IPC_INFO | SEM_INFO => return summarize(&thread.namespaces().ipc, command, argument.cast()),
         IPC_RMID | IPC_SET | IPC_STAT | GETPID..=SEM_STAT_ANY => {}
         _ => return Err(Errno::EINVAL),
     }
@@ -222,11 +229,13 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
 }
 
 /// Fills Linux's `seminfo` with the limits, and for `SEM_INFO` with what is in use.
-fn summarize(sets: &Registry<Set>, command: u32, to: Ptr<[u32; 10]>) -> Result {
-    let (all, most, value) = (sets.all(), MAX_OBJECTS * MAX_SET_LEN, MAX_VALUE as usize);
+fn summarize(namespace: &IpcNamespace, command: u32, to: Ptr<[u32; 10]>) -> Result {
+    let (sets, value) = (&namespace.semaphores, MAX_VALUE as usize);
+    let (all, [set_len, most, operations, most_sets]) =
+        (sets.all(), namespace.semaphore_limits().map(|it| it.get() as usize));
     let [used, total] =
         if command == SEM_INFO { [all.len(), all.iter().map(|set| set.body.len()).sum()] } else { [20, value] };
-    let info = [most, MAX_OBJECTS, most, most, MAX_SET_LEN, MAX_OPERATIONS, MAX_OPERATIONS, used, value, total];
+    let info = [most, most_sets, most, most, set_len, operations, operations, used, value, total];
     to.write(&info.map(|figure| figure as u32)).and(Ok(sets.highest_id()))
 }
 
@@ -235,9 +244,4 @@ pub fn table(thread: &Thread) -> String {
     thread.namespaces().ipc.semaphores.table("key semid perms nsems uid gid cuid cgid otime ctime", |set| {
         (vec![set.body.len() as u64], vec![set.body.operated_at.get(), set.changed_at.get()])
     })
-}
-
-/// `/proc/sys/kernel/sem`.
-pub fn limits() -> String {
-    format!("{MAX_SET_LEN}\t{}\t{MAX_OPERATIONS}\t{MAX_OBJECTS}\n", MAX_OBJECTS * MAX_SET_LEN)
 }

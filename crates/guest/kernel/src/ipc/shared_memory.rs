@@ -4,11 +4,11 @@ use super::registry::*;
 use crate::{
     file::OpenFile,
     fs,
-    mm::{AddressSpace, Extent, Mapping, Placement, Region, page_ceil, page_floor},
+    mm::{self, AddressSpace, Extent, Mapping, Placement, Region, page_floor},
     ns::{IpcNamespace, Pid},
     prelude::*,
 };
-use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
+use linux_raw_sys::general::{CAP_IPC_LOCK, PROT_EXEC, PROT_READ, PROT_WRITE, RLIMIT_MEMLOCK};
 
 pub const CALLS: &[Call] =
     calls![__NR_shmget => shmget, __NR_shmat => shmat, __NR_shmdt => shmdt, __NR_shmctl => shmctl];
@@ -18,6 +18,7 @@ const SHM_RND: u32 = 0o20000;
 const SHM_REMAP: u32 = 0o40000;
 const SHM_EXEC: u32 = 0o100000;
 const SHM_HUGETLB: u32 = 0o4000;
+const SHM_NORESERVE: u32 = 0o10000;
 /// In the mode: the segment goes when its last attachment does.
 const SHM_DEST: u32 = 0o1000;
 const SHM_LOCKED: u32 = 0o2000;
@@ -34,6 +35,8 @@ pub struct Segment {
     last_pid: RefCell<Pid>,
     attached_at: Cell<u64>,
     detached_at: Cell<u64>,
+    /// It has been attached since `shm_rmid_forced` was last written.
+    was_attached: Cell<bool>,
 }
 
 /// Linux's `shmid64_ds`.
@@ -63,26 +66,52 @@ impl Segment {
     }
 }
 
-/// The segments, without those that were removed and are no longer attached.
+/// The segments, without those that are due for removal and are no longer attached.
 fn segments(namespace: &IpcNamespace) -> &Registry<Segment> {
-    let is_in_use = |it: &Object<Segment>| it.permissions.get().mode & SHM_DEST == 0 || it.body.attachments() > 0;
-    namespace.segments.retain(is_in_use);
+    let is_abandoned = |segment: &Segment| {
+        segment.was_attached.get() || segment.creator_pid.thread().is_none_or(|creator| !creator.process.is_alive())
+    };
+    namespace.segments.retain(|Object { permissions, body, .. }| {
+        let is_due =
+            permissions.get().mode & SHM_DEST != 0 || namespace.limits.forces_removal.get() && is_abandoned(body);
+        !is_due || body.attachments() > 0
+    });
     &namespace.segments
 }
 
+/// Sets `shm_rmid_forced`.
+pub fn force_removal(namespace: &IpcNamespace, is_forced: bool) {
+    segments(namespace).all().iter().for_each(|it| it.body.was_attached.set(it.body.attachments() > 0));
+    namespace.limits.forces_removal.set(is_forced);
+    segments(namespace);
+}
+
 fn shmget(thread: &Thread, key: i32, size: usize, flags: u32) -> Result<i32> {
+    let namespace = &thread.namespaces().ipc;
+    let pages_in_use: usize = segments(namespace).all().iter().map(|it| it.body.size.div_ceil(PAGE)).sum();
     let make = || {
-        if size == 0 || size as u64 > Extent::BYTES {
+        if size == 0 || size as u64 > Extent::BYTES.min(namespace.limits.segment_bytes.get()) {
             return Err(Errno::EINVAL);
         }
-        if flags & SHM_HUGETLB != 0 {
+        if (pages_in_use + size.div_ceil(PAGE)) as u64 > namespace.limits.segment_pages.get() {
+            return Err(Errno::ENOSPC);
+        }
+        if flags & SHM_HUGETLB != 0 || flags & SHM_NORESERVE == 0 && mm::is_past_all_memory(size) {
             return Err(Errno::ENOMEM);
         }
         let file = fs::open_memory_file(format!("SYSV{key:08x}").as_bytes(), 0o600, 0, size as u64)?;
-        let (creator_pid, last_pid) = (thread.process.numbers.clone(), RefCell::default());
-        Ok(Segment { file, size, creator_pid, last_pid, attached_at: Cell::new(0), detached_at: Cell::new(0) })
+        let (last_pid, attached_at, detached_at, was_attached) = Default::default();
+        Ok(Segment {
+            file,
+            size,
+            creator_pid: thread.process.numbers.clone(),
+            last_pid,
+            attached_at,
+            detached_at,
+            was_attached,
+        })
     };
-    segments(&thread.namespaces().ipc).open(key, flags, |segment| size <= segment.size, make)
+    namespace.segments.open(key, flags, |segment| size <= segment.size, make)
 }
 
 fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
@@ -105,17 +134,21 @@ fn shmat(thread: &Thread, id: i32, address: usize, flags: u32) -> Result {
     }?;
     segment.last_pid.replace(thread.process.numbers.clone());
     segment.attached_at.set(date());
+    segment.was_attached.set(true);
     Ok(start)
 }
 
 fn shmdt(thread: &Thread, address: usize) -> Result<()> {
     let space = AddressSpace::current();
-    let first = space.region_at(address).filter(|region| region.start == address && region.offset == 0);
-    let object = first
-        .and_then(|first| thread.namespaces().ipc.segments.all().into_iter().find(|object| object.body.backs(&first)));
-    let segment = &object.as_ref().ok_or(Errno::EINVAL)?.body;
-    let whole = address..address + page_ceil(segment.size);
-    for region in space.regions().into_iter().filter(|region| whole.contains(&region.start) && segment.backs(region)) {
+    // Any part of the attachment may have been unmapped, the first page too.
+    let mut parts = space.regions();
+    parts.retain(|region| {
+        address.is_multiple_of(PAGE) && region.start.checked_sub(address) == Some(region.offset as usize)
+    });
+    let objects = thread.namespaces().ipc.segments.all();
+    let object = parts.iter().find_map(|part| objects.iter().find(|object| object.body.backs(part)));
+    let segment = &object.ok_or(Errno::EINVAL)?.body;
+    for region in parts.into_iter().filter(|region| segment.backs(region)) {
         space.unmap(region.start..region.end)?;
     }
     segment.last_pid.replace(thread.process.numbers.clone());
@@ -142,8 +175,8 @@ fn shmctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
     let all = segments(namespace);
     match command {
         IPC_INFO => {
-            let most = MAX_OBJECTS as u64;
-            let limits = [Extent::BYTES, 1, most, most, most * Extent::BYTES / PAGE as u64, 0, 0, 0, 0];
+            let (most, limits) = (all.most.get(), &namespace.limits);
+            let limits = [limits.segment_bytes.get(), 1, most, most, limits.segment_pages.get(), 0, 0, 0, 0];
             argument.cast().write(&limits).and(Ok(all.highest_id()))
         }
         SHM_INFO => {
@@ -163,6 +196,11 @@ fn shmctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
             let mut permissions = object.permissions.get();
             match command {
                 IPC_RMID => (permissions.key, permissions.mode) = (IPC_PRIVATE, permissions.mode | SHM_DEST),
+                SHM_LOCK
+                    if thread.process.limit(RLIMIT_MEMLOCK).soft == 0 && !thread.credentials().can(CAP_IPC_LOCK) =>
+                {
+                    return Err(Errno::EPERM);
+                }
                 // Nothing is ever swapped out, so the mark is all that there is to a lock.
                 SHM_LOCK => permissions.mode |= SHM_LOCKED,
                 _ => permissions.mode &= !SHM_LOCKED,

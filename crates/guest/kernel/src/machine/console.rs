@@ -16,7 +16,7 @@ struct Console {
     never_changes: WaitQueue,
 }
 
-pub(super) fn open(stream: Stream) -> Rc<OpenFile> {
+pub fn open(stream: Stream) -> Rc<OpenFile> {
     OpenFile::new(Rc::new(Console { stream, inode: new_inode_number(), never_changes: WaitQueue::default() }), O_WRONLY)
 }
 

@@ -11,7 +11,7 @@ mod power;
 mod requests;
 mod turn;
 
-pub use console::report_assertions;
+pub use console::{open as open_console, report_assertions};
 pub use outbox::{
     base_used, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace, unsupported,
 };

@@ -4,7 +4,7 @@ use super::{
     AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, region::Wishes,
     space::map_on_host,
 };
-use crate::{machine, prelude::*, sched::measured, user::Sink, vfs};
+use crate::{machine, prelude::*, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
 use lockstep_platform::map;
@@ -59,8 +59,12 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
     if len == 0 || !offset.is_multiple_of(PAGE as u64) {
         return Err(Errno::EINVAL);
     }
-    let wishes =
-        Wishes { grows_down: flags & MAP_GROWSDOWN != 0, locked: flags & MAP_LOCKED != 0, ..Wishes::default() };
+    let wishes = Wishes {
+        grows_down: flags & MAP_GROWSDOWN != 0,
+        locked: flags & MAP_LOCKED != 0,
+        unreserved: flags & MAP_NORESERVE != 0,
+        ..Wishes::default()
+    };
     let validates = flags & MAP_TYPE == MAP_SHARED_VALIDATE;
     if wishes.grows_down && (shared || open.is_some()) || validates && open.is_none() {
         return Err(Errno::EINVAL);
@@ -89,8 +93,9 @@ fn mmap(thread: &Thread, address: usize, len: usize, protection: u32, flags: u32
         Some(_) => return Err(Errno::EACCES),
     })?;
     if wishes.locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE {
-        // As on Linux, a page that cannot be had is no error.
-        let _ = space.within(&pages(start, len)?).iter().try_for_each(locking::populate);
+        space.fill(&pages(start, len)?);
+    } else {
+        space.fill_if_locking(&pages(start, len)?);
     }
     Ok(start)
 }
@@ -108,7 +113,7 @@ fn mprotect(_: &Thread, address: usize, len: usize, protection: u32) -> Result<(
     if protection & PROT_GROWSDOWN != 0 {
         range.start = space.region_at(address).ok_or(Errno::ENOMEM)?.start;
     }
-    space.protect(range, protection & ACCESS)
+    space.protect(range.clone(), protection & ACCESS).map(|()| space.fill_if_locking(&range))
 }
 
 fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, target: usize) -> Result {
@@ -142,6 +147,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     space.check_growth(&region, new_len - old.len())?;
     if !fixed && !keeps_old && space.place(Placement::Exactly(old.end), new_len - old.len()).is_ok() {
         space.install(tail_of(address))?;
+        space.fill_if_locking(&(old.end..address + new_len));
         return Ok(address);
     }
     if !may_move {
@@ -157,6 +163,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     }
     space.record(grown(start));
     if keeps_old { map_on_host(&region) } else { space.unmap(old) }?;
+    space.fill_if_locking(&(start..start + new_len));
     Ok(start)
 }
 
@@ -193,7 +200,7 @@ fn brk(_: &Thread, wanted: usize) -> Result {
         && if wanted_end > mapped_end {
             let growth =
                 Mapping::anonymous(Placement::Exactly(mapped_end), wanted_end - mapped_end, PROT_READ | PROT_WRITE);
-            space.map(growth).is_ok()
+            space.map(growth).map(|_| space.fill_if_locking(&(mapped_end..wanted_end))).is_ok()
         } else {
             space.unmap(wanted_end..mapped_end).is_ok()
         };
@@ -251,24 +258,10 @@ fn msync(_: &Thread, address: usize, len: usize, flags: u32) -> Result<()> {
     to_flush.try_for_each(|part| part.file.as_deref().map_or(Ok(()), |file| vfs::sync_mapped(file, part.offsets())))
 }
 
-/// A file's pages are all in memory, whatever the host's cache holds of the base.
 fn mincore(_: &Thread, address: usize, len: usize, vector: Addr) -> Result<()> {
-    let range = pages(address, len)?;
-    for part in AddressSpace::current().covering(&range)? {
+    for part in AddressSpace::current().covering(&pages(address, len)?)? {
         for start in (part.start..part.end).step_by(PAGE * PAGE) {
-            let mut resident = vec![0; PAGE.min((part.end - start) / PAGE)];
-            if let Backing::File(extent) = &part.backing {
-                let in_file = extent.mappable_bytes().saturating_sub(part.offset_of(start)) as usize / PAGE;
-                resident.iter_mut().take(in_file).for_each(|page| *page = 1);
-            } else {
-                map::residency(start, Sink::Kernel(&mut resident))?;
-                // The host may have swapped pages out.
-                for pages in resident.chunks_mut(u64::BITS as usize) {
-                    let bits = measured(|| pages.iter().rfold(0, |bits, page| bits << 1 | u64::from(page & 1)));
-                    pages.iter_mut().enumerate().for_each(|(nth, page)| *page = (bits >> nth & 1) as u8);
-                }
-            }
-            vector.at((start - address) / PAGE).write_slice(&resident)?;
+            vector.at((start - address) / PAGE).write_slice(&part.residency(start, PAGE)?)?;
         }
     }
     Ok(())

@@ -1,15 +1,48 @@
 //! Holding an address space to its process's limits as it grows.
 
-use super::{AddressSpace, Mapping, Placement, Region, space::MAPPINGS_TOP};
-use crate::prelude::*;
+use super::{AddressSpace, Backing, Mapping, Placement, Region, space::MAPPINGS_TOP};
+use crate::{
+    machine,
+    prelude::*,
+    system::{DEFAULT_MAX_MAP_COUNT, tuned},
+};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_NONE, RLIMIT_DATA, RLIMIT_STACK};
 
 /// How near a mapping that grows down may come to the one below it.
 const STACK_GAP_BYTES: usize = 1 << 20;
+/// A little under the host's default limit, which also counts the kernel's own mappings.
+const MAX_HOST_REGIONS: u64 = 65_000;
+
+/// Whether Linux would refuse to promise this much at once.
+pub fn is_past_all_memory(bytes: usize) -> bool {
+    bytes as u64 > machine::boot().memory_bytes && tuned(|it| &it.overcommit_memory) == 0
+}
+
+/// Whether a space with this many regions may have no more.
+pub(super) fn are_too_many(regions: usize) -> bool {
+    let (regions, allowed) = (regions as u64, tuned(|it| &it.max_map_count));
+    if regions >= MAX_HOST_REGIONS && allowed > DEFAULT_MAX_MAP_COUNT {
+        machine::unsupported("more than 65,000 mappings", Errno::ENOMEM);
+    }
+    regions > allowed || regions >= MAX_HOST_REGIONS
+}
+
+/// Whether the machine's memory must back a region. The first stack is mapped whole, where on Linux it would grow.
+fn is_promised(region: &Region) -> bool {
+    let is_memory = if region.shared { matches!(region.backing, Backing::Shared(_)) } else { region.is_writable() };
+    is_memory && !region.wishes.unreserved && region.end <= MAPPINGS_TOP
+}
 
 impl AddressSpace {
-    /// Holds a region to the limits on data and on locked memory, in place of whatever is where it goes.
+    /// A child process needs the same promises again.
+    pub fn check_copy(&self) -> Result<()> {
+        let is_copied = |region: &&Region| is_promised(region) && !region.shared && !region.wishes.omit_on_fork;
+        let largest = self.regions.borrow().iter().filter(is_copied).map(Region::bytes).max();
+        if largest.is_some_and(is_past_all_memory) { Err(Errno::ENOMEM) } else { Ok(()) }
+    }
+
+    /// Holds a region to the machine's size and the limits on data and on locked memory, in place of whatever is where it goes.
     pub(super) fn check_room(&self, region: &Region) -> Result<()> {
         self.check_limits(region, &(region.start..region.end), region.bytes())
     }
@@ -23,7 +56,9 @@ impl AddressSpace {
         let is_data = |region: &Region| {
             region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= MAPPINGS_TOP
         };
-        if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len) {
+        if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len)
+            || is_promised(region) && is_past_all_memory(len)
+        {
             return Err(Errno::ENOMEM);
         }
         if region.wishes.locked && self.locks_too_much(replaced, len) { Err(Errno::EAGAIN) } else { Ok(()) }

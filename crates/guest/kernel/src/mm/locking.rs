@@ -25,6 +25,24 @@ impl AddressSpace {
         self.regions.borrow().iter().filter(|region| region.wishes.locked).map(Region::bytes).sum()
     }
 
+    /// Brings a range's pages in. As on Linux, one that cannot be had is no error.
+    pub(super) fn fill(&self, range: &Range<usize>) {
+        // By twice its memory the member has run out, and the host needs no more proof.
+        let mut room = 2 * crate::machine::boot().memory_bytes as usize;
+        for region in self.within(range).iter().filter(|region| region.protection != PROT_NONE) {
+            let part = region.clipped(&(region.start..region.start.saturating_add(room)));
+            room -= if region.is_writable() { part.bytes() } else { 0 };
+            let _ = populate(&part);
+        }
+    }
+
+    /// The same for pages that have just become usable, if `mlockall` has asked for it.
+    pub(super) fn fill_if_locking(&self, range: &Range<usize>) {
+        if self.locks_new_mappings.get().is_some_and(|flags| flags & MCL_ONFAULT == 0) {
+            self.fill(range);
+        }
+    }
+
     fn mark(&self, regions: Vec<Region>, locked: bool) {
         for region in regions.into_iter().filter(|region| region.wishes.locked != locked) {
             self.record(Region { wishes: Wishes { locked, ..region.wishes }, ..region });
@@ -73,7 +91,7 @@ fn munlock(_: &Thread, address: usize, len: usize) -> Result<()> {
     Ok(())
 }
 
-/// It brings no pages in: here a process's stacks are mapped whole, where on Linux they would be small.
+/// The first stack is left out: here it is mapped whole, where on Linux it would be small.
 fn mlockall(thread: &Thread, flags: u32) -> Result<()> {
     if flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0 || flags & !MCL_ONFAULT == 0 {
         return Err(Errno::EINVAL);
@@ -88,14 +106,17 @@ fn mlockall(thread: &Thread, flags: u32) -> Result<()> {
             return Err(Errno::ENOMEM);
         }
         space.mark(space.regions().iter().filter(is_counted).cloned().collect(), true);
+        if flags & MCL_ONFAULT == 0 {
+            space.fill(&(0..super::space::MAPPINGS_TOP));
+        }
     }
-    space.locks_new_mappings.set(flags & MCL_FUTURE != 0);
+    space.locks_new_mappings.set(Some(flags).filter(|flags| flags & MCL_FUTURE != 0));
     Ok(())
 }
 
 fn munlockall(_: &Thread) -> Result<()> {
     let space = AddressSpace::current();
-    space.locks_new_mappings.set(false);
+    space.locks_new_mappings.set(None);
     space.mark(space.regions(), false);
     Ok(())
 }

@@ -9,6 +9,7 @@ mod limits;
 mod locking;
 pub mod patch;
 mod region;
+mod residency;
 mod space;
 mod view;
 mod window;
@@ -16,6 +17,7 @@ mod window;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{admit_stores, note_missing_page, serve_fault};
 pub use layers::freeze_store;
+pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};
 

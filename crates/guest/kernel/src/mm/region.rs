@@ -21,6 +21,8 @@ pub struct Wishes {
     pub omit_on_fork: bool,
     pub grows_down: bool,
     pub locked: bool,
+    /// `MAP_NORESERVE`: it may be larger than the machine.
+    pub unreserved: bool,
 }
 
 /// A run of pages that are all alike.

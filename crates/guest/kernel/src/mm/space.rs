@@ -1,7 +1,9 @@
 //! An address space: a host process, and the record of what it maps.
 
 use super::{
-    Backing, Region, counter, page_ceil,
+    Backing, Region, counter,
+    limits::are_too_many,
+    page_ceil,
     region::{Regions, Wishes},
     view,
     window::SharedMemory,
@@ -21,10 +23,8 @@ pub const STACK_TOP: usize = GUEST_END - PAGE;
 /// Mappings are placed downward from here, which leaves a gigabyte for the stack.
 pub(super) const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1);
 const LOWEST_ADDRESS: usize = 0x1_0000;
-/// A little under the host's default limit, which also counts the kernel's own mappings.
-const MAX_REGIONS: usize = 65_000;
-/// Cutting one in two is refused a little later, so that a call that has begun can finish.
-const MAX_CUT_REGIONS: usize = MAX_REGIONS + 8;
+/// Cutting a region in two is refused this much later than a new one, so that a call that has begun can finish.
+const SPARE_REGIONS: usize = 8;
 
 static SPACES: Global<RefCell<Vec<Weak<AddressSpace>>>> = Global::new(RefCell::new(Vec::new()));
 
@@ -93,8 +93,8 @@ pub struct AddressSpace {
     pub(super) counters: RefCell<Vec<counter::Planted>>,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
-    /// `mlockall` has asked for new mappings to be locked.
-    pub(super) locks_new_mappings: Cell<bool>,
+    /// The flags of the `mlockall` that has asked for new mappings to be locked.
+    pub(super) locks_new_mappings: Cell<Option<u32>>,
     /// How many runs of its shared mappings have been made writable, since all were last read-only.
     pub(super) openings: Cell<u32>,
     pub(super) traps: super::patch::TrapCounts,
@@ -137,7 +137,7 @@ impl AddressSpace {
     pub fn clear(&self) -> Result<()> {
         self.counters.take();
         self.stub_rooms.take();
-        self.locks_new_mappings.set(false);
+        self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
 
@@ -149,7 +149,7 @@ impl AddressSpace {
             stub_rooms: RefCell::default(),
             counters: RefCell::default(),
             outdated: RefCell::default(),
-            locks_new_mappings: Cell::new(false),
+            locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
             traps: Default::default(),
         });
@@ -233,7 +233,7 @@ impl AddressSpace {
         let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
         let replaced = if let Placement::Replace(start) = placement { at(start) } else { 0..0 };
         let start = match placement {
-            _ if regions.count() >= MAX_REGIONS || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => None,
+            _ if are_too_many(regions.count()) || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => None,
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
             Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
             Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
@@ -257,7 +257,7 @@ impl AddressSpace {
         if shared && matches!(backing, Backing::Zero) {
             (backing, offset) = (Backing::Shared(SharedMemory::new()?), 0);
         }
-        wishes.locked |= self.locks_new_mappings.get();
+        wishes.locked |= self.locks_new_mappings.get().is_some();
         let region =
             Region { start, end, protection, shared, may_write, backing, offset, file, borrows: false, wishes };
         let region = with_protection(region, protection);
@@ -291,7 +291,7 @@ impl AddressSpace {
     /// Refuses to cut the region at `address` if there are too many, before the host would.
     fn check_cut(&self, address: usize, is_cut: impl Fn(&Region) -> bool) -> Result<()> {
         let regions = self.regions.borrow();
-        if regions.count() >= MAX_CUT_REGIONS && regions.at(address).is_some_and(is_cut) {
+        if regions.at(address).is_some_and(is_cut) && are_too_many(regions.count().saturating_sub(SPARE_REGIONS)) {
             Err(Errno::ENOMEM)
         } else {
             Ok(())

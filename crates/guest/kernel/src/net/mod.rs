@@ -10,9 +10,11 @@ mod netlink;
 mod network;
 mod options;
 mod proc_files;
+mod sock_diag;
 mod socket;
 mod unix;
 
+pub use netlink::Cookie;
 pub use network::{Network, flush, only_notes_acks, power_off, receive};
 pub use proc_files::PROC_FILES;
 pub use unix::Names as UnixNames;

@@ -31,7 +31,10 @@ const REPLY_COST_BYTES: usize = 832;
 /// Serves the requests of one datagram.
 type Protocol = fn(&Netlink, &[u8]);
 
-const PROTOCOLS: &[(u32, Protocol)] = &[(NETLINK_ROUTE, |socket, datagram| socket.serve_each(datagram, serve_route))];
+const PROTOCOLS: &[(u32, Protocol)] = &[
+    (NETLINK_ROUTE, |socket, datagram| socket.serve_each(datagram, serve_route)),
+    (NETLINK_SOCK_DIAG, |socket, datagram| socket.serve_each(datagram, super::sock_diag::serve)),
+];
 
 struct Netlink {
     this: Weak<Self>,
@@ -72,6 +75,24 @@ pub(super) fn announce_changes() {
         for Message { kind, body } in changes {
             socket.post(|| vec![Header::default().message(kind, 0, &body)]);
         }
+    }
+}
+
+/// What `mq_notify` sends to a socket, for the C library to start a thread on. It says whether a message came.
+pub struct Cookie {
+    socket: Rc<Netlink>,
+    bytes: [u8; 32],
+}
+
+impl Cookie {
+    pub fn new(socket: &crate::file::OpenFile, bytes: [u8; 32]) -> Result<Self> {
+        let family: Rc<dyn core::any::Any> = socket.downcast::<SocketFile>().ok_or(Errno::ENOTSOCK)?.family.clone();
+        Ok(Self { socket: family.downcast().or(Err(Errno::EINVAL))?, bytes })
+    }
+
+    pub fn send(mut self, has_message: bool) {
+        self.bytes[31] = if has_message { 1 } else { 2 };
+        self.socket.post(|| vec![self.bytes.into()]);
     }
 }
 

@@ -36,9 +36,13 @@ fn words(ip: IpAddr) -> String {
 }
 
 fn sockets(network: &Network, wanted_family: IpFamily, wanted_protocol: Protocol) -> String {
-    let mut text = String::from(
-        "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n",
-    );
+    // `lsof` goes by these headings.
+    let ends = match wanted_family {
+        IpFamily::V4 => "local_address rem_address  ",
+        IpFamily::V6 => "local_address                         remote_address                       ",
+    };
+    let mut text = format!("  sl  {ends} st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n");
+    let held = super::sock_diag::held_sockets(network);
     let endpoint = |address: SocketAddr| {
         let ip = if wanted_family == IpFamily::V6 { as_v6(address.ip()).into() } else { address.ip() };
         format!("{}:{:04X}", words(ip), address.port())
@@ -49,9 +53,10 @@ fn sockets(network: &Network, wanted_family: IpFamily, wanted_protocol: Protocol
         let Summary { id, local, peer, state, send_queue, receive_queue, .. } = socket;
         let (local, peer) = (endpoint(local), endpoint(peer.unwrap_or((wanted_family.unspecified(), 0).into())));
         let (state, inode) = (state as u8, network.inode_of(id));
+        let uid = held.get(&inode).map_or(0, |file| file.common.uid);
         format!(
             "{slot:4}: {local} {peer} {state:02X} {send_queue:08X}:{receive_queue:08X} \
-             00:00000000 00000000     0        0 {inode} 1 0000000000000000\n"
+             00:00000000 00000000 {uid:5}        0 {inode} 1 0000000000000000\n"
         )
     }));
     text

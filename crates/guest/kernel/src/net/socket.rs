@@ -65,6 +65,8 @@ pub struct Common {
     pub kind: Kind,
     pub namespace: Rc<NetNamespace>,
     pub inode: u64,
+    /// Who made it.
+    pub uid: u32,
     pub queue: WaitQueue,
     pub settings: RefCell<Settings>,
 }
@@ -80,6 +82,7 @@ impl Common {
             kind,
             namespace,
             inode: new_inode_number(),
+            uid: process::try_current().map_or(0, |thread| thread.credentials().uid.fs),
             queue: WaitQueue::default(),
             settings: settings.into(),
         })
@@ -339,7 +342,7 @@ impl File for SocketFile {
     }
 
     fn stat(&self) -> Result<Stat> {
-        Ok(Stat::anonymous(self.common.inode, S_IFSOCK | 0o777))
+        Ok(Stat { uid: self.common.uid, ..Stat::anonymous(self.common.inode, S_IFSOCK | 0o777) })
     }
 
     fn name(&self) -> Vec<u8> {

@@ -1,7 +1,13 @@
 //! A namespace of any kind, as a file refers to one.
 
-use super::{CgroupNamespace, IpcNamespace, Namespaces, NetNamespace, PidNamespace, UtsNamespace};
-use crate::{file::new_inode_number, prelude::*, vfs::MountNamespace};
+use super::{CgroupNamespace, IpcNamespace, Namespaces, NetNamespace, PidNamespace, UserNamespace, UtsNamespace};
+use crate::{
+    file::new_inode_number,
+    fs,
+    prelude::*,
+    process,
+    vfs::{self, MountNamespace},
+};
 use core::cell::OnceCell;
 use linux_raw_sys::general::*;
 
@@ -16,6 +22,7 @@ pub enum Namespace {
     Mount(Rc<MountNamespace>),
     Net(Rc<NetNamespace>),
     Pid(Rc<PidNamespace>),
+    User(Rc<UserNamespace>),
     Uts(Rc<UtsNamespace>),
 }
 
@@ -28,6 +35,7 @@ impl Namespace {
             Self::Mount(it) => ("mnt", CLONE_NEWNS, &it.identity),
             Self::Net(it) => ("net", CLONE_NEWNET, &it.identity),
             Self::Pid(it) => ("pid", CLONE_NEWPID, &it.identity),
+            Self::User(it) => ("user", CLONE_NEWUSER, &it.identity),
             Self::Uts(it) => ("uts", CLONE_NEWUTS, &it.identity),
         }
     }
@@ -41,15 +49,22 @@ impl Namespace {
     }
 
     /// Serves an `ioctl` on its file.
-    pub fn control(&self, request: u32) -> Result {
-        use linux_raw_sys::ioctl::{NS_GET_NSTYPE, NS_GET_OWNER_UID, NS_GET_PARENT};
-        match request {
-            NS_GET_NSTYPE => Ok(self.flag() as usize),
-            // Only user namespaces have owners, and only they and PID namespaces have parents.
-            NS_GET_OWNER_UID => Err(Errno::EINVAL),
-            NS_GET_PARENT if !matches!(self, Self::Pid(_)) => Err(Errno::EINVAL),
-            _ => Err(Errno::ENOTTY),
-        }
+    pub fn control(&self, request: u32, argument: Addr) -> Result {
+        use linux_raw_sys::ioctl::{NS_GET_NSTYPE, NS_GET_OWNER_UID, NS_GET_PARENT, NS_GET_USERNS};
+        let thread = process::current();
+        let related = match (request, self) {
+            (NS_GET_NSTYPE, _) => return Ok(self.flag() as usize),
+            (NS_GET_OWNER_UID, Self::User(_)) => return argument.cast().write(&0_u32).and(Ok(0)),
+            (NS_GET_USERNS | NS_GET_PARENT, Self::User(_)) => None,
+            (NS_GET_USERNS, _) => Some(Self::User(thread.namespaces().user.clone())),
+            (NS_GET_PARENT, Self::Pid(pid)) => {
+                pid.parent().filter(|parent| thread.process.pid_namespace().contains(parent)).map(Self::Pid)
+            }
+            (NS_GET_OWNER_UID | NS_GET_PARENT, _) => return Err(Errno::EINVAL),
+            _ => return Err(Errno::ENOTTY),
+        };
+        let open = vfs::open_path(fs::place_of_namespace(related.ok_or(Errno::EPERM)?), O_RDONLY)?;
+        Ok(thread.files().install(open, true)? as usize)
     }
 
     pub fn inode_number(&self) -> u64 {
@@ -64,10 +79,10 @@ impl Namespace {
 
 impl Namespaces {
     /// Those of a thread with this set, whose own numbers are in `pid`.
-    pub fn each(&self, pid: &Rc<PidNamespace>) -> [Namespace; 6] {
-        let Self { cgroup, ipc, mount, net, uts, .. } = self.clone();
+    pub fn each(&self, pid: &Rc<PidNamespace>) -> [Namespace; 7] {
+        let Self { cgroup, ipc, mount, net, user, uts, .. } = self.clone();
         use Namespace::*;
-        [Cgroup(cgroup), Ipc(ipc), Mount(mount), Net(net), Pid(pid.clone()), Uts(uts)]
+        [Cgroup(cgroup), Ipc(ipc), Mount(mount), Net(net), Pid(pid.clone()), User(user), Uts(uts)]
     }
 
     pub(super) fn set(&mut self, namespace: Namespace) {
@@ -77,6 +92,7 @@ impl Namespaces {
             Namespace::Mount(new) => self.mount = new,
             Namespace::Net(new) => self.net = new,
             Namespace::Pid(new) => self.pid = new,
+            Namespace::User(new) => self.user = new,
             Namespace::Uts(new) => self.uts = new,
         }
     }

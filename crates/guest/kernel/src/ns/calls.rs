@@ -74,6 +74,8 @@ fn setns(thread: &Thread, fd: i32, flags: u32) -> Result<()> {
     let mut changes_mounts = false;
     for target in targets {
         match &target {
+            // Linux lets nobody enter the one that it is in.
+            Namespace::User(_) => return Err(Errno::EINVAL),
             Namespace::Mount(_) if !thread.credentials().can(CAP_SYS_CHROOT) => return Err(Errno::EPERM),
             Namespace::Mount(_) if thread.shares_fs() => return Err(Errno::EINVAL),
             Namespace::Mount(_) => changes_mounts = true,

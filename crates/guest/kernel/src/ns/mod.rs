@@ -9,6 +9,7 @@ mod cgroup;
 mod ipc;
 mod net;
 mod pid;
+mod user;
 mod uts;
 
 pub use any::{Identity, Namespace};
@@ -17,6 +18,7 @@ pub use cgroup::CgroupNamespace;
 pub use ipc::IpcNamespace;
 pub use net::NetNamespace;
 pub use pid::{INIT_PID, Pid, PidNamespace};
+pub use user::UserNamespace;
 pub use uts::UtsNamespace;
 
 use crate::{fs, machine, prelude::*, process, vfs::MountNamespace};
@@ -32,6 +34,7 @@ pub struct Namespaces {
     pub net: Rc<NetNamespace>,
     /// Where the thread's children are born.
     pub pid: Rc<PidNamespace>,
+    pub user: Rc<UserNamespace>,
     pub uts: Rc<UtsNamespace>,
 }
 
@@ -69,6 +72,7 @@ pub fn power_on() {
         mount: fs::initial_namespace(),
         net,
         pid: Rc::new(PidNamespace::initial(LAST_ID.get())),
+        user: Rc::default(),
         uts,
     })));
 }

@@ -54,6 +54,10 @@ impl PidNamespace {
         if child.level > MAX_LEVEL { Err(Errno::ENOSPC) } else { Ok(Rc::new(child)) }
     }
 
+    pub(super) fn parent(&self) -> Option<Rc<Self>> {
+        self.parent.clone()
+    }
+
     pub fn is_initial(&self) -> bool {
         self.level == 0
     }

@@ -107,6 +107,7 @@ fn start(thread: &Thread, request: Request) -> Result<u32> {
     let child = Thread::spawn(pid, process, inheritance, move |_| _ = told.write_optional(&own_tid));
     crate::system::set_scheduling(&child, thread.scheduling.get().for_child(thread.task.timer_slack_ns.get()));
     child.seccomp.replace(thread.seccomp.borrow().clone());
+    child.keyrings.replace(thread.keyrings.borrow().inherited(request.has(CLONE_THREAD)));
     child.signals.inherit(&thread.signals, !request.has(CLONE_VM) || request.has(CLONE_VFORK));
     if request.has(CLONE_CHILD_CLEARTID) {
         child.futex.clear_on_exit.set(request.child_tid);
@@ -162,7 +163,7 @@ fn inherit(thread: &Thread, request: &Request, group: &Rc<Cgroup>) -> Result<Inh
     let space = AddressSpace::current();
     Ok(Inheritance {
         context,
-        space: Some(if request.has(CLONE_VM) { space } else { space.fork()? }),
+        space: Some(if request.has(CLONE_VM) { space } else { space.check_copy().and_then(|()| space.fork())? }),
         files: if request.has(CLONE_FILES) { thread.files() } else { thread.files().duplicate() },
         fs,
         credentials: thread.credentials(),

@@ -86,6 +86,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     process.options.reset_for_exec(credentials.acts_otherwise(&thread.credentials()));
     thread.credentials.replace(Rc::new(credentials));
     thread.set_name(invocation.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default());
+    thread.keyrings.replace_with(|own| own.inherited(false));
     thread.signals.reset_for_exec();
     process.signals.reset_for_exec();
     process.program.replace(Some(Rc::new(program)));

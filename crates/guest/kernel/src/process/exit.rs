@@ -77,7 +77,8 @@ pub(super) fn end_thread(thread: &Thread) {
         ipc::undo_changes(&thread.namespaces().ipc, process);
         end_process(process, status);
     }
-    // A zombie keeps no namespace alive.
+    // A zombie keeps no key or namespace alive.
+    thread.keyrings.take();
     thread.namespaces.replace(ns::initial());
     process.endings.notify(Events::IN);
 }

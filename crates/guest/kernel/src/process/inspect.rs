@@ -49,6 +49,16 @@ impl Thread {
         self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
     }
 
+    pub fn require_may_inspect(&self, target: &Self) -> Result<()> {
+        if target.process.pid == self.process.pid {
+            return Ok(());
+        }
+        if target.process.options.is_undumpable.get() {
+            self.credentials().require(CAP_SYS_PTRACE)?;
+        }
+        self.credentials().require_control_of(&target.credentials(), CAP_SYS_PTRACE)
+    }
+
     pub fn is_traced(&self) -> bool {
         self.tracing.tracer.borrow().strong_count() > 0
     }
@@ -121,10 +131,7 @@ pub fn open_files() -> Vec<Rc<OpenFile>> {
 pub(super) fn find_target(caller: &Thread, tid: u32) -> Result<Rc<Thread>> {
     let target = caller.process.find_thread(tid).filter(|target| !target.is_ending()).ok_or(Errno::ESRCH)?;
     crate::sched::note_inspected(&target.task);
-    if target.process.options.is_undumpable.get() && target.process.pid != caller.process.pid {
-        caller.credentials().require(CAP_SYS_PTRACE)?;
-    }
-    caller.credentials().require_control_of(&target.credentials(), CAP_SYS_PTRACE).and(Ok(target))
+    caller.require_may_inspect(&target).and(Ok(target))
 }
 
 fn ptrace(caller: &Thread, request: u32, tid: u32, address: usize, data: Addr) -> Result<()> {

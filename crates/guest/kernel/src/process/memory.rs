@@ -6,14 +6,10 @@ use crate::{
     mm::{Backing, Region},
     prelude::*,
     sched,
-    user::Sink,
 };
 use alloc::collections::BTreeSet;
 use linux_raw_sys::general::PROT_WRITE;
 use lockstep_platform::map;
-
-/// Of a longer mapping, only this much at each end is measured. Sanitizers map terabytes, which would take seconds.
-const MEASURED_END_BYTES: usize = 16 << 30;
 
 /// A sample stands for this much of its process's CPU time, in which it could touch a few MiB, and for this much cluster time.
 const SAMPLE_CPU_NS: u64 = 2_000_000;
@@ -96,21 +92,11 @@ impl Process {
         if regions.is_empty() {
             return 0;
         }
-        let mut pages = vec![0; 4096];
-        let mut count = 0;
         space.visit(|| {
-            for region in &regions {
-                let is_near_an_end =
-                    |start: &usize| (start - region.start).min(region.end - start) < MEASURED_END_BYTES;
-                for start in (region.start..region.end).step_by(pages.len() * PAGE).filter(is_near_an_end) {
-                    let len = pages.len().min((region.end - start) / PAGE);
-                    if map::residency(start, Sink::Kernel(&mut pages[..len])).is_ok() {
-                        count += pages[..len].iter().filter(|&&page| page & 1 != 0).count();
-                    }
-                }
-            }
-        });
-        count * PAGE
+            let bytes: usize = regions.iter().map(Region::measure_resident_bytes).sum();
+            // The host lists a page that was only read as resident, though it costs nothing. Its own count leaves those out.
+            if regions.iter().all(|region| !region.shared) { bytes.min(map::peak_resident_bytes()) } else { bytes }
+        })
     }
 
     /// The most resident bytes that any measurement has found, this one included.

@@ -11,7 +11,7 @@ use crate::{
     prelude::*,
     sched::{self, Task, TaskKind, WaitQueue, clock},
     signal::{ProcessSignals, ThreadSignals},
-    system::{Options, Scheduling, seccomp::Seccomp},
+    system::{Options, Scheduling, keys::Keyrings, seccomp::Seccomp},
     vfs,
 };
 use linux_raw_sys::general::*;
@@ -191,6 +191,7 @@ pub struct Thread {
     pub signals: ThreadSignals,
     pub scheduling: Cell<Scheduling>,
     pub seccomp: RefCell<Seccomp>,
+    pub keyrings: RefCell<Keyrings>,
     pub futex: FutexState,
     /// Borrowed while the program runs.
     pub context: RefCell<UserContext>,
@@ -231,6 +232,7 @@ impl Thread {
                 signals: ThreadSignals::default(),
                 scheduling: Cell::default(),
                 seccomp: RefCell::default(),
+                keyrings: RefCell::default(),
                 futex: FutexState::default(),
                 context: from.context.into(),
                 ending: Cell::new(false),

@@ -219,6 +219,9 @@ pub struct Notification {
 
 fn timer_create(thread: &Thread, clock: i32, event: Ptr<Notification>, id_out: Ptr<u32>) -> Result<()> {
     let (process, timers) = (&thread.process, &thread.process.signals.timers);
+    if matches!(clock as u32, CLOCK_MONOTONIC_RAW | CLOCK_REALTIME_COARSE | CLOCK_MONOTONIC_COARSE) {
+        return Err(Errno::EOPNOTSUPP);
+    }
     let base = Clock::from_id(clock)
         .map_or_else(|| CpuClock::from_id(thread, clock).map(Base::Cpu), |it| Ok(Base::Elapsed(it)))?;
     let id = timers.next_id.get();

@@ -1,7 +1,7 @@
 //! The machine's names, size and randomness.
 
 use crate::{
-    entropy, fs, machine, ns,
+    entropy, fs, machine,
     prelude::*,
     process,
     time::{Clock, SECOND_NS},
@@ -19,15 +19,7 @@ pub const CALLS: &[Call] = calls![
 /// The Linux whose calls a guest offers.
 pub const RELEASE: &str = "6.1.0-lockstep";
 pub const VERSION: &str = "#1 SMP";
-const MAX_NAME_BYTES: usize = 64;
-
-pub fn host_name() -> Vec<u8> {
-    ns::current().uts.host_name.borrow().clone()
-}
-
-pub fn domain_name() -> Vec<u8> {
-    ns::current().uts.domain_name.borrow().clone()
-}
+pub const MAX_NAME_BYTES: usize = 64;
 
 fn rename(thread: &Thread, which: &RefCell<Vec<u8>>, name: Addr, len: usize) -> Result<()> {
     thread.credentials().require(CAP_SYS_ADMIN)?;
@@ -39,7 +31,8 @@ fn rename(thread: &Thread, which: &RefCell<Vec<u8>>, name: Addr, len: usize) -> 
 }
 
 fn uname(thread: &Thread, to: Ptr<[[u8; MAX_NAME_BYTES + 1]; 6]>) -> Result<()> {
-    let (host, domain) = (host_name(), domain_name());
+    let uts = thread.namespaces().uts.clone();
+    let (host, domain) = (uts.host_name.borrow(), uts.domain_name.borrow());
     let names: [&[u8]; 6] =
         [b"Linux", &host, RELEASE.as_bytes(), VERSION.as_bytes(), thread.process.options.machine_name(), &domain];
     let pad =

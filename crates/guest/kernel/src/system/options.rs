@@ -38,6 +38,8 @@ pub struct Options {
     /// What it is sent when the thread that made it ends, or zero.
     pub parent_death_signal: Cell<u32>,
     pub is_undumpable: Cell<bool>,
+    /// The session whose controlling terminal it has given up, or zero.
+    pub session_without_terminal: Cell<u32>,
     /// The commands of `membarrier` that it has registered for.
     pub(super) barriers: Cell<u32>,
     /// It is only read back, since a guest has no huge pages to avoid.

@@ -110,16 +110,23 @@ struct Timex {
     pulse_statistics: [i64; 14],
 }
 
-/// Reports a clock that is synchronized and has no error, as indeed it has none against its peers.
-fn adjtimex(_: &Thread, timex: Ptr<Timex>) -> Result<()> {
+/// A member's clock is synchronized with its peers', and has no error, until a fault steps it.
+fn adjtimex(_: &Thread, timex: Ptr<Timex>) -> Result<u32> {
     const ADJ_OFFSET_SS_READ: u32 = 0xa001;
+    const STA_UNSYNC: i64 = 0x40;
+    const TIME_ERROR: u32 = 5;
+    const MOST_ERROR_US: i64 = 16_000_000;
     let modes @ (0 | ADJ_OFFSET_SS_READ) = timex.cast().read()? else { return refuse_to_set() };
+    let (corrections, state) = match clock::epoch_ns() == machine::boot().true_epoch_ns {
+        true => ([0; 5], 0),
+        false => ([0, 0, MOST_ERROR_US, MOST_ERROR_US, STA_UNSYNC], TIME_ERROR),
+    };
     let time = Timeval::from_ns(Clock::Real.now_ns());
     let fixed = Timex { time_constant: 2, precision_us: 1, tolerance: 500 << 16, tick_us: 10_000, ..Timex::default() };
-    timex.write(&Timex { modes: modes.into(), time, ..fixed })
+    timex.write(&Timex { modes: modes.into(), corrections, time, ..fixed }).and(Ok(state))
 }
 
-fn clock_adjtime(thread: &Thread, id: i32, timex: Ptr<Timex>) -> Result<()> {
+fn clock_adjtime(thread: &Thread, id: i32, timex: Ptr<Timex>) -> Result<u32> {
     read(id)?;
     if id as u32 == CLOCK_REALTIME { adjtimex(thread, timex) } else { Err(Errno::EOPNOTSUPP) }
 }

@@ -5,6 +5,7 @@ use super::{
     tree::{Body, Directory, Inode, Name},
 };
 use crate::{
+    file::File,
     prelude::*,
     sched::{Events, WaitQueue},
 };
@@ -29,6 +30,7 @@ pub trait Generator: core::any::Any {
     }
 }
 
+type Open = Box<dyn Fn() -> Result<Rc<dyn File>>>;
 type Accept = Box<dyn Fn(&mut Reader) -> Result>;
 
 /// A file whose contents are made when it is read. Its state is whatever its closures hold.
@@ -37,6 +39,7 @@ pub struct Text {
     accept: Option<Accept>,
     pub(super) changes: Option<Rc<Changes>>,
     pub(super) is_terminal: bool,
+    pub(super) open: Option<Open>,
 }
 
 /// Tells those who poll or watch a generated file that it changed. It belongs to the state behind the file.
@@ -70,7 +73,12 @@ impl Changes {
 
 impl Text {
     pub fn new(make: impl Fn() -> Result<Vec<u8>> + 'static) -> Self {
-        Self { make: Box::new(make), accept: None, changes: None, is_terminal: false }
+        Self { make: Box::new(make), accept: None, changes: None, is_terminal: false, open: None }
+    }
+
+    /// One that is no text at all: each opening makes a file that behaves in its own way.
+    pub fn opened_by(open: impl Fn() -> Result<Rc<dyn File>> + 'static) -> Self {
+        Self { open: Some(Box::new(open)), ..Self::new(|| Err(Errno::EINVAL)) }
     }
 
     /// Each write is one whole request, of a page at most.
@@ -108,7 +116,7 @@ impl Text {
     }
 
     pub fn is_writable(&self) -> bool {
-        self.accept.is_some()
+        self.accept.is_some() || self.open.is_some()
     }
 
     pub fn write(&self, from: &mut Reader) -> Result {

@@ -263,8 +263,8 @@ impl File for Handle {
     fn ioctl(&self, _: &OpenFile, request: u32, argument: Addr) -> Result {
         match &self.inode().body {
             &Body::Device(device) => return dev::control(device, request, argument),
-            Body::Namespace(namespace) => return namespace.control(request),
             Body::Text(text) if text.is_terminal => return pty::answer_as_terminal(request, argument),
+            Body::Namespace(namespace) => return namespace.control(request, argument),
             _ => {}
         }
         let file = self.inode().regular().filter(|_| request == FIONREAD).ok_or(Errno::ENOTTY)?;

@@ -21,8 +21,6 @@ pub const CALLS: &[Call] = calls![
     __NR_inotify_rm_watch => remove_watch,
 ];
 
-pub const MAX_QUEUED_EVENTS: usize = 16_384;
-pub const MAX_WATCHES: usize = 65_536;
 const HEADER_BYTES: usize = size_of::<inotify_event>();
 
 /// The watched folders among those that are made anew at each lookup, by number.
@@ -72,7 +70,8 @@ impl Queue {
     fn push(&self, event: Event) {
         let mut events = self.events.borrow_mut();
         let overflow = Event { watch: -1, mask: IN_Q_OVERFLOW, cookie: 0, name: None };
-        let event = if events.len() < MAX_QUEUED_EVENTS { event } else { overflow };
+        let event =
+            if events.len() < crate::system::tuned(|it| &it.max_inotify_events) as usize { event } else { overflow };
         if events.back() != Some(&event) {
             events.push_back(event);
             drop(events);
@@ -175,7 +174,9 @@ fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
             watch.mask = if has(IN_MASK_ADD) { watch.mask | mask } else { mask };
             Ok(watch.id)
         }
-        None if queue.watched.borrow().len() >= MAX_WATCHES => Err(Errno::ENOSPC),
+        None if queue.watched.borrow().len() as u64 >= crate::system::tuned(|it| &it.max_inotify_watches) => {
+            Err(Errno::ENOSPC)
+        }
         None => {
             let id = queue.last_watch.get().checked_add(1).ok_or(Errno::ENOSPC)?;
             queue.last_watch.set(id);

@@ -65,6 +65,11 @@ fn find_in<'a>(folders: impl Iterator<Item = &'a Rc<Inode>>, name: &[u8]) -> Res
 }
 
 impl Layers {
+    /// Whether it is a folder with more than one layer.
+    pub(super) fn is_merged(&self) -> bool {
+        self.top().is_directory() && self.upper.get().iter().len() + self.lowers.len() > 1
+    }
+
     fn all(&self) -> impl Iterator<Item = &Rc<Inode>> {
         self.upper.get().into_iter().chain(&self.lowers)
     }

@@ -5,6 +5,7 @@ use super::{
     access::{EXECUTE, READ, WRITE},
     anchor::Anchor,
     context::Context,
+    generated::Text,
     handle::{self, Handle},
     layers,
     leases::break_leases,
@@ -118,6 +119,7 @@ pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
     let file: Rc<dyn File> = match &inode.body {
         _ if flags & O_PATH != 0 => Handle::new(path.clone()),
         Body::Fifo(fifo) => fifo.open(flags)?,
+        Body::Text(Text { open: Some(open), .. }) => open()?,
         Body::Socket => return Err(Errno::ENXIO),
         Body::Device(_) if inode.kind() == S_IFBLK => return Err(Errno::ENXIO),
         &Body::Device(device) if !dev::is_simple(device) => dev::open(device, &path, flags)?,

@@ -31,6 +31,10 @@ pub(super) const PTMX: u64 = device(5, 2);
 pub(super) const FIRST_TERMINAL: u64 = device(136, 0);
 const LAST_TERMINAL: u64 = device(143, 255);
 
+/// `/proc/devices`: the major numbers above, with Linux's names for them.
+pub(super) const DRIVERS: &str =
+    "Character devices:\n  1 mem\n  5 /dev/tty\n  5 /dev/ptmx\n128 ptm\n136 pts\n\nBlock devices:\n";
+
 const DEVICES: &[(&str, u64)] = &[
     ("null", NULL),
     ("zero", ZERO),

@@ -1,23 +1,31 @@
 //! `/proc`, and its folder for each process and thread.
 
 pub mod machine_files;
+mod memory_files;
 mod namespaces;
 mod process_files;
+mod settings;
+
+pub use namespaces::place_of_namespace;
+pub(super) use settings::BOOT_ID;
 
 use crate::{
     file::{FdTable, OpenFile},
     fs::network::Tables,
+    machine,
     ns::{self, PidNamespace},
     prelude::*,
     process::{self, INIT_PID, Process},
     vfs::{
         FileSystem, Path, Storage, Volume,
-        generated::{Generator, Text, folder, link, name_of, number_in, text},
+        generated::{Generator, Node, Table, Text, folder, link, name_of, number_in, text},
         location_of,
         tree::{Body, Name},
     },
 };
 use linux_raw_sys::general::{O_CLOEXEC, PROC_SUPER_MAGIC, S_IFLNK, SEEK_CUR};
+use lockstep_device::Stream;
+use memory_files::Addressed;
 use process_files::View;
 
 pub static PROC: FileSystem = FileSystem {
@@ -35,6 +43,13 @@ struct Root(Option<Rc<PidNamespace>>);
 
 /// The folder of process 1 in the initial namespace, which is the kernel.
 struct Kernel;
+
+/// The programs of images log to these, as they would to a container's output.
+const KERNELS_DESCRIPTORS: Table = Table(&[
+    ("0", Node::Link("/dev/null")),
+    ("1", Node::Entry(|| portal(location_of(&machine::open_console(Stream::Stdout))))),
+    ("2", Node::Entry(|| portal(location_of(&machine::open_console(Stream::Stderr))))),
+]);
 
 /// A thread that may have gone since its folder was opened.
 #[derive(Clone)]
@@ -91,13 +106,14 @@ impl Generator for Kernel {
         process_files::INIT
             .names()
             .into_iter()
-            .chain(["mountinfo", "mounts", "net", "ns", "root"].map(name_of))
+            .chain(["fd", "mountinfo", "mounts", "net", "ns", "root"].map(name_of))
             .collect()
     }
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let mounts = &ns::initial().mount;
         match name {
+            b"fd" => Some(folder(KERNELS_DESCRIPTORS)),
             b"mountinfo" => Some(mounts.info_file(mounts.root()).entry()),
             b"mounts" => Some(mounts.mounts_file(mounts.root()).entry()),
             b"net" => Some(folder(Tables(ns::initial().net.clone()))),
@@ -144,7 +160,8 @@ impl Subject {
 
 impl Generator for Subject {
     fn names(&self) -> Vec<Name> {
-        let others = ["cwd", "exe", "fd", "fdinfo", "mountinfo", "mounts", "net", "ns", "root", "task"];
+        let others =
+            ["cwd", "exe", "fd", "fdinfo", "mem", "mountinfo", "mounts", "net", "ns", "pagemap", "root", "task"];
         process_files::FILES.iter().map(|(name, _)| *name).chain(others).map(name_of).collect()
     }
 
@@ -165,6 +182,8 @@ impl Generator for Subject {
                     subject.living().map(|it| (it.namespaces(), it.process.pid_namespace().clone()))
                 }))
             }
+            b"mem" => Addressed::Contents.entry(self.thread.clone()),
+            b"pagemap" => Addressed::Pages.entry(self.thread.clone()),
             b"task" if self.view.is_process => folder(Threads(self.clone())),
             _ => {
                 let (_, make) = process_files::FILES.iter().find(|(other, _)| other.as_bytes() == name)?;

@@ -37,8 +37,11 @@ impl<F: Fn() -> Option<(Rc<Namespaces>, Rc<PidNamespace>)> + 'static> Generator 
 
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let (_, namespace) = self.all().into_iter().find(|(other, _)| other.as_bytes() == name)?;
-        let attributes = Attributes { links: 1, ..Attributes::new(S_IFREG | 0o444, 0) };
-        let inode = Inode::numbered(namespace.inode_number(), &VOLUME, attributes, Body::Namespace(namespace));
-        Some(portal(Path::outside(inode)))
+        Some(portal(place_of_namespace(namespace)))
     }
+}
+
+pub fn place_of_namespace(namespace: Namespace) -> Path {
+    let attributes = Attributes { links: 1, ..Attributes::new(S_IFREG | 0o444, 0) };
+    Path::outside(Inode::numbered(namespace.inode_number(), &VOLUME, attributes, Body::Namespace(namespace)))
 }

@@ -1,18 +1,16 @@
 //! The files that describe one process or thread.
 
+use super::memory_files;
 use crate::{
     fs::cgroup,
-    mm::{Region, STACK_TOP},
+    machine,
     ns::PidNamespace,
     prelude::*,
     process::{self, Ids, Program, State, TICK_NS},
     sched::clock,
-    vfs::{
-        generated::{
-            Node::{Fixed, Made},
-            Table,
-        },
-        location_of, path_of,
+    vfs::generated::{
+        Node::{Fixed, Made},
+        Table,
     },
 };
 use core::ops::Range;
@@ -30,6 +28,9 @@ pub struct View {
 type Describe = fn(&Thread, &View) -> Vec<u8>;
 type Write = fn(&Thread, &str) -> Result<()>;
 
+/// In the initial user namespace, every id is itself.
+const IDENTITY_MAP: &str = "         0          0 4294967295\n";
+
 pub const FILES: &[(&str, Describe)] = &[
     ("auxv", |thread, _| thread.process.program().map(|program| program.auxv.as_bytes().into()).unwrap_or_default()),
     ("cgroup", |thread, _| cgroup::membership(&thread.process.cgroup())),
@@ -45,10 +46,14 @@ pub const FILES: &[(&str, Describe)] = &[
     ("cmdline", |thread, _| memory_of(thread, |program| &program.args)),
     ("comm", |thread, _| [&thread.name()[..], b"\n"].concat()),
     ("environ", |thread, _| memory_of(thread, |program| &program.env)),
+    ("gid_map", |_, _| IDENTITY_MAP.into()),
     ("limits", |thread, _| limits(thread).into()),
-    ("maps", |thread, _| maps(thread)),
+    ("maps", |thread, _| memory_files::maps(thread)),
     ("oom_score", |thread, _| format!("{}\n", thread.process.oom_score()).into()),
     ("oom_score_adj", |thread, _| format!("{}\n", thread.process.oom_adjustment.get().value).into()),
+    ("setgroups", |_, _| b"allow\n".into()),
+    ("smaps", |thread, _| memory_files::detailed_maps(thread)),
+    ("smaps_rollup", |thread, _| memory_files::summed_maps(thread)),
     ("stat", stat),
     ("statm", |thread, _| {
         let (mapped, resident) = thread.process.recent_memory_bytes();
@@ -56,6 +61,7 @@ pub const FILES: &[(&str, Describe)] = &[
     }),
     ("status", |thread, view| status(thread, view).into()),
     ("timerslack_ns", |thread, _| format!("{}\n", thread.task.timer_slack_ns.get()).into()),
+    ("uid_map", |_, _| IDENTITY_MAP.into()),
 ];
 
 /// What a write to one of a thread's [`FILES`] does, if the running thread may make one.
@@ -76,11 +82,12 @@ pub fn writer(name: &[u8], thread: &Thread) -> Option<Write> {
     }
 }
 
-/// Process 1 is the kernel itself.
+/// Process 1 is the kernel itself. Images expect it to have the command's environment and output.
 pub const INIT: Table = Table(&[
     ("cgroup", Made(|| String::from_utf8_lossy(&cgroup::membership(&crate::cgroup::root())).into())),
     ("cmdline", Fixed("")),
     ("comm", Fixed("init\n")),
+    ("environ", Made(|| machine::boot().env.iter().map(|entry| format!("{entry}\0")).collect())),
     ("stat", Made(|| format!("1 (init) S 0 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1{}\n", " 0".repeat(32)))),
     ("statm", Fixed("0 0 0 0 0 0 0\n")),
     (
@@ -209,31 +216,4 @@ fn limits(thread: &Thread) -> String {
         row(&format!("Max {name}"), &spell(limit.soft), &spell(limit.hard), unit)
     });
     row("Limit", "Soft Limit", "Hard Limit", "Units") + &rows.collect::<String>()
-}
-
-fn maps(thread: &Thread) -> Vec<u8> {
-    let Some(space) = thread.process.space() else { return Vec::new() };
-    let heap = space.heap.borrow().clone();
-    let line = |region: &Region| {
-        let letter = |right: u32, letter: char| if region.protection & right != 0 { letter } else { '-' };
-        let sharing = if region.shared { 's' } else { 'p' };
-        let rights =
-            String::from_iter([letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'), sharing]);
-        let (offset, stat, name) = match &region.file {
-            Some(file) => (region.offset, location_of(file).stat().unwrap_or_default(), path_of(file)),
-            None if region.end == STACK_TOP => (0, Default::default(), b"[stack]".into()),
-            None if region.start < heap.end && heap.start < region.end => (0, Default::default(), b"[heap]".into()),
-            None => Default::default(),
-        };
-        let head = format!(
-            "{:08x}-{:08x} {rights} {offset:08x} 00:{:02x} {}",
-            region.start,
-            region.end,
-            stat.device & 0xff | stat.device >> 12,
-            stat.inode
-        );
-        let width = if name.is_empty() { 0 } else { 72 };
-        [format!("{head:<width$} ").as_bytes(), &name, b"\n"].concat()
-    };
-    space.regions().iter().flat_map(line).collect()
 }

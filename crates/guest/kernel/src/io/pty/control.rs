@@ -1,9 +1,9 @@
 //! A terminal's `ioctl`s.
 
 use super::{End, discipline::Settings};
-use crate::{prelude::*, process, vfs};
+use crate::{machine, prelude::*, process, vfs};
 use linux_raw_sys::{
-    general::{O_CLOEXEC, SIGTTOU, SIGWINCH, TCIFLUSH, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
+    general::{O_CLOEXEC, SIGTTOU, SIGWINCH, TCIFLUSH, TCIOFF, TCIOFLUSH, TCION, TCOFLUSH, TCOOFF, TCOON},
     ioctl::*,
 };
 
@@ -31,7 +31,8 @@ impl End {
             return Err(Errno::EIO);
         }
         let (word, value) = (argument.cast::<u32>(), argument.address as u32);
-        if !self.is_master() && CHANGES.contains(&request) {
+        // The settings are the slave's, through whichever end they are changed.
+        if CHANGES.contains(&request) && !(self.is_master() && matches!(request, TCSBRK | TCFLSH | TCXONC)) {
             terminal.require_foreground(SIGTTOU)?;
         }
         match request {
@@ -103,7 +104,9 @@ impl End {
             (TCFLSH, TCIFLUSH | TCIOFLUSH) if self.is_master() => discipline.output.clear(),
             (TCFLSH, TCIFLUSH | TCIOFLUSH) => discipline.discard_input(),
             (TCXONC, TCOOFF | TCOON) if !self.is_master() => discipline.is_stopped = action == TCOOFF,
-            (TCFLSH, TCOFLUSH) | (TCXONC, ..=TCION) => {}
+            (TCXONC, TCIOFF | TCION) if !self.is_master() => discipline.ask_to_pause(action == TCIOFF),
+            (TCXONC, ..=TCION) => return Err(machine::unsupported("`tcflow` on a terminal's master", Errno::EINVAL)),
+            (TCFLSH, TCOFLUSH) => {}
             _ => return Err(Errno::EINVAL),
         }
         drop(discipline);
@@ -113,7 +116,7 @@ impl End {
 
     fn job_control(&self, request: u32, word: Ptr<u32>) -> Result<()> {
         let (terminal, process) = (&self.terminal, &process::current().process);
-        let is_ours = terminal.session.get() == process.session();
+        let is_ours = terminal.controls(process);
         match request {
             TIOCSCTTY if is_ours && process.pid == process.session() => Ok(()),
             TIOCSCTTY => terminal.attach(),
@@ -129,8 +132,13 @@ impl End {
             TIOCNOTTY if is_ours => {
                 if process.pid == process.session() {
                     terminal.detach();
+                } else {
+                    process.options.session_without_terminal.set(process.session());
                 }
                 Ok(())
+            }
+            TIOCPKT | TIOCSTI | TIOCEXCL | TIOCSETD | TIOCSIG | TIOCVHANGUP | TIOCCONS => {
+                Err(machine::unsupported(&format!("terminal request {request:#x}"), Errno::ENOTTY))
             }
             _ => Err(Errno::ENOTTY),
         }

@@ -47,6 +47,8 @@ pub struct Discipline {
     /// What the master may read.
     pub output: VecDeque<u8>,
     pub is_stopped: bool,
+    /// Where the output has put the cursor.
+    column: usize,
 }
 
 impl Discipline {
@@ -120,12 +122,30 @@ impl Discipline {
 
     /// Takes a byte that a program wrote.
     pub fn print(&mut self, byte: u8) {
-        let flags = if self.settings.output & OPOST != 0 { self.settings.output } else { 0 };
+        const TAB_COLUMNS: usize = 8;
+        let (flags, column) = (if self.settings.output & OPOST != 0 { self.settings.output } else { 0 }, self.column);
+        let has = |flag: u32| flags & flag != 0;
+        self.column = match byte {
+            b'\n' if has(ONLCR | ONLRET) => 0,
+            b'\r' if !has(OCRNL) || has(ONLRET) => 0,
+            b'\t' => (column + 1).next_multiple_of(TAB_COLUMNS),
+            b'\x08' => column.saturating_sub(1),
+            _ => column + usize::from(!byte.is_ascii_control()),
+        };
         match byte {
-            b'\n' if flags & ONLCR != 0 => self.output.extend(b"\r\n"),
-            b'\r' if flags & OCRNL != 0 => self.output.push_back(b'\n'),
+            b'\n' if has(ONLCR) => self.output.extend(b"\r\n"),
+            b'\r' if has(ONOCR) && column == 0 => {}
+            b'\r' if has(OCRNL) => self.output.push_back(b'\n'),
+            b'\t' if flags & TABDLY == XTABS => self.output.extend((column..self.column).map(|_| b' ')),
+            _ if has(OLCUC) => self.output.push_back(byte.to_ascii_uppercase()),
             _ => self.output.push_back(byte),
         }
+    }
+
+    /// Sends the character that asks the other end to stop typing, or to go on.
+    pub fn ask_to_pause(&mut self, pause: bool) {
+        let byte = self.settings.characters[if pause { VSTOP } else { VSTART } as usize];
+        self.output.extend(Some(byte).filter(|&byte| byte != 0 && self.output.len() < MAX_OUTPUT_BYTES));
     }
 
     /// Takes a byte that was typed, and gives the signal that it stands for, if any.

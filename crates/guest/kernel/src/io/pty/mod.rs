@@ -63,11 +63,15 @@ impl Terminal {
         Ok(())
     }
 
+    fn controls(&self, process: &process::Process) -> bool {
+        self.session.get() == process.session() && process.options.session_without_terminal.get() != process.session()
+    }
+
     /// Stops a job that uses its controlling terminal from the background. The call is then tried again.
     fn require_foreground(&self, signal: u32) -> Result<()> {
         let thread = process::current();
         let (process, group) = (&thread.process, thread.process.group());
-        if self.session.get() != process.session() || self.foreground.get() == group {
+        if !self.controls(process) || self.foreground.get() == group {
             return Ok(());
         }
         match (thread.signals.blocked() | process.signals.ignored()).has(signal) {
@@ -262,7 +266,11 @@ pub fn open_slave(inode: u64, flags: u32) -> Result<Rc<dyn File>> {
 
 /// Opens `/dev/tty`.
 pub fn open_controlling() -> Result<Rc<dyn File>> {
-    of_session(process::current().process.session()).ok_or(Errno::ENXIO)?.open_slave(O_NOCTTY)
+    let process = &process::current().process;
+    of_session(process.session())
+        .filter(|terminal| terminal.controls(process))
+        .ok_or(Errno::ENXIO)?
+        .open_slave(O_NOCTTY)
 }
 
 /// A session's leader has exited, so its terminal's foreground is hung up on.

@@ -75,6 +75,10 @@ impl Inet {
             || (destination.is_ipv6() && settings.is_set((SOL_IPV6, IPV6_DONTFRAG)));
         let mut segment_bytes = settings.get((SOL_UDP, UDP_SEGMENT)) as usize;
         let mut source: IpAddr = match destination {
+            // A socket that is bound on `lo` keeps its address, and its datagrams stay there anyway.
+            _ if destination.is_multicast() && self.stack().summary(self.id).local.ip().is_loopback() => {
+                Ipv4Addr::UNSPECIFIED.into()
+            }
             IpAddr::V4(to) if to.is_multicast() => settings.get((SOL_IP, IP_MULTICAST_IF)).to_ne_bytes().into(),
             IpAddr::V6(to) if to.is_multicast() && settings.get((SOL_IPV6, IPV6_MULTICAST_IF)) as u32 == LOOPBACK => {
                 Ipv6Addr::LOCALHOST.into()

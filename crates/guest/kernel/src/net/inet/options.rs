@@ -127,14 +127,19 @@ impl Inet {
         let mut options = *self.stack().options(self.id);
         let within =
             |least, most| integer(name, value).ok().filter(|value| (least..=most).contains(value)).ok_or(Errno::EINVAL);
-        let membership =
-            |group: IpAddr, member| Ok(self.stack().set_membership(self.id, group, member).map(|()| true)?);
+        let membership = |group: IpAddr, sender, member| {
+            Ok(self.stack().set_membership(self.id, group, sender, member).map(|()| true)?)
+        };
         match name {
             (SOL_IP, IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP) => {
-                return membership(Ipv4Addr::from_octets(field(value, 0)?).into(), name.1 == IP_ADD_MEMBERSHIP);
+                return membership(Ipv4Addr::from_octets(field(value, 0)?).into(), None, name.1 == IP_ADD_MEMBERSHIP);
+            }
+            (SOL_IP, IP_ADD_SOURCE_MEMBERSHIP | IP_DROP_SOURCE_MEMBERSHIP) => {
+                let [group, _, sender] = field::<[[u8; 4]; 3]>(value, 0)?.map(IpAddr::from);
+                return membership(group, Some(sender), name.1 == IP_ADD_SOURCE_MEMBERSHIP);
             }
             (SOL_IPV6, IPV6_ADD_MEMBERSHIP | IPV6_DROP_MEMBERSHIP) => {
-                return membership(Ipv6Addr::from_octets(field(value, 0)?).into(), name.1 == IPV6_ADD_MEMBERSHIP);
+                return membership(Ipv6Addr::from_octets(field(value, 0)?).into(), None, name.1 == IPV6_ADD_MEMBERSHIP);
             }
             (SOL_IPV6, IPV6_V6ONLY) if self.stack().summary(self.id).local.port() != 0 => return Err(Errno::EINVAL),
             (SOL_RAW | SOL_ICMPV6, ICMP_FILTER) => self.stack().set_icmp_filter(self.id, value)?,

@@ -1,8 +1,10 @@
 //! Unix sockets: streams, datagrams and sequenced packets.
 
+mod listing;
 mod names;
 mod queue;
 
+pub use listing::list;
 pub use names::{Names, power_off};
 
 use super::{

@@ -29,6 +29,8 @@ pub struct Directory {
     /// `entries` holds every name. A folder is listed before a name is removed, so it needs no whiteouts.
     complete: Cell<bool>,
     misses: Cell<u32>,
+    /// How many of the entries that are present are folders.
+    subfolders: Cell<u32>,
 }
 
 /// One line of a listing.
@@ -45,7 +47,7 @@ pub(super) fn hash_name(seed: u64, name: &[u8]) -> u64 {
 impl Directory {
     fn new(source: Source) -> Self {
         let complete = Cell::new(!matches!(source, Source::Layer(_)));
-        Self { source, entries: RefCell::default(), complete, misses: Cell::new(0) }
+        Self { source, entries: RefCell::default(), complete, misses: Cell::new(0), subfolders: Cell::new(0) }
     }
 
     pub fn empty() -> Self {
@@ -65,6 +67,16 @@ impl Directory {
             Source::Generated(generator) => Some(generator.as_ref()),
             _ => None,
         }
+    }
+
+    /// Its name, its `.`, and each subfolder's `..`. One that would have to be listed first has one, which means unknown.
+    pub(super) fn links(&self) -> u32 {
+        if let Source::Memory = self.source { 2 + self.subfolders.get() } else { 1 }
+    }
+
+    fn count(&self, inode: &Inode, change: i32) {
+        inode.edit(|attributes| attributes.links = attributes.links.wrapping_add_signed(change));
+        self.subfolders.update(|count| count.wrapping_add_signed(if inode.is_directory() { change } else { 0 }));
     }
 
     fn is_empty(&self) -> bool {
@@ -135,8 +147,9 @@ impl Inode {
     }
 
     fn insert(&self, name: Name, inode: &Rc<Self>) -> Option<Entry> {
-        inode.edit(|attributes| attributes.links += 1);
-        self.directory().ok()?.entries.borrow_mut().insert(name, Entry::Present(inode.clone()))
+        let directory = self.directory().ok()?;
+        directory.count(inode, 1);
+        directory.entries.borrow_mut().insert(name, Entry::Present(inode.clone()))
     }
 
     /// Points a name of this folder at an inode or at nothing, and returns what it pointed at.
@@ -151,7 +164,7 @@ impl Inode {
             }
         };
         let Entry::Present(before) = before? else { return None };
-        before.edit(|attributes| attributes.links -= 1);
+        directory.count(&before, -1);
         Some(before)
     }
 

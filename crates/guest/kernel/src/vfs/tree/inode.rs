@@ -27,7 +27,7 @@ pub struct Attributes {
     pub mode: u32,
     pub uid: u32,
     pub gid: u32,
-    /// How many names it has. Folders count one, as on btrfs, so that none is listed just to be counted.
+    /// How many names it has.
     pub links: u32,
     pub accessed_ns: i128,
     pub modified_ns: i128,
@@ -152,12 +152,20 @@ impl Inode {
         let stat =
             Stat { device, inode, mode, links, uid, gid, accessed_ns, modified_ns, changed_ns, ..Stat::default() };
         Ok(match &self.body {
-            Body::Directory(_) => Stat { size: PAGE as u64, ..stat },
+            Body::Directory(directory) => Stat { size: PAGE as u64, links: links.min(1) * directory.links(), ..stat },
             Body::Regular(file) => Stat { size: file.size(), blocks: file.occupied_bytes() / 512, ..stat },
             Body::Symlink(target) => Stat { size: target.len() as u64, ..stat },
             &Body::Device(special) => Stat { special, ..stat },
             Body::Foreign(open) => open.file.stat()?,
-            Body::Layered(layers) => Stat { device, inode: layers.number(inode), ..layers.top().stat()? },
+            Body::Layered(layers) => {
+                let top = layers.top().stat()?;
+                Stat {
+                    device,
+                    inode: layers.number(inode),
+                    links: if layers.is_merged() { top.links.min(1) } else { top.links },
+                    ..top
+                }
+            }
             Body::Fifo(_) | Body::Socket | Body::Text(_) | Body::Portal(_) | Body::Namespace(_) => stat,
         })
     }

@@ -39,7 +39,7 @@ impl Lower {
         let mut names = Vec::new();
         let _ = self.layer.read_dir(&self.path, |name, kind, _| {
             // Some file systems leave the type out.
-            let looked_up = || self.layer.stat(&self.join(name).path).map_or(0, |stat| stat.st_mode & S_IFMT);
+            let looked_up = || self.layer.describe(&self.join(name).path).map_or(0, |(stat, _)| stat.st_mode & S_IFMT);
             names.push((name.into(), if kind == FileType::Unknown { looked_up() } else { kind.as_raw_mode() }));
         });
         names
@@ -51,7 +51,7 @@ impl Lower {
 
     /// Makes an inode of what is here.
     pub fn load(self, volume: &Rc<Volume>) -> Option<Rc<Inode>> {
-        let stat = self.layer.stat(&self.path).ok()?;
+        let (stat, capabilities) = self.layer.describe(&self.path).ok()?;
         let (number, modified_ns) = (self.number(), self.modified_ns(&stat));
         let body = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Body::Directory(Directory::over(self)),
@@ -69,7 +69,11 @@ impl Lower {
         };
         let attributes =
             Attributes { uid: stat.st_uid, gid: stat.st_gid, ..Attributes::new(stat.st_mode, modified_ns) };
-        Some(Inode::numbered(number, volume, attributes, body))
+        let inode = Inode::numbered(number, volume, attributes, body);
+        if !capabilities.is_empty() {
+            inode.extras().xattrs.borrow_mut().insert(crate::vfs::capabilities::XATTR.into(), capabilities);
+        }
+        Some(inode)
     }
 
     /// A time that is the same on every host. An upload keeps its regular files' times, to the second.

@@ -193,6 +193,7 @@ impl World {
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
             epoch_ns: self.plan.epoch_ns + member.date_ahead_ns,
+            true_epoch_ns: self.plan.epoch_ns,
             entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
             cpu: self.plan.cpus[usize::from(index)],
             host_base: spec.image.is_none(),

@@ -1,0 +1,48 @@
+// A process's memory, as /proc shows it.
+#include "check.h"
+#include <sys/mman.h>
+
+static char *pages;
+
+static void memory_is_read_and_written_at_its_addresses(void) {
+    char path[32], text[8] = "";
+    pid_t child = CHILD(while (!((volatile char *)pages)[4096]) sleep_ms(1));
+    sprintf(path, "/proc/%d/mem", child);
+    int fd = OK(open(path, O_RDWR));
+    EQ(pread(fd, text, 5, (off_t)pages), 5);
+    CHECK(!strcmp(text, "first"));
+    EQ(pread(fd, text, 8, (off_t)pages + 3 * 4096 - 3), 3);
+    FAILS(pread(fd, text, 8, (off_t)pages + 3 * 4096), EIO);
+    OK(lseek(fd, (off_t)pages + 4096, SEEK_SET));
+    EQ(write(fd, "x", 1), 1);
+    EQ(wait_status(child), 0);
+    EQ(read(fd, text, 1), 0);
+}
+
+static void the_page_map_has_what_was_touched(void) {
+    uint64_t entries[4];
+    int fd = OK(open("/proc/self/pagemap", O_RDONLY));
+    EQ(pread(fd, entries, sizeof entries, (off_t)pages / 4096 * 8), sizeof entries);
+    for (int page = 0; page < 4; page++) EQ(entries[page] >> 63, page == 0);
+    FAILS(read(fd, entries, 3), EINVAL);
+}
+
+static void each_mapping_has_its_figures(void) {
+    char line[256];
+    OK(mlock(pages, 8192));
+    FILE *maps = fopen("/proc/self/smaps", "r");
+    while (CHECK(fgets(line, sizeof line, maps)), strtoul(line, NULL, 16) != (uintptr_t)pages) {}
+    while (CHECK(fgets(line, sizeof line, maps)), strncmp(line, "VmFlags", 7))
+        for (const char **name = (const char *[]){"Size:", "Rss:", "Anonymous:", "Swap:", "Locked:", NULL}; *name; name++)
+            if (!strncmp(line, *name, strlen(*name))) fputs(line, stdout);
+    CHECK(strstr(line, " lo "));
+}
+
+int main(void) {
+    pages = OK(mmap(NULL, 5 * 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    OK(munmap(pages + 3 * 4096, 4096));
+    strcpy(pages, "first");
+    RUN(memory_is_read_and_written_at_its_addresses);
+    RUN(the_page_map_has_what_was_touched);
+    RUN(each_mapping_has_its_figures);
+}
