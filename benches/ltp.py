@@ -61,9 +61,8 @@ def run_on_linux(case: Case, scratch: Path) -> str:
 
 
 def run_in_guest(lockstep: str, case: Case, scratch: Path) -> str:
-    guest = member(
-        "guest", case.script(Path("/ltp"), Path("/tmp")), {"/ltp": str(case.folder)}, verdict=True, disk="6GiB"
-    )
+    script = case.script(Path("/ltp"), Path("/tmp"))
+    guest = member("guest", script, {"/ltp": str(case.folder)}, verdict=True, disk="6GiB", memory="4GiB")
     (scratch / "case.toml").write_text(f'limit = "10m"\n{guest}')
     summary = run_with_deadline("INT", [lockstep, "run", "case.toml", "--out", "out"], scratch)
     return "".join(path.read_text(errors="replace") for path in sorted(scratch.glob("out/*/guest.std*"))) + summary

@@ -35,6 +35,7 @@ fn pods_on_two_members_reach_each_other_through_a_fork_and_a_power_loss() {
 #[test]
 fn a_replay_has_the_same_kills_and_delays_for_memory() {
     let script = r#"
+        echo 1 > /proc/sys/vm/overcommit_memory
         cd /sys/fs/cgroup && echo +memory +cpu > cgroup.subtree_control && mkdir small slow
         echo 40M > small/memory.max && echo 20000 > small/cpu.max && echo 30M > slow/memory.high
         inside() { sh -c 'echo 0 > $0/cgroup.procs && exec python3 -c "$1"' "$@" || echo ended with $?; }

@@ -1,5 +1,6 @@
 // A guest that misbehaves in the way that its first argument names.
 #include "../guest/check.h"
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 // As in crates/guest/platform/src/layout.rs.
@@ -48,7 +49,10 @@ int main(int argc, char **argv) {
     if (!strcmp(how, "bomb")) fork_bomb();
     if (!strcmp(how, "disk")) fill_the_disk();
     if (!strcmp(how, "flood")) for (int i = 0; i < 300; i++) OK(write(1, memset(block, 'x', sizeof block), sizeof block));
-    if (!strcmp(how, "gulp")) OK(read(open("/dev/zero", O_RDONLY), malloc(700 << 20), 700 << 20)), sleep(1);
+    if (!strcmp(how, "gulp")) {
+        void *room = OK(mmap(NULL, 700 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+        OK(read(open("/dev/zero", O_RDONLY), room, 700 << 20)), sleep(1);
+    }
     if (!strcmp(how, "spin")) for (;;) {}
     if (!strcmp(how, "memory")) {
         static char *volatile kept;
