@@ -108,6 +108,7 @@ fn loops_that_wait_for_a_thread_or_a_handler_are_preempted() {
     let scratch = Scratch::new();
     scratch.compile("programs/waiting_loops.c", &[]).run(&program_episode("1m", &[]), &[]).ok();
     assert_eq!(scratch.report("episode")["attempts"], 1);
+    scratch.check_replay("episode", &[]);
 }
 
 #[test]
@@ -116,6 +117,7 @@ fn stores_to_a_mapped_file_replay_when_they_are_read_or_cut_short_in_mid_loop() 
     let episode = program_episode("1m", &[]) + "[[fault]]\nat = '90ms'\nrestart = 'guest'\nlose_unsynced = false";
     scratch.compile("programs/mapped_counter.c", &[]).run(&episode, &[]).ok();
     assert_eq!(scratch.stdout("episode", "guest").lines().count(), 2);
+    scratch.check_replay("episode", &[]);
 }
 
 #[test]

@@ -102,6 +102,10 @@ pub enum FromGuest<'a> {
         at_ns: u64,
         why: &'a str,
     },
+    /// A replay has not done as its run did.
+    Astray {
+        why: &'a str,
+    },
     /// A line written to `/run/lockstep/fault`.
     Fault {
         id: u64,

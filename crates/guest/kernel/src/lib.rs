@@ -24,6 +24,7 @@ mod machine;
 mod mm;
 mod net;
 mod ns;
+mod place;
 mod process;
 mod sched;
 mod signal;

@@ -1,7 +1,7 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{counter, patch, serve_fault},
+    mm::{is_first_store, patch, serve_fault},
     prelude::*,
     sched::{self, BurstEnd, clock},
     system,
@@ -9,8 +9,6 @@ use crate::{
 use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
 use lockstep_platform::{Fault, Registers, Trap};
 
-/// The CPU's exception for `int3`. A single step raises the same signal.
-const BREAKPOINT_TRAP: u64 = 3;
 /// Going back this far makes a call or a reading again.
 const CALL_BYTES: u64 = 2;
 const RDTSC: [u8; 2] = [0x0f, 0x31];
@@ -65,7 +63,6 @@ fn go_where_code_has_moved(registers: &mut Registers) {
         (registers.rip, registers.rcx) =
             (moved_to, if registers.rcx == registers.rip { moved_to } else { registers.rcx });
     }
-    counter::pass_breakpoint(registers);
 }
 
 /// Deals with a fault that another host or another run might not take, and returns any other.
@@ -73,19 +70,28 @@ fn go_where_code_has_moved(registers: &mut Registers) {
 fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
     let is_served = with_registers(thread, |registers| {
         let is_patch = || patch::displaced_instruction(registers.rip.wrapping_sub(1)).is_some();
-        if fault.trap_number == BREAKPOINT_TRAP && is_patch() {
+        if fault.trap_number == Fault::BREAKPOINT && is_patch() {
             registers.rip -= 1;
             go_where_code_has_moved(registers);
             return true;
         }
         system::emulate_cpuid(&fault, registers)
     });
-    if is_served { None } else { serve_fault(fault) }
+    match is_served {
+        true => None,
+        false if is_first_store(&fault) => Some(fault),
+        false => serve_fault(fault),
+    }
 }
 
 /// One that `is_early` came with a charge, which must be paid before the clock is read.
 #[cold]
-fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
+fn on_fault(thread: &Thread, mut fault: Fault, is_early: bool) -> Event {
+    if is_first_store(&fault) {
+        // An early one comes again.
+        let Some(refusal) = (!is_early).then(|| serve_fault(fault)).flatten() else { return Event::Interrupted };
+        fault = refusal;
+    }
     if let Some(len) = with_registers(thread, |registers| counter_instruction_bytes(&fault, registers.rip)) {
         if !is_early {
             sched::spend(clock::reading_ns());
@@ -93,18 +99,13 @@ fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
         }
         return Event::Interrupted;
     }
-    // A thread that gives way pays its charge too. Here that would depend on whether the turn happens to end.
-    let spend =
-        |cost_ns| if is_early { thread.task.charge_ns.update(|total| total + cost_ns) } else { sched::spend(cost_ns) };
-    let is_breakpoint = fault.trap_number == BREAKPOINT_TRAP;
-    if let Some(cost_ns) = with_registers(thread, |registers| counter::leave_stub(registers, is_breakpoint)) {
-        spend(cost_ns);
-        return Event::Interrupted;
-    }
     // A program that does nothing but fault must still let time pass.
-    spend(clock::call_ns());
     if is_early {
+        // A thread that gives way pays its charge too. With `spend`, that would depend on whether the turn happens to end.
+        thread.task.charge_ns.update(|total| total + clock::call_ns());
         sched::pay_charge(&thread.task);
+    } else {
+        sched::spend(clock::call_ns());
     }
     Event::Fault(fault)
 }

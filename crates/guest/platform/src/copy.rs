@@ -34,6 +34,7 @@ pub(crate) fn clone_process() -> Result<Side> {
         return Ok(Side::Parent);
     }
     host::private().readings.take();
+    host::private().fine_timer.take();
     // Neither is inherited, and without dispatch a program's calls would reach the host.
     signals::arm_dispatch().and_then(|()| timer::create()).unwrap_or_else(|_| host::exit(1));
     Ok(Side::Child)

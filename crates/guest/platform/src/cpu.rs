@@ -16,11 +16,15 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 /// The size of a standard XSAVE area with x87, SSE, AVX, AVX-512 and APX state.
 pub const EXTENDED_STATE_BYTES: usize = 2688;
 pub(crate) const EXTENDED_MASK: u32 = 0x8_00e7;
+/// The parts of it that every guest's CPU has: x87, SSE and AVX.
+pub const OFFERED_FEATURES: u64 = 0b111;
 const XMM_AT: usize = 160;
 const MXCSR_AT: usize = 24;
 const HEADER_AT: usize = 512;
+const AVX_AT: usize = 576;
+const AVX_END: usize = 832;
 /// Carry, parity, adjust, zero, sign, trap, direction, overflow, alignment check and ID.
-const USER_FLAGS: u64 = 0x24_0dd5;
+pub const USER_FLAGS: u64 = 0x24_0dd5;
 pub(crate) const FIXED_FLAGS: u64 = 0x202;
 /// The flag that makes the CPU trap after each instruction.
 pub const TRAP_FLAG: u64 = 0x100;
@@ -62,6 +66,12 @@ pub struct Fault {
     pub address: u64,
     pub trap_number: u64,
     pub error_code: u64,
+}
+
+impl Fault {
+    /// The `trap_number` of a step under the trap flag, and of `int3`. Both raise `SIGTRAP`.
+    pub const SINGLE_STEP: u64 = 1;
+    pub const BREAKPOINT: u64 = 3;
 }
 
 /// Why a program stopped running. After a call, `rip` is just past the `syscall` instruction.
@@ -131,6 +141,12 @@ impl UserContext {
         &mut self.state().registers
     }
 
+    /// Puts the thread at an instruction, and clears the flags that tell how it was stopped.
+    pub fn stand_at(&mut self, address: u64) {
+        let registers = self.registers();
+        (registers.rip, registers.rflags) = (address, registers.rflags & USER_FLAGS | FIXED_FLAGS);
+    }
+
     /// An exact copy, for a new thread.
     pub fn duplicate(&mut self) -> Self {
         Self(Box::into_raw(Box::new(self.whole_state().clone())))
@@ -150,11 +166,25 @@ impl UserContext {
     }
 
     /// The floating-point and vector registers as a standard XSAVE area, for a signal frame.
+    ///
+    /// The same values give the same bytes on any host. A CPU's own also tell of its model, and of when the host last
+    /// switched tasks: in the header, in the mask of MXCSR, and in the addresses of the last x87 instruction.
     pub fn extended_state(&mut self) -> [u8; EXTENDED_STATE_BYTES] {
         let state = self.whole_state();
-        let mut area = state.extended.0;
+        let (saved, mut area) = (&state.extended.0, Extended::initial().0);
+        let mut features = u64::read_from_prefix(&saved[HEADER_AT..]).expect("the area has a header").0;
+        if saved[AVX_END..].iter().all(|byte| *byte == 0) {
+            features &= OFFERED_FEATURES;
+        }
+        let x87_registers = (32..XMM_AT).step_by(16).map(|at| (0b1, at..at + 10));
+        let parts = [(0b1, 0..5), (0b100, AVX_AT..AVX_END), (!OFFERED_FEATURES, AVX_END..EXTENDED_STATE_BYTES)];
+        for (_, part) in x87_registers.chain(parts).filter(|(bits, _)| features & bits != 0) {
+            area[part.clone()].copy_from_slice(&saved[part]);
+        }
+        area[MXCSR_AT..][..2].copy_from_slice(&saved[MXCSR_AT..][..2]);
+        area[MXCSR_AT + 4..][..2].fill(0xff);
         area[XMM_AT..][..256].copy_from_slice(state.xmm.as_bytes());
-        area[HEADER_AT] |= 0b10;
+        area[HEADER_AT..][..8].copy_from_slice(&(features | OFFERED_FEATURES).to_le_bytes());
         area
     }
 
@@ -237,7 +267,7 @@ impl Extended {
 }
 
 /// The parts of an XSAVE area that are in use on this CPU.
-pub fn extended_features() -> u64 {
+fn extended_features() -> u64 {
     let enabled: u32;
     // SAFETY: it only reads XCR0, which exists wherever XSAVE does.
     unsafe { asm!("xgetbv", in("ecx") 0, out("eax") enabled, out("edx") _, options(nomem, nostack)) };

@@ -66,6 +66,8 @@ pub(crate) struct Private {
     pub readings: Cell<crate::meter::Readings>,
     /// Where the host had no page for a copy, or zero.
     pub missing_page: Cell<usize>,
+    /// One more than the id of its fine timer, or zero if it has none yet.
+    pub fine_timer: Cell<i32>,
     pub open_files: crate::base::OpenFiles,
 }
 

@@ -34,7 +34,8 @@ pub mod user;
 mod vdso;
 
 pub use cpu::{
-    EXTENDED_STATE_BYTES, Fault, Registers, TRAP_FLAG, Trap, UserContext, direct_entry_address, extended_features,
+    EXTENDED_STATE_BYTES, Fault, OFFERED_FEATURES, Registers, TRAP_FLAG, Trap, USER_FLAGS, UserContext,
+    direct_entry_address,
 };
 pub use global::Global;
 pub use host::{HostError, host_failed};

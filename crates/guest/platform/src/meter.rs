@@ -87,6 +87,11 @@ pub fn restart() -> u64 {
     LAP_BEGAN_NS.get()
 }
 
+/// Takes back some of what the laps have counted.
+pub fn leave_out(own_ns: u64) {
+    USED_NS.update(|total| total.saturating_sub(own_ns));
+}
+
 /// What the laps since the last call have used.
 #[inline]
 pub fn take_used_ns() -> u64 {

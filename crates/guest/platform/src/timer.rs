@@ -4,25 +4,46 @@
 
 use crate::host::{self, Result};
 use core::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use linux_raw_sys::general::{__NR_timer_create, __NR_timer_settime, CLOCK_THREAD_CPUTIME_ID, SIGALRM, SIGEV_SIGNAL};
+use linux_raw_sys::general::{
+    __NR_timer_create, __NR_timer_settime, CLOCK_MONOTONIC, CLOCK_THREAD_CPUTIME_ID, SIGALRM, SIGEV_SIGNAL,
+};
 
 pub(crate) const SIGNAL: u32 = SIGALRM;
 const TICK_NS: u64 = 1_000_000;
+/// What that comes to on most hosts.
+pub const USUAL_TICK_NS: u64 = 4_000_000;
 
 /// Set by every tick, also by one that lands in the kernel or the vDSO and so interrupts nothing.
 pub(crate) static TICKED: AtomicBool = AtomicBool::new(false);
 
 /// Starts this process's tick.
 pub(crate) fn create() -> Result<()> {
-    let mut event = [0_u32; 16];
-    (event[2], event[3]) = (SIGNAL, SIGEV_SIGNAL);
-    let (mut id, times) = (0_i32, [[0, TICK_NS]; 2]);
-    // SAFETY: they read a 64-byte sigevent and an itimerspec, and write one int, which is what these are.
-    unsafe {
-        let clock = CLOCK_THREAD_CPUTIME_ID as usize;
-        host::call(__NR_timer_create, [clock, &raw const event as usize, &raw mut id as usize])?;
-        host::call(__NR_timer_settime, [id as usize, 0, &raw const times as usize]).map(drop)
+    set(new_timer(CLOCK_THREAD_CPUTIME_ID)?, TICK_NS)
+}
+
+/// Adds a finer tick, by the wall clock, until this is called with zero.
+pub fn hasten(every_ns: u64) {
+    let timer = &host::private().fine_timer;
+    if timer.get() == 0 {
+        let made = host::only_errors(new_timer(CLOCK_MONOTONIC), &[], format_args!("make a timer"));
+        timer.set(made.unwrap_or_default() + 1);
     }
+    let _ = set(timer.get() - 1, every_ns);
+}
+
+fn new_timer(clock: u32) -> Result<i32> {
+    let (mut event, mut id) = ([0_u32; 16], 0_i32);
+    (event[2], event[3]) = (SIGNAL, SIGEV_SIGNAL);
+    // SAFETY: it reads a 64-byte sigevent and writes one int, which is what these are.
+    unsafe { host::call(__NR_timer_create, [clock as usize, &raw const event as usize, &raw mut id as usize]) }?;
+    Ok(id)
+}
+
+/// `every_ns` is under a second.
+fn set(id: i32, every_ns: u64) -> Result<()> {
+    let times = [[0, every_ns]; 2];
+    // SAFETY: it reads an itimerspec, which is what this is.
+    unsafe { host::call(__NR_timer_settime, [id as usize, 0, &raw const times as usize]) }.map(drop)
 }
 
 #[inline]

@@ -30,8 +30,7 @@ pub(super) fn send(message: &FromGuest) {
     let start = open.len();
     encode(message, &mut open);
     if open.len() + device().outbox.len() > HIGH_WATER_BYTES {
-        cluster_page().window.close();
-        clock::set_limit(clock::limit_ns().min(clock::now()));
+        end_turn_now();
     }
     if open.len() > MAILBOX_BYTES {
         let newest = open.split_off(start);
@@ -65,6 +64,17 @@ pub(super) fn post() -> bool {
 /// Says why no replay could repeat this run.
 pub fn not_replayable(why: &str) {
     send(&FromGuest::NotReplayable { at_ns: clock::now(), why: clipped(why) });
+}
+
+/// Says why a replay is no longer its recorded run, and ends the turn, so that the agent can stop it at once.
+pub fn astray(why: &str) {
+    send(&FromGuest::Astray { why: clipped(why) });
+    end_turn_now();
+}
+
+fn end_turn_now() {
+    cluster_page().window.close();
+    clock::set_limit(clock::limit_ns().min(clock::now()));
 }
 
 /// Sends an IP packet to the member with this index.

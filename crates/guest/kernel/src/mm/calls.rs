@@ -1,9 +1,6 @@
 //! `mmap` and its family.
 
-use super::{
-    AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, region::Wishes,
-    space::map_on_host,
-};
+use super::{AddressSpace, Backing, Mapping, Placement, Region, locking, page_ceil, page_floor, region::Wishes};
 use crate::{machine, prelude::*, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::*;
@@ -156,13 +153,14 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place_in_exchange(placement, new_len, old.len())?.start;
     if !old.is_empty() {
+        [&old, &(start..start + new_len)].into_iter().for_each(|range| _ = space.unguard(range));
         move_pages(&old, start)?;
     }
     if new_len > old.len() {
-        map_on_host(&tail_of(start))?;
+        space.map_on_host(&tail_of(start))?;
     }
     space.record(grown(start));
-    if keeps_old { map_on_host(&region) } else { space.unmap(old) }?;
+    if keeps_old { space.map_on_host(&region) } else { space.unmap(old) }?;
     space.fill_if_locking(&(start..start + new_len));
     Ok(start)
 }
@@ -220,7 +218,7 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
             MADV_DONTNEED | MADV_FREE | MADV_REMOVE | MADV_COLD | MADV_PAGEOUT if part.wishes.locked => {
                 return Err(Errno::EINVAL);
             }
-            MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => map_on_host(&part)?,
+            MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => AddressSpace::current().map_on_host(&part)?,
             MADV_DONTNEED | MADV_DONTNEED_LOCKED => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
             // Lazily freed pages would count against the member's cap.
             MADV_FREE if anonymous => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,

@@ -1,6 +1,6 @@
 //! Page faults that the host reports, but that are the kernel's to serve or to explain.
 
-use super::{AddressSpace, Backing, Region, page_floor, space::in_view, view};
+use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view};
 use core::ops::Range;
 use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SIGBUS, SIGSEGV};
 use lockstep_platform::{Fault, host_failed};
@@ -9,6 +9,17 @@ const PAGE_FAULT: u64 = 14;
 /// Bits of a page fault's error code.
 const IS_WRITE: u64 = 1 << 1;
 const IS_FETCH: u64 = 1 << 4;
+
+/// Whether serving a fault would make a page of a file dirty. The time of that shows, so it ends a burst.
+pub fn is_first_store(fault: &Fault) -> bool {
+    let (address, is_store) = (fault.address as usize, fault.error_code & IS_WRITE != 0);
+    let is_clean = |region: Region| match &region.backing {
+        Backing::File(extent) if region.shared => !extent.open.borrow().contains(&region.offset_of(address)),
+        _ => false,
+    };
+    (fault.signal, fault.trap_number, is_store) == (SIGSEGV, PAGE_FAULT, true)
+        && AddressSpace::current().region_at(address).is_some_and(is_clean)
+}
 
 /// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise.
 pub fn serve_fault(fault: Fault) -> Option<Fault> {
@@ -26,6 +37,9 @@ pub fn serve_fault(fault: Fault) -> Option<Fault> {
         0 => region.protection != PROT_NONE,
         _ => region.protection & PROT_EXEC != 0,
     };
+    if is_write && is_allowed && space.serve_guard_fault(&region, page) {
+        return None;
+    }
     let bus_error = Fault { signal: SIGBUS, code: BUS_ADRERR as i32, ..fault };
     match &region.backing {
         // A disk with no room for the page gives this too.
@@ -45,6 +59,7 @@ pub fn admit_stores(range: Range<usize>) -> bool {
     view::gather_pieces(&space);
     let mut page = page_floor(range.start);
     let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
+    changed |= space.unguard(&(page..page_ceil(range.end)));
     while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
         page = match region {
             Region { backing: Backing::File(_), shared: true, .. } => {

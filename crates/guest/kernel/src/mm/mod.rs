@@ -1,7 +1,6 @@
 //! Programs' memory.
 
 mod calls;
-pub mod counter;
 mod extent;
 mod fault;
 mod layers;
@@ -13,13 +12,15 @@ mod residency;
 mod space;
 mod view;
 mod window;
+mod writes;
 
 pub use extent::{Extent, overlap, parts};
-pub use fault::{admit_stores, note_missing_page, serve_fault};
+pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault};
 pub use layers::freeze_store;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};
+pub use writes::PageCopy;
 
 use crate::prelude::*;
 use core::ops::Range;

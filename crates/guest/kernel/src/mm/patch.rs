@@ -23,7 +23,7 @@ const REACH: usize = 1 << 30;
 const WRITABLE_CODE: u32 = PROT_READ | PROT_WRITE | PROT_EXEC;
 
 const MOV_EAX: u8 = 0xb8;
-const JMP: u8 = 0xe9;
+pub const JMP: u8 = 0xe9;
 const HOP_OVER_INT3: [u8; 3] = [0xeb, 0x01, 0xcc];
 /// Where `enter_kernel` puts the entry's address, and how long it is.
 const ENTRY_AT: usize = 9;
@@ -63,11 +63,11 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
     }
     let code: [u8; 16] = Ptr::new(before).read()?;
     let (start, replacement) = if loads_number(&code[..8], number) {
-        let stub = allocate_stub(space, site, STUB_BYTES)?;
+        let stub = allocate_stub(space, site)?;
         Addr::new(stub).write_slice(&[&code[3..8], &enter_kernel(stub + 5, after)[..]].concat())?;
         (site - 5, jump(site - 5, stub))
     } else if code[10..12] == [0x48, 0x3d] {
-        let stub = allocate_stub(space, site, STUB_BYTES)?;
+        let stub = allocate_stub(space, site)?;
         let back = jump(stub + ENTER_BYTES + 6, after + 6);
         Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
         MAY_BE_DISPLACED[after % 256].set(true);
@@ -79,7 +79,7 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
 }
 
 /// Changes code within one page, which is left with `protection`.
-pub(super) fn overwrite_code(address: usize, bytes: &[u8], protection: u32) -> Result<()> {
+pub fn overwrite_code(address: usize, bytes: &[u8], protection: u32) -> Result<()> {
     let page = page_floor(address);
     if address + bytes.len() > page + PAGE {
         return Err(Errno::EFAULT);
@@ -100,11 +100,11 @@ fn loads_number(code: &[u8], number: u64) -> bool {
 }
 
 /// The operand of an instruction that ends at `end` and refers to `target`.
-pub(super) fn relative(end: usize, target: usize) -> [u8; 4] {
+fn relative(end: usize, target: usize) -> [u8; 4] {
     (target.wrapping_sub(end) as u32).to_le_bytes()
 }
 
-pub(super) fn jump(at: usize, target: usize) -> Vec<u8> {
+fn jump(at: usize, target: usize) -> Vec<u8> {
     [&[JMP], &relative(at + 5, target)[..]].concat()
 }
 
@@ -114,12 +114,11 @@ fn enter_kernel(at: usize, return_to: usize) -> Vec<u8> {
     [&[0x48, 0x8d, 0x0d], &relative(at + 7, return_to)[..], &[0x49, 0xbb], &entry, &[0x41, 0xff, 0xe3]].concat()
 }
 
-pub(super) fn allocate_stub(space: &AddressSpace, site: usize, bytes: usize) -> Result {
+fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
     let mut rooms = space.stub_rooms.borrow_mut();
-    let bytes = bytes.next_multiple_of(STUB_BYTES);
-    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= bytes && room.start.abs_diff(site) < REACH) {
-        room.start += bytes;
-        return Ok(room.start - bytes);
+    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= STUB_BYTES && room.start.abs_diff(site) < REACH) {
+        room.start += STUB_BYTES;
+        return Ok(room.start - STUB_BYTES);
     }
     // Never among the program's mappings: a gap there may be one that it has just made, and means to fill.
     let is_in_executable = space.heap.borrow().start.checked_sub(site).is_some_and(|distance| distance < REACH);
@@ -131,7 +130,7 @@ pub(super) fn allocate_stub(space: &AddressSpace, site: usize, bytes: usize) -> 
         return Err(Errno::ENOMEM);
     }
     space.map(Mapping::anonymous(Placement::Exactly(page), PAGE, WRITABLE_CODE))?;
-    rooms.push(page + bytes..page + PAGE);
+    rooms.push(page + STUB_BYTES..page + PAGE);
     Ok(page)
 }
 

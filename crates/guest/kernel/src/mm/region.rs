@@ -49,6 +49,10 @@ impl Region {
         self.protection & PROT_WRITE != 0
     }
 
+    pub(super) fn is_shared_file(&self) -> bool {
+        self.shared && self.extent().is_some()
+    }
+
     /// The part of its backing that it shows.
     pub(super) fn offsets(&self) -> Range<u64> {
         self.offset..self.offset_of(self.end)

@@ -1,16 +1,17 @@
 //! An address space: a host process, and the record of what it maps.
 
 use super::{
-    Backing, Region, counter,
+    Backing, Region,
     limits::are_too_many,
     page_ceil,
     region::{Regions, Wishes},
     view,
     window::SharedMemory,
+    writes::Writes,
 };
 use crate::{file::OpenFile, prelude::*, sched, vfs};
 use core::ops::Range;
-use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_WRITE, RLIMIT_AS};
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
     Space,
     layout::GUEST_END,
@@ -90,7 +91,7 @@ pub struct AddressSpace {
     pub heap: RefCell<Range<usize>>,
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
-    pub(super) counters: RefCell<Vec<counter::Planted>>,
+    pub(super) writes: Writes,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
     /// The flags of the `mlockall` that has asked for new mappings to be locked.
@@ -105,7 +106,7 @@ impl AddressSpace {
     pub fn new() -> Result<Rc<Self>> {
         let host = Space::blank();
         return_to_own_space();
-        Ok(Self::register(host?, Regions::default(), 0..0))
+        Ok(Self::register(host?, Regions::default(), 0..0, Writes::default()))
     }
 
     /// The running task's space.
@@ -118,10 +119,9 @@ impl AddressSpace {
         self.enter();
         let mut regions = self.regions.borrow().clone();
         regions.unlock_all();
-        let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone());
+        let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
-        child.counters.replace(self.counters.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
         let special = |region: &&Region| region.wishes.omit_on_fork || region.wishes.wipe_on_fork;
         for region in self.regions.borrow().iter().filter(special) {
@@ -135,19 +135,18 @@ impl AddressSpace {
 
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
-        self.counters.take();
         self.stub_rooms.take();
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
 
-    fn register(host: Space, regions: Regions, heap: Range<usize>) -> Rc<Self> {
+    fn register(host: Space, regions: Regions, heap: Range<usize>, writes: Writes) -> Rc<Self> {
         let space = Rc::new(Self {
             host,
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
-            counters: RefCell::default(),
+            writes,
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
@@ -195,16 +194,29 @@ impl AddressSpace {
         self.regions.borrow().iter().cloned().collect()
     }
 
-    /// Whether another space could see a store made in this one, or the other way round.
-    pub fn shares_memory(&self) -> bool {
-        self.shares_a_file() || self.regions.borrow().iter().any(|it| matches!(it.backing, Backing::Shared(_)))
+    /// Whether the program has nothing in a range but a reservation, and its stack will not grow there.
+    pub fn can_lend(&self, range: &Range<usize>) -> bool {
+        let regions = self.regions.borrow();
+        let is_reserved =
+            |it: &Region| it.protection == PROT_NONE && matches!(it.backing, Backing::Zero) && it.end >= range.end;
+        (range.start >= LOWEST_ADDRESS && range.end <= MAPPINGS_TOP.midpoint(STACK_TOP))
+            && (regions.is_free(range) || regions.at(range.start).is_some_and(is_reserved))
     }
 
-    /// Whether a store made here could show in a file, which outlasts the space, or a write to a file could show here.
-    pub fn shares_a_file(&self) -> bool {
-        let may_change =
-            |it: &Region| matches!(&it.backing, Backing::File(extent) if it.may_write || !extent.is_from_base());
-        self.regions.borrow().iter().any(|region| region.shared && may_change(region))
+    /// Runs `work` with such a range open to any access, and then leaves it as it was.
+    pub fn lend<T>(&self, range: &Range<usize>, work: impl FnOnce() -> T) -> T {
+        let (start, bytes, open) = (range.start, range.len(), PROT_READ | PROT_WRITE | PROT_EXEC);
+        let lent = || {
+            if self.regions.borrow().is_free(range) {
+                map::map(start, bytes, open, Pages::Zero)?;
+                return Ok((work(), map::unmap(start, bytes)?).0);
+            }
+            map::protect(start, bytes, open)?;
+            let (old, outcome) = (Addr::new(start).read_vec(bytes)?, work());
+            Addr::new(start).write_slice(&old)?;
+            Ok::<_, Errno>((outcome, map::protect(start, bytes, PROT_NONE)?).0)
+        };
+        lent().expect("the range is the program's")
     }
 
     pub fn region_at(&self, address: usize) -> Option<Region> {
@@ -267,10 +279,20 @@ impl AddressSpace {
     }
 
     pub(super) fn install(&self, region: Region) -> Result<()> {
-        map_on_host(&region)?;
-        self.record(region.clone());
-        counter::plant_known(self, &region);
+        self.map_on_host(&region)?;
+        self.record(region);
         Ok(())
+    }
+
+    /// Gives a region fresh pages from its backing.
+    pub(super) fn map_on_host(&self, region: &Region) -> Result<()> {
+        self.unguard(&(region.start..region.end));
+        let pages = match &region.backing {
+            Backing::Zero => Pages::Zero,
+            Backing::File(extent) => return view::present(extent, region),
+            Backing::Shared(memory) => Pages::Shared(memory.0.locate(region.offset, region.bytes())?),
+        };
+        Ok(map::map(region.start, region.bytes(), region.protection, pages)?)
     }
 
     pub(super) fn record(&self, region: Region) {
@@ -281,8 +303,8 @@ impl AddressSpace {
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
         if !range.is_empty() {
             self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
+            self.unguard(&range);
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
-            self.counters.borrow_mut().retain(|counter| !range.contains(&counter.site));
             let _removed = self.regions.borrow_mut().remove(&range);
         }
         Ok(())
@@ -314,6 +336,7 @@ impl AddressSpace {
         for end in [range.start, range.end] {
             self.check_cut(end, |region| region.start < end && region.protection != protection)?;
         }
+        self.unguard(&range);
         let mut next = range.start;
         for part in self.within(&range) {
             if part.start != next {
@@ -370,16 +393,6 @@ pub(super) fn in_view() -> Option<Rc<AddressSpace>> {
     own.into_iter().chain(SPACES.borrow().iter().filter_map(Weak::upgrade)).find(|space| space.host.is_entered())
 }
 
-/// Gives a region fresh pages from its backing.
-pub(super) fn map_on_host(region: &Region) -> Result<()> {
-    let pages = match &region.backing {
-        Backing::Zero => Pages::Zero,
-        Backing::File(extent) => return view::present(extent, region),
-        Backing::Shared(memory) => Pages::Shared(memory.0.locate(region.offset, region.bytes())?),
-    };
-    Ok(map::map(region.start, region.bytes(), region.protection, pages)?)
-}
-
 /// Points every mapping that follows the member's host files at those that it has now, after a freeze or in a new copy.
 pub fn remap_shared() {
     let is_moved = |region: &&Region| match &region.backing {
@@ -391,7 +404,7 @@ pub fn remap_shared() {
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
         for region in moved {
             space.enter();
-            map_on_host(&region).expect("what was mapped can be mapped again");
+            space.map_on_host(&region).expect("what was mapped can be mapped again");
         }
     }
 }

@@ -130,6 +130,7 @@ fn for_each_borrowed_page(
             return Ok(());
         }
         space.visit(|| {
+            space.unguard(&(region.start..region.end));
             protect(&region, &region.offsets(), PROT_READ | PROT_WRITE)?;
             for offset in region.offsets().step_by(PAGE) {
                 each(Addr::new(region.address_of(offset)).cast(), offset)?;
@@ -198,6 +199,7 @@ pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) ->
         Some(crate::vfs::admit_stores(file, offset)?)
     };
     let opened = overlap(&opened.ok_or(Errno::EFAULT)?, &region.offsets());
+    space.unguard(&(region.address_of(opened.start)..region.address_of(opened.end)));
     protect(region, &opened, region.protection)?;
     space.openings.update(|count| count + 1);
     Ok(region.address_of(opened.end))

@@ -38,7 +38,6 @@ pub(super) fn dump_crash(thread: &Thread, info: &Info) {
 /// Sends nothing if there is no such process.
 pub fn dump_core(pid: u32) {
     if let Some(process) = find(pid) {
-        process.threads().iter().for_each(|thread| crate::sched::catch_up(&thread.task));
         dump(&process, None);
     }
 }

@@ -130,7 +130,6 @@ pub fn open_files() -> Vec<Rc<OpenFile>> {
 
 pub(super) fn find_target(caller: &Thread, tid: u32) -> Result<Rc<Thread>> {
     let target = caller.process.find_thread(tid).filter(|target| !target.is_ending()).ok_or(Errno::ESRCH)?;
-    crate::sched::note_inspected(&target.task);
     caller.require_may_inspect(&target).and(Ok(target))
 }
 

@@ -120,7 +120,6 @@ pub(super) fn load(
     let (elf, stack_bytes) = (&executable.elf, stack_bytes(stack_limit));
     let bias = executable.bias(MOVABLE_BASE.next_multiple_of(elf.alignment));
     let heap_start = elf.span.end.wrapping_add(bias) as usize;
-    // Counters are planted as code is mapped, and the heap's place tells where their stubs can go.
     space.heap.replace(heap_start..heap_start);
     executable.map(space, bias)?;
     let protection = PROT_READ | PROT_WRITE | if elf.executable_stack { PROT_EXEC } else { 0 };

@@ -1,46 +1,57 @@
 //! Running a program's own code from one call to the next, in a way that a replay can repeat.
 //!
-//! The host's tick stops a long burst at a place that no replay could find again. So the thread pays for the burst so far,
-//! and nothing that could see that place may run until the burst is finished. A replay pays the same, and runs the burst
-//! in one piece. One that will not finish is a loop that waits for another thread or a signal, and has to be preempted.
+//! The host's tick stops a long burst anywhere, and the thread pays for it so far. That is a *piece* under way, and nothing
+//! else happens in the member until it is [settled](settle): run on to the burst's end, or to a [place] that has a name.
+//! A replay runs the whole piece at once, and then pays as its run did.
 
 use super::{
-    Task, charge, cpu,
+    Task, charge, clock, cpu,
     measured::{self, Entry},
     task::pay_charge,
 };
 use crate::{
     cgroup, machine,
-    mm::{
-        AddressSpace,
-        counter::{self, Search},
-    },
+    place::{self, Place, Program},
     prelude::*,
-    signal,
 };
-use lockstep_platform::{Trap, fiber, meter};
+use core::result::Result;
+use lockstep_platform::{Trap, fiber, timer::USUAL_TICK_NS};
+use serde::{Deserialize, Serialize};
 
-/// The most CPU time that a burst gets once something is due that could see it.
+/// A burst that a tick meets before this is left alone.
+const LONG_NS: u64 = 2_000_000;
+/// A piece that is to be settled first runs for this long, and for so many times what its name would cost. Many end meanwhile.
+const SHORTEST_PIECE: Length = Length { least_ns: 3_500_000, names: 4 };
+/// One that nothing waits for is settled after this, so that a paused replay is never far ahead.
+const LONGEST_PIECE: Length = Length { least_ns: 1_000_000_000, names: 50 };
+/// A burst that has shown no place in this much CPU time is preempted anyway.
 const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
 const LONGEST_FREE_NS: u64 = 5_000_000_000;
+/// Or unless it only waits. That is looked for after this long, and then ever more seldom.
+const FIRST_SPIN_CHECK_NS: u64 = 32_000_000;
+/// What such a loop pays each time that it is stopped.
+const SPIN_NS: u64 = 4_000_000;
+/// A replay has missed the end of a piece when it has run for this long, and so many times as long as the piece did.
+const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
+/// What a visit to a place's site counts for there, if only its memory was wrong.
+const WRONG_VISIT_NS: u64 = 4_000;
 
-/// A core file is of a burst that has run for as long as it has paid, or for this long.
-const LONGEST_CATCH_UP_NS: u64 = 1_000_000_000;
+/// The thread whose piece is under way.
+static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
+static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
-/// A thread that has paid for part of a burst, and what it is being run out of turn for.
-type Unfinished = (Rc<Task>, Option<Call>);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Call {
-    Finish,
-    CatchUp,
+struct Length {
+    least_ns: u64,
+    names: u64,
 }
 
-static UNFINISHED: Global<RefCell<Vec<Unfinished>>> = Global::new(RefCell::new(Vec::new()));
-/// No run of these programs can be replayed, so there is no point in waiting for a burst to finish.
-static PREEMPTS_FREELY: Global<Cell<bool>> = Global::new(Cell::new(false));
-static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
+/// What a thread's earlier bursts have shown, with free computing.
+#[derive(Default)]
+pub(super) struct Habits {
+    has_spun: Cell<bool>,
+    is_endless: Cell<bool>,
+}
 
 /// How a burst ended.
 pub enum End {
@@ -48,8 +59,18 @@ pub enum End {
     Trap(Trap),
     /// The thread must pay its charge, and take its signals, before the trap takes effect.
     Early(Trap),
-    /// It stands between two instructions, or it is ending.
+    /// It stands between two instructions.
     Preempted,
+}
+
+/// What the log says of a piece, before the charges that were paid while it ran.
+#[derive(Default, Serialize, Deserialize)]
+struct Piece {
+    used_ns: u64,
+    /// Those charges, and the one for settling it.
+    charged_ns: u64,
+    /// With none, it ran to the burst's end.
+    place: Option<Place>,
 }
 
 /// Runs the current thread's program to its next trap, leaving out those that `sift` deals with by itself.
@@ -61,20 +82,13 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
             return trap;
         }
     };
-    let recorded = recorded_progress_ns();
-    match if recorded.is_some() { Trap::Tick } else { run_on() } {
-        Trap::Tick => {
-            let reached = Cell::new(None);
-            let burst = LongBurst { thread, used_ns: 0, unspent_ns: 0, has_paid: false, reached: &reached };
-            burst.run(recorded, &|| reached.take().unwrap_or_else(run_on))
-        }
+    if measured::is_piece_next() {
+        return follow(thread, &run_on);
+    }
+    match run_on() {
+        Trap::Tick => run_long(thread, &run_on),
         trap => end(thread, trap, false),
     }
-}
-
-#[inline]
-fn recorded_progress_ns() -> Option<u64> {
-    measured::follow(|entry| if let Entry::Progress(ns) = entry { Some(ns) } else { None })
 }
 
 #[inline]
@@ -89,195 +103,215 @@ fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
     End::Early(trap)
 }
 
-struct LongBurst<'a> {
-    thread: &'a Thread,
-    /// The host's CPU time since its first tick.
-    used_ns: u64,
-    /// What it has paid by following a log, and so has yet to run.
-    unspent_ns: u64,
-    has_paid: bool,
-    /// The burst's end, if it came to that in catching up.
-    reached: &'a Cell<Option<Trap>>,
+/// `trap` ended the burst, unless it was preempted. The thread has yet to pay `owed_ns` of it.
+fn end_long(thread: &Thread, trap: Option<Trap>, owed_ns: u64) -> End {
+    thread.task.charge_ns.update(|total| total + owed_ns);
+    let is_early = trap.is_none() || owed_ns > 0 || thread.task.is_interrupted();
+    let ended = end(thread, trap.unwrap_or(Trap::Tick), is_early);
+    if trap.is_some() { ended } else { End::Preempted }
 }
 
-impl LongBurst<'_> {
-    #[cold]
-    fn run(mut self, mut recorded_ns: Option<u64>, run_on: &dyn Fn() -> Trap) -> End {
-        let task = &self.thread.task;
-        let mut began = measured::step();
-        let mut ticks = 0;
-        loop {
-            let progress_ns = recorded_ns.inspect(|ns| self.unspent_ns += ns).or_else(|| {
-                let used_ns = charge::sample();
-                // Readings in the vDSO are steps too, and each begins a new burst.
-                if core::mem::replace(&mut began, measured::step()) != began {
-                    (ticks, self.used_ns, self.has_paid) = (0, 0, false);
-                }
-                (ticks, self.used_ns) = (ticks + 1, self.used_ns + used_ns);
-                (ticks > 1).then(|| self.progress_ns(used_ns)).flatten()
-            });
-            if let Some(progress_ns) = progress_ns {
-                task.charge_ns.set(progress_ns);
-                measured::set_steps(measured::step() + 1, 0);
-                self.has_paid = true;
-                cgroup::enforce_in_burst(self.thread);
-                let is_called = self.pay_unseen(run_on);
-                if is_called || task.is_interrupted() {
-                    let end = if self.leaves_no_trace() { End::Preempted } else { self.finish(run_on) };
-                    if is_called {
-                        // It ran out of turn.
-                        fiber::suspend();
-                    }
-                    return end;
-                }
-                began = measured::step();
-            } else {
-                // The agent may want its say. No time passes, so nothing else runs.
-                give_way();
-            }
-            recorded_ns = recorded_progress_ns();
-            if recorded_ns.is_none() {
-                self.note_running();
-                match run_on() {
-                    Trap::Tick => {}
-                    trap => return end(self.thread, trap, false),
-                }
-            }
-        }
-    }
-
-    /// Whether its thread is ending, and takes with it all that it has stored. A replay can then leave the burst out.
-    fn leaves_no_trace(&self) -> bool {
-        let outlasts = |space: Rc<AddressSpace>| space.shares_a_file() || (machine::is_on() && space.shares_memory());
-        self.thread.is_ending() && !self.thread.space().is_some_and(outlasts)
-    }
-
-    /// Runs what a replay has paid for and put off.
-    fn catch_up(&mut self, run_on: &dyn Fn() -> Trap) {
-        let mut left_ns = core::mem::take(&mut self.unspent_ns).min(LONGEST_CATCH_UP_NS);
+/// Makes a reading in the vDSO trap, so that the burst cannot end unseen.
+fn without_free_steps(run_on: &dyn Fn() -> Trap) -> impl Fn() -> Trap {
+    || {
         measured::set_steps(measured::step(), 0);
-        while left_ns > 0 {
-            match run_on() {
-                Trap::Tick => left_ns = left_ns.saturating_sub(charge::sample()),
-                trap => return self.reached.set(Some(trap)),
-            }
-        }
-    }
-
-    fn note_running(&mut self) {
-        let unspent_ns = core::mem::take(&mut self.unspent_ns);
-        if !measured::is_following() && !charge::is_free() {
-            charge::note_prepaid(unspent_ns);
-        }
-    }
-
-    /// What to charge for the burst so far, if anything.
-    fn progress_ns(&self, used_ns: u64) -> Option<u64> {
-        let is_endless = self.used_ns >= LONGEST_FREE_NS || self.has_paid || PREEMPTS_FREELY.get() || IS_HURRIED.get();
-        let progress_ns = match charge::is_free() {
-            _ if measured::is_following() => 0,
-            true if is_endless => used_ns,
-            true => 0,
-            false => charge::take_debt_ns(),
-        };
-        (progress_ns > 0).then(|| measured::write(Entry::Progress(progress_ns))).map(|()| progress_ns)
-    }
-
-    /// Pays the charge, unless a handler is due or the thread ends. Returns early and true if another task wants the burst finished.
-    fn pay_unseen(&mut self, run_on: &dyn Fn() -> Trap) -> bool {
-        let task = &self.thread.task;
-        let is_own = |(other, _): &Unfinished| Rc::ptr_eq(other, task);
-        UNFINISHED.borrow_mut().push((task.clone(), None));
-        let is_called = loop {
-            pay_charge(task);
-            let take_call = || UNFINISHED.borrow_mut().iter_mut().find(|entry| is_own(entry))?.1.take();
-            let is_called = loop {
-                match take_call() {
-                    Some(Call::CatchUp) => self.catch_up(run_on),
-                    call => break call.is_some(),
-                }
-                fiber::suspend();
-            };
-            if is_called || !task.is_interrupted() || self.thread.is_ending() || signal::has_handler_due(self.thread) {
-                break is_called;
-            }
-            signal::deliver(self.thread, None);
-        };
-        UNFINISHED.borrow_mut().retain(|entry| !is_own(entry));
-        is_called
-    }
-
-    /// Runs to the end of the burst, unless the watchdog comes first.
-    fn finish(mut self, run_on: &dyn Fn() -> Trap) -> End {
-        let task = &self.thread.task;
-        self.note_running();
-        let mut used_ns = 0;
-        // With no free steps, a reading in the vDSO traps and so ends the burst.
-        measured::set_steps(measured::step(), 0);
-        while measured::is_following() || (used_ns < WATCHDOG_NS && !PREEMPTS_FREELY.get()) {
-            match run_on() {
-                Trap::Tick => used_ns += charge::sample(),
-                trap => return end(self.thread, trap, true),
-            }
-        }
-        if !PREEMPTS_FREELY.get() {
-            let search = counter::learn_site(self.thread, run_on);
-            // Stepping is not the program's own work.
-            meter::restart();
-            let why = match search {
-                Search::Ended(trap) => return end(self.thread, trap, true),
-                Search::Planted => "a loop that had no counter yet",
-                Search::Failed => "a loop that cannot be given a counter, such as one in generated code",
-            };
-            let name = String::from_utf8_lossy(&self.thread.name()).into_owned();
-            machine::not_replayable(&format!("{name} was preempted in {why}"));
-            PREEMPTS_FREELY.set(matches!(search, Search::Failed));
-        }
-        task.charge_ns.update(|total| total + if charge::is_free() { 0 } else { charge::take_debt_ns() });
-        End::Preempted
+        run_on()
     }
 }
 
+/// The agent may want its say. No time passes, so nothing else runs.
 fn give_way() {
-    if !super::clock::try_advance(0) {
+    if !clock::try_advance(0) {
         fiber::suspend();
     }
 }
 
-/// Before a task's code runs, finishes the bursts of those whose memory it can see or change.
-#[inline]
-pub(super) fn finish_those_seen_by(task: &Rc<Task>) {
-    if !UNFINISHED.borrow().is_empty() {
-        finish_for(task);
+/// Runs on to the next tick. A throttled member has more of them, since each stands for more cluster time.
+fn run_a_tick(program: Program) -> Result<(), Trap> {
+    match charge::unthrottled(USUAL_TICK_NS) {
+        tick_ns @ ..USUAL_TICK_NS => program.run_for(tick_ns.max(USUAL_TICK_NS / 20)),
+        _ => program.run_to_tick(),
     }
 }
 
+/// Goes on with a burst that a tick has met.
 #[cold]
-fn finish_for(task: &Rc<Task>) {
-    let is_seen = |(its, own): (Rc<AddressSpace>, Rc<AddressSpace>)| {
-        Rc::ptr_eq(&its, &own) || its.shares_a_file() || (its.shares_memory() && own.shares_memory())
+fn run_long(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
+    let (program, habits) = (Program { thread, run: &without_free_steps(run_on) }, &thread.task.habits);
+    let (mut used_ns, mut spin_check_ns) = (0, if habits.has_spun.get() { 0 } else { FIRST_SPIN_CHECK_NS });
+    loop {
+        let lap_ns = charge::sample();
+        used_ns += lap_ns;
+        if charge::is_free() && used_ns >= spin_check_ns {
+            spin_check_ns = 4 * used_ns;
+            match place::stop_if_spinning(program) {
+                Ok(true) => {
+                    habits.has_spun.set(true);
+                    return end_long(thread, None, SPIN_NS);
+                }
+                Ok(false) => {}
+                Err(trap) => return end(thread, trap, false),
+            }
+        }
+        habits.is_endless.update(|before| before || used_ns >= LONGEST_FREE_NS);
+        let is_charged = !charge::is_free() || habits.is_endless.get() || IS_HURRIED.get();
+        if is_charged && used_ns >= charge::unthrottled(LONG_NS) && !measured::is_following() {
+            return Recording { program, piece: Piece { used_ns, ..Piece::default() }, free_ns: lap_ns }.run();
+        }
+        give_way();
+        if let Err(trap) = run_a_tick(program) {
+            return end(thread, trap, false);
+        }
+    }
+}
+
+/// Pays for part of a piece.
+fn progress(thread: &Thread, charge_ns: u64) {
+    thread.task.charge_ns.update(|total| total + charge_ns);
+    measured::set_steps(measured::step() + 1, 0);
+    cgroup::enforce_in_burst(thread);
+    pay_charge(&thread.task);
+}
+
+struct Recording<'a> {
+    program: Program<'a>,
+    piece: Piece,
+    /// With free computing, the CPU time that it has yet to be charged.
+    free_ns: u64,
+}
+
+impl Recording<'_> {
+    fn run(mut self) -> End {
+        let thread = self.program.thread;
+        measured::begin_piece();
+        UNSETTLED.replace(Some(thread.task.clone()));
+        let ran = self.run_until_wanted();
+        let paid_ns = self.piece.charged_ns;
+        let is_out_of_turn = UNSETTLED.take().is_none();
+        let trap = ran.err().or_else(|| {
+            let settled = self.settle();
+            // Its own thread owes this, and not whichever runs next.
+            self.take_charge_ns();
+            settled.err()
+        });
+        measured::end_piece(&self.piece);
+        if is_out_of_turn {
+            fiber::suspend();
+        }
+        end_long(thread, trap, self.piece.charged_ns - paid_ns)
+    }
+
+    fn take_charge_ns(&mut self) -> u64 {
+        let charge_ns = if charge::is_free() { core::mem::take(&mut self.free_ns) } else { charge::take_debt_ns() };
+        self.piece.charged_ns += charge_ns;
+        charge_ns
+    }
+
+    fn run_a_tick(&mut self) -> Result<(), Trap> {
+        let ran = run_a_tick(self.program);
+        let lap_ns = charge::sample();
+        self.piece.used_ns += lap_ns;
+        self.free_ns += lap_ns;
+        ran
+    }
+
+    /// How long a piece of this length would be, going by the pages that have been written so far.
+    fn length_ns(&self, length: &Length) -> u64 {
+        charge::unthrottled(length.least_ns.max(length.names * charge::off_the_clock(place::cost_ns)))
+    }
+
+    /// Runs and pays in turn, until the piece has to be settled.
+    fn run_until_wanted(&mut self) -> Result<(), Trap> {
+        let (thread, mut longest_ns) = (self.program.thread, LONGEST_PIECE.least_ns);
+        loop {
+            let charge_ns = self.take_charge_ns();
+            measured::write(Entry::Progress(charge_ns));
+            progress(thread, charge_ns);
+            if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() {
+                return Ok(());
+            }
+            if self.piece.used_ns >= longest_ns {
+                longest_ns = self.length_ns(&LONGEST_PIECE);
+                if self.piece.used_ns >= longest_ns {
+                    return Ok(());
+                }
+            }
+            self.run_a_tick()?;
+        }
+    }
+
+    fn settle(&mut self) -> Result<(), Trap> {
+        // Finding the cost has a cost too.
+        while self.piece.used_ns < charge::unthrottled(SHORTEST_PIECE.least_ns) {
+            self.run_a_tick()?;
+        }
+        let shortest_ns = self.length_ns(&SHORTEST_PIECE);
+        while self.piece.used_ns < shortest_ns {
+            self.run_a_tick()?;
+        }
+        let latest_ns = self.piece.used_ns + WATCHDOG_NS;
+        while self.piece.used_ns < latest_ns {
+            self.piece.place = charge::off_the_clock(|| place::name(self.program))?;
+            if self.piece.place.is_some() {
+                return Ok(());
+            }
+            self.run_a_tick()?;
+        }
+        let name = String::from_utf8_lossy(&self.program.thread.name()).into_owned();
+        machine::not_replayable(&format!("{name} was preempted in a loop that has no place for a patch"));
+        Ok(())
+    }
+}
+
+/// Runs a recorded piece, and pays for it as its run did.
+#[cold]
+fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
+    let program = Program { thread, run: &without_free_steps(run_on) };
+    let piece: Piece = measured::follow_piece().unwrap_or_default();
+    let mut left_ns = MISSED_AFTER.0 + MISSED_AFTER.1 * piece.used_ns;
+    let mut goes_on = |is_tick| {
+        if is_tick {
+            charge::sample();
+            give_way();
+        }
+        left_ns = left_ns.saturating_sub(if is_tick { USUAL_TICK_NS } else { WRONG_VISIT_NS });
+        left_ns > 0
     };
-    call(Call::Finish, |other| !Rc::ptr_eq(other, task) && other.space().zip(task.space()).is_some_and(is_seen));
+    let ran = match &piece.place {
+        Some(place) => place::seek(program, place, goes_on),
+        None => loop {
+            match program.run_to_tick() {
+                Ok(()) if goes_on(true) => {}
+                ran => break ran.map(|()| false),
+            }
+        },
+    };
+    if !matches!((&ran, &piece.place), (Ok(true), _) | (Err(_), None)) {
+        let name = String::from_utf8_lossy(&thread.name()).into_owned();
+        machine::astray(&format!("{name} did not come to the place where its computing was stopped"));
+    }
+    let mut paid_ns = 0;
+    while let Some(charge_ns) = measured::follow(|it| if let Entry::Progress(ns) = it { Some(ns) } else { None }) {
+        paid_ns += charge_ns;
+        progress(thread, charge_ns);
+    }
+    end_long(thread, ran.err(), piece.charged_ns.saturating_sub(paid_ns))
 }
 
-/// Brings a thread to where its burst would be by now, for a debugger. Call it between tasks.
-pub fn catch_up(task: &Rc<Task>) {
-    call(Call::CatchUp, |other| Rc::ptr_eq(other, task));
+/// Brings a burst that is half done to a state that a replay has too. Call it between tasks, before anything that could
+/// see or change a program's memory. It takes no cluster time, and whether it was needed never shows.
+#[inline]
+pub fn settle() {
+    if UNSETTLED.borrow().is_some() {
+        UNSETTLED.take().iter().for_each(cpu::resume);
+    }
 }
 
-fn call(what: Call, is_chosen: impl Fn(&Rc<Task>) -> bool) {
-    let mut unfinished = UNFINISHED.borrow_mut();
-    let chosen = unfinished.iter_mut().filter(|(task, _)| is_chosen(task));
-    let chosen: Vec<_> = chosen.map(|(task, call)| (task.clone(), *call = Some(what)).0).collect();
-    drop(unfinished);
-    chosen.iter().for_each(cpu::resume);
-}
-
-/// Another process is about to read this thread's memory or registers, wherever its burst has got to.
-pub fn note_inspected(task: &Task) {
-    let space_of = |task: &Task| task.space().map(|space| Rc::as_ptr(&space));
-    if UNFINISHED.borrow().iter().any(|(other, _)| space_of(other) == space_of(task)) {
-        machine::not_replayable("one process inspected another in the middle of a long computation");
+/// As [`settle`], before a task runs.
+#[inline]
+pub(super) fn settle_for(task: &Rc<Task>) {
+    if UNSETTLED.borrow().as_ref().is_some_and(|other| !Rc::ptr_eq(other, task)) {
+        settle();
     }
 }
 

@@ -117,6 +117,11 @@ pub fn throttle(percent: u64) {
     set_haste(BOOKS.haste.get());
 }
 
+/// How much CPU time takes this long on the clock, but no more than it would with no throttle.
+pub(super) fn unthrottled(cluster_ns: u64) -> u64 {
+    cluster_ns * 100 / BOOKS.percent.get().max(100)
+}
+
 fn set_haste(haste: u32) {
     BOOKS.haste.set(haste);
     clock::scale_costs(BOOKS.percent.get() * u64::from(haste));
@@ -260,13 +265,8 @@ fn take_ns(debt_ns: u64) -> u64 {
     let end_ns = (clock::now() + debt_ns + GRID_NS / 2) / GRID_NS * GRID_NS + debt_ns % GRID_SPREAD_NS;
     let on_grid = BOOKS.on_grid.get() && debt_ns >= GRID_NS;
     let charge_ns = if on_grid { end_ns - clock::now() } else { debt_ns };
-    note_prepaid(charge_ns);
+    with_tab(|tab| tab.note_paid(charge_ns));
     charge_ns
-}
-
-/// The clock has had this much that the next measurements will show.
-pub(super) fn note_prepaid(paid_ns: u64) {
-    with_tab(|tab| tab.note_paid(paid_ns));
 }
 
 /// Takes the step that ends a burst, and returns what its thread must pay first. `call` is the number of the one that it makes.

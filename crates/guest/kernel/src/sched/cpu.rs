@@ -11,7 +11,7 @@ use super::{
     queue::Queue,
     task::{State, TIMER_SLACK_NS},
 };
-use crate::{cgroup, mm::counter::COUNT, prelude::*};
+use crate::{cgroup, prelude::*};
 
 /// The seed draws each slice's length from between these.
 pub const SLICE_NS: u64 = 1_000_000;
@@ -323,7 +323,7 @@ pub fn pay(until_ns: u64) {
 #[inline]
 pub fn run() {
     let (task, began_ns) = (CPUS.slices.borrow()[0].task.clone(), clock::now());
-    burst::finish_those_seen_by(&task);
+    burst::settle_for(&task);
     resume(&task);
     CPUS.slices.borrow()[1..].iter().for_each(|other| other.task.note_paid(clock::now() - began_ns));
     if task.state.get() != State::Running {
@@ -338,9 +338,7 @@ pub(super) fn resume(task: &Rc<Task>) {
     task.enter_space();
     charge::note_resumed(task);
     clock::note_rescheduled();
-    COUNT.set(task.loop_count.get());
     let finished = task.fiber.borrow_mut().resume();
-    task.loop_count.set(COUNT.get());
     charge::note_suspended();
     CPUS.current.take();
     if finished {
@@ -371,6 +369,7 @@ fn next_service() -> Option<Rc<Task>> {
 #[inline]
 pub fn run_services() {
     if !CPUS.services.borrow().is_empty() {
+        burst::settle();
         charge::off_the_clock(|| core::iter::from_fn(next_service).for_each(run_timelessly));
     }
 }

@@ -6,7 +6,7 @@
 use crate::prelude::*;
 use lockstep_device::{decode, encode};
 use lockstep_platform::CLOCK;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Entry {
@@ -14,6 +14,8 @@ pub(super) enum Entry {
     Charge(u64),
     /// The thread is charged this long, and its burst goes on.
     Progress(u64),
+    /// A piece of a long burst begins. What is known of it at its end comes next, encoded.
+    Piece,
     Value(u64),
     /// Who saw something rare, and what.
     Sighting(u64, u64),
@@ -27,6 +29,8 @@ struct Log {
     /// Entries that the agent has yet to be given, and the step of the last one written.
     written: RefCell<Vec<u8>>,
     written_step: Cell<u64>,
+    /// Where in those the end of a piece that is under way is to be put.
+    piece_at: Cell<Option<usize>>,
     is_following: Cell<bool>,
     /// The bytes to follow, and the next entry with its step.
     unread: RefCell<VecDeque<u8>>,
@@ -38,6 +42,7 @@ static LOG: Global<Log> = Global::new(Log {
     alarm_step: Cell::new(0),
     written: RefCell::new(Vec::new()),
     written_step: Cell::new(0),
+    piece_at: Cell::new(None),
     is_following: Cell::new(false),
     unread: RefCell::new(VecDeque::new()),
     next: Cell::new(None),
@@ -97,14 +102,43 @@ pub(super) fn decide(kind: impl Fn(u64) -> Entry, measure: impl FnOnce() -> u64)
     amount
 }
 
-fn read_next() {
+pub(super) fn begin_piece() {
+    write(Entry::Piece);
+    LOG.piece_at.set(Some(LOG.written.borrow().len()));
+}
+
+pub(super) fn end_piece(piece: &impl Serialize) {
+    let mut written = LOG.written.borrow_mut();
+    let later = written.split_off(LOG.piece_at.take().expect("it has begun"));
+    encode(piece, &mut written);
+    written.extend(later);
+}
+
+#[inline]
+pub(super) fn is_piece_next() -> bool {
+    matches!(LOG.next.get(), Some((at, Entry::Piece)) if at <= step())
+}
+
+/// Takes the piece that is next. The new log gets it too.
+pub(super) fn follow_piece<T: Serialize + DeserializeOwned>() -> Option<T> {
+    let piece = read()?;
+    begin_piece();
+    end_piece(&piece);
+    read_next();
+    Some(piece)
+}
+
+fn read<T: DeserializeOwned>() -> Option<T> {
     let mut unread = LOG.unread.borrow_mut();
     let mut bytes = &*unread.make_contiguous();
-    let next = decode::<(u64, Entry)>(&mut bytes).ok();
-    let left = bytes.len();
-    LOG.next.set(next.map(|(steps, entry)| {
-        let used = unread.len() - left;
-        unread.drain(..used);
+    let (value, left) = (decode(&mut bytes).ok()?, bytes.len());
+    let used = unread.len() - left;
+    unread.drain(..used);
+    Some(value)
+}
+
+fn read_next() {
+    LOG.next.set(read().map(|(steps, entry)| {
         LOG.read_step.update(|step| step.saturating_add(steps));
         (LOG.read_step.get(), entry)
     }));
@@ -148,8 +182,8 @@ pub fn measure_afresh() {
     read_next();
 }
 
-/// What has been logged since the last call.
+/// What has been logged since the last call, unless a piece is under way.
 #[inline]
 pub fn take_measurements() -> Vec<u8> {
-    LOG.written.take()
+    if LOG.piece_at.get().is_some() { Vec::new() } else { LOG.written.take() }
 }

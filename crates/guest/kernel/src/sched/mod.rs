@@ -15,7 +15,7 @@ pub mod timer;
 mod wait;
 
 pub use account::accounts;
-pub use burst::{End as BurstEnd, catch_up, hurry, note_inspected, run as run_burst};
+pub use burst::{End as BurstEnd, hurry, run as run_burst, settle};
 pub use charge::{book_laps, off_the_clock, start_charging, throttle};
 pub use cpu::{Demand, LONG_CHARGE_NS, SLICE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};

@@ -1,11 +1,7 @@
 //! Green threads, and the ways in which one gives up the CPU.
 
 use super::{Timer, account, account::Account, charge, charge::Tab, clock, cpu, queue::Claim, surcharge};
-use crate::{
-    cgroup::Cgroup,
-    mm::{AddressSpace, counter},
-    prelude::*,
-};
+use crate::{cgroup::Cgroup, mm::AddressSpace, prelude::*};
 use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
 
@@ -62,7 +58,7 @@ pub struct Task {
     pub(super) cost_ns: Cell<u64>,
     /// What is left of its charge for computing, which a signal interrupts.
     pub charge_ns: Cell<u64>,
-    pub(super) loop_count: Cell<counter::Count>,
+    pub(super) habits: super::burst::Habits,
     pub timer_slack_ns: Cell<u64>,
     /// Whose share of the CPU it uses, unless that is the root.
     pub cgroup: RefCell<Option<Rc<Cgroup>>>,
@@ -88,7 +84,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             cpu_ns: Cell::new(0),
             cost_ns: Cell::new(0),
             charge_ns: Cell::new(0),
-            loop_count: Cell::new(counter::FIRST_COUNT),
+            habits: Default::default(),
             cgroup: RefCell::default(),
             timer_slack_ns: Cell::new(cpu::try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }

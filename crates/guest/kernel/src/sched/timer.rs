@@ -80,6 +80,7 @@ pub fn wake_ns(slack_ns: u64) -> u64 {
 #[inline]
 pub fn fire_due() {
     while earliest() <= clock::now() {
+        super::settle();
         let due = ARMED.borrow_mut().pop_first();
         note_earliest(&ARMED.borrow());
         if let Some((_, callback)) = due {

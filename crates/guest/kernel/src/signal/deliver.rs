@@ -54,12 +54,6 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
     }
 }
 
-/// Whether [`deliver`] would start a handler.
-pub fn has_handler_due(thread: &Thread) -> bool {
-    let pending = (thread.signals.pending() | thread.process.signals.pending()) & !thread.signals.blocked();
-    thread.task.is_interrupted() && !(pending & thread.process.signals.caught()).is_empty()
-}
-
 fn settle_call(thread: &Thread, restart: bool) {
     let mut context = thread.context.borrow_mut();
     match restart {

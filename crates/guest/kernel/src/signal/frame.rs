@@ -4,7 +4,7 @@ use super::{Info, SignalSet, deliver, send, state::Action};
 use crate::prelude::*;
 use core::mem::offset_of;
 use linux_raw_sys::general::*;
-use lockstep_platform::{EXTENDED_STATE_BYTES, Registers, extended_features};
+use lockstep_platform::{EXTENDED_STATE_BYTES, OFFERED_FEATURES, Registers};
 
 pub const CALLS: &[Call] = calls![__NR_rt_sigreturn => sigreturn, __NR_sigaltstack => sigaltstack];
 
@@ -96,7 +96,7 @@ pub(super) fn push(thread: &Thread, info: &Info, action: &Action, mask: SignalSe
     }
 
     let (mut state, extended_state) = (cpu.extended_state(), Addr::new(state_at as usize));
-    let (bytes, features) = (EXTENDED_STATE_BYTES as u32, extended_features());
+    let (bytes, features) = (EXTENDED_STATE_BYTES as u32, OFFERED_FEATURES);
     let description = [OPENING_MAGIC, bytes + 4, features as u32, (features >> 32) as u32, bytes];
     state[DESCRIPTION_AT..][..size_of_val(&description)].copy_from_slice(description.as_bytes());
     extended_state.write_slice(&state)?;

@@ -15,7 +15,7 @@ mod state;
 mod timers;
 
 pub use calls::with_mask;
-pub use deliver::{deliver, force, has_handler_due, raise_fault};
+pub use deliver::{deliver, force, raise_fault};
 pub use frame::FRAME_BYTES;
 pub use info::Info;
 pub use send::retarget;

@@ -189,7 +189,7 @@ impl PartRunner {
             }
             Command::Status | Command::StatusAt { .. } => Ok(Answer::Status(self.write_out().map(|()| self.status())?)),
             Command::SaveRecording if self.world.control.paused => {
-                Ok(self.save_recording(None).map(|()| Answer::Done)?)
+                Ok(self.save_recording_so_far().map(|()| Answer::Done)?)
             }
             Command::SaveRecording => refused("the cluster is running: pause it first"),
             Command::Record => Ok(Answer::Record(Box::new(self.write_out().map(|()| self.snapshot())?))),

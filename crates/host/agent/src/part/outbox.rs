@@ -89,7 +89,10 @@ impl PartRunner {
             }
             FromGuest::Copied(piece) => self.callers.archive.iter_mut().for_each(|archive| archive.add(piece)),
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
-            FromGuest::BaseUsed { .. } | FromGuest::Measured(_) | FromGuest::NotReplayable { .. } => {}
+            FromGuest::Astray { .. }
+            | FromGuest::BaseUsed { .. }
+            | FromGuest::Measured(_)
+            | FromGuest::NotReplayable { .. } => {}
             FromGuest::Panic { text } => return Err(member.lost(format_args!("its kernel hit a bug: {text}"))),
             FromGuest::ChannelOutput { .. }
             | FromGuest::ChannelFile { .. }

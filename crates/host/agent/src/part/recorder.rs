@@ -2,7 +2,7 @@
 
 use super::{
     Flow, PartRunner,
-    world::{Ending, World},
+    world::{Ending, Power, World},
 };
 use crate::replay::{Replay, TRAPS_CPUID, VERSION, seconds};
 use lockstep_api::word;
@@ -132,6 +132,11 @@ impl PartRunner {
                 self.recorder.bar(at_ns, format!("in {}, {why}", self.world.members[slot].record.name));
                 return Ok(());
             }
+            FromGuest::Astray { why } if self.recorder.is_following() => {
+                let member = &self.world.members[slot];
+                let how = format!("at {} in {}, {why}", seconds(member.activity.now_ns), member.record.name);
+                return Err(self.recorder.differ(how, Some(member.record.index)));
+            }
             FromGuest::BaseUsed { path } => {
                 let path: PathBuf = Path::new("/").join(OsStr::from_bytes(path)).components().collect();
                 if !self.recorder.base.contains(&path)
@@ -233,8 +238,18 @@ impl PartRunner {
         Ok(self.save_recording(Some(Verdict { outcome, reason, culprit }))?)
     }
 
+    /// Writes the recording of a paused cluster. A kernel gives the log of a long burst only once it has settled it.
+    pub(super) fn save_recording_so_far(&mut self) -> Flow {
+        for slot in 0..self.world.members.len() {
+            if !matches!(self.world.members[slot].power, Power::Waiting { .. }) {
+                self.still_turn(slot)?;
+            }
+        }
+        Ok(self.save_recording(None)?)
+    }
+
     /// Writes the recording so far to the part's folder. The cluster must be at a stop.
-    pub(super) fn save_recording(&mut self, verdict: Option<Verdict>) -> io::Result<()> {
+    fn save_recording(&mut self, verdict: Option<Verdict>) -> io::Result<()> {
         let (mut base, mut changed) = (Vec::new(), Vec::new());
         for path in &self.recorder.base {
             let Some(found) = self.host.0.base.find(path) else { continue };

@@ -158,7 +158,6 @@ impl Opened {
         };
         let Some(process) = self.process.upgrade().filter(runs_it) else { return Ok(0) };
         let Some(space) = process.space() else { return Ok(0) };
-        process.threads().iter().for_each(|thread| sched::note_inspected(&thread.task));
         let (start, mut done) = (offset.unwrap_or(self.position.get()) as usize, 0);
         loop {
             match step(&space, start.saturating_add(done)) {

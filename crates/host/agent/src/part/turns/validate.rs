@@ -23,6 +23,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         | FromGuest::Unsupported { call: text }
         | FromGuest::Notice { text, .. }
         | FromGuest::NotReplayable { why: text, .. }
+        | FromGuest::Astray { why: text }
         | FromGuest::Trace { line: text, .. }
         | FromGuest::Wakeups { owner: text, .. }
         | FromGuest::ChannelFile { path: text, .. }

@@ -1,0 +1,93 @@
+//! Places in a burst, named by the program's state, so that a replay can stop where its run was preempted.
+//!
+//! A place is an instruction, the registers, and a digest of every page that the burst may have written. Two visits that
+//! agree in all that have the same whole state, so it does not matter at which of them a replay stops. Less than that is
+//! not enough: an inner loop repeats its registers and its stack, while the outer one counts somewhere on the heap.
+
+mod comparator;
+mod naming;
+mod program;
+mod seeking;
+mod site;
+mod spin;
+
+pub use naming::{cost_ns, name};
+pub use program::Program;
+pub use seeking::seek;
+pub use spin::stop_if_spinning;
+
+use crate::prelude::*;
+use core::ops::Range;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Place {
+    site: site::Site,
+    registers: program::Snapshot,
+    /// Values that change from one round to the next. They only make the search cheap.
+    probes: Vec<comparator::Probe>,
+    memory: Memory,
+}
+
+/// A digest of some pages.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Memory {
+    /// Counts of pages: those passed over, and then those taken.
+    runs: Vec<(usize, usize)>,
+    /// A short digest of each group of pages, by which most wrong visits are refused at little cost.
+    groups: Vec<[u8; 2]>,
+    digest: [u8; 8],
+}
+
+impl Memory {
+    /// `runs` are in order, and do not overlap.
+    fn of(runs: impl Iterator<Item = Range<usize>>) -> Self {
+        let mut end = 0;
+        let counts = |run: Range<usize>| ((run.start - core::mem::replace(&mut end, run.end)) / PAGE, run.len() / PAGE);
+        let mut memory = Self { runs: runs.map(counts).collect(), groups: Vec::new(), digest: [0; 8] };
+        let digests: Vec<_> = groups(&memory.pages()).map(digest_of).collect();
+        memory.groups = digests.iter().copied().map(shortened).collect();
+        memory.digest = xxh3_64(digests.as_bytes()).to_le_bytes();
+        memory
+    }
+
+    fn pages(&self) -> Vec<usize> {
+        let mut end = 0;
+        let addresses = |&(passed, taken): &(usize, usize)| {
+            end += (passed + taken) * PAGE;
+            (end - taken * PAGE..end).step_by(PAGE)
+        };
+        self.runs.iter().flat_map(addresses).collect()
+    }
+
+    /// Whether its `pages` hold the same now. It begins at the `suspect` group, and leaves that at one that differs.
+    fn agrees(&self, pages: &[usize], suspect: &mut usize) -> bool {
+        let (count, mut digests) = (self.groups.len(), vec![0; self.groups.len()]);
+        for nth in (*suspect..count).chain(0..*suspect) {
+            digests[nth] = groups(pages).nth(nth).map_or(0, digest_of);
+            if shortened(digests[nth]) != self.groups[nth] {
+                *suspect = nth;
+                return false;
+            }
+        }
+        xxh3_64(digests.as_bytes()).to_le_bytes() == self.digest
+    }
+}
+
+fn groups(pages: &[usize]) -> core::slice::Chunks<'_, usize> {
+    pages.chunks(pages.len().div_ceil(256).max(16))
+}
+
+fn shortened(digest: u64) -> [u8; 2] {
+    (digest as u16).to_le_bytes()
+}
+
+fn digest_of(pages: &[usize]) -> u64 {
+    let mut bytes = [0; PAGE];
+    pages.iter().fold(0, |so_far, &page| {
+        // A stack may not have grown this far yet.
+        let digest = Addr::new(page).read_slice(&mut bytes).map_or(0, |()| xxh3_64(&bytes));
+        xxh3_64([so_far, digest].as_bytes())
+    })
+}

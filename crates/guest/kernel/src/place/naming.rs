@@ -1,0 +1,143 @@
+//! Bringing a thread from wherever a tick stopped it to a place that has a name. Its code is not patched for this.
+
+use super::{
+    Memory, Place, Program,
+    comparator::{Comparator, Probe},
+    program::general,
+    site::{JUMP_BYTES, Site, code_at, decode, length},
+};
+use crate::{
+    mm::{AddressSpace, Backing, PageCopy},
+    prelude::*,
+};
+use core::result::Result;
+use lockstep_platform::{Trap, meter::host_now_ns};
+use rangemap::RangeSet;
+
+/// About what a name costs: once, for each page that it hashes, and for each store that met a guard.
+const NAME_NS: u64 = 400_000;
+const PAGE_NS: u64 = 400;
+const FAULT_NS: u64 = 5_000;
+/// A loop whose rounds are longer than this can afford a trap in each, so only shorter ones need probes.
+const WATCH_NS: u64 = 100_000;
+const MOST_WATCHES: usize = 6;
+const MOST_WORDS: usize = 12;
+const MOST_LANES: usize = 4;
+/// How many steps to take in the hope of a site of the first rank, of the second, and of any.
+const STEPS_BY_RANK: [usize; 3] = [24, 48, 160];
+
+/// About how much CPU time naming a place would take now.
+pub fn cost_ns() -> u64 {
+    let space = AddressSpace::current();
+    let pages = space.written().iter().map(|run| run.len() / PAGE).sum::<usize>();
+    NAME_NS + PAGE_NS * pages as u64 + FAULT_NS * space.guard_faults()
+}
+
+/// Runs a thread a little further, and names the place that it has come to, if it has come to any.
+pub fn name(program: Program) -> Result<Option<Place>, Trap> {
+    let space = AddressSpace::current();
+    let mut written: RangeSet<_> = space.written().into_iter().collect();
+    space.guard();
+    let (old_registers, old_lanes) = (general(&program.registers()), program.lanes());
+    let (site, copies) = space.copying_on_write(|| watch(program, &space).and_then(|()| step_to_site(program, &space)));
+    let Some(site) = site? else {
+        // The burst goes on, so its next name must cover these pages too.
+        written.iter().for_each(|run| _ = space.unguard(run));
+        return Ok(None);
+    };
+    program.stand_at(site.address);
+    written.extend(space.written());
+
+    let (registers, mut probes) = (program.snapshot(), changed_words(copies, &site));
+    let lanes = (0..).zip(program.lanes()).zip(old_lanes).filter(|((_, new), old)| new != old);
+    probes.extend(lanes.take(MOST_LANES).map(|((nth, value), _)| Probe::Lane { nth, value }));
+    let mut order: Vec<usize> = (0..16).collect();
+    order.sort_by_key(|&nth| rank(old_registers[nth], registers.general[nth]));
+    probes.extend(order.into_iter().map(|nth| Probe::Register(nth as u8)));
+    Ok(Some(Place { site, registers, probes, memory: Memory::of(written.into_iter()) }))
+}
+
+/// Runs for long enough to see what a tight loop changes. Faults, and waiting for the host's core, do not count.
+fn watch(program: Program, space: &AddressSpace) -> Result<(), Trap> {
+    for _ in 0..MOST_WATCHES {
+        let (faults, began_ns) = (space.guard_faults(), host_now_ns());
+        program.run_for(WATCH_NS)?;
+        let took_ns = host_now_ns() - began_ns;
+        if space.guard_faults() - faults < 8 && (WATCH_NS..2 * WATCH_NS).contains(&took_ns) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// How poorly a value is likely to tell one round from the next. Best is one that looks like a count.
+fn rank(old: u64, new: u64) -> (bool, bool, bool) {
+    (old == new, new < 64 || new.abs_diff(old) > 1 << 20, new.abs_diff(old).is_multiple_of(8))
+}
+
+/// The best of the words that have changed. Each page has its turn, since the one that counts rounds may be on any.
+fn changed_words(copies: Vec<PageCopy>, site: &Site) -> Vec<Probe> {
+    let mut best = Vec::new();
+    for (page, old) in copies {
+        let new = Ptr::<u32>::new(page).read_vec(old.len()).unwrap_or_default();
+        let words = (page..).step_by(4).zip(old.into_iter().zip(new));
+        let is_fit = |address: usize| !site.contains(address) && !site.contains(address + 3);
+        let changed = words.filter(|&(address, (old, new))| old != new && is_fit(address));
+        let mut changed: Vec<_> = changed.map(|(at, (old, new))| (rank(old.into(), new.into()), at, new)).collect();
+        changed.sort_unstable();
+        best.extend(changed.into_iter().take(MOST_WORDS).enumerate().map(|(turn, word)| (turn / 2, word)));
+    }
+    best.sort_unstable();
+    best.into_iter().take(MOST_WORDS).map(|(_, (_, address, value))| Probe::Word { address, value }).collect()
+}
+
+fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<Site>, Trap> {
+    let (mut targets, mut next) = (Vec::new(), program.rip());
+    for steps in 0..STEPS_BY_RANK[2] {
+        let (at, code) = (program.rip(), code_at(program.rip()));
+        if at != next {
+            targets.push(at);
+        }
+        let worst_rank = STEPS_BY_RANK.partition_point(|most| *most <= steps);
+        let is_good = |(site, ends): &(Site, Vec<usize>)| {
+            rank_of_site(space, site, ends, &targets).is_some_and(|rank| rank <= worst_rank)
+                && site.address.abs_diff(program.registers().rsp as usize) > 2 * PAGE
+                && Comparator::new(space, site, &[Probe::Register(0)], &[0; 16]).is_some()
+        };
+        if let Some((site, _)) = Site::new(at, &code).filter(is_good) {
+            return Ok(Some(site));
+        }
+        next = at + decode(&code).as_ref().map_or(0, length);
+        if !program.step()? {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+/// Best is one long instruction. Next are several that nothing jumps between, since each such jump costs a trap.
+fn rank_of_site(space: &AddressSpace, site: &Site, ends: &[usize], targets: &[usize]) -> Option<usize> {
+    // A replay could not patch these without the file, or the program, noticing.
+    let region = space.region_at(site.address).filter(|it| !it.shared || (it.may_write && !it.is_writable()))?;
+    let is_generated = region.shared || matches!(region.backing, Backing::Zero);
+    let is_entered = |end: &usize| targets.contains(&(site.address + end)) || may_be_jumped_to(site.address + end);
+    match ends {
+        // A collector reads the addresses in generated code.
+        _ if is_generated && site.code.len() >= 10 => None,
+        [.., last] if *last < JUMP_BYTES => Some(2),
+        [_] => Some(0),
+        [inner @ .., _] => Some(if inner.iter().any(is_entered) { 2 } else { 1 }),
+        [] => None,
+    }
+}
+
+/// Whether any bytes of its page could be a direct jump to `target`.
+fn may_be_jumped_to(target: usize) -> bool {
+    let (page, offset) = (target - target % PAGE, (target % PAGE).cast_signed());
+    let code = Addr::new(page).read_vec(PAGE).unwrap_or_default();
+    (0..).zip(code.windows(JUMP_BYTES)).any(|(at, bytes): (isize, _)| match *bytes {
+        [0x70..=0x7f | 0xeb, distance, ..] => at + 2 + isize::from(distance.cast_signed()) == offset,
+        [0x80..=0x8f | 0xe9, a, b, c, d] => at + 5 + i32::from_le_bytes([a, b, c, d]) as isize == offset,
+        _ => false,
+    })
+}

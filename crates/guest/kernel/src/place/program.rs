@@ -1,0 +1,139 @@
+//! Running a thread's program a little at a time, in ways that it cannot notice.
+
+use super::site::{INT3, code_at, decode, is_repeated, length};
+use crate::{
+    mm::{AddressSpace, patch::overwrite_code},
+    prelude::*,
+};
+use core::result::Result;
+use linux_raw_sys::general::SIGTRAP;
+use lockstep_platform::{Fault, Registers, TRAP_FLAG, Trap, USER_FLAGS, layout::GUEST_END, timer};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use yaxpeax_x86::long_mode::Opcode;
+
+/// Where an XSAVE area has the XMM registers.
+const XMM_AT: usize = 160;
+
+/// A thread in the middle of a burst. A method's error is the trap that ended that burst.
+#[derive(Clone, Copy)]
+pub struct Program<'a> {
+    pub thread: &'a Thread,
+    /// Runs it to the next trap that the kernel cannot serve unseen.
+    pub run: &'a dyn Fn() -> Trap,
+}
+
+/// All of a thread's registers but `rip`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Snapshot {
+    /// In the order in which instructions number them.
+    pub general: [u64; 16],
+    flags: u64,
+    /// A digest of the others.
+    rest: [u8; 8],
+}
+
+pub(super) fn general(registers: &Registers) -> [u64; 16] {
+    let &Registers { rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15, .. } = registers;
+    [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+}
+
+impl Program<'_> {
+    pub(super) fn registers(self) -> Registers {
+        *self.thread.context.borrow_mut().registers()
+    }
+
+    pub(super) fn rip(self) -> usize {
+        self.registers().rip as usize
+    }
+
+    pub(super) fn go_to(self, address: usize) {
+        self.thread.context.borrow_mut().registers().rip = address as u64;
+    }
+
+    /// Leaves it at an instruction, with no sign of how it was stopped there.
+    pub(super) fn stand_at(self, address: usize) {
+        self.thread.context.borrow_mut().stand_at(address as u64);
+    }
+
+    pub(super) fn snapshot(self) -> Snapshot {
+        let (registers, mut context) = (self.registers(), self.thread.context.borrow_mut());
+        let rest = xxh3_64([xxh3_64(&context.extended_state()), context.fs_base()].as_bytes()).to_le_bytes();
+        Snapshot { general: general(&registers), flags: registers.rflags & USER_FLAGS, rest }
+    }
+
+    /// The XMM registers, in quarters.
+    pub(super) fn lanes(self) -> [u32; 64] {
+        let state = self.thread.context.borrow_mut().extended_state();
+        FromBytes::read_from_prefix(&state[XMM_AT..]).expect("the area has them").0
+    }
+
+    /// Runs it until the host's next tick.
+    pub fn run_to_tick(self) -> Result<(), Trap> {
+        match (self.run)() {
+            Trap::Tick => Ok(()),
+            trap => Err(trap),
+        }
+    }
+
+    /// Runs it for at most about this much real time.
+    pub fn run_for(self, most_ns: u64) -> Result<(), Trap> {
+        timer::hasten(most_ns);
+        let ran = self.run_to_tick();
+        timer::hasten(0);
+        ran
+    }
+
+    /// Runs one instruction, or says that it cannot do so unnoticed.
+    pub(super) fn step(self) -> Result<bool, Trap> {
+        use Opcode::*;
+        let (registers, at) = (self.registers(), self.rip());
+        let Some(instruction) = decode(&code_at(at)) else { return Ok(false) };
+        match instruction.opcode() {
+            _ if at >= GUEST_END || registers.rflags & TRAP_FLAG != 0 => Ok(false),
+            // These show the trap flag, change it or trap by themselves.
+            PUSHF | POPF | SYSCALL | SYSENTER | INT | CPUID | IRET | IRETD | IRETQ => Ok(false),
+            _ if is_repeated(&instruction) => self.run_to(at + length(&instruction)),
+            _ => self.trap_after_one().map(|()| true),
+        }
+    }
+
+    /// A repeated instruction traps after each round.
+    pub(super) fn trap_after_one(self) -> Result<(), Trap> {
+        self.thread.context.borrow_mut().registers().rflags |= TRAP_FLAG;
+        let trap = self.run_past_ticks();
+        let mut context = self.thread.context.borrow_mut();
+        context.registers().rflags &= !TRAP_FLAG;
+        match trap {
+            Trap::Fault(Fault { signal: SIGTRAP, trap_number: Fault::SINGLE_STEP, .. }) => return Ok(()),
+            Trap::Fault(_) => {}
+            // A call leaves a copy of the flags here.
+            _ => context.registers().r11 &= !TRAP_FLAG,
+        }
+        Err(trap)
+    }
+
+    fn run_past_ticks(self) -> Trap {
+        loop {
+            if let Err(trap) = self.run_to_tick() {
+                return trap;
+            }
+        }
+    }
+
+    /// Runs a repeated instruction to its end, unless it could be copying the breakpoint that this takes.
+    fn run_to(self, end: usize) -> Result<bool, Trap> {
+        let region = AddressSpace::current().region_at(end).filter(|region| !region.is_writable() && !region.shared);
+        let (Some(region), Ok(byte)) = (region, Addr::new(end).read()) else { return Ok(false) };
+        if overwrite_code(end, &[INT3], region.protection).is_err() {
+            return Ok(false);
+        }
+        let trap = self.run_past_ticks();
+        overwrite_code(end, &[byte], region.protection).expect("it was written before");
+        match trap {
+            Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if self.rip() == end + 1 => self.go_to(end),
+            trap => return Err(trap),
+        }
+        Ok(true)
+    }
+}

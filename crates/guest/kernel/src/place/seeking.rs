@@ -1,0 +1,102 @@
+//! Running a replayed burst to a recorded place.
+
+use super::{Place, Program, comparator::Comparator};
+use crate::{
+    mm::{AddressSpace, Region, page_floor, patch::overwrite_code},
+    prelude::*,
+};
+use core::result::Result;
+use linux_raw_sys::general::{PROT_WRITE, SIGILL, SIGSEGV};
+use lockstep_platform::{Fault, Trap, map};
+
+/// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick and each wrong visit.
+pub fn seek(program: Program, place: &Place, goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+    let space = AddressSpace::current();
+    let comparator = Comparator::new(&space, &place.site, &place.probes, &place.registers.general);
+    let (Some(region), Some(comparator)) = (space.region_at(place.site.address), comparator) else { return Ok(false) };
+    let search = Search { program, place, region, comparator };
+    space.unguard(&(search.page()..search.page() + PAGE));
+    space.lend(&search.comparator.room, || {
+        Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
+        search.patch();
+        let found = search.run(goes_on);
+        search.restore();
+        found
+    })
+}
+
+struct Search<'a> {
+    program: Program<'a>,
+    place: &'a Place,
+    region: Region,
+    comparator: Comparator,
+}
+
+impl Search<'_> {
+    fn page(&self) -> usize {
+        page_floor(self.place.site.address)
+    }
+
+    fn swap_code(&self, old: &[u8], new: &[u8], protection: u32) {
+        let address = self.place.site.address;
+        let swapped = match Addr::new(address).read_vec(old.len()).is_ok_and(|now| now == old) {
+            true => overwrite_code(address, new, protection),
+            false => map::protect(self.page(), PAGE, protection).map_err(Errno::from),
+        };
+        swapped.expect("it is mapped");
+    }
+
+    /// The burst may write the site's page, and even the site. So each store there faults, and may find no patch.
+    fn patch(&self) {
+        self.swap_code(&self.place.site.code, &self.comparator.patch, self.region.protection & !PROT_WRITE);
+    }
+
+    fn restore(&self) {
+        self.swap_code(&self.comparator.patch, &self.place.site.code, self.region.protection);
+    }
+
+    fn unpatched<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.restore();
+        let outcome = work();
+        self.patch();
+        outcome
+    }
+
+    fn run(&self, mut goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+        let Self { program, place: Place { site, registers, memory, .. }, region, comparator } = self;
+        let (pages, mut suspect) = (memory.pages(), 0);
+        loop {
+            let (trap, rip) = ((program.run)(), program.rip());
+            match trap {
+                Trap::Tick if goes_on(true) => {}
+                Trap::Tick => return Ok(false),
+                Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if rip == comparator.breakpoint() + 1 => {
+                    if program.snapshot() == *registers {
+                        let mut agrees = || memory.agrees(&pages, &mut suspect);
+                        // The digest may cover the site, and shared code at another address too.
+                        if if region.is_writable() || region.shared { self.unpatched(agrees) } else { agrees() } {
+                            program.stand_at(site.address);
+                            return Ok(true);
+                        }
+                        if !goes_on(false) {
+                            return Ok(false);
+                        }
+                    }
+                    program.go_to(comparator.starts[0].1);
+                }
+                Trap::Fault(Fault { signal: SIGILL, .. }) if site.contains(rip) => {
+                    match comparator.starts.iter().find(|(from, _)| *from == rip) {
+                        Some(&(_, to)) => program.go_to(to),
+                        None => self.unpatched(|| program.trap_after_one())?,
+                    }
+                }
+                Trap::Fault(Fault { signal: SIGSEGV, address, .. })
+                    if region.is_writable() && page_floor(address as usize) == self.page() =>
+                {
+                    self.unpatched(|| program.trap_after_one())?
+                }
+                trap => return Err(trap),
+            }
+        }
+    }
+}
