@@ -110,6 +110,10 @@ def test_a_search_gives_its_findings_and_raises_if_it_could_not_look(lockstep_fa
     search = lockstep_farm.search(episode, seconds=600, out=tmp_path, first=True)
     assert [(found.failure.member, found.faults) for found in search.findings] == [("once", 1)]
     assert search.folders == [tmp_path / "episode.failure-1"]
+    assert search.outcomes.failed >= 1 and search.coverage.faults["kill"]["once"] >= 1
+    episode.write_text(episode.read_text().replace("mkdir", "mkdir -p"))
+    retry = lockstep_farm.retry(search.folders[0], episode, runs=10, out=tmp_path)
+    assert (retry.conclusion, retry.after.passed, retry.folders) == ("fixed", 10, [])
     with pytest.raises(LockstepError, match="no branch ended in time"):
         lockstep_farm.search(episode, seconds=0, out=tmp_path)
 

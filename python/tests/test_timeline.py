@@ -80,3 +80,18 @@ def test_the_trace_has_faults_lines_and_skipped_time(results: Path) -> None:
     ]
     assert sum(event["name"] == MARKUP for event in events) == 2
     assert 90 < max(event["args"]["%"] for event in events if event["name"] == "skipped") <= 100
+
+
+def test_a_search_draws_its_coverage_and_a_relaunched_member_as_on(tmp_path: Path) -> None:
+    (tmp_path / "e.toml").write_text(
+        "member = [{ name = 'app', command = ['sh', '-c', 'echo up; mkdir /ran || { sleep 5; exit 1; }; sleep 1h'] },"
+        "{ name = 'judge', verdict = true, command = ['sleep', '60'] }]\nsweep = [{ actions = ['crash'], faults = 1 }]"
+    )
+    assert subprocess.run(["lockstep", "search", "e.toml", "--first", "--jobs=2"], cwd=tmp_path).returncode == 1
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+        page.goto((tmp_path / "out/search.html").as_uri())
+        expect(page.locator("#hits th")).to_have_text(["", "crash", "app"])
+        expect(page.locator("#shares")).to_contain_text("failed")
+        off_ns = page.evaluate("outages(pictures[0].record, 0).reduce((sum, [, from, to]) => sum + to - from, 0)")
+        assert 0 < off_ns < 4e9

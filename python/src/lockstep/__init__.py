@@ -6,7 +6,7 @@ Arguments and attributes in cluster time are seconds, unless their name ends in 
 from .cluster import Address, Cluster
 from .errors import ClusterEnded, LockstepError, LogTimeout
 from .farm import Farm
-from .models import Fault, Finding, Host, LogLine, MemberStatus, Report, Search, Status, Warp
+from .models import Fault, Finding, Host, LogLine, MemberStatus, Report, Retry, Search, Status, Warp
 
 __all__ = [
     "Address",
@@ -21,6 +21,7 @@ __all__ = [
     "LogTimeout",
     "MemberStatus",
     "Report",
+    "Retry",
     "Search",
     "Status",
     "Warp",

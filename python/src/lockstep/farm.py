@@ -11,7 +11,7 @@ from typing import Literal, Self
 from .cluster import Cluster, nanoseconds
 from .connection import Connection, background, program
 from .errors import ClusterEnded, LockstepError
-from .models import Host, Search, Status
+from .models import Host, Retry, Search, Status
 
 
 class Farm:
@@ -77,6 +77,20 @@ class Farm:
     def shrink(self, results: str | os.PathLike[str], *, out: str | os.PathLike[str]) -> Path:
         """Writes the smallest run that fails as a folder of results did, and gives its folder in ``out``."""
         return self._search("shrink", results, out).folders[0]
+
+    def retry(
+        self,
+        results: str | os.PathLike[str],
+        episode: str | os.PathLike[str],
+        *,
+        out: str | os.PathLike[str],
+        runs: int | None = None,
+        vars: Mapping[str, object] | None = None,
+    ) -> Retry:
+        """Aims a failure's faults at the same moments in runs of its old programs, and of the episode file's."""
+        flags = ["--json", f"--out={os.fspath(out)}", *_flags(vars, runs=runs)]
+        said = json.loads(self._connection.run("retry", *flags, "--", os.fspath(results), os.fspath(episode)))
+        return Retry.model_validate(said["retry"] | {"folders": said["folders"]})
 
     def _search(self, command: str, path: str | os.PathLike[str], out: str | os.PathLike[str], *more: str) -> Search:
         args = [command, "--json", f"--out={os.fspath(out)}", *more, "--", os.fspath(path)]

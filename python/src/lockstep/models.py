@@ -147,12 +147,66 @@ class Finding(BaseModel, frozen=True):
     shrunk: bool
 
 
+class Outcomes(BaseModel, frozen=True):
+    """What became of a search's branches."""
+
+    passed: int
+    failed: int
+    muted: int
+    incomplete: int
+    lost: int
+    cut_off: int
+    running: int
+    dropped: int
+
+
+class NoVerdict(BaseModel, frozen=True):
+    """Branches that got no verdict for the same reason. ``after`` has the kinds of fault that all of them had."""
+
+    kind: Literal["incomplete", "lost", "cut_off"]
+    reason: str
+    after: list[str]
+    count: int
+
+
+class Coverage(BaseModel, frozen=True):
+    """Faults by action and member, how the signs rose, and where the time went."""
+
+    faults: dict[str, dict[str, int]]
+    signs: list[dict[str, float]]
+    core_seconds: dict[str, float]
+
+
+class Rate(BaseModel, frozen=True):
+    """How the runs of one side of a retry ended."""
+
+    failed: int
+    passed: int
+    failed_otherwise: int
+    no_verdict: int
+
+
+class Retry(BaseModel, frozen=True):
+    """How a retry went. ``folders`` has a run for each way in which the new programs failed."""
+
+    conclusion: Literal["fixed", "still_fails", "fails_otherwise", "no_verdict", "too_seldom"]
+    failure: Failure
+    before: Rate
+    after: Rate
+    chance: float
+    folders: list[Path]
+
+
 class Search(BaseModel, frozen=True):
     """How a search went, as in ``search.json``. Each finding has the folder of results at its place in ``folders``."""
 
     branches: int
+    outcomes: Outcomes
     lost_runs: int
     findings: list[Finding]
     folders: list[Path]
+    no_verdict: list[NoVerdict]
+    muted: dict[str, int]
+    coverage: Coverage
     never_reached: list[str]
     never_true: list[str]

@@ -11,7 +11,7 @@ use crate::{
     print::Printer,
     run::ResultFolder,
 };
-use lockstep_api::{LogQuery, Record};
+use lockstep_api::{LogQuery, Record, SearchStatus};
 use serde::Serialize;
 use std::{
     collections::{HashMap, VecDeque},
@@ -135,7 +135,7 @@ impl Timeline {
         }
         let (default_name, contents) = match self.perfetto {
             true => ("timeline.json", perfetto::trace(&pictures).to_string()),
-            false => ("timeline.html", page("Lockstep timeline", &[], &pictures)?),
+            false => ("timeline.html", page("Lockstep timeline", &[], None, &pictures)?),
         };
         let path = self.out.unwrap_or_else(|| default_name.into());
         std::fs::write(&path, contents).map_err(Failure::bad_path(&path))?;
@@ -143,9 +143,9 @@ impl Timeline {
     }
 }
 
-/// A search's page: its summary, and each failure with its notes.
+/// A search's page: its summary, its coverage, and each failure with its notes.
 pub async fn page_of_findings(
-    name: &str,
+    status: &SearchStatus,
     summary: &[String],
     failures: Vec<(ResultFolder, [String; 2])>,
 ) -> Result<String> {
@@ -156,18 +156,21 @@ pub async fn page_of_findings(
             ..Picture::of(&Results::Folder(folder), Window::default(), count).await?
         });
     }
-    page(&format!("Search of {name}"), summary, &pictures)
+    page(&format!("Search of {}", status.name), summary, Some(status), &pictures)
 }
 
 /// The page's script takes all text from the data, and only ever sets it as text.
-fn page(title: &str, summary: &[String], pictures: &[Picture]) -> Result<String> {
+fn page(title: &str, summary: &[String], search: Option<&SearchStatus>, pictures: &[Picture]) -> Result<String> {
     // With no `<` in it, nothing in the data can end its element.
-    let data = serde_json::to_string(&serde_json::json!({ "title": title, "summary": summary, "pictures": pictures }))?
-        .replace('<', "\\u003c");
+    let data = serde_json::to_string(
+        &serde_json::json!({ "title": title, "summary": summary, "search": search, "pictures": pictures }),
+    )?
+    .replace('<', "\\u003c");
     Ok(format!(
         include_str!("page/page.html"),
         style = include_str!("page/page.css"),
-        script = concat!(include_str!("page/page.js"), include_str!("page/history.js")),
+        script =
+            concat!(include_str!("page/page.js"), include_str!("page/history.js"), include_str!("page/coverage.js")),
         data = data
     ))
 }

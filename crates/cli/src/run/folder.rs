@@ -22,6 +22,8 @@ use std::{
 const REPORT: &str = "report.json";
 const RECORD: &str = "record.json";
 const BRANCH: &str = "branch.toml";
+/// Marks what a search, a shrink or a retry found. It may have taken hours, so nothing is written over it.
+const FINDING: &str = "finding.json";
 const RECORD_VERSION: u32 = 1;
 
 /// `record.json`: all that `explain` and `timeline` need.
@@ -40,6 +42,9 @@ impl ResultFolder {
         if name.contains('/') || name.starts_with('.') {
             return Err(Exit::SERVICE.because(format!("the farm sent a verdict with the unsafe name {name:?}")));
         }
+        if out.join(name).join(FINDING).exists() {
+            return Self::make(out, &format!("{name}.again"));
+        }
         let folder = Self(out.join(name));
         match fs::create_dir(&folder.0) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => folder.clear(folder.0.join(RECORD).exists()),
@@ -47,6 +52,17 @@ impl ResultFolder {
         }
         .map_err(Failure::writing(&folder.0))?;
         Ok(folder)
+    }
+
+    /// The folder, if it holds an episode's results.
+    pub fn at(path: PathBuf) -> Option<Self> {
+        path.join(RECORD).exists().then_some(Self(path))
+    }
+
+    /// Says what was found, and keeps later commands from writing over it.
+    pub fn mark_as_finding(&self, finding: &impl Serialize) -> Result<()> {
+        let file = serde_json::json!({ "version": RECORD_VERSION, "finding": finding });
+        self.write(FINDING, serde_json::to_string_pretty(&file)? + "\n").map(drop)
     }
 
     /// Takes out a download that turned out not to be what the cluster wrote.

@@ -37,10 +37,16 @@ pub enum Command {
     Run(Run),
     /// Look for failures with the faults that an episode's sweeps allow, and shrink each
     ///
-    /// It exits with 1 if it found any. Each distinct failure gets a folder of results that `replay` runs again.
+    /// It exits with 1 if it found any, and with 3 if branches got no verdict, which could hide one. Each distinct failure
+    /// gets a folder of results that `replay` runs again.
     Search(search::Search),
     /// Find the fewest and shortest faults with which a run still fails the same way
     Shrink(search::Shrink),
+    /// Check a fix: aim a failure's faults at the same moments in many runs of its old programs, and of new ones
+    ///
+    /// It prints both failure rates. It exits with 1 if the new programs still fail, and with 3 if the old ones failed
+    /// too seldom to tell.
+    Retry(search::Retry),
     /// Fetch the results of a batch or a search that was submitted with --detach
     Collect {
         batch: String,
@@ -85,6 +91,7 @@ impl Command {
             Self::Run(run) => run.run(printer).await,
             Self::Search(search) => search.run(printer).await,
             Self::Shrink(shrink) => shrink.run(printer).await,
+            Self::Retry(retry) => retry.run(printer).await,
             Self::Collect { batch, no_wait, destination, farm } => {
                 let client = farm.client()?;
                 let batch = client.batch(&batch).await?;
@@ -123,7 +130,8 @@ impl Run {
         let interrupt = &mut Interrupt::catch()?;
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
         let (repeat, jobs, keep_warps) = (self.repeat.unwrap_or(1), self.place.jobs, self.keep_warps);
-        let mut submission = Submission { episodes: episodes.clone(), repeat, jobs, keep_warps, search: None };
+        let mut submission =
+            Submission { episodes: episodes.clone(), repeat, jobs, keep_warps, search: None, retry: None };
         interrupt.or(client.upload(&mut submission.episodes).err_into()).await?;
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {

@@ -1,4 +1,4 @@
-//! `lockstep search` and `lockstep shrink`.
+//! `lockstep search`, `shrink` and `retry`.
 
 use crate::support::{Farm, Scratch, eventually};
 use serde_json::Value;
@@ -36,7 +36,8 @@ fn a_search_hands_over_a_shrunk_failure_that_replays() {
     assert!(search.stdout.contains("lost block") && search.stdout.contains("1 distinct failure"), "{}", search.stdout);
     let report = scratch.report("episode.failure-1");
     assert_eq!(actions(&report), ["kill", "restart", "kill", "restart"]);
-    assert!(!scratch.path("out/episode.failure-2").exists());
+    assert!(!scratch.path("out/episode.failure-2").exists() && search.stdout.contains("moved to out/earlier/1"));
+    assert_eq!(scratch.read("out/earlier/1/episode.failure-2/record.json"), "of an earlier search");
     assert_eq!(scratch.read("junit.xml").matches("<failure").count(), 1);
     let page = scratch.read("out/search.html");
     assert!(page.contains("lost block") && !page.contains("<b>"));
@@ -44,7 +45,8 @@ fn a_search_hands_over_a_shrunk_failure_that_replays() {
     let replay =
         scratch.lockstep(&["replay", "out/episode.failure-1", "--json"]).exits(1).stdout.parse::<Value>().unwrap();
     assert!(report["digest"].is_string() && replay["digest"] == report["digest"]);
-    scratch.lockstep(&["run", "out/episode.failure-1/branch.toml", "--out", "again"]).exits(1);
+    scratch.lockstep(&["run", "out/episode.failure-1/branch.toml"]).exits(1);
+    assert!(scratch.report("episode.failure-1") == report && scratch.path("out/episode.failure-1.again").exists());
 }
 
 #[test]
@@ -108,4 +110,66 @@ fn shrinking_drops_and_shortens_faults() {
 
     scratch.run(&episode, &[]).exits(0);
     assert!(scratch.lockstep(&["shrink", "out/episode"]).exits(2).stderr.contains("no failure"));
+}
+
+#[test]
+fn a_retry_tells_a_fix_from_a_change_that_only_moves_the_moments() {
+    let scratch = Scratch::new();
+    let faults = r#"fault = [
+        { at = "7.15s", kill = "store0" }, { at = "8s", restart = "store0" },
+        { at = "10.15s", kill = "store0" }, { at = "11s", restart = "store0" },
+    ]"#;
+    scratch.run(&format!("{faults}\n{}", TWO_STEPS.replace("sweep =", "# ")), &[]).exits(1);
+    scratch.write("moved.toml", TWO_STEPS.replace("sleep 7;", "sleep 9;").replace("sleep 2;", "sleep 3;"));
+    let retry = |runs: &str, loss: &str, code| {
+        let flags = ["retry", "out/episode", "moved.toml", "--runs", runs, "--set", loss, "--jobs", "4", "--json"];
+        let retried = scratch.lockstep(&flags).exits(code).stdout.parse::<Value>().unwrap()["retry"].take();
+        ["before", "after"].map(|when| retried[when]["failed"].as_u64().unwrap())
+    };
+    assert_eq!(retry("4", "loss=exit 7", 1), [4, 4]);
+    scratch.lockstep(&["replay", "retried/moved.retry-1"]).exits(1);
+    assert_eq!(retry("4", "loss=true", 0), [4, 0]);
+    assert_eq!(retry("1", "loss=true", 3), [1, 0]);
+    assert_eq!(retry("1", "loss=exit 8", 1), [1, 0]);
+    scratch.write("moved.toml", TWO_STEPS.replace("count = 2", "count = 1"));
+    assert!(
+        scratch.lockstep(&["retry", "out/episode", "moved.toml"]).exits(2).stderr.contains("store0, store1, judge")
+    );
+}
+
+/// Its server does something once it has been restarted.
+fn after_a_restart(command: &str, sweep: &str) -> String {
+    format!(
+        "sweep = [{{ actions = ['restart'], gap = ['1s', '2s'], {sweep} }}]
+         [[member]]
+         name = 'server'
+         command = ['sh', '-c', 'mkdir /booted || {{ {command}; }}; sync; sleep 1h']
+         [[member]]
+         name = 'judge'
+         command = ['sleep', '600']
+         verdict = true"
+    )
+}
+
+#[test]
+fn branches_that_never_end_are_a_finding_and_no_pass() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", after_a_restart("while :; do :; done", "faults = 1"));
+    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--junit", "junit.xml"]).exits(3);
+    assert!(search.stdout.contains("each after a restart of server; server computed most"), "{}", search.stdout);
+    assert!(search.stderr.contains("could hide a failure") && search.stderr.contains("still running"));
+    assert!(scratch.read("junit.xml").contains("<error"));
+    assert_eq!(scratch.report("e.no-verdict-1")["outcome"], "incomplete");
+}
+
+#[test]
+fn a_muted_failure_is_counted_and_passes() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", after_a_restart("echo lost block $$; exit 1", r"mute = ['lost block \d+']"));
+    let search = scratch.lockstep(&["search", "e.toml", "--for", "5s", "--jobs", "2", "--json"]).exits(0);
+    let status = search.stdout.parse::<Value>().unwrap();
+    assert!(status["outcomes"]["muted"].as_u64() > Some(0) && status["shrink_runs"] == 0, "{status}");
+    assert!(status["coverage"]["faults"]["restart"]["server"].as_u64() > Some(0), "{status}");
+    scratch.write("e.toml", after_a_restart("true", "mute = ['*lost*']"));
+    assert!(scratch.lockstep(&["search", "e.toml"]).exits(2).stderr.contains("no regular expression"));
 }

@@ -1,6 +1,6 @@
 //! Batches: episodes that the farm queues, runs and keeps a verdict for.
 
-use crate::{ClusterId, Error, Report, SearchSettings};
+use crate::{ClusterId, Error, Report, RetrySettings, SearchSettings};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,6 +22,9 @@ pub struct Submission {
     /// Search the one episode, or shrink it. Such a batch has findings and no verdicts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search: Option<SearchSettings>,
+    /// Goes with the goal `retry`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry: Option<RetrySettings>,
 }
 
 /// A batch's progress. Each branch of each repeat counts as one episode.

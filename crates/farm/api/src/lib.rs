@@ -26,7 +26,10 @@ pub use host::{DrainRequest, Host, HostState};
 pub use lockstep_record::{Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
 pub use report::{AppliedFault, Notice, Pauses, Report};
-pub use search::{FailureKind, Finding, Goal, SearchSettings, SearchStatus};
+pub use search::{
+    Conclusion, CoreSeconds, Coverage, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Outcomes, Rate, Retried,
+    RetrySettings, SearchSettings, SearchStatus, SignCount,
+};
 
 /// What [`is_name`] allows, in words.
 pub const NAME_RULE: &str = "1 to 100 letters, digits, dots, dashes and underscores, starting with a letter or digit";

@@ -1,16 +1,29 @@
 //! Searches: batches that choose their next runs by the results of their last.
 
-use crate::{ClusterId, Outcome};
+use crate::{ClusterId, Outcome, Record};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
-/// What to do with a submission's one episode.
+/// What to do with a submission's one episode, or with the two of a retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SearchSettings {
     pub goal: Goal,
-    /// The real time to look for. Failures that were found by then may be shrunk for as long again, or a minute.
+    /// The real time to look for. Branches that have begun by then may end, and failures be shrunk, for as long again, or
+    /// a minute.
     pub for_ns: u64,
+}
+
+/// The failure that a retry is about.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RetrySettings {
+    /// The failed run's record. Its members' signs tell at which lines the faults came.
+    pub record: Record,
+    /// How many runs each of the two episodes gets.
+    #[schema(minimum = 1, maximum = 1000)]
+    pub runs: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,16 +36,22 @@ pub enum Goal {
     First,
     /// The episode fails as it is. Only shrink it.
     Shrink,
+    /// The first episode is a failed run as it ran. Aim its faults at the same moments in runs of it, and of the second.
+    Retry,
 }
 
 /// How a search is going, or how it went.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
 pub struct SearchStatus {
     /// The episode's name.
     pub name: String,
     pub goal: Goal,
+    /// The real time that it has taken.
+    pub seconds: f64,
     /// How many branches have ended.
     pub branches: u64,
+    pub outcomes: Outcomes,
     /// How many of them ended before any drawn fault.
     pub branches_without_faults: u64,
     /// How many runs went into shrinking.
@@ -48,6 +67,13 @@ pub struct SearchStatus {
     pub findings: Vec<Finding>,
     /// Branches that failed in yet other ways, once there was no room for more findings.
     pub other_failures: u64,
+    /// The kinds of branch that got no verdict, any of which could hide a failure.
+    pub no_verdict: Vec<NoVerdict>,
+    /// How many branches each pattern of `mute` matched.
+    pub muted: BTreeMap<String, u64>,
+    pub coverage: Coverage,
+    /// Set for a retry, whose findings are the failures of the second episode.
+    pub retry: Option<Retried>,
     /// The messages of assertions that no branch reached.
     pub never_reached: Vec<String>,
     /// The messages of `sometimes` assertions that were reached, and never true.
@@ -57,8 +83,136 @@ pub struct SearchStatus {
 impl SearchStatus {
     /// The runs that it points to, whose results outlast the search.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
-        self.findings.iter().map(|finding| finding.cluster)
+        self.findings.iter().map(|finding| finding.cluster).chain(self.no_verdict.iter().map(|kind| kind.cluster))
     }
+}
+
+/// What became of the branches that began. Each is counted once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outcomes {
+    /// Its checks passed, even if that was before the last fault that was drawn for it.
+    pub passed: u64,
+    pub failed: u64,
+    /// It failed or got no verdict, in a way that `mute` names.
+    pub muted: u64,
+    /// It ended with a check that could not be made, or before one of the episode's own faults.
+    pub incomplete: u64,
+    /// The farm could not finish it.
+    pub lost: u64,
+    /// It took too much real time.
+    pub cut_off: u64,
+    /// It has not ended, and is not among `branches`.
+    pub running: u64,
+    /// Its state could not be reached again, or the leader changed. That hides no failure, and it is not among `branches`.
+    pub dropped: u64,
+}
+
+impl Outcomes {
+    /// The branches that could hide a failure.
+    pub fn without_verdict(&self) -> u64 {
+        self.incomplete + self.lost + self.cut_off + self.running
+    }
+}
+
+/// Branches that got no verdict for the same reason.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NoVerdict {
+    /// The one with the fewest faults. Its results are kept, if its host could hand them in.
+    pub cluster: ClusterId,
+    pub kind: NoVerdictKind,
+    /// As in that run's report.
+    pub reason: String,
+    /// The member that computed most, if it was cut off.
+    pub busiest: Option<String>,
+    /// The kinds of fault that all of them had, such as `kill of server`.
+    pub after: Vec<String>,
+    /// How many faults that run had.
+    pub faults: u32,
+    pub count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NoVerdictKind {
+    Incomplete,
+    Lost,
+    CutOff,
+}
+
+/// What a search has tried.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Coverage {
+    /// By action and then by member, how many drawn faults happened in branches that got a verdict. A fault that branches
+    /// share counts once. What the sweeps allow and no branch had reads 0.
+    pub faults: BTreeMap<String, BTreeMap<String, u64>>,
+    /// How the number of signs rose. The last point is at the last new sign.
+    pub signs: Vec<SignCount>,
+    pub core_seconds: CoreSeconds,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SignCount {
+    pub seconds: f64,
+    pub branches: u64,
+    pub signs: u64,
+}
+
+/// Where the real time went. Each cluster that is not paused counts as one core.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CoreSeconds {
+    /// Booting, and replaying states up to their forks.
+    pub prefixes: f64,
+    pub branches: f64,
+    /// Branches that got no verdict.
+    pub no_verdict: f64,
+    pub shrinking: f64,
+}
+
+/// How a retry is going, or how it went.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Retried {
+    pub failure: FailureKind,
+    /// With the programs that it had, and with the new ones.
+    pub before: Rate,
+    pub after: Rate,
+    /// If the two failed equally often, the chance that no more than this share of the failures would be the new ones'.
+    pub chance: f64,
+    pub conclusion: Conclusion,
+}
+
+/// How one episode's runs ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rate {
+    /// They failed in the way that the retry is about.
+    pub failed: u32,
+    pub passed: u32,
+    pub failed_otherwise: u32,
+    pub no_verdict: u32,
+    /// Why the last of those got none.
+    pub no_verdict_reason: Option<String>,
+    /// How many faults were to follow a line, and how many of them found it. The others kept their distance in time.
+    pub cued_faults: u32,
+    pub cues_found: u32,
+}
+
+impl Rate {
+    pub fn runs(&self) -> u32 {
+        self.failed + self.passed + self.failed_otherwise + self.no_verdict
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Conclusion {
+    /// The new programs never failed that way, and the old ones did too often for that to be chance.
+    Fixed,
+    StillFails,
+    /// The new programs failed in a way in which the old ones did not.
+    FailsOtherwise,
+    /// Runs of the new programs got no verdict.
+    NoVerdict,
+    /// The old programs failed too seldom to tell.
+    TooSeldom,
 }
 
 /// One distinct failure.

@@ -21,5 +21,5 @@ pub use model::{
     member_address,
 };
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
-pub use sweep::{Span, Sweep, SweepAction, time_within};
+pub use sweep::{Span, Sweep, SweepAction, mutes, time_within};
 pub use validate::Invalid;

@@ -2,11 +2,14 @@
 
 use crate::{Action, Episode, Fault, Invalid, limits, units};
 use oorandom::Rand64;
+use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
 const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
 const MAX_FAULTS_PER_BRANCH: u16 = 100;
+const MAX_MUTES: usize = 100;
+const MAX_PATTERN_BYTES: usize = 1 << 20;
 const DEFAULT_GAP_NS: [u64; 2] = [0, 10 * SECOND_NS];
 
 /// Which faults may be drawn, and when.
@@ -30,6 +33,9 @@ pub struct Sweep {
     /// The most delay that a link or a disk gains.
     pub delay_ns: u64,
     pub lose_unsynced: Option<bool>,
+    /// Patterns of known failures' messages. A search counts those, and neither shrinks them nor fails for them.
+    #[serde(default)]
+    pub mute: Vec<String>,
 }
 
 /// A kind of fault to draw. Those that last are undone later.
@@ -81,6 +87,36 @@ pub struct Span {
 }
 
 impl SweepAction {
+    /// The kind that draws such an action, and the members that it hits. An undoing has none.
+    pub fn of(action: &Action, latency_ns: u64) -> Option<(Self, Vec<u16>)> {
+        let kind = match *action {
+            Action::Partition { ref sides, one_way, .. } => {
+                let is_bridge = |member: &u16| sides.len() > 1 && sides.iter().all(|side| side.contains(member));
+                let mut cut_off = sides.iter().min_by_key(|side| side.len())?.clone();
+                let has_bridge = cut_off.extract_if(.., |member| is_bridge(member)).count() > 0;
+                let both_ways = if has_bridge { Self::Bridge } else { Self::Partition };
+                return Some((if one_way { Self::OneWay } else { both_ways }, cut_off));
+            }
+            Action::Kill { .. } => Self::Kill,
+            Action::Restart { .. } => Self::Restart,
+            Action::Crash { .. } => Self::Crash,
+            Action::Relaunch { .. } => Self::Relaunch,
+            Action::Freeze { .. } => Self::Freeze,
+            Action::Clock { .. } => Self::Clock,
+            _ if action.undoing(latency_ns).is_none() => return None,
+            Action::Link { jitter_ns: 1.., .. } => Self::Jitter,
+            Action::Link { duplicate, .. } if duplicate > 0.0 => Self::Duplicate,
+            Action::Link { bits_per_second: Some(_), .. } => Self::Bandwidth,
+            Action::Link { .. } => Self::Link,
+            Action::Disk { full: true, .. } => Self::Full,
+            Action::Disk { fail, .. } if fail > 0.0 => Self::Fail,
+            Action::Disk { .. } => Self::Disk,
+            Action::Throttle { .. } => Self::Throttle,
+            _ => return None,
+        };
+        Some((kind, action.members().into_iter().take(1).collect()))
+    }
+
     fn members_needed(self) -> usize {
         match self {
             Self::Bridge => 3,
@@ -119,6 +155,7 @@ impl Sweep {
             lasting_ns: [SECOND_NS, 30 * SECOND_NS],
             delay_ns: 500 * MILLISECOND_NS,
             lose_unsynced: None,
+            mute: Vec::new(),
         }
     }
 
@@ -156,6 +193,15 @@ impl Sweep {
         let known = |member: &u16| usize::from(*member) < episode.members.len();
         if !self.members.is_sorted_by(|one, next| one < next) || !self.members.iter().all(known) {
             return refuse("members", "a sweep's members are unknown or out of order", "list their indexes, rising");
+        }
+        if self.mute.len() > MAX_MUTES || self.mute.iter().any(String::is_empty) {
+            return refuse("mute", "`mute` has an empty pattern, or too many", &format!("list at most {MAX_MUTES}"));
+        }
+        if let Some((pattern, error)) = self.mute.iter().find_map(|pattern| Some((pattern, compile(pattern).err()?))) {
+            let error = error.to_string();
+            let message =
+                format!("`{pattern}` is no regular expression: {}", error.rsplit("error: ").next().unwrap_or(""));
+            return refuse("mute", &message, r"write `.*` for any text, and put `\` before each of ( ) [ ] * + ?");
         }
         let ranges = [("gap", self.gap_ns()), ("lasting", self.lasting_ns), ("delay", [0, self.delay_ns])];
         for (key, [least, most]) in ranges {
@@ -240,6 +286,15 @@ impl Sweep {
             SweepAction::Throttle => Action::Throttle { member, by: f64::from(2 << below(random, 6)) },
         }
     }
+}
+
+fn compile(pattern: &str) -> Result<Regex, regex::Error> {
+    RegexBuilder::new(pattern).size_limit(MAX_PATTERN_BYTES).build()
+}
+
+/// Whether a pattern of `mute` is found in a message. People paste messages, so it also counts as plain text.
+pub fn mutes(pattern: &str, message: &str) -> bool {
+    message.contains(pattern) || compile(pattern).is_ok_and(|pattern| pattern.is_match(message))
 }
 
 /// Two sides. The first has `member`, and at most half of all.

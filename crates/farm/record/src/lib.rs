@@ -17,6 +17,7 @@
 mod assertion;
 mod histogram;
 pub mod history;
+mod last_words;
 pub mod output;
 mod record;
 pub mod recording;

@@ -4,6 +4,7 @@
 
 use crate::{
     EventKind, Record,
+    last_words::LastWords,
     output::{Line, Lines},
 };
 use serde::{Deserialize, Serialize};
@@ -20,21 +21,19 @@ pub const FIRST_LINES: u32 = 6;
 pub const MAX_SMALL_NUMBER: u8 = 12;
 const NUMBERS_KEPT: usize = 4;
 const WORDS_KEPT: usize = 24;
-const BYTES_READ: usize = 400;
+pub(crate) const BYTES_READ: usize = 400;
 /// If more lines than this differ only in a few rare words, those words are ids.
 const VARIANTS_OF_A_SHAPE: u32 = 20;
 /// A word is rare if it is in no more distinct lines than this, and a line has no more ids than this.
 const FEW: usize = 3;
 const MAX_REMEMBERED: usize = 1 << 16;
-/// A crash's message and its stack trace come within this time.
-const LAST_BURST_NS: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Signs {
     /// In time order. Of each shape: the first few lines, and after each fault the 1st, 2nd, 4th and so on.
     pub lines: Vec<Sign>,
-    /// The message of a panic if it ended with one, and otherwise its last line.
+    /// The line near its end that best says why it ended.
     pub last_words: String,
 }
 
@@ -168,32 +167,6 @@ impl Signs {
     }
 }
 
-/// Go, Rust and Java print a panic's message first, and then a stack trace that says less.
-#[derive(Default)]
-struct LastWords {
-    last: Option<Line>,
-    panic: Option<Line>,
-}
-
-impl LastWords {
-    fn add(&mut self, line: Line) {
-        const OPENINGS: [&[u8]; 4] = [b"panic: ", b"fatal error: ", b"thread '", b"Exception in thread "];
-        self.panic.take_if(|panic| line.at_ns.saturating_sub(panic.at_ns) > LAST_BURST_NS);
-        match &mut self.panic {
-            // Rust gives the place on one line, and the message on the next.
-            Some(panic) if panic.text.ends_with(b":") => panic.text.clone_from(&line.text),
-            None if OPENINGS.iter().any(|opening| line.text.starts_with(opening)) => self.panic = Some(line.clone()),
-            _ => {}
-        }
-        self.last = Some(line);
-    }
-
-    fn text(self) -> String {
-        let text = self.panic.or(self.last).map(|line| line.text).unwrap_or_default();
-        String::from_utf8_lossy(text[..text.len().min(BYTES_READ)].trim_ascii()).into_owned()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -228,17 +201,5 @@ mod tests {
             read((0..5000).map(|n| format!("stored X{}", word(n))).chain(["stored nothing at all".into()]), &[]);
         let shapes: HashSet<_> = signs.lines.iter().map(|sign| sign.shape).collect();
         assert_eq!(shapes.len(), 2);
-    }
-
-    #[test]
-    fn last_words_are_a_panics_message_or_the_last_line() {
-        let cases: [(&[&str], _); 3] = [
-            (&["up", "panic: index 7", "", "goroutine 1 [running]:", "\tmain.go:9"], "panic: index 7"),
-            (&["thread 'main' panicked at src/main.rs:2:5:", "no leader", "note: run with"], "no leader"),
-            (&["Traceback (most recent call last):", "AssertionError: lost 3", " "], "AssertionError: lost 3"),
-        ];
-        for (lines, words) in cases {
-            assert_eq!(read(lines.iter().copied(), &[]).last_words, words);
-        }
     }
 }

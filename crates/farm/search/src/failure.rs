@@ -46,3 +46,8 @@ pub fn same(one: &FailureKind, other: &FailureKind) -> bool {
 pub fn table(member: &str) -> &str {
     member.trim_end_matches(|c: char| c.is_ascii_digit())
 }
+
+/// What a pattern of `mute` is matched against.
+pub fn messages(failure: &FailureKind) -> [&str; 3] {
+    [&failure.reason, &failure.message, failure.assertion.as_deref().unwrap_or_default()]
+}

@@ -1,8 +1,8 @@
 //! Runs: what a search asks for, and what it remembers of each.
 
-use lockstep_api::ClusterId;
+use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind};
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
-use lockstep_record::{Outcome, Record};
+use lockstep_record::{Outcome, Record, signs::Sign};
 use serde::{Deserialize, Serialize};
 
 /// An episode to run, with all its branches if it has any.
@@ -12,7 +12,7 @@ pub struct Job {
 }
 
 /// A kept run whose recording a job follows up to a time. A branch stops following at its fork.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ancestor {
     pub cluster: ClusterId,
     pub until_ns: u64,
@@ -42,6 +42,14 @@ impl Plan {
         let spans = pair(&episode.faults, episode.latency_ns);
         Self { seed: episode.seed, spans, forks: episode.as_branch.clone() }
     }
+
+    /// Its episode: the faults of `base`, and those of its own that come before a time.
+    pub fn episode(&self, base: &Episode, before_ns: u64) -> Episode {
+        let drawn = Span::flatten(&self.spans).into_iter().filter(|fault| fault.at_ns < before_ns);
+        let mut faults: Vec<_> = base.faults.iter().cloned().chain(drawn).collect();
+        faults.sort_by_key(|fault| fault.at_ns);
+        Episode { faults, seed: self.seed, as_branch: self.forks.clone(), ..base.clone() }
+    }
 }
 
 impl Run {
@@ -66,6 +74,22 @@ impl Run {
         self
     }
 
+    /// It as the first that failed this way.
+    pub fn finding(&self, failure: FailureKind) -> Finding {
+        let (cluster, faults) = (self.cluster, self.faults_that_happened() as u32);
+        let (found_after_seconds, found_after_branches, shrunk) = Default::default();
+        Finding {
+            cluster,
+            failure,
+            count: 1,
+            found_after_seconds,
+            found_after_branches,
+            faults_found: faults,
+            faults,
+            shrunk,
+        }
+    }
+
     /// With no recording to follow, the same seed and faults still come close.
     pub fn follow_until(&self, until_ns: u64) -> Option<Ancestor> {
         (self.replayable && until_ns > 0).then_some(Ancestor { cluster: self.cluster, until_ns })
@@ -85,7 +109,33 @@ fn pair(faults: &[Fault], latency_ns: u64) -> Vec<Span> {
     spans
 }
 
+/// The lines of a member that were noted as signs.
+pub fn lines(record: &Record, member: u16) -> &[Sign] {
+    let member = record.members.get(usize::from(member));
+    member.and_then(|member| member.signs.as_ref()).map_or(&[], |signs| &signs.lines)
+}
+
+/// Whether a run that was to follow a recording could not. It then did nothing new.
+pub fn could_not_follow(record: &Record) -> bool {
+    is_lost(record) && (record.differed || record.clock_ns == 0)
+}
+
 /// The farm gave the run no verdict.
 pub fn is_lost(record: &Record) -> bool {
     record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed)
+}
+
+/// Why a run has no verdict, if it has none. `faults` are those that it must reach.
+///
+/// A run whose checks passed before a fault or a fork that was only drawn for it has a verdict, though it is incomplete.
+pub fn lack_of_verdict(record: &Record, faults: &[Fault]) -> Option<NoVerdictKind> {
+    let reason = record.reason.as_deref().unwrap_or_default();
+    let is_early = reason.starts_with("the verdict came before ") || reason == "it ended before its fork";
+    let missed = faults.iter().any(|fault| !fault.optional && fault.at_ns > record.clock_ns);
+    match record.outcome {
+        _ if is_lost(record) => Some(NoVerdictKind::Lost),
+        Some(Outcome::Incomplete) if reason.contains(" of real time") => Some(NoVerdictKind::CutOff),
+        Some(Outcome::Incomplete) if missed || !is_early => Some(NoVerdictKind::Incomplete),
+        _ => None,
+    }
 }

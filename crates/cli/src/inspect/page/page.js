@@ -1,7 +1,7 @@
 // Draws each episode's panel. Guests wrote much of the data, so it is only ever set as text.
 "use strict";
 
-const { title, summary, pictures } = JSON.parse(document.getElementById("data").textContent);
+const { title, summary, search, pictures } = JSON.parse(document.getElementById("data").textContent);
 const wholeNs = Math.max(1, ...pictures.map((picture) => picture.record.clock_ns));
 const LANE = 24, GAP = 4, LABELS = 30, AXIS = 20, RIGHT = 8, ROW = 18, LEAST_DRAG = 5;
 /** The part of cluster time that all panels show. */
@@ -22,14 +22,17 @@ function fillList(list, texts) {
 /** The spans in which a member was off or frozen. */
 function outages(record, index) {
   const spans = [];
-  let [state, since] = ["off", 0];
+  let [state, since, hasPower] = ["off", 0, false];
   for (const { at_ns, kind, member, text } of record.events) {
     if (member !== index) continue;
     const verb = kind === "fault" ? text.split(" ")[0] : kind;
     const next = { boot: "on", exit: "off", kill: "off", crash: "off", freeze: "frozen", thaw: "on" }[verb];
-    if (!next || (state === "off" && verb !== "boot")) continue;
+    // A relaunch starts the command again only if the member has power.
+    if (verb === "boot" || verb === "kill") hasPower = verb === "boot";
+    const starts = verb === "boot" || (verb === "relaunch" && hasPower && state === "off");
+    if (!starts && (!next || state === "off")) continue;
     spans.push([state, since, at_ns]);
-    [state, since] = [next, at_ns];
+    [state, since] = [starts ? "on" : next, at_ns];
   }
   return [...spans, [state, since, record.clock_ns]].filter(([state]) => state !== "on");
 }

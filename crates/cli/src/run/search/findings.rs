@@ -1,10 +1,11 @@
 //! Follows a search, and turns each of its findings into a folder of results.
 
+use super::{earlier, progress, summary};
 use crate::{
     exit::{Exit, Failure, Result},
     inspect,
     interrupt::Interrupt,
-    print::{Printer, counted, harmless, seconds},
+    print::{Printer, harmless},
     run::{
         ResultFolder,
         collect::{Destination, download},
@@ -14,13 +15,11 @@ use crate::{
     },
 };
 use futures_util::TryStreamExt;
-use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
-use lockstep_api::{BatchState, Client, Finding, Goal, Report, SearchStatus, results};
+use lockstep_api::{Client, ClusterId, ErrorKind, Goal, Report, SearchStatus, results};
 use lockstep_episode::Episode;
-use std::{fs, time::Duration};
-
-const POLL: Duration = Duration::from_millis(500);
+use serde_json::{Value, json};
+use std::fs;
 
 /// `search.json`, and the line of `--json`.
 #[derive(serde::Serialize)]
@@ -29,6 +28,31 @@ struct Saved<'a> {
     status: &'a SearchStatus,
     /// For each finding.
     folders: Vec<String>,
+    /// For each kind of branch with no verdict, if it left results.
+    no_verdict_folders: Vec<Option<String>>,
+}
+
+/// A run that is to get a folder.
+struct Kept {
+    name: String,
+    cluster: ClusterId,
+    finding: Value,
+    is_failure: bool,
+    /// Its last words, and how it was found.
+    notes: [String; 2],
+    /// A run with no verdict may have been lost with its host.
+    report: Option<Report>,
+}
+
+/// What the names of a search's folders begin with, for failures and for branches with no verdict.
+fn prefixes(status: &SearchStatus) -> [String; 2] {
+    let kinds = if status.goal == Goal::Retry { ["retry"; 2] } else { ["failure", "no-verdict"] };
+    kinds.map(|kind| format!("{}.{kind}-", status.name))
+}
+
+/// What tells one run from another, and reads back from a file as it was written.
+fn identity(report: Report) -> impl PartialEq {
+    (report.digest, report.seed, report.reason, report.warps)
 }
 
 pub struct Findings<'a> {
@@ -71,142 +95,112 @@ impl Findings<'_> {
         let mut verdicts = self.client.verdicts(self.id, 0, self.follow);
         tokio::select! {
             ended = verdicts.try_next() => Ok(ended.map(drop)?),
-            failed = self.show_progress(printer) => failed,
-        }
-    }
-
-    async fn show_progress(&self, printer: Printer) -> Result<()> {
-        let style = ProgressStyle::with_template("{spinner} {elapsed} {wide_msg}").expect("a fixed template");
-        let bar = ProgressBar::no_length().with_style(style).with_finish(indicatif::ProgressFinish::AndClear);
-        let (mut announced, mut waiting_for) = (0, None);
-        loop {
-            tokio::time::sleep(POLL).await;
-            let batch = self.client.batch(self.id).await?;
-            if let Some(reason) = batch.waiting_for.as_ref().filter(|_| batch.waiting_for != waiting_for) {
-                bar.suspend(|| printer.waiting(reason));
-            }
-            waiting_for = batch.waiting_for;
-            let status = self.client.search(self.id).await?;
-            for finding in status.findings.iter().skip(announced).filter(|_| status.goal != Goal::Shrink) {
-                bar.suspend(|| {
-                    printer.waiting(format_args!("shrinking a new failure: {}", harmless(&headline(finding))))
-                });
-            }
-            announced = status.findings.len();
-            let shrinking = status.findings.iter().filter(|finding| !finding.shrunk);
-            let shrinking =
-                shrinking.map(|finding| format!("; shrinking one, now at {}", counted(finding.faults.into(), "fault")));
-            bar.set_message(counts(&status) + &shrinking.take(1).join(""));
+            Err(failure) = progress::show(self.client, self.id, printer) => Err(failure),
         }
     }
 
     async fn save(&self, printer: Printer, cases: &mut Cases) -> Result<Exit> {
         let (state, status) = (self.client.batch(self.id).await?.state, self.client.search(self.id).await?);
-        let (out, is_search) = (&self.destination.out, status.goal != Goal::Shrink);
-        let title = |nth: usize| if is_search { format!("{}.failure-{nth}", status.name) } else { status.name.clone() };
-        let (uploads, mut drawn) = (Uploads::new(self.client, out), Vec::new());
-        for (name, finding) in (1..).map(title).zip(&status.findings) {
-            let (finished, note) = (self.save_one(name, finding, &uploads).await?, note(finding, is_search));
+        let (out, is_search) = (&self.destination.out, matches!(status.goal, Goal::All | Goal::First));
+        let (runs, files) = (self.kept_runs(&status).await?, ["search.html", "search.json"]);
+        let is_earlier = |name: &str, folder: &ResultFolder| match runs.iter().find(|run| run.name == name) {
+            Some(run) => folder.report().map(identity) != run.report.clone().map(identity),
+            None => prefixes(&status).iter().any(|prefix| {
+                status.goal != Goal::Shrink && name.strip_prefix(prefix).is_some_and(|nth| nth.parse::<u32>().is_ok())
+            }),
+        };
+        let moved = earlier::set_aside(out, if is_search { &files } else { &[] }, is_earlier)?;
+
+        let (uploads, mut drawn, mut folders) = (Uploads::new(self.client, out), Vec::new(), Vec::new());
+        for run in runs {
+            let Some(report) = run.report.clone() else {
+                cases.add_error(&run.name, &run.notes[1]);
+                folders.push(None);
+                continue;
+            };
+            let finished = self.save_one(&run, report, &uploads).await?;
             if !printer.json {
-                let details = format!("{}\n{note}\n{}", finished.headline(), finished.details(HAPPENINGS_SHOWN));
+                let details =
+                    format!("{}\n{}\n{}", finished.headline(), run.notes[1], finished.details(HAPPENINGS_SHOWN));
                 printer.value(&(), || details.lines().join("\n    "))?;
             }
-            cases.add(&finished);
-            drawn.push((finished.folder, [harmless(&finding.failure.message).into_owned(), note]));
-        }
-        let folders = drawn.iter().map(|(folder, _)| folder.path().to_string_lossy().into_owned()).collect();
-        let saved = Saved { status: &status, folders };
-        let mut lines = vec![counts(&status)];
-        lines.extend(remarks(&status));
-        if is_search {
-            // What an earlier search found beyond these must not pass for this one's.
-            for name in (status.findings.len() + 1..).map(title).take_while(|name| out.join(name).exists()) {
-                ResultFolder::make(out, &name)?.abandon()?;
+            // A retry passes in spite of failures that the old programs had too.
+            if !run.is_failure
+                || summary::conclude(&status, state).is_ok_and(|exit| exit != Exit::PASSED || status.retry.is_none())
+            {
+                cases.add(&finished);
             }
-            let page = inspect::page_of_findings(&status.name, &lines, drawn).await?;
-            for (name, text) in [("search.html", page), ("search.json", serde_json::to_string_pretty(&saved)? + "\n")] {
+            folders.push(Some(finished.folder.path().to_string_lossy().into_owned()));
+            drawn.push((finished.folder, run.notes));
+        }
+        let no_verdict_folders = folders.split_off(status.findings.len());
+        let saved = Saved { status: &status, folders: folders.into_iter().flatten().collect(), no_verdict_folders };
+        let (mut remarks, counts) = (summary::remarks(&status), summary::counts(&status));
+        remarks.extend(moved.map(|place| format!("earlier findings were moved to {}", place.display())));
+        if is_search {
+            let lines = [std::slice::from_ref(&counts), &remarks].concat();
+            let page = inspect::page_of_findings(&status, &lines, drawn).await?;
+            for (name, text) in files.into_iter().zip([page, serde_json::to_string_pretty(&saved)? + "\n"]) {
                 fs::write(out.join(name), text).map_err(Failure::writing(out))?;
             }
         }
-        lines[0] += &format!(". Results are in {}", out.display());
-        printer.value(&saved, || lines.iter().map(|line| harmless(line)).join("\n"))?;
-        let exit = conclude(&status, state)?;
-        if status.findings.is_empty() {
-            cases.add_pass(&status.name, &lines.join("\n"));
+        let last = format!("{counts}. Results are in {}", out.display());
+        let text =
+            [summary::coverage(&status), remarks, vec![last]].concat().iter().map(|line| harmless(line)).join("\n");
+        printer.value(&saved, || &text)?;
+        let exit = summary::conclude(&status, state)?;
+        if exit == Exit::PASSED && status.goal != Goal::Shrink {
+            cases.add_pass(&status.name, &text);
         }
         Ok(exit)
     }
 
-    async fn save_one(&self, name: String, finding: &Finding, uploads: &Uploads<'_>) -> Result<Finished> {
-        let (cluster, folder) = (finding.cluster, ResultFolder::make(&self.destination.out, &name)?);
-        let report = self.client.status(cluster).await?.report;
-        let report = report.ok_or_else(|| Exit::SERVICE.because(format!("cluster {cluster} has no report")))?;
-        folder.write_record(&name, download(self.client, cluster, &folder).await?)?;
-        uploads.copy_into(&folder).await?;
-        let file = folder.write_episode(&Episode { name: name.clone(), ..results::read_episode(folder.path())? })?;
-        let report = Report { name: name.clone(), ..report };
+    /// The failures, and then the branches with no verdict.
+    async fn kept_runs(&self, status: &SearchStatus) -> Result<Vec<Kept>> {
+        let [failed, undecided] = prefixes(status);
+        let failures = (1..).zip(&status.findings).map(|(nth, finding)| Kept {
+            name: if status.goal == Goal::Shrink { status.name.clone() } else { format!("{failed}{nth}") },
+            cluster: finding.cluster,
+            finding: json!(finding),
+            is_failure: true,
+            notes: [harmless(&finding.failure.message).into_owned(), summary::note(finding, status)],
+            report: None,
+        });
+        let others = (1..).zip(&status.no_verdict).map(|(nth, kind)| Kept {
+            name: format!("{undecided}{nth}"),
+            cluster: kind.cluster,
+            finding: json!(kind),
+            is_failure: false,
+            notes: [String::new(), summary::note_of_no_verdict(kind)],
+            report: None,
+        });
+        let mut runs = Vec::from_iter(failures.chain(others));
+        for Kept { name, cluster, is_failure, report, .. } in &mut runs {
+            *report = match self.client.status(*cluster).await {
+                Err(error) if error.kind == ErrorKind::NotFound && !*is_failure => None,
+                status => status?.report.map(|report| Report { name: name.clone(), ..report }),
+            };
+            if *is_failure && report.is_none() {
+                return Err(Exit::SERVICE.because(format!("cluster {cluster} has no report")));
+            }
+        }
+        Ok(runs)
+    }
+
+    async fn save_one(&self, run: &Kept, report: Report, uploads: &Uploads<'_>) -> Result<Finished> {
+        let (Kept { name, cluster, .. }, out) = (run, &self.destination.out);
+        // One that is still there is this very run, from an earlier `collect`.
+        let folder = ResultFolder::at(out.join(name)).map_or_else(|| ResultFolder::make(out, name), Ok)?;
+        if folder.report().is_none() {
+            folder.write_record(name, download(self.client, *cluster, &folder).await?)?;
+            uploads.copy_into(&folder).await?;
+        }
+        let file = match results::read_episode(folder.path()) {
+            Err(_) if !run.is_failure => None,
+            episode => Some(folder.write_episode(&Episode { name: name.clone(), ..episode? })?),
+        };
+        folder.mark_as_finding(&run.finding)?;
         folder.write_report(&report)?;
-        Ok(Finished::new(name, report, cluster, folder, None, Some(file)))
+        Ok(Finished::new(name.clone(), report, *cluster, folder, None, file))
     }
-}
-
-/// A search that found nothing passes only if it really looked.
-fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
-    let (found, is_search) = (!status.findings.is_empty(), status.goal != Goal::Shrink);
-    match (state, &status.last_loss) {
-        _ if found && is_search => Ok(Exit::FAILED),
-        (BatchState::Running | BatchState::Cancelled, _) => {
-            Err(Exit::SERVICE.because("it was cancelled or is still running"))
-        }
-        _ if found => Ok(Exit::PASSED),
-        (_, Some(why)) if status.branches <= status.lost_runs => Err(Exit::SERVICE.because(harmless(why))),
-        _ if !is_search => Err(Exit::SERVICE.because("it did not fail again")),
-        _ if status.branches == 0 => Err(Exit::FAILED.because("no branch ended in time; give it longer with --for")),
-        _ if status.branches == status.branches_without_faults => {
-            Err(Exit::FAILED.because("every branch ended before its first fault; lower `fork_at` or the sweep's `gap`"))
-        }
-        _ => Ok(Exit::PASSED),
-    }
-}
-
-fn headline(Finding { failure, .. }: &Finding) -> String {
-    [&failure.reason, &failure.message].into_iter().filter(|text| !text.is_empty()).join(": ")
-}
-
-fn counts(status: &SearchStatus) -> String {
-    let shrinking = format!("{} to shrink", counted(status.shrink_runs, "run"));
-    if status.goal == Goal::Shrink {
-        return shrinking;
-    }
-    let failures = counted(status.findings.len() as u64, "distinct failure");
-    let counts = [counted(status.branches, "branch"), counted(status.signs, "sign"), failures];
-    counts.into_iter().chain((status.shrink_runs > 0).then_some(shrinking)).join(", ")
-}
-
-/// How a failure was found, and how far it was shrunk.
-fn note(finding: &Finding, is_search: bool) -> String {
-    let (before, now) = (counted(finding.faults_found.into(), "fault"), finding.faults);
-    let shrunk = match finding.shrunk {
-        true if now == finding.faults_found => format!("no fewer than {before} will do"),
-        true => format!("shrunk from {before} to {now}"),
-        false => format!("shrunk from {before} to {now} before it was stopped"),
-    };
-    let shrunk = shrunk + ", not counting undoings";
-    if !is_search {
-        return shrunk;
-    }
-    let (took, branches) = (seconds(finding.found_after_seconds), counted(finding.found_after_branches, "branch"));
-    format!("found after {took} and {branches}, seen in {}, {shrunk}", counted(finding.count, "branch"))
-}
-
-/// What the search could not do.
-fn remarks(status: &SearchStatus) -> impl Iterator<Item = String> {
-    let lost =
-        status.last_loss.iter().map(|why| format!("{} lost, the last because {why}", counted(status.lost_runs, "run")));
-    let others = format!("{} failed in yet other ways", counted(status.other_failures, "branch"));
-    let assertions = [("never reached", &status.never_reached), ("never true", &status.never_true)];
-    let assertions = assertions.into_iter().filter(|_| status.goal != Goal::Shrink);
-    let assertions =
-        assertions.flat_map(|(what, messages)| messages.iter().map(move |message| format!("{what}: {message}")));
-    lost.chain((status.other_failures > 0).then_some(others)).chain(assertions)
 }

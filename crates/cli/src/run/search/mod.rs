@@ -1,6 +1,9 @@
-//! `lockstep search` and `lockstep shrink`. The farm does the work, and these commands start it and fetch its findings.
+//! `lockstep search`, `shrink` and `retry`. The farm does the work, and these commands start it and fetch its findings.
 
+mod earlier;
 mod findings;
+mod progress;
+mod summary;
 
 pub use findings::Findings;
 
@@ -16,8 +19,9 @@ use crate::{
     print::Printer,
 };
 use futures_util::TryFutureExt;
-use lockstep_api::{Goal, Outcome, SearchSettings, Submission, word};
+use lockstep_api::{Goal, Outcome, Record, RetrySettings, SearchSettings, Submission, word};
 use lockstep_episode::{Episode, units};
+use lockstep_record::signs;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -54,7 +58,29 @@ pub struct Shrink {
     shared: Shared,
 }
 
-/// The flags that both commands share.
+#[derive(clap::Args)]
+pub struct Retry {
+    /// The folder of results of a run that failed
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// An episode file with the same members, and the programs that are to be mended
+    file: PathBuf,
+    /// How many runs the old programs get, and how many the new
+    #[arg(long, value_name = "N", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    runs: u32,
+    /// The most real time to take. It then goes by the runs so far
+    #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::parse_duration)]
+    for_ns: u64,
+    /// Write the new programs' failures to folders in here
+    #[arg(long, short, value_name = "DIR", default_value = "retried")]
+    out: PathBuf,
+    #[command(flatten)]
+    shared: Shared,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+/// The flags that these commands share.
 #[derive(clap::Args)]
 struct Shared {
     /// Also write a JUnit XML report
@@ -69,51 +95,71 @@ impl Search {
         let mut episode = plan::load_all(&[self.file], &self.overrides, self.shared.place.programs())?.remove(0);
         episode.branches.retain(|_| episode.sweeps.is_empty());
         let settings = SearchSettings { goal: if self.first { Goal::First } else { Goal::All }, for_ns: self.for_ns };
-        self.shared.run(episode, None, settings, self.out, printer).await
+        self.shared.run(vec![episode], None, (settings, None), self.out, printer).await
     }
 }
 
 impl Shrink {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let several = |_| Failure::bad_path(&self.folder)("it holds several episodes' results; name one of them");
-        let [folder] = ResultFolder::find(&self.folder)?.try_into().map_err(several)?;
-        let (_, record) = folder.record()?;
-        if let Some(outcome) = record.outcome.filter(|outcome| !matches!(outcome, Outcome::Fail | Outcome::Timeout)) {
-            return Err(Failure::bad_path(folder.path())(format!(
-                "its outcome is {}, which is no failure",
-                word(outcome)
-            )));
-        }
+        let (folder, record) = failed_run(&self.folder)?;
         let mut episode = Episode { spread: None, ..folder.replay()? };
         episode.follow.take_if(|_| record.not_replayable.is_some());
         folder.spare(&self.out, &mut episode.name, "shrunk")?;
         let settings = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
-        self.shared.run(episode, Some(folder.path()), settings, self.out, printer).await
+        self.shared.run(vec![episode], Some(folder.path()), (settings, None), self.out, printer).await
+    }
+}
+
+impl Retry {
+    pub async fn run(self, printer: Printer) -> Result<Exit> {
+        let (folder, mut record) = failed_run(&self.folder)?;
+        if record.members.iter().any(|member| member.signs.is_none()) {
+            signs::read_all(folder.path(), &mut record);
+        }
+        let old = Episode { spread: None, follow: None, ..folder.replay()? };
+        let mut new = plan::load_all(&[self.file], &self.overrides, self.shared.place.programs())?.remove(0);
+        new.branches.retain(|_| new.sweeps.is_empty());
+        let settings = SearchSettings { goal: Goal::Retry, for_ns: self.for_ns };
+        let settings = (settings, Some(RetrySettings { record, runs: self.runs }));
+        self.shared.run(vec![old, new], Some(folder.path()), settings, self.out, printer).await
+    }
+}
+
+/// The results of one run that failed.
+fn failed_run(path: &Path) -> Result<(ResultFolder, Record)> {
+    let several = |_| Failure::bad_path(path)("it holds several episodes' results; name one of them");
+    let [folder] = ResultFolder::find(path)?.try_into().map_err(several)?;
+    let (_, record) = folder.record()?;
+    match record.outcome.filter(|outcome| !matches!(outcome, Outcome::Fail | Outcome::Timeout)) {
+        Some(outcome) => {
+            Err(Failure::bad_path(folder.path())(format!("its outcome is {}, which is no failure", word(outcome))))
+        }
+        None => Ok((folder, record)),
     }
 }
 
 impl Shared {
-    /// `results` is the folder that the episode came from, if it is a replay.
+    /// `results` is the folder that the first episode came from, if it has run before.
     async fn run(
         self,
-        episode: Episode,
+        mut episodes: Vec<Episode>,
         results: Option<&Path>,
-        settings: SearchSettings,
+        (settings, retry): (SearchSettings, Option<RetrySettings>),
         out: PathBuf,
         printer: Printer,
     ) -> Result<Exit> {
-        let (destination, mut episodes) = (&Destination::at(out, self.junit), vec![episode]);
+        let destination = &Destination::at(out, self.junit);
         if !self.place.detach {
             destination.prepare()?;
         }
         let interrupt = &mut Interrupt::catch()?;
         let (client, _temporary) = &self.place.connect(&episodes, interrupt).await?;
-        match results {
-            Some(folder) => interrupt.or(client.upload_replay(folder, &mut episodes[0]).err_into()).await?,
-            None => interrupt.or(client.upload(&mut episodes).err_into()).await?,
+        if let Some(folder) = results {
+            interrupt.or(client.upload_replay(folder, &mut episodes[0]).err_into()).await?;
         }
+        interrupt.or(client.upload(&mut episodes).err_into()).await?;
         let submission =
-            Submission { episodes, repeat: 1, jobs: self.place.jobs, keep_warps: false, search: Some(settings) };
+            Submission { episodes, repeat: 1, jobs: self.place.jobs, keep_warps: false, search: Some(settings), retry };
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);

@@ -124,6 +124,7 @@ impl Leader {
             never = Batches::of(self).keep_reviving() => never,
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
+            never = Searches::of(self).keep_watching() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,

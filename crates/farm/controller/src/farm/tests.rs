@@ -101,7 +101,8 @@ pub async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
 }
 
 async fn add_first_job(leader: &Arc<Leader>, search: Option<SearchSettings>) -> ClusterId {
-    let submission = Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search };
+    let submission =
+        Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search, retry: None };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
     leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));

@@ -8,7 +8,7 @@ pub use search::status_in;
 
 use lockstep_api::{ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
 use lockstep_episode::Episode;
-use lockstep_search::Ancestor;
+use lockstep_search::{Ancestor, Running, Search};
 use search::Searching;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -87,17 +87,21 @@ pub struct Snapshot {
 
 /// The source of a submission's episodes. Those that have no seed or date of their own get theirs from these.
 pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> {
-    let Submission { mut episodes, repeat, keep_warps, search, .. } = submission;
+    let Submission { episodes, repeat, keep_warps, search, retry, .. } = submission;
     let keeping = if keep_warps { Keeping::OutputAndWarps } else { Keeping::Output };
     match search {
-        Some(settings) => Box::new(Searching::new(episodes.remove(0), settings, seed, date_ns)),
+        Some(settings) => Box::new(Searching::new(episodes, settings, retry, seed, date_ns)),
         None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping)),
     }
 }
 
 /// Why a submission of valid episodes cannot be opened, if it cannot.
-pub fn refusal(submission: &Submission) -> Option<&'static str> {
-    search::refusal(submission, submission.search?)
+pub fn refusal(submission: &Submission) -> Option<String> {
+    match submission.search {
+        Some(_) if submission.repeat != 1 => Some("a search takes a repeat of 1".to_owned()),
+        Some(settings) => Search::refusal(&submission.episodes, settings, submission.retry.as_ref()),
+        None => submission.retry.as_ref().map(|_| "`retry` needs a `search` whose goal is `retry`".to_owned()),
+    }
 }
 
 /// A source outlives its leader in one of two ways: by its verdicts and a note of its progress, or by snapshots.
@@ -120,8 +124,17 @@ pub trait Source: Send {
     /// How many episodes it has still to give, if it knows.
     fn left(&self) -> Option<u64>;
 
-    /// Nothing that is queued or running is of any more use.
+    /// Nothing that is queued is of any more use, and of what is running only what it [awaits](Source::awaits).
     fn is_done(&self) -> bool;
+
+    fn awaits(&self, _: Slot) -> bool {
+        false
+    }
+
+    /// Takes in which of its clusters run, and gives those that are to be cut off, and why.
+    fn watch(&mut self, _: &[Running]) -> Vec<(ClusterId, String)> {
+        Vec::new()
+    }
 
     /// A short note for the batch's record, which is saved along with its verdicts.
     fn progress(&self) -> Option<String> {

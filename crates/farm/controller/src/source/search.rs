@@ -1,9 +1,9 @@
 //! A search, which chooses its next jobs by how its last ones ended.
 
 use super::{Job, Keep, Saved, Slot, Snapshot, Source};
-use lockstep_api::{ClusterId, ErrorKind, Record, Result, SearchSettings, SearchStatus, Submission, link::Keeping};
+use lockstep_api::{ClusterId, ErrorKind, Record, Result, RetrySettings, SearchSettings, SearchStatus, link::Keeping};
 use lockstep_episode::{Episode, derive_seed};
-use lockstep_search::Search;
+use lockstep_search::{Running, Search};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 use std::{
@@ -41,13 +41,6 @@ pub fn status_in(snapshot: &RawValue) -> Result<SearchStatus> {
     Ok(read::<IgnoredAny>(snapshot)?.status)
 }
 
-pub fn refusal(submission: &Submission, settings: SearchSettings) -> Option<&'static str> {
-    match &submission.episodes[..] {
-        [episode] if submission.repeat == 1 => Search::refusal(episode, settings),
-        _ => Some("a search takes one episode, and a repeat of 1"),
-    }
-}
-
 pub struct Searching {
     search: Search,
     /// How it ended, if a later copy of the store saw it to its end.
@@ -58,9 +51,20 @@ pub struct Searching {
 }
 
 impl Searching {
-    pub fn new(mut episode: Episode, settings: SearchSettings, seed: u64, date_ns: u64) -> Self {
-        episode.settle(seed, date_ns);
-        let search = Search::new(episode.clone(), settings, derive_seed(episode.seed.unwrap_or(seed), "search"));
+    /// [`Search::refusal`] must have nothing against them.
+    pub fn new(
+        mut episodes: Vec<Episode>,
+        settings: SearchSettings,
+        retry: Option<RetrySettings>,
+        seed: u64,
+        date_ns: u64,
+    ) -> Self {
+        episodes.iter_mut().for_each(|episode| episode.settle(seed, date_ns));
+        let (first, last) = (&episodes[0], &episodes[episodes.len() - 1]);
+        let mut search = Search::new(last.clone(), settings, derive_seed(last.seed.unwrap_or(seed), "search"));
+        if let Some(retry) = &retry {
+            search = search.retrying(first, last, retry);
+        }
         Self { search, ended: None, earlier: Duration::ZERO, since: Instant::now() }
     }
 
@@ -69,7 +73,7 @@ impl Searching {
     }
 
     fn found(&self) -> SearchStatus {
-        self.ended.clone().unwrap_or_else(|| self.search.status())
+        self.ended.clone().unwrap_or_else(|| self.search.status(self.elapsed()))
     }
 }
 
@@ -111,6 +115,14 @@ impl Source for Searching {
 
     fn is_done(&self) -> bool {
         self.ended.is_some() || self.search.is_done(self.elapsed())
+    }
+
+    fn awaits(&self, slot: Slot) -> bool {
+        self.search.awaits(self.elapsed(), slot.job)
+    }
+
+    fn watch(&mut self, running: &[Running]) -> Vec<(ClusterId, String)> {
+        self.search.watch(self.elapsed(), running)
     }
 
     fn needs_snapshots(&self) -> bool {

@@ -28,6 +28,7 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
         lasting_ns: table.lasting.map_or(default.lasting_ns, range),
         delay_ns: table.delay.map_or(default.delay_ns, |delay| delay.0),
         lose_unsynced: table.lose_unsynced,
+        mute: table.mute.clone(),
     };
     if table.count == 0 {
         return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);

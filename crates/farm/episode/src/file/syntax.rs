@@ -272,6 +272,9 @@ pub struct SweepTable {
     pub delay: Option<Duration>,
     /// As in a fault, for kills and restarts.
     pub lose_unsynced: Option<bool>,
+    /// Regular expressions for known failures' messages. A search counts those, and neither shrinks them nor fails for them.
+    #[serde(default)]
+    pub mute: Vec<String>,
 }
 
 fn default_count() -> u16 {

@@ -73,7 +73,7 @@ impl Rules {
         let (mut plan, dropped_ns) = (run.plan.clone(), run.plan.spans[faults].start.at_ns);
         plan.spans.truncate(faults);
         plan.forks.retain(|fork| fork.at_ns < dropped_ns);
-        (Job { episode: episode(base, &plan, u64::MAX), follow: run.follow_until(dropped_ns) }, plan)
+        (Job { episode: plan.episode(base, u64::MAX), follow: run.follow_until(dropped_ns) }, plan)
     }
 
     /// Adds up to this many faults, as far as there is room.
@@ -195,14 +195,6 @@ impl Aim<'_> {
     }
 }
 
-/// A plan's episode, with only those of its faults that come before a time.
-fn episode(base: &Episode, plan: &Plan, before_ns: u64) -> Episode {
-    let drawn = Span::flatten(&plan.spans).into_iter().filter(|fault| fault.at_ns < before_ns);
-    let mut faults: Vec<_> = base.faults.iter().cloned().chain(drawn).collect();
-    faults.sort_by_key(|fault| fault.at_ns);
-    Episode { faults, seed: plan.seed, as_branch: plan.forks.clone(), ..base.clone() }
-}
-
 /// An episode whose branches have these faults, and each one's plan. Those before `shared_ns` are the trunk's.
 fn fork(
     base: &Episode,
@@ -212,7 +204,7 @@ fn fork(
     fork_at_ns: Option<u64>,
     branches: Vec<Vec<Span>>,
 ) -> (Episode, Vec<Plan>) {
-    let mut episode = Episode { fork_at_ns, ..episode(base, trunk, shared_ns) };
+    let mut episode = Episode { fork_at_ns, ..trunk.episode(base, shared_ns) };
     let mut plans = Vec::new();
     for (nth, spans) in (0..).zip(branches) {
         let faults = Span::flatten(&spans).into_iter().filter(|fault| fault.at_ns >= shared_ns).collect();

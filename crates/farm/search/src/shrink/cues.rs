@@ -3,9 +3,9 @@
 //! A fault that is not needed may still delay all that follows, so that without it the other faults miss their moments.
 //! A fault's *cue* is the line that came just before it. When a try shows that a cue has moved, the faults move with it.
 
-use crate::failure::table;
+use crate::{failure::table, run::lines};
 use lockstep_episode::Span;
-use lockstep_record::{Record, signs::Sign};
+use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 
 /// A line that is older than this cued nothing.
@@ -16,11 +16,6 @@ pub struct Cue {
     member: u16,
     shape: u32,
     delay_ns: u64,
-}
-
-fn lines(record: &Record, member: u16) -> &[Sign] {
-    let member = record.members.get(usize::from(member));
-    member.and_then(|member| member.signs.as_ref()).map_or(&[], |signs| &signs.lines)
 }
 
 impl Cue {
@@ -75,7 +70,10 @@ pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> 
 mod tests {
     use super::*;
     use lockstep_episode::{Action, Fault};
-    use lockstep_record::{MemberRecord, signs::Signs};
+    use lockstep_record::{
+        MemberRecord,
+        signs::{Sign, Signs},
+    };
 
     /// Two nodes, one of which prints a line at this time.
     fn record(printer: u16, at_ns: u64) -> Record {

@@ -111,7 +111,10 @@ impl Shrinker {
 
     /// Hears how a try ended, and says whether it is now the best.
     pub fn hear(&mut self, base: &Episode, Ticket(round, nth): Ticket, run: Run, record: &Record) -> bool {
-        match Failed::of(run, record).filter(|failed| failure::same(&failed.failure, &self.best.failure)) {
+        let will_do = |failed: &Failed| {
+            failure::same(&failed.failure, &self.best.failure) && (failed.run.replayable || !self.best.run.replayable)
+        };
+        match Failed::of(run, record).filter(will_do) {
             Some(failed) if round == self.round => {
                 self.shortened |= matches!(self.step, Step::Shorten { .. });
                 self.best = failed;
@@ -146,8 +149,11 @@ impl Shrinker {
     }
 
     /// Starts again from another run that failed alike, if it had fewer faults. Says whether it did.
+    ///
+    /// A run that replays is better than any that does not.
     pub fn offer(&mut self, base: &Episode, failed: Failed) -> bool {
-        let smaller = failed.run.faults_that_happened() < self.best.run.faults_that_happened();
+        let size = |run: &Run| (!run.replayable, run.faults_that_happened());
+        let smaller = size(&failed.run) < size(&self.best.run);
         if smaller {
             (self.best, self.shortened) = (failed, false);
             self.begin(base, Step::Drop { count: usize::MAX });

@@ -1,6 +1,8 @@
 //! Searches of a simulated cluster, driven as a farm would drive them.
 
+mod accounts;
 mod ladder;
+mod retries;
 
 use ladder::{Ladder, Log, MILLISECOND, SECOND, episode};
 use lockstep_api::{ClusterId, Goal, SearchSettings, SearchStatus};
@@ -71,7 +73,11 @@ impl Farm {
 
     fn finish(&mut self, mut run: impl FnMut(&Episode) -> Record) -> SearchStatus {
         while self.step(&mut run) {}
-        self.search.status()
+        self.status()
+    }
+
+    fn status(&self) -> SearchStatus {
+        self.search.status(Duration::from_secs(self.runs))
     }
 }
 
@@ -133,7 +139,7 @@ fn a_search_goes_on_from_its_stored_state() {
             farm.waiting.clear();
         }
     }
-    assert!(matches!(&farm.search.status().findings[..], [finding] if finding.faults == 4 && finding.shrunk));
+    assert!(matches!(&farm.status().findings[..], [finding] if finding.faults == 4 && finding.shrunk));
 }
 
 #[test]
@@ -207,4 +213,13 @@ fn an_episode_that_the_farm_cannot_run_ends_the_search() {
         Record { outcome: Some(Outcome::ClusterFailed), reason: Some("no program".to_owned()), ..Record::default() };
     let status = Farm::new(episode(SWEEP), Goal::All, 1000, 1).finish(|_| lost.clone());
     assert_eq!((status.lost_runs, status.last_loss), (16, lost.reason));
+}
+
+#[test]
+fn shrinking_never_gives_up_a_run_that_replays() {
+    let status = Farm::new(many_faults(), Goal::Shrink, 5000, 1).finish(|episode| {
+        let is_partitioned = episode.faults.iter().any(|fault| fault.action == Action::Heal);
+        Record { not_replayable: (!is_partitioned).then(|| "it spun".to_owned()), ..needs_two_faults(episode) }
+    });
+    assert_eq!(status.findings[0].faults, 3);
 }

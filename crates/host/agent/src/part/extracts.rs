@@ -74,6 +74,8 @@ impl PartRunner {
             core = self.slots[slot].cores.end_for_caller();
         }
         let core = core.or_else(|| File::open(crash_core_path(&self.folder, &name, pid)).ok());
-        Ok(core.ok_or_else(|| format!("{name} has no process {pid}; its command is process 2")))
+        Ok(core.ok_or_else(|| {
+            format!("{name} has no process {pid}; a command is process 2 until a `relaunch` gives it the next free id")
+        }))
     }
 }

@@ -266,7 +266,7 @@ impl<'a> Batches<'a> {
         let _accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
         if let Some(why) = source::refusal(&submission) {
-            return refuse(why.to_owned());
+            return refuse(why);
         }
         let mut batch = Batch::new(BatchRecord {
             submission: self.leader.objects().put_value(&submission).await?,

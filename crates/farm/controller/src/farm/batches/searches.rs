@@ -5,13 +5,17 @@
 
 use super::{Batch, Batches, Queue};
 use crate::{
-    farm::{Farm, Inspector, Leader},
-    source::{Saved, Snapshot, status_in},
+    farm::{
+        Farm, Inspector, Leader,
+        clusters::{Cluster, Origin},
+    },
+    source::{Saved, Slot, Snapshot, status_in},
     store::Write,
 };
 use futures_util::future::try_join_all;
 use lockstep_api::{BatchState, ClusterId, ErrorKind, Result, SearchStatus};
 use lockstep_episode::Source;
+use lockstep_search::Running;
 use serde_json::value::RawValue;
 use std::{
     collections::{HashMap, HashSet},
@@ -21,6 +25,7 @@ use std::{
 };
 use tokio::sync::OnceCell;
 
+const WATCH_GAP: Duration = Duration::from_millis(200);
 const SNAPSHOT_GAP: Duration = Duration::from_secs(1);
 /// A large search is stored less often, so that this takes at most one part in so many of the leader's time.
 const SNAPSHOT_SHARE: u32 = 10;
@@ -64,11 +69,42 @@ fn digest_of(recording: &OnceCell<Source>) -> Option<&String> {
 }
 
 impl Farm {
-    /// A search hears of a pass at once, and of a failure once it is stored. If it ended in between, a slow store would
-    /// leave it with only the passes.
+    /// Whether a search must wait for a branch that runs, or for results that are on their way. It hears of a pass at
+    /// once, and of a failure once it is stored. If it ended in between, a slow store would leave it with only the passes.
     pub(super) fn awaits_runs(&self, id: &str) -> bool {
-        self.batches.get(id).is_some_and(|batch| batch.record.state == BatchState::Running)
-            && self.clusters.values().any(|run| run.is_handing_in && run.batch() == Some(id))
+        let running = self.batches.get(id).filter(|batch| batch.record.state == BatchState::Running);
+        let Some(queue) = running.and_then(|batch| batch.queue.as_ref()) else { return false };
+        self.runs_of(id).any(|(_, run, slot, is_trunk)| {
+            run.is_handing_in || run.is_wanted || !is_trunk && queue.source.awaits(slot)
+        })
+    }
+
+    /// A batch's clusters, each with its slot and whether it is a trunk.
+    fn runs_of(&self, id: &str) -> impl Iterator<Item = (ClusterId, &Cluster, Slot, bool)> {
+        self.clusters.iter().filter_map(move |(cluster, run)| match &run.origin {
+            Origin::Batch { batch, slot } if batch == id => {
+                Some((*cluster, run, *slot, self.replica(*cluster).is_some()))
+            }
+            _ => None,
+        })
+    }
+
+    /// Shows a batch's source what runs, and cuts off what it has no more patience for.
+    fn watch(&mut self, id: &str) {
+        let running = self.runs_of(id).filter(|(_, run, _, is_trunk)| !(run.closing || *is_trunk && run.is_paused()));
+        let running = Vec::from_iter(running.map(|(cluster, run, slot, is_trunk)| Running {
+            cluster,
+            job: slot.job,
+            is_trunk,
+            has_begun: !run.is_preparing(),
+        }));
+        for (cluster, why) in self.queue_mut(id).map(|queue| queue.source.watch(&running)).unwrap_or_default() {
+            self.cut_off(cluster, &why);
+        }
+    }
+
+    fn live_searches(&self) -> Vec<String> {
+        self.batches.iter().filter(|(_, batch)| batch.owes_snapshot()).map(|(id, _)| id.clone()).collect()
     }
 }
 
@@ -149,11 +185,17 @@ impl<'a> Searches<'a> {
         self.leader.store().all::<()>(&kept_folder(id)).await?.iter().map(|(run, ())| run.parse()).collect()
     }
 
+    pub(in crate::farm) async fn keep_watching(self) -> Infallible {
+        loop {
+            tokio::time::sleep(WATCH_GAP).await;
+            let mut farm = self.leader.farm();
+            farm.live_searches().iter().for_each(|id| farm.watch(id));
+        }
+    }
+
     pub(in crate::farm) async fn keep_saving(self) -> Infallible {
         loop {
-            let live = |(id, batch): (&String, &Batch)| batch.owes_snapshot().then(|| id.clone());
-            let (live, began): (Vec<_>, _) =
-                (self.leader.farm().batches.iter().filter_map(live).collect(), Instant::now());
+            let (live, began) = (self.leader.farm().live_searches(), Instant::now());
             for id in live {
                 if let Err(error) = self.save(&id).await {
                     tracing::warn!(batch = id, %error, "cannot store a search");
@@ -169,6 +211,7 @@ impl<'a> Searches<'a> {
     pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
         let (folder, json, status, is_last, _storing) = {
             let farm = &mut *self.leader.farm();
+            farm.watch(id);
             let awaits_runs = farm.awaits_runs(id);
             let Some(batch) = farm.batches.get_mut(id) else { return Ok(()) };
             let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none() && !awaits_runs);

@@ -95,7 +95,7 @@ pub struct Cluster {
     /// An earlier leader placed it, and may have stored its ending.
     pub inherited: bool,
     /// Its search has heard of its end, and wants the output that it withheld.
-    is_wanted: bool,
+    pub is_wanted: bool,
     /// Its ending is being stored.
     pub closing: bool,
     /// Cancelled when the cluster leaves the farm's state.

@@ -1,0 +1,202 @@
+//! What a search's status comes to, in words and as an exit code.
+
+use crate::{
+    exit::{Exit, Result},
+    print::{counted, harmless, seconds},
+};
+use itertools::Itertools;
+use lockstep_api::{
+    BatchState, Conclusion, CoreSeconds, FailureKind, Finding, Goal, NoVerdict, NoVerdictKind, Rate, Retried,
+    SearchStatus,
+};
+
+/// If a sign was new after this share of the branches, more are likely to come.
+const STILL_RISING: f64 = 0.5;
+/// With fewer branches than this, the signs say nothing yet.
+const FEW_BRANCHES: u64 = 100;
+
+/// A search passes only if it really looked, and every branch that began got a verdict.
+pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
+    let (found, is_search) = (!status.findings.is_empty(), matches!(status.goal, Goal::All | Goal::First));
+    let (hidden, judged) = (status.outcomes.without_verdict(), status.outcomes.passed + status.outcomes.muted);
+    let unsure = |why: &dyn std::fmt::Display| Err(Exit::SERVICE.because(harmless(&why.to_string())));
+    match (&status.retry, &status.last_loss) {
+        _ if found && is_search => Ok(Exit::FAILED),
+        (Some(Retried { conclusion: Conclusion::StillFails | Conclusion::FailsOtherwise, .. }), _) => Ok(Exit::FAILED),
+        _ if state != BatchState::Finished => unsure(&"it was cancelled or is still running"),
+        (Some(Retried { conclusion: Conclusion::Fixed, .. }), _) => Ok(Exit::PASSED),
+        (Some(retried), _) => unsure(&conclusion(retried)),
+        _ if found => Ok(Exit::PASSED),
+        (_, Some(why)) if judged == 0 && (is_search || status.branches <= status.lost_runs) => unsure(why),
+        _ if !is_search => unsure(&"it did not fail again"),
+        _ if hidden > 0 => {
+            unsure(&format_args!("{} got no verdict, which could hide a failure", counted(hidden, "branch")))
+        }
+        _ if status.branches == 0 => Err(Exit::FAILED.because("no branch ended in time; give it longer with --for")),
+        _ if status.branches == status.branches_without_faults => {
+            Err(Exit::FAILED.because("every branch ended before its first fault; lower `fork_at` or the sweep's `gap`"))
+        }
+        _ => Ok(Exit::PASSED),
+    }
+}
+
+pub fn headline(failure: &FailureKind) -> String {
+    [&failure.reason, &failure.message].into_iter().filter(|text| !text.is_empty()).join(": ")
+}
+
+pub fn counts(status: &SearchStatus) -> String {
+    let shrinking = format!("{} to shrink", counted(status.shrink_runs, "run"));
+    if let Some(Retried { before, after, .. }) = &status.retry {
+        return format!(
+            "failed in {} of {} before, and {} of {} after",
+            before.failed,
+            before.runs(),
+            after.failed,
+            after.runs()
+        );
+    } else if status.goal == Goal::Shrink {
+        return shrinking;
+    }
+    let failures = counted(status.findings.len() as u64, "distinct failure");
+    let counts = [counted(status.branches, "branch"), counted(status.signs, "sign"), failures];
+    counts.into_iter().chain((status.shrink_runs > 0).then_some(shrinking)).join(", ")
+}
+
+/// The counts that are not 0.
+fn listed<const N: usize>(counts: [(u64, &str); N]) -> String {
+    counts.into_iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")).join(", ")
+}
+
+/// What became of a search's branches.
+pub fn outcomes(status: &SearchStatus) -> Option<String> {
+    let of = status.outcomes;
+    let counts = [
+        (of.passed, "passed"),
+        (of.failed, "failed"),
+        (of.muted, "muted"),
+        (of.incomplete, "incomplete"),
+        (of.lost, "lost"),
+        (of.cut_off, "cut off"),
+        (of.running, "still running"),
+        (of.dropped, "dropped"),
+    ];
+    Some(listed(counts)).filter(|text| !text.is_empty() && matches!(status.goal, Goal::All | Goal::First))
+}
+
+/// How a failure was found, and how far it was shrunk.
+pub fn note(finding: &Finding, status: &SearchStatus) -> String {
+    let (before, now) = (counted(finding.faults_found.into(), "fault"), finding.faults);
+    let shrunk = match finding.shrunk {
+        true if now == finding.faults_found => format!("no fewer than {before} will do"),
+        true => format!("shrunk from {before} to {now}"),
+        false => format!("shrunk from {before} to {now} before it was stopped"),
+    };
+    let shrunk = shrunk + ", not counting undoings";
+    let (took, branches) = (seconds(finding.found_after_seconds), counted(finding.found_after_branches, "branch"));
+    match status.goal {
+        Goal::Shrink => shrunk,
+        Goal::Retry => format!("seen in {} of the new programs", counted(finding.count, "run")),
+        _ => format!("found after {took} and {branches}, seen in {}, {shrunk}", counted(finding.count, "branch")),
+    }
+}
+
+/// What branches with no verdict had in common.
+pub fn note_of_no_verdict(of: &NoVerdict) -> String {
+    let kind = match of.kind {
+        NoVerdictKind::Incomplete => "incomplete",
+        NoVerdictKind::Lost => "lost",
+        NoVerdictKind::CutOff => "cut off, unfinished",
+    };
+    let after = (!of.after.is_empty()).then(|| format!("each after a {}", of.after.join(" and a ")));
+    let busiest = of.busiest.as_ref().map(|member| format!("{member} computed most"));
+    [format!("no verdict in {}: {kind}", counted(of.count, "branch"))]
+        .into_iter()
+        .chain(after)
+        .chain(busiest)
+        .join("; ")
+}
+
+/// What it could not do, and what it left out.
+pub fn remarks(status: &SearchStatus) -> Vec<String> {
+    let mut lines = Vec::from_iter(outcomes(status).map(|outcomes| format!("branches: {outcomes}")));
+    let lost = |why| format!("{} lost, the last because {why}", counted(status.lost_runs, "run"));
+    lines.extend(status.last_loss.as_ref().map(lost));
+    let others = format!("{} failed in yet other ways", counted(status.other_failures, "branch"));
+    lines.extend((status.other_failures > 0).then_some(others));
+    lines.extend(status.muted.iter().map(|(pattern, count)| format!("muted in {}: {pattern}", counted(*count, "run"))));
+    if let Some(retried) = &status.retry {
+        lines.push(format!("the failure: {}", headline(&retried.failure)));
+        lines.extend([("before", &retried.before), ("after", &retried.after)].map(|(when, of)| rate(when, of)));
+        lines.push(conclusion(retried));
+    } else if status.goal != Goal::Shrink {
+        for (what, messages) in [("never reached", &status.never_reached), ("never true", &status.never_true)] {
+            lines.extend(messages.iter().map(|message| format!("{what}: {message}")));
+        }
+        lines.extend(advice(status));
+    }
+    lines
+}
+
+/// Whether to run longer.
+fn advice(status: &SearchStatus) -> Option<String> {
+    let last = status.coverage.signs.last().filter(|_| status.goal == Goal::All || status.findings.is_empty())?;
+    let is_untried = status.coverage.faults.values().flat_map(|members| members.values()).any(|count| *count == 0);
+    let is_rising = last.branches as f64 > status.branches as f64 * STILL_RISING;
+    let advice = match () {
+        () if is_rising => "signs are still coming, so run longer",
+        () if is_untried => "some faults never happened, so run longer or check the sweep",
+        () if status.branches < FEW_BRANCHES => "that is too few branches to tell, so run longer",
+        () => "signs have dried up, so other faults or another workload may gain more than a longer search",
+    };
+    let (branch, branches, after) = (last.branches, status.branches, seconds(last.seconds));
+    Some(format!("the last new sign came after {after}, in branch {branch} of {branches}: {advice}"))
+}
+
+/// The faults that happened, and where the time went. The page draws these.
+pub fn coverage(status: &SearchStatus) -> Vec<String> {
+    if !matches!(status.goal, Goal::All | Goal::First) {
+        return Vec::new();
+    }
+    let faults = status.coverage.faults.iter().map(|(action, members)| {
+        format!("{action}: {}", members.iter().map(|(member, count)| format!("{count} of {member}")).join(", "))
+    });
+    let CoreSeconds { prefixes, branches, no_verdict, shrinking } = status.coverage.core_seconds;
+    let uses = [
+        (prefixes, "boots and prefixes"),
+        (branches, "branches"),
+        (no_verdict, "branches with no verdict"),
+        (shrinking, "shrinking"),
+    ];
+    let uses =
+        uses.iter().filter(|(time, _)| *time > 0.0).map(|(time, what)| format!("{time:.1} on {what}")).join(", ");
+    faults.chain((!uses.is_empty()).then(|| format!("core-seconds: {uses}"))).collect()
+}
+
+fn rate(when: &str, of: &Rate) -> String {
+    let percent = 100.0 * f64::from(of.failed) / f64::from(of.runs().max(1));
+    let failed =
+        format!("{when}: {} of {} failed that way ({percent:.0}%)", of.failed, counted(of.runs().into(), "run"));
+    let others = listed([(of.failed_otherwise.into(), "failed otherwise"), (of.no_verdict.into(), "got no verdict")]);
+    let cues = format!("{} of {} found their line", of.cues_found, counted(of.cued_faults.into(), "fault"));
+    [failed, others].into_iter().chain((of.cued_faults > 0).then_some(cues)).filter(|text| !text.is_empty()).join("; ")
+}
+
+fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
+    let why = |of: &Rate| of.no_verdict_reason.clone().unwrap_or_default();
+    match conclusion {
+        Conclusion::Fixed => format!("it no longer fails that way; the chance that this is luck is {chance:.1e}"),
+        Conclusion::StillFails => "it still fails that way".to_owned(),
+        Conclusion::FailsOtherwise => "it fails in a way in which the old programs did not".to_owned(),
+        Conclusion::NoVerdict => {
+            format!("runs of the new programs got no verdict, which could hide it: {}", why(after))
+        }
+        Conclusion::TooSeldom if before.no_verdict * 2 > before.runs() => {
+            format!("the old programs failed too seldom to tell, since most runs got no verdict: {}", why(before))
+        }
+        Conclusion::TooSeldom => {
+            "the old programs failed too seldom to tell. Raise --runs. If they are the host's own, \
+                                  check that they are still the old ones"
+                .to_owned()
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Checking a fix: a failure's faults, aimed at the same moments in runs of the old programs and of the new.
+//!
+//! Other programs, or another seed, reach those moments at other times. So a *trial* goes fault by fault. It runs with the
+//! faults that it has placed, looks in that run for the next one's moment, and follows the run up to there.
+
+mod target;
+
+use crate::{
+    failure,
+    run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
+};
+use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
+use lockstep_episode::{Computing, Episode, derive_seed};
+use lockstep_record::Record;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use target::{Aimed, Target};
+
+const MAX_RUNS: u32 = 1000;
+const MAX_OTHER_FAILURES: usize = 20;
+/// A fix is shown if chance would give its figures no more often than this.
+const SIGNIFICANCE: f64 = 0.05;
+const ROUNDING: f64 = 1e-9;
+
+#[derive(Serialize, Deserialize)]
+pub struct Retry {
+    target: Target,
+    failure: FailureKind,
+    /// With the old programs, and with the new.
+    sides: [Side; 2],
+    runs: u32,
+    /// Even numbers are the old programs'. Each pair has one seed.
+    trials_begun: u32,
+    /// The trials that have begun and not ended, and those of them whose next run has not been given out.
+    trials: BTreeMap<u32, Trial>,
+    ready: VecDeque<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Side {
+    /// With no faults.
+    episode: Episode,
+    rate: Rate,
+    /// One for each way in which it failed.
+    failures: Vec<Finding>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Trial {
+    aimed: Aimed,
+    /// Its last run, and how far the next one is the same.
+    follow: Option<Ancestor>,
+}
+
+impl Retry {
+    /// Why these cannot be compared, if they cannot.
+    pub fn refusal(old: &Episode, new: &Episode, settings: &RetrySettings) -> Option<String> {
+        let (names, recorded) = (old.member_names(), settings.record.members.iter().map(|member| &member.name));
+        let last_ns = old.faults.iter().map(|fault| fault.at_ns).chain(old.as_branch.iter().map(|fork| fork.at_ns));
+        Some(if !(1..=MAX_RUNS).contains(&settings.runs) {
+            format!("a retry takes 1 to {MAX_RUNS} runs")
+        } else if failure::of(&settings.record).is_none() || !recorded.eq(&names) {
+            "the record is not of a failed run of the first episode".to_owned()
+        } else if !new.member_names().starts_with(&names) {
+            format!("the faults are for {}, so the new episode must begin with those members", names.join(", "))
+        } else if last_ns.max() >= Some(new.limit_ns) {
+            "the new episode's `limit` comes before the last fault".to_owned()
+        } else {
+            return None;
+        })
+    }
+
+    /// [`Retry::refusal`] must have nothing against them.
+    pub fn new(old: &Episode, new: &Episode, settings: &RetrySettings) -> Option<Self> {
+        let side = |episode: &Episode| {
+            let (faults, branches, sweeps) = Default::default();
+            let (name, date_ns, follow, fork_at_ns) = (new.name.clone(), old.date_ns, None, None);
+            let episode =
+                Episode { name, date_ns, faults, branches, sweeps, follow, fork_at_ns, signs: true, ..episode.clone() };
+            Side { episode, rate: Rate::default(), failures: Vec::new() }
+        };
+        Some(Self {
+            target: Target::new(old, new, &settings.record),
+            failure: failure::of(&settings.record)?,
+            sides: [old, new].map(side),
+            runs: settings.runs,
+            trials_begun: 0,
+            trials: BTreeMap::new(),
+            ready: VecDeque::new(),
+        })
+    }
+
+    /// A trial's number, and its next run.
+    pub fn next(&mut self) -> Option<(u32, Job, Plan)> {
+        let number = self.ready.pop_front().or_else(|| self.begin())?;
+        let Trial { aimed, follow } = &self.trials[&number];
+        let plan = self.target.plan(aimed);
+        let episode = plan.episode(&self.sides[number as usize % 2].episode, u64::MAX);
+        Some((number, Job { episode, follow: *follow }, plan))
+    }
+
+    fn begin(&mut self) -> Option<u32> {
+        let number = Some(self.trials_begun).filter(|number| *number < 2 * self.runs)?;
+        self.trials_begun += 1;
+        // The failure's own seed is the likeliest to give it again. But it was chosen for failing with the old programs,
+        // and any change might pass with it. With free computing, it gives only one run.
+        let (pair, old) = (number / 2, &self.sides[0].episode);
+        let keeps_seed = pair == 0 || pair % 2 == 0 && old.computing == Computing::Charged;
+        let seed = old.seed.map(|seed| if keeps_seed { seed } else { derive_seed(seed, &format!("retry {pair}")) });
+        self.trials.insert(number, Trial { aimed: self.target.start(seed), follow: None });
+        Some(number)
+    }
+
+    /// Hears how a trial's run ended. `is_muted` says whether a failure is one that the user knows of.
+    pub fn hear(&mut self, number: u32, run: Run, record: &Record, is_muted: impl FnOnce(&FailureKind) -> bool) {
+        let Some(mut trial) = self.trials.remove(&number) else { return };
+        let Side { rate, failures, .. } = &mut self.sides[number as usize % 2];
+        if let Some(failure) = failure::of(record) {
+            let is_it = failure::alike(&failure, &self.failure);
+            *if is_it { &mut rate.failed } else { &mut rate.failed_otherwise } += 1;
+            if let Some(known) = failures.iter_mut().find(|known| failure::alike(&known.failure, &failure)) {
+                known.count += 1;
+            } else if is_it || failures.len() < MAX_OTHER_FAILURES && !is_muted(&failure) {
+                failures.push(run.finding(failure));
+            }
+        } else if trial.follow.take().is_some() && could_not_follow(record) {
+            self.go_on(number, trial);
+        } else if lack_of_verdict(record, &[]).is_some() {
+            rate.no_verdict += 1;
+            rate.no_verdict_reason.clone_from(&record.reason);
+        } else if let Some(step) = self.target.place_next(&mut trial.aimed, record) {
+            rate.cued_faults += u32::from(step.found_cue.is_some());
+            rate.cues_found += u32::from(step.found_cue == Some(true));
+            trial.follow = run.follow_until(step.at_ns.min(run.end_ns));
+            self.go_on(number, trial);
+        } else if run.faults_that_happened() < self.target.faults() {
+            rate.no_verdict += 1;
+            rate.no_verdict_reason = Some("it ended before its last fault".to_owned());
+        } else {
+            rate.passed += 1;
+        }
+    }
+
+    fn go_on(&mut self, number: u32, trial: Trial) {
+        self.trials.insert(number, trial);
+        self.ready.push_back(number);
+    }
+
+    /// The runs that are under way will never be heard of.
+    pub fn restart(&mut self) {
+        self.ready = self.trials.keys().copied().collect();
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.trials_begun == 2 * self.runs && self.trials.is_empty()
+    }
+
+    /// The ways in which the new programs failed.
+    pub fn findings(&self) -> &[Finding] {
+        &self.sides[1].failures
+    }
+
+    /// The runs whose results it needs.
+    pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
+        let followed = self.trials.values().filter_map(|trial| Some(trial.follow?.cluster));
+        followed.chain(self.findings().iter().map(|finding| finding.cluster))
+    }
+
+    pub fn status(&self) -> Retried {
+        let [old, new] = &self.sides;
+        let (before, after) = (old.rate.clone(), new.rate.clone());
+        let chance = chance_of_so_few(&before, &after);
+        let is_new = |own: &Finding| !old.failures.iter().any(|known| failure::alike(&known.failure, &own.failure));
+        let conclusion = if after.failed > 0 {
+            Conclusion::StillFails
+        } else if new.failures.iter().any(is_new) {
+            Conclusion::FailsOtherwise
+        } else if after.no_verdict > 0 {
+            Conclusion::NoVerdict
+        } else if chance > SIGNIFICANCE + ROUNDING {
+            Conclusion::TooSeldom
+        } else {
+            Conclusion::Fixed
+        };
+        Retried { failure: self.failure.clone(), before, after, chance, conclusion }
+    }
+}
+
+/// Fisher's exact test, one-sided. Runs that failed otherwise or got no verdict say nothing, and are left out.
+fn chance_of_so_few(before: &Rate, after: &Rate) -> f64 {
+    let ln_choose = |n: u32, k: u32| (0..k).map(|nth| (f64::from(n - nth) / f64::from(k - nth)).ln()).sum::<f64>();
+    let ([old, new], failed) = ([before, after].map(|rate| rate.failed + rate.passed), before.failed + after.failed);
+    let chance =
+        |of_new| (ln_choose(new, of_new) + ln_choose(old, failed - of_new) - ln_choose(old + new, failed)).exp();
+    (failed.saturating_sub(old)..=after.failed).map(chance).sum::<f64>().min(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_chance_is_that_of_fishers_test() {
+        let rate = |failed, passed| Rate { failed, passed, ..Rate::default() };
+        // The last is the lady who tasted tea.
+        for (before, after, chance) in [
+            (rate(0, 9), rate(0, 9), 1.0),
+            (rate(1, 9), rate(0, 10), 0.5),
+            (rate(3, 0), rate(0, 3), 0.05),
+            (rate(5, 0), rate(0, 0), 1.0),
+            (rate(3, 1), rate(1, 3), 17.0 / 70.0),
+        ] {
+            assert!((chance_of_so_few(&before, &after) - chance).abs() < ROUNDING, "{before:?} {after:?}");
+        }
+    }
+}

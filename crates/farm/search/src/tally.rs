@@ -1,0 +1,127 @@
+//! Accounts for every branch: how it ended, and what it covered.
+
+use crate::{failure::table, run::Run};
+use lockstep_api::{ClusterId, Coverage, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
+use lockstep_episode::{Episode, Span, Sweep, SweepAction, mutes};
+use lockstep_record::{Record, signs::shape};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_KINDS: usize = 20;
+const MAX_POINTS: usize = 400;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub outcomes: Outcomes,
+    pub coverage: Coverage,
+    pub muted: BTreeMap<String, u64>,
+    /// A kind whose branches all got a verdict later keeps its place, with a count of 0.
+    kinds: Vec<NoVerdict>,
+}
+
+impl Tally {
+    pub fn new(episode: &Episode, sweeps: &[Sweep]) -> Self {
+        let mut new = Self::default();
+        for sweep in sweeps {
+            new.muted.extend(sweep.mute.iter().map(|pattern| (pattern.clone(), 0)));
+            for action in &sweep.actions {
+                let members = sweep.members.iter().map(|member| (name(episode, *member).to_owned(), 0));
+                new.coverage.faults.entry(word(action)).or_default().extend(members);
+            }
+        }
+        new
+    }
+
+    /// Counts a branch under the first pattern that one of its messages matches, and says whether there was one.
+    pub fn mute(&mut self, messages: &[&str]) -> bool {
+        let whole = Vec::from_iter(messages.iter().copied().filter(|message| !message.is_empty())).join(": ");
+        let matches = |pattern: &str| messages.iter().chain([&&*whole]).any(|message| mutes(pattern, message));
+        let Some((_, count)) = self.muted.iter_mut().find(|(pattern, _)| matches(pattern)) else { return false };
+        *count += 1;
+        self.outcomes.muted += 1;
+        true
+    }
+
+    /// Counts the drawn faults that a run had after its last fork.
+    pub fn cover(&mut self, episode: &Episode, run: &Run) {
+        let fork_ns = run.plan.forks.last().map_or(0, |fork| fork.at_ns);
+        let own = run.plan.spans[..run.faults_that_happened()].iter().filter(|span| span.start.at_ns >= fork_ns);
+        for (action, member) in own.flat_map(|span| hits(episode, span)) {
+            *self.coverage.faults.entry(action).or_default().entry(member.to_owned()).or_default() += 1;
+        }
+    }
+
+    pub fn note_signs(&mut self, point: SignCount) {
+        let points = &mut self.coverage.signs;
+        if point.signs > points.last().map_or(0, |last| last.signs) {
+            if points.len() == MAX_POINTS {
+                // The point that is nearest to the one before it says least.
+                let gap = |nth: &usize| points[*nth].seconds - points[nth - 1].seconds;
+                let nearest = (1..MAX_POINTS).min_by(|one, other| gap(one).total_cmp(&gap(other)));
+                points.remove(nearest.unwrap_or(0));
+            }
+            points.push(point);
+        }
+    }
+
+    /// Counts a branch with no verdict. It gives the place of its kind, unless there are too many.
+    pub fn add(&mut self, episode: &Episode, kind: NoVerdictKind, run: &Run, record: &Record) -> Option<usize> {
+        *match kind {
+            NoVerdictKind::Incomplete => &mut self.outcomes.incomplete,
+            NoVerdictKind::Lost => &mut self.outcomes.lost,
+            NoVerdictKind::CutOff => &mut self.outcomes.cut_off,
+        } += 1;
+        let busiest = record.members.iter().max_by_key(|member| member.busy_ns);
+        let happened = &run.plan.spans[..run.faults_that_happened()];
+        let after = happened.iter().flat_map(|span| hits(episode, span));
+        let after: BTreeSet<_> = after.map(|(action, member)| format!("{action} of {}", table(member))).collect();
+        let new = NoVerdict {
+            cluster: run.cluster,
+            kind,
+            reason: record.reason.clone().unwrap_or_default(),
+            busiest: busiest.filter(|_| kind == NoVerdictKind::CutOff).map(|member| member.name.clone()),
+            after: after.into_iter().collect(),
+            faults: happened.len() as u32,
+            count: 1,
+        };
+        let key = |of: &NoVerdict| (of.kind, shape(&of.reason), of.busiest.as_deref().map(table).map(str::to_owned));
+        let Some(place) = self.kinds.iter().position(|known| key(known) == key(&new)) else {
+            let place = Some(self.kinds.len()).filter(|place| *place < MAX_KINDS);
+            self.kinds.extend(place.map(|_| new));
+            return place;
+        };
+        let known = &mut self.kinds[place];
+        known.count += 1;
+        known.after.retain(|fault| new.after.contains(fault));
+        if known.count == 1 {
+            *known = new;
+        } else if new.faults < known.faults {
+            *known = NoVerdict { count: known.count, after: std::mem::take(&mut known.after), ..new };
+        }
+        Some(place)
+    }
+
+    /// Takes back a branch that was cut off, since it has been run again.
+    pub fn take_back(&mut self, place: Option<usize>) {
+        self.outcomes.cut_off -= 1;
+        place.into_iter().for_each(|place| self.kinds[place].count -= 1);
+    }
+
+    pub fn kinds(&self) -> impl Iterator<Item = &NoVerdict> {
+        self.kinds.iter().filter(|kind| kind.count > 0)
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
+        self.kinds().map(|kind| kind.cluster)
+    }
+}
+
+fn name(episode: &Episode, member: u16) -> &str {
+    &episode.members[usize::from(member)].name
+}
+
+/// A fault's kind, with each member that it hit.
+fn hits<'a>(episode: &'a Episode, span: &Span) -> impl Iterator<Item = (String, &'a str)> {
+    let hit = SweepAction::of(&span.start.action, episode.latency_ns).into_iter();
+    hit.flat_map(move |(kind, members)| members.into_iter().map(move |member| (word(kind), name(episode, member))))
+}

@@ -1,0 +1,117 @@
+//! Every branch that begins is accounted for.
+
+use super::*;
+use lockstep_api::{NoVerdictKind, Outcomes};
+use lockstep_episode::derive_seed;
+use lockstep_search::Running;
+
+const SOUND: Ladder = Ladder { depth: 7, ..PLAIN };
+
+fn ended(outcome: Outcome, reason: &str) -> Record {
+    Record { outcome: Some(outcome), reason: Some(reason.to_owned()), clock_ns: 200 * SECOND, ..Record::default() }
+}
+
+fn kills(episode: &Episode) -> bool {
+    episode.faults.iter().any(|fault| fault.action.name() == "kill")
+}
+
+#[test]
+fn each_branch_is_counted_once_under_how_it_ended() {
+    for seed in 0..10 {
+        let mut expected = Outcomes::default();
+        let mut farm = Farm::new(episode("faults = 1\nmute = ['known \\d+', 'never [seen]']"), Goal::All, 200, seed);
+        let status = farm.finish(|episode| {
+            let (count, record) = match derive_seed(seed, &episode.name) % 8 {
+                0 => (&mut expected.muted, ended(Outcome::Fail, "the known 7 again")),
+                1 => (&mut expected.incomplete, ended(Outcome::Incomplete, "a history is too hard to check")),
+                2 => (&mut expected.passed, ended(Outcome::Incomplete, "the verdict came before the fault `x`")),
+                3 => (&mut expected.lost, ended(Outcome::ClusterFailed, "its kernel died")),
+                4 => (&mut expected.cut_off, ended(Outcome::Incomplete, "it reached its limit of 1s of real time")),
+                _ => (&mut expected.passed, SOUND.run(episode)),
+            };
+            *count += 1;
+            record
+        });
+        assert_eq!((status.outcomes, status.branches, status.shrink_runs), (expected, farm.runs, 0));
+        assert_eq!(Vec::from_iter(status.muted.into_values()), [expected.muted, 0]);
+        assert_eq!(status.no_verdict.iter().map(|kind| kind.count).sum::<u64>(), expected.without_verdict());
+        assert!(
+            status.findings.is_empty() && status.no_verdict.iter().all(|kind| farm.kept.contains_key(&kind.cluster))
+        );
+    }
+}
+
+#[test]
+fn a_kind_of_branch_with_no_verdict_is_named_by_its_faults_and_is_no_coverage() {
+    let status = Farm::new(episode(SWEEP), Goal::All, 300, 1).finish(|episode| {
+        if kills(episode) { ended(Outcome::ClusterFailed, "its kernel died") } else { SOUND.run(episode) }
+    });
+    let [kind] = &status.no_verdict[..] else { panic!("{status:?}") };
+    assert!(kind.kind == NoVerdictKind::Lost && kind.after == ["kill of node"], "{kind:?}");
+    let faults = &status.coverage.faults;
+    assert!(faults["kill"].values().eq(&[0; 3]) && faults["freeze"].values().all(|count| *count > 0), "{faults:?}");
+    assert_eq!(status.coverage.signs.last().map(|last| last.signs), Some(status.signs));
+}
+
+/// Searches for 200 s with four places. Each branch takes as many seconds as it is given, unless it is cut off.
+fn search_in_real_time(mut seconds_of: impl FnMut(u64, &Episode) -> u64) -> (SearchStatus, u64) {
+    let mut farm = Farm::new(episode("faults = 1"), Goal::All, 200, 1);
+    let (mut running, mut clusters) = (Vec::<(Running, Option<u32>, Episode, u64)>::new(), (0..).map(ClusterId));
+    for now in 0.. {
+        let (elapsed, search) = (Duration::from_secs(now), &mut farm.search);
+        let overdue = search.watch(elapsed, &Vec::from_iter(running.iter().map(|(run, ..)| *run)));
+        running.retain(|(run, branch, episode, end)| {
+            let record = match overdue.iter().find(|(cluster, _)| *cluster == run.cluster) {
+                _ if *end <= now => SOUND.run(episode),
+                Some((_, why)) => ended(Outcome::Incomplete, why),
+                None => return true,
+            };
+            if search.hear(elapsed, run.job, *branch, run.cluster, &record) {
+                farm.kept.insert(run.cluster, episode.clone());
+            }
+            false
+        });
+        if search.is_done(elapsed) && !running.iter().any(|(run, ..)| search.awaits(elapsed, run.job)) {
+            return (search.status(elapsed), now);
+        }
+        while running.len() < 4 && !farm.search.is_done(elapsed) {
+            if let Some((job, branch, episode)) = farm.waiting.pop_front() {
+                let run = Running { cluster: clusters.next().unwrap(), job, is_trunk: false, has_begun: true };
+                let end = seconds_of(now, &episode).saturating_add(now);
+                running.push((run, branch, episode, end));
+            } else if let Some((number, job)) = farm.search.next(elapsed) {
+                farm.accept(number, job);
+            } else {
+                break;
+            }
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn branches_that_hang_are_cut_off_and_leave_room_for_others() {
+    let mut hung = 0;
+    let (status, seconds) = search_in_real_time(|_, episode| {
+        hung += u64::from(kills(episode));
+        if kills(episode) { u64::MAX } else { 1 }
+    });
+    assert_eq!((status.outcomes.cut_off, status.outcomes.running), (hung, 0));
+    assert!(status.outcomes.passed > 40 && seconds <= 216, "{status:?} after {seconds} s");
+    assert!(status.coverage.core_seconds.no_verdict > 4.0 * status.coverage.core_seconds.branches);
+    assert_eq!(status.no_verdict[0].after, ["kill of node"]);
+}
+
+#[test]
+fn a_branch_that_hangs_as_the_time_runs_out_is_waited_for() {
+    let (status, _) = search_in_real_time(|now, _| if now == 199 { u64::MAX } else { 1 });
+    assert_eq!(status.outcomes.cut_off, 4);
+}
+
+#[test]
+fn branches_that_were_only_slow_are_run_again_once_that_shows() {
+    let (status, _) = search_in_real_time(|_, episode| if kills(episode) { 25 } else { 1 });
+    assert!(status.coverage.core_seconds.no_verdict > 0.0, "none was cut off");
+    assert_eq!((status.outcomes.passed, status.outcomes.without_verdict()), (status.branches, 0));
+    assert!(status.no_verdict.is_empty());
+}

@@ -1,0 +1,52 @@
+//! Retries of a failure that needs three faults, each within 200 ms of a line whose time and member the seed chooses.
+
+use super::*;
+use lockstep_api::{Conclusion, Retried, RetrySettings};
+
+const BROKEN: Ladder = Ladder { depth: 3, distractions: 0, ..PLAIN };
+const MENDED: Ladder = Ladder { depth: 7, ..BROKEN };
+
+/// The new programs are those of the episode with the later limit. The leader changes now and then.
+fn retry(old: impl Fn(&Episode) -> Record, new: impl Fn(&Episode) -> Record) -> Retried {
+    let mut search = Farm::new(episode(SWEEP), Goal::First, 10_000, 1);
+    let cluster = search.finish(|episode| BROKEN.run(episode)).findings[0].cluster;
+    let failed = &search.kept[&cluster];
+    let settings = RetrySettings { record: BROKEN.run(failed), runs: 20 };
+    let mended = Episode { limit_ns: failed.limit_ns + 1, ..episode(SWEEP) };
+    let mut farm = Farm::new(mended.clone(), Goal::Retry, 10_000, 1);
+    farm.search = farm.search.retrying(failed, &mended, &settings);
+    while farm.step(|episode| if episode.limit_ns == mended.limit_ns { new(episode) } else { old(episode) }) {
+        if farm.runs.is_multiple_of(17) {
+            farm.search = serde_json::from_slice(&serde_json::to_vec(&farm.search).unwrap()).unwrap();
+            farm.search.restart();
+            farm.waiting.clear();
+        }
+    }
+    let retried = farm.status().retry.unwrap();
+    assert_eq!([retried.before.runs(), retried.after.runs()], [20, 20]);
+    retried
+}
+
+/// The same bug, in programs whose chores come at other times.
+fn shifted(episode: &Episode) -> Record {
+    BROKEN.run(&Episode { seed: episode.seed.map(|seed| !seed), ..episode.clone() })
+}
+
+#[test]
+fn faults_find_their_moments_at_other_times_and_on_other_members() {
+    let retried = retry(|episode| BROKEN.run(episode), shifted);
+    assert!(retried.before.failed >= 18 && retried.after.failed >= 18, "{retried:?}");
+    assert_eq!(retried.conclusion, Conclusion::StillFails);
+}
+
+#[test]
+fn a_fix_is_shown_only_if_the_old_programs_fail_and_the_new_ones_pass() {
+    let (broken, mended) = (|episode: &Episode| BROKEN.run(episode), |episode: &Episode| MENDED.run(episode));
+    let ends_as = |outcome| move |episode: &Episode| Record { outcome: Some(outcome), ..mended(episode) };
+    assert_eq!(retry(broken, mended).conclusion, Conclusion::Fixed);
+    assert_eq!(retry(mended, mended).conclusion, Conclusion::TooSeldom);
+    assert_eq!(retry(broken, ends_as(Outcome::Timeout)).conclusion, Conclusion::FailsOtherwise);
+    assert_eq!(retry(broken, ends_as(Outcome::Incomplete)).conclusion, Conclusion::NoVerdict);
+    let ends_at_once = |episode: &Episode| Record { clock_ns: SECOND, ..mended(episode) };
+    assert_eq!(retry(broken, ends_at_once).conclusion, Conclusion::NoVerdict);
+}
