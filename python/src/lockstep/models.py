@@ -52,6 +52,7 @@ class Report(BaseModel, frozen=True):
     attempts: int
     cluster_seconds: float
     wall_seconds: float
+    shared_seconds: float = 0
     warps: int
     idle_seconds: float
     skipped_seconds: float

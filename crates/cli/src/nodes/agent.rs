@@ -31,6 +31,9 @@ pub struct Agent {
     /// Past this size, files that no cluster uses are dropped from the cache
     #[arg(long, env = "LOCKSTEP_CACHE", value_name = "SIZE", default_value = "8GiB", value_parser = parse_size)]
     cache: u64,
+    /// The most memory for trunks that it keeps paused for later episodes [default: a quarter of the machine's]
+    #[arg(long, env = "LOCKSTEP_TRUNK_MEMORY", value_name = "SIZE", value_parser = parse_size)]
+    trunk_memory: Option<u64>,
     /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm
     #[arg(long, env = "LOCKSTEP_FLUSH_BEFORE_RESUME", value_parser = clap::builder::FalseyValueParser::new())]
     flush_before_resume: bool,
@@ -56,6 +59,7 @@ impl Agent {
             listen: self.listen,
             cores: self.cores.map(NonZero::get),
             cache_bytes: self.cache,
+            trunk_bytes: self.trunk_memory,
             flush_before_resume: self.flush_before_resume,
         })?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();

@@ -238,6 +238,7 @@ fn branch_alone(folder: &ResultFolder, submitted: Option<&Episode>, branch: u32)
     let ran = results::read_episode(folder.path()).ok()?;
     // A trunk that ended before the fork never heard of the branch's faults.
     let Some(submitted) = submitted else { return Some(ran).filter(|ran| !ran.as_branch.is_empty()) };
-    let alone = submitted.only_branch(submitted.branches.get(branch as usize)?);
+    let mut alone = submitted.only_branch(submitted.branches.get(branch as usize)?);
+    alone.as_branch.iter_mut().zip(ran.as_branch).for_each(|(fork, taken)| fork.seed = taken.seed);
     Some(Episode { members: ran.members, seed: ran.seed, date_ns: ran.date_ns, ..alone })
 }

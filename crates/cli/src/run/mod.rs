@@ -74,6 +74,9 @@ pub struct Run {
     /// Run each episode this many times, into DIR/EPISODE-0, DIR/EPISODE-1 and so on
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     repeat: Option<u32>,
+    /// Boot anew, where a trunk that the farm has kept would serve
+    #[arg(long)]
+    fresh: bool,
     /// Keep each warp log, as warps.jsonl
     #[arg(long)]
     keep_warps: bool,
@@ -122,7 +125,10 @@ impl Command {
 }
 
 impl Run {
-    async fn run(self, printer: Printer) -> Result<Exit> {
+    async fn run(mut self, printer: Printer) -> Result<Exit> {
+        // A temporary farm ends before a lone file's trunk could serve again.
+        let fresh = self.fresh || self.repeat.is_some() || (self.files.len() == 1 && !self.place.stays_up());
+        self.overrides.keeps_fork = !fresh;
         let episodes = &plan::load_all(&self.files, &self.overrides, self.place.programs())?;
         if !self.place.detach {
             self.destination.prepare()?;
@@ -131,7 +137,7 @@ impl Run {
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
         let (repeat, jobs, keep_warps) = (self.repeat.unwrap_or(1), self.place.jobs, self.keep_warps);
         let mut submission =
-            Submission { episodes: episodes.clone(), repeat, jobs, keep_warps, search: None, retry: None };
+            Submission { episodes: episodes.clone(), repeat, jobs, fresh, keep_warps, search: None, retry: None };
         interrupt.or(client.upload(&mut submission.episodes).err_into()).await?;
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {

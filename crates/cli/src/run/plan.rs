@@ -36,9 +36,12 @@ pub struct Overrides {
     /// Use slack mode, and let timers be this late
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration)]
     slack: Option<u64>,
-    /// Run only this branch, from the start
+    /// Run only this branch
     #[arg(long, value_name = "NAME")]
     branch: Option<String>,
+    /// That branch is still forked at an explicit `fork_at`, so that a kept trunk can serve it.
+    #[arg(skip)]
+    pub keeps_fork: bool,
     #[command(flatten)]
     tracing: Tracing,
 }
@@ -93,7 +96,10 @@ impl Overrides {
         if let Some(name) = &self.branch {
             let branch = episode.branches.iter().find(|branch| branch.name == *name);
             let branch = branch.ok_or_else(|| format!("it has no branch `{name}`; `lockstep check` lists them"))?;
-            episode = episode.only_branch(branch);
+            episode = match episode.fork_at_ns.filter(|_| self.keeps_fork) {
+                Some(_) => Episode { branches: vec![branch.clone()], ..episode.clone() },
+                None => episode.only_branch(branch),
+            };
         }
         episode.spread = self.spread.or(episode.spread);
         episode.warp = match (self.warp, self.slack, episode.warp) {

@@ -67,11 +67,16 @@ impl Finished {
     }
 
     pub fn headline(&self) -> String {
-        let Report { outcome, cluster_seconds, wall_seconds, warps, .. } = self.report;
+        let Report { outcome, cluster_seconds, wall_seconds, shared_seconds, warps, .. } = self.report;
         let outcome = if outcome == Outcome::Pass { word(outcome) } else { word(outcome).to_uppercase() };
         let outcome = if self.report.flaky { outcome + " (flaky)" } else { outcome };
         let (covered, took) = (seconds(cluster_seconds), seconds(wall_seconds));
-        let speed = cluster_seconds / wall_seconds.max(1e-6);
+        let took = if shared_seconds > 0.0 {
+            format!("{took} after {} shared", seconds(shared_seconds))
+        } else {
+            took.to_string()
+        };
+        let speed = cluster_seconds / (wall_seconds + shared_seconds).max(1e-6);
         let speed = if speed < 10.0 { format!("{speed:.1}") } else { HumanCount(speed as u64).to_string() };
         let report = &self.report;
         let others =

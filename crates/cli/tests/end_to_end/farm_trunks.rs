@@ -91,6 +91,21 @@ fn one_trunk_gives_branches_to_every_host() {
 }
 
 #[test]
+fn other_hosts_follow_a_kept_trunk_that_another_seed_booted() {
+    let nodes = Nodes::new(1);
+    let (_controller, _first) = (nodes.controller(0, &["--data", "data"]), machine(&nodes, 0));
+    nodes.submit("first", &sweep("fork_at = '5s'", 10_000_000, "count = 1"), &[]);
+    let (first, boot) = (nodes.collect("first", 0), boots(&nodes, 1));
+    let _second = machine(&nodes, 1);
+    nodes.submit("second", &sweep("fork_at = '5s'", 10_000_000, "count = 30"), &[]);
+    let reports = nodes.collect("second", 0);
+    assert_eq!((hosts(&reports).len(), boots(&nodes, 30)), (2, boot));
+    assert!(reports.iter().all(|report| report["seed"] == reports[0]["seed"] && report["seed"] != first[0]["seed"]));
+    let elsewhere = reports.iter().find(|report| report["hosts"]["m"] == "h1").unwrap();
+    nodes.lockstep(&["replay", elsewhere["folder"].as_str().unwrap()]).exits(0);
+}
+
+#[test]
 fn a_trunks_branches_go_on_elsewhere_when_its_host_and_then_the_leader_die() {
     let nodes = Nodes::new(1);
     let (mut controller, mut first) = (nodes.controller(0, &["--data", "data"]), machine(&nodes, 0));

@@ -27,6 +27,7 @@ mod host_signals;
 mod hostile;
 mod images;
 mod inspect;
+mod kept_trunks;
 mod kubernetes;
 mod members;
 mod mounts;

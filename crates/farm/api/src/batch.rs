@@ -16,6 +16,9 @@ pub struct Submission {
     /// The most clusters that the batch may have at once.
     #[schema(minimum = 1)]
     pub jobs: Option<u32>,
+    /// Boot every trunk, even where a kept one would serve. A `repeat` above 1 does that too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fresh: bool,
     /// Also store each warp log, which can take megabytes.
     #[serde(default)]
     pub keep_warps: bool,

@@ -5,7 +5,7 @@
 
 use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
 use bytes::Bytes;
-use lockstep_episode::{Action, Branch, Episode};
+use lockstep_episode::{Action, Branch, Episode, PrefixKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
@@ -82,6 +82,22 @@ pub struct Load {
     /// The most processes that a part and all its copies may have together.
     pub group_processes: u64,
     pub parts: Vec<(ClusterId, PartLoad)>,
+    pub trunks: Vec<KeptTrunk>,
+}
+
+/// A paused run that an agent keeps for later episodes with the same prefix.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeptTrunk {
+    pub key: PrefixKey,
+    /// How many more branches may grow from it.
+    pub left: u32,
+}
+
+/// What an episode asks of a kept trunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefix {
+    pub key: PrefixKey,
+    pub branches: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -113,6 +129,8 @@ pub enum Request {
     Prepare(Box<LaunchSpec>),
     /// Starts a part, once every part is prepared.
     Launch,
+    /// Keeps a copy of a part that has a prefix and is paused at its fork. A refusal says why it cannot serve others.
+    KeepTrunk,
     Command(Command),
     /// Answers once the part is not running.
     Settle,
@@ -187,6 +205,10 @@ pub struct LaunchSpec {
     pub keeping: Keeping,
     /// A caller started it, and may ask for any fault.
     pub steered: bool,
+    /// A kept trunk with this prefix may stand in for the run up to `until_ns`.
+    pub prefix: Option<Prefix>,
+    /// The seed from which its branches derive theirs, if its trunk may have booted with another.
+    pub own_seed: Option<u64>,
 }
 
 /// What a part hands in when it ends, and its copies too.

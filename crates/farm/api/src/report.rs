@@ -21,6 +21,9 @@ pub struct Report {
     pub cluster_seconds: f64,
     /// The real time of all its attempts.
     pub wall_seconds: f64,
+    /// The real time of a prefix that other verdicts share, which `wall_seconds` leaves out.
+    #[serde(default)]
+    pub shared_seconds: f64,
     pub warps: u64,
     /// The cluster time in which all members were idle.
     pub idle_seconds: f64,
@@ -50,7 +53,7 @@ pub struct Report {
     /// For each member, the calls that it made and the guest kernel lacks, and how often.
     pub unsupported_calls: BTreeMap<String, BTreeMap<String, u64>>,
     pub notices: Vec<Notice>,
-    /// The one that it booted with.
+    /// Its own. A branch of a kept trunk has that trunk's chance up to the fork.
     #[serde(default)]
     pub seed: Option<u64>,
     /// At cluster time 0, as in `2027-01-05T12:00:00Z`.
@@ -122,7 +125,8 @@ impl Report {
             bad_input: false,
             attempts: retries.len() as u32 + 1,
             cluster_seconds: seconds(record.clock_ns),
-            wall_seconds: seconds(record.wall_ns),
+            wall_seconds: seconds(record.wall_ns.saturating_sub(record.shared_ns)),
+            shared_seconds: seconds(record.shared_ns),
             warps: record.warps,
             idle_seconds: seconds(record.idle_ns),
             skipped_seconds: seconds(record.skipped_ns),

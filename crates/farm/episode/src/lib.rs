@@ -7,6 +7,7 @@ mod fault;
 mod file;
 pub mod limits;
 mod model;
+mod prefix;
 mod seed;
 mod suggest;
 mod sweep;
@@ -20,6 +21,7 @@ pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
     member_address,
 };
+pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
 pub use sweep::{Span, Sweep, SweepAction, mutes, time_within};
 pub use validate::Invalid;

@@ -88,6 +88,9 @@ pub struct ForkPoint {
     /// A caller made the copy, so members do not read its name.
     #[serde(default)]
     pub unnamed: bool,
+    /// The seed from which the branch derives its own, if that is not the one that the run had until then.
+    #[serde(default)]
+    pub seed: Option<u64>,
 }
 
 /// What computing costs in cluster time.
@@ -298,7 +301,7 @@ impl Episode {
         faults.sort_by_key(|fault| fault.at_ns);
         let at_ns = self.fork_time_ns(branch);
         let after_faults = self.faults.iter().filter(|fault| fault.at_ns == at_ns).count() as u32;
-        let fork = ForkPoint { at_ns, name: branch.name.clone(), after_faults, unnamed: false };
+        let fork = ForkPoint { at_ns, name: branch.name.clone(), after_faults, unnamed: false, seed: None };
         Self {
             name: self.branch_name(branch),
             seed: self.seed.map(|seed| trunk_seed(seed, branch.trunk)),

@@ -44,11 +44,14 @@ pub struct Record {
     pub clock_ns: u64,
     /// The date at cluster time zero, from the Unix epoch.
     pub epoch_ns: u64,
-    /// The one that it booted with.
+    /// The one that it booted with, or from the fork on its own, if it grew from another episode's trunk.
     #[serde(default)]
     pub seed: Option<u64>,
     /// The real time for which the cluster was running.
     pub wall_ns: u64,
+    /// The part of that which its trunk took, if other verdicts grow from that too.
+    #[serde(default)]
+    pub shared_ns: u64,
     #[serde(default)]
     pub real_time: RealTime,
     pub warps: u64,
@@ -249,6 +252,7 @@ impl Record {
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);
+        self.shared_ns = self.shared_ns.max(other.shared_ns);
         self.real_time.merge(other.real_time);
         self.warps = self.warps.max(other.warps);
         self.skipped_ns = self.skipped_ns.max(other.skipped_ns);

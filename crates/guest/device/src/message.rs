@@ -176,6 +176,11 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         path: &'a [u8],
     },
+    /// The kernel looked this path up there, or listed it, and remembers what it found.
+    BaseSeen {
+        #[serde(serialize_with = "whole")]
+        path: &'a [u8],
+    },
     /// The next bytes of a process's core file.
     Core {
         pid: u32,

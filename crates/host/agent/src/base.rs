@@ -59,6 +59,15 @@ impl BaseDigests {
     pub fn find(&self, path: &Path) -> Option<Found> {
         self.cache.find(path)
     }
+
+    /// Whether a guest might see anything else at a path than it did at some time since `since`.
+    pub fn has_changed(&self, path: &Path, since: SystemTime) -> bool {
+        // A name that is missing came or went with the nearest folder that is there.
+        let nearest = path.ancestors().find_map(|path| Some((path, open(path, OFlags::PATH).ok()?.metadata().ok()?)));
+        nearest.is_some_and(|(path, metadata)| {
+            touched_at(&metadata) >= since && self.find(path).is_none_or(|found| found.changed_at >= since)
+        })
+    }
 }
 
 impl Cache {
@@ -72,8 +81,7 @@ impl Cache {
         metadata: &Metadata,
         read: fn(&Path, &Metadata) -> io::Result<Digest>,
     ) -> Option<Found> {
-        let touched_at =
-            SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let touched_at = touched_at(metadata);
         let (identity, mut entries) = ((metadata.ino(), touched_at), self.0.lock());
         if entries.len() >= MAX_CACHED {
             entries.clear();
@@ -93,6 +101,10 @@ impl Cache {
         };
         Some(known.insert((identity, Found { digest, is_folder: metadata.is_dir(), changed_at })).1)
     }
+}
+
+fn touched_at(metadata: &Metadata) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }
 
 fn open(path: &Path, flags: OFlags) -> io::Result<File> {

@@ -76,6 +76,7 @@ impl Cage {
             placement: vec![0],
             epoch_ns: 0,
             until_ns: pauses.then_some(LIMIT_NS),
+            own_seed: None,
             steered: false,
             folder,
         };

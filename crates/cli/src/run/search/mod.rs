@@ -158,8 +158,15 @@ impl Shared {
             interrupt.or(client.upload_replay(folder, &mut episodes[0]).err_into()).await?;
         }
         interrupt.or(client.upload(&mut episodes).err_into()).await?;
-        let submission =
-            Submission { episodes, repeat: 1, jobs: self.place.jobs, keep_warps: false, search: Some(settings), retry };
+        let submission = Submission {
+            episodes,
+            repeat: 1,
+            jobs: self.place.jobs,
+            fresh: false,
+            keep_warps: false,
+            search: Some(settings),
+            retry,
+        };
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);

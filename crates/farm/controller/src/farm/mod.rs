@@ -59,6 +59,7 @@ struct Farm {
     /// Clusters that an earlier leader placed, and that nothing wants.
     orphans: Vec<ClusterId>,
     demands: placing::Demands,
+    warmth: placing::Warmth,
 }
 
 pub struct Leader {

@@ -101,8 +101,15 @@ pub async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
 }
 
 async fn add_first_job(leader: &Arc<Leader>, search: Option<SearchSettings>) -> ClusterId {
-    let submission =
-        Submission { episodes: vec![episode()], repeat: 1, jobs: None, keep_warps: false, search, retry: None };
+    let submission = Submission {
+        episodes: vec![episode()],
+        repeat: 1,
+        jobs: None,
+        fresh: false,
+        keep_warps: false,
+        search,
+        retry: None,
+    };
     Batches::of(leader).submit(BATCH, submission).await.unwrap();
     let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
     leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
@@ -436,7 +443,7 @@ async fn a_trunks_recording_is_in_use_under_its_own_leader_and_the_next() {
         let id = add_trunk(leader).await;
         let mut write = None;
         if let Some(open) = leader.farm().job_of(id) {
-            open.recording = Recording::Stored { upload: Source::Stored(digest.clone()), until_ns: 1 };
+            open.recording = Recording::Stored { upload: Source::Stored(digest.clone()), until_ns: 1, boot: None };
             write = Some(open.save_recording(BATCH));
         }
         leader.discard(&mut leader.farm(), id, Vec::from_iter(write));

@@ -22,6 +22,8 @@ pub struct Fixed {
     seed: u64,
     date_ns: u64,
     keeping: Keeping,
+    /// Every trunk boots, even where a kept one would serve.
+    fresh: bool,
     /// The slots that have a verdict, by [`Fixed::number`].
     done: RoaringBitmap,
     /// The first job and trunk that have not been given.
@@ -43,7 +45,12 @@ impl Fixed {
             offsets.push(offsets[offsets.len() - 1] + episode.branches.len().max(1) as u32);
         }
         let (episodes, (done, cursor, resumed)) = (episodes.into_iter().map(Arc::new).collect(), Default::default());
-        Self { episodes, trunks, offsets, repeat, seed, date_ns, keeping, done, cursor, resumed, under_way: 0 }
+        let fresh = repeat > 1;
+        Self { episodes, trunks, offsets, repeat, seed, date_ns, keeping, fresh, done, cursor, resumed, under_way: 0 }
+    }
+
+    pub fn booting_each(self, fresh: bool) -> Self {
+        Self { fresh: self.fresh || fresh, ..self }
     }
 
     /// A job's repeat, and its place in the submission.
@@ -73,7 +80,8 @@ impl Fixed {
         let (seed, date_ns) =
             (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
         self.under_way += branches.len().max(1) as u64;
-        Some(Job { root, episode: episode.clone(), file: file as u32, seed, date_ns, branches, ancestor: None })
+        let prefix = (!self.fresh && !branches.is_empty()).then(|| episode.prefix_key(root.trunk)).flatten();
+        Some(Job { root, episode: episode.clone(), file: file as u32, seed, date_ns, branches, prefix, ancestor: None })
     }
 }
 

@@ -7,7 +7,7 @@ pub use fixed::Fixed;
 pub use search::status_in;
 
 use lockstep_api::{ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
-use lockstep_episode::Episode;
+use lockstep_episode::{Episode, PrefixKey};
 use lockstep_search::{Ancestor, Running, Search};
 use search::Searching;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,8 @@ pub struct Job {
     pub date_ns: u64,
     /// Those of the episode's branches that are to run. With none, the episode itself does.
     pub branches: Vec<u32>,
+    /// A kept trunk with this key may stand in for its own.
+    pub prefix: Option<PrefixKey>,
     /// An earlier run whose recording it follows at first.
     pub ancestor: Option<Ancestor>,
 }
@@ -87,11 +89,11 @@ pub struct Snapshot {
 
 /// The source of a submission's episodes. Those that have no seed or date of their own get theirs from these.
 pub fn open(submission: Submission, seed: u64, date_ns: u64) -> Box<dyn Source> {
-    let Submission { episodes, repeat, keep_warps, search, retry, .. } = submission;
+    let Submission { episodes, repeat, fresh, keep_warps, search, retry, .. } = submission;
     let keeping = if keep_warps { Keeping::OutputAndWarps } else { Keeping::Output };
     match search {
         Some(settings) => Box::new(Searching::new(episodes, settings, retry, seed, date_ns)),
-        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping)),
+        None => Box::new(Fixed::new(episodes, repeat, seed, date_ns, keeping).booting_each(fresh)),
     }
 }
 

@@ -81,6 +81,7 @@ impl Source for Searching {
     fn next(&mut self) -> Option<Job> {
         let (job, lockstep_search::Job { episode, follow }) = self.search.next(self.elapsed())?;
         Some(Job {
+            prefix: None,
             root: Slot { job, trunk: 0, branch: None },
             file: 0,
             seed: episode.seed.unwrap_or_default(),

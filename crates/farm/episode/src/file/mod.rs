@@ -83,6 +83,7 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
             name: fork.name.clone(),
             after_faults: fork.after_faults,
             unnamed: fork.unnamed,
+            seed: fork.seed,
         })
         .collect();
     episode.warp = warp(file)?;

@@ -6,11 +6,8 @@ use super::{
     syntax::SweepTable,
     values::{At, Duration},
 };
-use crate::{Branch, Episode, Invalid, Span, Sweep};
+use crate::{Branch, Episode, Invalid, Span, Sweep, limits::BRANCHES_PER_TRUNK};
 use oorandom::Rand64;
-
-/// Programs seed their own generators at boot, so branches of one trunk make many of the same choices.
-const BRANCHES_PER_TRUNK: u16 = 50;
 
 pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<Sweep, Problem> {
     let default = Sweep::new(episode);
@@ -45,6 +42,6 @@ pub fn branch(table: &SweepTable, sweep: &Sweep, episode: &Episode, number: u16)
     Branch {
         name: format!("{}-{number}", table.name.as_deref().unwrap_or("sweep")),
         faults: Span::flatten(&spans),
-        trunk: sweep.trunks.map_or(number / BRANCHES_PER_TRUNK, |trunks| number % trunks),
+        trunk: sweep.trunks.map_or(number / BRANCHES_PER_TRUNK as u16, |trunks| number % trunks),
     }
 }

@@ -74,6 +74,8 @@ pub struct ForkPointTable {
     /// A caller made the copy, so members do not read its name.
     #[serde(default)]
     pub unnamed: bool,
+    /// The seed from which the branch derives its own, if its trunk was booted for another episode.
+    pub seed: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize, JsonSchema)]

@@ -156,6 +156,7 @@ impl Episode {
             keys.set("name", fork.name.as_str());
             keys.set_if(fork.after_faults > 0, "after_faults", i64::from(fork.after_faults));
             keys.set_if(fork.unnamed, "unnamed", true);
+            keys.0.extend(fork.seed.map(|seed| format!("seed = {seed}")));
         }
         self.members.iter().for_each(|member| keys.member(member));
         keys.faults("fault", &self.faults, &names);

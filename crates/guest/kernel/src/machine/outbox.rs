@@ -102,6 +102,11 @@ pub fn base_used(path: &[u8]) {
     send(&FromGuest::BaseUsed { path });
 }
 
+/// Says that the kernel remembers what is at this path there, so a kept copy of the run is stale once that changes.
+pub fn base_seen(path: &[u8]) {
+    send(&FromGuest::BaseSeen { path });
+}
+
 /// Sends the next bytes of a process's core file.
 pub fn send_core(pid: u32, offset: u64, bytes: &[u8]) {
     send(&FromGuest::Core { pid, offset, bytes });

@@ -15,7 +15,10 @@ impl Node {
         let (node, done) = (self.clone(), |()| Answer::Done);
         match request {
             Request::Prepare(spec) => self.prepare(id, *spec).map_ok(done).boxed(),
-            Request::Launch => std::future::ready(self.launch(id).map(done)).boxed(),
+            Request::Launch => async move { node.launch(id).await.map(done) }.boxed(),
+            Request::KeepTrunk => {
+                async move { node.keep_trunk(id).await.inspect(|()| node.report_load()).map(done) }.boxed()
+            }
             Request::Remove => self.remove(id).map(done).map(Ok).boxed(),
             Request::Fork { lease, copies, lease_ms } => {
                 async move { node.fork(id, lease, copies, lease_ms).await.map(done) }.boxed()

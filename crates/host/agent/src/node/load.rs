@@ -98,12 +98,14 @@ impl Node {
             parts.filter_map(|(id, held)| Some((*id, held.meter.read(held.part.as_ref()?.gauges())))).collect();
         let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
         let disk = rustix::fs::statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
+        let (trunks, idle_trunk_bytes) = state.describe_trunks();
         Load {
-            available_memory_bytes: crate::memory::measure().free_bytes,
+            available_memory_bytes: crate::memory::measure().free_bytes + idle_trunk_bytes,
             available_disk_bytes: disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
             available_processes: available_processes(own_processes),
             group_processes: lockstep_sandbox::MAX_GROUP_PROCESSES,
             parts,
+            trunks,
         }
     }
 

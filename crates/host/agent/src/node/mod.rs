@@ -12,6 +12,7 @@ mod load;
 mod parts;
 mod shortage;
 mod streams;
+mod trunks;
 
 use crate::{
     Host, HostConfig,
@@ -49,6 +50,8 @@ pub struct Config {
     pub cores: Option<usize>,
     /// Past this, files that no part uses are dropped from the cache.
     pub cache_bytes: u64,
+    /// The most memory that kept trunks may take. By default, a quarter of the machine's.
+    pub trunk_bytes: Option<u64>,
     pub flush_before_resume: bool,
 }
 
@@ -58,6 +61,7 @@ pub struct Node {
     agent: Agent,
     data: DataFolder,
     cache: Cache,
+    trunk_bytes: u64,
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
@@ -70,6 +74,8 @@ pub struct Node {
 #[derive(Default)]
 struct State {
     parts: HashMap<ClusterId, Held>,
+    /// The one that was used longest ago comes first.
+    trunks: Vec<trunks::Trunk>,
     /// It cannot grow for long: a link that the controller does not read is dropped.
     outbox: Option<mpsc::UnboundedSender<ToController>>,
     /// Some agents on other machines, as the controller last named them.
@@ -79,7 +85,8 @@ struct State {
 impl Node {
     /// Sets up the sandbox and the folder. It is cheapest before the process has threads or a large heap.
     pub fn new(config: Config) -> Result<Arc<Self>> {
-        let Config { servers, token, name, data, listen, cores, cache_bytes, flush_before_resume } = config;
+        let Config { servers, token, name, data, listen, cores, cache_bytes, trunk_bytes, flush_before_resume } =
+            config;
         if !lockstep_api::is_name(&name) {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
         }
@@ -111,6 +118,7 @@ impl Node {
         Ok(Arc::new(Self {
             client,
             host,
+            trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 4),
             agent,
             data,
             cache,

@@ -4,7 +4,7 @@ use super::{Node, State, cache::Entry, load::Meter, streams};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Outcome, Record, Result,
-    link::{Agent, Keeping, LaunchSpec, PartState, ToController, Upload, part_of},
+    link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source};
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -22,6 +22,8 @@ pub struct ForkLineage {
     pub part: u16,
     pub parts: usize,
     pub keeping: Keeping,
+    /// Set for a trunk that other episodes may share.
+    pub prefix: Option<Prefix>,
     /// Those on this host.
     pub members: Vec<String>,
     _files: Vec<Arc<Entry>>,
@@ -29,7 +31,7 @@ pub struct ForkLineage {
 
 pub struct Held {
     pub state: PartState,
-    /// Between its preparing and its launch.
+    /// From its preparing until its launch, or until a trunk that it has booted is kept.
     spec: Option<PartSpec>,
     /// From its launch on.
     pub part: Option<Part>,
@@ -83,7 +85,7 @@ impl Node {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let node = self.clone();
         async move {
-            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered } = spec;
+            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed } = spec;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -108,9 +110,10 @@ impl Node {
                 epoch_ns,
                 until_ns,
                 steered,
+                own_seed,
                 folder,
             });
-            held.lineage = Arc::new(ForkLineage { part, parts, keeping, members, _files: files });
+            held.lineage = Arc::new(ForkLineage { part, parts, keeping, prefix, members, _files: files });
             Ok(())
         }
     }
@@ -170,11 +173,26 @@ impl Node {
         Ok(Some(entry))
     }
 
-    pub(super) fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
+    pub(super) async fn launch(self: &Arc<Self>, id: ClusterId) -> Result<()> {
+        let prefix = self.state.lock().preparing(id)?.lineage.prefix;
+        let spec = self.take_spec(id).ok_or_else(ended)?;
+        let copy = match prefix {
+            Some(prefix) => self.copy_trunk(prefix, &spec).await,
+            None => None,
+        };
         let state = &mut *self.state.lock();
-        let part = self.host.start(state.preparing(id)?.spec.take().ok_or_else(ended)?)?;
+        let Ok(held) = state.preparing(id) else {
+            copy.into_iter().for_each(|copy| drop(tokio::spawn(remove_part(copy, spec.folder.clone()))));
+            return Err(ended());
+        };
+        held.spec = (prefix.is_some() && copy.is_none()).then(|| spec.clone());
+        let part = copy.map_or_else(|| self.host.start(spec), Ok)?;
         self.adopt(state, id, part);
         Ok(())
+    }
+
+    pub(super) fn take_spec(&self, id: ClusterId) -> Option<PartSpec> {
+        self.state.lock().parts.get_mut(&id)?.spec.take()
     }
 
     pub(super) async fn fork(
@@ -186,12 +204,21 @@ impl Node {
     ) -> Result<()> {
         let (part, lineage) = self.part(source)?;
         let ids: Vec<_> = copies.iter().map(|(id, _)| *id).collect();
-        let spec = |(id, branch): (ClusterId, _)| CopySpec { cluster: id.to_string(), branch, folder: self.folder(id) };
-        let parts = match part.fork(lease, copies.into_iter().map(spec).collect(), lease_ms).await {
-            Ok(parts) => parts,
-            Err(error) => {
-                futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;
-                return Err(error.into());
+        let spec = |(id, branch): (ClusterId, _)| CopySpec {
+            cluster: id.to_string(),
+            branch,
+            sequel: None,
+            folder: self.folder(id),
+        };
+        let specs: Vec<_> = copies.into_iter().map(spec).collect();
+        let parts = loop {
+            match part.fork(lease, specs.clone(), lease_ms).await {
+                Ok(parts) => break parts,
+                Err(crate::Error::NoRoom { .. }) if self.make_room().await => {}
+                Err(error) => {
+                    futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;
+                    return Err(error.into());
+                }
             }
         };
         let state = &mut *self.state.lock();
@@ -248,6 +275,9 @@ impl Node {
                 break failed(&format!("its thread on host {} ended without a word", self.agent.name));
             }
         };
+        if let Some(prefix) = lineage.prefix.filter(|_| record.outcome == Some(Outcome::ClusterFailed)) {
+            self.state.lock().distrust(prefix.key);
+        }
         if lineage.keeping.withholds(lineage.parts, &record) {
             return self.state.lock().report(id, PartState::Ended(record));
         }
@@ -317,7 +347,12 @@ impl Node {
     }
 }
 
-async fn remove_folder(folder: impl AsRef<Path>) {
+pub(super) async fn remove_part(part: Part, folder: impl AsRef<Path>) {
+    part.remove().await;
+    remove_folder(folder).await;
+}
+
+pub(super) async fn remove_folder(folder: impl AsRef<Path>) {
     if let Err(error) = tokio::fs::remove_dir_all(&folder).await
         && error.kind() != io::ErrorKind::NotFound
     {

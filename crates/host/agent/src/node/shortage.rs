@@ -23,12 +23,20 @@ fn is_short(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: u64)
     free_bytes < MAX_RESERVE_BYTES.min(total_bytes / 10) + largest_copy_bytes
 }
 
+/// Kept trunks go well before anything has to stand still.
+fn is_crowded(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: Option<u64>) -> bool {
+    is_short(Memory { total_bytes, free_bytes: free_bytes / 2 }, largest_copy_bytes.unwrap_or(0))
+}
+
 impl Node {
     pub(super) async fn stop_copies_while_short(&self) -> Infallible {
         let mut was_short = false;
         loop {
             let copies = self.copies_to_stop();
             let largest_bytes = copies.iter().map(|copy| copy.gauges().memory_bytes.load(Relaxed)).max();
+            if self.keeps_trunks() && is_crowded(memory::measure(), largest_bytes) && self.make_room().await {
+                continue;
+            }
             let short = largest_bytes.is_some_and(|bytes| is_short(memory::measure(), bytes));
             if short && !was_short {
                 tracing::warn!(clusters = copies.len(), "memory is short, so forks take turns");

@@ -61,7 +61,12 @@ impl PartRunner {
                 Err(error) => return failed(error),
             }
         }
-        copies.iter_mut().for_each(|(.., copy)| self.hand_down_requests(copy));
+        for ((.., copy), spec) in copies.iter_mut().zip(&specs) {
+            if let Some(Err(error)) = spec.sequel.as_ref().map(|sequel| copy.begin_sequel(sequel)) {
+                return failed(error);
+            }
+            self.hand_down_requests(copy);
+        }
         let start = |(part, endpoint, mut copy): (Part, PartEndpoint, Self)| {
             copy.upkeep.commit_by_real_ns = expiry_after(lease_ms);
             spawn(endpoint, |_| Ok(copy))?;
@@ -83,6 +88,7 @@ impl PartRunner {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
             self.world.check_fault(&fault.action)?;
         }
+        specs.iter().filter(|spec| spec.sequel.is_some()).try_for_each(|_| self.check_sequel())?;
         let (mut copy_bytes, mut shared_bytes) = (0, 0);
         for slot in &self.slots {
             // The last measurement is at most a few milliseconds of running old.
@@ -170,17 +176,24 @@ impl PartRunner {
             spin_wait: Default::default(),
             log,
             page,
-            world: self.world.fork(spec.branch.as_ref(), &spec.cluster, position.now_ns),
+            world: match &spec.sequel {
+                Some(sequel) => self.world.sequel(&sequel.episode, sequel.own_seed, position.now_ns),
+                None => self.world.fork(spec.branch.as_ref(), &spec.cluster, position.now_ns),
+            },
             slots: Vec::new(),
             pcap: self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?,
             record: self.cluster_record(),
             recorder: self.recorder.clone(),
+            seen: if spec.sequel.is_some() { self.seen.clone() } else { Default::default() },
             turns: Default::default(),
             stops: Default::default(),
             callers,
             upkeep: Upkeep::new(CoreClaim::take(&self.host.0.cores)),
         };
         copy.stop_following();
+        if spec.branch.is_some() && self.world.plan.episode.branches.len() > 1 {
+            copy.record.shared_ns = copy.record.wall_ns;
+        }
         Ok((part, endpoint, copy))
     }
 }

@@ -41,7 +41,6 @@ pub struct PartSpec {
     pub submitted: Vec<Member>,
     /// What the episode follows, if it is a replay.
     pub replay: Option<Arc<Replay>>,
-    /// A replay takes its recording's instead.
     /// Every part's host. It may be empty if there is only one part.
     pub hosts: Vec<PeerHost>,
     /// This part's place in `hosts`.
@@ -54,16 +53,20 @@ pub struct PartSpec {
     pub until_ns: Option<u64>,
     /// Callers may ask for faults, so disks must be ready to lose unflushed writes. The same on all parts.
     pub steered: bool,
+    /// For a trunk that other episodes may share: the seed from which its branches derive theirs, whatever it booted with.
+    pub own_seed: Option<u64>,
     /// A folder, made if need be, for the files that [`lockstep_record`] lists and the warp log. The caller removes it.
     pub folder: PathBuf,
 }
 
 /// One copy that a fork makes. It runs on the same hosts as its source.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CopySpec {
     pub cluster: String,
     /// Its faults are added to those still to come.
     pub branch: Option<Branch>,
+    /// Makes it a *sequel*: the same run, with no fork in its past, which goes on as an episode that has the same prefix.
+    pub sequel: Option<Box<PartSpec>>,
     pub folder: PathBuf,
 }
 

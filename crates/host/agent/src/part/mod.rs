@@ -13,6 +13,7 @@ mod outbox;
 mod recorder;
 mod report;
 mod run;
+mod sequel;
 mod start;
 mod stops;
 mod turns;
@@ -53,6 +54,7 @@ pub(crate) struct PartRunner {
     /// All but what the world has recorded, and what the barrier has counted since this part began.
     record: Record,
     recorder: recorder::Recorder,
+    seen: sequel::SeenPaths,
     turns: turns::Turns,
     stops: stops::Stops,
     callers: callers::Callers,

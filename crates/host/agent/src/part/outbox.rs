@@ -88,6 +88,7 @@ impl PartRunner {
                 (sums.count, sums.busy_ns) = (sums.count.saturating_add(count), sums.busy_ns.saturating_add(busy_ns));
             }
             FromGuest::Copied(piece) => self.callers.archive.iter_mut().for_each(|archive| archive.add(piece)),
+            FromGuest::BaseSeen { path } => self.seen.add(path),
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
             FromGuest::Astray { .. }
             | FromGuest::BaseUsed { .. }

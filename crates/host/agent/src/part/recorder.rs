@@ -33,10 +33,10 @@ pub(super) struct Recorder {
     /// By slot.
     members: Vec<MemberRecording>,
     /// The episode's members before their files were fetched and their images laid in.
-    submitted: Arc<[Member]>,
+    pub submitted: Arc<[Member]>,
     base: BTreeSet<PathBuf>,
     /// The host's date, which is compared only with its own files' times.
-    began: SystemTime,
+    pub began: SystemTime,
     kept_bytes: usize,
     barred: Option<Barred>,
     following: Option<Arc<Replay>>,
@@ -74,6 +74,11 @@ impl Recorder {
 
     pub fn is_following(&self) -> bool {
         self.following.is_some()
+    }
+
+    /// Why a replay would not even be tried.
+    pub fn why_not_replayable(&self) -> Option<&str> {
+        self.barred.as_ref().filter(|barred| barred.from_ns < NEVER).map(|barred| barred.reason.as_str())
     }
 
     /// The run cannot be replayed past this cluster time.

@@ -27,6 +27,7 @@ impl PartRunner {
         let (mut record, position, stats) = (self.record.clone(), self.barrier.position(), self.barrier.stats());
         (record.clock_ns, record.warps, record.skipped_ns) = (position.now_ns, position.seq, position.offset_ns);
         record.wall_ns += self.upkeep.running_ns();
+        record.seed = self.world.own_seed().or(record.seed);
         record.real_time.hosts = 1;
         record.busy_ns += stats.busy_ns;
         record.transit_ns += stats.transit_ns;

@@ -5,6 +5,7 @@ use super::{
     handle::{Mailbox, PartEndpoint},
     real_ns,
     recorder::Recorder,
+    sequel::SeenPaths,
     upkeep::Upkeep,
     world::{Ending, Member, Plan, World},
 };
@@ -21,6 +22,7 @@ use lockstep_barrier::{Barrier, Config, Position};
 use lockstep_device::{ClusterPage, Mapped};
 use lockstep_episode::Warp;
 use lockstep_record::Record;
+use lockstep_sandbox::SandboxGroup;
 use std::{io, num::NonZero, os::fd::AsFd, path::Path, sync::Arc};
 
 /// Starts the thread of a part, which `make` builds there.
@@ -75,6 +77,25 @@ pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Res
     Ok((log, page))
 }
 
+impl Slot {
+    pub(super) fn launch(
+        host: &Host,
+        group: &SandboxGroup,
+        log: &WarpLog,
+        core: usize,
+        folder: &Path,
+        member: &lockstep_episode::Member,
+        slot: usize,
+    ) -> io::Result<Self> {
+        let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
+        let base = member.image.as_ref().map(files::local).transpose()?;
+        let files = tree.as_ref().map(|tree| tree.root());
+        let guest = Guest::launch(group, log.page_file().as_fd(), base, files.as_deref(), core, slot)?;
+        let console = Console::new(folder, member);
+        Ok(Self { guest, console, cores: Default::default(), memory: Default::default(), files: tree })
+    }
+}
+
 impl PartRunner {
     pub(crate) fn boot(host: Host, spec: PartSpec, mailbox: Arc<Mailbox>) -> Flow<Self> {
         let PartSpec {
@@ -88,9 +109,10 @@ impl PartRunner {
             epoch_ns,
             until_ns,
             steered,
+            own_seed,
             folder,
         } = spec;
-        let mut plan = Plan::new(episode, hosts, part, &placement, epoch_ns, steered);
+        let mut plan = Plan { own_seed, ..Plan::new(episode, hosts, part, &placement, epoch_ns, steered) };
         if let Some(replay) = &replay {
             let recorded = (0..placement.len() as u16).map(|index| replay.recording.member(index));
             plan.cpus = recorded.map(|member| member.cpu).collect();
@@ -106,18 +128,7 @@ impl PartRunner {
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
         let launch = |(slot, member): (usize, &Member)| {
             let member = &episode.members[usize::from(member.record.index)];
-            let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
-            let base = member.image.as_ref().map(files::local).transpose()?;
-            let files = tree.as_ref().map(|tree| tree.root());
-            let guest =
-                Guest::launch(&sandbox_group, log.page_file().as_fd(), base, files.as_deref(), claim.core, slot)?;
-            Ok(Slot {
-                guest,
-                console: Console::new(&folder, member),
-                cores: Default::default(),
-                memory: Default::default(),
-                files: tree,
-            })
+            Slot::launch(&host, &sandbox_group, &log, claim.core, &folder, member, slot)
         };
         Ok(Self {
             slots: world.members.iter().enumerate().map(launch).collect::<io::Result<_>>()?,
@@ -125,6 +136,7 @@ impl PartRunner {
             pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
             record: Record { epoch_ns, seed: episode.seed, ..Record::default() },
             recorder,
+            seen: SeenPaths::new(own_seed.is_some()),
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),

@@ -6,10 +6,11 @@ use crate::{
     source::{Job, Slot, Source},
     store::Write,
 };
-use lockstep_api::ClusterId;
+use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::Episode;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    ops::Bound::{Excluded, Unbounded},
     sync::Arc,
     time::Instant,
 };
@@ -133,7 +134,19 @@ impl Queue {
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Open> {
-        self.waiting.iter().map(|root| &self.open[root])
+        self.waiting_after(None)
+    }
+
+    pub fn waiting_after(&self, root: Option<Slot>) -> impl Iterator<Item = &Open> {
+        self.waiting.range((root.map_or(Unbounded, Excluded), Unbounded)).map(|root| &self.open[root])
+    }
+
+    /// What a job's pending branches would ask of a kept trunk. One that has failed by itself trusts none.
+    pub fn prefix(&self, root: Slot) -> Option<Prefix> {
+        let open = self.open(root)?;
+        let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| own_failures(losses) > 0);
+        let key = open.job.prefix.filter(|_| !has_failed && self.suspects(root).is_empty())?;
+        Some(Prefix { key, branches: open.pending.len().max(1) as u32 })
     }
 
     pub fn all_open(&mut self) -> impl Iterator<Item = &mut Open> {

@@ -23,6 +23,9 @@ pub enum Recording {
     Stored {
         upload: Source,
         until_ns: u64,
+        /// The seed and date that the head booted with, which are another job's if it is a copy of a kept trunk.
+        #[serde(default)]
+        boot: Option<(u64, u64)>,
     },
     /// The trunk cannot be replayed, so its branches stay where it ran.
     Impossible,
@@ -225,9 +228,10 @@ mod tests {
         assert!(open.wants_recording() && !open.needs_boot());
         open.recording = Recording::Taking;
         assert!(!open.is_spent(&open.replicas[0]) && !open.needs_boot());
-        for recording in
-            [Recording::Impossible, Recording::Stored { upload: Source::Stored(String::new()), until_ns: 20 }]
-        {
+        for recording in [
+            Recording::Impossible,
+            Recording::Stored { upload: Source::Stored(String::new()), until_ns: 20, boot: None },
+        ] {
             open.recording = recording;
             assert!(open.is_spent(&open.replicas[0]) && open.needs_boot());
         }

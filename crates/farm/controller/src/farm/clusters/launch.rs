@@ -9,12 +9,19 @@ use futures_util::{
 };
 use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,
-    link::{Answer, Command, Keeping, LaunchSpec, PartStatus, Request},
+    link::{Answer, Command, Keeping, LaunchSpec, PartStatus, Prefix, Request},
 };
 use lockstep_episode::{Episode, Source};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
+
+/// What a trunk may have in common with other episodes'. [`LaunchSpec`] says what each means.
+#[derive(Clone, Copy, Default)]
+pub struct Sharing {
+    pub prefix: Option<Prefix>,
+    pub own_seed: Option<u64>,
+}
 
 pub fn unexpected() -> Error {
     ErrorKind::Internal.because("an agent gave the wrong kind of answer")
@@ -54,6 +61,7 @@ impl Leader {
         episode: Episode,
         until_ns: Option<u64>,
         keeping: Keeping,
+        Sharing { prefix, own_seed }: Sharing,
     ) -> Result<(), (String, Error)> {
         let (hosts, spec) = {
             let farm = self.farm();
@@ -61,7 +69,10 @@ impl Leader {
             let agents = cluster.parts.iter().map(|part| farm.hosts[&part.host].record.agent.clone()).collect();
             let epoch_ns = episode.date_ns.unwrap_or_default();
             let steered = matches!(cluster.origin, Origin::Caller { .. });
-            (cluster.hosts(), LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered })
+            (
+                cluster.hosts(),
+                LaunchSpec { episode, agents, part: 0, epoch_ns, until_ns, keeping, steered, prefix, own_seed },
+            )
         };
         let prepare = |part: usize| Request::Prepare(Box::new(LaunchSpec { part: part as u16, ..spec.clone() }));
         let steps: [&(dyn Fn(usize) -> Request + Sync); 2] = [&prepare, &|_| Request::Launch];

@@ -12,6 +12,7 @@ mod steering;
 mod stored;
 
 pub use inspector::Inspector;
+pub use launch::Sharing;
 pub use loss::Loss;
 pub use owners::Lease;
 pub use reached::Reached;
@@ -75,6 +76,8 @@ pub struct Cluster {
     pub episode: Arc<Episode>,
     pub kind: Kind,
     pub source: Option<ClusterId>,
+    /// Names the sandbox whose limit on processes it shares with all that grew from one kept trunk.
+    pub kin: Option<ClusterId>,
     pub parts: Vec<Part>,
     placed: Instant,
     /// What it is charged until it has been measured.
@@ -111,6 +114,7 @@ impl Cluster {
             kind: Kind::of(&episode),
             episode,
             source: None,
+            kin: None,
             parts,
             placed: Instant::now(),
             expected,

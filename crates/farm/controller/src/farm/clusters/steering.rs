@@ -88,7 +88,10 @@ impl<'a> Steering<'a> {
         drop(accepting);
         // A caller that gets an error, or has gone, never learns the id.
         let unclaimed = scopeguard::guard((), |()| self.leader.discard(&mut self.leader.farm(), id, Vec::new()));
-        self.leader.launch(id, episode, until_ns, Keeping::OutputAndWarps).await.map_err(|(_, error)| error)?;
+        self.leader
+            .launch(id, episode, until_ns, Keeping::OutputAndWarps, Default::default())
+            .await
+            .map_err(|(_, error)| error)?;
         let status = if until_ns.is_some() { self.settle(id).await? } else { self.inspector().status(id).await? };
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)

@@ -49,7 +49,7 @@ pub struct Host {
     link: Option<Arc<Link>>,
     /// Counted in ticks, so that a controller that was itself stalled does not blame its agents.
     silence: Duration,
-    /// Its last report, without the parts.
+    /// Its last report, without the parts and the trunks.
     load: Load,
     crowding: Crowding,
 }
@@ -220,6 +220,7 @@ impl<'a> Hosts<'a> {
     fn take_load(self, farm: &mut Farm, name: &str, mut load: Load) {
         let Some(host) = farm.hosts.get_mut(name) else { return };
         let parts = std::mem::take(&mut load.parts);
+        farm.warmth.hear(name, std::mem::take(&mut load.trunks));
         (host.silence, host.load) = (Duration::ZERO, load);
         farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name) });
         for (id, load) in parts {

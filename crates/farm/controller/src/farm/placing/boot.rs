@@ -2,7 +2,10 @@
 
 use super::replicas;
 use crate::{
-    farm::{Leader, Searches, clusters::Loss},
+    farm::{
+        Leader, Searches,
+        clusters::{Loss, Sharing},
+    },
     source::Slot,
 };
 use lockstep_api::{ClusterId, Error, ErrorKind, link::Keeping};
@@ -22,6 +25,7 @@ pub struct Boot {
     /// Where a trunk's replica is to pause.
     pub until_ns: Option<u64>,
     pub keeping: Keeping,
+    pub sharing: Sharing,
     pub queued_since: Instant,
     /// Its hosts have refused it before, and no other is left.
     pub last_resort: bool,
@@ -40,7 +44,9 @@ impl Boot {
         match self.launch(&leader).await {
             Ok(()) => {
                 leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
-                if self.until_ns.is_some() {
+                if self.sharing.prefix.is_some() {
+                    replicas::arrive_and_keep(&leader, self.cluster).await;
+                } else if self.until_ns.is_some() {
                     replicas::arrive(&leader, self.cluster).await;
                 }
             }
@@ -60,7 +66,7 @@ impl Boot {
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
         let episode = Episode { seed, date_ns, follow, ..Episode::clone(&self.episode) };
-        leader.launch(self.cluster, episode, self.until_ns, self.keeping).await
+        leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing).await
     }
 
     fn fail(self, leader: &Arc<Leader>, host: String, error: Error) {
@@ -79,6 +85,7 @@ impl Boot {
                 Past::Head(_) => {}
             }
         }
+        farm.warmth.arrive(self.cluster, false);
         leader.fail(farm, self.cluster, loss);
     }
 }

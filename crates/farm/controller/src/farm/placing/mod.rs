@@ -6,11 +6,13 @@ mod plan;
 mod replicas;
 mod room;
 mod round;
+mod warmth;
 
 pub use demands::{Demands, Kind, first_guess};
 pub use plan::too_few_hosts;
 pub use replicas::take_recording;
 pub use room::{Demand, Offer, Refusal};
+pub use warmth::Warmth;
 
 use super::Leader;
 use std::{convert::Infallible, sync::Arc};

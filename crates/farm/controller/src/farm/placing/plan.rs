@@ -28,6 +28,12 @@ impl Plan {
         self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
     }
 
+    /// Whether a trunk and a branch of it would fit among their kin.
+    pub fn has_room_among(&self, kin: ClusterId, host: &str, demand: Demand) -> bool {
+        let processes = self.groups.get(&kin).unwrap_or(&0) + 2 * demand.processes;
+        self.index(host).is_some_and(|host| self.room.fits_in_group(host, processes))
+    }
+
     /// Takes room beside a cluster, on its hosts, if all of them have it. `idle` says that nothing would free any.
     pub fn take_beside(&mut self, source: ClusterId, hosts: &[String], demand: Demand, idle: bool) -> bool {
         let Some(hosts) = hosts.iter().map(|host| self.index(host)).collect::<Option<Vec<_>>>() else { return false };
@@ -69,7 +75,7 @@ impl Farm {
         for (id, cluster) in &self.clusters {
             // A trunk that has been told to move on is no longer paused, though its hosts have not said so yet.
             let paused = cluster.is_paused() && self.replica(*id).is_none_or(|replica| replica.is_paused());
-            *plan.groups.entry(cluster.source.unwrap_or(*id)).or_default() +=
+            *plan.groups.entry(cluster.kin.or(cluster.source).unwrap_or(*id)).or_default() +=
                 cluster.expected.at_least(cluster.size()).processes;
             let expected = cluster.expected.share(cluster.parts.len());
             for part in cluster.parts.iter().filter(|part| part.standing != Standing::Lost) {

@@ -6,7 +6,7 @@ use crate::farm::{
 };
 use lockstep_api::{
     ClusterId, ErrorKind, Result,
-    link::{Command, HEARTBEAT},
+    link::{Command, HEARTBEAT, Request},
 };
 use std::sync::Arc;
 
@@ -22,6 +22,15 @@ pub async fn arrive(leader: &Leader, id: ClusterId) {
     if leader.await_pause(id).await.is_ok() {
         make_idle(leader, id);
     }
+}
+
+/// The same for one that has a prefix, whose host then keeps a copy of it.
+pub async fn arrive_and_keep(leader: &Leader, id: ClusterId) {
+    let is_there = leader.await_pause(id).await.is_ok();
+    let refused = |error: &_| tracing::info!(cluster = %id, %error, "a trunk is not kept");
+    let is_kept = is_there && leader.call(id, 0, Request::KeepTrunk).await.inspect_err(refused).is_ok();
+    leader.farm().warmth.arrive(id, is_kept);
+    if is_there { make_idle(leader, id) } else { leader.replan.notify_one() }
 }
 
 pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
@@ -53,12 +62,14 @@ pub fn take_recording(leader: &Arc<Leader>, batch: &str, open: &mut Open, head: 
     let (task, batch, root) = (leader.clone(), batch.to_owned(), open.job.root);
     leader.spawn(async move {
         let take = async || -> Result<_> {
-            Ok(match Inspector::of(&task).record(head).await?.not_replayable {
+            let record = Inspector::of(&task).record(head).await?;
+            let boot = record.seed.map(|seed| (seed, record.epoch_ns));
+            Ok(match record.not_replayable {
                 Some(reason) => {
                     tracing::info!(batch, reason, "a trunk cannot be replayed, so its branches stay on its hosts");
                     Recording::Impossible
                 }
-                None => Recording::Stored { upload: task.upload_recording(head).await?, until_ns },
+                None => Recording::Stored { upload: task.upload_recording(head).await?, until_ns, boot },
             })
         };
         // Until it counts as in use, a search could delete it as its own twin.

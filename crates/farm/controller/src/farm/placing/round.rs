@@ -4,23 +4,26 @@ use super::{
     Demand, Refusal,
     boot::{Boot, Past},
     plan::Plan,
-    replicas, too_few_hosts,
+    replicas, too_few_hosts, warmth,
 };
 use crate::{
     farm::{
         Batches, Farm, Leader,
         batches::{Activity, Open, Queue, Recording, Replica},
-        clusters::{Cluster, Origin},
+        clusters::{Cluster, Origin, Sharing},
     },
     source::{Job, Slot},
 };
-use lockstep_api::{ClusterId, HostState};
-use lockstep_episode::Follow;
+use lockstep_api::{ClusterId, HostState, link::Prefix};
+use lockstep_episode::{Follow, PrefixKey};
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap, HashSet},
     sync::Arc,
 };
+
+/// How many of a batch's jobs may wait for others' boots. Every round looks at each.
+const MAX_AWAITING: usize = 1000;
 
 struct Round<'a> {
     leader: &'a Arc<Leader>,
@@ -28,6 +31,10 @@ struct Round<'a> {
     plan: Plan,
     /// The copies that each replica is to make, all at once.
     forks: HashMap<ClusterId, Vec<ClusterId>>,
+    /// For each batch, the last job that was left to wait for another's boot, and how many were.
+    awaiting: HashMap<String, (Slot, usize)>,
+    /// For each prefix that jobs wait for, how many more branches the boots that are under way can serve.
+    spare: HashMap<PrefixKey, u32>,
 }
 
 /// The steps that put a trunk on another host, from the last to the first.
@@ -56,7 +63,8 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
         Reverse((plan.running.get(&id).copied().unwrap_or(0), farm.batches[&id].record.submitted_at_ns, id))
     };
     let mut turns: BinaryHeap<_> = waiting.into_iter().map(turn).collect();
-    let (mut round, mut is_full) = (Round { leader, farm, plan, forks: HashMap::new() }, false);
+    let (forks, awaiting, spare) = Default::default();
+    let (mut round, mut is_full) = (Round { leader, farm, plan, forks, awaiting, spare }, false);
     while let Some(Reverse((running, age, id))) = turns.pop() {
         // The room that comes next is kept for the batch that found none, or a wide cluster would never get its turn.
         // But paused trunks may be what fills the farm, and only their own batch can use them up.
@@ -117,7 +125,7 @@ impl Round<'_> {
             let is_heard = |host: &String| matches!(farm.hosts[host].state(), HostState::Up | HostState::Draining);
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
             let may = (is_there || !is_needed_here) && hosts.iter().all(is_heard);
-            (may && plan.take_beside(replica.cluster, &hosts, needed, idle))
+            (may && plan.take_beside(cluster.kin.unwrap_or(replica.cluster), &hosts, needed, idle))
                 .then(|| (*replica, next.0, open.slot(next), demand))
         };
         let found =
@@ -129,7 +137,8 @@ impl Round<'_> {
         }
         self.queue(batch).claim(slot);
         let (id, origin, trunk) = (ClusterId::random(), origin(batch, slot), &self.farm.clusters[&source]);
-        let copy = Cluster::new(origin, trunk.episode.clone(), trunk.hosts(), demand).forked_from(source);
+        let mut copy = Cluster::new(origin, trunk.episode.clone(), trunk.hosts(), demand).forked_from(source);
+        copy.kin = trunk.kin;
         self.leader.add_cluster(self.farm, id, copy);
         self.forks.entry(source).or_default().push(id);
         true
@@ -144,9 +153,40 @@ impl Round<'_> {
 
     /// Boots a plain episode or a trunk, or else gives a trunk that has more branches than room another replica.
     fn boot_next(&mut self, batch: &str) -> Result<(), Refusal> {
-        let queue = self.queue(batch);
-        let root = queue.waiting().find(|open| open.needs_boot()).map(|open| open.job.root);
-        let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch) };
+        loop {
+            let (last, count) = self.awaiting.get(batch).copied().unzip();
+            let queue = self.queue(batch);
+            let root = queue.waiting_after(last).find(|open| open.needs_boot()).map(|open| open.job.root);
+            let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch) };
+            let Some(prefix) = queue.prefix(root) else { return self.boot_anywhere(batch, root) };
+            if !self.spare.contains_key(&prefix.key) && self.boot_near_trunk(batch, root, prefix) {
+                return Ok(());
+            }
+            // Every host with room is booting this prefix, and a second boot there would only end later.
+            let spare = self.spare.entry(prefix.key).or_insert_with(|| self.farm.warmth.coming(prefix).1);
+            if *spare < prefix.branches || count >= Some(MAX_AWAITING) {
+                return self.boot_anywhere(batch, root);
+            }
+            *spare -= prefix.branches;
+            self.awaiting.insert(batch.to_owned(), (root, count.unwrap_or(0) + 1));
+        }
+    }
+
+    /// Places a trunk on a host that keeps its prefix, or else on one that is not booting that already.
+    fn boot_near_trunk(&mut self, batch: &str, root: Slot, prefix: Prefix) -> bool {
+        let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
+        let job = &queue.open(root).expect("it is waiting").job;
+        let (demand, size_bytes) = (farm.demands.expected(&job.episode), farm.demands.size_bytes(&job.episode));
+        let booting = farm.warmth.coming(prefix).0;
+        let choices: [&dyn Fn(&str) -> bool; 2] =
+            [&|host| farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
+        let placed = choices.into_iter().find_map(|is_chosen| {
+            self.plan.place(&job.episode, demand, size_bytes, |host| queue.is_fit(job, host) && is_chosen(host)).ok()
+        });
+        placed.map(|hosts| self.boot(batch, root, hosts, demand, false)).is_some()
+    }
+
+    fn boot_anywhere(&mut self, batch: &str, root: Slot) -> Result<(), Refusal> {
         let (farm, plan) = (&*self.farm, &mut self.plan);
         let queue = queue_of(farm, batch);
         let open = queue.open(root).expect("it is waiting");
@@ -212,26 +252,38 @@ impl Round<'_> {
     }
 
     fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
+        let is_roomy = |prefix: &Prefix| self.plan.has_room_among(warmth::kin(&hosts[0], *prefix), &hosts[0], demand);
+        let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
+        queue.waiting_for = None;
         let (queued_since, keeping) = (queue.since, queue.source.keeping());
         let open = queue.open_mut(root).expect("it is waiting");
-        let Job { ref episode, file, seed, date_ns, ancestor, .. } = open.job;
+        let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
+        let own_seed = open.job.prefix.map(|_| seed);
         let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
         let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
         if let Some(fork_ns) = until_ns {
             let mut replica = Replica::heading_for(cluster, fork_ns);
-            if let Recording::Stored { upload, until_ns } = &open.recording
+            if let Recording::Stored { upload, until_ns, boot } = &open.recording
                 && *until_ns >= fork_ns
                 && !hosts.iter().any(|host| open.refused.contains(host))
             {
-                replica.horizon_ns = Some(*until_ns);
+                (replica.horizon_ns, prefix) = (Some(*until_ns), None);
+                (seed, date_ns) = boot.unwrap_or((seed, date_ns));
                 past = Past::Head(Follow { recording: upload.clone(), until_ns: replica.horizon_ns });
             }
             open.replicas.push(replica);
         } else {
             queue.claim(root);
         }
-        self.leader.add_cluster(self.farm, cluster, Cluster::new(origin(batch, root), episode.clone(), hosts, demand));
+        let mut placed = Cluster::new(origin(batch, root), episode.clone(), hosts, demand);
+        if let Some(prefix) = prefix {
+            let before = self.farm.warmth.coming(prefix).1;
+            self.farm.warmth.place(cluster, &placed.parts[0].host, prefix);
+            self.spare.entry(prefix.key).and_modify(|spare| *spare += self.farm.warmth.coming(prefix).1 - before);
+            placed.kin = Some(warmth::kin(&placed.parts[0].host, prefix));
+        }
+        self.leader.add_cluster(self.farm, cluster, placed);
         let batch = batch.to_owned();
         let boot = Boot {
             cluster,
@@ -244,6 +296,7 @@ impl Round<'_> {
             past,
             until_ns,
             keeping,
+            sharing: Sharing { prefix, own_seed },
             queued_since,
             last_resort,
         };

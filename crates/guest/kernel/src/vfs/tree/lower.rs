@@ -36,6 +36,7 @@ impl Lower {
 
     /// A folder's names and their types. One that the host does not let us read is empty.
     pub fn list(&self) -> Vec<(Name, u32)> {
+        self.note_seen();
         let mut names = Vec::new();
         let _ = self.layer.read_dir(&self.path, |name, kind, _| {
             // Some file systems leave the type out.
@@ -45,12 +46,19 @@ impl Lower {
         names
     }
 
+    fn note_seen(&self) {
+        if is_hosts(self.layer) {
+            machine::base_seen(self.path.to_bytes());
+        }
+    }
+
     pub fn note_use(&self) {
         note_use(self.layer, &self.path);
     }
 
     /// Makes an inode of what is here.
     pub fn load(self, volume: &Rc<Volume>) -> Option<Rc<Inode>> {
+        self.note_seen();
         let (stat, capabilities) = self.layer.describe(&self.path).ok()?;
         let (number, modified_ns) = (self.number(), self.modified_ns(&stat));
         let body = match FileType::from_raw_mode(stat.st_mode) {

@@ -50,7 +50,13 @@ impl World {
     pub(super) fn become_copy(&mut self, branch: Option<&Branch>, cluster: &str, at_ns: u64) {
         let name = branch.map_or(cluster, |branch| &branch.name).to_owned();
         let after_faults = self.lineage.faults_at(at_ns);
-        self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none() });
+        let seed = self.plan.own_seed.filter(|own| *own != self.lineage.seed && self.lineage.forks.is_empty());
+        self.take_fork(ForkPoint { at_ns, name, after_faults, unnamed: branch.is_none(), seed });
+    }
+
+    /// The seed of a branch whose trunk booted with another episode's.
+    pub fn own_seed(&self) -> Option<u64> {
+        self.lineage.forks.first()?.seed
     }
 
     /// Redoes the earlier run's forks that come before the next fault.
@@ -64,7 +70,7 @@ impl World {
     }
 
     fn take_fork(&mut self, fork: ForkPoint) {
-        self.lineage.seed = branch_seed(self.lineage.seed, &fork.name);
+        self.lineage.seed = branch_seed(fork.seed.unwrap_or(self.lineage.seed), &fork.name);
         self.switch.reseed(self.lineage.entropy("links"));
         if !fork.unnamed {
             self.branch = Some(fork.name.clone());

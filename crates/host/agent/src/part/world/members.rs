@@ -11,7 +11,7 @@ use lockstep_record::{EventKind, MemberRecord, Notice};
 
 const MAX_NOTICES: usize = 100;
 /// A command starts up to this long after its member boots.
-const MOST_SKEW_NS: u64 = 5_000_000;
+pub(super) const MOST_SKEW_NS: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Power {

@@ -11,6 +11,7 @@ mod history;
 mod lineage;
 mod members;
 mod plan;
+mod sequel;
 mod switch;
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,8 @@ use crate::PeerHost;
 use lockstep_device::Cpu;
 use lockstep_episode::Episode;
 
-/// What never changes, and is the same in every copy.
+/// What never changes, and is the same in every copy that is not a sequel.
+#[derive(Clone)]
 pub struct Plan {
     pub episode: Episode,
     pub names: Vec<String>,
@@ -13,6 +14,8 @@ pub struct Plan {
     pub homes: Vec<Home>,
     pub epoch_ns: u64,
     pub steered: bool,
+    /// The seed from which its branches derive theirs, if it may have booted with another.
+    pub own_seed: Option<u64>,
     /// What each member is offered.
     pub cpus: Vec<Cpu>,
 }
@@ -33,7 +36,7 @@ impl Plan {
         };
         let homes = placement.iter().enumerate().map(home).collect();
         let cpus = vec![Cpu::of_this_host(); placement.len()];
-        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, cpus }
+        Self { names: episode.member_names(), episode, hosts, part, homes, epoch_ns, steered, own_seed: None, cpus }
     }
 
     pub fn is_spread(&self) -> bool {

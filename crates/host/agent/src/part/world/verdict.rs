@@ -153,6 +153,10 @@ impl World {
         members.filter(|((_, member), _)| member.verdict).map(|((index, _), fate)| (index, fate.command))
     }
 
+    pub(super) fn awaits_restart(&self) -> bool {
+        self.judges().any(|(_, command)| command == Command::Killed)
+    }
+
     /// How the episode ends at this stop, if it does. All parts agree on that.
     pub fn ending(&self, now_ns: u64) -> Option<Ending> {
         let (episode, Findings { failure, cut_off, .. }) = (&self.plan.episode, &self.findings);

@@ -1,0 +1,163 @@
+//! Trunks that this host keeps paused, so that an episode with the same prefix need not boot.
+//!
+//! They are only a cache, and the farm's store knows nothing of them. A launch that finds none, or cannot copy the one that
+//! it finds, boots as usual.
+
+use super::{
+    Node, State,
+    parts::{ForkLineage, ended, remove_folder, remove_part},
+};
+use crate::{Answer, Command, CopySpec, Error, Part, PartSpec};
+use lockstep_api::{
+    ClusterId, Result,
+    link::{KeptTrunk, Prefix},
+};
+use lockstep_episode::{PrefixKey, limits::BRANCHES_PER_TRUNK};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+/// A branch has its trunk's date, and programs may hold that against their files, such as certificates.
+const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
+/// Each keeps a thread, and some descriptors for each member.
+const MAX_MEMBERS: usize = 256;
+const LEASE_MS: u64 = 60_000;
+
+pub struct Trunk {
+    key: PrefixKey,
+    /// How many more branches may grow from it.
+    left: u32,
+    booted: Instant,
+    paused: Arc<Paused>,
+}
+
+/// It lasts until the last copy of it that is under way has been made.
+struct Paused {
+    part: Part,
+    folder: PathBuf,
+    /// It keeps the members' files.
+    lineage: Arc<ForkLineage>,
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        let (part, folder, files) = (self.part.clone(), self.folder.clone(), self.lineage.clone());
+        let remove = async move {
+            remove_part(part, folder).await;
+            drop(files);
+        };
+        // With no runtime the agent is ending, and its folder goes at its next start.
+        drop(tokio::runtime::Handle::try_current().map(|runtime| runtime.spawn(remove)));
+    }
+}
+
+impl Trunk {
+    fn memory_bytes(&self) -> u64 {
+        self.paused.part.gauges().memory_bytes.load(Relaxed)
+    }
+}
+
+impl State {
+    /// Whether no cluster shares its memory, so that dropping it would free that.
+    fn is_idle(&self, trunk: &Trunk) -> bool {
+        !self.parts.values().any(|held| held.lineage.prefix.is_some_and(|prefix| prefix.key == trunk.key))
+    }
+
+    /// What the controller needs to know of them, and the memory that they would give up for a cluster.
+    pub(super) fn describe_trunks(&mut self) -> (Vec<KeptTrunk>, u64) {
+        let is_paused = |trunk: &Trunk| matches!(*trunk.paused.part.state().borrow(), crate::State::Paused { .. });
+        self.trunks.retain(|trunk| is_paused(trunk) && trunk.booted.elapsed() < MAX_AGE);
+        let idle_bytes = self.trunks.iter().filter(|trunk| self.is_idle(trunk)).map(Trunk::memory_bytes).sum();
+        (self.trunks.iter().map(|&Trunk { key, left, .. }| KeptTrunk { key, left }).collect(), idle_bytes)
+    }
+
+    /// Drops the idle one that was used longest ago, and gives it for the caller to await its end.
+    fn drop_idle_trunk(&mut self) -> Option<Part> {
+        let place = self.trunks.iter().position(|trunk| self.is_idle(trunk))?;
+        Some(self.trunks.remove(place).paused.part.clone())
+    }
+
+    /// A cluster that grew from such a trunk has failed by itself, and the trunk may be why.
+    pub(super) fn distrust(&mut self, key: PrefixKey) {
+        self.trunks.retain(|trunk| trunk.key != key);
+    }
+
+    fn take_trunk(&mut self, Prefix { key, branches }: Prefix) -> Option<Arc<Paused>> {
+        let place = self.trunks.iter().position(|trunk| trunk.key == key && trunk.left >= branches)?;
+        let mut trunk = self.trunks.remove(place);
+        trunk.left -= branches;
+        let paused = trunk.paused.clone();
+        self.trunks.extend((trunk.left > 0).then_some(trunk));
+        Some(paused)
+    }
+}
+
+/// A paused copy of a part on one host, which goes on as `spec` says.
+async fn sequel(part: &Part, spec: &PartSpec) -> std::result::Result<Part, Error> {
+    let make = async {
+        let Answer::Lease { lease, .. } = part.command(Command::ForkStop { lease_ms: LEASE_MS }).await? else {
+            return Err(Error::LeaseLost);
+        };
+        let (cluster, folder) = (spec.cluster.clone(), spec.folder.clone());
+        let copies = vec![CopySpec { cluster, branch: None, folder, sequel: Some(Box::new(spec.clone())) }];
+        let copies = part.fork(lease, copies, LEASE_MS).await;
+        part.command(Command::Release { lease }).await?;
+        let copy = copies?.remove(0);
+        copy.command(Command::Commit { resume: false }).await.map(|_| copy)
+    };
+    let made = make.await;
+    if made.is_err() {
+        remove_folder(&spec.folder).await;
+    }
+    made
+}
+
+impl Node {
+    /// The part that a launch asks for, already at its fork, if a kept trunk can give it.
+    pub(super) async fn copy_trunk(&self, prefix: Prefix, spec: &PartSpec) -> Option<Part> {
+        let paused = self.state.lock().take_trunk(prefix)?;
+        let copy = sequel(&paused.part, spec).await;
+        if let Err(error) = &copy {
+            tracing::info!(%error, "a kept trunk is dropped");
+            self.state.lock().trunks.retain(|trunk| !Arc::ptr_eq(&trunk.paused, &paused));
+        }
+        copy.ok()
+    }
+
+    /// Keeps a copy of a part that has booted and is paused at its fork. The error says why not.
+    pub(super) async fn keep_trunk(&self, id: ClusterId) -> Result<()> {
+        let (part, lineage) = self.part(id)?;
+        let Prefix { key, branches } = lineage.prefix.ok_or_else(ended)?;
+        let (spec, left) = (self.take_spec(id), BRANCHES_PER_TRUNK.saturating_sub(branches));
+        // One that is itself a copy has no spec left.
+        let Some(spec) = spec.filter(|_| left > 0) else { return Ok(()) };
+        if part.gauges().memory_bytes.load(Relaxed) > self.trunk_bytes || lineage.members.len() > MAX_MEMBERS {
+            return Err(Error::Refused("it is over the agent's cap on kept trunks".to_owned()).into());
+        }
+        let id = ClusterId::random();
+        let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec };
+        let paused = Arc::new(Paused { part: sequel(&part, &spec).await?, folder: spec.folder, lineage });
+        let trunks = &mut self.state.lock().trunks;
+        trunks.push(Trunk { key, left, booted: Instant::now(), paused });
+        while trunks.iter().map(Trunk::memory_bytes).sum::<u64>() > self.trunk_bytes
+            || trunks.iter().map(|trunk| trunk.paused.lineage.members.len()).sum::<usize>() > MAX_MEMBERS
+        {
+            trunks.remove(0);
+        }
+        Ok(())
+    }
+
+    pub(super) fn keeps_trunks(&self) -> bool {
+        !self.state.lock().trunks.is_empty()
+    }
+
+    /// Gives a trunk's memory to the clusters, and returns whether there was one to give.
+    pub(super) async fn make_room(&self) -> bool {
+        let Some(part) = self.state.lock().drop_idle_trunk() else { return false };
+        tracing::info!("a kept trunk makes room");
+        part.remove().await;
+        true
+    }
+}

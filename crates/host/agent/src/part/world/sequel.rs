@@ -1,0 +1,50 @@
+//! Going on from a paused run as another episode, which has had the same past.
+
+use super::{MAX_EVENTS, Member, Plan, World, control::Control, members::MOST_SKEW_NS};
+use lockstep_device::ToGuest;
+use lockstep_episode::Episode;
+use lockstep_record::{Event, EventKind};
+use std::sync::Arc;
+
+impl World {
+    /// The slots of the members that are no part of the past at `now_ns`.
+    pub fn late_slots(&self, now_ns: u64) -> Vec<usize> {
+        let start_ns = |slot: usize| self.plan.episode.members[usize::from(self.members[slot].record.index)].start_ns;
+        (0..self.members.len()).filter(|slot| start_ns(*slot) >= now_ns).collect()
+    }
+
+    /// Why an episode with the same prefix might have had another past, if it might.
+    pub fn why_no_sequel(&self, now_ns: u64) -> Option<&'static str> {
+        let is_reached = |slot: &usize| {
+            let Member { record, last_arrival_ns, .. } = &self.members[*slot];
+            *last_arrival_ns >= now_ns || self.events.iter().any(|event| event.member == Some(record.index))
+        };
+        let is_late_boot = |event: &Event| event.kind == EventKind::Boot && event.at_ns + 2 * MOST_SKEW_NS > now_ns;
+        if self.plan.is_spread() || self.plan.steered || self.events.len() >= MAX_EVENTS {
+            Some("it is spread, or a caller's, or has met more faults than its record holds")
+        } else if self.late_slots(now_ns).iter().any(is_reached) {
+            Some("a fault or a packet has reached a member that starts later")
+        } else if self.events.iter().any(is_late_boot) {
+            Some("a boot just before the fork depends on when the next member starts")
+        } else if self.awaits_restart() {
+            Some("a verdict member is down, and only later faults decide whether that ends it")
+        } else {
+            None
+        }
+    }
+
+    /// A paused copy that nothing in a guest can tell from this. It keeps its seed and date, and takes all else from `episode`.
+    pub fn sequel(&self, episode: &Episode, own_seed: Option<u64>, now_ns: u64) -> Self {
+        let Episode { seed, date_ns, .. } = self.plan.episode;
+        let episode = Episode { seed, date_ns, ..episode.clone() };
+        let mut copy = Self { control: Control::of_copy(), ..self.clone() };
+        copy.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::Forked));
+        for slot in self.late_slots(now_ns) {
+            let index = self.members[slot].record.index;
+            copy.members[slot] = Member::new(index, &episode.members[usize::from(index)]);
+        }
+        copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();
+        copy.plan = Arc::new(Plan { episode, own_seed, ..Plan::clone(&self.plan) });
+        copy
+    }
+}
