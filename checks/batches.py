@@ -37,6 +37,7 @@ def fetch_evidence(client: Client, cluster: str) -> Evidence:
         skipped_ns=record["skipped_ns"],
         busy_ns=record["busy_ns"],
         transit_ns=record["transit_ns"],
+        short_gap_ns=record["short_gap_ns"],
         paced_ns=record["paced_ns"],
         wall_ns=record["wall_ns"],
         declined=record["declined"],

@@ -156,13 +156,14 @@ def no_warp_in_transit(trace: Trace) -> Iterator[str]:
 def time_is_accounted(trace: Trace) -> Iterator[str]:
     """What no warp skipped was computed, or was waited for in real time, or is a base latency for some event."""
     evidence = trace.evidence
-    parts = evidence["busy_ns"], evidence["transit_ns"], evidence["paced_ns"], evidence["skipped_ns"]
+    unlogged_ns = evidence["transit_ns"] + evidence["short_gap_ns"]
+    parts = evidence["busy_ns"], unlogged_ns, evidence["paced_ns"], evidence["skipped_ns"]
     if sum(parts) != evidence["clock_ns"]:
-        yield f"busy, transit, paced and skipped are {parts}, and the clock is {evidence['clock_ns']}"
+        yield f"busy, unlogged, paced and skipped are {parts}, and the clock is {evidence['clock_ns']}"
     if evidence["paced_ns"] > evidence["wall_ns"] + DRIFT_NS:
         yield f"{evidence['paced_ns']} ns were paced in {evidence['wall_ns']} ns of real time"
-    if evidence["transit_ns"] > BASE_LATENCY_NS * len(evidence["lines"]) + DRIFT_NS:
-        yield f"{evidence['transit_ns']} ns of transit passed for {len(evidence['lines'])} lines"
+    if unlogged_ns > BASE_LATENCY_NS * len(evidence["lines"]) + DRIFT_NS:
+        yield f"{unlogged_ns} ns of transit and short gaps passed for {len(evidence['lines'])} lines"
 
 
 def packets_arrive_once(trace: Trace) -> Iterator[str]:

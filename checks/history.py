@@ -48,6 +48,7 @@ class Evidence(TypedDict):
     skipped_ns: int
     busy_ns: int
     transit_ns: int
+    short_gap_ns: int
     paced_ns: int
     wall_ns: int
     declined: dict[str, int]

@@ -58,6 +58,7 @@ class Report(BaseModel, frozen=True):
     skipped_seconds: float
     busy_seconds: float
     transit_seconds: float
+    short_gap_seconds: float = 0.0
     paced_seconds: float
     exit_codes: dict[str, int]
     retries: list[str]

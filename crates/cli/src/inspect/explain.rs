@@ -40,9 +40,10 @@ struct Explanation<'a> {
     wall_ns: u64,
     skipped_ns: u64,
     busy_ns: u64,
-    /// Idle time that was not skipped: the sum of the next two.
+    /// Idle time that was not skipped: the sum of the next three.
     waited_ns: u64,
     transit_ns: u64,
+    short_gap_ns: u64,
     paced_ns: u64,
     /// Older results do not have it.
     real_time: Option<RealTimeShares>,
@@ -123,8 +124,11 @@ impl SlackGain {
             let Some(most) = member.wakeups.values().max_by_key(|owner| owner.count) else { continue };
             let others = member.wakeups.values().map(|owner| owner.count).sum::<u64>() - most.count;
             // Where most idle spells are too short for a warp, the timer is one that polls in runs.
-            let (span_ns, spells) =
-                if short > record.warps { (record.transit_ns, short + message) } else { (record.clock_ns, most.count) };
+            let (span_ns, spells) = if short > record.warps {
+                (record.transit_ns + record.short_gap_ns, short + message)
+            } else {
+                (record.clock_ns, most.count)
+            };
             let in_reach = others as f64 * slack_ns as f64 * spells as f64 / span_ns.max(1) as f64;
             let absorbed = (in_reach / most.count.max(1) as f64).min(1.0);
             saved_ns += absorbed * most.busy_ns as f64;
@@ -167,7 +171,8 @@ impl<'a> Explanation<'a> {
             busy_ns: record.clock_ns.saturating_sub(record.idle_ns),
             waited_ns,
             transit_ns: record.transit_ns,
-            paced_ns: waited_ns.saturating_sub(record.transit_ns),
+            short_gap_ns: record.short_gap_ns,
+            paced_ns: waited_ns.saturating_sub(record.transit_ns + record.short_gap_ns),
             would_gain_from_latency: real_time.as_ref().is_some_and(|real| real.would_gain_from_latency(record)),
             real_time,
             warps: record.warps,
@@ -181,12 +186,20 @@ impl<'a> Explanation<'a> {
 
     fn write_totals(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { name, pause_us: Pauses { p50, p99, .. }, .. } = self;
-        let [cluster, wall, busy, transit, paced, skipped] =
-            [self.cluster_ns, self.wall_ns, self.busy_ns, self.transit_ns, self.paced_ns, self.skipped_ns]
-                .map(nanoseconds);
+        let [cluster, wall, busy, transit, short, paced, skipped] = [
+            self.cluster_ns,
+            self.wall_ns,
+            self.busy_ns,
+            self.transit_ns,
+            self.short_gap_ns,
+            self.paced_ns,
+            self.skipped_ns,
+        ]
+        .map(nanoseconds);
         writeln!(out, "{name} covered {cluster} of cluster time in {wall}.\n\nCluster time:")?;
         writeln!(out, "  {busy:>7} busy: some member was computing")?;
-        writeln!(out, "  {transit:>7} transit: packets' flights and very short waits, which take no real time")?;
+        writeln!(out, "  {transit:>7} transit: packets' flights, which take no real time")?;
+        writeln!(out, "  {short:>7} short gaps: waits within the base latency, which need no warp")?;
         writeln!(out, "  {paced:>7} paced: idle, but held to the stock clock")?;
         let warps = HumanCount(self.warps);
         writeln!(out, "  {skipped:>7} skipped by {warps} warps, with pauses of {p50:.2}us (p50) and {p99:.2}us (p99)")

@@ -171,7 +171,7 @@ fn mixture(keys: &str) -> String {
 fn all_cluster_time_and_all_real_time_is_accounted_for() {
     on_one_host_and_on(4, &mixture(""), |scratch| {
         let record = scratch.record("episode");
-        let parts_ns = [record.busy_ns, record.transit_ns, record.paced_ns, record.skipped_ns];
+        let parts_ns = [record.busy_ns, record.transit_ns, record.short_gap_ns, record.paced_ns, record.skipped_ns];
         assert!(!parts_ns.contains(&0) && parts_ns.iter().sum::<u64>() == record.clock_ns, "{parts_ns:?}");
         let real = &scratch.lockstep(&["explain", "out/episode", "--json"]).json()["real_time"];
         let parts_ns = ["guests_ns", "hand_offs_ns", "agent_ns", "waiting_ns"].map(|key| real[key].as_u64().unwrap());

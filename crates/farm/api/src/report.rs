@@ -31,9 +31,12 @@ pub struct Report {
     /// With the skipped time, these three make up `cluster_seconds`. Some member was computing,
     #[serde(default)]
     pub busy_seconds: f64,
-    /// all waited for a packet in flight or for something within the base latency,
+    /// all waited while a packet was in flight,
     #[serde(default)]
     pub transit_seconds: f64,
+    /// all waited for something else within the base latency,
+    #[serde(default)]
+    pub short_gap_seconds: f64,
     /// or all were idle and time passed at the stock rate.
     #[serde(default)]
     pub paced_seconds: f64,
@@ -132,6 +135,7 @@ impl Report {
             skipped_seconds: seconds(record.skipped_ns),
             busy_seconds: seconds(record.busy_ns),
             transit_seconds: seconds(record.transit_ns),
+            short_gap_seconds: seconds(record.short_gap_ns),
             paced_seconds: seconds(record.paced_ns),
             exit_codes: members().filter_map(|member| Some((member.name.clone(), member.exit_code?))).collect(),
             retries,

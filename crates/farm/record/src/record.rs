@@ -62,9 +62,12 @@ pub struct Record {
     /// With the warps, these three make up the clock. Some member was computing,
     #[serde(default)]
     pub busy_ns: u64,
-    /// all waited for a packet in flight or for something within the base latency,
+    /// all waited while a packet was in flight,
     #[serde(default)]
     pub transit_ns: u64,
+    /// all waited for something else within the base latency,
+    #[serde(default)]
+    pub short_gap_ns: u64,
     /// or all were idle and time passed at the stock rate.
     #[serde(default)]
     pub paced_ns: u64,
@@ -259,6 +262,7 @@ impl Record {
         // Each stretch of time is counted by the part that had the token.
         self.busy_ns += other.busy_ns;
         self.transit_ns += other.transit_ns;
+        self.short_gap_ns += other.short_gap_ns;
         self.paced_ns += other.paced_ns;
         self.idle_ns = self.clock_ns.saturating_sub(self.busy_ns);
         self.declined.merge(other.declined);

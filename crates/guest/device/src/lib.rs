@@ -24,4 +24,4 @@ pub use message::*;
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
-pub use window::{Bell, ClusterPage, MAX_SLOTS, Passage, Tally, Terms, Window};
+pub use window::{Bell, ClusterPage, MAX_SLOTS, Passage, Tally, Terms, Window, reach_without_warp};

@@ -56,6 +56,12 @@ pub struct Terms {
     pub next_seq: u64,
 }
 
+/// The latest event that a cluster can come to with no warp, from this reading and with members that compute until then.
+#[inline]
+pub fn reach_without_warp(now_ns: u64, busy_until_ns: u64, base_ns: u64) -> u64 {
+    now_ns.max(busy_until_ns).saturating_add(base_ns)
+}
+
 /// What a window's members have counted, for the report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -64,6 +70,8 @@ pub struct Tally {
     pub warps: u64,
     /// How much of the cluster's progress was computing.
     pub busy_ns: u64,
+    /// How much more of it passed with no warp while a packet was on its way.
+    pub transit_ns: u64,
     /// Idle gaps that passed without a warp: while another member computed, while a packet was on its way, or as too short.
     pub busy_gaps: u64,
     pub transit_gaps: u64,
@@ -110,10 +118,11 @@ pub struct Window {
     lookahead_ns: Word,
     next_seq: Word,
     turns_left: Word,
-    /// Nonzero once a member has sent something that the agent has yet to pass on.
-    in_flight: Word,
+    /// Some packet is on its way until then. It serves only the tally, and outlasts the window.
+    flight_until_ns: Word,
     warps: Word,
     busy_ns: Word,
+    transit_ns: Word,
     gaps: [Word; 3],
     host_ns: [Word; 2],
     /// A bit for each slot that has had a turn.
@@ -136,7 +145,7 @@ impl Window {
         self.lookahead_ns.set(terms.lookahead_ns);
         self.next_seq.set(terms.next_seq);
         self.turns_left.set(MAX_TURNS);
-        let counts = [&self.in_flight, &self.warps, &self.busy_ns].into_iter();
+        let counts = [&self.warps, &self.busy_ns, &self.transit_ns].into_iter();
         counts.chain(&self.gaps).chain(&self.host_ns).chain(&self.ran).for_each(|word| word.set(0));
         self.due_ns.iter().zip(due_ns).for_each(|(word, due_ns)| word.set(due_ns));
     }
@@ -149,7 +158,18 @@ impl Window {
         let [busy_gaps, transit_gaps, short_gaps] = self.gaps.each_ref().map(Word::get);
         let [began_host_ns, ended_host_ns] = self.host_ns.each_ref().map(Word::get);
         let (now_ns, warps, busy_ns) = (self.front_ns.get(), self.warps.get(), self.busy_ns.get());
-        Tally { now_ns, warps, busy_ns, busy_gaps, transit_gaps, short_gaps, began_host_ns, ended_host_ns }
+        let transit_ns = self.transit_ns.get();
+        Tally { now_ns, warps, busy_ns, transit_ns, busy_gaps, transit_gaps, short_gaps, began_host_ns, ended_host_ns }
+    }
+
+    /// A packet is on its way until this time. Members say so too.
+    #[inline]
+    pub fn note_flight(&self, until_ns: u64) {
+        self.flight_until_ns.set(self.flight_until_ns.get().max(until_ns));
+    }
+
+    pub fn flight_until_ns(&self) -> u64 {
+        self.flight_until_ns.get()
     }
 
     /// Gives a member the turn.
@@ -204,7 +224,6 @@ impl Window {
     /// A member has sent something that only the agent can pass on. No warp may pass it, and the window ends before it arrives.
     #[inline]
     pub fn note_sent(&self, at_ns: u64) -> u64 {
-        self.in_flight.set(1);
         self.loan_until_ns.set(0);
         self.limit_ns.set(self.limit_ns().min(at_ns.saturating_add(self.lookahead_ns.get())));
         self.limit_ns()
@@ -226,8 +245,9 @@ impl Window {
 
     #[inline]
     fn needs_warp(&self, to_ns: u64) -> bool {
-        let lived_ns = self.front_ns.get().max(self.busy_until_ns.get());
-        to_ns > lived_ns.saturating_add(BASE_LATENCY_NS).max(self.covered_ns.get())
+        to_ns
+            > reach_without_warp(self.front_ns.get(), self.busy_until_ns.get(), BASE_LATENCY_NS)
+                .max(self.covered_ns.get())
     }
 
     fn may_warp(&self, to_ns: u64) -> bool {
@@ -269,13 +289,7 @@ pub struct ClusterPage {
 impl ClusterPage {
     /// Takes the cluster to an idle member's next event, if the window allows. A warp is logged before this returns.
     #[inline]
-    pub fn pass_to(
-        &self,
-        to_ns: u64,
-        is_arrival: bool,
-        others_due_ns: u64,
-        pause_ns: impl FnOnce() -> u64,
-    ) -> Option<Passage> {
+    pub fn pass_to(&self, to_ns: u64, others_due_ns: u64, pause_ns: impl FnOnce() -> u64) -> Option<Passage> {
         let window = &self.window;
         let from_ns = window.front_ns.get();
         if to_ns <= from_ns {
@@ -283,8 +297,9 @@ impl ClusterPage {
         }
         let busy_until_ns = window.busy_until_ns.get().clamp(from_ns, to_ns);
         let passage = if !window.needs_warp(to_ns) {
-            let in_flight = is_arrival || window.in_flight.get() != 0;
-            window.gaps[if busy_until_ns > from_ns { 0 } else { 2 - usize::from(in_flight) }].add(1);
+            let transit_ns = window.flight_until_ns().min(to_ns).saturating_sub(busy_until_ns);
+            window.transit_ns.add(transit_ns);
+            window.gaps[if busy_until_ns > from_ns { 0 } else { 2 - usize::from(transit_ns > 0) }].add(1);
             Passage::Lived
         } else if to_ns <= others_due_ns && window.may_warp(to_ns) {
             let nth = window.warps.get();

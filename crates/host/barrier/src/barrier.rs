@@ -4,7 +4,7 @@ use crate::{
     Config, Event, Lie, Local, Message, Packet, Position, Stats, Stop, Violation,
     message::Body,
     meter::{Meter, OpenPause},
-    protocol::{Protocol, Tuning},
+    protocol::{Protocol, Shares, Tuning},
     skew::Skew,
     window,
 };
@@ -150,11 +150,9 @@ impl Barrier {
         read_slot: impl Fn(usize) -> Option<WarpRecord>,
     ) -> Result<(), Lie> {
         window::check(terms, now_ns, tally.warps, read_slot, &mut self.loaned)?;
-        let mut busy_ns = tally.busy_ns;
+        let mut shares = Shares { busy_ns: tally.busy_ns, transit_ns: tally.transit_ns };
         let mut live_to = |protocol: &mut Protocol, to_ns: u64| {
-            let share_ns = busy_ns.min(to_ns - protocol.at.now_ns);
-            busy_ns -= share_ns;
-            protocol.ran(to_ns, share_ns);
+            protocol.ran(to_ns, shares.take(to_ns - protocol.at.now_ns));
         };
         for &record in &self.loaned {
             live_to(&mut self.protocol, record.from_ns);

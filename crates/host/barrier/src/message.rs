@@ -1,6 +1,6 @@
 //! What hosts send each other. Each pair needs one ordered, lossless stream.
 
-use crate::{Local, Packet, Stop, Warp};
+use crate::{Local, Packet, Stop, Warp, protocol::Shares};
 use serde::{Deserialize, Serialize};
 
 /// What one host has for another after a step. Its contents are the barrier's own.
@@ -50,8 +50,8 @@ pub(crate) struct Window {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Vote {
     pub now_ns: u64,
-    /// How much of its progress was computing.
-    pub busy_ns: u64,
+    /// Of its progress.
+    pub shares: Shares,
     pub local: Local,
     pub wishes: u64,
     /// With the host that each is for.

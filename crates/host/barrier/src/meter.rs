@@ -22,6 +22,7 @@ impl Meter {
     pub fn passed(&mut self, passed: Passed) {
         self.stats.busy_ns += passed.busy_ns;
         self.stats.transit_ns += passed.transit_ns;
+        self.stats.short_gap_ns += passed.short_gap_ns;
         self.stats.paced_ns += passed.paced_ns;
     }
 

@@ -37,8 +37,10 @@ impl Decline {
 pub struct Stats {
     /// The cluster time that passed while this host had the token, apart from warps: some member was computing,
     pub busy_ns: u64,
-    /// all waited for a packet in flight or for something within the base latency,
+    /// all waited while a packet was in flight,
     pub transit_ns: u64,
+    /// all waited for something else within the base latency,
+    pub short_gap_ns: u64,
     /// or all were idle and time passed at the stock rate.
     pub paced_ns: u64,
     /// How many idle spells met each reason.

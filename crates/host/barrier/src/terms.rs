@@ -52,6 +52,8 @@ pub struct Local {
     pub due_ns: u64,
     /// Some member is known to compute until then.
     pub busy_until_ns: u64,
+    /// Some packet is on its way until then. Only the statistics use it.
+    pub flight_until_ns: u64,
     /// An outside caller has input for a member. It needs a time, which only a host that [is awake](crate::Barrier::is_awake) can give.
     pub has_input: bool,
     /// A guest's disk flush is in flight.
@@ -69,6 +71,7 @@ impl Default for Local {
         Self {
             due_ns: NEVER,
             busy_until_ns: 0,
+            flight_until_ns: 0,
             has_input: false,
             flushing: false,
             held: false,

@@ -40,9 +40,13 @@ fn one_host_jumps_to_just_short_of_its_timer() {
 #[test]
 fn a_charge_and_a_short_gap_pass_at_once_with_no_warp() {
     let mut barrier = barrier(0, 1, true, 0);
-    barrier.step(0, Local { busy_until_ns: SECOND, ..sleeping_until(SECOND + BASE_LATENCY_NS) });
+    barrier.step(
+        0,
+        Local { busy_until_ns: SECOND, flight_until_ns: SECOND + 7, ..sleeping_until(SECOND + BASE_LATENCY_NS) },
+    );
     assert_eq!(barrier.position(), Position { now_ns: SECOND + BASE_LATENCY_NS, ..Position::default() });
-    assert_eq!((barrier.stats().busy_ns, barrier.stats().transit_ns), (SECOND, BASE_LATENCY_NS));
+    let stats = barrier.stats();
+    assert_eq!((stats.busy_ns, stats.transit_ns, stats.short_gap_ns), (SECOND, 7, BASE_LATENCY_NS - 7));
 }
 
 #[test]
@@ -193,7 +197,8 @@ fn a_warp_to_another_host_takes_one_message_and_is_timed_across_clocks() {
     assert_eq!(ring.late, 0);
     let pauses = &ring.barriers[1].stats().cross_host_pauses;
     assert!((HOP_NS..HOP_NS * 5 / 4).contains(&pauses.quantile_ns(0.01)) && pauses.quantile_ns(0.99) < HOP_NS * 5 / 4);
-    let transit_ns: u64 = ring.barriers.iter().map(|barrier| barrier.stats().transit_ns).sum();
+    let transit_ns: u64 =
+        ring.barriers.iter().map(|barrier| barrier.stats()).map(|it| it.transit_ns + it.short_gap_ns).sum();
     assert_eq!(ring.latest().offset_ns + transit_ns, ring.latest().now_ns);
 }
 

@@ -10,7 +10,7 @@ use crate::{
     vfs::tree::durability,
 };
 use lockstep_device::{Delivery, ToGuest, decode};
-use lockstep_platform::turn::device;
+use lockstep_platform::turn::{cluster_page, device};
 
 struct Entry {
     at_ns: u64,
@@ -137,6 +137,7 @@ pub(super) fn receive_due_packets() {
     while let Some(Entry { rank: from, is_ack, bytes, .. }) = next_due() {
         // An acknowledgement that wakes nobody must arrive when the agent says that it does.
         let delay_ns = if is_ack { 0 } else { Jitter::draw_ns(from) };
+        cluster_page().window.note_flight(clock::now() + delay_ns);
         INBOX.jitter.borrow_mut().hold(from, clock::now() + delay_ns, bytes);
     }
     let next_landed = || INBOX.jitter.borrow_mut().release(clock::now());

@@ -79,6 +79,7 @@ fn end_turn_now() {
 
 /// Sends an IP packet to the member with this index.
 pub fn send_packet(to: u16, bytes: &[u8]) {
+    cluster_page().window.note_flight(clock::now() + lockstep_device::BASE_LATENCY_NS);
     send_in_flight(&FromGuest::Packet { to, sent_ns: clock::now(), bytes });
 }
 

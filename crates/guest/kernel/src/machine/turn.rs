@@ -178,7 +178,7 @@ impl<'a> Turn<'a> {
         };
         let pause_ns =
             || self.woke_host_ns.unwrap_or_else(meter::restart).saturating_sub(idle_host_ns.unwrap_or(NEVER));
-        let Some(passage) = page.pass_to(due_ns, arrival_ns < timer_ns, self.others_due_ns, pause_ns) else {
+        let Some(passage) = page.pass_to(due_ns, self.others_due_ns, pause_ns) else {
             return Some((due_ns, 0));
         };
         self.status.warps += u64::from(passage == Passage::Warped);

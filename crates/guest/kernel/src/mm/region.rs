@@ -5,6 +5,7 @@ use crate::{file::OpenFile, prelude::*};
 use alloc::collections::BTreeSet;
 use core::ops::Range;
 use linux_raw_sys::general::PROT_WRITE;
+use rangemap::RangeSet;
 
 /// Where a mapping's pages come from.
 #[derive(Clone)]
@@ -101,6 +102,8 @@ impl Region {
 #[derive(Clone, Default)]
 pub(super) struct Regions {
     by_start: BTreeMap<usize, Region>,
+    /// Their addresses, with neighbours joined, so that thousands of threads' stacks are one step in a search for room.
+    taken: RangeSet<usize>,
     /// The address of each extent that is mapped, and of some that were. It spares most searches for one.
     extents: BTreeSet<usize>,
 }
@@ -148,11 +151,11 @@ impl Regions {
     /// The highest place for `len` bytes inside `bounds`.
     pub fn find_gap(&self, len: usize, bounds: Range<usize>) -> Option<usize> {
         let mut top = bounds.end;
-        for region in self.by_start.range(..bounds.end).map(|(_, region)| region).rev() {
-            if top.saturating_sub(region.end) >= len {
+        for run in self.taken.iter().rev().skip_while(|run| run.start >= bounds.end) {
+            if top.saturating_sub(run.end) >= len {
                 break;
             }
-            top = region.start;
+            top = run.start;
         }
         top.checked_sub(len).filter(|&start| start >= bounds.start)
     }
@@ -172,11 +175,17 @@ impl Regions {
                 self.by_start.insert(range.end, region.clipped(&(range.end..usize::MAX)));
             }
         }
+        if !removed.is_empty() && !range.is_empty() {
+            self.taken.remove(range.clone());
+        }
         removed
     }
 
     /// Records a region in a range that is free.
     pub fn insert(&mut self, mut region: Region) {
+        if region.bytes() > 0 {
+            self.taken.insert(region.start..region.end);
+        }
         if self.extents.len() > 2 * self.count() {
             self.extents = self.iter().filter_map(Region::extent).map(|extent| Rc::as_ptr(extent).addr()).collect();
         }

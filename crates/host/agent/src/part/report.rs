@@ -31,6 +31,7 @@ impl PartRunner {
         record.real_time.hosts = 1;
         record.busy_ns += stats.busy_ns;
         record.transit_ns += stats.transit_ns;
+        record.short_gap_ns += stats.short_gap_ns;
         record.paced_ns += stats.paced_ns;
         record.idle_ns = record.clock_ns - record.busy_ns;
         record.declined.merge(stats.declined);

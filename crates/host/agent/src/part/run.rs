@@ -61,7 +61,9 @@ impl PartRunner {
 
     /// What the barrier needs to know of this part's members.
     fn local(&mut self) -> Local {
+        self.page.window.note_flight(self.world.flight_until_ns());
         let mut local = Local {
+            flight_until_ns: self.page.window.flight_until_ns(),
             due_ns: self
                 .world
                 .own_deadline_ns()

@@ -1,11 +1,11 @@
 //! What the host with the token does: it lets time pass, warps, calls stops and grants windows.
 
-use super::{Outcome, Protocol, Role, require};
+use super::{Outcome, Protocol, Role, Shares, require};
 use crate::{
     Decline, Event, Packet, Violation, Warp,
     message::{Body, Grant, News, Standing, Token, Vote, Window},
 };
-use lockstep_device::NEVER;
+use lockstep_device::{NEVER, reach_without_warp};
 use std::mem;
 
 impl Standing {
@@ -39,7 +39,7 @@ impl Protocol {
         require(vote.packets.iter().all(|(host, _)| *host < token.hosts.len()), "a packet for no host")?;
         self.packets.extend(vote.packets);
         self.asks.extend(vote.asks);
-        self.ran(vote.now_ns, vote.busy_ns);
+        self.ran(vote.now_ns, vote.shares);
         Ok(())
     }
 
@@ -112,46 +112,56 @@ impl Protocol {
         token.hosts.iter().map(|host| self.due_ns(host)).fold(NEVER, u64::min)
     }
 
+    fn reach_ns(&self, token: &Token) -> u64 {
+        reach_without_warp(self.at.now_ns, token.busy_until_ns(), self.tuning.base_ns)
+    }
+
+    /// Until when some packet is on its way, within a host or between two.
+    fn flight_until_ns(&self, token: &Token) -> u64 {
+        let reach_ns = self.reach_ns(token);
+        let between = token.hosts.iter().map(|host| host.arrival_ns).filter(|arrival_ns| *arrival_ns <= reach_ns);
+        between.chain(token.hosts.iter().map(|host| host.local.flight_until_ns)).fold(0, u64::max)
+    }
+
     /// Takes the reading toward the next event: at the stock rate, by a warp, or through a gap that needs none.
     fn pass_time(&mut self, token: &Token) -> Outcome {
         let (now_ns, busy_until_ns) = (self.at.now_ns, token.busy_until_ns());
         let mut target_ns = self.earliest_ns(token).min(token.next_stop_ns());
         let obstacle = token.hosts.iter().find_map(|host| host.local.obstacle());
+        let (reach_ns, flight_until_ns) = (self.reach_ns(token), self.flight_until_ns(token));
         let mut outcome = Outcome::default();
         if obstacle.is_some() || !self.warps {
             // A burst has had its real time already, so its charge need not wait for more.
             let most_ns = target_ns.max(busy_until_ns).max(now_ns).saturating_add(self.tuning.catch_up_ns);
             let pace_ns = self.pace.map_or(now_ns, |(pace_ns, _)| pace_ns.clamp(now_ns, most_ns));
             self.pace = Some((pace_ns, target_ns));
-            outcome.declined =
-                obstacle.filter(|_| target_ns > now_ns.max(busy_until_ns).saturating_add(self.tuning.base_ns));
+            outcome.declined = obstacle.filter(|_| target_ns > reach_ns);
             target_ns = target_ns.min(pace_ns);
         } else {
             self.pace = None;
             if target_ns == NEVER {
                 return outcome;
             }
-            self.ran(busy_until_ns.min(target_ns), NEVER);
+            self.ran(busy_until_ns.min(target_ns), Shares { busy_ns: NEVER, transit_ns: 0 });
             let from_ns = self.at.now_ns;
-            if target_ns.saturating_sub(from_ns) > self.tuning.base_ns {
+            if target_ns > reach_ns {
                 // A host that is awake is due no later than the reading, so every vote is in.
                 outcome.warped = self.apply(Warp { seq: self.at.seq + 1, from_ns, to_ns: target_ns - 1 });
             } else if target_ns > now_ns {
-                let in_flight =
-                    token.hosts.iter().any(|host| host.arrival_ns <= from_ns.saturating_add(self.tuning.base_ns));
-                let reason = if in_flight { Decline::Message } else { Decline::Short };
+                let reason = if flight_until_ns > from_ns { Decline::Message } else { Decline::Short };
                 outcome.declined = Some(if from_ns > now_ns { Decline::Busy } else { reason });
             }
         }
-        self.ran(target_ns, busy_until_ns.saturating_sub(self.at.now_ns));
+        let [busy_ns, transit_ns] =
+            [busy_until_ns, flight_until_ns].map(|until_ns| until_ns.saturating_sub(self.at.now_ns));
+        self.ran(target_ns, Shares { busy_ns, transit_ns });
         outcome
     }
 
     /// Lets each host do what nothing can still reach. Returns the host where the token is of more use, if there is one.
     fn open_windows(&mut self, token: &mut Token) -> Option<usize> {
         let bound_ns = token.next_stop_ns().min(self.pace.map_or(NEVER, |(pace_ns, _)| pace_ns));
-        let lived_ns = self.at.now_ns.max(token.busy_until_ns()).saturating_add(self.tuning.base_ns);
-        let covered_ns = if self.pace.is_some() { bound_ns } else { lived_ns };
+        let covered_ns = if self.pace.is_some() { bound_ns } else { self.reach_ns(token) };
         let limit_ns = self.earliest_ns(token).saturating_add(self.lookahead_ns).min(bound_ns);
         let is_due = |host: &usize| {
             let (standing, due_ns) = (&token.hosts[*host], self.due_ns(&token.hosts[*host]));

@@ -14,7 +14,8 @@ use crate::{
     Config, Decline, Event, Local, Packet, Position, Stop, Violation, Warp,
     message::{Body, Grant, News, Standing, Token, Vote, Window},
 };
-use lockstep_device::{BASE_LATENCY_NS, NEVER, Terms};
+use lockstep_device::{BASE_LATENCY_NS, NEVER, Terms, reach_without_warp};
+use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, mem};
 
 /// The protocol's distances. The model check shrinks them.
@@ -39,7 +40,25 @@ impl Default for Tuning {
 pub(crate) struct Passed {
     pub busy_ns: u64,
     pub transit_ns: u64,
+    pub short_gap_ns: u64,
     pub paced_ns: u64,
+}
+
+/// Of a stretch of time that passed with no warp, how much was computing, and how much more was a packet's flight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Shares {
+    pub busy_ns: u64,
+    pub transit_ns: u64,
+}
+
+impl Shares {
+    /// Takes out as much as fits in a stretch of this length.
+    pub fn take(&mut self, length_ns: u64) -> Self {
+        let busy_ns = self.busy_ns.min(length_ns);
+        let transit_ns = self.transit_ns.min(length_ns - busy_ns);
+        *self = Self { busy_ns: self.busy_ns - busy_ns, transit_ns: self.transit_ns - transit_ns };
+        Self { busy_ns, transit_ns }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,10 +70,10 @@ pub(crate) struct Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
     Holder(Token),
-    /// It has a grant from this host, and has computed this much under it.
+    /// It has a grant from this host, and time has passed in these ways under it.
     Awake {
         holder: usize,
-        busy_ns: u64,
+        shares: Shares,
     },
     /// It has voted this, and may have wished since.
     Bound {
@@ -124,7 +143,7 @@ impl Protocol {
             tuning,
             lookahead_ns,
             at: start,
-            role: if host == 0 { Role::Holder(token) } else { Role::Awake { holder: 0, busy_ns: 0 } },
+            role: if host == 0 { Role::Holder(token) } else { Role::Awake { holder: 0, shares: Shares::default() } },
             local,
             window: Window::default(),
             loan_until_ns: 0,
@@ -156,10 +175,10 @@ impl Protocol {
         match mem::replace(&mut self.role, Role::Bound { vote: local, has_wished: false }) {
             Role::Holder(token) => return self.decide(token),
             awake @ Role::Awake { .. } if self.terms_of_window().is_some() => self.role = awake,
-            Role::Awake { holder, busy_ns } => {
+            Role::Awake { holder, shares } => {
                 let (now_ns, wishes) = (self.at.now_ns, self.wishes[self.me]);
                 let (packets, asks) = (mem::take(&mut self.packets), mem::take(&mut self.asks));
-                self.outgoing.push_back((holder, Body::Vote(Vote { now_ns, busy_ns, local, wishes, packets, asks })));
+                self.outgoing.push_back((holder, Body::Vote(Vote { now_ns, shares, local, wishes, packets, asks })));
             }
             Role::Bound { vote, has_wished } => {
                 let wishes = !has_wished && (local != vote || local.has_input || !self.asks.is_empty());
@@ -186,7 +205,7 @@ impl Protocol {
 
     fn terms_of_window(&self) -> Option<Terms> {
         let Local { due_ns, busy_until_ns, paused, .. } = self.local;
-        let lived_ns = self.at.now_ns.max(busy_until_ns).saturating_add(self.tuning.base_ns);
+        let lived_ns = reach_without_warp(self.at.now_ns, busy_until_ns, self.tuning.base_ns);
         let (limit_ns, covered_ns) = (self.window.limit_ns, self.window.covered_ns.max(lived_ns));
         let (now_ns, loan_until_ns, lookahead_ns) = (self.at.now_ns, self.loan_until_ns, self.lookahead_ns);
         let terms = Terms {
@@ -216,17 +235,22 @@ impl Protocol {
         Some((target_ns - pace_ns).saturating_add(1))
     }
 
-    /// Members have lived up to `now_ns`, and computed for `busy_ns` of the way.
-    pub fn ran(&mut self, now_ns: u64, busy_ns: u64) {
+    /// Members have lived up to `now_ns`.
+    pub fn ran(&mut self, now_ns: u64, mut shares: Shares) {
         let passed_ns = now_ns.saturating_sub(self.at.now_ns);
-        let busy_ns = busy_ns.min(passed_ns);
+        let Shares { busy_ns, transit_ns } = shares.take(passed_ns);
         self.at.now_ns += passed_ns;
-        if let Role::Awake { busy_ns: total_ns, .. } = &mut self.role {
-            *total_ns += busy_ns;
+        if let Role::Awake { shares: total, .. } = &mut self.role {
+            total.busy_ns += busy_ns;
+            total.transit_ns += transit_ns;
+            return;
+        }
+        self.passed.busy_ns += busy_ns;
+        if self.pace.is_some() {
+            self.passed.paced_ns += passed_ns - busy_ns;
         } else {
-            self.passed.busy_ns += busy_ns;
-            *if self.pace.is_some() { &mut self.passed.paced_ns } else { &mut self.passed.transit_ns } +=
-                passed_ns - busy_ns;
+            self.passed.transit_ns += transit_ns;
+            self.passed.short_gap_ns += passed_ns - busy_ns - transit_ns;
         }
     }
 
@@ -265,7 +289,7 @@ impl Protocol {
                 self.catch_up(news)?;
                 require(stops.iter().all(|stop| stop.at_ns == self.at.now_ns), "a stop away from the reading")?;
                 self.events.extend(stops.into_iter().map(Event::Stopped));
-                (self.role, self.window) = (Role::Awake { holder: from, busy_ns: 0 }, window);
+                (self.role, self.window) = (Role::Awake { holder: from, shares: Shares::default() }, window);
             }
             Body::Token(news, token) => {
                 self.catch_up(news)?;

@@ -106,6 +106,11 @@ impl World {
         Some(deaf.map(|member| member.last_arrival_ns).fold(self.last_ack_ns, u64::max)).filter(|ns| *ns > now_ns)
     }
 
+    /// The latest arrival of the packets that members here have been given.
+    pub fn flight_until_ns(&self) -> u64 {
+        self.members.iter().map(|member| member.last_arrival_ns).fold(0, u64::max)
+    }
+
     /// The next reading at which the schedule needs a stop.
     pub fn next_tick_ns(&self) -> u64 {
         let next_fault_ns = self.faults.front().map(|fault| fault.at_ns);

@@ -290,7 +290,7 @@ impl World {
         let agrees = host.protocol.at.now_ns == stop.at_ns && host.logged == self.warps.len();
         self.require(agrees && self.stops[nth] == stop, "hosts disagree at a stop");
         let passed = self.hosts.iter().map(|host| host.protocol.passed);
-        let passed_ns: u64 = passed.map(|it| it.busy_ns + it.transit_ns + it.paced_ns).sum();
+        let passed_ns: u64 = passed.map(|it| it.busy_ns + it.transit_ns + it.short_gap_ns + it.paced_ns).sum();
         self.require(passed_ns + self.hosts[at].protocol.at.offset_ns == stop.at_ns, "time was counted wrongly");
         let host = &mut self.hosts[at];
         (host.stops_seen, host.stirred) = (nth + 1, true);
@@ -313,7 +313,7 @@ impl World {
         let (host, budget) = (&mut self.hosts[at], &mut self.scenario.budget);
         let (terms, now_ns) = (host.protocol.terms().expect("only a host with terms runs"), host.due_ns());
         let knows = host.logged == self.warps.len();
-        host.protocol.ran(now_ns + 1, 1);
+        host.protocol.ran(now_ns + 1, crate::protocol::Shares { busy_ns: 1, transit_ns: 0 });
         host.front_ns = host.front_ns.max(now_ns + 1);
         let arrived = host.arrivals_ns.iter().position(|arrival_ns| *arrival_ns == now_ns);
         if let Some(place) = arrived.filter(|_| host.timer_ns != now_ns) {
