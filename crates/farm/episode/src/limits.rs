@@ -22,6 +22,8 @@ pub const MAX_DURATION_NS: u64 = 3650 * 86_400 * 1_000_000_000;
 pub const MAX_DATE_NS: u64 = 7_258_118_400 * 1_000_000_000;
 /// The most that a `throttle` slows a CPU.
 pub const MAX_THROTTLE: f64 = 1000.0;
+/// The most `cpus`.
+pub const MAX_CPUS: u16 = 64;
 /// The least `memory`.
 pub const MIN_MEMORY_BYTES: u64 = 4 << 20;
 /// The most `memory`, `disk` or `output`.

@@ -140,6 +140,9 @@ pub struct Member {
     pub files: Vec<GuestFile>,
     /// Guest paths of files or folders to collect when the episode ends.
     pub results: Vec<String>,
+    /// How many CPUs it has.
+    #[serde(default = "one_cpu")]
+    pub cpus: u16,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     /// The most output that is kept, both streams together.
@@ -153,6 +156,10 @@ pub struct Member {
     pub may_crash: bool,
     /// Trace its system calls.
     pub strace: bool,
+}
+
+fn one_cpu() -> u16 {
+    1
 }
 
 /// A file or folder that a member sees at `path`.
@@ -223,6 +230,7 @@ impl Member {
             image: None,
             files: Vec::new(),
             results: Vec::new(),
+            cpus: one_cpu(),
             memory_bytes: limits::DEFAULT_MEMORY_BYTES,
             disk_bytes: limits::DEFAULT_DISK_BYTES,
             output_bytes: limits::DEFAULT_OUTPUT_BYTES,

@@ -150,6 +150,13 @@ impl Episode {
         member.working_dir.iter().filter(|path| *path != "/").try_for_each(|path| check_path("working_dir", path))?;
         member.results.iter().try_for_each(|path| check_path("results", path))?;
         member.files.iter().try_for_each(|file| check_path("files", &file.path))?;
+        let cpus = member.cpus;
+        require!(
+            (1..=MAX_CPUS).contains(&cpus),
+            "cpus",
+            "`cpus` cannot be {cpus}",
+            "use a number from 1 to {MAX_CPUS}"
+        );
         let caps = [
             ("memory", member.memory_bytes, MIN_MEMORY_BYTES),
             ("disk", member.disk_bytes, 0),

@@ -1,6 +1,6 @@
 //! The CPU that guests are offered. `cpuid` traps, and gets the same answers on every host of one vendor.
 //!
-//! It is one core of x86-64-v3 with the AES, SHA and ADX instructions. It has no `rdrand`, `rdseed` or `rdpid`, whose
+//! Each is one core of x86-64-v3 with the AES, SHA and ADX instructions. It has no `rdrand`, `rdseed` or `rdpid`, whose
 //! results a replay could not repeat.
 
 use core::arch::x86_64::__cpuid_count;
@@ -72,23 +72,34 @@ impl Cpu {
         BASELINE.split(' ').chain(offered.map(|&(.., name)| name))
     }
 
-    /// What `cpuid` leaves in `eax`, `ebx`, `ecx` and `edx`.
-    pub fn answer(&self, leaf: u32, subleaf: u32) -> [u32; 4] {
+    /// What `cpuid` leaves in `eax`, `ebx`, `ecx` and `edx`, on the core numbered `own` of `count`.
+    pub fn answer(&self, leaf: u32, subleaf: u32, own: u32, count: u32) -> [u32; 4] {
         let word = |bytes: &[u8], nth: usize| u32::from_le_bytes(bytes.as_chunks().0[nth]);
         let named = |last_leaf| [last_leaf, word(&self.vendor, 0), word(&self.vendor, 2), word(&self.vendor, 1)];
         // Programs tune themselves by model: these are Broadwell and Milan.
         let model = if &self.vendor == b"GenuineIntel" { 0x0004_06f1 } else { 0x00a0_0f11 };
         match (leaf, subleaf) {
             (0, _) => named(0xd),
-            (1, _) => [model, 0x0001_0800, self.features[0], BASELINE_EDX[0]],
+            (1, _) => [
+                model,
+                own << 24 | count << 16 | 0x0800,
+                self.features[0],
+                BASELINE_EDX[0] | u32::from(count > 1) << 28,
+            ],
             // It says to ask leaf 4 about caches.
             (2, _) => [0xff01, 0, 0, 0],
             (4 | 0x8000_001d, 0..4) => {
                 let [level, kind, ways, sets] = CACHES[subleaf as usize];
-                [0x100 | level << 5 | kind, (ways - 1) << 22 | 63, sets - 1, 0]
+                [
+                    if leaf == 4 { (count - 1) << 26 } else { 0 } | 0x100 | level << 5 | kind,
+                    (ways - 1) << 22 | 63,
+                    sets - 1,
+                    0,
+                ]
             }
             (7, 0) => [0, self.features[1] | ERMS, 0, 0],
-            (0xb, 0..2) => [0, 1, (subleaf + 1) << 8 | subleaf, 0],
+            (0xb, 0) => [0, 1, 0x100, own],
+            (0xb, 1) => [count.next_power_of_two().ilog2(), count, 0x201, own],
             (0xd, 0) => [0b111, XSAVE_BYTES, XSAVE_BYTES, 0],
             (0xd, 2) => [256, 576, 0, 0],
             (0x8000_0000, _) => named(0x8000_001e),
@@ -101,7 +112,8 @@ impl Cpu {
             (0x8000_0006, _) => [0, 0, 0x0200_6140, 0x0100_8140],
             // The time-stamp counter's rate is constant.
             (0x8000_0007, _) => [0, 0, 0, 1 << 8],
-            (0x8000_0008, _) => [0x3030, 0, 0, 0],
+            (0x8000_0008, _) => [0x3030, 0, count - 1, 0],
+            (0x8000_001e, _) => [own, own, 0, 0],
             _ => [0; 4],
         }
     }

@@ -248,6 +248,8 @@ pub struct Boot {
     pub true_epoch_ns: u64,
     pub entropy: [u8; 32],
     pub cpu: Cpu,
+    /// How many it has, from 1 to 64.
+    pub cpus: u16,
     /// The base is the host's own system folders, and not an image.
     pub host_base: bool,
     pub memory_bytes: u64,

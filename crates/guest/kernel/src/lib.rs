@@ -1,4 +1,4 @@
-//! The guest kernel: Linux's system calls for one CPU, on green threads.
+//! The guest kernel: Linux's system calls, on green threads of which one runs at a time.
 //!
 //! Only one piece of kernel code runs at a time, and it is never interrupted, so state lives in
 //! `Rc`s, `RefCell`s and `Global` statics. A call that must wait simply blocks its task. **Hold no

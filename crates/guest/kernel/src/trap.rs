@@ -121,7 +121,7 @@ fn counter_instruction_bytes(fault: &Fault, rip: u64) -> Option<usize> {
 fn read_counter(registers: &mut Registers, len: usize) {
     registers.rip += len as u64;
     if len == RDTSCP.len() {
-        registers.rcx = 0;
+        registers.rcx = sched::cpu_of(&sched::current()).into();
     }
     let cycles = clock::now() - clock::boot_ns();
     (registers.rax, registers.rdx) = (cycles & 0xffff_ffff, cycles >> 32);

@@ -116,6 +116,9 @@ pub struct MemberTable {
     /// Guest paths of files or folders to collect when the episode ends.
     #[serde(default)]
     pub results: Vec<String>,
+    /// How many CPUs it has. Default: 1.
+    #[schemars(range(min = 1, max = 64))]
+    pub cpus: Option<u16>,
     /// A cap on its memory. Default: 1GiB.
     pub memory: Option<Size>,
     /// A cap on what it writes to its disk. Default: 4GiB.

@@ -47,6 +47,7 @@ impl Keys {
         let files: toml::Table = member.files.iter().map(|file| (file.path.clone(), location(&file.source))).collect();
         self.set_if(!files.is_empty(), "files", files);
         self.set_if(!member.results.is_empty(), "results", member.results.clone());
+        self.set_if(member.cpus != default.cpus, "cpus", i64::from(member.cpus));
         self.set_if(member.memory_bytes != default.memory_bytes, "memory", format_size(member.memory_bytes));
         self.set_if(member.disk_bytes != default.disk_bytes, "disk", format_size(member.disk_bytes));
         self.set_if(member.output_bytes != default.output_bytes, "output", format_size(member.output_bytes));

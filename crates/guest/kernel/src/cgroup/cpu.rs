@@ -3,7 +3,7 @@
 use super::{Cgroup, Controllers};
 use crate::{
     prelude::*,
-    sched::{self, Task, Timer, clock},
+    sched::{self, CpuSet, Task, Timer, clock},
 };
 use smallvec::SmallVec;
 
@@ -119,14 +119,14 @@ fn weighed_ancestry(group: &Cgroup) -> impl Iterator<Item = &Cgroup> {
 /// Groups, from a thread's own up to the one in which it competes.
 type Path<'a> = SmallVec<[&'a Cgroup; 6]>;
 
-/// The place in a queue of the thread to run next. From the root down, the choice falls on whichever has had least:
+/// Of some threads and their places in a queue, the place of the one to run next. From the root down, the choice falls on whichever has had least:
 /// one of a group's children, or its own threads. Of equals, it is the one that has waited longest.
-pub fn most_deserving(queue: &VecDeque<Rc<Task>>) -> usize {
-    let groups: SmallVec<[_; 8]> = queue.iter().map(|task| group_of(task)).collect();
+pub fn most_deserving<'a>(threads: impl Iterator<Item = (usize, &'a Rc<Task>)>) -> Option<usize> {
+    let groups: SmallVec<[_; 8]> = threads.map(|(at, task)| (at, group_of(task))).collect();
     let mut rivals: SmallVec<[(usize, Path); 8]> =
-        groups.iter().map(|group| weighed_ancestry(group).collect()).enumerate().collect();
+        groups.iter().map(|(at, group)| (*at, weighed_ancestry(group).collect())).collect();
     loop {
-        let level = rivals.iter_mut().filter_map(|(_, path)| path.pop()).last().expect("all are in one group");
+        let level = rivals.iter_mut().filter_map(|(_, path)| path.pop()).last()?;
         let standing = &level.cpu.standing;
         let had_ns = |path: &[&Cgroup]| {
             let had_ns = path.last().map_or(&standing.of_threads_ns, |child| &child.cpu.standing.of_group_ns);
@@ -137,12 +137,17 @@ pub fn most_deserving(queue: &VecDeque<Rc<Task>>) -> usize {
         let (least_ns, at, child) = least.expect("the queue is not empty");
         standing.floor_ns.set(least_ns);
         standing.threads.set(rivals.iter().filter(|(_, path)| path.is_empty()).count() as u64);
-        let Some(child) = child else { return at };
+        let Some(child) = child else { return Some(at) };
         rivals.retain(|(_, path)| path.last().is_some_and(|other| core::ptr::eq(*other, child)));
     }
 }
 
 impl Cgroup {
+    /// The CPUs that its threads may have.
+    pub fn effective_cpus(&self) -> CpuSet {
+        self.cpuset.cpus.get().within(self.parent.as_ref().map_or_else(sched::all_cpus, |it| it.effective_cpus()))
+    }
+
     pub fn cpu_counts(&self) -> Counts {
         let counts = self.cpu.counts.get();
         if self.is_root() { Counts { used_ns: sched::cpu_ns() - USED_AT_BOOT_NS.get(), ..counts } } else { counts }

@@ -56,11 +56,11 @@ pub struct Cgroup {
     devices: devices::Filters,
 }
 
-/// Whether the one CPU and the one memory node are named. If not they are inherited, which comes to the same.
+/// The CPUs and the memory nodes that are named. With none, they are inherited. There is one node.
 #[derive(Default)]
 pub struct Cpuset {
-    pub names_cpu: Cell<bool>,
-    pub names_node: Cell<bool>,
+    pub cpus: Cell<sched::CpuSet>,
+    pub nodes: Cell<sched::CpuSet>,
 }
 
 #[derive(Default)]
@@ -194,8 +194,8 @@ impl Cgroup {
 
     fn forget_settings(self: &Rc<Self>, controllers: Controllers) {
         if controllers.contains(Controllers::CPUSET) {
-            self.cpuset.names_cpu.take();
-            self.cpuset.names_node.take();
+            self.cpuset.cpus.take();
+            self.cpuset.nodes.take();
         }
         if controllers.contains(Controllers::CPU) {
             self.forget_cpu_settings();

@@ -6,6 +6,7 @@ use crate::{
     machine, ns,
     prelude::*,
     process::{self, State},
+    sched::{CpuSet, all_cpus},
     vfs::{
         FileSystem, Options, Storage, Volume,
         generated::{Changes, Generator, Text, name_of},
@@ -134,11 +135,12 @@ static CONTROLS: &[Control] = &[
         group.set_cpu_settings(cpu::Settings { weight: parse_number(text, 1..=10_000)?, ..group.cpu.settings() });
         Ok(())
     }),
-    Control::new("cpuset.cpus", CPUSET, |group| line(if group.cpuset.names_cpu.get() { "0" } else { "" }))
-        .set_by(|group, text| parse_set(text, Errno::ERANGE).map(|named| group.cpuset.names_cpu.set(named))),
-    Control::new("cpuset.cpus.effective", CPUSET, |_| line(0)).also_in_root(),
-    Control::new("cpuset.mems", CPUSET, |group| line(if group.cpuset.names_node.get() { "0" } else { "" }))
-        .set_by(|group, text| parse_set(text, Errno::EINVAL).map(|named| group.cpuset.names_node.set(named))),
+    Control::new("cpuset.cpus", CPUSET, |group| line(group.cpuset.cpus.get()))
+        .set_by(|group, text| CpuSet::parse(text, all_cpus(), Errno::ERANGE).map(|set| group.cpuset.cpus.set(set))),
+    Control::new("cpuset.cpus.effective", CPUSET, |group| line(group.effective_cpus())).also_in_root(),
+    Control::new("cpuset.mems", CPUSET, |group| line(group.cpuset.nodes.get())).set_by(|group, text| {
+        CpuSet::parse(text, CpuSet::first(1), Errno::EINVAL).map(|set| group.cpuset.nodes.set(set))
+    }),
     Control::new("cpuset.mems.effective", CPUSET, |_| line(0)).also_in_root(),
     // It has a line for each block device, and a guest has none.
     Control::new("io.stat", Controllers::IO, |_| String::new()).also_in_root(),
@@ -262,16 +264,6 @@ fn parse_limit(text: &str, parse: impl Fn(&str) -> Result<u64>) -> Result<Option
 fn parse_size(text: &str) -> Result<Option<u64>> {
     let bytes = parse_limit(text, |text| super::tmp::parse_amount(text).ok_or(Errno::EINVAL))?;
     Ok(bytes.map(|bytes| bytes / PAGE as u64 * PAGE as u64).filter(|&bytes| bytes <= i64::MAX as u64 - PAGE as u64))
-}
-
-/// Whether a list of CPUs or memory nodes names the only one.
-fn parse_set(text: &str, if_absent: Errno) -> Result<bool> {
-    let mut numbers = text.split([',', '-']).filter(|_| !text.is_empty());
-    numbers.try_fold(false, |_, number| match number.parse::<u32>() {
-        Ok(0) => Ok(true),
-        Ok(_) => Err(if_absent),
-        Err(_) => Err(Errno::EINVAL),
-    })
 }
 
 fn set_quota(group: &Group, text: &str) -> Result<()> {

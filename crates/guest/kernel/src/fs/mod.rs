@@ -3,6 +3,7 @@
 
 mod boot;
 mod cgroup;
+mod cpus;
 pub mod dev;
 mod devpts;
 mod disk;

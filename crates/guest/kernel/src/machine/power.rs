@@ -43,6 +43,7 @@ pub(super) fn switch_on(boot: Boot) {
     sched::dice::reseed();
     clock::boot(boot.epoch_ns);
     sched::start_charging(boot.free_computing, boot.is_spread);
+    sched::set_cpu_count(boot.cpus.into());
     set_branch(&boot.branch);
     BOOT.replace(Some(Rc::new(boot)));
     IS_ON.set(true);

@@ -4,7 +4,7 @@
 //! only while there is none. So nothing here shows where a turn ended.
 
 use super::{
-    NEVER, Task, TaskKind,
+    CpuSet, NEVER, Task, TaskKind,
     account::{self, Account},
     burst, charge, clock,
     dice::{self, Draw},
@@ -27,12 +27,13 @@ pub const LONG_CHARGE_NS: u64 = 100_000;
 /// A thread's hold on one CPU.
 struct Slice {
     task: Rc<Task>,
+    cpu: u32,
     began_ns: u64,
     end_ns: u64,
 }
 
 struct Cpus {
-    count: Cell<usize>,
+    all: Cell<CpuSet>,
     services: RefCell<VecDeque<Rc<Task>>>,
     queue: RefCell<Queue>,
     slices: RefCell<Vec<Slice>>,
@@ -52,7 +53,7 @@ struct Cpus {
 }
 
 static CPUS: Global<Cpus> = Global::new(Cpus {
-    count: Cell::new(1),
+    all: Cell::new(CpuSet::first(1)),
     services: RefCell::new(VecDeque::new()),
     queue: RefCell::new(Queue::EMPTY),
     slices: RefCell::new(Vec::new()),
@@ -88,6 +89,34 @@ pub fn current() -> Rc<Task> {
 
 pub(super) fn is_current(task: &Task) -> bool {
     CPUS.current.borrow().as_deref().is_some_and(|current| core::ptr::eq(current, task))
+}
+
+/// Call it while no thread has a CPU.
+pub fn set_cpu_count(count: u32) {
+    CPUS.all.set(CpuSet::first(count));
+}
+
+#[inline]
+pub fn all_cpus() -> CpuSet {
+    CPUS.all.get()
+}
+
+#[inline]
+fn free_cpus(slices: &[Slice]) -> CpuSet {
+    CpuSet(slices.iter().fold(all_cpus().0, |free, slice| free & !(1 << slice.cpu)))
+}
+
+/// The CPU that a thread has, or else the first that it could.
+pub fn cpu_of(task: &Task) -> u32 {
+    let held = CPUS.slices.borrow().iter().find(|slice| core::ptr::eq(&*slice.task, task)).map(|slice| slice.cpu);
+    held.or_else(|| task.allowed_cpus().iter().next()).unwrap_or(0)
+}
+
+/// Moves a thread whose affinity has changed.
+pub fn leave_forbidden_cpu(task: &Task) {
+    stop_runner_by(clock::now());
+    let is_astray = |slice: &&mut Slice| core::ptr::eq(&*slice.task, task) && !task.allowed_cpus().has(slice.cpu);
+    CPUS.slices.borrow_mut().iter_mut().filter(is_astray).for_each(|slice| cut_short(slice, clock::now()));
 }
 
 pub(super) fn present_slice_ns(task: &Task) -> u64 {
@@ -159,7 +188,7 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
         return CPUS.services.borrow_mut().push_back(task);
     }
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
-    let free = CPUS.count.get() - slices.len();
+    let free = (free_cpus(&slices) & task.allowed_cpus()).len() as usize;
     let Some(waker) = &*CPUS.current.borrow() else {
         if CPUS.blames_timer.take() {
             task.account.borrow().wakeups.update(|count| count + 1);
@@ -263,8 +292,8 @@ pub fn demand() -> Demand {
 #[inline]
 fn fill_cpus() {
     let (mut queue, mut slices, now_ns) = (CPUS.queue.borrow_mut(), CPUS.slices.borrow_mut(), clock::now());
-    while slices.len() < CPUS.count.get()
-        && let Some(task) = queue.pop()
+    while let free @ CpuSet(1..) = free_cpus(&slices)
+        && let Some(task) = queue.pop(free)
     {
         if task.is_held() {
             task.state.set(State::Held);
@@ -275,10 +304,13 @@ fn fill_cpus() {
         }
         task.state.set(State::Running);
         CPUS.blames_timer.set(false);
-        let is_wanted = queue.urgent_count() >= CPUS.count.get() - slices.len();
+        let is_wanted = queue.urgent_count() >= free.len() as usize;
         let slice_ns =
             if is_wanted { SHORT_SLICE_NS } else { SLICE_NS + dice::below(Draw::Slice, LONGEST_SLICE_NS - SLICE_NS) };
-        slices.push(Slice { task, began_ns: now_ns, end_ns: now_ns + slice_ns });
+        let choice = free & task.allowed_cpus();
+        let nth = if choice.0.is_power_of_two() { 0 } else { dice::below(Draw::Cpu, choice.len().into()) };
+        let cpu = choice.iter().nth(nth as usize).expect("the thread fits");
+        slices.push(Slice { task, cpu, began_ns: now_ns, end_ns: now_ns + slice_ns });
     }
 }
 
@@ -308,7 +340,7 @@ pub fn paid_by_ns(limit_ns: u64) -> Option<(u64, u64)> {
         let owed_ns = task.owed_ns();
         (now_ns + owed_ns >= limit_ns).then(|| (owed_ns.min(least_ns), owed_ns.max(most_ns), sum_ns + owed_ns))
     })?;
-    Some((now_ns.saturating_add(least_ns), now_ns + most_ns.max(sum_ns / CPUS.count.get() as u64)))
+    Some((now_ns.saturating_add(least_ns), now_ns + most_ns.max(sum_ns / u64::from(all_cpus().len()))))
 }
 
 /// Moves the clock while those that have CPUs pay: to the end of a slice, or to `until_ns`.
@@ -377,7 +409,7 @@ pub fn run_services() {
 /// Lets tasks that have been killed unwind. They run none of their program, so that takes no time.
 pub fn run_killed() {
     end_slices();
-    let next_thread = || CPUS.queue.borrow_mut().pop();
+    let next_thread = || CPUS.queue.borrow_mut().pop(all_cpus());
     core::iter::from_fn(|| next_service().or_else(next_thread)).for_each(|task| {
         // One that has yet to finish must not keep the others from it.
         CPUS.queue.borrow().put_behind(&task.claim);

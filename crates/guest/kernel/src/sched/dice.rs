@@ -17,6 +17,8 @@ pub enum Draw {
     Slice,
     /// Which of the threads that have CPUs goes on first.
     Runner,
+    /// Which of the free CPUs a thread takes.
+    Cpu,
     Jitter {
         from: u16,
     },
@@ -34,7 +36,8 @@ pub fn below(draw: Draw, bound: u64) -> u64 {
         Draw::Preemption => 0,
         Draw::Slice => 1,
         Draw::Runner => 2,
-        Draw::Jitter { from } => 3 + u64::from(from),
+        Draw::Cpu => 3,
+        Draw::Jitter { from } => 4 + u64::from(from),
     };
     let bits = scramble(scramble(KEY.get().wrapping_add(purpose)) ^ clock::now());
     ((u128::from(bits) * u128::from(bound)) >> 64) as u64

@@ -1,7 +1,7 @@
 //! The threads that wait for a CPU. Those that a timer or a packet woke go first, and then whichever has had least for its
 //! niceness. Control groups share the rest by their weights.
 
-use super::{Task, cpu::LONGEST_SLICE_NS};
+use super::{CpuSet, Task, cpu::LONGEST_SLICE_NS};
 use crate::{cgroup, prelude::*};
 
 const USUAL_WEIGHT: u64 = 1024;
@@ -105,20 +105,23 @@ impl Queue {
         claim.had_ns.update(|had_ns| last_ns.clamp(had_ns, had_ns + 2 * LONGEST_SLICE_NS));
     }
 
+    /// The next of those that may have one of these CPUs.
     #[inline]
-    pub(super) fn pop(&mut self) -> Option<Rc<Task>> {
-        let task = self.urgent.pop_front().or_else(|| self.favoured.take()).or_else(|| self.pop_waiting())?;
+    pub(super) fn pop(&mut self, free: CpuSet) -> Option<Rc<Task>> {
+        let fits = |task: &Rc<Task>| !(task.allowed_cpus() & free).is_empty();
+        let urgent = self.urgent.iter().position(fits).and_then(|at| self.urgent.remove(at));
+        let task = urgent.or_else(|| self.favoured.take_if(|task| fits(task))).or_else(|| self.pop_waiting(fits))?;
         let least_ns = self.waiting.front().unwrap_or(&task).claim.had_ns.get().min(task.claim.had_ns.get());
         self.floor_ns = self.floor_ns.max(least_ns);
         Some(task)
     }
 
     #[inline]
-    fn pop_waiting(&mut self) -> Option<Rc<Task>> {
-        if self.waiting.len() > 1 && cgroup::is_divided() {
-            return self.waiting.remove(cgroup::cpu::most_deserving(&self.waiting));
-        }
-        self.waiting.pop_front()
+    fn pop_waiting(&mut self, fits: impl Fn(&Rc<Task>) -> bool) -> Option<Rc<Task>> {
+        let mut rivals = self.waiting.iter().enumerate().filter(|(_, task)| fits(task));
+        let is_weighed = self.waiting.len() > 1 && cgroup::is_divided();
+        let at = if is_weighed { cgroup::cpu::most_deserving(rivals)? } else { rivals.next()?.0 };
+        self.waiting.remove(at)
     }
 }
 

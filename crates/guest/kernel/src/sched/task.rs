@@ -1,6 +1,6 @@
 //! Green threads, and the ways in which one gives up the CPU.
 
-use super::{Timer, account, account::Account, charge, charge::Tab, clock, cpu, queue::Claim, surcharge};
+use super::{CpuSet, Timer, account, account::Account, charge, charge::Tab, clock, cpu, queue::Claim, surcharge};
 use crate::{cgroup::Cgroup, mm::AddressSpace, prelude::*};
 use core::any::Any;
 use lockstep_platform::fiber::{self, Fiber};
@@ -60,6 +60,8 @@ pub struct Task {
     pub charge_ns: Cell<u64>,
     pub(super) habits: super::burst::Habits,
     pub timer_slack_ns: Cell<u64>,
+    /// The CPUs that it has asked for.
+    pub affinity: Cell<CpuSet>,
     /// Whose share of the CPU it uses, unless that is the root.
     pub cgroup: RefCell<Option<Rc<Cgroup>>>,
 }
@@ -86,6 +88,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             charge_ns: Cell::new(0),
             habits: Default::default(),
             cgroup: RefCell::default(),
+            affinity: Cell::new(cpu::try_current().map_or(CpuSet(u64::MAX), |parent| parent.affinity.get())),
             timer_slack_ns: Cell::new(cpu::try_current().map_or(TIMER_SLACK_NS, |parent| parent.timer_slack_ns.get())),
         }
     });
@@ -142,6 +145,16 @@ impl Task {
     pub(super) fn note_paid(&self, paid_ns: u64) {
         let cost_ns = self.cost_ns.replace(self.cost_ns.get().saturating_sub(paid_ns));
         self.charge_ns.update(|charge_ns| charge_ns.saturating_sub(paid_ns.saturating_sub(cost_ns)));
+    }
+
+    /// The CPUs that it may have. Its control group has the last word.
+    #[inline]
+    pub fn allowed_cpus(&self) -> CpuSet {
+        let all = cpu::all_cpus();
+        if all == CpuSet::first(1) {
+            return all;
+        }
+        self.affinity.get().within(self.cgroup.borrow().as_ref().map_or(all, |group| group.effective_cpus()))
     }
 
     /// Weighs its share of a CPU that others want too.

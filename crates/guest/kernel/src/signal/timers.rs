@@ -115,7 +115,7 @@ impl SignalTimer {
         missed.unwrap_or(0) + 1
     }
 
-    /// Signals if it is due, and arms the next check. A CPU clock runs no faster than cluster time.
+    /// Signals if it is due, and arms the next check. A CPU clock runs no faster than cluster time on each CPU.
     fn check(&self) {
         self.expire(0);
     }
@@ -128,7 +128,10 @@ impl SignalTimer {
         let expiries = earlier + self.advance(now_ns);
         self.timer.set(match (&self.base, self.due_ns.get()) {
             (_, NEVER) => NEVER,
-            (Base::Cpu(_), due_ns) => clock::now().saturating_add((due_ns - now_ns).max(CPU_CHECK_NS)),
+            (Base::Cpu(_), due_ns) => {
+                let least_ns = (due_ns - now_ns) / u64::from(crate::sched::all_cpus().len());
+                clock::now().saturating_add(least_ns.max(CPU_CHECK_NS))
+            }
             (_, due_ns) if expiries > 0 && self.interval_ns.get() < LEAST_PERIOD_NS => {
                 due_ns.max(now_ns + LEAST_PERIOD_NS)
             }

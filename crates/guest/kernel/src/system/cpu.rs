@@ -1,6 +1,6 @@
 //! What programs learn of their CPU.
 
-use crate::{machine, prelude::*};
+use crate::{machine, prelude::*, sched};
 use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
 use lockstep_platform::{Fault, Registers};
 
@@ -12,7 +12,9 @@ pub fn emulate_cpuid(fault: &Fault, registers: &mut Registers) -> bool {
     if !trapped || Ptr::new(registers.rip as usize).read() != Ok(CPUID) {
         return false;
     }
-    let answer = machine::boot().cpu.answer(registers.rax as u32, registers.rcx as u32);
+    // A burst may run before or after its thread changes CPUs, so only a thread that is bound to one is told which.
+    let (own, count) = (sched::current().allowed_cpus().iter().next().unwrap_or(0), sched::all_cpus().len());
+    let answer = machine::boot().cpu.answer(registers.rax as u32, registers.rcx as u32, own, count);
     [registers.rax, registers.rbx, registers.rcx, registers.rdx] = answer.map(u64::from);
     registers.rip += CPUID.len() as u64;
     true
@@ -22,8 +24,13 @@ pub fn emulate_cpuid(fault: &Fault, registers: &mut Registers) -> bool {
 pub fn cpu_info() -> String {
     let cpu = machine::boot().cpu;
     let (vendor, flags) = (cpu.vendor_name(), cpu.flags().collect::<Vec<_>>().join(" "));
-    format!(
-        "processor\t: 0\nvendor_id\t: {vendor}\nmodel name\t: Lockstep guest CPU\ncpu MHz\t\t: 1000.000\n\
-         physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\nfpu\t\t: yes\nflags\t\t: {flags}\n\n"
-    )
+    let count = sched::all_cpus().len();
+    let entry = |nth| {
+        format!(
+            "processor\t: {nth}\nvendor_id\t: {vendor}\nmodel name\t: Lockstep guest CPU\ncpu MHz\t\t: 1000.000\n\
+         physical id\t: 0\nsiblings\t: {count}\ncore id\t\t: {nth}\ncpu cores\t: {count}\nfpu\t\t: yes\n\
+         flags\t\t: {flags}\n\n"
+        )
+    };
+    (0..count).map(entry).collect()
 }

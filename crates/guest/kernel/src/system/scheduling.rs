@@ -3,7 +3,7 @@
 use crate::{
     prelude::*,
     process,
-    sched::{self, SLICE_NS},
+    sched::{self, CpuSet, SLICE_NS},
     time::Timespec,
 };
 use linux_raw_sys::general::*;
@@ -12,7 +12,7 @@ pub const CALLS: &[Call] = calls![
     __NR_sched_yield => sched_yield,
     __NR_sched_getaffinity => sched_getaffinity,
     __NR_sched_setaffinity => sched_setaffinity,
-    __NR_getcpu => |_: &Thread, cpu: Ptr<u32>, node: Ptr<u32>| cpu.write_optional(&0).and(node.write_optional(&0)),
+    __NR_getcpu => getcpu,
     __NR_sched_getscheduler => |thread: &Thread, tid| Ok(settings(thread, tid)?.policy),
     __NR_sched_setscheduler => sched_setscheduler,
     __NR_sched_getattr => sched_getattr,
@@ -80,12 +80,24 @@ fn sched_getaffinity(thread: &Thread, tid: i32, len: u32, to: Ptr<u64>) -> Resul
         return Err(Errno::EINVAL);
     }
     settings(thread, tid).or(Err(Errno::ESRCH))?;
-    to.write(&1).and(Ok(size_of::<u64>()))
+    let allowed = thread.or_other(tid).map_or_else(|_| sched::all_cpus(), |target| target.task.allowed_cpus());
+    to.write(&allowed.0).and(Ok(size_of::<u64>()))
+}
+
+fn getcpu(thread: &Thread, cpu: Ptr<u32>, node: Ptr<u32>) -> Result<()> {
+    cpu.write_optional(&sched::cpu_of(&thread.task)).and(node.write_optional(&0))
 }
 
 fn sched_setaffinity(thread: &Thread, tid: i32, len: u32, from: Addr) -> Result<()> {
-    thread.or_other(tid)?;
-    if len > 0 && from.read()? & 1 != 0 { Ok(()) } else { Err(Errno::EINVAL) }
+    let (target, mut bytes) = (thread.or_other(tid)?, [0; size_of::<u64>()]);
+    from.read_slice(&mut bytes[..size_of::<u64>().min(len as usize)])?;
+    let wanted = CpuSet(u64::from_le_bytes(bytes));
+    if (wanted & target.process.cgroup().effective_cpus()).is_empty() {
+        return Err(Errno::EINVAL);
+    }
+    target.task.affinity.set(wanted);
+    sched::leave_forbidden_cpu(&target.task);
+    Ok(())
 }
 
 fn priorities(policy: u32) -> Result<core::ops::RangeInclusive<u32>> {
@@ -215,7 +227,7 @@ fn ioprio_set(thread: &Thread, kind: u32, id: u32, io_priority: u32) -> Result<(
     Ok(())
 }
 
-/// With one CPU, every other thread is already past a barrier.
+/// Only one thread's code runs at a time, so every other is already past a barrier.
 fn membarrier(thread: &Thread, command: u32, flags: u32) -> Result<u32> {
     /// The global, private and core-syncing commands, with their registrations.
     const COMMANDS: u32 = 0x7f;

@@ -35,14 +35,15 @@ fn sleep_until(thread: &Thread, deadline: Deadline) -> Option<u64> {
     }
 }
 
-/// With one CPU, CPU time cannot pass faster than the clock, so sleeping for what is left never overshoots.
+/// CPU time cannot pass faster than the clock on each CPU, so sleeping for that share of what is left never overshoots.
 fn sleep_on_cpu_clock(thread: &Thread, id: i32, reading_ns: u64) -> Result<Option<u64>> {
     loop {
         let left_ns = reading_ns.saturating_sub(process::cpu_clock_ns(id)?);
         if left_ns == 0 {
             return Ok(None);
         }
-        if sleep_until(thread, Deadline::At(deadline_after(left_ns))).is_some() {
+        if sleep_until(thread, Deadline::At(deadline_after(left_ns.div_ceil(sched::all_cpus().len().into())))).is_some()
+        {
             return Ok(Some(reading_ns.saturating_sub(process::cpu_clock_ns(id)?)));
         }
     }

@@ -1,4 +1,4 @@
-//! The parts of `/proc` that describe the machine: one CPU, and the member's memory cap.
+//! The parts of `/proc` that describe the machine: its CPUs, and the member's memory cap.
 
 use crate::{
     fs::FILE_SYSTEMS,
@@ -57,11 +57,15 @@ fn memory_info() -> String {
     lines.map(|(name, bytes)| format!("{:<16}{:>8} kB\n", format!("{name}:"), bytes >> 10)).collect()
 }
 
-/// The ticks since boot, and how many of them no living process accounts for.
+/// The ticks since boot, and how many of all its CPUs' ticks no living process accounts for.
 fn ticks() -> (u64, u64) {
     let up_ns = Clock::Monotonic.now_ns();
-    let busy_ns = process::all().iter().map(|process| process.cpu_ns() + process.children_cpu_ns()).sum();
-    (up_ns / TICK_NS, up_ns.saturating_sub(busy_ns) / TICK_NS)
+    let busy_ns: u64 = process::all().iter().map(|process| process.cpu_ns() + process.children_cpu_ns()).sum();
+    (up_ns / TICK_NS, (up_ns / TICK_NS * cpu_count()).saturating_sub(busy_ns / TICK_NS))
+}
+
+fn cpu_count() -> u64 {
+    crate::sched::all_cpus().len().into()
 }
 
 fn uptime() -> String {
@@ -71,9 +75,10 @@ fn uptime() -> String {
 
 fn statistics() -> String {
     let (up, idle) = ticks();
-    let (cpu, booted) =
-        (format!("{} 0 0 {idle} 0 0 0 0 0 0", up - idle), (clock::epoch_ns() + clock::boot_ns()) / SECOND_NS);
-    format!("cpu  {cpu}\ncpu0 {cpu}\nintr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n")
+    let (count, booted) = (cpu_count(), (clock::epoch_ns() + clock::boot_ns()) / SECOND_NS);
+    let share = |parts| format!("{} 0 0 {} 0 0 0 0 0 0", (up * count - idle) / parts, idle / parts);
+    let (all, each) = (share(1), (0..count).map(|cpu| format!("cpu{cpu} {}\n", share(count))).collect::<String>());
+    format!("cpu  {all}\n{each}intr 0\nctxt 0\nbtime {booted}\nprocesses 0\nprocs_running 1\nprocs_blocked 0\n")
 }
 
 fn file_systems() -> String {

@@ -148,11 +148,12 @@ fn stat(thread: &Thread, view: &View) -> Vec<u8> {
     let stack = process.program().map_or(0, |program| program.stack_pointer);
     let rest = format!(
         ") {} {parent} {group} {session} 0 -1 0 0 0 0 0 {ticks} 0 {children_ticks} 0 {} {nice} {threads} 0 {started} {mapped} {} {} 0 0 \
-         {stack} 0 0 0 0 0 0 0 0 0 {SIGCHLD} 0 0 {} 0 0 0 0 0 0 0 0 0 0 0\n",
+         {stack} 0 0 0 0 0 0 0 0 0 {SIGCHLD} {} 0 {} 0 0 0 0 0 0 0 0 0 0 0\n",
         &state(thread)[..1],
         nice + 20,
         resident / PAGE,
         process.limit(RLIMIT_RSS).soft,
+        crate::sched::cpu_of(&thread.task),
         scheduling.policy & !SCHED_RESET_ON_FORK,
     );
     [format!("{tid} (").as_bytes(), &thread.name(), rest.as_bytes()].concat()
@@ -202,8 +203,8 @@ fn status(thread: &Thread, view: &View) -> String {
         ("NoNewPrivs", u8::from(who.no_new_privileges).to_string()),
         ("Seccomp", thread.seccomp.borrow().mode().to_string()),
         ("Seccomp_filters", thread.seccomp.borrow().filters().len().to_string()),
-        ("Cpus_allowed", "1".into()),
-        ("Cpus_allowed_list", "0".into()),
+        ("Cpus_allowed", thread.task.allowed_cpus().mask(crate::sched::all_cpus().len())),
+        ("Cpus_allowed_list", thread.task.allowed_cpus().to_string()),
     ];
     lines.iter().map(|(name, value)| format!("{name}:\t{value}\n")).collect()
 }

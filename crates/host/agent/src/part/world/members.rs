@@ -196,6 +196,7 @@ impl World {
             true_epoch_ns: self.plan.epoch_ns,
             entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
             cpu: self.plan.cpus[usize::from(index)],
+            cpus: spec.cpus,
             host_base: spec.image.is_none(),
             memory_bytes: spec.memory_bytes,
             disk_bytes: spec.disk_bytes,
