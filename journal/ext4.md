@@ -21,7 +21,7 @@ endless one, gave 159 outcomes.
 The three were a name that was lost after 5.5 s, since Linux rounds the journal's timer up, and two patterns in which a replaced file was all zeroes.
 
 That last one we had believed impossible, and the manual said so. `auto_da_alloc` only starts the write. New blocks are marked unwritten until it ends, so a commit
-in between has the rename and the size, and the mark's removal waits for the next commit. That is our reading of the cause; what was measured is zeroes after 11 of 48 cuts
+in between has the rename and the size, and the mark's removal waits for the next commit. That is our reading of the cause; what was measured is zeroes after 11 of 96 cuts
 of loops that flush another file. Here it needs a commit within 200 µs of the replacement, so a program that renames and goes idle is still safe. The next four cuts
 gave six new outcomes, among them zeroes after a single such rename and after a group commit. The model gave all six unchanged.
 
