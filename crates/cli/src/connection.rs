@@ -1,7 +1,7 @@
 //! The flags that name a farm.
 
 use crate::exit::{Exit, Result};
-use lockstep_api::Client;
+use lockstep_api::{Client, upload::Shelf};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Farm")]
@@ -31,6 +31,11 @@ impl Connection {
         })?;
         let token = self.token.as_deref().filter(|token| !token.is_empty());
         let token = token.ok_or_else(|| Exit::BAD_INPUT.because("the farm needs its token: set LOCKSTEP_TOKEN"))?;
-        Ok(Client::new(server, token)?)
+        Ok(Client::new(server, token)?.with_shelf(shelf()))
     }
+}
+
+/// Where this user's commands keep large uploads.
+pub fn shelf() -> Shelf {
+    dirs::cache_dir().map(|folder| Shelf::at(folder.join("lockstep/uploads-v1"))).unwrap_or_default()
 }

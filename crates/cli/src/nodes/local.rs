@@ -140,7 +140,7 @@ impl Drop for Agents {
     }
 }
 
-/// A farm for the length of one command. It reads the caller's files in place.
+/// A farm for the length of one command. It reads the caller's shelf and root folders in place.
 ///
 /// Dropping it blocks until none of its processes or files is left.
 pub struct LocalFarm {
@@ -160,7 +160,7 @@ impl LocalFarm {
         let (listener, url) = super::controller::listen((Ipv4Addr::LOCALHOST, 0).into())?;
         let starting =
             Starting::agents(hosts, &url, &token, folder.path(), vec!["--temporary".into(), folder.path().into()])?;
-        let client = Client::new(&url, &token)?.sharing_files();
+        let client = Client::new(&url, &token)?.with_shelf(crate::connection::shelf()).sharing_files();
         let (store, objects) = (Store::in_memory(), Objects::in_folder(&folder.path().join("objects"), false)?);
         let config = Config { store, objects, token, url, retention: Duration::MAX, shares_files: true };
         let (agents, tasks) = starting.serve(listener, config, &client).await?;

@@ -2,26 +2,24 @@
 
 use super::ResultFolder;
 use crate::exit::{Failure, Result};
-use futures_util::TryStreamExt;
-use lockstep_api::{Client, ErrorKind, results, upload};
+use lockstep_api::{Client, ErrorKind, results};
 use lockstep_episode::Source;
 use lockstep_record::recording::EPISODE_FILE;
 use std::{
     cell::RefCell,
     collections::HashMap,
-    fs::{self, Permissions},
-    io::Write,
-    os::unix::fs::PermissionsExt,
+    fs::{self, File},
+    io,
     path::Path,
     rc::Rc,
 };
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 use tokio::sync::OnceCell;
 
 /// An upload and its digest. It is absent if the farm or this machine no longer has it.
-type Archive = Option<(NamedTempFile, String)>;
+type Archive = Option<(TempPath, String)>;
 
-/// Each is fetched once, and the folders get hard links to it, so a thousand of them take the room of one.
+/// Each is brought to this file system once, and the folders get hard links to it, so a thousand take the room of one.
 pub struct Uploads<'a> {
     client: &'a Client,
     out: &'a Path,
@@ -45,7 +43,7 @@ impl<'a> Uploads<'a> {
             let path = results::upload_path(folder.path(), digest);
             if !path.exists() {
                 fs::create_dir_all(folder.path().join(results::UPLOADS_FOLDER))
-                    .and_then(|()| fs::hard_link(file, &path).or_else(|_| fs::copy(file, &path).map(drop)))
+                    .and_then(|()| link_or_copy(file, &path))
                     .map_err(Failure::writing(&path))?;
             }
             renamed |= matches!(std::mem::replace(source, Source::Stored(digest.clone())), Source::Local(_));
@@ -57,33 +55,19 @@ impl<'a> Uploads<'a> {
     }
 
     async fn fetch(&self, source: &Source) -> Result<Archive> {
-        let create = || tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(self.out);
-        let fetched = match source.clone() {
-            // A temporary farm reads images in place.
-            Source::Local(path) if self.client.shares_files() => {
-                let file = create().map_err(Failure::writing(self.out))?;
-                let pack = move || upload::pack_into(&path, file.as_file()).map(|digest| (file, digest));
-                tokio::task::spawn_blocking(pack).await.map_err(lockstep_api::Error::from)?
-            }
-            Source::Stored(digest) if upload::is_digest(&digest) => {
-                let download = || async {
-                    let mut file = create()?;
-                    let mut bytes = upload::checked(&digest, self.client.download(&["files", &digest], &()).await?);
-                    while let Some(chunk) = bytes.try_next().await? {
-                        file.write_all(&chunk)?;
-                    }
-                    Ok((file, digest.clone()))
-                };
-                self.client.patiently(download).await
-            }
-            _ => return Ok(None),
-        };
-        match fetched {
+        let archive = match self.client.archive(source).await {
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::BadInput) => {
                 eprintln!("note: the results lack a file that a replay needs: {error}");
-                Ok(None)
+                None
             }
-            fetched => fetched.map(Some).map_err(Failure::writing(self.out)),
-        }
+            archive => archive?,
+        };
+        let Some(archive) = archive else { return Ok(None) };
+        let here = tempfile::Builder::new().make_in(self.out, |path| link_or_copy(&archive.path, path));
+        Ok(Some((here.map_err(Failure::writing(self.out))?.into_temp_path(), archive.digest)))
     }
+}
+
+fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::hard_link(from, to).or_else(|_| io::copy(&mut File::open(from)?, &mut File::create_new(to)?).map(drop))
 }

@@ -41,5 +41,6 @@ mod search;
 mod stored;
 mod time;
 mod timers;
+mod uploads;
 mod verdicts;
 mod warps;

@@ -12,6 +12,7 @@ mod report;
 pub mod results;
 mod search;
 pub mod socket;
+pub mod swarm;
 pub mod tls;
 pub mod upload;
 

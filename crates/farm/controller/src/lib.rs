@@ -30,7 +30,7 @@ pub struct Config {
     pub url: String,
     /// How long results are kept once their batch or cluster has ended.
     pub retention: Duration,
-    /// Episodes may name files by their paths. It suits only a farm that is all on its one caller's machine.
+    /// Episodes may name files that were not uploaded. It suits only a farm that is all on its one caller's machine.
     pub shares_files: bool,
 }
 

@@ -96,6 +96,10 @@ fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
         } else if metadata.is_symlink() {
             std::os::unix::fs::symlink(fs::read_link(entry.path())?, &path)?;
         } else if metadata.is_file() {
+            // What an agent has unpacked never changes, and has its mode already.
+            if metadata.permissions().mode() & 0o6400 == 0o400 && fs::hard_link(entry.path(), &path).is_ok() {
+                continue;
+            }
             let mut copy = File::create_new(&path)?;
             io::copy(&mut File::open(entry.path())?, &mut copy)?;
             copy.set_modified(metadata.modified()?)?;

@@ -1,9 +1,15 @@
 //! The Rust client.
 
 mod controllers;
+mod files;
 mod operations;
 
-use crate::{Error, ErrorKind, Result, socket::Socket, tls};
+use crate::{
+    Error, ErrorKind, Result,
+    socket::Socket,
+    tls,
+    upload::{Archive, Shelf},
+};
 use bytes::Bytes;
 use futures_util::{
     StreamExt, TryStreamExt,
@@ -13,6 +19,7 @@ use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -50,7 +57,9 @@ pub struct Client {
     /// Whether a controller has ever answered. Until one has, a failure is more likely a wrong address than an outage.
     answered: Arc<AtomicBool>,
     token: Arc<str>,
-    shares_files: bool,
+    shelf: Shelf,
+    /// For a farm that reads the shelf itself, the archives that it needs.
+    lent: Option<Arc<Mutex<HashMap<String, Archive>>>>,
 }
 
 impl Client {
@@ -73,17 +82,23 @@ impl Client {
             chosen: Arc::default(),
             answered: Arc::default(),
             token: token.into(),
-            shares_files: false,
+            shelf: Shelf::default(),
+            lent: None,
         })
     }
 
-    /// For a farm that can read the caller's files in place, so that [`Client::upload`] leaves images where they are.
-    pub fn sharing_files(self) -> Self {
-        Self { shares_files: true, ..self }
+    /// Keeps large uploads here, for later commands.
+    pub fn with_shelf(self, shelf: Shelf) -> Self {
+        Self { shelf, ..self }
     }
 
-    pub fn shares_files(&self) -> bool {
-        self.shares_files
+    /// For a farm that reads the shelf and root folders in place, so that [`Client::upload`] leaves them there.
+    pub fn sharing_files(self) -> Self {
+        Self { lent: Some(Arc::default()), ..self }
+    }
+
+    fn shares_files(&self) -> bool {
+        self.lent.is_some()
     }
 
     /// Every controller, of which there is at least one.

@@ -9,91 +9,12 @@ use futures_util::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use lockstep_episode::{Episode, Source};
+use lockstep_episode::Episode;
 use reqwest::Method;
 use std::{
-    collections::{HashMap, HashSet, hash_map::Entry},
-    fmt::Display,
-    fs::File,
-    path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    path::Path,
     time::{Duration, Instant},
 };
-
-/// Files.
-impl Client {
-    /// Uploads every local file and image that the farm lacks, and makes the episodes name them by digest.
-    pub async fn upload(&self, episodes: &mut [Episode]) -> Result<()> {
-        let images = episodes.iter().flat_map(|episode| &episode.members).filter_map(|member| member.image.clone());
-        let in_place: HashSet<_> =
-            images.filter(|image| self.shares_files && image.packed_digest().is_none()).collect();
-        let mut digests = HashMap::new();
-        for source in episodes.iter_mut().flat_map(Episode::sources_mut).filter(|source| !in_place.contains(source)) {
-            let Source::Local(path) = &*source else { continue };
-            let digest = match digests.entry(path.clone()) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new.insert(match source.packed_digest() {
-                    Some(digest) => self.patiently(|| self.upload_archive(path.clone(), digest)).await?,
-                    None => self.patiently(|| self.upload_one(path.clone())).await?,
-                }),
-            };
-            *source = Source::Stored(digest.clone());
-        }
-        Ok(())
-    }
-
-    async fn upload_one(&self, path: PathBuf) -> Result<String> {
-        let (file, digest) = tokio::task::spawn_blocking(move || upload::pack(&path)).await??;
-        if !self.has_file(&digest).await? {
-            self.put_stream(&["files", &digest], upload::body_of(file)).await?;
-        }
-        Ok(digest)
-    }
-
-    async fn has_file(&self, digest: &str) -> Result<bool> {
-        self.get(&["files", digest, "present"]).await
-    }
-
-    /// Uploads all that the episode from [`results::read_replay`] needs of its folder of results.
-    pub async fn upload_replay(&self, folder: &Path, episode: &mut Episode) -> Result<()> {
-        for member in &episode.members {
-            let files = member.files.iter().map(|file| (file.path.as_str(), &file.source));
-            for (what, source) in files.chain(member.image.iter().map(|image| ("the image", image))) {
-                let Source::Stored(digest) = source else { continue };
-                let sent = self.patiently(|| self.upload_archive(results::upload_path(folder, digest), digest)).await;
-                sent.map_err(|error| error.kind.because(format!("{what} of {}: {error}", member.name)))?;
-            }
-        }
-        self.upload(std::slice::from_mut(episode)).await
-    }
-
-    async fn upload_archive(&self, path: PathBuf, digest: &str) -> Result<String> {
-        if self.has_file(digest).await? {
-            return Ok(digest.to_owned());
-        }
-        let bad = |why: &dyn Display| ErrorKind::BadInput.because(format!("{}: {why}", path.display()));
-        let file = File::open(&path).map_err(|error| bad(&error))?;
-        match tokio::task::spawn_blocking(|| upload::digest_of(&file).map(|found| (found, file))).await?? {
-            (found, file) if found == digest => {
-                self.put_stream(&["files", digest], upload::body_of(file)).await.map(|()| found)
-            }
-            _ => Err(bad(&"it has changed since the run")),
-        }
-    }
-
-    /// Sends a body that can be read only once, so with no second try.
-    pub async fn put_stream(&self, path: &[&str], body: ByteStream) -> Result<()> {
-        // The HTTP client would report a failure to read the body as one of the connection.
-        let unreadable = Arc::new(OnceLock::new());
-        let noted = unreadable.clone();
-        let body = body.inspect_err(move |error| drop(noted.set(ErrorKind::Internal.because(error))));
-        let failures = self.choose().await;
-        let sending = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send();
-        let sent = self.unless_stalled(failures, sending).await?;
-        unreadable.get().cloned().map_or(Ok(()), Err)?;
-        json(self.check(sent?).await?).await
-    }
-}
 
 /// Batches.
 impl Client {

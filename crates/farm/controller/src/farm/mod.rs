@@ -13,6 +13,7 @@
 //! | moving episodes from the queue to hosts | [`placing`] |
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
+//! | spreading uploads among agents | [`swarms`] |
 //! | deleting what is old | [`Sweeper`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
@@ -20,6 +21,7 @@ mod batches;
 mod clusters;
 mod hosts;
 mod placing;
+mod swarms;
 mod sweeper;
 #[cfg(test)]
 mod tests;
@@ -82,6 +84,7 @@ pub struct Leader {
     joined: Notify,
     /// Callers that wait for an agent to open a stream, by its number.
     pub streams: Mutex<HashMap<u64, oneshot::Sender<WebSocket>>>,
+    pub swarms: Mutex<swarms::Swarms>,
     /// Ends the term's tasks, links and requests.
     pub deposed: CancellationToken,
 }
@@ -106,6 +109,7 @@ impl Leader {
             accepting,
             joined,
             streams,
+            swarms: Mutex::default(),
             deposed,
         });
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);

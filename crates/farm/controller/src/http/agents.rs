@@ -1,9 +1,9 @@
 //! The paths that only agents use.
 
-use super::{Leading, Reply, body_stream};
+use super::{Leading, Reply, body_stream, files::FilePath};
 use crate::farm::{Hosts, Leader, Link};
 use axum::{
-    Extension, Router,
+    Extension, Json, Router,
     body::Body,
     extract::{
         Path, WebSocketUpgrade,
@@ -17,14 +17,26 @@ use futures_util::{SinkExt, StreamExt};
 use lockstep_api::{
     ClusterId, ErrorKind,
     link::{self, ToAgent, ToController, Upload},
+    swarm::{self, Progress, Transfer},
 };
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+/// With fewer hosts, passing chunks round would only add a copy.
+const LEAST_SWARM: usize = 3;
+/// How often an agent that waits for a source looks again.
+const SWARM_GAP: Duration = Duration::from_millis(15);
 
 pub fn routes() -> Router {
     Router::new()
         .route("/v1/link/{version}", get(connect))
         .route("/v1/link/streams/{stream}", get(dial_back))
         .route("/v1/link/results/{cluster}/{part}/{kind}", put(hand_in))
+        .route("/v1/link/files/{digest}", get(size_if_shared).post(next_transfer))
+        .route("/v1/link/files/{digest}/{start}/{end}", get(part_of_file))
 }
 
 pub fn is_theirs(uri: &Uri) -> bool {
@@ -89,4 +101,34 @@ async fn hand_in(
     body: Body,
 ) -> Reply<()> {
     Ok(leader.hand_in(id, part, kind, body_stream(body)).await?)
+}
+
+/// The size of an upload, if agents should get it from each other.
+async fn size_if_shared(Extension(leader): Leading, Path(path): Path<FilePath>) -> Reply<Json<Option<u64>>> {
+    if Hosts::of(&leader).count() < LEAST_SWARM {
+        return Ok(Json(None));
+    }
+    let bytes = leader.objects().file_bytes(path.digest()?).await?;
+    Ok(Json((swarm::chunks(bytes).len() > 1).then_some(bytes)))
+}
+
+async fn next_transfer(
+    Extension(leader): Leading,
+    Path(digest): Path<String>,
+    Json(progress): Json<Progress>,
+) -> Json<Option<Transfer>> {
+    leader.swarms.lock().hear(&digest, &progress, Instant::now());
+    loop {
+        if let Poll::Ready(transfer) = leader.swarms.lock().next(&digest, &progress, Instant::now()) {
+            return Json(transfer);
+        }
+        tokio::time::sleep(SWARM_GAP).await;
+    }
+}
+
+async fn part_of_file(
+    Extension(leader): Leading,
+    Path((digest, start, end)): Path<(String, u64, u64)>,
+) -> Reply<bytes::Bytes> {
+    Ok(leader.objects().part_of_file(FilePath { digest }.digest()?, start..end).await?)
 }

@@ -13,14 +13,14 @@ pub fn routes() -> OpenApiRouter {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
-struct FilePath {
+pub struct FilePath {
     /// The BLAKE3 hash of the file.
     #[param(pattern = "^[0-9a-f]{64}$")]
-    digest: String,
+    pub digest: String,
 }
 
 impl FilePath {
-    fn digest(&self) -> Result<&str> {
+    pub fn digest(&self) -> Result<&str> {
         let digest = Some(self.digest.as_str()).filter(|digest| upload::is_digest(digest));
         digest.ok_or_else(|| ErrorKind::BadInput.because("a digest is 64 lower-case hex digits"))
     }

@@ -47,6 +47,14 @@ impl Objects {
         self.read(&file(digest)).await
     }
 
+    pub(crate) async fn file_bytes(&self, digest: &str) -> Result<u64> {
+        Ok(self.store.head(&file(digest)).await.map_err(failed)?.size)
+    }
+
+    pub(crate) async fn part_of_file(&self, digest: &str, bytes: Range<u64>) -> Result<bytes::Bytes> {
+        self.store.get_range(&file(digest), bytes).await.map_err(failed)
+    }
+
     pub(crate) async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {
         self.write(file(digest), upload::checked(digest, body)).await
     }

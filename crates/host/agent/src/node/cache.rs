@@ -1,10 +1,17 @@
 //! Uploaded files and images, fetched once and kept while there is room.
 
-use lockstep_api::{Client, ErrorKind, Result, upload};
+use super::Swarm;
+use futures_util::{StreamExt, stream};
+use lockstep_api::{
+    Client, ErrorKind, Result,
+    upload::{self, Shelf},
+};
+use lockstep_episode::Source;
 use parking_lot::Mutex;
 use std::{
-    collections::HashMap,
-    fs, io,
+    collections::{BTreeSet, HashMap},
+    fs::{self, File},
+    io::{self, Read},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
@@ -13,48 +20,78 @@ use std::{
     },
     time::Instant,
 };
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
+
+const FETCHES_AT_ONCE: usize = 4;
 
 pub struct Cache {
     folder: PathBuf,
     capacity_bytes: u64,
+    shelf: Shelf,
+    swarm: Swarm,
     /// By digest, with when each was last asked for.
     entries: Mutex<HashMap<String, (Arc<Entry>, Instant)>>,
 }
 
 /// One upload. It stays on disk for as long as anyone holds this.
 pub struct Entry {
-    folder: PathBuf,
-    fetched: OnceCell<()>,
+    own: PathBuf,
+    /// Its folder on the shelf, if it is there and not in its own.
+    fetched: OnceCell<Option<PathBuf>>,
     bytes: AtomicU64,
     has_images: AtomicBool,
 }
 
 impl Entry {
+    fn shelved(&self) -> Option<&PathBuf> {
+        self.fetched.get()?.as_ref()
+    }
+
+    fn folder(&self) -> &Path {
+        self.shelved().unwrap_or(&self.own)
+    }
+
+    async fn unpack(&self, digest: &str, mut archive: impl Read + Send + 'static) -> Result<()> {
+        let folder = self.own.clone();
+        let unpacked = spawn_blocking(move || {
+            fs::create_dir_all(&folder)?;
+            // A download's digest is checked at the very end, past the last entry.
+            let unpacked = upload::unpack(&mut archive, &folder).and_then(|()| io::copy(&mut archive, &mut io::sink()));
+            unpacked.map(|_| tree_bytes(&folder)).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
+        });
+        let bytes = unpacked.await?.map_err(|error| {
+            let error = upload::unpack_error(&error);
+            let kind = if error.kind == ErrorKind::Unavailable { error.kind } else { ErrorKind::Internal };
+            kind.because(format!("cannot unpack the file {digest}: {error}"))
+        })?;
+        self.bytes.store(bytes, Relaxed);
+        Ok(())
+    }
+
     pub fn content(&self) -> PathBuf {
-        upload::content(&self.folder)
+        upload::content(self.folder())
     }
 
     /// Where it is unpacked if it is an image archive.
     pub fn images(&self) -> PathBuf {
-        self.folder.join("images")
+        self.folder().join("images")
     }
 
     /// Counts an image that has been unpacked from it.
     pub fn count_images(&self) {
-        if !self.has_images.swap(true, Relaxed) {
+        if self.shelved().is_none() && !self.has_images.swap(true, Relaxed) {
             self.bytes.fetch_add(tree_bytes(&self.images()), Relaxed);
         }
     }
 }
 
 impl Cache {
-    pub fn new(folder: PathBuf, capacity_bytes: u64) -> Self {
-        Self { folder, capacity_bytes, entries: Mutex::default() }
+    pub fn new(folder: PathBuf, capacity_bytes: u64, shelf: Shelf, swarm: Swarm) -> Self {
+        Self { folder, capacity_bytes, shelf, swarm, entries: Mutex::default() }
     }
 
-    /// Where image archives that are read in place are unpacked.
+    /// Where OCI layouts that are read in place are unpacked.
     pub fn local_images(&self) -> PathBuf {
         self.folder.join("images")
     }
@@ -64,9 +101,9 @@ impl Cache {
             let mut entries = self.entries.lock();
             let (entry, used) = entries.entry(digest.to_owned()).or_insert_with(|| {
                 // A name of its own, since an evicted entry's folder may still be going.
-                let folder = self.folder.join(lockstep_api::random_name());
+                let own = self.folder.join(lockstep_api::random_name());
                 let (fetched, bytes, has_images) = Default::default();
-                (Arc::new(Entry { folder, fetched, bytes, has_images }), Instant::now())
+                (Arc::new(Entry { own, fetched, bytes, has_images }), Instant::now())
             });
             *used = Instant::now();
             entry.clone()
@@ -75,23 +112,40 @@ impl Cache {
         Ok(entry)
     }
 
-    async fn fetch(&self, client: &Client, digest: &str, entry: &Entry) -> Result<()> {
+    /// Fetches several side by side.
+    pub async fn get_all(&self, client: &Client, sources: BTreeSet<Source>) -> Result<Vec<Arc<Entry>>> {
+        let stored =
+            sources.into_iter().filter_map(|it| if let Source::Stored(digest) = it { Some(digest) } else { None });
+        let get = async |digest: String| self.get(client, &digest).await;
+        // A fetch that was dropped half way would leave a thread writing in its folder.
+        let all: Vec<_> = stream::iter(stored).map(get).buffer_unordered(FETCHES_AT_ONCE).collect().await;
+        all.into_iter().collect()
+    }
+
+    /// Takes an upload from the shelf, or else from other agents, or else from the farm.
+    async fn fetch(&self, client: &Client, digest: &str, entry: &Entry) -> Result<Option<PathBuf>> {
         self.evict();
-        let archive = upload::checked(digest, client.download(&["files", digest], &()).await?);
-        let (mut archive, folder) = (SyncIoBridge::new(StreamReader::new(archive)), entry.folder.clone());
-        let unpacked = tokio::task::spawn_blocking(move || {
-            fs::create_dir_all(&folder)?;
-            // The digest is checked at the very end, past the last entry.
-            let unpacked = upload::unpack(&mut archive, &folder).and_then(|()| io::copy(&mut archive, &mut io::sink()));
-            unpacked.map(|_| tree_bytes(&folder)).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
-        });
-        let bytes = unpacked.await?.map_err(|error| {
-            let error = upload::unpack_error(&error);
-            let kind = if error.kind == ErrorKind::Unavailable { error.kind } else { ErrorKind::Internal };
-            kind.because(format!("cannot unpack the file {digest}: {error}"))
-        })?;
-        entry.bytes.store(bytes, Relaxed);
-        Ok(())
+        fs::create_dir_all(&self.folder)?;
+        let (shelf, wanted, probe) = (self.shelf.clone(), digest.to_owned(), entry.own.clone());
+        let find = move || {
+            let archive = shelf.find(&wanted)?;
+            // Members' files are links too, and this mount is known to suit guests.
+            let is_near = fs::hard_link(&archive.path, &probe).and_then(|()| fs::remove_file(&probe)).is_ok();
+            Some((is_near.then(|| shelf.unpacked(&archive).ok()).flatten(), archive))
+        };
+        let nearby = match spawn_blocking(find).await? {
+            Some((Some(folder), _)) => return Ok(Some(folder)),
+            Some((None, archive)) => Some(File::open(archive.path)?),
+            None => self.swarm.fetch(digest, &self.folder).await?,
+        };
+        match nearby {
+            Some(archive) => entry.unpack(digest, archive).await?,
+            None => {
+                let archive = upload::checked(digest, client.download(&["files", digest], &()).await?);
+                entry.unpack(digest, SyncIoBridge::new(StreamReader::new(archive))).await?;
+            }
+        }
+        Ok(None)
     }
 
     /// Drops unused entries, the longest unused first, until the rest fit.
@@ -105,7 +159,7 @@ impl Cache {
             && let Some((entry, _)) = unused.pop().and_then(|(_, digest)| entries.remove(&digest))
         {
             total -= entry.bytes.load(Relaxed);
-            tokio::task::spawn_blocking(move || fs::remove_dir_all(&entry.folder));
+            spawn_blocking(move || fs::remove_dir_all(&entry.own));
         }
     }
 }

@@ -12,6 +12,7 @@ mod load;
 mod parts;
 mod shortage;
 mod streams;
+mod swarm;
 mod trunks;
 
 use crate::{
@@ -23,6 +24,7 @@ use data::DataFolder;
 use lockstep_api::{
     Client, ClusterId, Error, ErrorKind, Result,
     link::{Agent, ToController},
+    upload::Shelf,
 };
 use parking_lot::Mutex;
 use parts::Held;
@@ -32,6 +34,7 @@ use std::{
     path::PathBuf,
     sync::Arc,
 };
+use swarm::Swarm;
 use tokio::sync::{Notify, Semaphore, mpsc};
 
 /// Each takes a thread and a connection.
@@ -52,6 +55,8 @@ pub struct Config {
     pub cache_bytes: u64,
     /// The most memory that kept trunks may take. By default, a quarter of the machine's.
     pub trunk_bytes: Option<u64>,
+    /// For a temporary farm, where its caller leaves large uploads.
+    pub shelf: Shelf,
     pub flush_before_resume: bool,
 }
 
@@ -85,7 +90,7 @@ struct State {
 impl Node {
     /// Sets up the sandbox and the folder. It is cheapest before the process has threads or a large heap.
     pub fn new(config: Config) -> Result<Arc<Self>> {
-        let Config { servers, token, name, data, listen, cores, cache_bytes, trunk_bytes, flush_before_resume } =
+        let Config { servers, token, name, data, listen, cores, cache_bytes, trunk_bytes, shelf, flush_before_resume } =
             config;
         if !lockstep_api::is_name(&name) {
             return Err(ErrorKind::BadInput.because(format!("a host's name must be {}", lockstep_api::NAME_RULE)));
@@ -108,13 +113,15 @@ impl Node {
             max_delay: crate::hooks::link_delay(),
             always_tls: false,
         };
-        let network = Some(Network::new(listener, settings)?);
+        let network = Network::new(listener, settings)?;
+        let swarm = Swarm::new(client.clone(), network.clone(), &agent);
+        let network = Some(network);
         let host = Host::new(HostConfig { scratch: data.work.join(data::TREES), flush_before_resume, network })
             .map_err(|error| {
                 ErrorKind::Internal
                     .because(format!("cannot set up the sandbox: {error}; `lockstep doctor` may say why"))
             })?;
-        let cache = Cache::new(data.work.join(data::CACHE), cache_bytes);
+        let cache = Cache::new(data.work.join(data::CACHE), cache_bytes, shelf, swarm);
         Ok(Arc::new(Self {
             client,
             host,

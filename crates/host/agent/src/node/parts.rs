@@ -120,6 +120,9 @@ impl Node {
 
     /// Makes these members' sources local, and checks that their programs are here.
     async fn fetch_files(&self, episode: &mut Episode, members: &[usize]) -> Result<Vec<Arc<Entry>>> {
+        let here = members.iter().map(|index| &episode.members[*index]);
+        let sources = here.flat_map(|member| member.files.iter().map(|file| &file.source).chain(&member.image));
+        let _fetched = self.cache.get_all(&self.client, sources.cloned().collect()).await?;
         let mut entries = Vec::new();
         for index in members {
             let member = &mut episode.members[*index];

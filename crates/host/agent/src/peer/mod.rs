@@ -5,6 +5,7 @@
 //! over once its greeting is checked. The greeting names the cluster, both parts and both incarnations, and proves
 //! knowledge of the farm's token. Off loopback, streams are inside TLS with certificates on both sides.
 
+mod chunks;
 mod frame;
 mod greeting;
 mod network;

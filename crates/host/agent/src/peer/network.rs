@@ -1,6 +1,7 @@
 //! An agent's listener, and the thread that hands each incoming stream to its cluster.
 
 use super::{
+    chunks::{self, Offers},
     frame::{self, Frame, MAX_GREETING_BYTES},
     greeting::{Key, Route},
     stream::Stream,
@@ -46,6 +47,7 @@ struct Inner {
     client: OnceLock<Arc<ClientConfig>>,
     server: OnceLock<Arc<ServerConfig>>,
     lobby: Mutex<Lobby>,
+    offers: Offers,
 }
 
 #[derive(Default)]
@@ -62,8 +64,8 @@ impl Network {
         // Hundreds of clusters may start at once, and the standard library's backlog is 128.
         rustix::net::listen(&listener, 4096)?;
         let key = Key::new(&settings.token);
-        let (client, server, lobby) = Default::default();
-        let inner = Arc::new(Inner { settings, key, client, server, lobby });
+        let (client, server, lobby, offers) = Default::default();
+        let inner = Arc::new(Inner { settings, key, client, server, lobby, offers });
         let network = Arc::downgrade(&inner);
         thread::Builder::new().name("peer-listener".into()).spawn(move || listen(&listener, &network))?;
         Ok(Self(inner))
@@ -75,6 +77,10 @@ impl Network {
 
     pub(super) fn max_delay(&self) -> Duration {
         self.0.settings.max_delay
+    }
+
+    pub(super) fn offers(&self) -> &Offers {
+        &self.0.offers
     }
 
     fn lobby(&self) -> MutexGuard<'_, Lobby> {
@@ -131,6 +137,9 @@ impl Network {
     }
 
     fn admit(&self, route: Route, stream: Stream) {
+        if let Some((id, bytes)) = chunks::asked_by(&route) {
+            return self.serve_chunk(id, bytes, stream);
+        }
         let mut lobby = self.lobby();
         let bell = lobby.bells.get(&route.cluster).and_then(Weak::upgrade);
         lobby.arrivals.push((route, stream, Instant::now()));

@@ -9,6 +9,7 @@ use rustix::{
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream},
+    time::Duration,
 };
 
 /// The most that one call to [`Stream::fill`] reads, so that a fast peer cannot keep the thread to itself.
@@ -25,6 +26,10 @@ pub struct Stream {
     /// The socket would not take all that there was to send.
     blocked: bool,
 }
+
+pub trait Duplex: Read + Write {}
+
+impl<T: Read + Write> Duplex for T {}
 
 /// Turns "try again" into `None`.
 fn ready<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -49,6 +54,18 @@ impl Stream {
             Ok(()) | Err(Errno::INPROGRESS) => Self::new(socket.into(), tls),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// The connection itself, for bytes that are not frames. Each call on it then waits, for at most this long.
+    pub fn into_blocking(self, patience: Duration) -> io::Result<Box<dyn Duplex>> {
+        self.socket.set_nonblocking(false)?;
+        self.socket.set_read_timeout(Some(patience))?;
+        self.socket.set_write_timeout(Some(patience))?;
+        Ok(match self.tls.map(|tls| *tls) {
+            None => Box::new(self.socket),
+            Some(rustls::Connection::Client(tls)) => Box::new(rustls::StreamOwned::new(tls, self.socket)),
+            Some(rustls::Connection::Server(tls)) => Box::new(rustls::StreamOwned::new(tls, self.socket)),
+        })
     }
 
     pub fn poll_fd(&self) -> PollFd<'_> {

@@ -274,6 +274,10 @@ impl<'a> Hosts<'a> {
         }
     }
 
+    pub fn count(self) -> usize {
+        self.leader.farm().hosts.len()
+    }
+
     pub async fn await_up(self, up: usize) {
         loop {
             let joined = self.leader.joined.notified();

@@ -1,5 +1,11 @@
 //! The form in which files, folders and images travel: a tar archive with one top entry, named by its BLAKE3 digest.
 
+mod pieces;
+mod shelf;
+
+pub use pieces::Piece;
+pub use shelf::{Archive, Shelf};
+
 use crate::{ByteStream, ErrorKind, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::{
@@ -12,6 +18,7 @@ use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 
 /// The top entry's name. A later form of the archive would use another.
 const ROOT: &str = "v1";
+const BUFFER_BYTES: usize = 256 << 10;
 
 /// Whether this could be a digest, and so is safe as a file name.
 pub fn is_digest(text: &str) -> bool {
@@ -37,20 +44,20 @@ pub fn checked(digest: &str, bytes: ByteStream) -> ByteStream {
 }
 
 /// Packs a file or folder into an unnamed temporary file, and gives its digest.
-///
-/// Modes and modification times are kept: Python, for one, checks its cached byte code against them.
 pub fn pack(source: &Path) -> Result<(File, String)> {
     let file = tempfile::tempfile()?;
-    pack_into(source, &file).map(|digest| (file, digest))
+    pack_into(source, |_| true, &file).map(|digest| (file, digest)).map_err(cannot_pack(source))
 }
 
-pub fn pack_into(source: &Path, file: &File) -> Result<String> {
-    let packed = || {
-        let mut writer = BufWriter::new(file);
-        write_tree(&source.canonicalize()?, Path::new(ROOT), |_| true, &mut writer)?;
-        digest_of(writer.into_inner()?)
-    };
-    packed().map_err(|error| ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display())))
+/// Modes and files' modification times are kept: Python, for one, checks its cached byte code against them.
+fn pack_into(source: &Path, keep: impl Fn(&Path) -> bool, file: &File) -> io::Result<String> {
+    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, file);
+    write_tree(source, Path::new(ROOT), keep, &mut writer)?;
+    digest_of(writer.into_inner()?)
+}
+
+fn cannot_pack(source: &Path) -> impl Fn(io::Error) -> crate::Error {
+    move |error| ErrorKind::BadInput.because(format!("cannot read {}: {error}", source.display()))
 }
 
 /// It leaves the file at its start.
@@ -61,7 +68,7 @@ pub fn digest_of(mut archive: &File) -> io::Result<String> {
 }
 
 pub fn body_of(archive: File) -> ByteStream {
-    ReaderStream::with_capacity(tokio::fs::File::from_std(archive), 256 << 10).boxed()
+    ReaderStream::with_capacity(tokio::fs::File::from_std(archive), BUFFER_BYTES).boxed()
 }
 
 /// Writes a file or folder as a tar archive whose names start with `root`. A file that grows meanwhile is cut short.
@@ -76,7 +83,8 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
         let (name, metadata, mut header) = (name_of(entry.path()), entry.metadata()?, tar::Header::new_gnu());
         header.set_metadata_in_mode(&metadata, tar::HeaderMode::Deterministic);
         header.set_mode(metadata.permissions().mode() & 0o7777);
-        header.set_mtime(metadata.mtime().try_into().unwrap_or(0));
+        // Guests never see a folder's time, and an editor's scratch file would change it.
+        header.set_mtime(if metadata.is_file() { metadata.mtime().try_into().unwrap_or(0) } else { 0 });
         if metadata.is_symlink() {
             archive.append_link(&mut header, name, entry.path().read_link()?)?;
         } else if metadata.is_file() {
@@ -90,7 +98,7 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
 
 /// Unpacks an upload into an empty folder. [`content`] then gives the file or folder that was packed.
 pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
-    let mut archive = tar::Archive::new(archive);
+    let mut archive = tar::Archive::new(io::BufReader::with_capacity(BUFFER_BYTES, archive));
     // Each entry starts out open to its owner alone, and never set-id.
     archive.set_mask(0o7077);
     for entry in archive.entries()? {

@@ -1,0 +1,194 @@
+//! Getting episodes' files to a farm, and back.
+
+use super::{ByteStream, Client, json};
+use crate::{
+    ErrorKind, Result, results,
+    swarm::{Progress, Transfer},
+    upload::{self, Archive, Piece},
+};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_episode::{Episode, GuestFile, Member, Source};
+use reqwest::Method;
+use std::{
+    collections::{HashMap, HashSet},
+    fmt::Display,
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+use tokio::task::spawn_blocking;
+
+const SOURCES_AT_ONCE: usize = 4;
+const PIECES_AT_ONCE: usize = 4;
+
+/// A local source, with the paths in it that must not be cut into pieces.
+type Wanted = (Source, Vec<PathBuf>);
+
+fn whole(source: &Source) -> Wanted {
+    (source.clone(), vec![PathBuf::new()])
+}
+
+/// Each piece becomes an entry of `files`, and must not win over one that the episode lays inside this one.
+fn entry(member: &Member, file: &GuestFile) -> Wanted {
+    let inside = member.files.iter().filter_map(|other| Path::new(&other.path).strip_prefix(&file.path).ok());
+    (file.source.clone(), inside.filter(|below| below != &Path::new("")).map(Path::to_owned).collect())
+}
+
+impl Client {
+    /// Uploads every local file and image that the farm lacks, and makes the episodes name them by digest.
+    /// A large folder becomes several entries of `files`.
+    pub async fn upload(&self, episodes: &mut [Episode]) -> Result<()> {
+        let mut wanted = HashSet::new();
+        for episode in &*episodes {
+            wanted.extend(episode.follow.iter().map(|follow| whole(&follow.recording)));
+            for member in &episode.members {
+                let is_in_place =
+                    |image: &Source| self.shares_files() && matches!(image, Source::Local(it) if it.is_dir());
+                wanted.extend(member.image.iter().filter(|image| !is_in_place(image)).map(whole));
+                wanted.extend(member.files.iter().map(|file| entry(member, file)));
+            }
+        }
+        let upload = async |wanted: Wanted| self.upload_source(&wanted).await.map(|pieces| (wanted, pieces));
+        let pieces: HashMap<_, _> =
+            stream::iter(wanted).map(upload).buffer_unordered(SOURCES_AT_ONCE).try_collect().await?;
+
+        let rename = |source: &mut Source| pieces.get(&whole(source)).map(|pieces| source.clone_from(&pieces[0].1));
+        for episode in episodes {
+            episode.follow.as_mut().and_then(|follow| rename(&mut follow.recording));
+            for member in &mut episode.members {
+                member.image.as_mut().and_then(rename);
+                let entries_of = |file: &GuestFile| {
+                    let at = |below: &str| PathBuf::from_iter(&Path::new(&file.path).join(below)).display().to_string();
+                    let pieces = pieces[&entry(member, file)].iter();
+                    Vec::from_iter(pieces.map(|(below, source)| GuestFile { path: at(below), source: source.clone() }))
+                };
+                member.files = member.files.iter().flat_map(entries_of).collect();
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each piece's place in the whole, and its name on the farm.
+    async fn upload_source(&self, (source, whole): &Wanted) -> Result<Vec<(String, Source)>> {
+        let Source::Local(path) = source else { return Ok(vec![(String::new(), source.clone())]) };
+        if let Some(digest) = source.packed_digest() {
+            self.upload_packed(path, digest).await?;
+            return Ok(vec![(String::new(), Source::Stored(digest.to_owned()))]);
+        }
+        let (path, whole) = (path.clone(), whole.clone());
+        let upload = async |piece: Piece| {
+            let (below, archive) = (piece.below.clone(), self.pack(piece).await?);
+            let digest = archive.digest.clone();
+            if let Err(archive) = self.lend(archive)
+                && !self.has_file(&digest).await?
+            {
+                self.put_file(&archive.path, &digest).await?;
+            }
+            Ok((below, Source::Stored(digest)))
+        };
+        let pieces = spawn_blocking(move || Piece::cut(&path, &whole)).await??;
+        stream::iter(pieces).map(upload).buffered(PIECES_AT_ONCE).try_collect().await
+    }
+
+    async fn pack(&self, piece: Piece) -> Result<Archive> {
+        let shelf = self.shelf.clone();
+        spawn_blocking(move || shelf.pack(&piece)).await?
+    }
+
+    async fn find(&self, digest: &str) -> Result<Option<Archive>> {
+        let (shelf, digest) = (self.shelf.clone(), digest.to_owned());
+        Ok(spawn_blocking(move || shelf.find(&digest)).await?)
+    }
+
+    /// Keeps an archive on the shelf for a farm that reads it there, or else gives it back.
+    fn lend(&self, archive: Archive) -> Result<(), Archive> {
+        let Some(lent) = self.lent.as_ref().filter(|_| archive.is_shelved()) else { return Err(archive) };
+        lent.lock().insert(archive.digest.clone(), archive);
+        Ok(())
+    }
+
+    async fn has_file(&self, digest: &str) -> Result<bool> {
+        self.get(&["files", digest, "present"]).await
+    }
+
+    async fn put_file(&self, path: &Path, digest: &str) -> Result<()> {
+        self.patiently(|| async { self.put_stream(&["files", digest], upload::body_of(File::open(path)?)).await }).await
+    }
+
+    /// Uploads all that the episode from [`results::read_replay`] needs of its folder of results.
+    pub async fn upload_replay(&self, folder: &Path, episode: &mut Episode) -> Result<()> {
+        let mut seen = HashSet::new();
+        for member in &episode.members {
+            let files = member.files.iter().map(|file| (file.path.as_str(), &file.source));
+            for (what, source) in files.chain(member.image.iter().map(|image| ("the image", image))) {
+                if let Source::Stored(digest) = source
+                    && seen.insert(digest)
+                {
+                    let sent = self.upload_packed(&results::upload_path(folder, digest), digest).await;
+                    sent.map_err(|error| error.kind.because(format!("{what} of {}: {error}", member.name)))?;
+                }
+            }
+        }
+        self.upload(std::slice::from_mut(episode)).await
+    }
+
+    async fn upload_packed(&self, path: &Path, digest: &str) -> Result<()> {
+        if self.find(digest).await?.is_some_and(|archive| self.lend(archive).is_ok()) || self.has_file(digest).await? {
+            return Ok(());
+        }
+        let bad = |why: &dyn Display| ErrorKind::BadInput.because(format!("{}: {why}", path.display()));
+        let file = File::open(path).map_err(|error| bad(&error))?;
+        if spawn_blocking(move || upload::digest_of(&file)).await?? != digest {
+            return Err(bad(&"it has changed since the run"));
+        }
+        self.put_file(path, digest).await
+    }
+
+    /// The archive of a source that an episode ran with. It comes from the farm only if this machine lacks it.
+    pub async fn archive(&self, source: &Source) -> Result<Option<Archive>> {
+        let digest = match source.clone() {
+            Source::Stored(digest) if upload::is_digest(&digest) => digest,
+            Source::Local(path) if self.shares_files() => {
+                let mut pieces = spawn_blocking(move || Piece::cut(&path, &[PathBuf::new()])).await??;
+                return self.pack(pieces.remove(0)).await.map(Some);
+            }
+            _ => return Ok(None),
+        };
+        if let Some(archive) = self.find(&digest).await? {
+            return Ok(Some(archive));
+        }
+        let download = || async {
+            let mut draft = self.shelf.draft()?;
+            let mut bytes = upload::checked(&digest, self.download(&["files", &digest], &()).await?);
+            while let Some(chunk) = bytes.try_next().await? {
+                draft.write_all(&chunk)?;
+            }
+            Ok(draft)
+        };
+        let (shelf, draft) = (self.shelf.clone(), self.patiently(download).await?);
+        Ok(Some(spawn_blocking(move || shelf.keep(draft, digest)).await?))
+    }
+
+    /// For an agent: the size of an upload, if agents should get it from each other.
+    pub async fn shared_size(&self, digest: &str) -> Result<Option<u64>> {
+        self.get(&["link", "files", digest]).await
+    }
+
+    pub async fn next_transfer(&self, digest: &str, progress: &Progress) -> Result<Option<Transfer>> {
+        self.ask(|| self.request(Method::POST, &["link", "files", digest]).json(progress)).await
+    }
+
+    /// Sends a body that can be read only once, so with no second try.
+    pub async fn put_stream(&self, path: &[&str], body: ByteStream) -> Result<()> {
+        // The HTTP client would report a failure to read the body as one of the connection.
+        let unreadable = Arc::new(OnceLock::new());
+        let noted = unreadable.clone();
+        let body = body.inspect_err(move |error| drop(noted.set(ErrorKind::Internal.because(error))));
+        let failures = self.choose().await;
+        let sending = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send();
+        let sent = self.unless_stalled(failures, sending).await?;
+        unreadable.get().cloned().map_or(Ok(()), Err)?;
+        json(self.check(sent?).await?).await
+    }
+}

@@ -1,0 +1,206 @@
+//! The large archives that a user has packed before, so that no command reads, packs or stores the same files twice.
+//!
+//! | path | contents |
+//! |---|---|
+//! | `archives/<digest>/archive.tar` | an upload, to which folders of results have hard links |
+//! | `archives/<digest>/unpacked/` | the same as a temporary farm's agents need it |
+//! | `fingerprints/<fingerprint>` | a link to the folder of the archive that a [`Piece`] gave |
+//! | `drafts/` | archives that are being written |
+//!
+//! It is only a cache, and commands share it: whoever uses an archive has a shared lock on its folder. Nothing is
+//! flushed, so a file counts only while its date is that of the machine's boot. A write through a link changes that too.
+
+use super::{Piece, digest_of, unpack};
+use crate::Result;
+use std::{
+    fs::{self, DirBuilder, File, Permissions},
+    io,
+    os::unix::fs::{DirBuilderExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+use tempfile::{NamedTempFile, TempPath};
+
+const ARCHIVES: &str = "archives";
+const FINGERPRINTS: &str = "fingerprints";
+const DRAFTS: &str = "drafts";
+const ARCHIVE: &str = "archive.tar";
+const UNPACKED: &str = "unpacked";
+/// A lighter piece is packed in a few milliseconds.
+const LEAST_BYTES: u64 = 1 << 20;
+/// Past this much in archives, the longest unused go. Their unpacked forms take as much again.
+const CAPACITY_BYTES: u64 = 4 << 30;
+const DRAFT_LIFE: Duration = Duration::from_secs(86_400);
+
+/// By default it keeps nothing.
+#[derive(Clone, Default)]
+pub struct Shelf(Option<(PathBuf, SystemTime)>);
+
+/// An upload on this machine, which stays for as long as this does.
+pub struct Archive {
+    pub digest: String,
+    pub path: PathBuf,
+    keeper: Keeper,
+}
+
+enum Keeper {
+    Draft { _file: TempPath },
+    Shelf { _lock: File },
+}
+
+impl Archive {
+    pub fn is_shelved(&self) -> bool {
+        matches!(self.keeper, Keeper::Shelf { .. })
+    }
+}
+
+fn boot_date() -> Option<SystemTime> {
+    let seconds = fs::read_to_string("/proc/stat").ok()?.split("\nbtime ").nth(1)?.lines().next()?.parse().ok()?;
+    Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+}
+
+fn date_of(path: &Path) -> Option<SystemTime> {
+    path.metadata().and_then(|found| found.modified()).ok()
+}
+
+impl Shelf {
+    /// The shelf in this folder, or one that keeps nothing if the folder cannot be made.
+    pub fn at(folder: PathBuf) -> Self {
+        let make = |name| DirBuilder::new().recursive(true).mode(0o700).create(folder.join(name)).is_ok();
+        let is_made = [ARCHIVES, FINGERPRINTS, DRAFTS].into_iter().all(make);
+        Self(boot_date().filter(|_| is_made).map(|boot| (folder, boot)))
+    }
+
+    /// An archive that is here, and is as it was written.
+    pub fn find(&self, digest: &str) -> Option<Archive> {
+        let (shelf, boot) = self.0.as_ref().filter(|_| super::is_digest(digest))?;
+        let folder = shelf.join(ARCHIVES).join(digest);
+        let (lock, path) = (File::open(&folder).ok()?, folder.join(ARCHIVE));
+        lock.lock_shared().ok()?;
+        if date_of(&path)? != *boot {
+            let file = File::open(&path).ok()?;
+            (digest_of(&file).ok()? == digest).then(|| file.set_modified(*boot))?.ok()?;
+        }
+        lock.set_modified(SystemTime::now()).ok()?;
+        Some(Archive { digest: digest.to_owned(), path, keeper: Keeper::Shelf { _lock: lock } })
+    }
+
+    /// Packs a piece, unless it is as it was when it was last packed.
+    pub fn pack(&self, piece: &Piece) -> Result<Archive> {
+        let shelf = self.0.as_ref().filter(|_| piece.weight_bytes >= LEAST_BYTES);
+        let link = shelf.zip(piece.fingerprint.as_ref()).map(|((shelf, _), name)| shelf.join(FINGERPRINTS).join(name));
+        let known = |link: &PathBuf| self.find(link.read_link().ok()?.file_name()?.to_str()?);
+        if let Some(archive) = link.as_ref().and_then(known) {
+            return Ok(archive);
+        }
+        let draft = self.draft()?;
+        let digest = piece.pack_into(draft.as_file())?;
+        let archive = self.keep_if(shelf.is_some(), draft, digest);
+        if let Some(link) = link {
+            let _ = symlink(Path::new("..").join(ARCHIVES).join(&archive.digest), link);
+        }
+        Ok(archive)
+    }
+
+    /// A file to write an archive in.
+    pub fn draft(&self) -> io::Result<NamedTempFile> {
+        let mut shared = tempfile::Builder::new();
+        // Folders of results get links to it, and here the folder keeps others out.
+        shared.permissions(Permissions::from_mode(0o666));
+        let here = self.0.as_ref().and_then(|(shelf, _)| shared.tempfile_in(shelf.join(DRAFTS)).ok());
+        here.map_or_else(NamedTempFile::new, Ok)
+    }
+
+    /// Takes in a draft that is known to have this digest, if it is worth keeping.
+    pub fn keep(&self, draft: NamedTempFile, digest: String) -> Archive {
+        self.keep_if(draft.as_file().metadata().is_ok_and(|found| found.len() >= LEAST_BYTES), draft, digest)
+    }
+
+    fn keep_if(&self, is_worth_it: bool, draft: NamedTempFile, digest: String) -> Archive {
+        let shelve = |(shelf, boot): &(PathBuf, SystemTime)| {
+            // The one that is here may have links to it.
+            self.find(&digest).or_else(|| {
+                let (folder, path) =
+                    (shelf.join(ARCHIVES).join(&digest), shelf.join(ARCHIVES).join(&digest).join(ARCHIVE));
+                let _ = fs::create_dir(folder).or_else(|_| fs::remove_file(&path));
+                let _ = draft.as_file().set_modified(*boot).and_then(|()| fs::hard_link(&draft, &path));
+                self.find(&digest).inspect(|_| _ = tidy(shelf, CAPACITY_BYTES))
+            })
+        };
+        self.0.as_ref().filter(|_| is_worth_it).and_then(shelve).unwrap_or_else(|| {
+            let _file = draft.into_temp_path();
+            Archive { digest, path: _file.to_owned(), keeper: Keeper::Draft { _file } }
+        })
+    }
+
+    /// Unpacks an archive that is here beside itself, once however many processes ask, and gives that folder.
+    pub fn unpacked(&self, archive: &Archive) -> io::Result<PathBuf> {
+        let (_, boot) = self.0.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let (folder, whole) = (archive.path.with_file_name(UNPACKED), archive.path.with_file_name("whole"));
+        let turn = File::options().create(true).append(true).open(&whole)?;
+        turn.lock()?;
+        if date_of(&whole) != Some(*boot) {
+            let _ = fs::remove_dir_all(&folder);
+            fs::create_dir(&folder)?;
+            unpack(File::open(&archive.path)?, &folder)?;
+            turn.set_modified(*boot)?;
+        }
+        Ok(folder)
+    }
+}
+
+/// Drops archives that nobody is using, the longest unused first, and what killed commands left.
+fn tidy(shelf: &Path, capacity_bytes: u64) -> io::Result<()> {
+    let paths_in = |name| Ok::<_, io::Error>(fs::read_dir(shelf.join(name))?.flatten().map(|entry| entry.path()));
+    let mut folders: Vec<_> = paths_in(ARCHIVES)?.map(|folder| (date_of(&folder), folder)).collect();
+    folders.sort();
+    let mut total_bytes = 0;
+    for (_, folder) in folders.into_iter().rev() {
+        total_bytes += folder.join(ARCHIVE).metadata().map_or(0, |found| found.len());
+        if total_bytes > capacity_bytes
+            && let Ok(lock) = File::open(&folder)
+            && lock.try_lock().is_ok()
+        {
+            // In one step, so that half of it never passes for whole.
+            let leaving = shelf.join(DRAFTS).join(crate::random_name());
+            fs::rename(folder, &leaving).and_then(|()| fs::remove_dir_all(leaving))?;
+        }
+    }
+    let is_stale = |draft: &PathBuf| date_of(draft).is_some_and(|date| date + DRAFT_LIFE < SystemTime::now());
+    for path in paths_in(FINGERPRINTS)?.filter(|link| !link.exists()).chain(paths_in(DRAFTS)?.filter(is_stale)) {
+        fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    fn shelve(shelf: &Shelf, folder: &Path, byte: u8) -> Archive {
+        fs::write(folder.join("file"), vec![byte; 1 << 20]).unwrap();
+        shelf.pack(&Piece::cut(&folder.join("file"), &[]).unwrap()[0]).unwrap()
+    }
+
+    #[test]
+    fn an_archive_that_was_written_through_a_link_is_not_found() {
+        let folder = tempfile::tempdir().unwrap();
+        let shelf = Shelf::at(folder.path().join("shelf"));
+        let archive = shelve(&shelf, folder.path(), 1);
+        let file = File::options().write(true).open(&archive.path).unwrap();
+        file.set_modified(SystemTime::now()).unwrap();
+        assert!(shelf.find(&archive.digest).is_some(), "as after a boot");
+        file.write_all_at(b"x", 5000).unwrap();
+        assert!(shelf.find(&archive.digest).is_none());
+    }
+
+    #[test]
+    fn only_archives_that_are_not_in_use_make_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let shelf = Shelf::at(folder.path().join("shelf"));
+        let (used, unused) = (shelve(&shelf, folder.path(), 1), shelve(&shelf, folder.path(), 2).digest);
+        tidy(&folder.path().join("shelf"), 0).unwrap();
+        assert_eq!([&used.digest, &unused].map(|digest| shelf.find(digest).is_some()), [true, false]);
+    }
+}

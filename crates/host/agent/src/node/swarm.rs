@@ -1,0 +1,126 @@
+//! Fetching a large upload from other agents, as [`lockstep_api::swarm`] has it.
+
+use crate::peer::Network;
+use futures_util::{TryStreamExt, future::try_join_all};
+use lockstep_api::{
+    Client, Result,
+    link::Agent,
+    swarm::{self, OFFER_LIFE, Progress, Spool, Transfer},
+    upload,
+};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::task::spawn_blocking;
+
+/// How many chunks of one upload are fetched at once.
+const LANES: usize = 3;
+/// After this many failures in a row it is this agent that cannot reach others, as behind a firewall.
+const MAX_FAILURES: usize = 6;
+const RETRY_GAP: Duration = Duration::from_secs(600);
+
+pub struct Swarm {
+    client: Client,
+    network: Network,
+    /// With no id.
+    own: Spool,
+    /// When peers have failed it, since the last that did not.
+    failures: Mutex<Vec<Instant>>,
+}
+
+/// An upload that is arriving.
+struct Arriving<'a> {
+    digest: &'a str,
+    file: Arc<File>,
+    spool: Spool,
+    bytes: u64,
+    chunks: Vec<Range<u64>>,
+    has: Mutex<BTreeSet<usize>>,
+}
+
+impl Swarm {
+    pub fn new(client: Client, network: Network, &Agent { address, incarnation, .. }: &Agent) -> Self {
+        Self { client, network, own: Spool { address, incarnation, id: 0 }, failures: Mutex::default() }
+    }
+
+    fn reaches_peers(&self) -> bool {
+        let mut failures = self.failures.lock();
+        failures.retain(|then| then.elapsed() < RETRY_GAP);
+        failures.len() < MAX_FAILURES
+    }
+
+    /// Gives the archive, checked, in a file of this folder. With nothing, it should be fetched the plain way.
+    pub async fn fetch(&self, digest: &str, folder: &Path) -> Result<Option<File>> {
+        if !self.reaches_peers() {
+            return Ok(None);
+        }
+        let Some(bytes) = self.client.shared_size(digest).await? else { return Ok(None) };
+        let file = Arc::new(tempfile::tempfile_in(folder)?);
+        let spool = Spool { id: self.network.offer(&file), ..self.own };
+        let arriving = Arriving { digest, file, spool, bytes, chunks: swarm::chunks(bytes), has: Mutex::default() };
+        try_join_all((0..LANES).map(|_| self.run_lane(&arriving))).await?;
+        // A leader's answer may have been lost.
+        for chunk in (0..arriving.chunks.len()).filter(|chunk| !arriving.has.lock().contains(chunk)) {
+            self.take_from_store(&arriving, chunk).await?;
+        }
+        let (offered, archive) = (arriving.file.clone(), arriving.file.try_clone()?);
+        let (found, archive) = spawn_blocking(|| upload::digest_of(&archive).map(|found| (found, archive))).await??;
+        if found != digest {
+            tracing::warn!(digest, "what other agents gave is not this upload");
+            return Ok(None);
+        }
+        tokio::spawn(async move {
+            tokio::time::sleep(OFFER_LIFE * 2).await;
+            drop(offered);
+        });
+        Ok(Some(archive))
+    }
+
+    async fn run_lane(&self, arriving: &Arriving<'_>) -> Result<()> {
+        let mut failed = None;
+        while self.reaches_peers() {
+            let has = arriving.has.lock().iter().copied().collect();
+            let progress = Progress { spool: arriving.spool, bytes: arriving.bytes, has, failed };
+            let Some(Transfer { chunk, from }) = self.client.next_transfer(arriving.digest, &progress).await? else {
+                break;
+            };
+            failed = match from {
+                Some(peer) if !self.take_from_peer(arriving, chunk, peer).await? => Some(peer),
+                _ => None,
+            };
+            if from.is_none() || failed.is_some() {
+                self.take_from_store(arriving, chunk).await?;
+            }
+            arriving.has.lock().insert(chunk);
+        }
+        Ok(())
+    }
+
+    async fn take_from_peer(&self, arriving: &Arriving<'_>, chunk: usize, peer: Spool) -> Result<bool> {
+        let (network, bytes, file) = (self.network.clone(), arriving.chunks[chunk].clone(), arriving.file.clone());
+        let taken = spawn_blocking(move || network.fetch_chunk(peer, bytes, &file)).await?;
+        match &taken {
+            Ok(()) => self.failures.lock().clear(),
+            Err(error) => {
+                tracing::info!(peer = %peer.address, %error, "a chunk comes from the store, since a peer did not give it");
+                self.failures.lock().push(Instant::now());
+            }
+        }
+        Ok(taken.is_ok())
+    }
+
+    async fn take_from_store(&self, arriving: &Arriving<'_>, chunk: usize) -> Result<()> {
+        let (Range { start, end }, file) = (arriving.chunks[chunk].clone(), arriving.file.clone());
+        let path = ["link", "files", arriving.digest, &start.to_string(), &end.to_string()];
+        let download = || async { Ok(self.client.download(&path, &()).await?.map_ok(Vec::from).try_concat().await?) };
+        let bytes = self.client.patiently(download).await?;
+        Ok(spawn_blocking(move || file.write_all_at(&bytes, start)).await??)
+    }
+}
