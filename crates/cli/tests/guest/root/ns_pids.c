@@ -96,7 +96,7 @@ static void init_takes_only_what_it_handles(void) {
     int ready[2], status;
     OK(pipe(ready));
     pid_t init = INIT(
-        EQ(wait_status(CHILD(OK(kill(1, SIGTERM)); OK(kill(1, SIGKILL)); OK(kill(1, SIGSTOP)); OK(kill(1, SIGTSTP)))), 0);
+        EQ(wait_status(CHILD(OK(kill(1, 0)); OK(kill(1, SIGTERM)); OK(kill(1, SIGKILL)); OK(kill(1, SIGSTOP)); OK(kill(1, SIGTSTP)))), 0);
         OK(write(ready[1], "", 1)); for (;;) pause());
     OK(read(ready[0], &status, 1));
     OK(kill(init, SIGTERM));

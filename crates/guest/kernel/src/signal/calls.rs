@@ -134,7 +134,7 @@ fn send_as(sender: &Thread, process: &Process, thread: Option<&Thread>, mut info
         info.origin[0] = process.number_of(sender.process.pid);
     }
     // Only those outside a namespace can stop or kill its first process.
-    let is_spared = is_inside && process.is_init() && SignalSet::UNBLOCKABLE.has(info.signal);
+    let is_spared = is_inside && process.is_init() && matches!(info.signal, SIGKILL | SIGSTOP);
     if info.signal == 0 || is_spared { Ok(()) } else { send::send(process, thread, info) }
 }
 
