@@ -46,6 +46,10 @@ fn on_this_machine(scratch: &Scratch, name: &str) -> String {
 }
 
 fn under_qemu(scratch: &Scratch, name: &str) -> String {
+    if name.starts_with("netfilter_") {
+        let script = repository("crates/cli/tests/guest/root/pack-netfilter.sh");
+        stdout_of(Command::new("sh").arg(script).arg(LINUX).current_dir(scratch.path("")));
+    }
     let pack = format!(
         "mkdir -p root/bin root/tests && cp {name} root/tests && cp /bin/busybox root/bin && cp $0 root/init && \
          ln -s busybox root/bin/sh && cp -r {LINUX}/modules root && cd root && find . | busybox cpio -oH newc > ../disk"

@@ -19,6 +19,8 @@ fn main() {
         "../device",
         "../elf",
         "../kernel",
+        "../netfilter",
+        "../netlink",
         "../netstack",
         "../platform",
         "../routing",

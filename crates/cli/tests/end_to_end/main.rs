@@ -31,6 +31,7 @@ mod kept_trunks;
 mod kubernetes;
 mod members;
 mod mounts;
+mod netfilter;
 mod network;
 mod power_loss;
 mod programs;

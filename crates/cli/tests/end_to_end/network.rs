@@ -40,6 +40,7 @@ cases! {
     a_frozen_peer_is_silent_and_then_goes_on
     an_ack_to_a_sleeper_counts_from_its_arrival
     the_outside_fails_at_once
+    an_address_that_nobody_holds_is_asked_for
     members_have_names_in_dns
     datagrams_reach_everyone
     tools_see_the_interfaces

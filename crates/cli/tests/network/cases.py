@@ -149,11 +149,16 @@ def the_outside_fails_at_once() -> None:
         socket.getaddrinfo("absent.invalid", 80)
     with fails(errno.ENETUNREACH):
         socket.create_connection(("192.0.2.1", 80))
-    with fails(errno.EHOSTUNREACH):
-        socket.create_connection(("10.0.0.3", 80))
     probe = socket.socket(type=socket.SOCK_DGRAM)
     probe.connect(("192.0.2.1", 53))
     assert probe.getsockname()[0] == socket.gethostbyname(socket.gethostname())
+
+
+def an_address_that_nobody_holds_is_asked_for() -> None:
+    if IS_SERVER:
+        time.sleep(1000)
+    with fails(errno.EHOSTUNREACH, after=3):
+        socket.create_connection(("10.0.0.3", 80))
 
 
 def members_have_names_in_dns() -> None:

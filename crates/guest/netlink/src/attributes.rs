@@ -68,6 +68,15 @@ pub fn parse<Fixed: FromBytes>(body: &[u8]) -> Result<(Fixed, Attributes<'_>)> {
     Ok((fixed, Attributes(all)))
 }
 
+impl<'a> IntoIterator for Attributes<'a> {
+    type Item = (u32, &'a [u8]);
+    type IntoIter = alloc::vec::IntoIter<Self::Item>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
 impl<'a> Attributes<'a> {
     /// If it is given twice, the last counts.
     pub fn bytes(&mut self, kind: u32) -> Option<&'a [u8]> {

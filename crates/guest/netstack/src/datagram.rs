@@ -7,7 +7,7 @@ use crate::{
 };
 use alloc::{collections::VecDeque, vec::Vec};
 use core::net::{IpAddr, SocketAddr};
-use lockstep_routing::{Reach, cluster::NAME_SERVER};
+use lockstep_routing::{Audience, Reach, cluster::NAME_SERVER};
 use smoltcp::wire::{IPV4_HEADER_LEN, IPV6_HEADER_LEN, UDP_HEADER_LEN};
 
 /// What a queued datagram costs of the receive buffer beyond its data. About as many fit as on Linux.
@@ -156,14 +156,16 @@ impl Stack {
             _ => icmp::from_program(source, to.ip(), (protocol == Protocol::Ping).then_some(port), data)?,
         };
         marks.apply(to.ip(), &mut packet);
-        if reach == Reach::Everyone && (socket.options.multicast_loop || !to.ip().is_multicast()) {
-            self.link.looped.push_back(packet.clone());
-        }
-        if reach != Reach::Everyone || !(source.is_loopback() || marks.hop_limit == 0) {
-            self.link.send(reach, packet);
-        }
+        let audience = Audience {
+            sender: socket.options.multicast_loop || !to.ip().is_multicast(),
+            others: !(source.is_loopback() || marks.hop_limit == 0),
+        };
+        let outcome = match reach {
+            Reach::Everyone => self.link.send_to_everyone(now_ns, audience, socket.options.mark, packet),
+            _ => self.link.send_now(now_ns, reach, socket.options.mark, packet),
+        };
         self.loop_back(now_ns);
-        Ok(())
+        outcome
     }
 
     /// The next datagram, which stays queued if `peek` is set. `None` means that reading was shut down.
@@ -203,14 +205,14 @@ impl Stack {
         self.mailbox(id).ok()
     }
 
-    /// Tells a socket that its datagram went nowhere, if it listens for that. A connected one hears of a closed port.
+    /// Tells a socket that its datagram went nowhere, if it listens for that. A connected one hears of a refusal.
     pub(crate) fn post_refusal(&mut self, id: SocketId, refused: Refused) {
         let (socket, error) = (&self.sockets[id], refused.error);
         if socket.options.receive_errors {
             if let Some(mailbox) = self.take_room(id, &refused.datagram) {
                 mailbox.refused.push_back(refused);
             }
-        } else if socket.peer().is_none() || error != Error::Refused {
+        } else if socket.peer().is_none() || !icmp::is_lasting(refused.reporter, refused.cause) {
             return;
         }
         self.mailbox(id).into_iter().for_each(|mailbox| mailbox.error = Some(error));
@@ -271,7 +273,9 @@ impl Stack {
                     let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
                     reply.into_iter().for_each(|reply| self.link.send(back, reply));
                 }
-                None => icmp::error(packet.to, None, packet).into_iter().for_each(|error| self.link.send(back, error)),
+                None => icmp::error(packet.to, icmp::Cause::ClosedPort, packet)
+                    .into_iter()
+                    .for_each(|error| self.link.send(back, error)),
             }
             return;
         }

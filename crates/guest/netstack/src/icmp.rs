@@ -6,7 +6,7 @@ use crate::{
 };
 use alloc::vec::Vec;
 use core::net::IpAddr;
-use lockstep_routing::{Reach, Unreachable};
+use lockstep_routing::{Reach, Rejection, Unreachable};
 use smoltcp::wire::{Icmpv4Packet, Icmpv6Packet, IpProtocol};
 
 const HEADER_BYTES: usize = 8;
@@ -19,22 +19,52 @@ struct Numbers {
     echo_reply: [u8; 2],
 }
 
-/// Why a packet went no further, where `None` is a closed port. Then for IPv4 and for IPv6, the type and
-/// code that say so, and the error that Linux makes of them.
-type Cause = (Option<Unreachable>, [([u8; 2], Error); 2]);
+/// For IPv4 and for IPv6, the types of the two errors.
+const UNREACHABLE: [u8; 2] = [3, 1];
+const TIME_EXCEEDED: [u8; 2] = [11, 3];
 
-const CAUSES: [Cause; 5] = [
-    (None, [([3, 3], Error::Refused), ([1, 4], Error::Refused)]),
-    (Some(Unreachable::Network), [([3, 0], Error::NetworkUnreachable), ([1, 0], Error::NetworkUnreachable)]),
-    (Some(Unreachable::Host), [([3, 1], Error::HostUnreachable), ([1, 3], Error::HostUnreachable)]),
-    (Some(Unreachable::Prohibited), [([3, 13], Error::HostUnreachable), ([1, 1], Error::AccessDenied)]),
-    (Some(Unreachable::TooManyHops), [([11, 0], Error::HostUnreachable), ([3, 0], Error::HostUnreachable)]),
-];
+/// Why a packet went no further.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    ClosedPort,
+    NoWay(Unreachable),
+    Rejected(Rejection),
+}
 
-/// The error that an ICMP message of this type and code stands for.
-fn error_of(address: IpAddr, cause: &[u8]) -> Option<Error> {
-    let mut known = CAUSES.iter().map(|(_, versions)| versions[usize::from(address.is_ipv6())]);
-    known.find(|(other, _)| cause.starts_with(other)).map(|(_, error)| error)
+impl Cause {
+    /// The type and code that say so.
+    fn numbers(self, address: IpAddr) -> Option<[u8; 2]> {
+        let (kinds, codes) = match self {
+            Self::ClosedPort => (UNREACHABLE, [3, 4]),
+            Self::NoWay(Unreachable::Network) => (UNREACHABLE, [0, 0]),
+            Self::NoWay(Unreachable::Host) => (UNREACHABLE, [1, 3]),
+            Self::NoWay(Unreachable::Prohibited) => (UNREACHABLE, [13, 1]),
+            Self::NoWay(Unreachable::TooManyHops) => (TIME_EXCEEDED, [0, 0]),
+            Self::Rejected(Rejection::Unreachable(code)) => (UNREACHABLE, [code; 2]),
+            Self::NoWay(Unreachable::Blackhole) | Self::Rejected(Rejection::Reset) => return None,
+        };
+        Some([kinds, codes].map(|versions| versions[usize::from(address.is_ipv6())]))
+    }
+}
+
+/// The error that Linux makes of an ICMP message of this type and code.
+fn error_of(address: IpAddr, message: &[u8]) -> Option<Error> {
+    let (&[kind, code], version) = (message.first_chunk()?, usize::from(address.is_ipv6()));
+    Some(match (version, code) {
+        _ if kind == TIME_EXCEEDED[version] => Error::HostUnreachable,
+        _ if kind != UNREACHABLE[version] => return None,
+        (_, 0) | (0, 6 | 9 | 11) => Error::NetworkUnreachable,
+        (0, 2) => Error::NoProtocol,
+        (0, 3) | (1, 4) => Error::Refused,
+        (1, 1 | 5 | 6) => Error::AccessDenied,
+        _ => Error::HostUnreachable,
+    })
+}
+
+/// Whether a message with this type and code is a refusal, which asking again will not change.
+pub fn is_lasting(address: IpAddr, [kind, code]: [u8; 2]) -> bool {
+    let version = usize::from(address.is_ipv6());
+    kind == UNREACHABLE[version] && matches!((version, code), (0, 2 | 3 | 6..=10 | 13..) | (1, 1 | 4..))
 }
 
 fn numbers(address: IpAddr) -> Numbers {
@@ -70,9 +100,9 @@ pub fn from_program(from: IpAddr, to: IpAddr, identifier: Option<u16>, message: 
 }
 
 /// What `reporter` tells a packet's sender, which quotes the packet's start. An error is never answered with another.
-pub fn error(reporter: IpAddr, why: Option<Unreachable>, packet: &IpPacket) -> Option<Vec<u8>> {
+pub fn error(reporter: IpAddr, cause: Cause, packet: &IpPacket) -> Option<Vec<u8>> {
     let IpPacket { from, to, protocol, payload, .. } = *packet;
-    let ([kind, code], _) = CAUSES.iter().find(|cause| cause.0 == why)?.1[usize::from(to.is_ipv6())];
+    let [kind, code] = cause.numbers(to)?;
     let quoted = match protocol {
         IpProtocol::Udp => {
             packet.udp().map(|(from, to, data)| wire::udp(from, to, &data[..data.len().min(QUOTED_BYTES)]))?
@@ -138,7 +168,8 @@ impl Stack {
         if quoted.protocol == IpProtocol::Tcp {
             let &[a, b, c, d] = quoted.payload.first_chunk()?;
             let (local, remote) = ((quoted.from, u16::from_be_bytes([a, b])), (quoted.to, u16::from_be_bytes([c, d])));
-            self.report_unreachable(now_ns, local.into(), remote.into(), error);
+            let is_lasting = is_lasting(packet.to, *packet.payload.first_chunk()?);
+            self.report_unreachable(now_ns, local.into(), remote.into(), error, is_lasting);
             return Some(());
         }
         let (local, remote, data) = Some(quoted).filter(|quoted| quoted.protocol == IpProtocol::Udp)?.udp()?;

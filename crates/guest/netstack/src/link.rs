@@ -1,21 +1,27 @@
 //! A stack's place in its member's topology, and packets on their way out.
 
 use crate::{
-    Error, MTU, icmp,
-    wire::{IpPacket, Marks},
+    Error, MTU,
+    icmp::{self, Cause},
+    tcp,
+    wire::IpPacket,
 };
 use alloc::{collections::VecDeque, rc::Rc, vec::Vec};
 use core::{
     cell::{Ref, RefCell},
     net::IpAddr,
 };
-use lockstep_routing::{Destination, Fate, INITIAL, Namespace, NamespaceId, Reach, Topology, Unreachable};
+use lockstep_routing::{
+    Audience, Destination, Fate, INITIAL, Namespace, NamespaceId, Packet, Reach, Rejection, Topology, Unreachable,
+};
 
 pub struct Link {
     pub topology: Rc<RefCell<Topology>>,
     pub namespace: NamespaceId,
+    /// What has yet to set out.
+    sent: VecDeque<(Reach, u32, Vec<u8>)>,
     pub outgoing: VecDeque<(Destination, Vec<u8>)>,
-    pub looped: VecDeque<Vec<u8>>,
+    looped: VecDeque<Vec<u8>>,
 }
 
 impl From<Unreachable> for Error {
@@ -31,8 +37,8 @@ impl From<Unreachable> for Error {
 
 impl Link {
     pub fn new(topology: Rc<RefCell<Topology>>, namespace: NamespaceId) -> Self {
-        let (outgoing, looped) = Default::default();
-        Self { topology, namespace, outgoing, looped }
+        let (sent, outgoing, looped) = Default::default();
+        Self { topology, namespace, sent, outgoing, looped }
     }
 
     pub fn own(&self) -> Ref<'_, Namespace> {
@@ -64,35 +70,57 @@ impl Link {
         Ok(self.topology.borrow().source_for(self.namespace, to)?)
     }
 
-    /// Queues a packet. One for everyone is not looped back.
+    /// Queues a packet to one address. It sets out before the call that sent it returns.
     pub fn send(&mut self, reach: Reach, packet: Vec<u8>) {
-        match reach {
-            Reach::Local if self.own().loops() => self.looped.push_back(packet),
-            Reach::Local => {}
-            Reach::Remote => self.carry(packet, |topology, at, to, hop_limit| topology.send(at, to, hop_limit)),
-            Reach::Everyone => {
-                let Some(IpPacket { from, to, .. }) = IpPacket::parse(&packet) else { return };
-                let audience = self.topology.borrow().audience(self.namespace, from, to);
-                self.outgoing.extend(audience.into_iter().map(|hearer| (hearer, packet.clone())));
-            }
-        }
+        self.send_marked(reach, 0, packet);
     }
 
-    /// Queues a packet for wherever `trace` says that it ends up.
-    pub fn carry(&mut self, mut packet: Vec<u8>, trace: impl FnOnce(&Topology, NamespaceId, IpAddr, u8) -> Fate) {
-        let Some(parsed) = IpPacket::parse(&packet) else { return };
-        let (to, marks) = (parsed.to, Marks::of(&parsed));
-        let fate = trace(&self.topology.borrow(), self.namespace, to, marks.hop_limit);
+    pub fn send_marked(&mut self, reach: Reach, mark: u32, packet: Vec<u8>) {
+        self.sent.push_back((reach, mark, packet));
+    }
+
+    /// The next packet that has come to this stack from itself, once all that was sent has set out.
+    pub fn next_looped(&mut self, now_ns: u64) -> Option<Vec<u8>> {
+        while let Some((reach, mark, packet)) = self.sent.pop_front() {
+            // As on Linux, only a datagram's sender hears that its own rules have dropped it.
+            let _ = self.send_now(now_ns, reach, mark, packet);
+        }
+        self.looped.pop_front()
+    }
+
+    pub fn send_now(&mut self, now_ns: u64, reach: Reach, mark: u32, bytes: Vec<u8>) -> Result<(), Error> {
+        let mut packet = Packet::new(bytes).ok_or(Error::Invalid)?;
+        packet.context.mark = mark;
+        let fate = self.topology.borrow_mut().send(now_ns, self.namespace, reach, &mut packet);
+        self.meet(now_ns, fate, packet)
+    }
+
+    pub fn send_to_everyone(
+        &mut self,
+        now_ns: u64,
+        audience: Audience,
+        mark: u32,
+        bytes: Vec<u8>,
+    ) -> Result<(), Error> {
+        let mut packet = Packet::new(bytes).ok_or(Error::Invalid)?;
+        packet.context.mark = mark;
+        let copies = self.topology.borrow_mut().send_to_everyone(now_ns, self.namespace, audience, &mut packet);
+        copies.or(Err(Error::NotPermitted))?.into_iter().for_each(|(hearer, copy)| self.queue(hearer, copy));
+        Ok(())
+    }
+
+    /// Queues a packet for where it has ended up, or has its sender told why it got no further.
+    pub fn meet(&mut self, now_ns: u64, fate: Fate, packet: Packet) -> Result<(), Error> {
         match fate {
-            Fate::Arrives(destination, hop_limit) => {
-                if hop_limit != marks.hop_limit {
-                    Marks { hop_limit, ..marks }.apply(to, &mut packet);
-                }
-                self.queue(destination, packet);
+            Fate::Arrives(destination) => self.queue(destination, packet.into_bytes()),
+            Fate::Bounces(router, why) => _ = self.answer(now_ns, router, &packet, Cause::NoWay(why)),
+            Fate::Filtered { by, rejection, has_left } => {
+                rejection.and_then(|how| self.answer(now_ns, by, &packet, Cause::Rejected(how)));
+                return if has_left { Ok(()) } else { Err(Error::NotPermitted) };
             }
-            Fate::Bounces(router, why) => self.bounce(router, why, &parsed),
             Fate::Lost => {}
         }
+        Ok(())
     }
 
     fn queue(&mut self, destination: Destination, packet: Vec<u8>) {
@@ -102,15 +130,23 @@ impl Link {
         }
     }
 
-    /// Has the namespace that could not send a packet on tell its sender.
-    fn bounce(&mut self, router: NamespaceId, why: Unreachable, packet: &IpPacket) {
-        let source = self.topology.borrow().source_for(router, packet.from);
-        let Some(error) = source.ok().and_then(|source| icmp::error(source, Some(why), packet)) else { return };
-        if self.topology.borrow()[router].owns(packet.from) {
-            self.queue(Destination::Namespace(router), error);
-        } else {
-            self.carry(error, |topology, _, to, hop_limit| topology.send(router, to, hop_limit));
-        }
+    /// Has the namespace that stopped a packet tell its sender. An error or a reset is never answered with another.
+    fn answer(&mut self, now_ns: u64, at: NamespaceId, packet: &Packet, cause: Cause) -> Option<()> {
+        let (mut topology, parsed) = (self.topology.borrow_mut(), IpPacket::parse(packet.bytes())?);
+        let reporter = match topology.reach(at, parsed.to) {
+            Reach::Local => parsed.to,
+            Reach::Remote => topology.source_for(at, parsed.from).ok()?,
+            Reach::Everyone => return None,
+        };
+        let mut answer = Packet::new(match cause {
+            Cause::Rejected(Rejection::Reset) => tcp::reset(&parsed)?,
+            _ => icmp::error(reporter, cause, &parsed)?,
+        })?;
+        answer.context = packet.context.of_answer();
+        let back = topology.reach(at, parsed.from);
+        let fate = topology.send(now_ns, at, back, &mut answer);
+        drop(topology);
+        self.meet(now_ns, fate, answer).ok()
     }
 }
 

@@ -40,12 +40,14 @@ pub enum Protocol {
 /// Why a call failed. Each value is Linux's error number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Error {
+    NotPermitted = 1,
     WouldBlock = 11,
     AccessDenied = 13,
     Invalid = 22,
     BrokenPipe = 32,
     DestinationRequired = 89,
     MessageTooLong = 90,
+    NoProtocol = 92,
     NotSupported = 95,
     AddressInUse = 98,
     AddressNotAvailable = 99,
@@ -82,6 +84,8 @@ pub struct Options {
     pub reuse_port: bool,
     pub v6_only: bool,
     pub free_bind: bool,
+    /// What rules see as its packets' mark.
+    pub mark: u32,
     /// Binding to port zero leaves the choice of a port until one is needed.
     pub defers_port: bool,
     pub broadcast: bool,
@@ -133,6 +137,7 @@ impl Options {
             reuse_port: false,
             v6_only: false,
             free_bind: false,
+            mark: 0,
             defers_port: false,
             broadcast: false,
             multicast_loop: true,

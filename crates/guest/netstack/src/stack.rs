@@ -5,7 +5,7 @@ use crate::{
     link::Link,
     socket::{Claim, Role, Socket},
     tcp::{Tables, grow_receive_buffer},
-    wire::{IpPacket, Marks},
+    wire::IpPacket,
 };
 use alloc::{
     collections::{BTreeSet, VecDeque},
@@ -17,7 +17,7 @@ use core::{
     cell::RefCell,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
 };
-use lockstep_routing::{Destination, Fate, INITIAL, NamespaceId, Reach, Refusal, Topology};
+use lockstep_routing::{Destination, Fate, INITIAL, NamespaceId, Packet, Reach, Refusal, Topology};
 use slab::Slab;
 use smoltcp::wire::IpProtocol;
 
@@ -86,11 +86,11 @@ impl Stack {
 
     /// Takes in a packet from another member, which may be for another namespace.
     pub fn receive_packet(&mut self, now_ns: u64, packet: &[u8]) {
-        let Some(parsed) = IpPacket::parse(packet) else { return };
-        let fate = self.topology().borrow().receive(parsed.to, Marks::of(&parsed).hop_limit);
+        let Some(mut packet) = Packet::new(packet) else { return };
+        let fate = self.topology().borrow_mut().receive(now_ns, &mut packet);
         match fate {
-            Fate::Arrives(Destination::Namespace(INITIAL), _) => self.dispatch(now_ns, packet),
-            _ => self.link.carry(packet.to_vec(), |_, _, _, _| fate),
+            Fate::Arrives(Destination::Namespace(INITIAL)) => self.dispatch(now_ns, packet.bytes()),
+            _ => _ = self.link.meet(now_ns, fate, packet),
         }
         self.loop_back(now_ns);
     }
@@ -103,7 +103,10 @@ impl Stack {
 
     /// The next packet to send, and whom it is for.
     pub fn next_packet(&mut self) -> Option<(Destination, Vec<u8>)> {
-        self.link.outgoing.pop_front()
+        let for_neighbour = self.topology().borrow_mut().next_for_neighbour();
+        for_neighbour
+            .map(|(index, packet)| (Destination::Member(index), packet))
+            .or_else(|| self.link.outgoing.pop_front())
     }
 
     /// The next socket whose waiters should wake, and what for.
@@ -133,9 +136,9 @@ impl Stack {
         self.loop_back(now_ns);
     }
 
-    /// Delivers what the member sent to itself, before the call that sent it returns, as Linux does.
+    /// Has what was sent set out, and delivers what is for this stack, before the call that sent it returns, as Linux does.
     pub(crate) fn loop_back(&mut self, now_ns: u64) {
-        while let Some(packet) = self.link.looped.pop_front() {
+        while let Some(packet) = self.link.next_looped(now_ns) {
             self.dispatch(now_ns, &packet);
         }
     }

@@ -37,8 +37,9 @@ pub(crate) fn initial_namespace(member: u16) -> Namespace {
     let (mut namespace, [a, b, c, d]) = (Namespace::new(), member_v4(member).octets());
     namespace.insert_link(Link::new(ETHERNET, b"eth0", Kind::Cluster, [2, 0, a, b, c, d]));
     let v4 = Address::new(ETHERNET, IpNet::new_assert(member_v4(member).into(), PREFIX_V4));
-    namespace.addresses.push(Address { broadcast: Some(BROADCAST_V4.into()), ..v4 });
-    namespace.addresses.push(Address::new(ETHERNET, IpNet::new_assert(member_v6(member).into(), PREFIX_V6)));
+    namespace.addresses.push(Address { broadcast: Some(BROADCAST_V4.into()), is_fixed: true, ..v4 });
+    let v6 = Address::new(ETHERNET, IpNet::new_assert(member_v6(member).into(), PREFIX_V6));
+    namespace.addresses.push(Address { is_fixed: true, ..v6 });
     namespace.set_up(LOOPBACK, true);
     namespace.set_up(ETHERNET, true);
     for gateway in GATEWAYS {

@@ -1,25 +1,31 @@
 //! One member's network namespaces, with their links, addresses and routes.
 //!
-//! A [`Topology`] does no I/O and holds no packet. It says where one [would end up](Topology::send), and [`netlink`]
-//! reads and changes it. Links carry IP packets rather than frames: where Linux would ask its neighbours who has an
-//! address, the topology looks, so there is no cache to go stale and no timer.
+//! A [`Topology`] does no I/O and reads no clock. It [takes a packet](Topology::send) as far as that gets in this member,
+//! and [`netlink`] reads and changes it. Links carry IP packets rather than frames: where Linux would ask its neighbours
+//! who has an address, the topology looks. Only for an address that moves between members does it have to ask.
 #![no_std]
 
 extern crate alloc;
 
 pub mod cluster;
+mod journey;
 mod links;
 mod namespace;
+mod neighbours;
 pub mod netlink;
 mod path;
 
 pub use ipnet::IpNet;
+pub use journey::{Audience, Fate};
 pub use links::{Change, Kind, Link};
+pub use lockstep_netfilter::{Context, Packet, Rejection};
 pub use lockstep_netlink::Refusal;
 pub use namespace::{Address, Namespace, Route, RouteKind};
-pub use path::{Destination, Fate, Reach, Unreachable};
+pub use path::{Destination, Reach, Unreachable};
 
+use alloc::collections::BTreeMap;
 use linux_raw_sys::errno::ENOSPC;
+use lockstep_netfilter::Netfilter;
 use lockstep_netlink::{Result, require};
 use slab::Slab;
 
@@ -40,6 +46,9 @@ pub type LinkId = (NamespaceId, u32);
 
 pub struct Topology {
     namespaces: Slab<Namespace>,
+    /// Of the namespaces in which a program has used one.
+    filters: BTreeMap<NamespaceId, Netfilter>,
+    neighbours: neighbours::Neighbours,
     /// This member's index, and how many there are.
     member: u16,
     members: u16,
@@ -49,7 +58,9 @@ pub struct Topology {
 impl Topology {
     /// That of a member that has just booted. Hardware addresses are drawn from `seed`.
     pub fn new(member: u16, members: u16, seed: u64) -> Self {
-        let mut topology = Self { namespaces: Slab::new(), member, members, random: fastrand::Rng::with_seed(seed) };
+        let (namespaces, filters, neighbours) = Default::default();
+        let mut topology =
+            Self { namespaces, filters, neighbours, member, members, random: fastrand::Rng::with_seed(seed) };
         topology.namespaces.insert(cluster::initial_namespace(member));
         topology
     }
@@ -73,6 +84,17 @@ impl Topology {
     pub fn remove_namespace(&mut self, id: NamespaceId) {
         self.empty_namespace(id);
         self.namespaces.remove(id);
+        self.filters.remove(&id);
+    }
+
+    pub fn netfilter(&mut self, id: NamespaceId) -> &mut Netfilter {
+        self.filters.entry(id).or_insert_with(|| Netfilter::new(self.random.u64(..)))
+    }
+
+    /// Whether rules may stop, answer or redirect a namespace's packets.
+    #[inline]
+    pub fn is_filtered(&self, id: NamespaceId) -> bool {
+        self.filters.get(&id).is_some_and(Netfilter::is_in_use)
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Link {
     pub master: Option<u32>,
     /// Its bridge may send a packet back out of it.
     pub is_hairpin: bool,
+    /// It may carry packets from and to 127.0.0.0/8.
+    pub routes_loopback: bool,
 }
 
 /// What is to differ about a link.
@@ -70,6 +72,7 @@ impl Link {
             kept_flags,
             master,
             is_hairpin,
+            routes_loopback: false,
         }
     }
 

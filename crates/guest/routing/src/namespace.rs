@@ -29,6 +29,8 @@ pub struct Address {
     pub label: Option<Vec<u8>>,
     /// A route to its network comes and goes with it.
     pub is_routed: bool,
+    /// It is the member's own, by which the others know it.
+    pub is_fixed: bool,
 }
 
 /// With Linux's numbers.
@@ -65,6 +67,10 @@ pub struct Namespace {
     routes: Vec<Route>,
     pub forwards_v4: bool,
     pub forwards_v6: bool,
+    /// Any link may carry packets from and to 127.0.0.0/8.
+    pub routes_loopback: bool,
+    /// For IPv4 and for IPv6, whether what a bridge passes on meets the rules.
+    pub filters_bridges: [bool; 2],
 }
 
 pub(crate) fn same_family(one: IpAddr, other: IpAddr) -> bool {
@@ -78,7 +84,7 @@ impl Address {
             IpAddr::V6(ip) if ip.is_unicast_link_local() => SCOPE_LINK,
             _ => SCOPE_UNIVERSE,
         };
-        Self { link, net, broadcast: None, scope, label: None, is_routed: true }
+        Self { link, net, broadcast: None, scope, label: None, is_routed: true, is_fixed: false }
     }
 
     fn has_network(&self) -> bool {
@@ -118,8 +124,9 @@ impl Route {
 impl Namespace {
     pub(crate) fn new() -> Self {
         let links = vec![Link { mtu: 65_536, ..Link::new(LOOPBACK, b"lo", Kind::Loopback, [0; 6]) }];
-        let (addresses, routes) = Default::default();
-        Self { links, last_index: LOOPBACK, addresses, routes, forwards_v4: false, forwards_v6: false }
+        let (addresses, routes, forwards_v4, forwards_v6, routes_loopback) = Default::default();
+        let (last_index, filters_bridges) = (LOOPBACK, [true; 2]);
+        Self { links, last_index, addresses, routes, forwards_v4, forwards_v6, routes_loopback, filters_bridges }
     }
 
     pub fn links(&self) -> &[Link] {
@@ -147,6 +154,15 @@ impl Namespace {
 
     pub fn link(&self, index: u32) -> Result<&Link> {
         self.position(index).map(|at| &self.links[at]).or(Err(Refusal::Errno(ENODEV)))
+    }
+
+    /// Changes whether one link may carry packets from and to 127.0.0.0/8.
+    pub fn set_routes_loopback(&mut self, index: u32, routes: bool) -> Result {
+        self.link(index).map(drop).map(|()| self.link_mut(index).routes_loopback = routes)
+    }
+
+    pub(crate) fn routes_loopback(&self, index: u32) -> bool {
+        self.routes_loopback || self.link(index).is_ok_and(|link| link.routes_loopback)
     }
 
     pub(crate) fn link_mut(&mut self, index: u32) -> &mut Link {
@@ -195,9 +211,7 @@ impl Namespace {
         if !up {
             self.routes.retain(|route| route.link != index);
             // IPv6 addresses do not outlast this, but for the member's own.
-            if self.link_mut(index).kind != Kind::Cluster {
-                self.addresses.retain(|address| address.link != index || address.net.addr().is_ipv4());
-            }
+            self.addresses.retain(|address| address.link != index || address.net.addr().is_ipv4() || address.is_fixed);
             return;
         }
         if index == LOOPBACK {
@@ -218,14 +232,6 @@ impl Namespace {
         }
     }
 
-    fn require_changeable(&self, link: u32) -> Result {
-        match self.link(link)?.kind {
-            // Other members could not find such an address, since they ask nobody.
-            Kind::Cluster => Err(Refusal::Unsupported("changing the addresses of a member's eth0")),
-            _ => Ok(()),
-        }
-    }
-
     pub fn add_address(&mut self, new: Address, may_replace: bool) -> Result {
         let (link, ip) = (new.link, new.net.addr());
         let is_same = |old: &Address| old.link == link && (old.net == new.net || ip.is_ipv6() && old.net.addr() == ip);
@@ -236,8 +242,7 @@ impl Namespace {
             EADDRNOTAVAIL,
         )?;
         if old.is_none() && !ip.is_unspecified() {
-            self.require_changeable(link)?;
-            require(self.addresses.len() < MAX_ENTRIES, ENOSPC)?;
+            require(self.link(link).map(|_| self.addresses.len() < MAX_ENTRIES)?, ENOSPC)?;
             self.addresses.push(new);
             self.route_address(self.addresses.len() - 1, link);
         }
@@ -246,9 +251,12 @@ impl Namespace {
 
     /// Deletes the first address of a link that is `chosen`.
     pub fn delete_address(&mut self, link: u32, chosen: impl Fn(&Address) -> bool) -> Result {
-        self.require_changeable(link)?;
-        let at = self.addresses.iter().position(|address| address.link == link && chosen(address));
-        at.map(|at| self.remove_address(at)).ok_or(Refusal::Errno(EADDRNOTAVAIL))
+        self.link(link)?;
+        match self.addresses.iter().position(|address| address.link == link && chosen(address)) {
+            // Other members would go on sending here, since they ask nobody about such an address.
+            Some(at) if self.addresses[at].is_fixed => Err(Refusal::Unsupported("taking away a member's own address")),
+            at => at.map(|at| self.remove_address(at)).ok_or(Refusal::Errno(EADDRNOTAVAIL)),
+        }
     }
 
     fn remove_address(&mut self, at: usize) {

@@ -3,7 +3,7 @@
 
 use linux_raw_sys::netlink::{rtattr_type_t::*, *};
 use lockstep_routing::{
-    Destination, Fate, INITIAL, Kind, NamespaceId, RouteKind, Topology,
+    Audience, Destination, Fate, INITIAL, Kind, NamespaceId, Packet, RouteKind, Topology,
     netlink::{Reference, Request, Snapshot, serve},
 };
 use proptest::{collection::vec, option, prelude::*, sample::select, test_runner::RngSeed};
@@ -96,13 +96,17 @@ fn check_tables(topology: &Topology, id: NamespaceId) {
 }
 
 /// Returns how many packets reached another namespace.
-fn check_packets(topology: &Topology, from: NamespaceId) -> usize {
-    let addresses = (0..9).map(|number| IpAddr::from([10, number / 3, 0, number % 3]));
-    let arrives = |&to: &IpAddr| {
-        topology.audience(from, to, [255; 4].into());
+fn check_packets(topology: &mut Topology, from: NamespaceId) -> usize {
+    let addresses = (0..9).map(|number| [10, number / 3, 0, number % 3]);
+    let packet =
+        |to: [u8; 4]| Packet::new([[0x45, 0, 0, 20], [0; 4], [64, 17, 0, 0], [10, 7, 7, 7], to].concat()).unwrap();
+    let arrives = |&octets: &[u8; 4]| {
+        let (to, everyone) = (IpAddr::from(octets), Audience { sender: true, others: true });
+        topology.send_to_everyone(0, from, everyone, &mut packet([255; 4])).unwrap();
         topology.source_for(from, to).inspect(|&source| assert!(topology[from].owns(source))).ok();
-        topology.receive(to, 64);
-        let Fate::Arrives(Destination::Namespace(at), _) = topology.send(from, to, 64) else { return false };
+        topology.receive(0, &mut packet(octets));
+        let fate = topology.send(0, from, topology.reach(from, to), &mut packet(octets));
+        let Fate::Arrives(Destination::Namespace(at)) = fate else { return false };
         assert!(topology[at].owns(to) || topology[at].is_broadcast(to));
         at != from
     };
@@ -125,7 +129,7 @@ fn no_message_breaks_the_tables() {
             prop_assert_eq!(Snapshot::new(&topology, namespace, !0).changes_since(&before), []);
             let _ = serve(&mut topology, &Request { may_change: true, ..request });
             (0..NAMESPACES).for_each(|id| check_tables(&topology, id));
-            crossings.update(|count| count + check_packets(&topology, namespace));
+            crossings.update(|count| count + check_packets(&mut topology, namespace));
         }
         topology.remove_namespace(1);
         [INITIAL, 2].into_iter().for_each(|id| check_tables(&topology, id));

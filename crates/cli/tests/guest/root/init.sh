@@ -6,7 +6,9 @@ if [ ! -e /moved ]; then
     /bin/busybox --install -s /bin
     mkdir /new
     mount -t tmpfs -o mode=755 root /new
-    cp -a /bin /init /modules /tests /new
+    for name in bin etc init lib lib64 modules sbin tests usr; do
+        [ ! -e /$name ] || cp -a /$name /new
+    done
     touch /new/moved
     exec switch_root /new /init
 fi
@@ -22,6 +24,11 @@ mount -t tmpfs run /run
 for module in llc stp bridge veth overlay; do
     insmod /modules/$module.ko
 done
+if [ -e /lib/modules ]; then
+    mv /lib/modules/netfilter "/lib/modules/$(uname -r)"
+    depmod
+    insmod "/lib/modules/$(uname -r)/br_netfilter.ko"
+fi
 ip link set lo up
 cd /work
 status=0

@@ -125,3 +125,11 @@ static inline int new_namespace(void) {
     OK(setns(home, CLONE_NEWNET));
     return close(home), made;
 }
+
+// Joins a new namespace to this one, whose end gets `name`.
+static inline int add_pod(const char *name, const char *own, int prefix) {
+    int pod = new_namespace();
+    OK(add_pair(name, "eth0", pod)), OK(set_up(name, 1));
+    IN(pod, OK(set_up("lo", 1)); OK(set_up("eth0", 1)); OK(address(RTM_NEWADDR, "eth0", own, prefix)));
+    return pod;
+}

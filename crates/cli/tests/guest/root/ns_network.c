@@ -43,14 +43,6 @@ static void reaches(int namespace, const char *ip, int listener, const char *sou
     close(fd);
 }
 
-// Joins a new namespace to this one, whose end gets `name`.
-static int add_pod(const char *name, const char *own, int prefix) {
-    int pod = new_namespace();
-    OK(add_pair(name, "eth0", pod)), OK(set_up(name, 1));
-    IN(pod, OK(set_up("lo", 1)); OK(set_up("eth0", 1)); OK(address(RTM_NEWADDR, "eth0", own, prefix)));
-    return pod;
-}
-
 static void a_new_namespace_is_cut_off(void) {
     struct sockaddr_un name = {AF_UNIX, "\0name"};
     int outer = bound(SOCK_STREAM, "0.0.0.0"), earlier = OK(socket(AF_INET, SOCK_STREAM, 0));

@@ -9,6 +9,7 @@ mod devpts;
 mod disk;
 mod lockstep;
 mod mqueue;
+mod netfilter;
 mod network;
 mod overlay;
 mod proc;

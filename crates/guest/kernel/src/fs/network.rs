@@ -52,7 +52,7 @@ pub const SETTINGS: &[(&str, Node)] = &[
     (
         "ipv4",
         Folder(&[
-            ("conf", Folder(&[("all", Folder(&[("forwarding", FORWARDS_V4)]))])),
+            ("conf", super::netfilter::LINK_SETTINGS),
             ("ip_forward", FORWARDS_V4),
             ("ip_local_port_range", Entry(local_ports)),
             ("ip_local_reserved_ports", Entry(reserved_ports)),
@@ -80,6 +80,9 @@ pub const SETTINGS: &[(&str, Node)] = &[
         ]),
     ),
     ("ipv6", Folder(&[("conf", Folder(&[("all", Folder(&[("forwarding", FORWARDS_V6)]))]))])),
+    ("bridge", super::netfilter::BRIDGE_SETTINGS),
+    ("netfilter", super::netfilter::SETTINGS),
+    ("nf_conntrack_max", super::netfilter::MAX_CONNECTIONS),
 ];
 
 const FORWARDS_V4: Node = Entry(|| switch(|tables| &mut tables.forwards_v4));
@@ -112,7 +115,7 @@ fn line(
 }
 
 /// A setting that is some numbers, which `set` may find out of range. Those that a write leaves out stay as they are.
-fn setting<const LEN: usize>(
+pub(super) fn setting<const LEN: usize>(
     get: impl Fn(&NetNamespace) -> [u32; LEN] + Copy + 'static,
     set: impl Fn(&NetNamespace, [u32; LEN]) -> Option<()> + 'static,
 ) -> (u32, Body) {
@@ -181,7 +184,7 @@ fn congestion_control() -> (u32, Body) {
     )
 }
 
-fn switch(field: fn(&mut Namespace) -> &mut bool) -> (u32, Body) {
+pub(super) fn switch(field: fn(&mut Namespace) -> &mut bool) -> (u32, Body) {
     setting(
         move |NetNamespace { network, .. }| [(*field(&mut network.topology.borrow_mut()[network.id])).into()],
         move |NetNamespace { network, .. }, [value]| {

@@ -22,6 +22,7 @@ const ROOT: Table = Table(&[
     ("devices", Folder(&[("system", Folder(&[("cpu", Entry(|| folder(super::cpus::Cpus)))]))])),
     ("fs", Folder(&[("cgroup", Folder(&[]))])),
     ("kernel", Folder(&[("mm", Folder(&[("transparent_hugepage", Folder(HUGE_PAGES))]))])),
+    ("module", super::netfilter::MODULES),
 ]);
 
 const HUGE_PAGES: &[(&str, Node)] =

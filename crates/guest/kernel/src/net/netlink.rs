@@ -11,7 +11,7 @@ use crate::{
     ns::Namespace,
     prelude::*,
     process,
-    sched::Events,
+    sched::{Events, clock},
     vfs::{self, tree::Body},
 };
 use linux_raw_sys::{
@@ -34,6 +34,7 @@ type Protocol = fn(&Netlink, &[u8]);
 const PROTOCOLS: &[(u32, Protocol)] = &[
     (NETLINK_ROUTE, |socket, datagram| socket.serve_each(datagram, serve_route)),
     (NETLINK_SOCK_DIAG, |socket, datagram| socket.serve_each(datagram, super::sock_diag::serve)),
+    (NETLINK_NETFILTER, serve_netfilter),
 ];
 
 struct Netlink {
@@ -120,8 +121,19 @@ fn serve_route(network: &Network, request: &Request) -> Result<Answer> {
     let outcome = netlink::serve(&mut network.topology.borrow_mut(), &request);
     if request.is_change() {
         announce_changes();
+        // Other members are told of a new address.
+        network.with(|_| ());
     }
     Ok(outcome?)
+}
+
+fn serve_netfilter(socket: &Netlink, datagram: &[u8]) {
+    let (network, is_privileged) = (&socket.common.namespace.network, super::may(CAP_NET_ADMIN));
+    let mut topology = network.topology.borrow_mut();
+    let outcomes =
+        lockstep_netfilter::netlink::serve(topology.netfilter(network.id), clock::now(), is_privileged, datagram);
+    drop(topology);
+    outcomes.into_iter().for_each(|(request, outcome)| socket.reply(&request, outcome.map_err(Errno::from)));
 }
 
 impl Netlink {

@@ -49,7 +49,7 @@ fn plain(name: Name) -> Option<(i32, Values)> {
 /// An option that governs nothing, and so gives one of the behaviours that Linux allows under it.
 fn hint(name: Name) -> Option<(i32, Values)> {
     Some(match name {
-        // There are no firewall rules, device queues or other CPUs.
+        // There are no device queues, and only IP packets have marks.
         (SOL_SOCKET, SO_INCOMING_NAPI_ID) => (0, Values::Range(0..=0)),
         (SOL_SOCKET, SO_PRIORITY | SO_MARK | SO_BUSY_POLL | SO_INCOMING_CPU) => (0, Values::Range(0..=i32::MAX)),
         (SOL_SOCKET, SO_DEBUG | SO_DONTROUTE | SO_NO_CHECK) => (0, Values::Flag),

@@ -23,4 +23,4 @@ pub(crate) use connection::Connection;
 pub use connection::{State, TcpInfo};
 pub(crate) use listener::Listener;
 pub use quiet::is_quiet;
-pub(crate) use table::Tables;
+pub(crate) use table::{Tables, reset};

@@ -181,8 +181,10 @@ impl Connection {
     }
 
     fn emit(&self, context: &mut Context, segment: &TcpRepr) {
-        context
-            .link
-            .send(self.reach, wire::batch(self.local.ip(), self.remote.ip(), segment, self.flights.segment_bytes));
+        context.link.send_marked(
+            self.reach,
+            context.options.mark,
+            wire::batch(self.local.ip(), self.remote.ip(), segment, self.flights.segment_bytes),
+        );
     }
 }

@@ -59,12 +59,13 @@ impl Stack {
         });
     }
 
-    /// Whether a member that sleeps until `wake_ns` can leave quiet acknowledgements until then. A router cannot. Nor
-    /// should one that would wake for a timer that they may cancel.
+    /// Whether a member that sleeps until `wake_ns` can leave quiet acknowledgements until then. A router or a firewall
+    /// cannot. Nor should one that would wake for a timer that they may cancel.
     #[inline]
     pub fn only_notes_acks(&self, wake_ns: u64) -> bool {
         self.tcp.awaiting_acks == 0
             && wake_ns < self.deadline_ns().unwrap_or(u64::MAX)
             && !(self.link.own().forwards_v4 || self.link.own().forwards_v6)
+            && !self.topology().borrow().is_filtered(self.namespace())
     }
 }

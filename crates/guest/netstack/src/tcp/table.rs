@@ -151,10 +151,18 @@ impl Stack {
     }
 
     /// A router could not send on a connection's segment. As on Linux, that ends only one that is opening.
-    pub(crate) fn report_unreachable(&mut self, now_ns: u64, local: SocketAddr, remote: SocketAddr, error: Error) {
+    pub(crate) fn report_unreachable(
+        &mut self,
+        now_ns: u64,
+        local: SocketAddr,
+        remote: SocketAddr,
+        error: Error,
+        is_lasting: bool,
+    ) {
         let Some(id) = self.tcp.find(local, remote) else { return };
         self.drive(id, now_ns, |connection, context| {
-            let is_final = error != Error::HostUnreachable || connection.timer.retransmits >= NEIGHBOUR_TRIES;
+            let is_final =
+                is_lasting || error != Error::HostUnreachable || connection.timer.retransmits >= NEIGHBOUR_TRIES;
             if connection.state == State::SynSent && is_final {
                 connection.finish(context, Some(error));
             }
@@ -196,4 +204,11 @@ fn reset_for(stray: &TcpRepr) -> TcpRepr<'static> {
         ack_number: stray.ack_number.is_none().then(|| stray.seq_number + stray.segment_len()),
         ..bare_segment((stray.dst_port, stray.src_port), TcpControl::Rst, stray.ack_number.unwrap_or_default())
     }
+}
+
+/// What a firewall answers a segment with, unless that is a reset itself.
+pub fn reset(packet: &IpPacket) -> Option<alloc::vec::Vec<u8>> {
+    let segment =
+        packet.tcp().filter(|it| packet.protocol == smoltcp::wire::IpProtocol::Tcp && it.control != TcpControl::Rst)?;
+    Some(wire::batch(packet.to, packet.from, &reset_for(&segment), 0))
 }

@@ -1,7 +1,7 @@
 //! Messages about addresses.
 
 use super::Request;
-use crate::{Address, IpNet, Namespace, Refusal, Result, require};
+use crate::{Address, ETHERNET, INITIAL, IpNet, Namespace, Refusal, Result, Topology, require};
 use alloc::vec::Vec;
 use linux_raw_sys::{errno::EINVAL, netlink::*};
 use lockstep_netlink::{self as wire, Body};
@@ -42,7 +42,8 @@ pub fn describe_all(namespace: &Namespace) -> Vec<Body> {
     all.iter().enumerate().map(describe).collect()
 }
 
-pub fn add(namespace: &mut Namespace, request: &Request) -> Result {
+pub fn add(topology: &mut Topology, request: &Request) -> Result {
+    let namespace = &topology[request.namespace];
     let (Fixed { family, prefix_len, flags, scope, link }, mut attributes) = wire::parse(request.body)?;
     let (local, peer) = (attributes.ip(IFA_LOCAL as u32, family)?, attributes.ip(IFA_ADDRESS as u32, family)?);
     let ip = local.or(peer).ok_or(Refusal::Errno(EINVAL))?;
@@ -58,10 +59,13 @@ pub fn add(namespace: &mut Namespace, request: &Request) -> Result {
     if attributes.value(IFA_CACHEINFO as u32)?.is_some_and(|lifetimes: [u32; 2]| lifetimes != [FOREVER; 2]) {
         return Err(Refusal::Unsupported("an address that expires"));
     }
+    if (request.namespace, link) == (INITIAL, ETHERNET) && topology.member_with(ip).is_some() && !namespace.owns(ip) {
+        return Err(Refusal::Unsupported("taking another member's own address"));
+    }
     attributes.finish("this setting of an address")?;
     let (scope, is_routed) = (if ip.is_ipv4() { scope } else { plain.scope }, flags & IFA_F_NOPREFIXROUTE == 0);
     let address = Address { broadcast, scope, label: label.map(Vec::from), is_routed, ..plain };
-    namespace.add_address(address, request.has(NLM_F_REPLACE) && !request.has(NLM_F_EXCL))
+    topology[request.namespace].add_address(address, request.has(NLM_F_REPLACE) && !request.has(NLM_F_EXCL))
 }
 
 pub fn delete(namespace: &mut Namespace, request: &Request) -> Result {

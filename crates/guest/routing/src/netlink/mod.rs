@@ -75,12 +75,13 @@ pub fn serve(topology: &mut Topology, request: &Request) -> Result<Answer> {
     match (object, verb) {
         (LINK, NEW | SET) => links::put(topology, request, verb == NEW),
         (LINK, DELETE) => links::find(topology, request).and_then(|id| topology.delete_link(id)),
-        (ADDRESS, NEW) => addresses::add(&mut topology[request.namespace], request),
+        (ADDRESS, NEW) => addresses::add(topology, request),
         (ADDRESS, DELETE) => addresses::delete(&mut topology[request.namespace], request),
         (ROUTE, NEW) => routes::add(&mut topology[request.namespace], request),
         (ROUTE, DELETE) => routes::delete(&mut topology[request.namespace], request),
         _ => Err(Refusal::Unsupported("changing anything but links, addresses and routes by netlink")),
     }
+    .map(|()| topology.claim_addresses())
     .and(Ok(Answer::DONE))
 }
 

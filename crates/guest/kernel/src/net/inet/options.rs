@@ -105,6 +105,7 @@ impl Inet {
             (SOL_TCP, TCP_INFO) => return Some(self.tcp_info()),
             (SOL_TCP, TCP_CONGESTION) => return Some(format!("{:\0<16}", options.algorithm.name()).into()),
             (SOL_TCP, TCP_QUICKACK) => (!self.stack().tcp_info(self.id).is_interactive).into(),
+            (SOL_SOCKET, SO_MARK) => options.mark,
             (SOL_TCP, TCP_DEFER_ACCEPT) => deferred_seconds(options.defer_accept_retries),
             (SOL_TCP, TCP_LINGER2) => options.fin_wait_ns.map_or(u32::MAX, |ns| (ns / SECOND_NS) as u32),
             (SOL_TCP, TCP_MAXSEG) => match (self.stack().tcp_info(self.id).segment_bytes, options.max_segment_bytes) {
@@ -145,6 +146,7 @@ impl Inet {
             (SOL_RAW | SOL_ICMPV6, ICMP_FILTER) => self.stack().set_icmp_filter(self.id, value)?,
             // ICMP always has its checksum.
             (SOL_RAW, IPV6_CHECKSUM) => {}
+            (SOL_SOCKET, SO_MARK) => options.mark = field(value, 0)?,
             (SOL_TCP, TCP_CONGESTION) => options.algorithm = congestion_control(value)?,
             (SOL_TCP, TCP_QUICKACK) => {
                 let is_quick = integer(name, value)? != 0;
