@@ -18,8 +18,8 @@ from typing import NamedTuple
 from harness import flags, member, scratch_for
 
 LINUX = Path("/usr/local/share/lockstep-tests/linux")
-# Each size, with how often it is timed. A long transfer is its own average.
-SIZES = {10_000: 41, 1_000_000: 9, 100_000_000: 1}
+# Each size, with how often it is timed where chance has a part. A long transfer is its own average.
+SIZES = {10_000: 41, 1_000_000: 41, 100_000_000: 1}
 
 
 class Case(NamedTuple):
@@ -32,7 +32,7 @@ class Case(NamedTuple):
     jitter_ms: int = 0
 
     def command(self) -> list[str]:
-        return ["/transfer", "10.0.0.1", str(self.size), str(SIZES[self.size])]
+        return ["/transfer", "10.0.0.1", str(self.size), str(SIZES[self.size] if self.loss or self.jitter_ms else 1)]
 
 
 CASES = [Case(*it) for it in itertools.product(SIZES, [0.5, 20, 200], [0, 0.01, 0.1], [64, 10_000, 0])]

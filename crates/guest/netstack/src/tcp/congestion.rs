@@ -98,9 +98,9 @@ impl Congestion {
         (self.curve, self.credit) = (None, 0);
     }
 
-    /// Starts over after a timeout.
-    pub fn collapse(&mut self) {
-        (self.window, self.credit, self.last_peak, self.curve) = (1, 0, 0, None);
+    /// Starts over after a timeout, with room for one more segment.
+    pub fn collapse(&mut self, in_flight: u32) {
+        (self.window, self.credit, self.last_peak, self.curve) = (in_flight + 1, 0, 0, None);
     }
 
     /// The sender begins again, with nothing in flight. The window halves for each of these timeouts that it has idled.

@@ -82,6 +82,12 @@ impl Connection {
         if let Some(trip_ns) = timed_ns.or(echoed_ns.filter(|&ns| ns <= now_ns)) {
             self.round_trip.sample(trip_ns, ack, next);
         }
+        // What went before the first segment's last copy is still coming through, so that copy cannot be overdue.
+        if !advances
+            && delivery.sent_ns.zip(self.flights.first_sent_ns()).is_some_and(|((ns, _), first_ns)| ns < first_ns)
+        {
+            self.restart_timeout(context);
+        }
         duplicate.into_iter().for_each(|range| self.take_duplicate(range));
         if self.recovery.probed_end.take_if(|end| ack > *end).is_some() {
             self.congestion.back_off(context.options.algorithm);
@@ -190,7 +196,7 @@ impl Connection {
         self.congestion.window = (in_flight + allowed.max((recovery.sent == 0).into())).max(1);
     }
 
-    /// Takes all that is in flight for lost. One segment tests the path.
+    /// One segment tests the path.
     pub(super) fn time_out(&mut self, context: &mut Context) {
         let is_first = self.recovery.phase == Phase::Open;
         if is_first || (self.recovery.phase == Phase::TimedOut && self.timer.retransmits == 0) {
@@ -198,12 +204,8 @@ impl Connection {
         }
         self.recovery.undo.iter_mut().for_each(|undo| undo.awaits_verdict = is_first || self.timer.retransmits > 0);
         (self.recovery.phase, self.recovery.end, self.recovery.probed_end) = (Phase::TimedOut, self.send.next, None);
-        self.congestion.collapse();
-        // A receiver that has reported the first segment without acknowledging it has thrown its data away.
-        let has_reneged = self.flights.first_is_sacked();
-        for fate in [Fate::Sent, Fate::Resent].into_iter().chain(has_reneged.then_some(Fate::Sacked)) {
-            self.flights.turn(fate, Fate::Lost);
-        }
+        self.flights.time_out(context.now_ns);
+        self.congestion.collapse(self.flights.in_flight());
         self.resend_lost(context);
     }
 

@@ -179,8 +179,23 @@ impl Scoreboard {
         run.last().map(|last| start..last.end.min(limit))
     }
 
-    pub fn first_is_sacked(&self) -> bool {
-        self.flights.front().is_some_and(|first| first.fate == Fate::Sacked)
+    /// When the first unacknowledged segment last went.
+    pub fn first_sent_ns(&self) -> Option<u64> {
+        self.flights.front().map(|first| first.sent_ns)
+    }
+
+    /// After a timeout, takes for lost the first flight and all that have had time to be answered.
+    pub fn time_out(&mut self, now_ns: u64) {
+        // A receiver that has reported the first segment without acknowledging it has thrown its data away.
+        if self.flights.front().is_some_and(|first| first.fate == Fate::Sacked) {
+            self.turn(Fate::Sacked, Fate::Lost);
+        }
+        for index in 0..self.flights.len() {
+            let Flight { sent_ns, fate, .. } = self.flights[index];
+            if fate != Fate::Sacked && (index == 0 || sent_ns + self.latest_took_ns <= now_ns) {
+                self.change(index, |flight| flight.fate = Fate::Lost);
+            }
+        }
     }
 
     /// The last segment that was sent.
