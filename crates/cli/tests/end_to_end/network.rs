@@ -13,25 +13,26 @@ fn episode(settings: &str, server: &[&str], client: &[&str]) -> String {
     format!("limit = \"3h\"\nguest_faults = true\n{settings}\n{server}{client}start = \"2s\"\nverdict = true\n")
 }
 
-/// Runs a function of `cases.py` on one host and on two, and gives the reports.
-fn run_case(name: &str, settings: &str) -> [serde_json::Value; 2] {
+/// Runs a function of a script on one host and on two, and gives the reports.
+fn run_case(script: &str, name: &str, settings: &str) -> [serde_json::Value; 2] {
     ["1", "2"].map(|hosts| {
-        let (scratch, script) = (Scratch::new(), ["cases.py", name]);
+        let (scratch, script) = (Scratch::new(), [script, name]);
         scratch.run(&episode(settings, &script, &script), &["--hosts", hosts, "--spread", hosts]).exits(0);
         scratch.report("episode")
     })
 }
 
 macro_rules! cases {
-    ($($name:ident)*) => {$(
+    ($script:literal: $($name:ident)*) => {$(
         #[test]
         fn $name() {
-            run_case(stringify!($name), "");
+            run_case($script, stringify!($name), "");
         }
     )*};
 }
 
 cases! {
+    "cases.py":
     keep_alive_finds_a_dead_peer
     only_a_live_member_refuses
     data_outlives_its_sender
@@ -46,9 +47,23 @@ cases! {
     tools_see_the_interfaces
 }
 
+cases! {
+    "links.py":
+    a_request_in_two_writes_waits_for_a_delayed_ack
+    a_new_connection_starts_slowly_and_its_window_grows
+    a_long_reply_comes_in_pieces
+    loss_slows_a_transfer
+    a_slow_link_is_never_silent_for_long
+    a_download_leaves_room_for_heartbeats
+    a_writer_soon_blocks_on_a_peer_that_is_cut_off
+    two_ends_that_both_write_first_are_stuck
+    a_datagram_needs_all_its_fragments
+    a_partition_of_one_port_spares_the_others
+}
+
 #[test]
 fn both_ends_close_at_once_and_leave_no_timer() {
-    for report in run_case("both_ends_close_at_once", "latency = \"80ms\"") {
+    for report in run_case("cases.py", "both_ends_close_at_once", "latency = \"80ms\"") {
         // Each packet's delay and each sleep is a warp. A timer that stayed armed would add at least 25.
         assert!(report["warps"].as_u64().unwrap() < 20, "{report}");
     }

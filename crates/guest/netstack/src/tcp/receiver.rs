@@ -8,7 +8,7 @@ use smoltcp::wire::{TcpControl, TcpRepr};
 
 /// How long an acknowledgement waits for a reply to carry it. A reply within this time makes a connection interactive.
 const ACK_DELAY_NS: u64 = 40 * MILLISECOND;
-/// This many acknowledgements go without delay, at the start and after a silence or a loss.
+/// This many acknowledgements go without delay, at the start and after a silence or a duplicate.
 const QUICK_ACKS: u32 = 16;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -114,7 +114,7 @@ impl Connection {
         }
         if start > before {
             self.keep_early(context, start, data, is_fin && data.len() == len);
-            return self.answer_disorder(context);
+            return self.send_ack(context);
         }
         let had_hole = !self.receive.islands.is_empty();
         self.append(start, data);
@@ -154,10 +154,6 @@ impl Connection {
         if range.end <= self.receive.next {
             (self.receive.duplicate, self.receive.is_interactive) = (Some(range), false);
         }
-        self.answer_disorder(context);
-    }
-
-    fn answer_disorder(&mut self, context: &mut Context) {
         self.receive.quick_acks = QUICK_ACKS;
         self.send_ack(context);
     }

@@ -132,10 +132,11 @@ impl Connection {
         self.timer.tail_probe_ns = armed.map(|(_, timeout_ns)| timeout_ns.min(context.now_ns + wait_ns));
     }
 
-    /// Sends new data if there is any that may go, and else the last segment again.
+    /// Sends new data if there is any that may go, and else the last segment again. An earlier probe must have been judged.
     fn probe_tail(&mut self, context: &mut Context) {
         self.timer.has_probed_tail = true;
-        if !self.send_new(context, self.full_bytes())
+        if self.recovery.probed_end.is_none()
+            && !self.send_new(context, self.full_bytes())
             && let Some(tail) = self.flights.tail()
         {
             self.recovery.probed_end = Some(tail.end);

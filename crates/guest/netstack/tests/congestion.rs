@@ -1,0 +1,119 @@
+//! How much a sender lets out, and how it comes through losses.
+
+mod support;
+
+use fastrand::Rng;
+use lockstep_netstack::{Algorithm, Frames, SocketId};
+use support::*;
+
+const SEGMENT: usize = 1448;
+const ONE_WAY_NS: u64 = 10 * MS;
+
+/// A connection whose buffers and link hold nothing back.
+fn roomy(algorithm: Algorithm) -> (Pair, [SocketId; 2]) {
+    let mut pair = Pair::new(1);
+    (pair.link, pair.cuts_batches) = (Box::new(|| vec![ONE_WAY_NS]), true);
+    let listener = pair.listen(1, |options| options.receive_buffer_bytes = 4 << 20);
+    let client = pair.dial(|options| (options.algorithm, options.send_buffer_bytes) = (algorithm, 4 << 20));
+    pair.run_for(3 * ONE_WAY_NS);
+    let server = pair.stacks[SERVER].accept(listener).unwrap();
+    pair.take_trace();
+    (pair, [client, server])
+}
+
+/// Has the link treat the next packets so, by their number.
+fn set_delays(pair: &mut Pair, delays_ns: impl Fn(usize) -> Vec<u64> + 'static) {
+    let mut numbers = 0..;
+    pair.link = Box::new(move || delays_ns(numbers.next().unwrap()));
+}
+
+fn lose(pair: &mut Pair, lost: &'static [usize]) {
+    set_delays(pair, |nth| if lost.contains(&nth) { Vec::new() } else { vec![ONE_WAY_NS] });
+}
+
+/// Sends segments, and gives the milliseconds until all have arrived.
+fn deliver(pair: &mut Pair, [client, server]: [SocketId; 2], segments: usize) -> u64 {
+    let (began_ns, mut left) = (pair.now_ns, segments * SEGMENT);
+    pair.send(CLIENT, client, &vec![0; left]);
+    while left > 0 {
+        pair.run_for(MS);
+        left -= pair.read(SERVER, server, usize::MAX).map_or(0, |data| data.len());
+    }
+    let took_ms = (pair.now_ns - began_ns) / MS;
+    pair.run_for(100 * MS);
+    took_ms
+}
+
+#[test]
+fn the_window_doubles_from_ten_and_starts_over_after_a_silence() {
+    let (mut pair, ends) = roomy(Algorithm::Cubic);
+    assert_eq!(deliver(&mut pair, ends, 10 + 20 + 40), 50);
+    assert_eq!(deliver(&mut pair, ends, 70), 10);
+    pair.run_for(10 * SECOND);
+    assert_eq!(deliver(&mut pair, ends, 11), 30);
+}
+
+#[test]
+fn a_window_that_is_not_used_does_not_grow() {
+    let (mut pair, ends) = roomy(Algorithm::Cubic);
+    (0..100).for_each(|_| _ = deliver(&mut pair, ends, 2));
+    assert_eq!(pair.stacks[CLIENT].tcp_info(ends[CLIENT]).window, 10);
+}
+
+#[test]
+fn holes_are_repaired_in_one_round_trip_and_each_algorithm_keeps_its_share() {
+    for (algorithm, threshold) in [(Algorithm::Cubic, 7), (Algorithm::Reno, 5)] {
+        let (mut pair, ends) = roomy(algorithm);
+        lose(&mut pair, &[0, 4]);
+        assert_eq!(deliver(&mut pair, ends, 10), 30);
+        let info = pair.stacks[CLIENT].tcp_info(ends[CLIENT]);
+        assert_eq!((info.threshold, info.total_resent_segments), (threshold, 2));
+        pair.expect_silence();
+    }
+}
+
+#[test]
+fn a_lost_tail_is_probed_for_long_before_a_timeout() {
+    let (mut pair, ends) = roomy(Algorithm::Cubic);
+    lose(&mut pair, &[7, 8, 9]);
+    assert!((80..130).contains(&deliver(&mut pair, ends, 10)));
+    pair.expect_silence();
+}
+
+#[test]
+fn a_segment_that_was_only_overtaken_costs_no_window() {
+    let (mut pair, ends) = roomy(Algorithm::Cubic);
+    set_delays(&mut pair, |nth| vec![ONE_WAY_NS + if nth == 0 { 5 * MS } else { 0 }]);
+    deliver(&mut pair, ends, 10);
+    let info = pair.stacks[CLIENT].tcp_info(ends[CLIENT]);
+    assert!(info.total_resent_segments == 1 && info.window >= 10 && info.threshold > 1000, "{info:?}");
+}
+
+#[test]
+fn an_interactive_end_delays_its_acknowledgement_until_that_once_fails_to_pay() {
+    let mut pair = Pair::new(1);
+    let [client, server] = pair.connect(|_| {});
+    let mut say = |side: usize, wait_ns| {
+        pair.send(side, [client, server][side], b"x");
+        pair.run_for(0);
+        pair.read(1 - side, [server, client][side], 9).unwrap();
+        pair.run_for(wait_ns);
+    };
+    [(CLIENT, 0), (SERVER, 100 * MS), (CLIENT, 100 * MS), (CLIENT, 0)].into_iter().for_each(|(side, ns)| say(side, ns));
+    pair.expect(&["0 > . 1", "0 < .", "0 < . 1", "0 > .", "100 > . 1", "140 < .", "200 > . 1", "200 < ."]);
+}
+
+#[test]
+fn a_batch_is_as_large_as_its_pieces_together() {
+    let mut random = Rng::with_seed(1);
+    for _ in 0..100 {
+        let (mut pair, [client, _]) = roomy(Algorithm::Cubic);
+        let len = random.usize(SEGMENT + 1..=10 * SEGMENT);
+        pair.send(CLIENT, client, &vec![0; len]);
+        let (_, packet) = pair.stacks[CLIENT].next_packet().unwrap();
+        let frames = Frames::of(&packet);
+        let sizes = Vec::from_iter((0..frames.count()).map(|nth| frames.cut(nth, 1).unwrap().len()));
+        assert!(sizes.iter().enumerate().all(|(nth, &size)| size == frames.bytes(nth) && size <= 1500));
+        assert_eq!(sizes.iter().sum::<usize>(), len + 52 * len.div_ceil(SEGMENT));
+    }
+}
