@@ -1,5 +1,7 @@
 # When to acknowledge
 
+*Replaced by [tcp-segments.md](tcp-segments.md): ACKs are now delayed as on Linux, and the four conditions became one rule.*
+
 ## The problem
 
 A packet to a sleeping member costs a turn, which is a hand-off between processes. A request and its reply are two turns,

@@ -1,5 +1,7 @@
 # Link faults, beside netem
 
+*What this says of streams is replaced by [tcp-segments.md](tcp-segments.md).*
+
 **Problem.** Jitter, duplicates and a bandwidth must do what they do on Linux, and a seed must lose the same packets wherever the
 members run. With one generator for each host, what befell a packet depended on which other members shared that host.
 
