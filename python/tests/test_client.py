@@ -77,6 +77,7 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
         "{ name = 'judge', verdict = true, command = ['sh', '-c', 'date -u +%Y-{word}; sleep 9'] }]"
     )
     with lockstep_farm.start(episode, until=1, seed=7, date="2031-06-01T00:00:00Z", vars={"word": "yes"}) as cluster:
+        cluster.signal("n1", "sleep", "STOP")
         cluster.crash("n")
         cluster.relaunch("n0")
         cluster.partition(["n0"], ["n1"], one_way=True)
@@ -89,6 +90,7 @@ def test_overrides_and_every_kind_of_fault_reach_the_report(lockstep_farm: Farm,
         assert [line.text for line in cluster.logs()] == ["2031-yes"]
     assert (report.outcome, report.seed) == ("pass", 7)
     assert [fault.action.replace('"', "") for fault in report.faults] == [
+        "signal = { member = n1, process = sleep, signal = STOP }",
         "crash = n0",
         "crash = n1",
         "relaunch = n0",

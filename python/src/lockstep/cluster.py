@@ -168,6 +168,10 @@ class Cluster:
         """Makes the member's CPU this many times slower than usual."""
         return self._table("throttle", member=member, by=by)
 
+    def signal(self, member: str, process: str, signal: str) -> float:
+        """Sends a signal such as ``"KILL"`` to the member's processes of this name, and raises if it has none."""
+        return self._table("signal", member=member, process=process, signal=signal)
+
     def _table(self, action: str, **settings: object) -> float:
         return self.fault(f"{action} = {{ {_keys(**settings)} }}")
 

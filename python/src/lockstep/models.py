@@ -22,6 +22,14 @@ class Notice(BaseModel, frozen=True):
     text: str
 
 
+class MissingFile(BaseModel, frozen=True):
+    """A file of ``/proc`` or ``/sys`` that guests lack, and a process's last look for it."""
+
+    at_ns: int
+    path: str
+    process: str
+
+
 class Fault(BaseModel, frozen=True):
     """A fault that happened, as an episode file spells it."""
 
@@ -68,6 +76,8 @@ class Report(BaseModel, frozen=True):
     cross_host_pause_us: Pauses
     hosts: dict[str, str]
     unsupported_calls: dict[str, dict[str, int]]
+    unsupported_by: dict[str, dict[str, list[str]]] = {}
+    missing_files: dict[str, list[MissingFile]] = {}
     notices: list[Notice]
     faults: list[Fault] = []
     assertions: list[Assertion] = []

@@ -7,7 +7,8 @@ use serde_json::Value;
 const SWITCHES: [&str; 4] = ["heal", "lose_unsynced", "one_way", "full"];
 const NUMBERS: [&str; 5] = ["port", "loss", "duplicate", "fail", "by"];
 /// The keys of tables whose values are text.
-const TEXTS: [&str; 8] = ["member", "from", "to", "latency", "jitter", "bandwidth", "flush", "ahead"];
+const TEXTS: [&str; 10] =
+    ["member", "process", "signal", "from", "to", "latency", "jitter", "bandwidth", "flush", "ahead"];
 
 pub const EXAMPLES: &str = "Examples:
   lockstep fault ID kill etcd0
@@ -21,6 +22,7 @@ pub const EXAMPLES: &str = "Examples:
   lockstep fault ID disk etcd0 full
   lockstep fault ID clock etcd0 ahead=30s
   lockstep fault ID throttle etcd0 by=10
+  lockstep fault ID signal node0 kubelet KILL
   lockstep fault ID 'kill = \"etcd0\"'";
 
 /// Rewrites words as a one-line fault. It checks nothing: the farm's parser explains what is wrong with the result.
@@ -46,6 +48,7 @@ pub fn to_line(arguments: &[String]) -> String {
         "disk" => (words(rest), &["member", "flush"]),
         "clock" => (words(rest), &["member", "ahead"]),
         "throttle" => (words(rest), &["member", "by"]),
+        "signal" => (words(rest), &["member", "process", "signal"]),
         _ if rest.is_empty() => return format!("{action} = \"\""),
         _ => return pairs(&words(&typed)),
     };
@@ -116,6 +119,8 @@ mod tests {
             ("disk a", "disk = { member = 'a' }"),
             ("clock a 30s", "clock = { member = 'a', ahead = '30s' }"),
             ("throttle member=a by=10", "throttle = { member = 'a', by = 10 }"),
+            ("signal a kube-proxy STOP", "signal = { member = 'a', process = 'kube-proxy', signal = 'STOP' }"),
+            ("signal a signal=9 process=x", "signal = { member = 'a', process = 'x', signal = 'KILL' }"),
             ("heal", "heal = true"),
             ("heal = true", "heal = true"),
             ("partition a,b c", "partition = [['a', 'b'], ['c']]"),

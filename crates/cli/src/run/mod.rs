@@ -4,6 +4,7 @@ mod bench;
 mod capture;
 mod collect;
 mod folder;
+mod gaps;
 mod junit;
 mod place;
 mod plan;

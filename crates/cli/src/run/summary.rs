@@ -111,10 +111,7 @@ impl Finished {
     }
 
     fn clues(&self) -> Vec<String> {
-        let unsupported = self.report.unsupported_calls.values().flat_map(BTreeMap::keys).unique().join(", ");
-        let mut lines = Vec::from_iter(
-            (!unsupported.is_empty()).then(|| format!("calls that guests do not support: {unsupported}")),
-        );
+        let mut lines = super::gaps::describe(&self.report);
         // A server that died is often the cause, and the member with the verdict only noticed.
         let died = self
             .report

@@ -154,6 +154,7 @@ pub enum Request {
 /// What a running part can be asked to do.
 ///
 /// `Pause`, `Resume`, `Fault`, `ForkStop`, `Commit` and `CutOff` go to part 0, which leads the others through them in order.
+/// The exception is a `Fault` that signals a process, which goes to its member's part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Answers [`Answer::At`] once every part has stopped at that one reading.

@@ -1,7 +1,7 @@
 //! `report.json`: how one episode went.
 
 use lockstep_episode::units::format_date;
-use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, Outcome, Record};
+use lockstep_record::{Assertion, Declined, EventKind, FaultSource, Histogram, MissingFile, Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -55,6 +55,12 @@ pub struct Report {
     pub hosts: BTreeMap<String, String>,
     /// For each member, the calls that it made and the guest kernel lacks, and how often.
     pub unsupported_calls: BTreeMap<String, BTreeMap<String, u64>>,
+    /// For each member and each of those calls, the names of the first few processes that made it.
+    #[serde(default)]
+    pub unsupported_by: BTreeMap<String, BTreeMap<String, Vec<String>>>,
+    /// For each member, the files of `/proc` and `/sys` that it last looked for and guests lack. A pass lists none.
+    #[serde(default)]
+    pub missing_files: BTreeMap<String, Vec<MissingFile>>,
     pub notices: Vec<Notice>,
     /// Its own. A branch of a kept trunk has that trunk's chance up to the fork.
     #[serde(default)]
@@ -147,6 +153,14 @@ impl Report {
             unsupported_calls: members()
                 .filter(|member| !member.unsupported.is_empty())
                 .map(|member| (member.name.clone(), member.unsupported.clone()))
+                .collect(),
+            unsupported_by: members()
+                .filter(|member| !member.unsupported_by.is_empty())
+                .map(|member| (member.name.clone(), member.unsupported_by.clone()))
+                .collect(),
+            missing_files: members()
+                .filter(|member| !member.missing_files.is_empty() && record.outcome != Some(Outcome::Pass))
+                .map(|member| (member.name.clone(), member.missing_files.clone()))
                 .collect(),
             notices,
             seed: record.seed,

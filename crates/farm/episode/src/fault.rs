@@ -1,5 +1,6 @@
 //! Resolved faults.
 
+use crate::Signal;
 use serde::{Deserialize, Serialize};
 
 /// An action at a cluster time.
@@ -95,6 +96,12 @@ pub enum Action {
         member: u16,
         by: f64,
     },
+    /// Signals each of the member's processes of this name, in any namespace.
+    Signal {
+        member: u16,
+        process: String,
+        signal: Signal,
+    },
 }
 
 impl Fault {
@@ -125,6 +132,7 @@ impl Action {
             Self::Relaunch { .. } => "relaunch",
             Self::Clock { .. } => "clock",
             Self::Throttle { .. } => "throttle",
+            Self::Signal { .. } => "signal",
         }
     }
 
@@ -139,6 +147,7 @@ impl Action {
             | Self::Crash { member }
             | Self::Relaunch { member }
             | Self::Clock { member, .. }
+            | Self::Signal { member, .. }
             | Self::Throttle { member, .. } => Some(member),
             Self::Partition { .. } | Self::Heal | Self::Link { .. } => None,
         }
@@ -164,6 +173,7 @@ impl Action {
             | Self::Crash { member }
             | Self::Relaunch { member }
             | Self::Clock { member, .. }
+            | Self::Signal { member, .. }
             | Self::Throttle { member, .. } => vec![member],
             Self::Partition { sides, .. } => sides.iter_mut().flatten().collect(),
             Self::Link { from, to, .. } => vec![from, to],
@@ -184,6 +194,13 @@ impl Action {
             Self::Link { from, to, .. } => Self::sound_link(from, to, latency_ns),
             Self::Disk { member, .. } => Self::Disk { member, flush_ns: 0, full: false, fail: 0.0 },
             Self::Throttle { member, .. } => Self::Throttle { member, by: 1.0 },
+            Self::Signal { member, ref process, signal } => {
+                return (signal == Signal::STOP).then(|| Self::Signal {
+                    member,
+                    process: process.clone(),
+                    signal: Signal::CONT,
+                });
+            }
             Self::Restart { .. } | Self::Relaunch { .. } | Self::Thaw { .. } | Self::Heal | Self::Clock { .. } => {
                 return None;
             }
@@ -198,6 +215,9 @@ impl Action {
             (Self::Link { .. }, Self::Link { .. })
             | (Self::Disk { .. }, Self::Disk { .. })
             | (Self::Throttle { .. }, Self::Throttle { .. }) => self.members() == other.members(),
+            (Self::Signal { member, process, .. }, Self::Signal { member: other, process: others, .. }) => {
+                (member, process) == (other, others)
+            }
             _ => self.stops_or_starts() && other.stops_or_starts() && self.member() == other.member(),
         }
     }

@@ -9,6 +9,7 @@ pub mod limits;
 mod model;
 mod prefix;
 mod seed;
+mod signal;
 mod suggest;
 mod sweep;
 pub mod units;
@@ -23,5 +24,6 @@ pub use model::{
 };
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};
+pub use signal::Signal;
 pub use sweep::{Span, Sweep, SweepAction, mutes, time_within};
 pub use validate::Invalid;

@@ -41,3 +41,5 @@ pub const DEFAULT_DISK_BYTES: u64 = 4 << 30;
 pub const DEFAULT_OUTPUT_BYTES: u64 = 2 << 30;
 /// Programs seed their own generators at boot, so branches of one trunk make many of the same choices.
 pub const BRANCHES_PER_TRUNK: u32 = 50;
+/// The most paths in a member's `follow`.
+pub const MAX_FOLLOWED_PATHS: usize = 64;

@@ -143,6 +143,9 @@ pub struct Member {
     /// How many CPUs it has.
     #[serde(default = "one_cpu")]
     pub cpus: u16,
+    /// Guest paths, with `*`, of log files whose new lines count as its output.
+    #[serde(default)]
+    pub follow: Vec<String>,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     /// The most output that is kept, both streams together.
@@ -231,6 +234,7 @@ impl Member {
             files: Vec::new(),
             results: Vec::new(),
             cpus: one_cpu(),
+            follow: Vec::new(),
             memory_bytes: limits::DEFAULT_MEMORY_BYTES,
             disk_bytes: limits::DEFAULT_DISK_BYTES,
             output_bytes: limits::DEFAULT_OUTPUT_BYTES,

@@ -149,6 +149,14 @@ impl Episode {
         }
         member.working_dir.iter().filter(|path| *path != "/").try_for_each(|path| check_path("working_dir", path))?;
         member.results.iter().try_for_each(|path| check_path("results", path))?;
+        member.follow.iter().try_for_each(|path| check_path("follow", path))?;
+        let count = member.follow.len();
+        require!(
+            count <= MAX_FOLLOWED_PATHS,
+            "follow",
+            "`follow` has {count} paths",
+            "use at most {MAX_FOLLOWED_PATHS}, with `*`"
+        );
         member.files.iter().try_for_each(|file| check_path("files", &file.path))?;
         let cpus = member.cpus;
         require!(
@@ -217,6 +225,12 @@ impl Action {
                 check_duration("disk", flush_ns)?;
             }
             Self::Clock { ahead_ns, .. } => check_duration("clock", ahead_ns)?,
+            Self::Signal { ref process, .. } => require!(
+                (1..=255).contains(&process.len()) && !process.contains(char::is_control) && !process.starts_with('/'),
+                "signal",
+                "{process:?} is not the name of a process",
+                "give the name of its program's file, such as \"kubelet\", with no folder"
+            ),
             Self::Throttle { by, .. } => require!(
                 (1.0..=MAX_THROTTLE).contains(&by),
                 "throttle",

@@ -27,7 +27,9 @@ mod trail;
 
 pub use assertion::{Assertion, AssertionKind};
 pub use histogram::Histogram;
-pub use record::{Declined, Event, EventKind, FaultSource, MemberRecord, Notice, Outcome, RealTime, Record, Wakeups};
+pub use record::{
+    Declined, Event, EventKind, FaultSource, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record, Wakeups,
+};
 pub use timeline::Timeline;
 pub use trail::{Difference, Trail};
 

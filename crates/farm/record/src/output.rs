@@ -68,6 +68,19 @@ pub struct Line {
     pub text: Vec<u8>,
 }
 
+impl Line {
+    /// What its program said. A followed file's line starts with the file's path, and a pod's then with its runtime's stamp.
+    pub fn untagged(mut self) -> Self {
+        let tag_bytes = self.text.windows(2).position(|pair| pair == b"] ").filter(|_| self.text.starts_with(b"[/"));
+        let Some(rest) = tag_bytes.map(|at| &self.text[at + 2..]) else { return self };
+        self.text = match Vec::from_iter(rest.splitn(4, |&byte| byte == b' '))[..] {
+            [_, b"stdout" | b"stderr", b"F" | b"P", said] => said.to_vec(),
+            _ => rest.to_vec(),
+        };
+        self
+    }
+}
+
 /// One member's lines from both streams, in the order written. Files that are still growing give what they have.
 pub struct Lines<R> {
     index: R,
@@ -189,6 +202,13 @@ mod tests {
         let text = "x".repeat(50_000);
         let lengths: Vec<_> = lines(&[(1, Stdout, &*text); 2]).map(|line| line.unwrap().text.len()).collect();
         assert_eq!(lengths, [MAX_LINE_BYTES, 100_000 - MAX_LINE_BYTES]);
+    }
+
+    #[test]
+    fn a_followed_line_says_what_its_program_said() {
+        let written = "[/a b.log] up\n[/0.log] 2027-01-05T12:00:00Z stderr F panic: no\n[INFO] own\n";
+        let said: Vec<_> = lines(&[(1, Stderr, written)]).map(|line| line.unwrap().untagged().text).collect();
+        assert_eq!(said, [&b"up"[..], b"panic: no", b"[INFO] own"]);
     }
 
     #[test]

@@ -154,6 +154,12 @@ pub struct MemberRecord {
     pub notices: Vec<Notice>,
     /// How often it made each call that guests do not support.
     pub unsupported: BTreeMap<String, u64>,
+    /// The names of the first few processes that made each.
+    #[serde(default)]
+    pub unsupported_by: BTreeMap<String, Vec<String>>,
+    /// The latest few, oldest first.
+    #[serde(default)]
+    pub missing_files: Vec<MissingFile>,
     /// By the thread or kernel part that owns the timers.
     pub wakeups: BTreeMap<String, Wakeups>,
     /// Set at the end, if the episode asks for signs.
@@ -169,6 +175,15 @@ pub struct MemberRecord {
 pub struct Notice {
     pub at_ns: u64,
     pub text: String,
+}
+
+/// A file of `/proc` or `/sys` that guests lack, and a process's last look for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MissingFile {
+    pub at_ns: u64,
+    pub path: String,
+    pub process: String,
 }
 
 /// How often one owner's timers ended an idle spell, and how long it ran.

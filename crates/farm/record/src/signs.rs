@@ -53,7 +53,8 @@ pub fn read_all(folder: &Path, record: &mut Record) {
     let faults = record.events.iter().filter(|event| event.kind == EventKind::Fault);
     let faults_ns: Vec<_> = faults.map(|event| event.at_ns).collect();
     for member in &mut record.members {
-        let lines = || Lines::open(folder, &member.name).into_iter().flatten().map_while(Result::ok);
+        let lines =
+            || Lines::open(folder, &member.name).into_iter().flatten().map_while(Result::ok).map(Line::untagged);
         member.signs = Some(Signs::read(lines, &faults_ns, record.clock_ns));
     }
 }

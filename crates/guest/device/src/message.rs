@@ -29,6 +29,8 @@ pub enum ToGuest<'a> {
     Throttle { percent: u64 },
     /// Kills every process, and says nothing of the command's end. Once they are gone, it may be started again.
     Crash { relaunch: bool },
+    /// Signals each process of this name, and answers with [`FromGuest::Signalled`].
+    Signal { process: &'a str, signal: u8 },
     /// Moves `CLOCK_REALTIME` forward.
     StepDate { ahead_ns: u64 },
     /// Whether the member stands still, with no timers and no packets.
@@ -95,6 +97,12 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
+    /// A whole line for its standard error, from a file that it follows.
+    Line {
+        at_ns: u64,
+        #[serde(serialize_with = "whole")]
+        bytes: &'a [u8],
+    },
     /// The next piece of the log of all that the kernel has measured.
     Measured(#[serde(serialize_with = "whole")] &'a [u8]),
     /// No replay could repeat this run.
@@ -128,9 +136,21 @@ pub enum FromGuest<'a> {
     Buffers {
         bytes: u64,
     },
-    /// A program made a call that the kernel lacks.
+    /// Whether a [`ToGuest::Signal`] found any process, and whether the member's command was one.
+    Signalled {
+        any: bool,
+        command: bool,
+    },
+    /// A process of this name made a call that the kernel lacks.
     Unsupported {
         call: &'a str,
+        process: &'a str,
+    },
+    /// It looked for a file of `/proc` or `/sys` that the kernel lacks.
+    MissingFile {
+        at_ns: u64,
+        path: &'a str,
+        process: &'a str,
     },
     /// A crash, a full disk or the like, in words for the report.
     Notice {
@@ -242,6 +262,8 @@ pub struct Boot {
     /// The environment, as `NAME=value`. Unless it has `HOME`, the user's is added.
     pub env: Vec<String>,
     pub working_dir: String,
+    /// Paths, with `*`, of the files whose new lines go to its standard error.
+    pub follow: Vec<String>,
     /// `CLOCK_REALTIME` at cluster time zero.
     pub epoch_ns: u64,
     /// The same, for a member whose date was never stepped.

@@ -154,6 +154,7 @@ pub fn dispatch(thread: &Thread, number: u64, arguments: &Arguments) -> Result {
             let most_ns = if outcome.is_ok() { u64::MAX } else { surcharge::MOST_FOR_FAILURE_NS };
             surcharge::add(surcharge::of_call_ns(call.number).min(most_ns));
             crate::vfs::tree::durability::catch_up();
+            vfs::follow::catch_up();
             outcome
         }
         None => Err(machine::unsupported(&name_of(number), Errno::ENOSYS)),

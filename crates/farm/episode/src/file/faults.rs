@@ -3,13 +3,14 @@
 use super::{
     error::{Locate, Problem},
     members::Group,
-    syntax::{FaultTable, LinkTable},
+    syntax::{FaultTable, LinkTable, SignalTable},
     values::{At, Duration},
 };
 use crate::{Action, Episode, Fault, Invalid, suggest, validate};
 use serde::Deserialize;
 
-const ACTIONS: &str = "kill, restart, crash, relaunch, freeze, thaw, partition, heal, link, disk, clock or throttle";
+const ACTIONS: &str =
+    "kill, restart, crash, relaunch, freeze, thaw, partition, heal, link, disk, clock, throttle or signal";
 
 /// A one-line fault that cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -111,6 +112,7 @@ impl Names {
                 .map(|clock| self.each(&clock.member, |member| Action::Clock { member, ahead_ns: clock.ahead.0 })),
             (table.throttle.as_ref())
                 .map(|throttle| self.each(&throttle.member, |member| Action::Throttle { member, by: throttle.by })),
+            table.signal.as_ref().map(|table| self.signals(table)),
         ];
         match <[Vec<Action>; 1]>::try_from(written.into_iter().flatten().collect::<Result<Vec<_>, _>>()?) {
             Ok([actions]) => {
@@ -124,6 +126,12 @@ impl Names {
 
     fn each(&self, name: &At<String>, action: impl Fn(u16) -> Action) -> Result<Vec<Action>, Problem> {
         Ok(self.many(std::slice::from_ref(name))?.into_iter().map(action).collect())
+    }
+
+    fn signals(&self, SignalTable { member, process, signal }: &SignalTable) -> Result<Vec<Action>, Problem> {
+        let unknown = |why| Problem::new(Some(signal.span()), why, "use a name such as KILL, TERM, HUP, STOP or CONT");
+        let signal = signal.parse().map_err(unknown)?;
+        self.each(member, |member| Action::Signal { member, process: process.clone(), signal })
     }
 
     fn links(&self, link: &LinkTable) -> Result<Vec<Action>, Problem> {

@@ -65,6 +65,7 @@ fn shared_settings(
         files: files.collect::<Result<_, Problem>>()?,
         results: table.results.iter().map(tidy).collect(),
         cpus: table.cpus.unwrap_or(1),
+        follow: table.follow.clone(),
         memory_bytes: table.memory.map_or(limits::DEFAULT_MEMORY_BYTES, |size| size.0),
         disk_bytes: table.disk.map_or(limits::DEFAULT_DISK_BYTES, |size| size.0),
         output_bytes: table.output.map_or(limits::DEFAULT_OUTPUT_BYTES, |size| size.0),

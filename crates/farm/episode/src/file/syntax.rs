@@ -119,6 +119,9 @@ pub struct MemberTable {
     /// How many CPUs it has. Default: 1.
     #[schemars(range(min = 1, max = 64))]
     pub cpus: Option<u16>,
+    /// Guest paths of log files, whose new lines count as its output. `*` stands for part of a name, and `**` for any folders.
+    #[serde(default)]
+    pub follow: Vec<String>,
     /// A cap on its memory. Default: 1GiB.
     pub memory: Option<Size>,
     /// A cap on what it writes to its disk. Default: 4GiB.
@@ -174,6 +177,8 @@ pub struct FaultTable {
     pub clock: Option<ClockTable>,
     /// Slow a member's CPU.
     pub throttle: Option<ThrottleTable>,
+    /// Signal a member's processes of one name.
+    pub signal: Option<SignalTable>,
     /// With `kill` or `restart`: drop all writes that are not yet written back, or keep all. Default: the seed chooses.
     pub lose_unsynced: Option<bool>,
     /// The episode can pass though it ended before this fault.
@@ -232,6 +237,16 @@ pub struct ThrottleTable {
     /// Its CPU is this many times slower than usual. 1 ends that.
     #[schemars(range(min = 1, max = 1000))]
     pub by: f64,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignalTable {
+    pub member: At<String>,
+    /// The name of a program's file, or the one that `ps` shows. It is looked for in all the member's namespaces.
+    pub process: String,
+    /// Such as "KILL", "TERM", "STOP" or "CONT".
+    pub signal: At<String>,
 }
 
 /// One continuation of the cluster after `fork_at`.

@@ -48,6 +48,7 @@ impl Keys {
         self.set_if(!files.is_empty(), "files", files);
         self.set_if(!member.results.is_empty(), "results", member.results.clone());
         self.set_if(member.cpus != default.cpus, "cpus", i64::from(member.cpus));
+        self.set_if(!member.follow.is_empty(), "follow", member.follow.clone());
         self.set_if(member.memory_bytes != default.memory_bytes, "memory", format_size(member.memory_bytes));
         self.set_if(member.disk_bytes != default.disk_bytes, "disk", format_size(member.disk_bytes));
         self.set_if(member.output_bytes != default.output_bytes, "output", format_size(member.output_bytes));
@@ -107,6 +108,11 @@ impl Keys {
             Action::Throttle { member, by } => self.set_table("throttle", |throttle| {
                 throttle.set("member", name(member));
                 throttle.set("by", *by);
+            }),
+            Action::Signal { member, process, signal } => self.set_table("signal", |table| {
+                table.set("member", name(member));
+                table.set("process", process.as_str());
+                table.set("signal", signal.to_string());
             }),
         }
     }

@@ -193,6 +193,12 @@ impl Generator for Folder {
         }
     }
 
+    /// Any other name would be a group's, or that of a file which only some groups have.
+    fn lacks(&self, name: &[u8]) -> bool {
+        let starts = ["cgroup.", "cpu.", "cpuset.", "io.", "memory.", "pids."];
+        starts.iter().any(|it| name.starts_with(it.as_bytes())) && !CONTROLS.iter().any(|it| it.name.as_bytes() == name)
+    }
+
     fn add_folder(&self, name: &[u8]) -> Result<()> {
         self.0.add_child(name)
     }

@@ -4,10 +4,11 @@ use super::{channel, console, outbox, power};
 use crate::{
     entropy,
     prelude::*,
-    process::{self, Launch, Status},
+    process::{self, Launch, Process, Status},
     sched::{self, Task, TaskKind, clock},
+    signal::{self, Info},
 };
-use linux_raw_sys::general::SIGKILL;
+use linux_raw_sys::general::{SI_USER, SIGKILL};
 use lockstep_device::{FromGuest, Stream};
 
 /// Counts the command's starts and kills. An exit is the command's own only if this has not moved since its start.
@@ -64,6 +65,18 @@ pub(super) fn crash(relaunch: bool) {
             }
         });
     }
+}
+
+/// Signals each process of a name, as root would from outside all namespaces.
+pub(super) fn signal(name: &str, signal: u32) {
+    let mut targets = process::all();
+    targets.retain(|process| process.is_alive() && process.is_named(name.as_bytes()));
+    let is_command = |process: &Rc<Process>| process.was_launched() && !channel::runs_session(process.session());
+    outbox::send(&FromGuest::Signalled { any: !targets.is_empty(), command: targets.iter().any(is_command) });
+    let mut info = Info::of_kernel(signal);
+    info.code = SI_USER as i32;
+    // Only a real-time signal can be refused.
+    targets.iter().for_each(|process| _ = signal::send(process, None, info));
 }
 
 pub(super) fn power_off() {

@@ -20,6 +20,11 @@ pub fn open(stream: Stream) -> Rc<OpenFile> {
     OpenFile::new(Rc::new(Console { stream, inode: new_inode_number(), never_changes: WaitQueue::default() }), O_WRONLY)
 }
 
+/// Adds a line of the kernel's own to the member's standard error.
+pub fn print_line(line: &[u8]) {
+    outbox::send(&FromGuest::Line { at_ns: clock::now(), bytes: line });
+}
+
 /// The agent makes lines of them, and may end the episode for one.
 pub fn report_assertions(from: &mut Reader) -> Result {
     let thread = crate::process::current().tid();

@@ -164,6 +164,7 @@ fn obey(message: ToGuest) {
             INBOX.is_frozen.set(is_frozen);
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
+        ToGuest::Signal { process, signal } => command::signal(process, signal.into()),
         ToGuest::StepDate { ahead_ns } => time::step_date(ahead_ns),
         ToGuest::Throttle { percent } => sched::throttle(percent),
         ToGuest::SlowDisk { flush_ns } => requests::set_flush_ns(flush_ns),

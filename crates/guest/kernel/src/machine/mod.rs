@@ -11,10 +11,10 @@ mod power;
 mod requests;
 mod turn;
 
-pub use console::{open as open_console, report_assertions};
+pub use console::{open as open_console, print_line, report_assertions};
 pub use outbox::{
-    astray, base_seen, base_used, not_replayable, notice, panicked, report_buffers, send_core, send_packet, trace,
-    unsupported,
+    astray, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, send_core,
+    send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{await_disk, read_disk, request_fault, start_flush};

@@ -94,8 +94,18 @@ pub fn notice(text: &str) {
 
 /// Counts a call or an option that the kernel lacks, and returns the error to give for it.
 pub fn unsupported(call: &str, error: Errno) -> Errno {
-    send(&FromGuest::Unsupported { call: clipped(call) });
+    send(&FromGuest::Unsupported { call: clipped(call), process: &running_name() });
     error
+}
+
+/// Says that the running process looked for a file of `/proc` or `/sys` in vain.
+pub fn missing_file(path: &str) {
+    send(&FromGuest::MissingFile { at_ns: clock::now(), path: clipped(path), process: &running_name() });
+}
+
+fn running_name() -> String {
+    let leader = crate::process::try_current().and_then(|thread| thread.process.leader());
+    leader.map_or_else(|| "the kernel".into(), |leader| String::from_utf8_lossy(&leader.name()).into())
 }
 
 /// Says that the run depends on this path in the host's own system folders.

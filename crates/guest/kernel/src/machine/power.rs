@@ -6,6 +6,7 @@ use crate::{
     prelude::*,
     process,
     sched::{self, clock},
+    vfs,
 };
 use lockstep_device::{Boot, FromGuest};
 
@@ -49,6 +50,7 @@ pub(super) fn switch_on(boot: Boot) {
     IS_ON.set(true);
     fs::power_on();
     ns::power_on();
+    vfs::follow::power_on();
     command::start();
 }
 
@@ -57,6 +59,7 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
         // The network goes first, so that closing sockets tells the peers nothing.
         net::power_off();
         end_all_processes();
+        vfs::follow::power_off();
         ns::power_off();
         cgroup::power_off();
         report_wakeups();

@@ -85,7 +85,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     thread.files().close_for_exec();
     process.options.reset_for_exec(credentials.acts_otherwise(&thread.credentials()));
     thread.credentials.replace(Rc::new(credentials));
-    thread.set_name(invocation.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default());
+    thread.set_name(&program.name);
     thread.keyrings.replace_with(|own| own.inherited(false));
     thread.signals.reset_for_exec();
     process.signals.reset_for_exec();

@@ -24,6 +24,8 @@ const HAS_FS_BASE_INSTRUCTIONS: u64 = 2;
 /// What a process runs.
 pub struct Program {
     pub file: Rc<OpenFile>,
+    /// The last part of the path that it was started by.
+    pub name: Vec<u8>,
     _running: vfs::Running,
     /// Where its arguments and its environment are in its memory.
     pub args: Range<usize>,
@@ -169,6 +171,7 @@ pub(super) fn load(
     let (file, args, env) = (executable.file.clone(), args_start..args_end, args_end..env_end);
     Ok((
         Program {
+            name: invocation.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default().to_vec(),
             _running: vfs::Running::new(&file),
             file,
             args,

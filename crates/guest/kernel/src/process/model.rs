@@ -105,7 +105,7 @@ pub struct Process {
     pub(super) endings: WaitQueue,
     /// Announces each child's [`Status`].
     pub(super) child_changes: WaitQueue,
-    pub(super) on_exit: Cell<Option<ExitHook>>,
+    pub(super) on_exit: RefCell<Option<ExitHook>>,
 }
 
 pub(super) type ExitHook = Box<dyn FnOnce(i32)>;
@@ -162,6 +162,16 @@ impl Process {
 
     pub fn real_uid(&self) -> u32 {
         self.leader().map_or(0, |leader| leader.credentials().uid.real)
+    }
+
+    /// By the name that it shows, which is cut short, or by that of the file that it was started from.
+    pub fn is_named(&self, name: &[u8]) -> bool {
+        self.leader().is_some_and(|leader| leader.name() == name) || self.program().is_some_and(|it| it.name == name)
+    }
+
+    /// Whether the machine started it, and no other process.
+    pub fn was_launched(&self) -> bool {
+        self.on_exit.borrow().is_some()
     }
 
     /// What it runs. A zombie runs nothing.

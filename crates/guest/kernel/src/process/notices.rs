@@ -34,6 +34,7 @@ pub fn report_crash(thread: &Thread, info: &Info) {
     };
     let cause = match (info.signal, info.code as u32) {
         (SIGABRT, _) if info.sender() == thread.process.own_pid() => "it aborted; its stderr may say why".into(),
+        _ if info.code <= 0 && info.sender() == 0 => "a fault sent it".into(),
         _ if info.code <= 0 => format!("process {} sent it", info.sender()),
         (SIGSEGV, SI_KERNEL) => "it used an impossible address, or had no stack left for a signal".into(),
         (SIGSEGV, _) if address.abs_diff(registers.rsp) < 1 << 16 && address < STACK_TOP as u64 => {

@@ -20,6 +20,10 @@ pub trait Generator: core::any::Any {
     fn owner(&self, _name: &[u8]) -> (u32, u32) {
         (0, 0)
     }
+    /// Whether Linux might have a name that [`make`](Self::make) refused. Processes and the like come and go there too.
+    fn lacks(&self, name: &[u8]) -> bool {
+        number_in::<u32>(name).is_none() && !self.names().iter().any(|listed| **listed == *name)
+    }
     /// `mkdir` of a name that is not taken. The caller may write to the folder.
     fn add_folder(&self, _name: &[u8]) -> Result<()> {
         Err(Errno::ENOENT)

@@ -162,6 +162,7 @@ impl Handle {
             self.position.set(start + written as u64);
         }
         note_modified(&self.path);
+        super::follow::note_written(self.inode(), start..start + written as u64);
         if open.has_flag(O_DSYNC) {
             let metadata = if open.has_flag(__O_SYNC) { Metadata::All } else { Metadata::Needed };
             self.flush(&(start..start + written as u64), metadata)?;

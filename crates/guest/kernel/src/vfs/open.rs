@@ -67,6 +67,8 @@ fn find_or_create(walk: &mut Walk, start: &Path, path: &[u8], flags: u32, mode: 
         return Err(Errno::EISDIR);
     }
     let Some(found) = walk.step(&last.folder, &last.name)? else {
+        // A shell writes to a setting with `O_CREAT`.
+        super::missing::not_found(&last.folder, &last.name);
         return Ok((names::create(walk, &last, mode, |volume| Body::Regular(Regular::empty(volume)))?, true));
     };
     match &found.inode().body {

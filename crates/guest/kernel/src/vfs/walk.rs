@@ -4,6 +4,7 @@ use super::{
     Path,
     access::{self, Credentials},
     context::Context,
+    missing::not_found,
     mount::Flags,
     tree::{Body, Name},
 };
@@ -65,7 +66,7 @@ impl Walk {
     /// Resolves a whole path. `follow` says what to do if it ends in a link.
     pub fn resolve(&mut self, start: &Path, path: &[u8], follow: bool) -> Result<Path> {
         let (folder, name, slash) = self.approach(start, path)?;
-        let mut found = self.step(&folder, name)?.ok_or(Errno::ENOENT)?;
+        let mut found = self.step(&folder, name)?.ok_or_else(|| not_found(&folder, name))?;
         if follow || slash {
             found = self.follow(&folder, found)?;
         }
@@ -95,7 +96,8 @@ impl Walk {
         let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
         let last = names.next_back().unwrap_or_default();
         for name in names {
-            let found = self.step(&folder, name)?.ok_or(Errno::ENOENT)?;
+            let rest = || &path[name.as_ptr().addr() - path.as_ptr().addr()..];
+            let found = self.step(&folder, name)?.ok_or_else(|| not_found(&folder, rest()))?;
             folder = self.follow(&folder, found)?;
         }
         Ok((folder, last, path.ends_with(b"/")))

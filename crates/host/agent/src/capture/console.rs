@@ -18,6 +18,8 @@ pub struct Console {
     trace: Cap,
     history_room_bytes: u64,
     growth_bytes: usize,
+    /// The last write to its standard error left a line unfinished.
+    is_mid_line: bool,
 }
 
 fn store_output(spools: &mut [Spool], at_ns: u64, stream: Stream, bytes: &[u8]) {
@@ -40,6 +42,7 @@ impl Console {
             trace: Cap::new(member.output_bytes),
             history_room_bytes: member.output_bytes,
             growth_bytes: 0,
+            is_mid_line: false,
         }
     }
 
@@ -49,10 +52,19 @@ impl Console {
     }
 
     pub fn print(&mut self, at_ns: u64, stream: Stream, bytes: &[u8]) -> Result<(), LimitReached> {
+        if let (Stream::Stderr, Some(&last)) = (stream, bytes.last()) {
+            self.is_mid_line = last != b'\n';
+        }
         let (head, result) = self.output.add(at_ns, stream, bytes);
         self.growth_bytes += head.len() + head.len().min(1) * Chunk::BYTES;
         store_output(&mut self.spools, at_ns, stream, head);
         result
+    }
+
+    /// Adds a line of its own to the standard error, even if a program is in the middle of one.
+    pub fn print_line(&mut self, at_ns: u64, line: &[u8]) -> Result<(), LimitReached> {
+        let start: &[u8] = if self.is_mid_line { b"\n" } else { b"" };
+        self.print(at_ns, Stream::Stderr, &[start, line, b"\n"].concat())
     }
 
     /// Keeps the line whole, or not at all.

@@ -9,7 +9,7 @@ use crate::{channel::Overdrawn, guest::garbled};
 use lockstep_barrier::Packet;
 use lockstep_device::FromGuest;
 use lockstep_episode::units::format_size;
-use lockstep_record::output::Stream;
+use lockstep_record::{MissingFile, output::Stream};
 use std::{mem, ops::RangeInclusive};
 
 impl PartRunner {
@@ -54,6 +54,11 @@ impl PartRunner {
                     cut_off(member, at_ns, "output");
                 }
             }
+            FromGuest::Line { at_ns, bytes } => {
+                if self.slots[slot].console.print_line(at_ns, bytes).is_err() {
+                    cut_off(member, at_ns, "output");
+                }
+            }
             FromGuest::Trace { at_ns, line } => {
                 if self.slots[slot].console.trace(at_ns, line).is_err() {
                     cut_off(member, at_ns, "trace");
@@ -70,8 +75,7 @@ impl PartRunner {
             FromGuest::Assertions { thread, at_ns, bytes } => {
                 let heard = self.world.hear_assertions(slot, thread, at_ns, bytes);
                 for event in heard.events {
-                    let line = [b"event: ", &event[..], b"\n"].concat();
-                    if self.slots[slot].console.print(at_ns, Stream::Stderr, &line).is_err() {
+                    if self.slots[slot].console.print_line(at_ns, &[b"event: ", &event[..]].concat()).is_err() {
                         cut_off(&mut self.world.members[slot], at_ns, "output");
                     }
                 }
@@ -81,7 +85,14 @@ impl PartRunner {
                 heard.news.into_iter().for_each(|reason| self.ask_for_guest(slot, at_ns, reason, None));
             }
             FromGuest::Buffers { bytes } => self.slots[slot].memory.buffered_bytes = bytes,
-            FromGuest::Unsupported { call } => *validate::entry(&mut member.record.unsupported, call) += 1,
+            FromGuest::Signalled { any, command } => member.signals.answer = Some((any, command)),
+            FromGuest::Unsupported { call, process } => validate::count_unsupported(&mut member.record, call, process),
+            FromGuest::MissingFile { at_ns, path, process } => {
+                validate::note_missing(
+                    &mut member.record,
+                    MissingFile { at_ns, path: path.into(), process: process.into() },
+                );
+            }
             FromGuest::Notice { at_ns, text } => member.add_notice(at_ns, text),
             FromGuest::Wakeups { owner, count, busy_ns } => {
                 let sums = validate::entry(&mut member.record.wakeups, owner);

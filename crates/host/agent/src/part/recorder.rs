@@ -6,7 +6,7 @@ use super::{
 };
 use crate::replay::{Replay, TRAPS_CPUID, VERSION, seconds};
 use lockstep_api::word;
-use lockstep_device::{FromGuest, NEVER, ToGuest, layout::MAX_CHUNK_BYTES};
+use lockstep_device::{FromGuest, NEVER, Stream, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_episode::Member;
 use lockstep_record::{
     Difference, Outcome, Record,
@@ -126,6 +126,7 @@ impl PartRunner {
         let (at_ns, kind, bytes) = match *message {
             FromGuest::Packet { to, sent_ns, bytes, .. } => (sent_ns, to.into(), bytes),
             FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
+            FromGuest::Line { at_ns, bytes } => (at_ns, OUTPUT_KIND + Stream::Stderr as u32, bytes),
             FromGuest::Exited { code, at_ns } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
             FromGuest::Measured(bytes) => {
                 if self.recorder.has_room(bytes.len(), 0) {

@@ -4,12 +4,12 @@ use super::{
     Flow, PartRunner,
     callers::Farewell,
     handle::{ExtractRequest, OpenRequest, PartEndpoint, Responder},
-    world::{Asked, Ending, PowerLoss, StopReason},
+    world::{Asked, Ending, Power, PowerLoss, StopReason},
 };
-use crate::{Answer, State};
+use crate::{Answer, Error, State};
 use lockstep_barrier::Stop;
 use lockstep_device::{NEVER, ToGuest};
-use lockstep_episode::Action;
+use lockstep_episode::Fault;
 use lockstep_record::FaultSource;
 use std::collections::BTreeMap;
 
@@ -44,9 +44,8 @@ impl Stops {
     pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, When, Option<Waiter>)> {
         self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some(Waiter::Guest { slot, id }))),
-            (StopReason::Succeeded { .. } | StopReason::Failed(_), _) | (StopReason::CutOff(_), None) => {
-                Some((reason.clone(), *when, None))
-            }
+            (StopReason::Succeeded { .. } | StopReason::Killed { .. } | StopReason::Failed(_), _)
+            | (StopReason::CutOff(_), None) => Some((reason.clone(), *when, None)),
             _ => None,
         })
     }
@@ -108,8 +107,8 @@ impl PartRunner {
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
         self.world.control.submit(asked.ok_or_else(|| Ending::failure("a peer sent a garbled request"))?);
         self.follow_to(at_ns)?;
-        while let Some(action) = self.world.due_fault(at_ns) {
-            self.apply(&action, FaultSource::Episode, at_ns)?;
+        while let Some(fault) = self.world.due_fault(at_ns) {
+            self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;
         }
         let mut done = Vec::new();
         while let Some(Asked { part, ticket, reason }) = self.world.next_request(at_ns) {
@@ -118,15 +117,21 @@ impl PartRunner {
             {
                 self.stop_following();
             }
+            let mut miss = None;
             match reason {
                 StopReason::Fault(actions, source) => {
-                    actions.iter().try_for_each(|action| self.apply(action, source, at_ns))?
+                    for action in actions {
+                        miss = miss.or(self.apply(&Fault::new(at_ns, action), source)?);
+                    }
                 }
                 StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
                 _ => {}
             }
             if part == self.world.plan.part {
-                done.extend(self.stops.unanswered.remove(&ticket).and_then(|(.., waiter)| waiter));
+                match (self.stops.unanswered.remove(&ticket).and_then(|(.., waiter)| waiter), miss) {
+                    (Some(Waiter::Caller(answer)), Some(why)) => drop(answer.send(Err(Error::Refused(why)))),
+                    (waiter, _) => done.extend(waiter),
+                }
             }
         }
         self.ask_next_tick();
@@ -171,14 +176,19 @@ impl PartRunner {
         Ok(())
     }
 
-    fn apply(&mut self, action: &Action, source: FaultSource, at_ns: u64) -> Flow {
+    /// Says what is wrong if the fault was a signal that found no process on this part.
+    fn apply(&mut self, fault @ &Fault { at_ns, ref action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
         if let Some(PowerLoss { slot, reboots }) = self.world.apply(action, source, at_ns) {
             self.await_power_off(slot)?;
             if reboots {
                 self.world.power_on(slot, at_ns);
             }
         }
-        Ok(())
+        let Some(slot) = self.world.signalled_slot(action) else { return Ok(None) };
+        if self.world.members[slot].power == Power::On {
+            self.still_turn(slot)?;
+        }
+        Ok(self.world.judge_signal(slot, fault))
     }
 
     /// Lets the kernel of a member that the world has switched off see to that, and hears its last output.

@@ -5,11 +5,13 @@ use crate::farm::{
     Leader,
     placing::{Demand, Refusal, too_few_hosts},
 };
+use futures_util::future::join_all;
+use itertools::Itertools;
 use lockstep_api::{
     self as api, ClusterId, ClusterState, Error, ErrorKind, ForkRequest, Hold, Owner, Reading, Result, StartRequest,
-    link::{Answer, Command, Keeping, Request},
+    link::{Answer, Command, Keeping, Request, part_of},
 };
-use lockstep_episode::{Episode, derive_seed};
+use lockstep_episode::{Action, Episode, derive_seed};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
@@ -194,8 +196,15 @@ impl<'a> Steering<'a> {
 
     pub async fn fault(self, id: ClusterId, line: &str) -> Result<Reading> {
         let episode = self.check_steerable(id).await?;
-        let action = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
-        reading(self.leader.call(id, 0, Command::Fault(action)).await?)
+        let actions = episode.parse_fault(line).map_err(|error| ErrorKind::BadInput.because(error))?;
+        let parts = self.leader.farm().cluster(id)?.parts.len();
+        // Only a member's own part can say whether a signal found a process.
+        let by_part = actions.into_iter().into_group_map_by(|action| match *action {
+            Action::Signal { member, .. } => part_of(member.into(), parts),
+            _ => 0,
+        });
+        let calls = by_part.into_iter().map(|(part, actions)| self.leader.call(id, part, Command::Fault(actions)));
+        reading(join_all(calls).await.into_iter().collect::<Result<Vec<_>>>()?.pop().ok_or_else(unexpected)?)
     }
 
     pub async fn hold(self, id: ClusterId, lease_ms: u32) -> Result<Hold> {

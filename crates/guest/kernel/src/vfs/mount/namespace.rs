@@ -20,6 +20,10 @@ pub struct MountNamespace {
 }
 
 impl MountNamespace {
+    pub fn change_count(&self) -> u64 {
+        self.changes.count.get()
+    }
+
     pub fn new(root: &Rc<Mount>) -> Rc<Self> {
         let base = Mount::blank();
         root.place(&base.root());

@@ -156,6 +156,7 @@ impl Inode {
     /// It keeps link counts right, and checks nothing.
     pub fn set_entry(&self, name: &Name, inode: Option<&Rc<Self>>) -> Option<Rc<Self>> {
         let directory = self.directory().ok()?;
+        crate::vfs::follow::note_name_changed(self, name);
         let before = match inode {
             Some(inode) => self.insert(name.clone(), inode),
             None => {

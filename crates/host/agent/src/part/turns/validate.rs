@@ -4,11 +4,14 @@ use lockstep_device::{
     FromGuest, decode,
     layout::{MAX_CHUNK_BYTES, MAX_PACKET_BYTES},
 };
+use lockstep_record::{MemberRecord, MissingFile};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 const MAX_TEXT_BYTES: usize = 4096;
 /// Past this many names of calls or threads, the rest are counted together.
 const MAX_NAMES: usize = 200;
+const MAX_CALLERS: usize = 8;
+const MAX_MISSING_FILES: usize = 64;
 const OTHER_NAMES: &str = "(others)";
 
 /// Takes the next message off an outbox, unless no honest kernel would have sent it.
@@ -18,9 +21,10 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     let mut message = decode(outbox).ok()?;
     let (length, most) = match message {
         FromGuest::Packet { bytes, .. } => (bytes.len(), MAX_PACKET_BYTES),
-        FromGuest::Output { bytes, .. } | FromGuest::ChannelOutput { bytes, .. } => (bytes.len(), MAX_CHUNK_BYTES),
+        FromGuest::Output { bytes, .. } | FromGuest::Line { bytes, .. } | FromGuest::ChannelOutput { bytes, .. } => {
+            (bytes.len(), MAX_CHUNK_BYTES)
+        }
         FromGuest::Fault { line: text, .. }
-        | FromGuest::Unsupported { call: text }
         | FromGuest::Notice { text, .. }
         | FromGuest::NotReplayable { why: text, .. }
         | FromGuest::Astray { why: text }
@@ -29,10 +33,15 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         | FromGuest::ChannelFile { path: text, .. }
         | FromGuest::Closed { result: Err(text), .. }
         | FromGuest::Panic { text } => (text.len(), MAX_TEXT_BYTES),
+        FromGuest::Unsupported { call: text, process } | FromGuest::MissingFile { path: text, process, .. } => {
+            (text.len().max(process.len()), MAX_TEXT_BYTES)
+        }
         _ => (0, 0),
     };
     if let FromGuest::Packet { sent_ns: at_ns, .. }
     | FromGuest::Output { at_ns, .. }
+    | FromGuest::Line { at_ns, .. }
+    | FromGuest::MissingFile { at_ns, .. }
     | FromGuest::Notice { at_ns, .. }
     | FromGuest::Fault { at_ns, .. }
     | FromGuest::Exited { at_ns, .. }
@@ -48,6 +57,21 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
 pub fn entry<'a, T: Default>(counts: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
     let name = if counts.len() < MAX_NAMES || counts.contains_key(name) { name } else { OTHER_NAMES };
     counts.entry(name.to_owned()).or_default()
+}
+
+pub fn count_unsupported(record: &mut MemberRecord, call: &str, process: &str) {
+    *entry(&mut record.unsupported, call) += 1;
+    let callers = entry(&mut record.unsupported_by, call);
+    if callers.len() < MAX_CALLERS && !callers.iter().any(|caller| caller == process) {
+        callers.push(process.to_owned());
+    }
+}
+
+/// Keeps only the latest look for each file, so that a program that polls for one crowds out no other.
+pub fn note_missing(record: &mut MemberRecord, file: MissingFile) {
+    record.missing_files.retain(|other| (&other.path, &other.process) != (&file.path, &file.process));
+    record.missing_files.push(file);
+    record.missing_files.drain(..record.missing_files.len().saturating_sub(MAX_MISSING_FILES));
 }
 
 #[cfg(test)]

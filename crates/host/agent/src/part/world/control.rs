@@ -25,6 +25,11 @@ pub enum StopReason {
         restarts: u32,
         at_ns: u64,
     },
+    /// A fault's signal ended it instead.
+    Killed {
+        member: u16,
+        restarts: u32,
+    },
     Failed(Failure),
     /// Ends the episode for this reason, with no verdict unless it has one.
     CutOff(String),
@@ -52,7 +57,9 @@ impl StopReason {
     pub fn is_valid(&self, members: usize) -> bool {
         match self {
             Self::Fault(actions, _) => actions.iter().all(|action| action.validate(members).is_ok()),
-            Self::Succeeded { member, .. } | Self::Failed(Failure { member, .. }) => usize::from(*member) < members,
+            Self::Succeeded { member, .. } | Self::Killed { member, .. } | Self::Failed(Failure { member, .. }) => {
+                usize::from(*member) < members
+            }
             _ => true,
         }
     }
@@ -155,6 +162,7 @@ impl Control {
             StopReason::Tick
             | StopReason::Fault(..)
             | StopReason::Succeeded { .. }
+            | StopReason::Killed { .. }
             | StopReason::Failed(_)
             | StopReason::StopFollowing
             | StopReason::CutOff(_) => {}

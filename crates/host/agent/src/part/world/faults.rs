@@ -3,7 +3,7 @@
 use super::{Member, Power, World, switch::Conditions};
 use crate::Error;
 use lockstep_device::ToGuest;
-use lockstep_episode::{Action, Computing};
+use lockstep_episode::{Action, Computing, Fault};
 use lockstep_record::{Event, EventKind, FaultSource, KILLED_CODE};
 
 /// Linux's clocks end in 2262. Steps stop 30 years short of that, as they do there.
@@ -21,13 +21,12 @@ impl World {
     }
 
     /// The next scheduled fault that is due, for the caller to apply. Take them all at every stop, before its request.
-    pub fn due_fault(&mut self, now_ns: u64) -> Option<Action> {
+    pub fn due_fault(&mut self, now_ns: u64) -> Option<Fault> {
         self.control.pause_if_due(now_ns);
         self.redo_due_forks(now_ns);
         let fault = self.faults.pop_front_if(|fault| fault.at_ns <= now_ns)?;
-        let action = fault.action.clone();
-        self.lineage.note_fault(fault);
-        Some(action)
+        self.lineage.note_fault(fault.clone());
+        Some(fault)
     }
 
     /// Every part applies every fault, as far as it concerns that part.
@@ -50,7 +49,7 @@ impl World {
     }
 
     fn apply_to_member(&mut self, slot: usize, action: &Action, at_ns: u64) -> Option<PowerLoss> {
-        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. }) {
+        if matches!(action, Action::Crash { .. } | Action::Relaunch { .. } | Action::Signal { .. }) {
             self.boot_if_due(slot, at_ns);
         }
         let member = &mut self.members[slot];
@@ -76,7 +75,14 @@ impl World {
             }
             Action::Relaunch { .. } => {
                 member.record.exit_code = None;
+                member.signals.causes.clear();
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
+            }
+            Action::Signal { ref process, signal, .. } => {
+                member.signals.answer = None;
+                if member.power == Power::On {
+                    member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
+                }
             }
             Action::Freeze { .. } => member.set_frozen(true, at_ns),
             Action::Thaw { .. } => member.set_frozen(false, at_ns),

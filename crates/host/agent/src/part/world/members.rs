@@ -1,6 +1,6 @@
 //! This part's members: their power, and what waits for them.
 
-use super::{Ending, StopReason, World, assertions::AssertionLines, verdict::Failure};
+use super::{Ending, StopReason, World, assertions::AssertionLines, signals::Signals, verdict::Failure};
 use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
@@ -33,6 +33,7 @@ pub struct Member {
     pub(super) last_arrival_ns: u64,
     pub inbox: Inbox,
     pub activity: Activity,
+    pub signals: Signals,
     pub(super) assertion_lines: AssertionLines,
 }
 
@@ -47,6 +48,7 @@ impl Member {
             last_arrival_ns: 0,
             inbox: Inbox::default(),
             activity: Activity::default(),
+            signals: Signals::default(),
             assertion_lines: AssertionLines::default(),
         }
     }
@@ -154,6 +156,10 @@ impl World {
                 at_ns,
             });
         }
+        if self.members[slot].signals.explain(code, at_ns) {
+            self.members[slot].add_notice(at_ns, &format!("a fault's signal ended its command, with {code}"));
+            return spec.verdict.then(|| StopReason::Killed { member, restarts: self.findings.restarts(member) });
+        }
         if spec.may_crash && !spec.verdict {
             self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
             return None;
@@ -192,6 +198,7 @@ impl World {
             user: spec.user.clone(),
             env: env.iter().map(|(name, value)| format!("{name}={value}")).collect(),
             working_dir: spec.working_dir.clone().unwrap_or_else(|| "/".to_owned()),
+            follow: spec.follow.clone(),
             epoch_ns: self.plan.epoch_ns + member.date_ahead_ns,
             true_epoch_ns: self.plan.epoch_ns,
             entropy: self.lineage.entropy(&format!("boot {} of {index}", self.findings.restarts(index))),
@@ -210,6 +217,7 @@ impl World {
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
         (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, None);
+        member.signals.causes.clear();
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);
     }

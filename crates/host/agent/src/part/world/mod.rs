@@ -12,6 +12,7 @@ mod lineage;
 mod members;
 mod plan;
 mod sequel;
+mod signals;
 mod switch;
 #[cfg(test)]
 mod tests;
@@ -128,6 +129,7 @@ impl World {
                 actions.iter().for_each(|action| self.lineage.note_callers_fault(action, now_ns));
             }
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
+            StopReason::Killed { member, restarts } => self.findings.killed(member, restarts),
             StopReason::Failed(ref failure) => self.findings.failed(failure),
             StopReason::CutOff(ref reason) => _ = self.findings.cut_off.get_or_insert_with(|| reason.clone()),
             _ => {}

@@ -24,7 +24,7 @@ fn apply(world: &mut World, action: &Action, source: FaultSource, now_ns: u64) {
 
 /// Does as a part does at a stop, and returns the requests that took effect.
 fn stop(world: &mut World, now_ns: u64, reason: StopReason) -> Vec<StopReason> {
-    while let Some(action) = world.due_fault(now_ns) {
+    while let Some(lockstep_episode::Fault { action, .. }) = world.due_fault(now_ns) {
         apply(world, &action, FaultSource::Episode, now_ns);
     }
     world.control.submit(Asked { part: 0, ticket: 0, reason });

@@ -1,6 +1,6 @@
 //! When the episode ends, and how. `docs/episodes.md` has the rules as a table.
 
-use super::World;
+use super::{Member, World};
 use lockstep_episode::{Action, units::format_duration};
 use lockstep_record::Outcome;
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,13 @@ impl Findings {
         }
     }
 
+    pub fn killed(&mut self, member: u16, restarts: u32) {
+        let fate = &mut self.fates[usize::from(member)];
+        if fate.restarts == restarts {
+            fate.command = Command::Killed;
+        }
+    }
+
     pub fn failed(&mut self, failure: &Failure) {
         keep_earliest(&mut self.failure, failure);
     }
@@ -124,6 +131,7 @@ impl World {
             Action::Restart { .. } => (true, true),
             Action::Crash { .. } if is_powered => (true, false),
             Action::Relaunch { .. } if is_powered => (true, true),
+            Action::Signal { .. } => return self.findings.fates[usize::from(member)].killed_on_request |= requested,
             _ => return,
         };
         let fate = &mut self.findings.fates[usize::from(member)];
@@ -204,9 +212,12 @@ impl World {
         let decided_ns = self.judges().map(end_ns).max().unwrap_or(u64::MAX);
         let stands = ending.outcome == Outcome::ClusterFailed || self.findings.failure.is_some();
         let overtaken = self.findings.own_failure.clone().filter(|failure| !stands && failure.at_ns <= decided_ns);
-        match self.members.iter().find(|member| member.assertion_lines.lost_history) {
-            Some(member) if overtaken.is_none() && ending.outcome == Outcome::Pass => {
-                let reason = format!("a history of {} was not checked, since its line never ended", member.record.name);
+        let flaw = |member: &Member| {
+            let lost = || format!("a history of {} was not checked, since its line never ended", member.record.name);
+            member.assertion_lines.lost_history.then(lost).or_else(|| member.signals.missed.clone())
+        };
+        match self.members.iter().find_map(flaw) {
+            Some(reason) if overtaken.is_none() && ending.outcome == Outcome::Pass => {
                 Ending::new(Outcome::Incomplete, reason, None)
             }
             _ => overtaken.map_or(ending, Ending::from),

@@ -1,0 +1,76 @@
+//! The `signal` fault.
+
+use crate::support::{Farm, Scratch, members::*};
+
+fn signal(member: &str, process: &str, signal: &str) -> String {
+    format!("signal = {{ member = '{member}', process = '{process}', signal = '{signal}' }}")
+}
+
+#[test]
+fn every_process_of_the_name_is_stopped_continued_and_killed_in_any_namespace() {
+    let script = r#"
+        cd /tmp; printf '#!/bin/sh\nwhile sleep 2; do echo $1 $(cut -d. -f1 /proc/uptime); done' > a-long-name-for-one
+        chmod +x a-long-name-for-one; cp a-long-name-for-one a-long-name-for-two
+        ./a-long-name-for-two spared &
+        unshare --pid --fork ./a-long-name-for-one inside &
+        ./a-long-name-for-one outside; echo ended $?; sleep 9"#;
+    let [stop, cont, kill] = ["STOP", "CONT", "KILL"].map(|name| signal("m", "a-long-name-for-one", name));
+    let episode = judge(13) + &member("m", &["sh", "-c", script]) + &faults(&[(3, &stop), (7, &cont), (10, &kill)]);
+    on_one_host_and_on(2, &episode, |run| {
+        let seconds = |word| run.rows("episode", "m", word).concat();
+        assert_eq!([seconds("inside"), seconds("outside")], [[2, 7, 9]; 2]);
+        assert_eq!((seconds("spared").len(), seconds("ended")), (6, vec![137]));
+        run.lockstep(&["replay", "out/episode", "--out", "again"]).exits(0);
+    });
+}
+
+#[test]
+fn a_command_that_a_signal_ends_has_not_crashed_but_one_that_gives_up_has() {
+    let outcome = |script: &str, process: &str, more: &str| {
+        let (scratch, hit) = (Scratch::new(), signal("m", process, "TERM"));
+        let episode = judge(9) + &member("m", &["sh", "-c", script]) + more + &faults(&[(2, &hit)]);
+        scratch.run(&episode, crate::support::TWO_HOSTS);
+        let report = scratch.report("episode");
+        format!("{} {}", report["outcome"].as_str().unwrap(), report["reason"].as_str().unwrap_or(""))
+    };
+    assert_eq!(outcome("exec sleep 5", "sleep", ""), "pass ");
+    assert_eq!(outcome("sleep 5; exit", "sleep", ""), "pass ");
+    assert_eq!(outcome("sleep 5; sleep 3; exit 143", "sleep", ""), "fail m exited with 143");
+    assert_eq!(outcome("trap 'exit 1' TERM; sleep 5", "sh", ""), "fail m exited with 1");
+    assert_eq!(outcome("exec sleep 5", "sleep", "verdict = true\n"), "fail m was killed and not restarted");
+    let relaunched = "verdict = true\n".to_owned() + &faults(&[(3, "relaunch = 'm'")]);
+    assert_eq!(outcome("exec sleep 5", "sleep", &relaunched), "pass ");
+}
+
+#[test]
+fn a_signal_that_finds_no_process_is_no_pass() {
+    let (miss, hit) = (signal("m", "slep", "KILL"), signal("m", "sleep", "KILL"));
+    let optional = format!("{miss}\noptional = true");
+    let asker = format!("echo \"{miss}\" > /run/lockstep/fault");
+    let cases = [
+        (faults(&[(1, &miss)]), "incomplete"),
+        (faults(&[(1, "kill = 'm'"), (2, &hit)]), "incomplete"),
+        (member("asker", &["sh", "-c", &asker]), "incomplete"),
+        (faults(&[(1, &optional)]), "pass"),
+    ];
+    for (rest, outcome) in cases {
+        let scratch = Scratch::new();
+        let episode = format!("guest_faults = true\n{}{}{rest}", judge(3), member("m", &["sleep", "9"]));
+        let run = scratch.run(&episode, crate::support::TWO_HOSTS);
+        assert!(scratch.report("episode")["outcome"] == outcome && run.stdout.contains("no such process"), "{run:?}");
+    }
+}
+
+#[test]
+fn a_caller_is_told_whether_its_signal_found_a_process_on_any_host() {
+    let farm = Farm::up(2);
+    let episode = "spread = 2\n".to_owned() + &member("m", &["sh", "-c", "sleep 99; echo ended $?"]) + "count = 2\n";
+    let id = farm.start(&episode, &["--until", "1s"]);
+    for member in ["m0", "m1"] {
+        let refused = farm.lockstep(&["fault", &id, "signal", member, "slep", "KILL"]);
+        assert!(refused.code != Some(0) && refused.stderr.contains("found no such process"), "{refused:?}");
+    }
+    farm.lockstep(&["fault", &id, "signal", "m", "sleep", "SIGUSR1"]).exits(0);
+    farm.lockstep(&["resume", &id, "--until", "2s"]).exits(0);
+    assert_eq!(farm.lockstep(&["logs", &id]).ok().matches("ended 138").count(), 2);
+}

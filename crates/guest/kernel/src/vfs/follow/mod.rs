@@ -1,0 +1,129 @@
+//! A member's `follow`: what is written to its log files also goes to its output.
+//!
+//! Nothing polls. A write to a followed file is passed on at once, and the paths are searched again only after a
+//! call that changed one of their names. None of it is charged, or leaves a trace that a program could see.
+
+mod pattern;
+
+use super::tree::Inode;
+use crate::{fs, machine, prelude::*, sched};
+use core::ops::Range;
+use pattern::{Lookups, MAX_STEPS, Search};
+
+/// A longer line is given in pieces.
+const MAX_LINE_BYTES: usize = 16 << 10;
+
+/// It is followed for as long as it lives, whatever becomes of its name. So rotation loses no line, and repeats none.
+struct Log {
+    inode: Weak<Inode>,
+    path: Vec<u8>,
+    /// The start of a line, and the offset at which it would go on.
+    unfinished: Vec<u8>,
+    next: u64,
+}
+
+#[derive(Default)]
+struct Follower {
+    /// By their inodes' numbers.
+    logs: BTreeMap<u64, Log>,
+    lookups: Lookups,
+    /// How often the mounts had changed at the last search.
+    mount_changes: u64,
+    has_complained: bool,
+}
+
+/// Only while the member is on, and follows something.
+static FOLLOWER: Global<RefCell<Option<Follower>>> = Global::new(RefCell::new(None));
+static MUST_SEARCH: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+/// What files hold at boot is old.
+pub fn power_on() {
+    if !machine::boot().follow.is_empty() {
+        FOLLOWER.borrow_mut().insert(Follower::default()).search(false);
+    }
+}
+
+pub fn power_off() {
+    FOLLOWER.take().iter_mut().flat_map(|follower| follower.logs.values_mut()).for_each(Log::finish_line);
+}
+
+pub(super) fn note_name_changed(folder: &Inode, name: &[u8]) {
+    if FOLLOWER.borrow().as_ref().is_some_and(|follower| follower.lookups.include(folder, name)) {
+        MUST_SEARCH.set(true);
+    }
+}
+
+pub(super) fn note_written(inode: &Inode, range: Range<u64>) {
+    let Some(follower) = &mut *FOLLOWER.borrow_mut() else { return };
+    match follower.logs.get_mut(&inode.number).filter(|log| core::ptr::eq(log.inode.as_ptr(), inode)) {
+        Some(log) => sched::off_the_clock(|| log.take(inode, range)),
+        None if follower.mount_changes != fs::initial_namespace().change_count() => MUST_SEARCH.set(true),
+        None => {}
+    }
+}
+
+/// Comes after each call.
+#[inline]
+pub fn catch_up() {
+    if MUST_SEARCH.take() {
+        sched::off_the_clock(|| FOLLOWER.borrow_mut().iter_mut().for_each(|follower| follower.search(true)));
+    }
+}
+
+impl Follower {
+    #[cold]
+    fn search(&mut self, are_contents_new: bool) {
+        self.logs.extract_if(.., |_, log| log.inode.strong_count() == 0).for_each(|(_, mut log)| log.finish_line());
+        let mounts = fs::initial_namespace();
+        let Search { steps, lookups, found, .. } = Search::new(mounts.root(), &machine::boot().follow);
+        (self.lookups, self.mount_changes) = (lookups, mounts.change_count());
+        if steps > MAX_STEPS && !core::mem::replace(&mut self.has_complained, true) {
+            machine::notice(&format!("its `follow` leads through over {MAX_STEPS} names, so some files are left out"));
+        }
+        for (path, inode) in found {
+            self.logs.entry(inode.number).or_insert_with(|| {
+                let mut log = Log { inode: Rc::downgrade(&inode), path, unfinished: Vec::new(), next: 0 };
+                let mut offset = 0;
+                while let Some(data) =
+                    inode.regular().filter(|_| are_contents_new).and_then(|file| file.next_data(offset))
+                {
+                    offset = data.end;
+                    log.take(&inode, data);
+                }
+                log
+            });
+        }
+    }
+}
+
+impl Log {
+    fn take(&mut self, inode: &Inode, range: Range<u64>) {
+        let Some(file) = inode.regular() else { return };
+        if core::mem::replace(&mut self.next, range.end) != range.start {
+            self.finish_line();
+        }
+        for start in range.clone().step_by(MAX_LINE_BYTES) {
+            let mut bytes = vec![0; MAX_LINE_BYTES.min((range.end - start) as usize)];
+            let len = file.read(start, &mut Writer::kernel(&mut bytes)).unwrap_or(0);
+            // Room that was set aside for a log reads as zeroes.
+            for &byte in bytes[..len].iter().filter(|&&byte| byte != 0) {
+                if byte == b'\n' || self.unfinished.len() == MAX_LINE_BYTES {
+                    self.print();
+                }
+                self.unfinished.extend(Some(byte).filter(|&byte| byte != b'\n'));
+            }
+        }
+    }
+
+    fn print(&mut self) {
+        let tag = &self.path[self.path.len().saturating_sub(PAGE)..];
+        machine::print_line(&[b"[", tag, b"] ", &self.unfinished].concat());
+        self.unfinished.clear();
+    }
+
+    fn finish_line(&mut self) {
+        if !self.unfinished.is_empty() {
+            self.print();
+        }
+    }
+}
