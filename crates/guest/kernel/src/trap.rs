@@ -1,7 +1,7 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{is_first_store, patch, serve_fault},
+    mm::{is_first_store, patch, serve_fault, serve_fault_late},
     prelude::*,
     sched::{self, BurstEnd, clock},
     system,
@@ -86,12 +86,8 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
 
 /// One that `is_early` came with a charge, which must be paid before the clock is read.
 #[cold]
-fn on_fault(thread: &Thread, mut fault: Fault, is_early: bool) -> Event {
-    if is_first_store(&fault) {
-        // An early one comes again.
-        let Some(refusal) = (!is_early).then(|| serve_fault(fault)).flatten() else { return Event::Interrupted };
-        fault = refusal;
-    }
+fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
+    let Some(fault) = serve_fault_late(fault, is_early) else { return Event::Interrupted };
     if let Some(len) = with_registers(thread, |registers| counter_instruction_bytes(&fault, registers.rip)) {
         if !is_early {
             sched::spend(clock::reading_ns());

@@ -10,15 +10,29 @@ const PAGE_FAULT: u64 = 14;
 const IS_WRITE: u64 = 1 << 1;
 const IS_FETCH: u64 = 1 << 4;
 
+/// The region that a store has faulted in, if the program may write there.
+fn stored_to(fault: &Fault) -> Option<Region> {
+    let is_store = (fault.signal, fault.trap_number) == (SIGSEGV, PAGE_FAULT) && fault.error_code & IS_WRITE != 0;
+    is_store.then(|| AddressSpace::current().region_at(fault.address as usize))?.filter(Region::is_writable)
+}
+
 /// Whether serving a fault would make a page of a file dirty. The time of that shows, so it ends a burst.
 pub fn is_first_store(fault: &Fault) -> bool {
-    let (address, is_store) = (fault.address as usize, fault.error_code & IS_WRITE != 0);
-    let is_clean = |region: Region| match &region.backing {
-        Backing::File(extent) if region.shared => !extent.open.borrow().contains(&region.offset_of(address)),
+    stored_to(fault).is_some_and(|region| match &region.backing {
+        Backing::File(extent) if region.shared => {
+            !extent.open.borrow().contains(&region.offset_of(fault.address as usize))
+        }
         _ => false,
-    };
-    (fault.signal, fault.trap_number, is_store) == (SIGSEGV, PAGE_FAULT, true)
-        && AddressSpace::current().region_at(address).is_some_and(is_clean)
+    })
+}
+
+/// As [`serve_fault`], for one that has ended a burst. Others may have run since. One that `is_early` only comes again.
+pub fn serve_fault_late(fault: Fault, is_early: bool) -> Option<Fault> {
+    match stored_to(&fault) {
+        Some(_) if is_early => None,
+        Some(_) => serve_fault(fault).filter(|refusal| refusal.signal == SIGBUS),
+        None => Some(fault),
+    }
 }
 
 /// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise.

@@ -15,7 +15,7 @@ mod window;
 mod writes;
 
 pub use extent::{Extent, overlap, parts};
-pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault};
+pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault, serve_fault_late};
 pub use layers::freeze_store;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};

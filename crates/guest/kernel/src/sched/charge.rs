@@ -304,7 +304,8 @@ fn due_ns(lap_ns: u64, step: Step) -> u64 {
     if lap_ns >= DUE_DEBT_NS && debt_ns < lap_ns + DUE_DEBT_NS { lap_ns.min(debt_ns) } else { debt_ns }
 }
 
-/// Pays a short charge without giving up the CPU, so that the trap need not be made again. Returns whether it is paid.
+/// Pays a charge so that the trap need not be made again, which could cost a throttled member a new one every time.
+/// Returns whether it is paid.
 #[inline]
 pub(super) fn pay_in_place(task: &Task, charge_ns: u64) -> bool {
     let is_short = charge_ns < cpu::LONG_CHARGE_NS && !task.is_interrupted();
@@ -314,8 +315,6 @@ pub(super) fn pay_in_place(task: &Task, charge_ns: u64) -> bool {
         return true;
     }
     task.charge_ns.update(|total| total + charge_ns);
-    is_short && {
-        lockstep_platform::fiber::suspend();
-        !task.is_interrupted() && task.charge_ns.get() == 0
-    }
+    lockstep_platform::fiber::suspend();
+    !task.is_interrupted() && task.charge_ns.get() == 0
 }
