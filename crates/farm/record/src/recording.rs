@@ -48,11 +48,15 @@ pub struct MemberRecording {
     pub cpu: Cpu,
     /// Its host made `cpuid` trap, so its programs saw that CPU and not the host's.
     pub cpuid_trapped: bool,
+    /// The sets of registers that its host had, as leaf 13 of `cpuid` gives them.
+    pub register_sets: u32,
     /// What its kernel measured on the host, in a form that only that kernel reads.
     pub measured: Vec<u8>,
     /// When it was told that it was over its memory cap.
     pub memory_kills_ns: Vec<u64>,
     pub trail: Trail,
+    /// A digest of the files that it left as `results`.
+    pub results: [u8; 16],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,10 +4,16 @@ use crate::base::BaseDigests;
 use lockstep_device::Cpu;
 use lockstep_episode::Episode;
 use lockstep_record::recording::{BaseEntry, MemberRecording, Recording};
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, sync::LazyLock};
+use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path, sync::LazyLock};
 
 /// Recordings name it, and only the same version replays them.
-pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("LOCKSTEP_SOURCES"));
+pub static VERSION: LazyLock<String> = LazyLock::new(|| {
+    // Programs hold addresses in their kernel, such as the vDSO's, and another compiler or profile moves those.
+    let layout = blake3::hash(&lockstep_kernel_image::KERNEL[KERNEL_PROGRAM_HEADERS]);
+    format!("{}+{}.{:.4}", env!("CARGO_PKG_VERSION"), env!("LOCKSTEP_SOURCES"), layout.to_hex())
+});
+/// Those of its code and its statics.
+const KERNEL_PROGRAM_HEADERS: Range<usize> = 64..64 + 2 * 56;
 /// Installing anything at all may change these, and that seldom changes a run. So a replay is tried all the same.
 const INCIDENTAL: [&str; 3] = ["/etc/ld.so.cache", "/etc/passwd", "/etc/group"];
 const PATHS_NAMED: usize = 5;
@@ -22,8 +28,8 @@ pub struct Replay {
     pub recording: Recording,
     /// The run goes its own way from here. If it is `None`, the run must end as the recording does.
     pub until_ns: Option<u64>,
-    /// Folders and incidental files that have changed, and may be the cause of a difference.
-    pub suspects: Option<String>,
+    /// What is not as it was, and may be the cause of a difference.
+    pub suspects: Vec<String>,
 }
 
 impl Replay {
@@ -35,7 +41,7 @@ impl Replay {
         pause_ns: Option<u64>,
         base: &BaseDigests,
     ) -> Result<Self, String> {
-        let recording = Recording::read(folder, VERSION).map_err(|error| error.to_string())?;
+        let recording = Recording::read(folder, &VERSION).map_err(|error| error.to_string())?;
         if recording.member_count() != episode.members.len() {
             return Err("the recording is of another episode".to_owned());
         }
@@ -62,13 +68,22 @@ impl Replay {
         if let Some(changed) = name_some(changed) {
             return Err(format!("the run used files that are now changed or missing: {changed}"));
         }
-        Ok(Self { suspects: name_some(suspects), until_ns, recording })
+        let files = name_some(suspects).map(|paths| format!("these have changed on the host since: {paths}"));
+        let is_alike = members.iter().all(|index| recording.member(*index).register_sets == host_register_sets());
+        let registers = "it was recorded on a CPU with other vector registers, which shows in programs' memory";
+        let suspects = files.into_iter().chain((!is_alike).then(|| registers.to_owned())).collect();
+        Ok(Self { suspects, until_ns, recording })
     }
 }
 
 /// A cluster time as logs show it, and as `--until` takes it.
 pub fn seconds(ns: u64) -> String {
     format!("{}.{:06}s", ns / 1_000_000_000, ns % 1_000_000_000 / 1000)
+}
+
+/// A bit for each set of registers that this CPU has. `xgetbv` and `xsave` cannot be made to hide those that guests lack.
+pub fn host_register_sets() -> u32 {
+    core::arch::x86_64::__cpuid_count(0xd, 0).eax
 }
 
 fn check_cpu(recorded: &MemberRecording) -> Result<(), String> {

@@ -15,6 +15,8 @@ pub struct Results {
     open: Option<(File, PathBuf, usize)>,
     files: usize,
     bytes: usize,
+    /// Of the files' paths and contents.
+    hasher: blake3::Hasher,
 }
 
 fn refusal(why: impl Into<String>) -> io::Error {
@@ -29,13 +31,18 @@ impl Results {
     }
 
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, open: None, files: 0, bytes: 0 }
+        Self { folder, open: None, files: 0, bytes: 0, hasher: blake3::Hasher::new() }
+    }
+
+    pub fn digest(&self) -> [u8; 16] {
+        *self.hasher.finalize().as_bytes().first_chunk().expect("a hash is longer")
     }
 
     /// Only plain files and folders are ever made, so a path of plain names cannot lead outside.
     pub fn begin(&mut self, guest_path: &str) -> io::Result<()> {
         self.open = None;
         self.files += 1;
+        self.hasher.update(guest_path.as_bytes());
         if self.files > MAX_FILES {
             return Err(refusal(format!("there are over {MAX_FILES} files")));
         }
@@ -57,6 +64,7 @@ impl Results {
         if self.bytes > MAX_BYTES {
             return Err(refusal(format!("a member's results may take {} MiB", MAX_BYTES >> 20)));
         }
+        self.hasher.update(bytes);
         file.write_all(bytes)
     }
 

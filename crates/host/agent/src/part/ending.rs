@@ -86,6 +86,7 @@ impl PartRunner {
                     self.world.members[slot].add_notice(now_ns, &format!("{path} was not collected in full: {why}"));
                 }
             }
+            self.record_results(slot, results.digest())?;
         }
         Ok(())
     }

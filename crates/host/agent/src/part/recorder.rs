@@ -4,7 +4,7 @@ use super::{
     Flow, PartRunner,
     world::{Ending, Power, World},
 };
-use crate::replay::{Replay, TRAPS_CPUID, VERSION, seconds};
+use crate::replay::{Replay, TRAPS_CPUID, VERSION, host_register_sets, seconds};
 use lockstep_api::word;
 use lockstep_device::{FromGuest, NEVER, Stream, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_episode::Member;
@@ -56,6 +56,7 @@ impl Recorder {
             index,
             cpu: world.plan.cpus[usize::from(index)],
             cpuid_trapped: *TRAPS_CPUID,
+            register_sets: host_register_sets(),
             ..MemberRecording::default()
         };
         // Few programs use what they should not see, so a replay is still tried.
@@ -114,8 +115,8 @@ impl Recorder {
     /// A difference is never a verdict.
     fn differ(&mut self, how: String, culprit: Option<u16>) -> Ending {
         self.differed = true;
-        let suspects = self.following.as_ref().and_then(|replay| replay.suspects.as_ref());
-        let hint = suspects.map(|paths| format!("; these have changed on the host since: {paths}")).unwrap_or_default();
+        let suspects = self.following.iter().flat_map(|replay| &replay.suspects);
+        let hint: String = suspects.map(|suspect| format!("; {suspect}")).collect();
         Ending { culprit, ..Ending::failure(format_args!("the replay differs from its recording: {how}{hint}")) }
     }
 }
@@ -237,6 +238,17 @@ impl PartRunner {
         Some(self.recorder.differ(format!("at {}, {how}", seconds(end_ns)), culprit))
     }
 
+    /// Takes the digest of the `results` that a member has left.
+    pub(super) fn record_results(&mut self, slot: usize, digest: [u8; 16]) -> Flow {
+        let record = &self.world.members[slot].record;
+        self.recorder.members[slot].results = digest;
+        let replay = self.recorder.following.as_ref().filter(|replay| replay.until_ns.is_none());
+        if replay.is_some_and(|replay| replay.recording.member(record.index).results != digest) {
+            return Err(self.recorder.differ(format!("{} left other results", record.name), Some(record.index)));
+        }
+        Ok(())
+    }
+
     /// Comes last, once the members have had their last words.
     pub(super) fn finish_recording(&mut self, ending: &Ending) -> Flow {
         self.check_none_missing(NEVER)?;
@@ -271,7 +283,7 @@ impl PartRunner {
         let (plan, Recorder { members, barred, submitted, .. }) = (&self.world.plan, &self.recorder);
         let (parts, clock_ns) = (plan.hosts.len().max(1) as u16, self.barrier.now_ns());
         let piece = Piece { parts, clock_ns, verdict, barred: barred.clone(), members: members.clone(), base };
-        piece.write(&self.folder.join(recording::FOLDER), plan.part, VERSION)?;
+        piece.write(&self.folder.join(recording::FOLDER), plan.part, &VERSION)?;
         if plan.part == 0 {
             let episode = serde_json::to_vec_pretty(&self.world.as_it_ran(submitted))?;
             fs::write(self.folder.join(recording::EPISODE_FILE), episode)?;
