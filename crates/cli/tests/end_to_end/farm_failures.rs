@@ -33,6 +33,9 @@ fn a_killed_agents_episodes_run_again_and_its_old_disk_counts_for_nothing() {
     assert_eq!(count(&reports, "batch", "pass"), 3);
     for report in reports {
         assert_eq!(report["attempts"], 2);
+        let record: Value =
+            serde_json::from_str(&nodes.read(&format!("{}/record.json", report["folder"].as_str().unwrap()))).unwrap();
+        assert!(report["wall_seconds"].as_f64().unwrap() > record["record"]["wall_ns"].as_f64().unwrap() / 1e9 + 0.001);
         assert!(report["retries"][0].as_str().unwrap().starts_with("host a was lost"), "{report}");
     }
 }

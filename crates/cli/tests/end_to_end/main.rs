@@ -35,6 +35,7 @@ mod mounts;
 mod netfilter;
 mod network;
 mod power_loss;
+mod preemption;
 mod programs;
 mod replay;
 mod reports;

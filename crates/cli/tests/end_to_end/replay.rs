@@ -36,6 +36,19 @@ impl Scratch {
     }
 }
 
+impl Farm {
+    /// Follows the recording of a cluster that is paused or has ended, and gives the report of that.
+    #[track_caller]
+    pub fn replay_through_the_api(&self, id: &str) -> Value {
+        let post = r#". farm/env; post() { curl -sSf -H "Authorization: Bearer $LOCKSTEP_TOKEN" --json @- "$LOCKSTEP_SERVER/v1/$1"; }"#;
+        let start = format!(
+            r#"{post}; echo "{{\"episode\": $(post clusters/{id}/recording < /dev/null)}}" > start; post clusters < start"#
+        );
+        let started: Value = serde_json::from_str(&self.shell(&start)).unwrap();
+        self.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"]).json()
+    }
+}
+
 #[test]
 fn a_replay_is_the_same_traced_captured_and_on_any_hosts() {
     let scratch = Scratch::new();
@@ -203,10 +216,5 @@ fn callers_faults_and_forks_replay_through_the_api() {
     farm.lockstep(&["resume", copy]).ok();
     let run = farm.lockstep(&["wait", copy, "--json"]).json();
 
-    let post = r#". farm/env; post() { curl -sSf -H "Authorization: Bearer $LOCKSTEP_TOKEN" --json @- "$LOCKSTEP_SERVER/v1/$1"; }"#;
-    let start = format!(
-        r#"{post}; echo "{{\"episode\": $(post clusters/{copy}/recording < /dev/null)}}" > start; post clusters < start"#
-    );
-    let started: Value = serde_json::from_str(&farm.shell(&start)).unwrap();
-    assert_eq!(farm.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"]).json()["digest"], run["digest"]);
+    assert_eq!(farm.replay_through_the_api(copy)["digest"], run["digest"]);
 }

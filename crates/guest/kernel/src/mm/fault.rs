@@ -38,6 +38,14 @@ pub fn serve_fault_late(fault: Fault, is_early: bool) -> Option<Fault> {
 /// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise.
 pub fn serve_fault(fault: Fault) -> Option<Fault> {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
+    let refusal = if space.is_watched(page) { Some(fault) } else { serve(&space, page, fault) };
+    if refusal.is_none() {
+        space.guard_watched();
+    }
+    refusal
+}
+
+fn serve(space: &AddressSpace, page: usize, fault: Fault) -> Option<Fault> {
     if fault.signal == SIGBUS && (BUS_ADRERR..=BUS_MCEERR_AR).contains(&(fault.code as u32)) {
         note_missing_page(page);
     }
@@ -58,8 +66,8 @@ pub fn serve_fault(fault: Fault) -> Option<Fault> {
     match &region.backing {
         // A disk with no room for the page gives this too.
         Backing::File(_) if is_allowed && is_write && region.shared => {
-            view::gather_pieces(&space);
-            view::admit_store(&space, &region, page).err().map(|_| bus_error)
+            view::gather_pieces(space);
+            view::admit_store(space, &region, page).err().map(|_| bus_error)
         }
         Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
         _ => Some(fault),

@@ -54,6 +54,16 @@ impl Region {
         self.shared && self.extent().is_some()
     }
 
+    /// Whether both are shared mappings of one file, or of the same memory.
+    pub(super) fn shares_pages_with(&self, other: &Self) -> bool {
+        let is_same = match (&self.backing, &other.backing) {
+            (Backing::File(one), Backing::File(other)) => Rc::ptr_eq(one, other),
+            (Backing::Shared(one), Backing::Shared(other)) => Rc::ptr_eq(one, other),
+            _ => false,
+        };
+        is_same && self.shared && other.shared
+    }
+
     /// The part of its backing that it shows.
     pub(super) fn offsets(&self) -> Range<u64> {
         self.offset..self.offset_of(self.end)

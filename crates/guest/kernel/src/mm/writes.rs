@@ -32,6 +32,8 @@ pub(super) struct Writes {
     last_chunk: Cell<(usize, usize)>,
     faults: Cell<u64>,
     copies: RefCell<Option<Vec<PageCopy>>>,
+    /// Pages at which a store is not served, but stops the program.
+    watched: RefCell<Vec<usize>>,
 }
 
 impl AddressSpace {
@@ -87,9 +89,38 @@ impl AddressSpace {
         if self.regions.borrow().count() > MOST_PIECES / 3 {
             return;
         }
-        for (run, protection) in self.unguarded() {
-            map::protect(run.start, run.len(), protection & !PROT_WRITE | PROT_READ).expect("it is mapped");
-            self.writes.guarded.borrow_mut().insert(run);
+        self.unguarded().into_iter().for_each(|(run, protection)| self.guard_run(run, protection));
+    }
+
+    fn guard_run(&self, run: Range<usize>, protection: u32) {
+        map::protect(run.start, run.len(), protection & !PROT_WRITE | PROT_READ).expect("it is mapped");
+        self.writes.guarded.borrow_mut().insert(run);
+    }
+
+    /// The pages through which the program could write the one at `page`. Shared memory may be mapped twice.
+    pub fn writable_views(&self, page: usize) -> Vec<usize> {
+        let regions = self.regions.borrow();
+        let Some(own) = regions.at(page) else { return Vec::new() };
+        let offset = own.offset_of(page);
+        let is_view =
+            |it: &&Region| it.start == own.start || it.shares_pages_with(own) && it.offsets().contains(&offset);
+        regions.iter().filter(is_view).filter(|it| it.is_writable()).map(|it| it.address_of(offset)).collect()
+    }
+
+    /// From now on, a store to one of these pages, and to no other, is a trap that the kernel does not serve.
+    pub fn watch(&self, pages: &[usize]) {
+        self.writes.watched.replace(pages.to_vec()).into_iter().for_each(|page| _ = self.unguard(&(page..page + PAGE)));
+        self.guard_watched();
+    }
+
+    pub(super) fn is_watched(&self, page: usize) -> bool {
+        self.writes.watched.borrow().contains(&page)
+    }
+
+    /// Serving a store nearby may have opened them too.
+    pub(super) fn guard_watched(&self) {
+        for &page in self.writes.watched.borrow().iter() {
+            self.region_at(page).into_iter().for_each(|region| self.guard_run(page..page + PAGE, region.protection));
         }
     }
 

@@ -6,16 +6,17 @@ use crate::{
     prelude::*,
 };
 use core::result::Result;
-use linux_raw_sys::general::{PROT_WRITE, SIGILL, SIGSEGV};
-use lockstep_platform::{Fault, Trap, map};
+use linux_raw_sys::general::{SIGILL, SIGSEGV};
+use lockstep_platform::{Fault, Trap};
 
 /// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick and each wrong visit.
 pub fn seek(program: Program, place: &Place, goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
     let space = AddressSpace::current();
     let comparator = Comparator::new(&space, &place.site, &place.probes, &place.registers.general);
     let (Some(region), Some(comparator)) = (space.region_at(place.site.address), comparator) else { return Ok(false) };
-    let search = Search { program, place, region, comparator };
-    space.unguard(&(search.page()..search.page() + PAGE));
+    let page = page_floor(place.site.address);
+    space.unguard(&(page..page + PAGE));
+    let search = Search { program, place, space: &space, views: space.writable_views(page), region, comparator };
     space.lend(&search.comparator.room, || {
         Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
         search.patch();
@@ -28,31 +29,30 @@ pub fn seek(program: Program, place: &Place, goes_on: impl FnMut(bool) -> bool) 
 struct Search<'a> {
     program: Program<'a>,
     place: &'a Place,
+    space: &'a AddressSpace,
     region: Region,
+    /// The pages through which the program could write the site.
+    views: Vec<usize>,
     comparator: Comparator,
 }
 
 impl Search<'_> {
-    fn page(&self) -> usize {
-        page_floor(self.place.site.address)
-    }
-
-    fn swap_code(&self, old: &[u8], new: &[u8], protection: u32) {
+    fn swap_code(&self, old: &[u8], new: &[u8]) {
         let address = self.place.site.address;
-        let swapped = match Addr::new(address).read_vec(old.len()).is_ok_and(|now| now == old) {
-            true => overwrite_code(address, new, protection),
-            false => map::protect(self.page(), PAGE, protection).map_err(Errno::from),
-        };
-        swapped.expect("it is mapped");
+        if Addr::new(address).read_vec(old.len()).is_ok_and(|now| now == old) {
+            overwrite_code(address, new, self.region.protection).expect("it is mapped");
+        }
     }
 
-    /// The burst may write the site's page, and even the site. So each store there faults, and may find no patch.
+    /// The burst may write the site's page, and even the site. So each store there traps, and is then made with no patch.
     fn patch(&self) {
-        self.swap_code(&self.place.site.code, &self.comparator.patch, self.region.protection & !PROT_WRITE);
+        self.swap_code(&self.place.site.code, &self.comparator.patch);
+        self.space.watch(&self.views);
     }
 
     fn restore(&self) {
-        self.swap_code(&self.comparator.patch, &self.place.site.code, self.region.protection);
+        self.space.watch(&[]);
+        self.swap_code(&self.comparator.patch, &self.place.site.code);
     }
 
     fn unpatched<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -63,7 +63,7 @@ impl Search<'_> {
     }
 
     fn run(&self, mut goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
-        let Self { program, place: Place { site, registers, memory, .. }, region, comparator } = self;
+        let Self { program, place: Place { site, registers, memory, .. }, views, comparator, .. } = self;
         let (pages, mut suspect) = (memory.pages(), 0);
         loop {
             let (trap, rip) = ((program.run)(), program.rip());
@@ -73,8 +73,9 @@ impl Search<'_> {
                 Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if rip == comparator.breakpoint() + 1 => {
                     if program.snapshot() == *registers {
                         let mut agrees = || memory.agrees(&pages, &mut suspect);
-                        // The digest may cover the site, and shared code at another address too.
-                        if if region.is_writable() || region.shared { self.unpatched(agrees) } else { agrees() } {
+                        // The digest may cover the site, if that can be written.
+                        let is_there = if views.is_empty() { agrees() } else { self.unpatched(agrees) };
+                        if is_there {
                             program.stand_at(site.address);
                             return Ok(true);
                         }
@@ -91,7 +92,7 @@ impl Search<'_> {
                     }
                 }
                 Trap::Fault(Fault { signal: SIGSEGV, address, .. })
-                    if region.is_writable() && page_floor(address as usize) == self.page() =>
+                    if views.contains(&page_floor(address as usize)) =>
                 {
                     self.unpatched(|| program.trap_after_one())?
                 }
