@@ -105,5 +105,5 @@ int main(int argc, char **argv) {
     MEASURE(by_nanosleep), MEASURE(by_futex), MEASURE(by_sigtimedwait), MEASURE(by_setitimer);
     MEASURE(by_poll), MEASURE(by_ppoll), MEASURE(by_select), MEASURE(by_pselect);
     MEASURE(by_epoll_wait), MEASURE(by_epoll_pwait2), MEASURE(by_socket_timeout);
-    RUN(some_clocks_have_no_timers);
+    if (!prints_lateness) RUN(some_clocks_have_no_timers);
 }

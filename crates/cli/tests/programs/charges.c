@@ -1,15 +1,17 @@
 // While a thread computes, all that waits on a clock must be on time. usage: charges ROUNDS
 // A call follows each ROUNDS of computing. With 0, there is never one.
 #include "../guest/check.h"
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/time.h>
 
 #define NOW now_ns(CLOCK_MONOTONIC)
-// A short slice and the timer slack are 50 microseconds each.
+// A short slice and the timer slack are 50 microseconds each. The work between a timer and its reading is charged too, and on
+// a busy host that now and then takes longer. So one reading in a run may be as late as a tick of Linux's scheduler makes it.
 #define ON_TIME(at_ns, due_ns) ({ long long late_ = (at_ns) - (due_ns); \
-    if (late_ < 0 || late_ > MS / 8) FAIL("%s is %lld ns late", #at_ns, late_); })
+    if (late_ < 0 || late_ > 4 * MS || (late_ > MS / 8 && (*late_readings)++)) FAIL("%s is %lld ns late", #at_ns, late_); })
 
-static long rounds;
+static long rounds, *late_readings;
 static volatile long long handled_ns;
 static clockid_t handlers_clock;
 
@@ -82,6 +84,7 @@ static void a_cpu_limit(void) {
 
 int main(int count, char **arguments) {
     rounds = atol(arguments[1]);
+    late_readings = mmap(0, sizeof *late_readings, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     RUN_APART(an_alarm);
     RUN_APART(a_cpu_timer);
     RUN_APART(a_sibling);

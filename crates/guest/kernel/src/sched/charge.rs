@@ -7,6 +7,7 @@ use super::{
     Task, clock, cpu,
     measured::{self, Entry},
     sampling::{self, Sampler, Step},
+    task::Waker,
 };
 use crate::prelude::*;
 use lockstep_platform::{meter, timer, turn::cluster_page};
@@ -14,6 +15,8 @@ use lockstep_platform::{meter, timer, turn::cluster_page};
 const DUE_DEBT_NS: u64 = 50_000;
 /// Work that idle time has paid for is logged, and becomes CPU time, once there is this much.
 const DUE_OFF_CLOCK_NS: u64 = 500_000;
+/// Up to this much of the work before the first step after a timer goes on waking up, with caches that other members have emptied.
+const WAKING_NS: u64 = 100_000;
 /// What a sample adds to the lap that it ends.
 const SAMPLE_NS: u64 = 250;
 /// On several hosts, charges end near multiples of this, so that busy members meet in one window and run side by side.
@@ -35,6 +38,9 @@ pub(super) struct Tab {
     off_clock_ns: Cell<u64>,
     /// The member's idle time when one of them last ran.
     idle_seen_ns: Cell<u64>,
+    /// Which that was, and until when it ran.
+    last: RefCell<Weak<Task>>,
+    ran_until_ns: Cell<u64>,
     sampler: Sampler,
 }
 
@@ -42,6 +48,20 @@ impl Tab {
     #[inline]
     fn owed_ns(&self) -> u64 {
         self.debt_ns.get().max(0).cast_unsigned()
+    }
+
+    #[inline]
+    fn add_debt(&self, more_ns: u64) {
+        self.debt_ns.update(|debt_ns| debt_ns.saturating_add_unsigned(more_ns));
+    }
+
+    /// Takes up to this much of the debt off the clock, and returns how much that was.
+    #[inline]
+    fn write_off(&self, most_ns: u64) -> u64 {
+        let paid_ns = self.owed_ns().min(most_ns);
+        self.note_paid(paid_ns);
+        self.off_clock_ns.update(|total| total + paid_ns);
+        paid_ns
     }
 
     #[inline]
@@ -72,6 +92,8 @@ struct Books {
     idle_ns: Cell<u64>,
     idle_spent_ns: Cell<u64>,
     busy_since_ns: Cell<u64>,
+    /// The first step after a timer or a signal.
+    timer_step: Cell<u64>,
 }
 
 static BOOKS: Global<Books> = Global::new(Books {
@@ -87,6 +109,7 @@ static BOOKS: Global<Books> = Global::new(Books {
     idle_ns: Cell::new(0),
     idle_spent_ns: Cell::new(0),
     busy_since_ns: Cell::new(0),
+    timer_step: Cell::new(0),
 });
 
 #[inline]
@@ -146,29 +169,57 @@ pub(super) fn note_idle(idle_ns: u64) {
 
 /// A task's code is about to go on, in its own host process. Moving there has ended a lap.
 #[inline]
-pub(super) fn note_resumed(task: &Task) {
+pub(super) fn note_resumed(task: &Rc<Task>) {
     count_fixed_costs();
     BOOKS.counted_ns.set(Some(clock::now()));
     let Some(tab) = &*task.tab.borrow() else { return };
     if !BOOKS.tab.borrow().as_ref().is_some_and(|open| Rc::ptr_eq(open, tab)) {
         open(tab);
     }
+    let waker = task.woken_by.take();
+    if !is_measuring() {
+        return;
+    }
+    if !core::ptr::eq(tab.last.borrow().as_ptr(), Rc::as_ptr(task)) {
+        let last = tab.last.replace(Rc::downgrade(task));
+        if let Some(last) = waker.and_then(|_| last.upgrade()).filter(|last| last.wants_cpu()) {
+            set_aside(tab, &last);
+        }
+    }
     let idle_ns = BOOKS.idle_ns.get();
     // No two processes are paid for by the same idle time.
     let from_ns = tab.idle_seen_ns.replace(idle_ns).max(BOOKS.idle_spent_ns.get());
-    let paid_ns = tab.owed_ns().min(idle_ns - from_ns);
-    if paid_ns > 0 {
+    if let paid_ns @ 1.. = tab.write_off(idle_ns - from_ns) {
         BOOKS.idle_spent_ns.set(from_ns + paid_ns);
-        tab.note_paid(paid_ns);
-        tab.off_clock_ns.update(|total| total + paid_ns);
     }
+    if waker == Some(Waker::Timer) {
+        // On Linux that work would have been done before the sleep, and could not make its end late.
+        tab.write_off(clock::now() - tab.ran_until_ns.get());
+        note_timer_met();
+    }
+    tab.add_debt(task.set_aside_ns.take());
+}
+
+/// Leaves a tab's debt with a thread that has lost the CPU in the middle of its work.
+fn set_aside(tab: &Tab, task: &Task) {
+    if sampling::has_steps_since_lap() {
+        meter::lap();
+    }
+    book_laps();
+    task.set_aside_ns.update(|total| total + tab.owed_ns());
+    tab.note_paid(tab.owed_ns());
+}
+
+/// The running thread is about to see a timer or a signal, and its next step may be to read how late that came.
+pub fn note_timer_met() {
+    BOOKS.timer_step.set(measured::step());
 }
 
 fn open(tab: &Rc<Tab>) {
     book_laps();
     if let Some(ended) = BOOKS.tab.replace(Some(tab.clone())).and_then(Rc::into_inner) {
         // Ending a process or a program is work too, and whatever comes next waits for it.
-        tab.debt_ns.update(|debt_ns| debt_ns.saturating_add_unsigned(ended.owed_ns()));
+        tab.add_debt(ended.owed_ns());
         tab.idle_seen_ns.update(|seen_ns| seen_ns.max(ended.idle_seen_ns.get()));
     }
     if is_measuring() {
@@ -180,6 +231,7 @@ fn open(tab: &Rc<Tab>) {
 pub(super) fn note_suspended() {
     count_fixed_costs();
     BOOKS.counted_ns.set(None);
+    with_tab(|tab| tab.ran_until_ns.set(clock::now()));
 }
 
 #[inline]
@@ -225,7 +277,7 @@ fn book() -> (u64, u64) {
     with_tab(|tab| {
         tab.sampler.note_lap(work_ns, is_measuring());
         if is_measuring() {
-            tab.debt_ns.update(|debt_ns| debt_ns.saturating_add_unsigned(owed_ns));
+            tab.add_debt(owed_ns);
         }
     });
     (used_ns, owed_ns)
@@ -279,6 +331,9 @@ pub(super) fn end_burst(task: &Task, call: Option<u64>) -> u64 {
 #[inline(never)]
 fn end_burst_with_thought(task: &Task, step: Step) -> u64 {
     let (_, lap_ns) = sample_lap();
+    if step != Step::Effect && measured::step() == BOOKS.timer_step.get() {
+        with_tab(|tab| tab.write_off(WAKING_NS));
+    }
     let off_clock_ns = measured::decide(Entry::OffClock, || {
         let is_due = |tab: &Tab| tab.off_clock_ns.get() >= DUE_OFF_CLOCK_NS;
         with_tab(|tab| if is_due(tab) { tab.off_clock_ns.take() } else { 0 })

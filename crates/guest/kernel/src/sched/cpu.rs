@@ -9,7 +9,8 @@ use super::{
     burst, charge, clock,
     dice::{self, Draw},
     queue::Queue,
-    task::{State, TIMER_SLACK_NS},
+    task::{State, TIMER_SLACK_NS, Waker},
+    timer,
 };
 use crate::{cgroup, prelude::*};
 
@@ -193,6 +194,7 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
         if CPUS.blames_timer.take() {
             task.account.borrow().wakeups.update(|count| count + 1);
         }
+        task.woken_by.set(Some(if timer::is_firing() { Waker::Timer } else { Waker::Message }));
         queue.push_urgent(task);
         if queue.urgent_count() > free {
             slices.iter_mut().for_each(|slice| cut_short(slice, slice.began_ns + SHORT_SLICE_NS));

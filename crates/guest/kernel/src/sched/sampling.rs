@@ -89,6 +89,10 @@ pub(super) fn take_step(free_steps: u64) {
     measured::set_steps(step, free_steps);
 }
 
+pub(super) fn has_steps_since_lap() -> bool {
+    measured::step() > STEPS.lapped.get() + 1
+}
+
 pub(super) fn sample_next_step() {
     STEPS.due.set(0);
     measured::set_steps(measured::step(), 0);

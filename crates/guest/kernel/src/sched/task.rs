@@ -30,6 +30,13 @@ pub(super) enum State {
     Finished,
 }
 
+/// What has woken a thread, if that was no other thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Waker {
+    Timer,
+    Message,
+}
+
 /// Why [`block`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Woken {
@@ -52,6 +59,10 @@ pub struct Task {
     pub(super) account: RefCell<Rc<Account>>,
     /// Shared by the tasks of its address space.
     pub(super) tab: RefCell<Option<Rc<Tab>>>,
+    /// Its debt, while a thread that had no part in that has taken its CPU.
+    pub(super) set_aside_ns: Cell<u64>,
+    /// Until its code goes on.
+    pub(super) woken_by: Cell<Option<Waker>>,
     pub(super) claim: Claim,
     pub(super) cpu_ns: Cell<u64>,
     /// What is left of a fixed cost, which it pays whatever happens.
@@ -82,6 +93,8 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             owner: RefCell::new(None),
             account: RefCell::new(account::named("kernel")),
             tab: RefCell::new(None),
+            set_aside_ns: Cell::new(0),
+            woken_by: Cell::new(None),
             claim: Claim::default(),
             cpu_ns: Cell::new(0),
             cost_ns: Cell::new(0),
@@ -136,6 +149,10 @@ impl Task {
         self.state.get() == State::Blocked
     }
 
+    pub(super) fn wants_cpu(&self) -> bool {
+        matches!(self.state.get(), State::Runnable | State::Running | State::Held)
+    }
+
     /// The time for which it must have the CPU before its code goes on.
     #[inline]
     pub(super) fn owed_ns(&self) -> u64 {
@@ -168,7 +185,7 @@ impl Task {
     }
 
     /// Moves the task to another address space, at once if it is the one running.
-    pub fn set_space(&self, space: Option<Rc<AddressSpace>>) {
+    pub fn set_space(self: &Rc<Self>, space: Option<Rc<AddressSpace>>) {
         let is_in = |task: &Rc<Self>, space| task.space().is_some_and(|its| Rc::ptr_eq(&its, space));
         let tab = space.as_ref().map(|space| {
             let sibling = cpu::try_current().filter(|maker| is_in(maker, space));

@@ -9,6 +9,8 @@ type Callback = Rc<dyn Fn()>;
 static ARMED: Global<RefCell<BTreeMap<(u64, u64), Callback>>> = Global::new(RefCell::new(BTreeMap::new()));
 static EARLIEST: Global<Cell<u64>> = Global::new(Cell::new(NEVER));
 
+static IS_FIRING: Global<Cell<bool>> = Global::new(Cell::new(false));
+
 /// A one-shot timer in cluster time. Dropping it cancels it.
 pub struct Timer {
     id: u64,
@@ -76,6 +78,12 @@ pub fn wake_ns(slack_ns: u64) -> u64 {
     last_ns.max(on_grid_ns.unwrap_or(0))
 }
 
+/// Whether the caller is a timer's callback.
+#[inline]
+pub(super) fn is_firing() -> bool {
+    IS_FIRING.get()
+}
+
 /// Runs the callbacks of all timers that are due at the latest reading.
 #[inline]
 pub fn fire_due() {
@@ -84,7 +92,9 @@ pub fn fire_due() {
         let due = ARMED.borrow_mut().pop_first();
         note_earliest(&ARMED.borrow());
         if let Some((_, callback)) = due {
+            IS_FIRING.set(true);
             callback();
+            IS_FIRING.set(false);
         }
     }
 }

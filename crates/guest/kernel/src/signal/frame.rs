@@ -104,6 +104,7 @@ pub(super) fn push(thread: &Thread, info: &Info, action: &Action, mask: SignalSe
     let fault = thread.signals.last_fault();
     let [error_code, trap_number, fault_address] =
         fault.map_or([0; 3], |it| [it.error_code, it.trap_number, it.address]);
+    crate::sched::note_timer_met();
     let put_off_ns = thread.task.charge_ns.take();
     let context = Context {
         flags: CONTEXT_FLAGS,
