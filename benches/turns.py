@@ -16,5 +16,6 @@ with scratch_for(flags(__doc__).parse_args().lockstep) as scratch:
         scratch.run(episode)
         rows = [line.split() for name in NAMES for line in scratch.stdout(name).splitlines()]
         for what in sorted({row[0] for row in rows}):
-            median_us, p99_us = (max(float(row[column]) for row in rows if row[0] == what) for column in (1, 2))
-            print(f"{case}, {what}: the worst member has a median of {median_us:.0f} us and a p99 of {p99_us:.0f} us")
+            columns = [[int(row[column]) / 1000 for row in rows if row[0] == what] for column in range(1, 5)]
+            least, median, p99, most = min(columns[0]), *map(max, columns[1:])
+            print(f"{case}, {what}: {least:.1f} to {most:.1f} us; at worst, median {median:.1f} and p99 {p99:.1f}")

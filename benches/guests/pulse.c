@@ -1,5 +1,5 @@
 /* Wakes on every 10 ms of the shared date, computes for about 100 us, and sends a stamp to the member argv[1].
- * It prints how late its timers and its packets were, in microseconds of cluster time. */
+ * It prints how late its timers and its packets were, in nanoseconds of cluster time: the least, median, p99 and most. */
 #include <netdb.h>
 #include <poll.h>
 #include <stdio.h>
@@ -20,7 +20,7 @@ static int rising(const void *a, const void *b) { return (*(const long *)a > *(c
 
 static void summarize(const char *what, long *late_ns, int count) {
     qsort(late_ns, count, sizeof *late_ns, rising);
-    printf("%s %ld %ld\n", what, late_ns[count / 2] / 1000, late_ns[count * 99 / 100] / 1000);
+    printf("%s %ld %ld %ld %ld\n", what, late_ns[0], late_ns[count / 2], late_ns[count * 99 / 100], late_ns[count - 1]);
 }
 
 int main(int argc, char **argv) {

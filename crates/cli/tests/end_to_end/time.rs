@@ -7,6 +7,7 @@ use crate::support::{
     programs::program_episode,
     repository,
 };
+use lockstep_record::Record;
 use rustix::process::{Pid, Signal, kill_process};
 use std::{process::Stdio, thread::sleep, time::Duration};
 
@@ -177,6 +178,45 @@ fn all_cluster_time_and_all_real_time_is_accounted_for() {
         let parts_ns = ["guests_ns", "hand_offs_ns", "agent_ns", "waiting_ns"].map(|key| real[key].as_u64().unwrap());
         assert!(!parts_ns.contains(&0) && parts_ns.iter().sum::<u64>() == record.wall_ns, "{real}");
     });
+}
+
+#[test]
+fn only_a_packets_flight_is_transit() {
+    let naps = verdict_member("naps", &["perl", "-e", "select undef, undef, undef, 0.0001 for 1 .. 3000"]);
+    let sends = "for _ in $(seq 100); do echo > /dev/udp/naps/9; sleep 0.002; done";
+    for (others, transit_ms) in [(String::new(), 0..1), (member("sender", &["bash", "-c", sends]), 10..61)] {
+        on_one_host_and_on(2, &format!("computing = 'free'\n{naps}{others}{}", judge(1)), |scratch| {
+            let Record { transit_ns, short_gap_ns, .. } = scratch.record("episode");
+            assert!(transit_ms.contains(&(transit_ns / MILLISECOND_NS)), "{transit_ns}");
+            assert!((440..460).contains(&((transit_ns + short_gap_ns) / MILLISECOND_NS)), "{short_gap_ns}");
+        });
+    }
+}
+
+#[test]
+fn no_warp_passes_a_packet_whose_member_is_frozen_or_off() {
+    let send = "import socket, time
+time.sleep(2)
+socket.socket(type=socket.SOCK_DGRAM).sendto(b'x', ('10.0.0.1', 9))
+time.sleep(1)";
+    let members = member("deaf", &["sleep", "9"]) + &verdict_member("sender", &["python3", "-c", send]);
+    for fault in ["freeze = 'deaf'", "kill = 'deaf'"] {
+        on_one_host_and_on(2, &format!("computing = 'free'\n{members}{}", faults(&[(1, fault)])), |scratch| {
+            // No other gap comes while it is in flight, so it has all of its time only if no warp took any.
+            let transit_ns = scratch.record("episode").transit_ns;
+            assert!((245_000..=250_000).contains(&transit_ns), "{transit_ns}");
+        });
+    }
+}
+
+/// A call that Linux is slower over is charged that difference. One that fails has none to speak of.
+#[test]
+fn a_spinners_clock_keeps_to_about_the_stock_rate() {
+    let scratch = Scratch::new();
+    let spinner = verdict_member("spinner", &["perl", "-e", "unlink '/absent' while 1"]);
+    scratch.run(&format!("limit = '1s'\n{spinner}"), &[]).exits(1);
+    let record = scratch.record("episode");
+    assert!(record.warps == 0 && record.clock_ns < 5 * record.wall_ns, "{record:?}");
 }
 
 #[test]

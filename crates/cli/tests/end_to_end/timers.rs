@@ -95,6 +95,8 @@ fn no_warp_happens_inside_a_loop_on_the_clock_or_on_calls_that_never_block() {
         assert_eq!(report["warps"], 0);
         let seconds = |key: &str| report[key].as_f64().unwrap();
         assert!(seconds("busy_seconds") + 0.001 >= seconds("cluster_seconds"), "{report}");
+        // Calls that are slower on Linux are charged more than they take here.
+        assert!(seconds("cluster_seconds") < 3.0 * seconds("wall_seconds"), "{report}");
     }
 }
 

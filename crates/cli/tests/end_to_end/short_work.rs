@@ -1,0 +1,49 @@
+//! Work that is far shorter than a host's tick takes time, and is charged to whoever did it.
+
+use crate::support::{
+    Scratch,
+    members::{judge, member},
+    programs::program_episode,
+};
+
+/// A test for each of these functions of `short_work.c`.
+macro_rules! checks {
+    ($($name:ident)*) => {$(
+        #[test]
+        fn $name() {
+            let episode = program_episode("1h", &[stringify!($name)]);
+            Scratch::new().compile("programs/short_work.c", &[]).run(&episode, &[]).exits(0);
+        }
+    )*};
+}
+
+checks! {
+    recurring_jobs
+    a_lone_job_before_a_write
+    cpu_time_of_a_server_that_mostly_waits
+    cpu_time_of_two_that_take_turns
+    a_quota
+    niceness
+    nested_handlers
+    failed_calls
+    a_slow_leak
+    many_threads
+}
+
+#[test]
+fn crashes_fall_between_two_writes_that_are_close_together() {
+    let program = "import os, time
+ledger = os.open('/ledger', os.O_RDWR | os.O_CREAT)
+print(os.read(ledger, 4).decode(), flush=True)
+while True:
+    os.pwrite(ledger, b'torn', 0)
+    sum(range(40_000))
+    os.pwrite(ledger, b'done', 0)
+    time.sleep(0.001)";
+    let crashes = (1..=60).map(|nth| format!("[[fault]]\nat = '{}us'\nrelaunch = 'app'\n", nth * 60_001));
+    let episode = member("app", &["python3", "-S", "-c", program]) + &judge(4) + &crashes.collect::<String>();
+    let scratch = Scratch::new();
+    scratch.run(&episode, &[]).exits(0);
+    let found = scratch.stdout("episode", "app");
+    assert!(found.contains("torn") && found.contains("done"), "{found}");
+}
