@@ -139,6 +139,15 @@ fn a_failed_runs_summary_says_who_asked_for_what_guests_lack() {
 }
 
 #[test]
+fn ss_lists_a_listener_once_with_its_backlog() {
+    let scratch = Scratch::new();
+    let program = "import os, socket; held = socket.create_server(('', 80), backlog=7); os.system('ss -Hln 2>&1')";
+    scratch.run(&episode(&["python3", "-c", program], ""), &[]).exits(0);
+    let listed = scratch.stdout("episode", "app");
+    assert_eq!(Vec::from_iter(listed.split_whitespace()), ["tcp", "LISTEN", "0", "7", "0.0.0.0:80", "0.0.0.0:*"]);
+}
+
+#[test]
 fn strace_shows_calls_in_cluster_time() {
     let scratch = Scratch::new();
     let script = "cat /missing; sleep 600; trap 'echo caught' USR1; kill -USR1 $$";

@@ -14,6 +14,7 @@ use lockstep_netstack::{IpFamily, Protocol, State, Summary};
 
 const SOCK_DIAG_BY_FAMILY: u32 = 20;
 const INET_DIAG_REQ_BYTECODE: u32 = 1;
+const INET_DIAG_REQ_PROTOCOL: u32 = 3;
 const INET_DIAG_INFO: u32 = 2;
 const INET_DIAG_CONG: u32 = 4;
 const INET_DIAG_SKV6ONLY: u32 = 11;
@@ -84,9 +85,10 @@ fn list_inet(network: &Network, body: &[u8], is_dump: bool) -> Result<Vec<Body>>
     let (query, mut attributes) = parse::<InetQuery>(body)?;
     let filter = attributes.bytes(INET_DIAG_REQ_BYTECODE).unwrap_or_default();
     let family = if u32::from(query.family) == AF_INET { IpFamily::V4 } else { IpFamily::V6 };
-    let protocol = match query.protocol {
-        number if number == IPPROTO_TCP as u8 => Protocol::Tcp,
-        number if number == IPPROTO_UDP as u8 => Protocol::Udp,
+    // MPTCP's number has TCP's in its low byte, so it comes as an attribute.
+    let protocol = match attributes.value(INET_DIAG_REQ_PROTOCOL)?.unwrap_or(u32::from(query.protocol)) {
+        number if number == IPPROTO_TCP as u32 => Protocol::Tcp,
+        number if number == IPPROTO_UDP as u32 => Protocol::Udp,
         _ => return Err(Errno::ENOENT),
     };
     let is_of_kind = |it: &Summary| (it.family, it.protocol) == (family, protocol);
