@@ -149,15 +149,30 @@ fn a_controller_that_is_stopped_leaves_no_half_of_an_upload() {
 }
 
 #[test]
-fn a_batch_goes_on_by_itself_once_its_objects_are_back() {
+fn batches_and_clusters_go_on_by_themselves_once_their_objects_are_back() {
     let nodes = Nodes::new(1);
-    let controller = nodes.controller(0, DATA);
-    nodes.submit("batch", &napper("e", 0.0, 0), &["--repeat", "5"]);
+    let (controller, _agent) = (nodes.controller(0, DATA), nodes.agent("a", 2));
+    nodes.write("e.toml", napper("e", 0.2, 0)).write("given", "");
+    let [kept, removed] = [(); 2].map(|()| nodes.lockstep(&["start", "e.toml", "--until", "100ms"]).ok());
+    nodes.lockstep(&["drain", "a"]).ok();
+    nodes.submit("batch", &(napper("e", 0.0, 0) + "files = { '/given' = 'given' }"), &["--repeat", "5"]);
     drop(controller);
     nodes.shell("mv data/objects away");
-    let _running = (nodes.controller(0, DATA), nodes.agent("a", 2));
-    assert!(nodes.batch("batch")["waiting_for"].as_str().unwrap().contains("is missing"));
+    let _controller = nodes.controller(0, DATA);
+    nodes.await_host("a", "state", "draining");
+    nodes.lockstep(&["drain", "a", "--undo"]).ok();
+    let waits_for = |words: &str| nodes.batch("batch")["waiting_for"].as_str().unwrap().contains(words);
+    assert!(waits_for("is missing") && nodes.lockstep(&["status", &kept]).exits(3).stderr.contains("is missing"));
+    nodes.lockstep(&["rm", &removed]).ok();
+
+    // All but the upload.
+    nodes.shell("mkdir -p data/objects/v1/files; cp $(grep -l members away/v1/files/*) data/objects/v1/files");
+    eventually("it waits for the upload", || waits_for("the file").then_some(()));
     nodes.shell("cp -an away/v1/files data/objects/v1");
     eventually("it has ended", || (nodes.batch("batch")["state"] == "finished").then_some(()));
     assert_eq!(nodes.collect("batch", 0).len(), 5);
+    assert_eq!(nodes.status(&kept)["state"], "paused");
+    nodes.lockstep(&["resume", &kept]);
+    nodes.lockstep(&["wait", &kept]).ok();
+    eventually("the agent has let go", || files_in(nodes.parts_folder("a")).is_empty().then_some(()));
 }

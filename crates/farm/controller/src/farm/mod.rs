@@ -35,7 +35,7 @@ use axum::extract::ws::WebSocket;
 use batches::Batch;
 use clusters::Cluster;
 use hosts::Host;
-use lockstep_api::{ClusterId, Result};
+use lockstep_api::{ClusterId, Error, Result};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::{BTreeMap, HashMap},
@@ -47,6 +47,8 @@ use sweeper::Sweeper;
 use tokio::sync::{Notify, RwLock, oneshot};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+const REVIVAL_GAP: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 struct Farm {
     hosts: BTreeMap<String, Host>,
@@ -54,6 +56,8 @@ struct Farm {
     clusters: HashMap<ClusterId, Cluster>,
     /// Callers' clusters that have ended, with the date, until they are removed.
     ended: HashMap<ClusterId, u64>,
+    /// Callers' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
+    stranded: HashMap<ClusterId, (clusters::ClusterRecord, Error)>,
     /// Callers' clusters that have an owner.
     leases: HashMap<ClusterId, clusters::Lease>,
     /// Clusters whose results are still to be deleted, with the writes that must end first.
@@ -126,7 +130,7 @@ impl Leader {
             never = placing::keep_placing(self) => never,
             never = Hosts::of(self).keep_watching_leases() => never,
             never = self.keep_watching_owners() => never,
-            never = Batches::of(self).keep_reviving() => never,
+            never = self.keep_reviving() => never,
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,
@@ -136,6 +140,15 @@ impl Leader {
             never = self.store().keep_compacting() => never,
         };
         Ok(never)
+    }
+
+    /// Lets what is stranded go on once its objects are back, as after a late mount.
+    async fn keep_reviving(self: &Arc<Self>) -> Infallible {
+        loop {
+            tokio::time::sleep(REVIVAL_GAP).await;
+            self.revive_clusters().await;
+            Batches::of(self).revive_all().await;
+        }
     }
 
     fn farm(&self) -> MutexGuard<'_, Farm> {

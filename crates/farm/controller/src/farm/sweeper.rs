@@ -110,6 +110,7 @@ impl<'a> Sweeper<'a> {
         let mut strays = self.leader.objects().results_from(&self.sure_dates(before_s).await?).await?;
         let batches: Vec<_> = {
             let farm = self.leader.farm();
+            strays.retain(|id| !farm.stranded.contains_key(id));
             strays.retain(|id| !farm.clusters.contains_key(id) && !farm.ended.contains_key(id));
             farm.batches.iter().map(|(id, batch)| (id.clone(), batch.kept())).collect()
         };
@@ -145,7 +146,8 @@ impl<'a> Sweeper<'a> {
         let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(self.retention));
         let (batches, clusters): (Vec<_>, Vec<_>) = {
             let farm = &mut *leader.farm();
-            let in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
+            let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();
+            in_use.extend(farm.stranded.values().flat_map(|(record, _)| record.hosts.clone()));
             for (name, _) in
                 farm.hosts.extract_if(.., |name, host| is_old(host.record.lost_at_s) && !in_use.contains(name))
             {
@@ -187,8 +189,7 @@ impl<'a> Sweeper<'a> {
         if !old.is_empty() {
             self.look_up_uploads().await?;
         }
-        // What a batch uses is not known while its own objects are away, and they may come back.
-        if leader.farm().batches.values().any(|batch| batch.uploads.is_none() || batch.is_stranded()) {
+        if !leader.farm().knows_files_in_use() {
             return Ok(());
         }
         for digests in old.chunks(FILES_AT_ONCE) {
@@ -248,6 +249,11 @@ pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
 }
 
 impl Farm {
+    /// What a batch or a cluster uses is not known while its own objects are away, and they may come back.
+    fn knows_files_in_use(&self) -> bool {
+        self.stranded.is_empty() && self.batches.values().all(|batch| batch.uploads.is_some() && !batch.is_stranded())
+    }
+
     /// A batch's files stay as long as its results, since a folder of results has a copy of them.
     pub(super) fn files_in_use(&self) -> HashSet<String> {
         let mut digests = HashSet::new();

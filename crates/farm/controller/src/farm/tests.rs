@@ -470,9 +470,10 @@ async fn what_a_later_build_stored_is_refused_and_keeps_nobody_from_leading() {
     };
     stores.term(usize::MAX, spoil).await.unwrap();
     let read = async |leader: &Arc<Leader>| {
-        assert!(leader.farm().clusters.is_empty());
         let chunk = Verdicts::of(leader).records(BATCH, 0..3).await.map(drop);
-        for refused in [chunk, Sweeper::of(leader).delete_strays(u64::MAX).await] {
+        for refused in
+            [chunk, Sweeper::of(leader).delete_strays(u64::MAX).await, leader.check_not_stranded(ClusterId(1))]
+        {
             assert!(refused.unwrap_err().message.contains("version 99"));
         }
     };

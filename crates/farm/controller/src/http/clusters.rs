@@ -5,7 +5,7 @@ use crate::farm::{Inspector, Steering};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
-    http::request::Parts,
+    http::{Method, request::Parts},
 };
 use lockstep_api::{
     Cluster, ClusterId, ErrorKind, FaultRequest, ForkRequest, Hold, HoldRequest, Reading, Record, ResumeRequest,
@@ -46,7 +46,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Id {
         let path = Path::<Named>::from_request_parts(parts, state).await;
         let id = path.map_err(|rejection| ErrorKind::BadInput.because(rejection))?.id.parse()?;
         let leading = Leading::from_request_parts(parts, state).await;
-        leading.map_err(|rejection| ErrorKind::Internal.because(rejection))?.check_not_removed(id).await?;
+        let leader = leading.map_err(|rejection| ErrorKind::Internal.because(rejection))?;
+        if parts.method != Method::DELETE {
+            leader.check_not_stranded(id)?;
+        }
+        leader.check_not_removed(id).await?;
         Ok(Self(id))
     }
 }

@@ -25,7 +25,6 @@ use queue::{loss_folder, recording_folder};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashSet, btree_map::Entry},
-    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
@@ -36,7 +35,6 @@ use tokio_util::task::TaskTracker;
 const MAX_SLOTS: u64 = 1_000_000;
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
-const REVIVAL_GAP: Duration = Duration::from_secs(1);
 const CANCELLED: &str = "its batch was cancelled";
 const FOLDER: &str = "batch/";
 
@@ -208,15 +206,16 @@ impl<'a> Batches<'a> {
         Ok(batches)
     }
 
-    /// Lets stranded batches go on once their objects are back, as after a late mount.
-    pub(super) async fn keep_reviving(self) -> Infallible {
-        loop {
-            tokio::time::sleep(REVIVAL_GAP).await;
-            let stranded = |(id, batch): (&String, &Batch)| batch.is_stranded().then(|| id.clone());
-            let stranded: Vec<_> = self.leader.farm().batches.iter().filter_map(stranded).collect();
-            for id in stranded {
-                // It is still stranded, and says why.
-                let _ = self.revive(&id).await;
+    pub(super) async fn revive_all(self) {
+        let stranded = |(id, batch): (&String, &Batch)| batch.is_stranded().then(|| id.clone());
+        let stranded: Vec<_> = self.leader.farm().batches.iter().filter_map(stranded).collect();
+        for id in stranded {
+            if let Err(error) = self.revive(&id).await {
+                self.leader
+                    .farm()
+                    .batches
+                    .entry(id)
+                    .and_modify(|batch| _ = batch.damage.as_mut().map(|why| *why = error));
             }
         }
     }
@@ -224,6 +223,11 @@ impl<'a> Batches<'a> {
     async fn revive(self, id: &str) -> Result<()> {
         let mut batch = Batch::new(self.leader.store().get(&key(id)).await?.ok_or_else(|| unknown(id))?);
         self.load_queue(id, &mut batch).await?;
+        // Objects may come back in any order, and a missing file would use up attempts.
+        for digest in batch.uploads.iter().flatten() {
+            let missing = || ErrorKind::Damaged.because(format!("the file {digest} is missing from the object store"));
+            self.leader.objects().file_date_s(digest).await?.ok_or_else(missing)?;
+        }
         let mut farm = self.leader.farm();
         let is_same = |old: &&mut Batch| old.is_stranded() && old.folder(id) == batch.folder(id);
         if let Some(old) = farm.batches.get_mut(id).filter(is_same) {

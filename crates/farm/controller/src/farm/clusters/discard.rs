@@ -51,7 +51,7 @@ impl Leader {
                 return Err(unknown_cluster(id));
             } else if farm.clusters.contains_key(&id) {
                 return self.journal.check_writable();
-            } else if farm.ended.contains_key(&id) {
+            } else if farm.ended.contains_key(&id) || farm.stranded.contains_key(&id) {
                 return Ok(());
             }
         }

@@ -117,6 +117,8 @@ impl Leader {
     /// Stores what a part hands in. It runs to its end even if the agent hangs up, so that it leaves nothing half made.
     pub async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload, body: ByteStream) -> Result<()> {
         let is_over = move || ErrorKind::Conflict.because(format!("part {part} of {id} is over"));
+        // Its agent keeps the output, and tries again.
+        self.check_not_stranded(id).map_err(|error| ErrorKind::Unavailable.because(error))?;
         let storing = {
             let mut farm = self.farm();
             let cluster = farm.clusters.get_mut(&id).ok_or_else(is_over)?;

@@ -17,6 +17,7 @@ pub use loss::Loss;
 pub use owners::Lease;
 pub use reached::Reached;
 pub use steering::Steering;
+pub use stored::ClusterRecord;
 
 use super::{
     Farm,

@@ -164,6 +164,7 @@ impl<'a> Steering<'a> {
             }
             Some((false, _)) => None,
             None if self.leader.farm().ended.contains_key(&id) => None,
+            None if self.leader.check_not_stranded(id).is_err() => None,
             None => self.leader.objects().status(id).await?.batch,
         };
         if let Some(batch) = batch {

@@ -7,7 +7,7 @@ use crate::{
 };
 use futures_util::FutureExt;
 use lockstep_api::{
-    ClusterId, ErrorKind, Owner, Result,
+    ClusterId, Error, ErrorKind, Owner, Result,
     link::{PartState, ToAgent},
 };
 use lockstep_episode::Episode;
@@ -26,9 +26,9 @@ pub fn ended_key(id: ClusterId) -> String {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ClusterRecord {
+pub struct ClusterRecord {
     origin: Origin,
-    hosts: Vec<String>,
+    pub hosts: Vec<String>,
     source: Option<ClusterId>,
     #[serde(default)]
     reached: Reached,
@@ -44,6 +44,20 @@ impl Cluster {
 }
 
 impl Farm {
+    /// Counts a cluster that an earlier leader placed.
+    fn inherit(&mut self, id: ClusterId, episode: Arc<Episode>, record: ClusterRecord) {
+        let ClusterRecord { origin, hosts, source, reached, owner } = record;
+        // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
+        // out again, or it comes back and says what it holds.
+        for host in &hosts {
+            self.hosts.entry(host.clone()).and_modify(|host| host.record.lost_at_s = None);
+        }
+        let (expected, recorded) = (first_guess(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
+        let cluster = Cluster::new(origin, episode, hosts, expected);
+        self.clusters
+            .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });
+    }
+
     pub(super) fn may_have_results(&self, id: ClusterId) -> bool {
         self.clusters.get(&id).is_none_or(|cluster| cluster.recorded.is_some())
     }
@@ -56,36 +70,51 @@ impl Leader {
         }
         self.load_owners(farm).await?;
         let mut episodes: HashMap<String, Arc<Episode>> = HashMap::new();
-        for (id, ClusterRecord { origin, hosts, source, reached, owner }) in self.store().all(FOLDER).await? {
+        for (id, record) in self.store().all::<ClusterRecord>(FOLDER).await? {
             let id = id.parse()?;
-            let episode = match &origin {
-                Origin::Caller { episode: digest } if episodes.contains_key(digest) => Some(episodes[digest].clone()),
-                Origin::Caller { episode: digest } => match self.objects().value(digest).await {
-                    Err(error) if error.kind == ErrorKind::Damaged => None,
-                    episode => Some(episodes.entry(digest.clone()).or_insert(episode?).clone()),
-                },
-                Origin::Batch { batch, slot } => farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id)),
-            };
-            let Some(episode) = episode else {
-                if let Origin::Batch { batch, .. } = &origin {
-                    self.journal.write(Vec::from_iter(Searches::adopt(farm, batch, id)));
+            farm.lease(id, record.owner.clone());
+            match &record.origin {
+                Origin::Caller { episode: digest } if episodes.contains_key(digest) => {
+                    farm.inherit(id, episodes[digest].clone(), record);
                 }
-                farm.orphans.push(id);
-                continue;
-            };
-            farm.lease(id, owner.clone());
-            let expected = first_guess(&episode);
-            let cluster = Cluster::new(origin, episode, hosts, expected);
-            let recorded = Some(std::future::ready(Ok(())).boxed().shared());
-            farm.clusters
-                .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });
-        }
-        // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
-        // out again, or it comes back and says what it holds.
-        for part in farm.clusters.values().flat_map(|cluster| &cluster.parts) {
-            farm.hosts.entry(part.host.clone()).and_modify(|host| host.record.lost_at_s = None);
+                Origin::Caller { episode: digest } => match self.objects().value(digest).await {
+                    Err(error) if error.kind == ErrorKind::Damaged => drop(farm.stranded.insert(id, (record, error))),
+                    episode => farm.inherit(id, episodes.entry(digest.clone()).or_insert(episode?).clone(), record),
+                },
+                Origin::Batch { batch, slot } => match farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id))
+                {
+                    Some(episode) => farm.inherit(id, episode, record),
+                    None => {
+                        self.journal.write(Vec::from_iter(Searches::adopt(farm, batch, id)));
+                        farm.orphans.push(id);
+                    }
+                },
+            }
         }
         Ok(())
+    }
+
+    /// Takes in the stranded clusters whose episodes are back in the object store.
+    pub(in crate::farm) async fn revive_clusters(&self) {
+        let digest_of = |(id, (record, _)): (&ClusterId, &(ClusterRecord, Error))| match &record.origin {
+            Origin::Caller { episode } => Some((*id, episode.clone())),
+            Origin::Batch { .. } => None,
+        };
+        let stranded: Vec<_> = self.farm().stranded.iter().filter_map(digest_of).collect();
+        for (id, digest) in stranded {
+            let Ok(episode) = self.objects().value(&digest).await else { continue };
+            let farm = &mut *self.farm();
+            let Some((record, _)) = farm.stranded.remove(&id) else { continue };
+            // An agent says what it holds when it connects.
+            record.hosts.iter().filter_map(|host| farm.link(host).ok()).for_each(|link| link.closed.cancel());
+            farm.inherit(id, episode, record);
+        }
+    }
+
+    /// Says why nothing can be done with a cluster but to remove it, if that is so.
+    pub fn check_not_stranded(&self, id: ClusterId) -> Result<()> {
+        let why = |(_, error): &(_, Error)| error.kind.because(format!("cluster {id} cannot be reached: {error}"));
+        self.farm().stranded.get(&id).map(why).map_or(Ok(()), Err)
     }
 
     pub(in crate::farm) fn add_cluster(&self, farm: &mut Farm, id: ClusterId, mut cluster: Cluster) {
@@ -134,6 +163,7 @@ impl Leader {
     pub(in crate::farm) fn retire(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, mut writes: Vec<Write>) {
         writes.extend(farm.may_have_results(id).then(|| Write::Delete(key(id))));
         self.journal.write(writes);
+        farm.stranded.remove(&id);
         let Some(cluster) = farm.clusters.remove(&id) else { return };
         cluster.gone.cancel();
         if let Origin::Batch { batch, slot } = &cluster.origin
@@ -171,7 +201,7 @@ impl Leader {
 
     /// Has an agent remove a part that the farm does not count, once the decision that led to that is durable.
     pub(in crate::farm) fn disown(&self, farm: &Farm, host: &str, id: ClusterId) {
-        let Ok(link) = farm.link(host).cloned() else { return };
+        let Some(link) = farm.link(host).ok().filter(|_| !farm.stranded.contains_key(&id)).cloned() else { return };
         let durable = self.journal.durable();
         self.spawn(async move {
             if durable.await.is_ok() {
