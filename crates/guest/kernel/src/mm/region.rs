@@ -136,6 +136,10 @@ impl Regions {
         self.by_start.values_mut().for_each(|region| region.wishes.locked = false);
     }
 
+    pub fn bytes(&self) -> usize {
+        self.taken.iter().map(Range::len).sum()
+    }
+
     pub fn count(&self) -> usize {
         self.by_start.len()
     }

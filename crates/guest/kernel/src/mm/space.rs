@@ -189,6 +189,10 @@ impl AddressSpace {
         result
     }
 
+    pub fn mapped_bytes(&self) -> usize {
+        self.regions.borrow().bytes()
+    }
+
     /// Everything that is mapped, in order.
     pub fn regions(&self) -> Vec<Region> {
         self.regions.borrow().iter().cloned().collect()

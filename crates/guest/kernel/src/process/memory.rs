@@ -13,7 +13,7 @@ use lockstep_platform::map;
 
 /// A sample stands for this much of its process's CPU time, in which it could touch a few MiB, and for this much cluster time.
 const SAMPLE_CPU_NS: u64 = 2_000_000;
-const SAMPLE_AGE_NS: u64 = 1_000_000_000;
+const SAMPLE_AGE_NS: u64 = 10_000_000_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
@@ -61,7 +61,7 @@ impl Process {
     /// Its mapped and its resident bytes. Redis asks ten times a second, so an answer stands while little can have changed.
     pub fn recent_memory_bytes(&self) -> (usize, usize) {
         let Some(space) = self.space() else { return (0, 0) };
-        let mapped_bytes = space.regions().iter().map(|region| region.end - region.start).sum();
+        let mapped_bytes = space.mapped_bytes();
         let (cpu_ns, at_ns) = (self.cpu_ns(), sched::clock::now());
         let stands = |old: &Sample| {
             let is_fresh = cpu_ns < old.cpu_ns + SAMPLE_CPU_NS && at_ns < old.at_ns + SAMPLE_AGE_NS;
