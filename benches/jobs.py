@@ -5,6 +5,7 @@ Each job recurs after a sleep of 1 ms. One that is marked as lone comes after a 
 """
 
 import resource
+import statistics
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -13,7 +14,7 @@ from harness import GUESTS, Scratch, flags, member, scratch_for, use_one_core
 
 MS = 1_000_000
 # Each job's length in nanoseconds, its repeats, and the sleeps before it.
-JOBS = [(MS // 10, 201, 1), (MS // 10, 7, 300), (3 * MS // 10, 201, 1), (MS, 101, 1), (MS, 7, 300), (3 * MS, 51, 1)]
+JOBS = [(MS // 10, 201, 1), (MS // 10, 5, 300), (3 * MS // 10, 201, 1), (MS, 101, 1), (MS, 5, 300), (3 * MS, 51, 1)]
 JOBS += [(10 * MS, 21, 1), (100 * MS, 5, 1), (1000 * MS, 1, 1), (10_000 * MS, 1, 1)]
 COMMANDS = {"C": ["./job-c"], "Go": ["./job-go"], "Java": ["java", "Job"], "Python": ["/usr/bin/python3", "job.py"]}
 HOG = """import time
@@ -60,6 +61,10 @@ with scratch_for(options.lockstep) as scratch:
         for length_ns, repeats, naps in JOBS:
             if length_ns <= options.longest * 1e9:
                 command = [*COMMANDS[language], *map(str, (int(length_ns / round_ns), repeats, naps))]
-                linux_ns, guest_ns = on_linux_ns(scratch, command), in_guest_ns(scratch, command, options.hog)
+                # A core's speed changes from one moment to the next, so the two take turns.
+                tries = range(5 if length_ns < 5000 * MS else 1)
+                pairs = [(on_linux_ns(scratch, command), in_guest_ns(scratch, command, options.hog)) for _ in tries]
+                linux_ns = statistics.median(linux_ns for linux_ns, _ in pairs)
+                ratio = statistics.median(guest_ns / linux_ns for linux_ns, guest_ns in pairs)
                 lone = ", lone" if naps > 1 else ""
-                print(f"{language}, {linux_ns / MS:.3f} ms{lone}: {guest_ns / linux_ns:.2f}", flush=True)
+                print(f"{language}, {linux_ns / MS:.3f} ms{lone}: {ratio:.2f}", flush=True)
