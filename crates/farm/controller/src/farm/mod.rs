@@ -71,6 +71,7 @@ struct Farm {
 pub struct Leader {
     controller: Arc<Controller>,
     pub journal: Journal,
+    since: tokio::time::Instant,
     farm: Mutex<Farm>,
     /// Told whenever there may be new work, or new room.
     replan: Notify,
@@ -104,6 +105,7 @@ impl Leader {
         let leader = Arc::new(Self {
             controller,
             journal,
+            since: tokio::time::Instant::now(),
             farm: Mutex::default(),
             replan,
             sweep,

@@ -1,7 +1,7 @@
 //! What callers read of a cluster.
 
 use super::{Cluster, Origin, Standing, launch::unexpected};
-use crate::farm::Leader;
+use crate::farm::{Hosts, Leader};
 use futures_util::{StreamExt, future::try_join_all, stream};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, ErrorKind, MemberStatus, Record, Result,
@@ -73,6 +73,7 @@ impl<'a> Inspector<'a> {
 
     /// The episode and number of parts of a cluster that is on hosts.
     pub async fn live(self, id: ClusterId) -> Result<(Arc<Episode>, usize)> {
+        Hosts::of(self.leader).await_links().await;
         if let Ok(cluster) = self.leader.farm().cluster(id) {
             return Ok((cluster.episode.clone(), cluster.parts.len()));
         }

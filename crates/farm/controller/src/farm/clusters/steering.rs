@@ -2,7 +2,7 @@
 
 use super::{Cluster, Inspector, Origin, launch::unexpected};
 use crate::farm::{
-    Leader,
+    Hosts, Leader,
     placing::{Demand, Refusal, too_few_hosts},
 };
 use futures_util::future::join_all;
@@ -71,6 +71,7 @@ impl<'a> Steering<'a> {
     pub async fn start(self, request: StartRequest) -> Result<api::Cluster> {
         let StartRequest { mut episode, until_ns, owner } = request;
         check_owner(owner.as_ref())?;
+        Hosts::of(self.leader).await_links().await;
         let accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(std::slice::from_mut(&mut episode)).await?;
         episode.settle(derive_seed(rand::random(), "start"), crate::farm::date().as_nanos() as u64);

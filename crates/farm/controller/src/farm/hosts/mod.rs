@@ -15,7 +15,7 @@ use crowding::Crowding;
 use link::out_of_reach;
 use lockstep_api::{
     self as api, ClusterId, ErrorKind, HostState, Result,
-    link::{Agent, Load, PartState, SILENCE, ToAgent, ToController},
+    link::{Agent, HEARTBEAT, Load, PartState, SILENCE, ToAgent, ToController},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -271,6 +271,23 @@ impl<'a> Hosts<'a> {
         if !part.is_over() {
             part.standing = Standing::Lost;
             self.leader.fail(farm, id, Loss::of_host(format!("host {host} was lost: {why}")));
+        }
+    }
+
+    /// Early in a term, waits for the agents that have yet to find this leader.
+    pub(super) async fn await_links(self) {
+        let is_awaited = |host: &Host| host.link.is_none() && host.record.lost_at_s.is_none();
+        let all_linked = async {
+            loop {
+                let joined = self.leader.joined.notified();
+                if !self.leader.farm().hosts.values().any(is_awaited) {
+                    return;
+                }
+                joined.await;
+            }
+        };
+        if self.leader.since.elapsed() < HEARTBEAT {
+            let _ = tokio::time::timeout_at(self.leader.since + HEARTBEAT, all_linked).await;
         }
     }
 
