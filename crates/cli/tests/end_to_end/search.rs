@@ -173,3 +173,35 @@ fn a_muted_failure_is_counted_and_passes() {
     scratch.write("e.toml", after_a_restart("true", "mute = ['*lost*']"));
     assert!(scratch.lockstep(&["search", "e.toml"]).exits(2).stderr.contains("no regular expression"));
 }
+
+#[test]
+fn tries_go_on_from_kept_trunks_even_in_the_middle_of_computing_and_replay_from_boot() {
+    let scratch = Scratch::new();
+    // The server computes when each fault comes, and what it prints shows any charge that goes astray.
+    let episode = r#"
+        fault = [
+            { at = "2s", freeze = "server" }, { at = "2.5s", thaw = "server" },
+            { at = "4s", clock = { member = "server", ahead = "1h" } },
+            { at = "6s", kill = "server" }, { at = "8s", restart = "server" },
+        ]
+        [[member]]
+        name = "server"
+        command = ["bash", "-c", '''
+            mkdir /booted || { [ -e /stepped ] && exit 7; sleep 1h; }
+            compute() { for ((n = 0; n < 20000; n++)); do :; done; echo $EPOCHREALTIME; }
+            for at in 1.99 3.99 5.99; do (sleep $at; compute) & done
+            sleep 5; ((SECONDS > 3000)) && touch /stepped; sync; sleep 1h''']
+        [[member]]
+        name = "judge"
+        command = ["sleep", "10"]
+        verdict = true"#;
+    scratch.run(episode, &[]).exits(1);
+    let shrunk = scratch.lockstep(&["shrink", "out/episode", "--out", "out", "--jobs", "2", "--json"]).exits(0);
+    assert_eq!(shrunk.stdout.parse::<Value>().unwrap()["lost_runs"], 0, "{}", shrunk.stdout);
+    let report = scratch.report("episode.shrunk");
+    assert_eq!(actions(&report), ["clock", "kill", "restart"]);
+    assert!(report["shared_seconds"].as_f64() > Some(0.0), "{report}");
+    let replay =
+        scratch.lockstep(&["replay", "out/episode.shrunk", "--json"]).exits(1).stdout.parse::<Value>().unwrap();
+    assert_eq!(replay["digest"], report["digest"]);
+}

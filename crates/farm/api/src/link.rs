@@ -98,6 +98,8 @@ pub struct KeptTrunk {
 pub struct Prefix {
     pub key: PrefixKey,
     pub branches: u32,
+    /// Set if it follows a recording. The latest trunk along that serves it, and trunks are kept at these times, in order.
+    pub stops_ns: Option<[u64; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

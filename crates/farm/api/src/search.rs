@@ -21,9 +21,9 @@ pub struct SearchSettings {
 pub struct RetrySettings {
     /// The failed run's record. Its members' signs tell at which lines the faults came.
     pub record: Record,
-    /// How many runs each of the two episodes gets.
+    /// How many runs each of the two episodes gets. Without it 30, and up to 300 while the first fails too seldom to tell.
     #[schema(minimum = 1, maximum = 1000)]
-    pub runs: u32,
+    pub runs: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -32,6 +32,15 @@ impl Episode {
         let bytes = serde_json::to_vec(&(prefix, trunk)).ok()?;
         Some(PrefixKey(blake3::hash(&bytes).into()))
     }
+
+    /// The key of the runs that follow recordings of one boot, whatever their faults and forks. It must have its seed and
+    /// date. Which of them have the same past is for their recordings to show.
+    pub fn boot_key(&self, boot: u32) -> Option<PrefixKey> {
+        let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
+        let booted = Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() };
+        let bytes = serde_json::to_vec(&("boot", booted, boot)).ok().filter(|_| self.spread.unwrap_or(1) == 1)?;
+        Some(PrefixKey(blake3::hash(&bytes).into()))
+    }
 }
 
 #[cfg(test)]

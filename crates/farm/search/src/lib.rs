@@ -85,6 +85,8 @@ struct Overrun {
 struct UnderWay {
     purpose: Purpose,
     ancestor: Option<ClusterId>,
+    #[serde(default)]
+    boot: u32,
     /// The runs still to be heard of, by branch. A job with no branches has one.
     plans: BTreeMap<u32, Plan>,
 }
@@ -167,7 +169,8 @@ impl Search {
         let first = self.next_overrun().or_else(|| shrinks.then(|| self.next_shrink())?);
         let (purpose, job, plans) = first.or_else(|| looks.then(|| self.next_look())?)?;
         let (number, ancestor) = (self.jobs_given, job.follow.map(|ancestor| ancestor.cluster));
-        self.under_way.insert(number, UnderWay { purpose, ancestor, plans: (0..).zip(plans).collect() });
+        self.under_way
+            .insert(number, UnderWay { purpose, ancestor, boot: job.boot(number), plans: (0..).zip(plans).collect() });
         self.jobs_given += 1;
         Some((number, job))
     }
@@ -217,11 +220,11 @@ impl Search {
     ) -> bool {
         let Some(under_way) = self.under_way.get_mut(&job) else { return false };
         let Some(plan) = under_way.plans.remove(&branch.unwrap_or(0)) else { return false };
-        let (purpose, ancestor) = (under_way.purpose, under_way.ancestor);
+        let UnderWay { purpose, ancestor, boot, .. } = *under_way;
         if under_way.plans.is_empty() {
             self.under_way.remove(&job);
         }
-        let (run, watched) = (Run::new(cluster, plan.clone(), record), self.watch.forget(cluster));
+        let (run, watched) = (Run::new(cluster, boot, plan.clone(), record), self.watch.forget(cluster));
         let lack = run::lack_of_verdict(record, &self.base.faults);
         if lack.is_none() {
             self.watch.hear_of_verdict(watched.age.max(Duration::from_nanos(record.wall_ns)));
@@ -306,7 +309,14 @@ impl Search {
         let is_branch = |run: Running, purpose| !run.is_trunk && matches!(purpose, Purpose::Explore { .. });
         let passed = self.watch.look(elapsed, purposes.clone().map(|(run, purpose)| (run, is_branch(run, purpose))));
         let time = &mut self.tally.coverage.core_seconds;
+        let mut needless = Vec::new();
         for (run, purpose) in purposes {
+            if let Purpose::Shrink { finding, ticket } = purpose
+                && self.found[finding].shrinker.is_past(ticket)
+                && self.watch.cut_off(run.cluster)
+            {
+                needless.push((run.cluster, "another try has failed first".to_owned()));
+            }
             *match purpose {
                 Purpose::Shrink { .. } | Purpose::Confirm => &mut time.shrinking,
                 _ if run.is_trunk => &mut time.prefixes,
@@ -321,7 +331,7 @@ impl Search {
         let why = |age: Duration| {
             format!("it had not ended after {} of real time", format_duration(age.as_secs() * 1_000_000_000))
         };
-        self.watch.overdue(leeway).into_iter().map(|(cluster, age)| (cluster, why(age))).collect()
+        self.watch.overdue(leeway).into_iter().map(|(cluster, age)| (cluster, why(age))).chain(needless).collect()
     }
 
     fn add_failure(&mut self, failed: Failed, elapsed: Duration) -> bool {
@@ -429,7 +439,7 @@ impl Search {
                 assertion.first_reached_ns.is_some() && assertion.first_true_ns.is_none()
             }),
             signs: self.explorer.signs() as u64,
-            states: self.explorer.runs().count() as u64,
+            states: self.explorer.states() as u64,
             findings: self.found.iter().map(finding).chain(retried.cloned()).collect(),
             seconds: elapsed.as_secs_f64(),
             outcomes: Outcomes { running: self.watch.branches(), ..self.tally.outcomes },

@@ -16,6 +16,27 @@ pub struct Job {
 pub struct Ancestor {
     pub cluster: ClusterId,
     pub until_ns: u64,
+    /// As in its [`Run`].
+    #[serde(default)]
+    pub boot: u32,
+}
+
+impl Job {
+    /// The number of the job whose boot it has, given its own.
+    pub fn boot(&self, number: u32) -> u32 {
+        self.follow.map_or(number, |ancestor| ancestor.boot)
+    }
+
+    /// If it follows a recording, the two times at which later jobs are likeliest to have the same past: just before
+    /// the first fork or fault, and just before it leaves the recording.
+    pub fn stops_ns(&self) -> Option<[u64; 2]> {
+        let Episode { faults, branches, as_branch, follow, .. } = &self.episode;
+        let first_fault_ns = faults.first().map(|fault| fault.at_ns);
+        let first_ns = as_branch.first().map(|fork| fork.at_ns).or(first_fault_ns).unwrap_or(u64::MAX);
+        let leaves_ns = self.follow.map(|ancestor| ancestor.until_ns).or(follow.as_ref().and(first_fault_ns))?;
+        let leaves_ns = branches.iter().map(|branch| self.episode.fork_time_ns(branch)).fold(leaves_ns, u64::min);
+        Some([first_ns.min(leaves_ns), leaves_ns].map(|at_ns| at_ns.saturating_sub(1)))
+    }
 }
 
 /// All in which one run of a search differs from another.
@@ -34,6 +55,9 @@ pub struct Run {
     pub plan: Plan,
     pub end_ns: u64,
     pub replayable: bool,
+    /// The number of the job that booted, and from whose runs it descends.
+    #[serde(default)]
+    pub boot: u32,
 }
 
 impl Plan {
@@ -53,9 +77,9 @@ impl Plan {
 }
 
 impl Run {
-    pub fn new(cluster: ClusterId, mut plan: Plan, record: &Record) -> Self {
+    pub fn new(cluster: ClusterId, boot: u32, mut plan: Plan, record: &Record) -> Self {
         plan.forks.retain(|fork| fork.at_ns <= record.clock_ns);
-        Self { cluster, plan, end_ns: record.clock_ns, replayable: record.not_replayable.is_none() }
+        Self { cluster, plan, end_ns: record.clock_ns, replayable: record.not_replayable.is_none(), boot }
     }
 
     /// A fault and its undoing count as one.
@@ -92,7 +116,7 @@ impl Run {
 
     /// With no recording to follow, the same seed and faults still come close.
     pub fn follow_until(&self, until_ns: u64) -> Option<Ancestor> {
-        (self.replayable && until_ns > 0).then_some(Ancestor { cluster: self.cluster, until_ns })
+        (self.replayable && until_ns > 0).then_some(Ancestor { cluster: self.cluster, until_ns, boot: self.boot })
     }
 }
 

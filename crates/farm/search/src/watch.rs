@@ -92,6 +92,11 @@ impl Watch {
         overdue.map(cut_off).collect()
     }
 
+    /// Counts a run as cut off, and says whether it was not yet.
+    pub fn cut_off(&mut self, cluster: ClusterId) -> bool {
+        self.runs.get_mut(&cluster).is_some_and(|run| !std::mem::replace(&mut run.is_cut_off, true))
+    }
+
     /// A run has ended.
     pub fn forget(&mut self, cluster: ClusterId) -> Watched {
         self.runs.remove(&cluster).unwrap_or_default()

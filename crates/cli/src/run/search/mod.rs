@@ -65,9 +65,9 @@ pub struct Retry {
     folder: PathBuf,
     /// An episode file with the same members, and the programs that are to be mended
     file: PathBuf,
-    /// How many runs the old programs get, and how many the new
-    #[arg(long, value_name = "N", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=1000))]
-    runs: u32,
+    /// How many runs the old programs get, and how many the new [default: 30, or up to 300 until it can tell]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    runs: Option<u32>,
     /// The most real time to take. It then goes by the runs so far
     #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::parse_duration)]
     for_ns: u64,

@@ -81,7 +81,17 @@ impl Fixed {
             (trunk_seed(repeat_seed(seed, repeat), root.trunk), episode.date_ns.unwrap_or(self.date_ns));
         self.under_way += branches.len().max(1) as u64;
         let prefix = (!self.fresh && !branches.is_empty()).then(|| episode.prefix_key(root.trunk)).flatten();
-        Some(Job { root, episode: episode.clone(), file: file as u32, seed, date_ns, branches, prefix, ancestor: None })
+        Some(Job {
+            root,
+            episode: episode.clone(),
+            file: file as u32,
+            seed,
+            date_ns,
+            branches,
+            prefix,
+            stops_ns: None,
+            ancestor: None,
+        })
     }
 }
 

@@ -54,6 +54,8 @@ pub struct Job {
     pub branches: Vec<u32>,
     /// A kept trunk with this key may stand in for its own.
     pub prefix: Option<PrefixKey>,
+    /// As in [`lockstep_api::link::Prefix`].
+    pub stops_ns: Option<[u64; 2]>,
     /// An earlier run whose recording it follows at first.
     pub ancestor: Option<Ancestor>,
 }

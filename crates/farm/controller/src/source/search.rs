@@ -79,9 +79,12 @@ impl Searching {
 
 impl Source for Searching {
     fn next(&mut self) -> Option<Job> {
-        let (job, lockstep_search::Job { episode, follow }) = self.search.next(self.elapsed())?;
+        let (job, next) = self.search.next(self.elapsed())?;
+        let (stops_ns, boot) = (next.stops_ns(), next.boot(job));
+        let lockstep_search::Job { episode, follow } = next;
         Some(Job {
-            prefix: None,
+            prefix: stops_ns.and_then(|_| episode.boot_key(boot)),
+            stops_ns,
             root: Slot { job, trunk: 0, branch: None },
             file: 0,
             seed: episode.seed.unwrap_or_default(),

@@ -10,7 +10,7 @@ mod moments;
 use crate::run::{Job, Plan, Run};
 use aim::{Aim, Rules};
 use lockstep_api::ClusterId;
-use lockstep_episode::{Episode, Sweep, derive_seed};
+use lockstep_episode::{Episode, Sweep, derive_seed, limits::BRANCHES_PER_TRUNK};
 use lockstep_record::Record;
 use moments::{Key, Kind, Moment, Shown, TASK_NS};
 use oorandom::Rand64;
@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// A job pays once to reach its state, and shares that among its branches.
 const BRANCHES_PER_JOB: u32 = 8;
-/// The share of jobs that boot afresh and draw as a sweep does. They find what no sign points to.
+/// The share of jobs that grow from a boot and draw as a sweep does. They find what no sign points to.
 const BLIND_SHARE: f64 = 0.1;
 const MAX_SIGNS: usize = 20_000;
 const MAX_STATES: usize = 200;
@@ -33,10 +33,24 @@ const MAX_LOSSES: u32 = 2 * BRANCHES_PER_JOB;
 pub struct Explorer {
     rules: Vec<Rules>,
     boots: u32,
+    #[serde(default)]
+    blind_jobs: u32,
+    /// For each sweep, its last boot.
+    #[serde(default)]
+    last_boots: BTreeMap<usize, Boot>,
     signs: BTreeMap<Key, Sign>,
     /// The places in lines that have held a large number, and so name no state.
     counters: BTreeSet<Key>,
     states: BTreeMap<ClusterId, State>,
+}
+
+/// A boot up to `fork_at`, which blind jobs share as a sweep's branches do.
+#[derive(Serialize, Deserialize)]
+struct Boot {
+    job: u32,
+    /// One whose recording has it.
+    run: Option<Run>,
+    branches: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,6 +132,8 @@ impl Explorer {
         Self {
             rules: sweeps(episode).into_iter().map(|sweep| Rules::new(sweep, episode)).collect(),
             boots: 0,
+            blind_jobs: 0,
+            last_boots: BTreeMap::new(),
             signs: BTreeMap::new(),
             counters: BTreeSet::new(),
             states: BTreeMap::new(),
@@ -128,8 +144,14 @@ impl Explorer {
         self.signs.values().filter(|sign| sign.kind == Kind::Event).count()
     }
 
+    pub fn states(&self) -> usize {
+        self.states.len()
+    }
+
+    /// The runs that jobs may follow.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
-        self.states.keys().copied()
+        let boots = self.last_boots.values().filter_map(|boot| Some(boot.run.as_ref()?.cluster));
+        self.states.keys().copied().chain(boots)
     }
 
     /// A job, the index of its sweep, and the plan of each of its runs.
@@ -137,9 +159,18 @@ impl Explorer {
         let blind = random.rand_float() < BLIND_SHARE;
         let aimed = if blind { None } else { self.aim(base, number, random) };
         aimed.unwrap_or_else(|| {
-            let (sweep, boot) = (self.boots as usize % self.rules.len(), self.boots / self.rules.len() as u32);
+            let (sweep, boot) = (self.blind_jobs as usize % self.rules.len(), self.boots / self.rules.len() as u32);
+            self.blind_jobs += 1;
+            let (rules, last) = (&self.rules[sweep], self.last_boots.get_mut(&sweep));
+            if let Some(Boot { run: Some(run), branches, .. }) = last
+                && *branches + BRANCHES_PER_JOB <= BRANCHES_PER_TRUNK
+            {
+                *branches += BRANCHES_PER_JOB;
+                let (job, plans) = rules.blind_job(base, number, run.plan.seed, false, random);
+                return (sweep, Job { follow: run.follow_until(rules.start_ns()), ..job }, plans);
+            }
             self.boots += 1;
-            let rules = &self.rules[sweep];
+            self.last_boots.insert(sweep, Boot { job: number, run: None, branches: BRANCHES_PER_JOB });
             let seed = match rules.sweep.trunks.map_or(boot, |trunks| boot % u32::from(trunks)) {
                 0 => base.seed,
                 trunk => base.seed.map(|seed| derive_seed(seed, &format!("trunk {trunk}"))),
@@ -192,10 +223,14 @@ impl Explorer {
         weights
     }
 
-    /// Hears of a run that did not fail, and says whether it is now a state.
+    /// Hears of a run that did not fail, and says whether jobs may follow it.
     pub fn hear(&mut self, sweep: usize, run: Run, record: &Record) -> bool {
         if self.states.contains_key(&run.cluster) {
             return true;
+        }
+        let is_whole = run.replayable && self.rules[sweep].start_ns() > 0 && run.end_ns > self.rules[sweep].start_ns();
+        if let Some(boot) = self.last_boots.get_mut(&sweep).filter(|boot| boot.job == run.boot && is_whole) {
+            boot.run.get_or_insert_with(|| run.clone());
         }
         if run.plan.spans.is_empty() {
             self.rules.iter_mut().for_each(|rules| rules.hear_of_calm_run(run.end_ns));
@@ -220,7 +255,7 @@ impl Explorer {
         if forgot || first_ns.is_some() {
             self.prune();
         }
-        self.states.contains_key(&cluster)
+        self.runs().any(|run| run == cluster)
     }
 
     /// Counts a sign that a run showed, and says whether it is now that run's.
@@ -291,6 +326,7 @@ impl Explorer {
 
     /// A run from this state was lost. `differed` says that it could not follow the recording.
     pub fn distrust(&mut self, cluster: ClusterId, differed: bool) {
+        self.last_boots.retain(|_, boot| boot.run.as_ref().is_none_or(|run| run.cluster != cluster));
         let Some(state) = self.states.get_mut(&cluster) else { return };
         state.losses += 1;
         state.run.replayable &= !differed;

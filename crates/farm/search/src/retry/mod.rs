@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 use target::{Aimed, Target};
 
 const MAX_RUNS: u32 = 1000;
+/// The least and most runs, unless the user says.
+const DEFAULT_RUNS: [u32; 2] = [30, 300];
 const MAX_OTHER_FAILURES: usize = 20;
 /// A fix is shown if chance would give its figures no more often than this.
 const SIGNIFICANCE: f64 = 0.05;
@@ -28,7 +30,8 @@ pub struct Retry {
     failure: FailureKind,
     /// With the old programs, and with the new.
     sides: [Side; 2],
-    runs: u32,
+    /// The least and most that each gets.
+    runs: [u32; 2],
     /// Even numbers are the old programs'. Each pair has one seed.
     trials_begun: u32,
     /// The trials that have begun and not ended, and those of them whose next run has not been given out.
@@ -57,7 +60,7 @@ impl Retry {
     pub fn refusal(old: &Episode, new: &Episode, settings: &RetrySettings) -> Option<String> {
         let (names, recorded) = (old.member_names(), settings.record.members.iter().map(|member| &member.name));
         let last_ns = old.faults.iter().map(|fault| fault.at_ns).chain(old.as_branch.iter().map(|fork| fork.at_ns));
-        Some(if !(1..=MAX_RUNS).contains(&settings.runs) {
+        Some(if settings.runs.is_some_and(|runs| !(1..=MAX_RUNS).contains(&runs)) {
             format!("a retry takes 1 to {MAX_RUNS} runs")
         } else if failure::of(&settings.record).is_none() || !recorded.eq(&names) {
             "the record is not of a failed run of the first episode".to_owned()
@@ -83,7 +86,7 @@ impl Retry {
             target: Target::new(old, new, &settings.record),
             failure: failure::of(&settings.record)?,
             sides: [old, new].map(side),
-            runs: settings.runs,
+            runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
             trials: BTreeMap::new(),
             ready: VecDeque::new(),
@@ -99,8 +102,17 @@ impl Retry {
         Some((number, Job { episode, follow: *follow }, plan))
     }
 
+    /// Stopping once the old programs have failed often enough is fair: that many failures in a row would be as unlikely
+    /// to be all theirs whenever it stopped.
+    fn wants_trial(&self) -> bool {
+        let ([least, most], pairs) = (self.runs, self.trials_begun / 2);
+        let before = &self.sides[0].rate;
+        let may_tell = || self.status().conclusion == Conclusion::TooSeldom && before.no_verdict < before.passed;
+        self.trials_begun % 2 == 1 || pairs < least || pairs < most && may_tell()
+    }
+
     fn begin(&mut self) -> Option<u32> {
-        let number = Some(self.trials_begun).filter(|number| *number < 2 * self.runs)?;
+        let number = self.wants_trial().then_some(self.trials_begun)?;
         self.trials_begun += 1;
         // The failure's own seed is the likeliest to give it again. But it was chosen for failing with the old programs,
         // and any change might pass with it. With free computing, it gives only one run.
@@ -131,6 +143,7 @@ impl Retry {
         } else if let Some(step) = self.target.place_next(&mut trial.aimed, record) {
             rate.cued_faults += u32::from(step.found_cue.is_some());
             rate.cues_found += u32::from(step.found_cue == Some(true));
+            self.target.place_plain_ones(&mut trial.aimed);
             trial.follow = run.follow_until(step.at_ns.min(run.end_ns));
             self.go_on(number, trial);
         } else if run.faults_that_happened() < self.target.faults() {
@@ -152,7 +165,7 @@ impl Retry {
     }
 
     pub fn is_done(&self) -> bool {
-        self.trials_begun == 2 * self.runs && self.trials.is_empty()
+        self.trials.is_empty() && !self.wants_trial()
     }
 
     /// The ways in which the new programs failed.

@@ -98,7 +98,18 @@ impl Target {
     }
 
     pub fn start(&self, seed: Option<u64>) -> Aimed {
-        Aimed { seed, spans: Vec::new(), cast: (0..self.tables.len() as u16).collect() }
+        let mut aimed = Aimed { seed, spans: Vec::new(), cast: (0..self.tables.len() as u16).collect() };
+        self.place_plain_ones(&mut aimed);
+        aimed
+    }
+
+    /// Places the next faults for as long as they need no run: they have no cue, and their members have no peers.
+    pub fn place_plain_ones(&self, aimed: &mut Aimed) {
+        let is_alone = |member: &u16| self.peers(*member).count() == 1;
+        let is_plain = |step: &Step| step.cues.is_empty() && step.span.start.action.members().iter().all(is_alone);
+        while self.steps.get(aimed.spans.len()).is_some_and(is_plain) {
+            self.place_next(aimed, &Record::default());
+        }
     }
 
     pub fn plan(&self, aimed: &Aimed) -> Plan {

@@ -109,6 +109,11 @@ impl Shrinker {
         Some((ticket, Job { episode, follow: best.follow_until(edited_ns.unwrap_or(0)) }, plan))
     }
 
+    /// Whether a try is of a round that is over.
+    pub fn is_past(&self, Ticket(round, _): Ticket) -> bool {
+        round != self.round
+    }
+
     /// Hears how a try ended, and says whether it is now the best.
     pub fn hear(&mut self, base: &Episode, Ticket(round, nth): Ticket, run: Run, record: &Record) -> bool {
         let will_do = |failed: &Failed| {

@@ -8,10 +8,16 @@ const MENDED: Ladder = Ladder { depth: 7, ..BROKEN };
 
 /// The new programs are those of the episode with the later limit. The leader changes now and then.
 fn retry(old: impl Fn(&Episode) -> Record, new: impl Fn(&Episode) -> Record) -> Retried {
+    let retried = retry_for(Some(20), old, new);
+    assert_eq!([retried.before.runs(), retried.after.runs()], [20, 20]);
+    retried
+}
+
+fn retry_for(runs: Option<u32>, old: impl Fn(&Episode) -> Record, new: impl Fn(&Episode) -> Record) -> Retried {
     let mut search = Farm::new(episode(SWEEP), Goal::First, 10_000, 1);
     let cluster = search.finish(|episode| BROKEN.run(episode)).findings[0].cluster;
     let failed = &search.kept[&cluster];
-    let settings = RetrySettings { record: BROKEN.run(failed), runs: 20 };
+    let settings = RetrySettings { record: BROKEN.run(failed), runs };
     let mended = Episode { limit_ns: failed.limit_ns + 1, ..episode(SWEEP) };
     let mut farm = Farm::new(mended.clone(), Goal::Retry, 10_000, 1);
     farm.search = farm.search.retrying(failed, &mended, &settings);
@@ -22,9 +28,7 @@ fn retry(old: impl Fn(&Episode) -> Record, new: impl Fn(&Episode) -> Record) -> 
             farm.waiting.clear();
         }
     }
-    let retried = farm.status().retry.unwrap();
-    assert_eq!([retried.before.runs(), retried.after.runs()], [20, 20]);
-    retried
+    farm.status().retry.unwrap()
 }
 
 /// The same bug, in programs whose chores come at other times.
@@ -49,4 +53,11 @@ fn a_fix_is_shown_only_if_the_old_programs_fail_and_the_new_ones_pass() {
     assert_eq!(retry(broken, ends_as(Outcome::Incomplete)).conclusion, Conclusion::NoVerdict);
     let ends_at_once = |episode: &Episode| Record { clock_ns: SECOND, ..mended(episode) };
     assert_eq!(retry(broken, ends_at_once).conclusion, Conclusion::NoVerdict);
+}
+
+#[test]
+fn with_no_count_of_runs_it_goes_on_until_a_rare_failure_can_tell() {
+    let seldom = |episode: &Episode| if episode.seed.unwrap().is_multiple_of(7) { BROKEN } else { MENDED }.run(episode);
+    let Retried { before, conclusion, .. } = retry_for(None, seldom, |episode| MENDED.run(episode));
+    assert!(conclusion == Conclusion::Fixed && before.failed == 5 && (31..300).contains(&before.runs()), "{before:?}");
 }

@@ -167,9 +167,11 @@ pub fn sighted(watcher: u64, look: impl FnOnce() -> Option<u64>) -> Option<u64> 
     look().inspect(|&value| write(Entry::Sighting(watcher, value)))
 }
 
-/// Adds a piece of the log to follow. From the first, even an empty one, nothing is measured.
+/// Adds a piece of the log to follow, which goes on from what has been logged. From the first, even an empty one, nothing is measured.
 pub fn add_to_follow(bytes: &[u8]) {
-    LOG.is_following.set(true);
+    if !LOG.is_following.replace(true) {
+        LOG.read_step.set(LOG.written_step.get());
+    }
     LOG.unread.borrow_mut().extend(bytes);
     if LOG.next.get().is_none() {
         read_next();

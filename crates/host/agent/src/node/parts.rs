@@ -70,7 +70,7 @@ impl State {
         }
     }
 
-    fn preparing(&mut self, id: ClusterId) -> Result<&mut Held> {
+    pub(super) fn preparing(&mut self, id: ClusterId) -> Result<&mut Held> {
         self.parts.get_mut(&id).filter(|held| held.state == PartState::Preparing).ok_or_else(ended)
     }
 }
@@ -180,6 +180,9 @@ impl Node {
         let prefix = self.state.lock().preparing(id)?.lineage.prefix;
         let spec = self.take_spec(id).ok_or_else(ended)?;
         let copy = match prefix {
+            Some(Prefix { key, stops_ns: Some(stops_ns), .. }) => {
+                self.copy_along_recording(id, key, stops_ns, &spec).await
+            }
             Some(prefix) => self.copy_trunk(prefix, &spec).await,
             None => None,
         };
@@ -188,7 +191,7 @@ impl Node {
             copy.into_iter().for_each(|copy| drop(tokio::spawn(remove_part(copy, spec.folder.clone()))));
             return Err(ended());
         };
-        held.spec = (prefix.is_some() && copy.is_none()).then(|| spec.clone());
+        held.spec = (prefix.is_some_and(|prefix| prefix.stops_ns.is_none()) && copy.is_none()).then(|| spec.clone());
         let part = copy.map_or_else(|| self.host.start(spec), Ok)?;
         self.adopt(state, id, part);
         Ok(())

@@ -88,7 +88,7 @@ impl PartRunner {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
             self.world.check_fault(&fault.action)?;
         }
-        specs.iter().filter(|spec| spec.sequel.is_some()).try_for_each(|_| self.check_sequel())?;
+        specs.iter().flat_map(|spec| &spec.sequel).try_for_each(|sequel| self.check_sequel(sequel))?;
         let (mut copy_bytes, mut shared_bytes) = (0, 0);
         for slot in &self.slots {
             // The last measurement is at most a few milliseconds of running old.

@@ -45,13 +45,6 @@ pub(super) struct Recorder {
 
 impl Recorder {
     pub fn new(world: &mut World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
-        if let Some(replay) = &following {
-            for member in &mut world.members {
-                // Even an empty log tells the kernel to measure nothing.
-                let pieces = replay.recording.member(member.record.index).measured.chunks(MAX_CHUNK_BYTES);
-                pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(0, &ToGuest::Recorded(piece)));
-            }
-        }
         let member = |index: u16| MemberRecording {
             index,
             cpu: world.plan.cpus[usize::from(index)],
@@ -61,16 +54,37 @@ impl Recorder {
         };
         // Few programs use what they should not see, so a replay is still tried.
         let reason = "its host lacks `cpuid_fault`, so programs could use the CPU's own random numbers";
-        Self {
+        let mut new = Self {
             members: world.members.iter().map(|it| member(it.record.index)).collect(),
             submitted: submitted.into(),
             base: BTreeSet::new(),
             began: SystemTime::now(),
             kept_bytes: 0,
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
-            following,
+            following: None,
             differed: false,
+        };
+        following.into_iter().for_each(|replay| new.follow(world, replay, 0));
+        new
+    }
+
+    /// Whether all that it has recorded is how a replay's recording begins.
+    pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
+        self.members.iter().all(|own| {
+            let whole = replay.recording.member(own.index);
+            let kills_ns = whole.memory_kills_ns.iter().filter(|at_ns| **at_ns <= now_ns);
+            whole.measured.starts_with(&own.measured) && kills_ns.eq(&own.memory_kills_ns)
+        })
+    }
+
+    /// Follows a replay that it [leads to](Self::leads_to), from now on.
+    pub fn follow(&mut self, world: &mut World, replay: Arc<Replay>, now_ns: u64) {
+        for (member, own) in world.members.iter_mut().zip(&self.members) {
+            // Even an empty log tells the kernel to measure nothing.
+            let pieces = replay.recording.member(own.index).measured[own.measured.len()..].chunks(MAX_CHUNK_BYTES);
+            pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(now_ns, &ToGuest::Recorded(piece)));
         }
+        self.following = Some(replay);
     }
 
     pub fn is_following(&self) -> bool {

@@ -38,19 +38,26 @@ impl SeenPaths {
 }
 
 impl PartRunner {
-    pub(super) fn check_sequel(&self) -> Result<(), Error> {
-        let why_not = self.world.why_no_sequel(self.barrier.now_ns()).or(self.recorder.why_not_replayable());
+    pub(super) fn check_sequel(&self, spec: &PartSpec) -> Result<(), Error> {
+        let now_ns = self.barrier.now_ns();
+        let is_other = spec.replay.as_ref().is_some_and(|replay| !self.recorder.leads_to(replay, now_ns));
+        let why_not = self.world.why_no_sequel(now_ns).or(self.recorder.why_not_replayable());
+        let why_not = why_not.or(is_other.then_some("the recording that is to be followed begins otherwise"));
         let checked = why_not.map_or(Ok(()), |why| Err(why.to_owned()));
         checked.and_then(|()| self.seen.check(&self.host.0.base, self.recorder.began)).map_err(Error::Refused)
     }
 
-    /// Gives the members that start later the new episode's commands and files. The world is already that episode's.
+    /// Gives the members that start later the new episode's commands and files, or has a replay follow its
+    /// recording from here. The world is already that episode's.
     pub(super) fn begin_sequel(&mut self, spec: &PartSpec) -> io::Result<()> {
         let group = self.host.0.sandbox.sandbox_group()?;
         for slot in self.world.late_slots(self.barrier.now_ns()) {
             let member = &spec.episode.members[usize::from(self.world.members[slot].record.index)];
             self.slots[slot] =
                 Slot::launch(&self.host, &group, &self.log, self.upkeep.core, &self.folder, member, slot)?;
+        }
+        if let Some(replay) = &spec.replay {
+            self.recorder.follow(&mut self.world, replay.clone(), self.barrier.now_ns());
         }
         self.recorder.submitted = spec.submitted.as_slice().into();
         self.record.shared_ns = self.record.wall_ns;

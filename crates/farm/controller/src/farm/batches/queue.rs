@@ -146,7 +146,7 @@ impl Queue {
         let open = self.open(root)?;
         let has_failed = self.losses.range(root.with_siblings()).any(|(_, losses)| own_failures(losses) > 0);
         let key = open.job.prefix.filter(|_| !has_failed && self.suspects(root).is_empty())?;
-        Some(Prefix { key, branches: open.pending.len().max(1) as u32 })
+        Some(Prefix { key, branches: open.pending.len().max(1) as u32, stops_ns: open.job.stops_ns })
     }
 
     pub fn all_open(&mut self) -> impl Iterator<Item = &mut Open> {

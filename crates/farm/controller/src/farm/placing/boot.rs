@@ -44,9 +44,13 @@ impl Boot {
         match self.launch(&leader).await {
             Ok(()) => {
                 leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
-                if self.sharing.prefix.is_some() {
-                    replicas::arrive_and_keep(&leader, self.cluster).await;
-                } else if self.until_ns.is_some() {
+                match self.sharing.prefix.map(|prefix| prefix.stops_ns) {
+                    Some(None) => return replicas::arrive_and_keep(&leader, self.cluster).await,
+                    // One that follows a recording has left its trunks by now.
+                    Some(Some(_)) => replicas::note_kept(&leader, self.cluster),
+                    None => {}
+                }
+                if self.until_ns.is_some() {
                     replicas::arrive(&leader, self.cluster).await;
                 }
             }
@@ -58,7 +62,7 @@ impl Boot {
         let follow = match &self.past {
             Past::AsSubmitted => self.episode.follow.clone(),
             Past::Head(follow) => Some(follow.clone()),
-            Past::Ancestor(Ancestor { cluster, until_ns }) => {
+            Past::Ancestor(Ancestor { cluster, until_ns, .. }) => {
                 let recording = Searches::of(leader).recording(&self.batch, *cluster).await;
                 let recording = recording.map_err(|error| (String::new(), error))?;
                 recording.map(|recording| Follow { recording, until_ns: Some(*until_ns) })

@@ -33,6 +33,11 @@ pub async fn arrive_and_keep(leader: &Leader, id: ClusterId) {
     if is_there { make_idle(leader, id) } else { leader.replan.notify_one() }
 }
 
+pub fn note_kept(leader: &Leader, id: ClusterId) {
+    leader.farm().warmth.arrive(id, true);
+    leader.replan.notify_one();
+}
+
 pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
     if leader.insist(id, Command::Resume { until_ns: Some(to_ns) }.into()).await.is_ok() {
         arrive(&leader, id).await;

@@ -76,7 +76,7 @@ impl Warmth {
 mod tests {
     use super::*;
 
-    const PREFIX: Prefix = Prefix { key: PrefixKey([1; 32]), branches: 20 };
+    const PREFIX: Prefix = Prefix { key: PrefixKey([1; 32]), branches: 20, stops_ns: None };
 
     #[test]
     fn a_boot_is_worth_waiting_for_until_one_has_left_no_trunk() {

@@ -28,6 +28,11 @@ impl Lineage {
         blake3::Hasher::new().update(&self.seed.to_le_bytes()).update(label.as_bytes()).finalize().into()
     }
 
+    /// Takes its later forks from an episode that has had the same ones so far.
+    pub fn go_on_as(&mut self, episode: &Episode) {
+        self.forks_to_come = episode.as_branch.iter().skip(self.forks.len()).cloned().collect();
+    }
+
     pub fn next_fork_ns(&self) -> Option<u64> {
         self.forks_to_come.front().map(|fork| fork.at_ns)
     }

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 impl World {
     /// The slots of the members that are no part of the past at `now_ns`.
+    ///
+    /// A replay has none, since its sequels have the same members.
     pub fn late_slots(&self, now_ns: u64) -> Vec<usize> {
         let start_ns = |slot: usize| self.plan.episode.members[usize::from(self.members[slot].record.index)].start_ns;
-        (0..self.members.len()).filter(|slot| start_ns(*slot) >= now_ns).collect()
+        (0..self.members.len()).filter(|slot| start_ns(*slot) >= now_ns && self.plan.episode.follow.is_none()).collect()
     }
 
     /// Why an episode with the same prefix might have had another past, if it might.
@@ -24,7 +26,7 @@ impl World {
             Some("it is spread, or a caller's, or has met more faults than its record holds")
         } else if self.late_slots(now_ns).iter().any(is_reached) {
             Some("a fault or a packet has reached a member that starts later")
-        } else if self.events.iter().any(is_late_boot) {
+        } else if self.plan.episode.follow.is_none() && self.events.iter().any(is_late_boot) {
             Some("a boot just before the fork depends on when the next member starts")
         } else if self.awaits_restart() {
             Some("a verdict member is down, and only later faults decide whether that ends it")
@@ -43,6 +45,7 @@ impl World {
             let index = self.members[slot].record.index;
             copy.members[slot] = Member::new(index, &episode.members[usize::from(index)]);
         }
+        copy.lineage.go_on_as(&episode);
         copy.faults = episode.faults.iter().filter(|fault| fault.at_ns > now_ns).cloned().collect();
         copy.plan = Arc::new(Plan { episode, own_seed, ..Plan::clone(&self.plan) });
         copy

@@ -3,6 +3,8 @@
 //! They are only a cache, and the farm's store knows nothing of them. A launch that finds none, or cannot copy the one that
 //! it finds, boots as usual.
 
+mod replayed;
+
 use super::{
     Node, State,
     parts::{ForkLineage, ended, remove_folder, remove_part},
@@ -13,6 +15,7 @@ use lockstep_api::{
     link::{KeptTrunk, Prefix},
 };
 use lockstep_episode::{PrefixKey, limits::BRANCHES_PER_TRUNK};
+use replayed::Past;
 use std::{
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -29,7 +32,9 @@ pub struct Trunk {
     key: PrefixKey,
     /// How many more branches may grow from it.
     left: u32,
-    booted: Instant,
+    expires: Instant,
+    /// Set if it followed a recording to where it is.
+    past: Option<Past>,
     paused: Arc<Paused>,
 }
 
@@ -68,7 +73,7 @@ impl State {
     /// What the controller needs to know of them, and the memory that they would give up for a cluster.
     pub(super) fn describe_trunks(&mut self) -> (Vec<KeptTrunk>, u64) {
         let is_paused = |trunk: &Trunk| matches!(*trunk.paused.part.state().borrow(), crate::State::Paused { .. });
-        self.trunks.retain(|trunk| is_paused(trunk) && trunk.booted.elapsed() < MAX_AGE);
+        self.trunks.retain(|trunk| is_paused(trunk) && Instant::now() < trunk.expires);
         let idle_bytes = self.trunks.iter().filter(|trunk| self.is_idle(trunk)).map(Trunk::memory_bytes).sum();
         (self.trunks.iter().map(|&Trunk { key, left, .. }| KeptTrunk { key, left }).collect(), idle_bytes)
     }
@@ -84,7 +89,7 @@ impl State {
         self.trunks.retain(|trunk| trunk.key != key);
     }
 
-    fn take_trunk(&mut self, Prefix { key, branches }: Prefix) -> Option<Arc<Paused>> {
+    fn take_trunk(&mut self, Prefix { key, branches, .. }: Prefix) -> Option<Arc<Paused>> {
         let place = self.trunks.iter().position(|trunk| trunk.key == key && trunk.left >= branches)?;
         let mut trunk = self.trunks.remove(place);
         trunk.left -= branches;
@@ -118,10 +123,14 @@ impl Node {
     /// The part that a launch asks for, already at its fork, if a kept trunk can give it.
     pub(super) async fn copy_trunk(&self, prefix: Prefix, spec: &PartSpec) -> Option<Part> {
         let paused = self.state.lock().take_trunk(prefix)?;
+        self.copy_or_drop(&paused, spec).await
+    }
+
+    async fn copy_or_drop(&self, paused: &Arc<Paused>, spec: &PartSpec) -> Option<Part> {
         let copy = sequel(&paused.part, spec).await;
         if let Err(error) = &copy {
             tracing::info!(%error, "a kept trunk is dropped");
-            self.state.lock().trunks.retain(|trunk| !Arc::ptr_eq(&trunk.paused, &paused));
+            self.state.lock().trunks.retain(|trunk| !Arc::ptr_eq(&trunk.paused, paused));
         }
         copy.ok()
     }
@@ -129,24 +138,34 @@ impl Node {
     /// Keeps a copy of a part that has booted and is paused at its fork. The error says why not.
     pub(super) async fn keep_trunk(&self, id: ClusterId) -> Result<()> {
         let (part, lineage) = self.part(id)?;
-        let Prefix { key, branches } = lineage.prefix.ok_or_else(ended)?;
+        let Prefix { key, branches, .. } = lineage.prefix.ok_or_else(ended)?;
         let (spec, left) = (self.take_spec(id), BRANCHES_PER_TRUNK.saturating_sub(branches));
         // One that is itself a copy has no spec left.
         let Some(spec) = spec.filter(|_| left > 0) else { return Ok(()) };
-        if part.gauges().memory_bytes.load(Relaxed) > self.trunk_bytes || lineage.members.len() > MAX_MEMBERS {
+        if !self.may_keep(&part, &lineage) {
             return Err(Error::Refused("it is over the agent's cap on kept trunks".to_owned()).into());
         }
         let id = ClusterId::random();
         let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec };
         let paused = Arc::new(Paused { part: sequel(&part, &spec).await?, folder: spec.folder, lineage });
+        self.keep(Trunk { key, left, expires: Instant::now() + MAX_AGE, past: None, paused });
+        Ok(())
+    }
+
+    fn may_keep(&self, part: &Part, lineage: &ForkLineage) -> bool {
+        part.gauges().memory_bytes.load(Relaxed) <= self.trunk_bytes && lineage.members.len() <= MAX_MEMBERS
+    }
+
+    /// A search leaves many trunks that nothing else can use, so those make room for each other first.
+    fn keep(&self, new: Trunk) {
         let trunks = &mut self.state.lock().trunks;
-        trunks.push(Trunk { key, left, booted: Instant::now(), paused });
+        trunks.push(new);
         while trunks.iter().map(Trunk::memory_bytes).sum::<u64>() > self.trunk_bytes
             || trunks.iter().map(|trunk| trunk.paused.lineage.members.len()).sum::<usize>() > MAX_MEMBERS
         {
-            trunks.remove(0);
+            let earlier = &trunks[..trunks.len() - 1];
+            trunks.remove(earlier.iter().position(|trunk| trunk.past.is_some()).unwrap_or(0));
         }
-        Ok(())
     }
 
     pub(super) fn keeps_trunks(&self) -> bool {
