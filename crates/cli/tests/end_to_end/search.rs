@@ -205,3 +205,42 @@ fn tries_go_on_from_kept_trunks_even_in_the_middle_of_computing_and_replay_from_
         scratch.lockstep(&["replay", "out/episode.shrunk", "--json"]).exits(1).stdout.parse::<Value>().unwrap();
     assert_eq!(replay["digest"], report["digest"]);
 }
+
+#[test]
+fn a_search_draws_signals_and_ports_and_shrinks_to_the_two_that_matter() {
+    let scratch = Scratch::new();
+    // The client gives up if it cannot reach port 7 once its helper has died.
+    let episode = r#"
+
+        [[sweep]]
+        actions = ["signal", "port"]
+        processes = ["helper"]
+        ports = [7, 8]
+        faults = 4
+        gap = ["0s", "1s"]
+        lasting = ["4s", "5s"]
+        [[member]]
+        name = "server"
+        command = ["busybox", "nc", "-ll", "-p", "7", "-e", "/bin/true"]
+        [[member]]
+        name = "client"
+        command = ["sh", "-c", '''
+            cp /bin/sleep /helper; /helper 1h
+            while sleep 1; do busybox nc -w 1 server 7 < /dev/null || { echo gave up; exit 1; }; done''']
+        [[member]]
+        name = "judge"
+        command = ["sleep", "30"]
+        verdict = true"#;
+    scratch.write("e.toml", episode).lockstep(&["search", "e.toml", "--first", "--jobs", "2"]).exits(1);
+    let report = scratch.report("e.failure-1");
+    let faults = report["faults"].to_string();
+    assert!(faults.matches("signal = {").count() == 1 && faults.matches("port = ").count() == 1, "{faults}");
+    assert!(faults.contains("port = 7"), "{faults}");
+
+    scratch.write(
+        "e.toml",
+        episode.replace(r#", "port"]"#, "]").replace("ports =", "# ").replace(r#"["helper"]"#, "['helpr']"),
+    );
+    let misspelt = scratch.lockstep(&["search", "e.toml", "--for", "3s", "--jobs", "2"]);
+    assert!(misspelt.exits(1).stdout.contains("signal: 0 of client, 0 of server"));
+}

@@ -52,7 +52,7 @@ pub struct SearchStatus {
     /// How many branches have ended.
     pub branches: u64,
     pub outcomes: Outcomes,
-    /// How many of them ended before any drawn fault.
+    /// How many of them ended before any drawn fault had acted.
     pub branches_without_faults: u64,
     /// How many runs went into shrinking.
     pub shrink_runs: u64,

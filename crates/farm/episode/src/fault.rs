@@ -109,6 +109,11 @@ impl Fault {
     pub fn new(at_ns: u64, action: Action) -> Self {
         Self { at_ns, action, optional: false }
     }
+
+    /// One that a sweep or a search drew. Neither can know whether a process of some name runs on a member by then.
+    pub fn drawn(at_ns: u64, action: Action) -> Self {
+        Self { at_ns, optional: matches!(action, Action::Signal { .. }), action }
+    }
 }
 
 impl Action {

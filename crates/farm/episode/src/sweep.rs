@@ -1,6 +1,6 @@
 //! Drawing faults by a sweep's rules, for its own branches and for a search.
 
-use crate::{Action, Episode, Fault, Invalid, limits, units};
+use crate::{Action, Episode, Fault, Invalid, Signal, limits, units};
 use oorandom::Rand64;
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
 const MAX_FAULTS_PER_BRANCH: u16 = 100;
+const SIGNALS: [Signal; 3] = [Signal::KILL, Signal::TERM, Signal::STOP];
 const MAX_MUTES: usize = 100;
 const MAX_PATTERN_BYTES: usize = 1 << 20;
 const DEFAULT_GAP_NS: [u64; 2] = [0, 10 * SECOND_NS];
@@ -36,6 +37,11 @@ pub struct Sweep {
     /// Patterns of known failures' messages. A search counts those, and neither shrinks them nor fails for them.
     #[serde(default)]
     pub mute: Vec<String>,
+    /// What `signal` and `port` are drawn from.
+    #[serde(default)]
+    pub processes: Vec<String>,
+    #[serde(default)]
+    pub ports: Vec<u16>,
 }
 
 /// A kind of fault to draw. Those that last are undone later.
@@ -77,6 +83,10 @@ pub enum SweepAction {
     Clock,
     /// Slow a member's CPU.
     Throttle,
+    /// Send one of `processes` KILL or TERM, or else STOP and later CONT.
+    Signal,
+    /// Split the members in two, for one of `ports` alone.
+    Port,
 }
 
 /// A fault together with its undoing.
@@ -90,12 +100,13 @@ impl SweepAction {
     /// The kind that draws such an action, and the members that it hits. An undoing has none.
     pub fn of(action: &Action, latency_ns: u64) -> Option<(Self, Vec<u16>)> {
         let kind = match *action {
-            Action::Partition { ref sides, one_way, .. } => {
+            Action::Partition { ref sides, one_way, port } => {
                 let is_bridge = |member: &u16| sides.len() > 1 && sides.iter().all(|side| side.contains(member));
                 let mut cut_off = sides.iter().min_by_key(|side| side.len())?.clone();
                 let has_bridge = cut_off.extract_if(.., |member| is_bridge(member)).count() > 0;
                 let both_ways = if has_bridge { Self::Bridge } else { Self::Partition };
-                return Some((if one_way { Self::OneWay } else { both_ways }, cut_off));
+                let whole = if one_way { Self::OneWay } else { both_ways };
+                return Some((port.map_or(whole, |_| Self::Port), cut_off));
             }
             Action::Kill { .. } => Self::Kill,
             Action::Restart { .. } => Self::Restart,
@@ -103,6 +114,7 @@ impl SweepAction {
             Action::Relaunch { .. } => Self::Relaunch,
             Action::Freeze { .. } => Self::Freeze,
             Action::Clock { .. } => Self::Clock,
+            Action::Signal { signal, .. } if signal != Signal::CONT => Self::Signal,
             _ if action.undoing(latency_ns).is_none() => return None,
             Action::Link { jitter_ns: 1.., .. } => Self::Jitter,
             Action::Link { duplicate, .. } if duplicate > 0.0 => Self::Duplicate,
@@ -120,7 +132,13 @@ impl SweepAction {
     fn members_needed(self) -> usize {
         match self {
             Self::Bridge => 3,
-            Self::Partition | Self::OneWay | Self::Link | Self::Jitter | Self::Duplicate | Self::Bandwidth => 2,
+            Self::Partition
+            | Self::Port
+            | Self::OneWay
+            | Self::Link
+            | Self::Jitter
+            | Self::Duplicate
+            | Self::Bandwidth => 2,
             _ => 1,
         }
     }
@@ -156,6 +174,8 @@ impl Sweep {
             delay_ns: 500 * MILLISECOND_NS,
             lose_unsynced: None,
             mute: Vec::new(),
+            processes: Vec::new(),
+            ports: Vec::new(),
         }
     }
 
@@ -194,6 +214,28 @@ impl Sweep {
         if !self.members.is_sorted_by(|one, next| one < next) || !self.members.iter().all(known) {
             return refuse("members", "a sweep's members are unknown or out of order", "list their indexes, rising");
         }
+        let lists = [
+            ("signal", SweepAction::Signal, "processes", self.processes.len()),
+            ("port", SweepAction::Port, "ports", self.ports.len()),
+        ];
+        for (name, action, key, count) in lists {
+            if self.actions.contains(&action) && count == 0 {
+                return refuse(
+                    "actions",
+                    &format!("`{name}` has nothing to draw from"),
+                    &format!("list some in `{key}`"),
+                );
+            } else if count > 0 && !self.actions.contains(&action) {
+                return refuse(key, &format!("`{key}` is not used"), &format!("add \"{name}\" to `actions`"));
+            }
+        }
+        if self.ports.contains(&0) {
+            return refuse("ports", "a port cannot be 0", "draw `partition` to cut every port");
+        }
+        for process in &self.processes {
+            let action = Action::Signal { member: self.members[0], process: process.clone(), signal: Signal::KILL };
+            action.validate(episode.members.len()).or_else(|why| refuse("processes", &why.message, &why.help))?;
+        }
         if self.mute.len() > MAX_MUTES || self.mute.iter().any(String::is_empty) {
             return refuse("mute", "`mute` has an empty pattern, or too many", &format!("list at most {MAX_MUTES}"));
         }
@@ -227,7 +269,7 @@ impl Sweep {
             action,
             optional: true,
         });
-        Span { start: Fault::new(at_ns, action), end }
+        Span { start: Fault::drawn(at_ns, action), end }
     }
 
     /// From when an action can follow `earlier`, with no more than `overlap` in force and none of them replaced.
@@ -278,6 +320,14 @@ impl Sweep {
                     _ => (latency_ns, loss) = (latency_ns + time_within(random, delay_ns), percent(random, 0, 50)),
                 }
                 Action::Link { from: member, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second }
+            }
+            SweepAction::Port => {
+                let port = Some(self.ports[below(random, self.ports.len())]);
+                Action::Partition { sides: split(random, member, rest), one_way: false, port }
+            }
+            SweepAction::Signal => {
+                let process = self.processes[below(random, self.processes.len())].clone();
+                Action::Signal { member, process, signal: SIGNALS[below(random, SIGNALS.len())] }
             }
             SweepAction::Disk => disk(time_within(random, delay_ns), false, 0.0),
             SweepAction::Full => disk(0, true, 0.0),

@@ -104,6 +104,9 @@ fn mistakes_are_refused_with_their_line_and_a_fix() {
         ("[[fault]]\nat = '1s'\nkill = 'db0'\nheal = true", 5, "several actions", "of its own"),
         ("[[fault]]\nat = '1s'\npartition = [['db'], ['db1']]", 7, "cuts nothing", "share a side"),
         ("[[fault]]\nat = '1s'\nlink = { from = 'db0', to = 'db1', loss = 5 }", 7, "cannot be 5", "0.05 is 5%"),
+        ("[[sweep]]\ncount = 2\nactions = ['signal']", 7, "nothing to draw from", "`processes`"),
+        ("[[sweep]]\nactions = ['kill']\nports = [80]", 7, "not used", "add \"port\""),
+        ("[[sweep]]\ncount = 2\nprocesses = ['/bin/db']", 7, "not the name of a process", "no folder"),
         ("[[sweep]]\ncount = 20000", 6, "too many", "at most 10000"),
         ("[[sweep]]\ncount = 2\nactions = ['kil']", 7, "unknown value", "did you mean `kill`?"),
     ];

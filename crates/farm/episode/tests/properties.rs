@@ -1,6 +1,6 @@
 //! Seeded property tests of units, sweeps and writing episodes back.
 
-use lockstep_episode::{Action, Branch, Episode, Fault, Programs, limits, parse, parse_fault, units};
+use lockstep_episode::{Action, Branch, Episode, Fault, Programs, Signal, limits, parse, parse_fault, units};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::path::Path;
 
@@ -24,16 +24,17 @@ fn overlapping(members: u16, overlap: u16, seed: u32) -> Episode {
         "fork_at = '1m'\n[[member]]\nname = 'db'\ncount = {members}\ncommand = ['db']\n\
          [[sweep]]\ncount = 3\nseed = {seed}\nfaults = 9\noverlap = {overlap}\ntrunks = 2\ngap = ['0s', '1s']\n\
          actions = ['kill', 'restart', 'crash', 'relaunch', 'freeze', 'partition', 'one_way', 'bridge', 'link', \
-         'jitter', 'duplicate', 'bandwidth', 'disk', 'full', 'fail', 'clock', 'throttle']"
+         'jitter', 'duplicate', 'bandwidth', 'disk', 'full', 'fail', 'clock', 'throttle', 'signal', 'port']\n\
+         processes = ['db', 'backup']\nports = [80, 2379]"
     ))
     .unwrap()
 }
 
-/// The most faults in force at once. Only undoings may be optional, and no fault may replace one in force.
+/// The most faults in force at once. Only undoings and signals may be optional, and no fault may replace one in force.
 fn most_in_force(branch: &Branch) -> usize {
     let (mut in_force, mut most) = (Vec::<&Action>::new(), 0);
     for Fault { action, optional, .. } in &branch.faults {
-        if *optional {
+        if *optional && !matches!(action, Action::Signal { signal, .. } if *signal != Signal::CONT) {
             in_force.remove(in_force.iter().position(|earlier| action.undoes(earlier, 0)).unwrap());
         } else {
             assert!(!in_force.iter().any(|earlier| earlier.clashes_with(action)), "{branch:?}");

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 const LAST_BURST_NS: u64 = 1_000_000_000;
 /// A cause is among this many lines before a farewell, not counting the frames of stack traces.
 const LINES_KEPT: usize = 8;
-const PANICS: [&str; 4] = ["panic: ", "fatal error: ", "thread '", "Exception in thread "];
+const PANICS: [&str; 5] = ["# Problematic frame:", "panic: ", "fatal error: ", "thread '", "Exception in thread "];
 const FAREWELLS: [&str; 9] =
     ["exit", "shutting down", "shutdown", "shut down", "abort", "terminat", "stopping", "stopped", "bye"];
 const ALARMS: [&str; 8] = ["fatal", "panic", "critical", "error", "exception", "assert", "fail", "corrupt"];
@@ -52,7 +52,7 @@ impl LastWords {
         let is_old = |earlier: &Line| line.at_ns.saturating_sub(earlier.at_ns) > LAST_BURST_NS;
         self.panic.take_if(|panic| is_old(panic));
         match &mut self.panic {
-            // Rust gives the place on one line, and the message on the next. Java gives the first cause last.
+            // Rust and a JVM that crashes give the message on the next line. Java gives the first cause last.
             Some(panic) if panic.text.ends_with(b":") || starts_with(&line, "Caused by: ") => {
                 panic.text.clone_from(&line.text);
             }
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn last_words_name_the_cause() {
-        let cases: [(&[&str], _); 9] = [
+        let cases: [(&[&str], _); 10] = [
             (&["up", "panic: index 7", "goroutine 1 [running]:", "\tmain.go:9"], "panic: index 7"),
             (&["thread 'main' panicked at src/main.rs:2:5:", "no leader", "note: run with"], "no leader"),
             (&["Traceback (most recent call last):", "AssertionError: lost 3"], "AssertionError: lost 3"),
@@ -103,6 +103,7 @@ mod tests {
                 "Caused by: EOF ... ERROR Exiting JVM",
             ),
             (&["FATAL: bad page", "aborting after failure", "shut down"], "FATAL: bad page ... shut down"),
+            (&["#  SIGSEGV", "# Problematic frame:", "# V  [libjvm.so] f()", "#"], "# V  [libjvm.so] f()"),
             (&["error: timed out", "lost 3 writes"], "lost 3 writes"),
             (&["served 5", "lost 3 writes, exiting"], "lost 3 writes, exiting"),
         ];

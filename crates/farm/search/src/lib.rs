@@ -278,7 +278,7 @@ impl Search {
 
     fn count_branch(&mut self, run: &Run, record: &Record) {
         self.status.branches += 1;
-        self.status.branches_without_faults += u64::from(run.faults_that_happened() == 0);
+        self.status.branches_without_faults += u64::from(run.faults_that_acted(record).next().is_none());
         for assertion in &record.assertions {
             assertion.clone().add_to(&mut self.assertions);
             self.assertions.truncate(MAX_ASSERTIONS);
@@ -288,7 +288,7 @@ impl Search {
     /// Hears of a branch that passed or failed, and says whether to keep it.
     fn hear_of_verdict(&mut self, elapsed: Duration, sweep: usize, run: Run, record: &Record) -> bool {
         self.count_branch(&run, record);
-        self.tally.cover(&self.base, &run);
+        self.tally.cover(&self.base, &run, record);
         if let Some(failed) = Failed::of(run.clone().with_faults_of(&self.base), record) {
             let is_muted = self.tally.mute(&failure::messages(&failed.failure));
             self.tally.outcomes.failed += u64::from(!is_muted);

@@ -87,6 +87,15 @@ impl Run {
         self.faults_by(self.end_ns)
     }
 
+    /// Those that happened, but for any that found nothing to act on, such as no process to signal.
+    pub fn faults_that_acted(&self, record: &Record) -> impl Iterator<Item = &Span> {
+        self.plan.spans[..self.faults_that_happened()].iter().filter(|Span { start, .. }| {
+            let member = start.action.member().and_then(|member| record.members.get(usize::from(member)));
+            let mut notices = member.into_iter().flat_map(|member| &member.notices);
+            !notices.any(|notice| notice.at_ns == start.at_ns && notice.text.contains("` did nothing"))
+        })
+    }
+
     pub fn faults_by(&self, at_ns: u64) -> usize {
         self.plan.spans.partition_point(|span| span.start.at_ns <= at_ns)
     }

@@ -43,9 +43,9 @@ impl Tally {
     }
 
     /// Counts the drawn faults that a run had after its last fork.
-    pub fn cover(&mut self, episode: &Episode, run: &Run) {
+    pub fn cover(&mut self, episode: &Episode, run: &Run, record: &Record) {
         let fork_ns = run.plan.forks.last().map_or(0, |fork| fork.at_ns);
-        let own = run.plan.spans[..run.faults_that_happened()].iter().filter(|span| span.start.at_ns >= fork_ns);
+        let own = run.faults_that_acted(record).filter(|span| span.start.at_ns >= fork_ns);
         for (action, member) in own.flat_map(|span| hits(episode, span)) {
             *self.coverage.faults.entry(action).or_default().entry(member.to_owned()).or_default() += 1;
         }

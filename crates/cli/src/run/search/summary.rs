@@ -34,7 +34,8 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
         }
         _ if status.branches == 0 => Err(Exit::FAILED.because("no branch ended in time; give it longer with --for")),
         _ if status.branches == status.branches_without_faults => {
-            Err(Exit::FAILED.because("every branch ended before its first fault; lower `fork_at` or the sweep's `gap`"))
+            Err(Exit::FAILED.because("every branch ended before its first fault, or its faults did nothing; lower `fork_at` or the sweep's `gap`, \
+                 or check its `processes`"))
         }
         _ => Ok(Exit::PASSED),
     }

@@ -6,7 +6,7 @@ use super::{
     syntax::SweepTable,
     values::{At, Duration},
 };
-use crate::{Branch, Episode, Invalid, Span, Sweep, limits::BRANCHES_PER_TRUNK};
+use crate::{Branch, Episode, Invalid, Span, Sweep, SweepAction, limits::BRANCHES_PER_TRUNK};
 use oorandom::Rand64;
 
 pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result<Sweep, Problem> {
@@ -15,8 +15,10 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
     members.sort_unstable();
     members.dedup();
     let range = |range: [Duration; 2]| range.map(|end| end.0);
+    let lists = [(SweepAction::Signal, table.processes.len()), (SweepAction::Port, table.ports.len())];
+    let listed = lists.into_iter().filter(|(_, count)| *count > 0).map(|(action, _)| action);
     let sweep = Sweep {
-        actions: table.actions.clone().unwrap_or(default.actions),
+        actions: table.actions.clone().unwrap_or(default.actions.into_iter().chain(listed).collect()),
         members,
         faults: table.faults,
         overlap: table.overlap.unwrap_or(default.overlap),
@@ -26,6 +28,8 @@ pub fn rules(table: &At<SweepTable>, episode: &Episode, names: &Names) -> Result
         delay_ns: table.delay.map_or(default.delay_ns, |delay| delay.0),
         lose_unsynced: table.lose_unsynced,
         mute: table.mute.clone(),
+        processes: table.processes.clone(),
+        ports: table.ports.clone(),
     };
     if table.count == 0 {
         return Err(Invalid::new("count", "`count` is zero", "use 1 or more, or remove the table")).within(table);

@@ -280,7 +280,7 @@ pub struct SweepTable {
     pub overlap: Option<u16>,
     /// How many separate boots the branches grow from. Default: one for every 50.
     pub trunks: Option<u16>,
-    /// What to draw from. Default: kill, freeze and partition.
+    /// What to draw from. Default: kill, freeze and partition, with signal and port if they have something to draw from.
     pub actions: Option<Vec<SweepAction>>,
     /// Whom to draw from: members, or the name of a table with a `count`. Default: all without a verdict.
     pub members: Option<Vec<At<String>>>,
@@ -295,6 +295,12 @@ pub struct SweepTable {
     /// Regular expressions for known failures' messages. A search counts those, and neither shrinks them nor fails for them.
     #[serde(default)]
     pub mute: Vec<String>,
+    /// The names of the processes that the action `signal` is drawn for.
+    #[serde(default)]
+    pub processes: Vec<String>,
+    /// The ports that the action `port` cuts, one at a time.
+    #[serde(default)]
+    pub ports: Vec<u16>,
 }
 
 fn default_count() -> u16 {

@@ -187,7 +187,7 @@ impl Aim<'_> {
                 Some(Fault { at_ns: at_ns + skewed(random, [least_ns, most_ns.min(left_ns)]), action, optional: true })
             }
         };
-        spans.push(Span { start: Fault::new(at_ns, action), end });
+        spans.push(Span { start: Fault::drawn(at_ns, action), end });
         // A step may show nothing until the one after it has been taken too.
         let more = std::iter::repeat_with(|| random.rand_float()).take_while(|chance| *chance < 0.3).count();
         rules.add_blindly(&mut spans, more, base, random);
