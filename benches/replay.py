@@ -1,6 +1,7 @@
 """Runs episodes, replays every run, and counts those that were not replayable and those that differed.
 
-With no files, it runs a mix of small episodes: the kernel's C tests, and clusters of them under drawn faults.
+With no files, it runs a mix of small episodes: the kernel's C tests, small clusters under drawn faults, and loops
+in C, Go, Java, Node and Python that have to be preempted. Files are run beside that mix if `--mix` is given.
 """
 
 import json
@@ -53,6 +54,20 @@ def mixed_episodes(scratch: Scratch) -> list[str]:
     return files
 
 
+def computing_episodes(scratch: Scratch) -> list[str]:
+    app, racing = scratch.folder / "app", TESTS / "programs/racing"
+    shutil.copytree(racing, app)
+    subprocess.run(["javac", app / "Race.java"], check=True)
+    subprocess.run(["go", "build", "-o", app / "go", app / "race.go"], check=True)
+    commands = {"go": ["/app/go"], "node": ["node", "/app/race.js"], "python": ["python3", "/app/race.py"]}
+    commands["java"] = ["java", "-Xmx128m", "-cp", "/app", "Race"]
+    for name in ("busy_loops", "seen_in_mid_burst", "waiting_loops"):
+        subprocess.run(["cc", "-O1", "-pthread", "-o", app / name, TESTS / f"programs/{name}.c"], check=True)
+        commands[name] = [f"/app/{name}"]
+    members = {name: member("m", command, {"/app": "app"}, verdict=True) for name, command in commands.items()}
+    return [scratch.write(f"limit = '1m'\n{text}", f"computing-{name}") for name, text in members.items()]
+
+
 def reports(scratch: Scratch, *args: object) -> dict[str, Any]:
     """By the name of each one's folder."""
     command = [scratch.binary, *map(str, args), "--json"]
@@ -63,6 +78,8 @@ def reports(scratch: Scratch, *args: object) -> dict[str, Any]:
 def main() -> None:
     parser = flags(__doc__)
     parser.add_argument("files", nargs="*", type=os.path.abspath)
+    parser.add_argument("--mix", action="store_true", help="run the mix as well as the files")
+    parser.add_argument("--only", default="", help="part of the names of the mix's episodes")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--repeat", type=int, default=10, help="runs of each episode in a round")
     parser.add_argument("--replay-with", default="--pcap", help="flags for the replays")
@@ -71,7 +88,8 @@ def main() -> None:
 
     counts: Counter[str] = Counter()
     with scratch_for(args.lockstep) as scratch:
-        files = args.files or mixed_episodes(scratch)
+        mix = mixed_episodes(scratch) + computing_episodes(scratch) if args.mix or not args.files else []
+        files = args.files + [name for name in mix if args.only in name]
         for _ in range(args.rounds):
             began = time.monotonic()
             runs = reports(scratch, "run", *files, "--repeat", args.repeat)
