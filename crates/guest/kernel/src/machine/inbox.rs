@@ -126,6 +126,7 @@ pub(super) fn collect() {
 
 pub(super) fn obey_due_orders() {
     while let Some(bytes) = take_due(&INBOX.orders) {
+        sched::settle();
         sched::off_the_clock(|| obey(decode::<Delivery>(&mut &bytes[..]).expect("it was decoded before").message));
     }
     note_next();

@@ -76,6 +76,7 @@ fn stand_still(at_ns: u64) {
         sched::pay(at_ns.min(clock::now() + owed_ns));
     }
     clock::advance_to(at_ns);
+    sched::settle();
     inbox::obey_due_orders();
     sched::run_services();
 }

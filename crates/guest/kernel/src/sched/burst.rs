@@ -1,9 +1,14 @@
 //! Running a program's own code from one call to the next, in a way that a replay can repeat.
 //!
-//! The host's tick stops a long burst anywhere. The thread runs on to the burst's end, or to a [place] that has a name,
-//! and pays there. So no burst is ever left half done.
+//! The host's tick stops a long burst anywhere, and the thread pays for it so far. That is a *piece* under way, and nothing
+//! else happens in the member until it is [settled](settle): run on to the burst's end, or to a [place] that has a name.
+//! A replay runs the whole piece at once, and then pays as its run did.
 
-use super::{charge, clock, measured};
+use super::{
+    Task, charge, clock, cpu,
+    measured::{self, Entry},
+    task::pay_charge,
+};
 use crate::{
     cgroup, machine,
     place::{self, Place, Program},
@@ -17,6 +22,8 @@ use serde::{Deserialize, Serialize};
 const LONG_NS: u64 = 2_000_000;
 /// A piece that is to be settled first runs for this long, and for so many times what its name would cost. Many end meanwhile.
 const SHORTEST_PIECE: Length = Length { least_ns: 3_500_000, names: 4 };
+/// One that nothing waits for is settled after this, so that a paused replay is never far ahead.
+const LONGEST_PIECE: Length = Length { least_ns: 1_000_000_000, names: 50 };
 /// A burst that has shown no place in this much CPU time is preempted anyway.
 const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
@@ -30,6 +37,8 @@ const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
 /// What a visit to a place's site counts for there, if only its memory was wrong.
 const WRONG_VISIT_NS: u64 = 4_000;
 
+/// The thread whose piece is under way.
+static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 struct Length {
@@ -156,6 +165,14 @@ fn run_long(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
     }
 }
 
+/// Pays for part of a piece.
+fn progress(thread: &Thread, charge_ns: u64) {
+    thread.task.charge_ns.update(|total| total + charge_ns);
+    measured::set_steps(measured::step() + 1, 0);
+    cgroup::enforce_in_burst(thread);
+    pay_charge(&thread.task);
+}
+
 struct Recording<'a> {
     program: Program<'a>,
     piece: Piece,
@@ -167,11 +184,21 @@ impl Recording<'_> {
     fn run(mut self) -> End {
         let thread = self.program.thread;
         measured::begin_piece();
-        let trap = self.settle().err();
-        let owed_ns = self.take_charge_ns();
+        UNSETTLED.replace(Some(thread.task.clone()));
+        let ran = self.run_until_wanted();
+        let paid_ns = self.piece.charged_ns;
+        let is_out_of_turn = UNSETTLED.take().is_none();
+        let trap = ran.err().or_else(|| {
+            let settled = self.settle();
+            // Its own thread owes this, and not whichever runs next.
+            self.take_charge_ns();
+            settled.err()
+        });
         measured::end_piece(&self.piece);
-        cgroup::enforce_in_burst(thread);
-        end_long(thread, trap, owed_ns)
+        if is_out_of_turn {
+            fiber::suspend();
+        }
+        end_long(thread, trap, self.piece.charged_ns - paid_ns)
     }
 
     fn take_charge_ns(&mut self) -> u64 {
@@ -191,6 +218,26 @@ impl Recording<'_> {
     /// How long a piece of this length would be, going by the pages that have been written so far.
     fn length_ns(&self, length: &Length) -> u64 {
         charge::unthrottled(length.least_ns.max(length.names * charge::off_the_clock(place::cost_ns)))
+    }
+
+    /// Runs and pays in turn, until the piece has to be settled.
+    fn run_until_wanted(&mut self) -> Result<(), Trap> {
+        let (thread, mut longest_ns) = (self.program.thread, LONGEST_PIECE.least_ns);
+        loop {
+            let charge_ns = self.take_charge_ns();
+            measured::write(Entry::Progress(charge_ns));
+            progress(thread, charge_ns);
+            if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() {
+                return Ok(());
+            }
+            if self.piece.used_ns >= longest_ns {
+                longest_ns = self.length_ns(&LONGEST_PIECE);
+                if self.piece.used_ns >= longest_ns {
+                    return Ok(());
+                }
+            }
+            self.run_a_tick()?;
+        }
     }
 
     fn settle(&mut self) -> Result<(), Trap> {
@@ -243,8 +290,29 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         let name = String::from_utf8_lossy(&thread.name()).into_owned();
         machine::astray(&format!("{name} did not come to the place where its computing was stopped"));
     }
-    cgroup::enforce_in_burst(thread);
-    end_long(thread, ran.err(), piece.charged_ns)
+    let mut paid_ns = 0;
+    while let Some(charge_ns) = measured::follow(|it| if let Entry::Progress(ns) = it { Some(ns) } else { None }) {
+        paid_ns += charge_ns;
+        progress(thread, charge_ns);
+    }
+    end_long(thread, ran.err(), piece.charged_ns.saturating_sub(paid_ns))
+}
+
+/// Brings a burst that is half done to a state that a replay has too. Call it between tasks, before anything that could
+/// see or change a program's memory. It takes no cluster time, and whether it was needed never shows.
+#[inline]
+pub fn settle() {
+    if UNSETTLED.borrow().is_some() {
+        UNSETTLED.take().iter().for_each(cpu::resume);
+    }
+}
+
+/// As [`settle`], before a task runs.
+#[inline]
+pub(super) fn settle_for(task: &Rc<Task>) {
+    if UNSETTLED.borrow().as_ref().is_some_and(|other| !Rc::ptr_eq(other, task)) {
+        settle();
+    }
 }
 
 /// Makes a burst move the clock at once even with free computing, since its member is about to lose a process.

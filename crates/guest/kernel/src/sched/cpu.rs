@@ -6,7 +6,7 @@
 use super::{
     CpuSet, NEVER, Task, TaskKind,
     account::{self, Account},
-    charge, clock,
+    burst, charge, clock,
     dice::{self, Draw},
     queue::Queue,
     task::{State, TIMER_SLACK_NS, Waker},
@@ -357,6 +357,7 @@ pub fn pay(until_ns: u64) {
 #[inline]
 pub fn run() {
     let (task, began_ns) = (CPUS.slices.borrow()[0].task.clone(), clock::now());
+    burst::settle_for(&task);
     resume(&task);
     CPUS.slices.borrow()[1..].iter().for_each(|other| other.task.note_paid(clock::now() - began_ns));
     if task.state.get() != State::Running {
@@ -402,6 +403,7 @@ fn next_service() -> Option<Rc<Task>> {
 #[inline]
 pub fn run_services() {
     if !CPUS.services.borrow().is_empty() {
+        burst::settle();
         charge::off_the_clock(|| core::iter::from_fn(next_service).for_each(run_timelessly));
     }
 }

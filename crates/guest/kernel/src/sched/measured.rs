@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(super) enum Entry {
     /// The thread is charged this long before the end of its burst takes effect.
     Charge(u64),
+    /// The thread is charged this long, and its burst goes on.
+    Progress(u64),
     /// A piece of a long burst begins. What is known of it at its end comes next, encoded.
     Piece,
     Value(u64),

@@ -16,7 +16,7 @@ pub mod timer;
 mod wait;
 
 pub use account::accounts;
-pub use burst::{End as BurstEnd, hurry, run as run_burst};
+pub use burst::{End as BurstEnd, hurry, run as run_burst, settle};
 pub use charge::{book_laps, note_timer_met, off_the_clock, start_charging, throttle};
 pub use cpu::{Demand, LONG_CHARGE_NS, SLICE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, set_cpu_count};

@@ -88,6 +88,7 @@ pub(super) fn is_firing() -> bool {
 #[inline]
 pub fn fire_due() {
     while earliest() <= clock::now() {
+        super::settle();
         let due = ARMED.borrow_mut().pop_first();
         note_earliest(&ARMED.borrow());
         if let Some((_, callback)) = due {
