@@ -1,8 +1,8 @@
 //! Running a program's own code from one call to the next, in a way that a replay can repeat.
 //!
-//! The host's tick stops a long burst anywhere, and the thread pays for it so far. That is a *piece* under way, and nothing
+//! The host's tick stops a long burst anywhere, and the thread pays for it so far. That is a *leg* under way, and nothing
 //! else happens in the member until it is [settled](settle): run on to the burst's end, or to a [place] that has a name.
-//! A replay runs the whole piece at once, and then pays as its run did.
+//! A replay runs the whole leg at once, and then pays as its run did.
 
 use super::{
     Task, charge, clock, cpu,
@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 
 /// A burst that a tick meets before this is left alone.
 const LONG_NS: u64 = 2_000_000;
-/// A piece that is to be settled first runs for this long, and for so many times what its name would cost. Many end meanwhile.
-const SHORTEST_PIECE: Length = Length { least_ns: 3_500_000, names: 4 };
+/// A leg that is to be settled first runs for this long, and for so many times what its name would cost. Many end meanwhile.
+const SHORTEST_LEG: Length = Length { least_ns: 3_500_000, names: 4 };
 /// One that nothing waits for is settled after this, so that a paused replay is never far ahead.
-const LONGEST_PIECE: Length = Length { least_ns: 1_000_000_000, names: 50 };
+const LONGEST_LEG: Length = Length { least_ns: 1_000_000_000, names: 50 };
 /// A burst that has shown no place in this much CPU time is preempted anyway.
 const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
@@ -32,12 +32,12 @@ const LONGEST_FREE_NS: u64 = 5_000_000_000;
 const FIRST_SPIN_CHECK_NS: u64 = 32_000_000;
 /// What such a loop pays each time that it is stopped.
 const SPIN_NS: u64 = 4_000_000;
-/// A replay has missed the end of a piece when it has run for this long, and so many times as long as the piece did.
+/// A replay has missed the end of a leg when it has run for this long, and so many times as long as the leg did.
 const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
 /// What a visit to a place's site counts for there, if only its memory was wrong.
 const WRONG_VISIT_NS: u64 = 4_000;
 
-/// The thread whose piece is under way.
+/// The thread whose leg is under way.
 static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
@@ -63,9 +63,9 @@ pub enum End {
     Preempted,
 }
 
-/// What the log says of a piece, before the charges that were paid while it ran.
+/// What the log says of a leg, before the charges that were paid while it ran.
 #[derive(Default, Serialize, Deserialize)]
-struct Piece {
+struct Leg {
     used_ns: u64,
     /// Those charges, and the one for settling it.
     charged_ns: u64,
@@ -82,7 +82,7 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
             return trap;
         }
     };
-    if measured::is_piece_next() {
+    if measured::is_leg_next() {
         return follow(thread, &run_on);
     }
     match run_on() {
@@ -156,7 +156,7 @@ fn run_long(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         habits.is_endless.update(|before| before || used_ns >= LONGEST_FREE_NS);
         let is_charged = !charge::is_free() || habits.is_endless.get() || IS_HURRIED.get();
         if is_charged && used_ns >= charge::unthrottled(LONG_NS) && !measured::is_following() {
-            return Recording { program, piece: Piece { used_ns, ..Piece::default() }, free_ns: lap_ns }.run();
+            return Recording { program, leg: Leg { used_ns, ..Leg::default() }, free_ns: lap_ns }.run();
         }
         give_way();
         if let Err(trap) = run_a_tick(program) {
@@ -165,7 +165,7 @@ fn run_long(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
     }
 }
 
-/// Pays for part of a piece.
+/// Pays for part of a leg.
 fn progress(thread: &Thread, charge_ns: u64) {
     thread.task.charge_ns.update(|total| total + charge_ns);
     measured::set_steps(measured::step() + 1, 0);
@@ -175,7 +175,7 @@ fn progress(thread: &Thread, charge_ns: u64) {
 
 struct Recording<'a> {
     program: Program<'a>,
-    piece: Piece,
+    leg: Leg,
     /// With free computing, the CPU time that it has yet to be charged.
     free_ns: u64,
 }
@@ -183,10 +183,10 @@ struct Recording<'a> {
 impl Recording<'_> {
     fn run(mut self) -> End {
         let thread = self.program.thread;
-        measured::begin_piece();
+        measured::begin_leg();
         UNSETTLED.replace(Some(thread.task.clone()));
         let ran = self.run_until_wanted();
-        let paid_ns = self.piece.charged_ns;
+        let paid_ns = self.leg.charged_ns;
         let is_out_of_turn = UNSETTLED.take().is_none();
         let trap = ran.err().or_else(|| {
             let settled = self.settle();
@@ -194,35 +194,35 @@ impl Recording<'_> {
             self.take_charge_ns();
             settled.err()
         });
-        measured::end_piece(&self.piece);
+        measured::end_leg(&self.leg);
         if is_out_of_turn {
             fiber::suspend();
         }
-        end_long(thread, trap, self.piece.charged_ns - paid_ns)
+        end_long(thread, trap, self.leg.charged_ns - paid_ns)
     }
 
     fn take_charge_ns(&mut self) -> u64 {
         let charge_ns = if charge::is_free() { core::mem::take(&mut self.free_ns) } else { charge::take_debt_ns() };
-        self.piece.charged_ns += charge_ns;
+        self.leg.charged_ns += charge_ns;
         charge_ns
     }
 
     fn run_a_tick(&mut self) -> Result<(), Trap> {
         let ran = run_a_tick(self.program);
         let lap_ns = charge::sample();
-        self.piece.used_ns += lap_ns;
+        self.leg.used_ns += lap_ns;
         self.free_ns += lap_ns;
         ran
     }
 
-    /// How long a piece of this length would be, going by the pages that have been written so far.
+    /// How long a leg of this length would be, going by the pages that have been written so far.
     fn length_ns(&self, length: &Length) -> u64 {
         charge::unthrottled(length.least_ns.max(length.names * charge::off_the_clock(place::cost_ns)))
     }
 
-    /// Runs and pays in turn, until the piece has to be settled.
+    /// Runs and pays in turn, until the leg has to be settled.
     fn run_until_wanted(&mut self) -> Result<(), Trap> {
-        let (thread, mut longest_ns) = (self.program.thread, LONGEST_PIECE.least_ns);
+        let (thread, mut longest_ns) = (self.program.thread, LONGEST_LEG.least_ns);
         loop {
             let charge_ns = self.take_charge_ns();
             measured::write(Entry::Progress(charge_ns));
@@ -230,9 +230,9 @@ impl Recording<'_> {
             if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() {
                 return Ok(());
             }
-            if self.piece.used_ns >= longest_ns {
-                longest_ns = self.length_ns(&LONGEST_PIECE);
-                if self.piece.used_ns >= longest_ns {
+            if self.leg.used_ns >= longest_ns {
+                longest_ns = self.length_ns(&LONGEST_LEG);
+                if self.leg.used_ns >= longest_ns {
                     return Ok(());
                 }
             }
@@ -242,17 +242,17 @@ impl Recording<'_> {
 
     fn settle(&mut self) -> Result<(), Trap> {
         // Finding the cost has a cost too.
-        while self.piece.used_ns < charge::unthrottled(SHORTEST_PIECE.least_ns) {
+        while self.leg.used_ns < charge::unthrottled(SHORTEST_LEG.least_ns) {
             self.run_a_tick()?;
         }
-        let shortest_ns = self.length_ns(&SHORTEST_PIECE);
-        while self.piece.used_ns < shortest_ns {
+        let shortest_ns = self.length_ns(&SHORTEST_LEG);
+        while self.leg.used_ns < shortest_ns {
             self.run_a_tick()?;
         }
-        let latest_ns = self.piece.used_ns + WATCHDOG_NS;
-        while self.piece.used_ns < latest_ns {
-            self.piece.place = charge::off_the_clock(|| place::name(self.program))?;
-            if self.piece.place.is_some() {
+        let latest_ns = self.leg.used_ns + WATCHDOG_NS;
+        while self.leg.used_ns < latest_ns {
+            self.leg.place = charge::off_the_clock(|| place::name(self.program))?;
+            if self.leg.place.is_some() {
                 return Ok(());
             }
             self.run_a_tick()?;
@@ -263,12 +263,12 @@ impl Recording<'_> {
     }
 }
 
-/// Runs a recorded piece, and pays for it as its run did.
+/// Runs a recorded leg, and pays for it as its run did.
 #[cold]
 fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
     let program = Program { thread, run: &without_free_steps(run_on) };
-    let piece: Piece = measured::follow_piece().unwrap_or_default();
-    let mut left_ns = MISSED_AFTER.0 + MISSED_AFTER.1 * piece.used_ns;
+    let leg: Leg = measured::follow_leg().unwrap_or_default();
+    let mut left_ns = MISSED_AFTER.0 + MISSED_AFTER.1 * leg.used_ns;
     let mut goes_on = |is_tick| {
         if is_tick {
             charge::sample();
@@ -277,7 +277,7 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         left_ns = left_ns.saturating_sub(if is_tick { USUAL_TICK_NS } else { WRONG_VISIT_NS });
         left_ns > 0
     };
-    let ran = match &piece.place {
+    let ran = match &leg.place {
         Some(place) => place::seek(program, place, goes_on),
         None => loop {
             match program.run_to_tick() {
@@ -286,7 +286,7 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
             }
         },
     };
-    if !matches!((&ran, &piece.place), (Ok(true), _) | (Err(_), None)) {
+    if !matches!((&ran, &leg.place), (Ok(true), _) | (Err(_), None)) {
         let name = String::from_utf8_lossy(&thread.name()).into_owned();
         machine::astray(&format!("{name} did not come to the place where its computing was stopped"));
     }
@@ -295,7 +295,7 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         paid_ns += charge_ns;
         progress(thread, charge_ns);
     }
-    end_long(thread, ran.err(), piece.charged_ns.saturating_sub(paid_ns))
+    end_long(thread, ran.err(), leg.charged_ns.saturating_sub(paid_ns))
 }
 
 /// Brings a burst that is half done to a state that a replay has too. Call it between tasks, before anything that could

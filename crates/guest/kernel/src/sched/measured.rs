@@ -14,8 +14,8 @@ pub(super) enum Entry {
     Charge(u64),
     /// The thread is charged this long, and its burst goes on.
     Progress(u64),
-    /// A piece of a long burst begins. What is known of it at its end comes next, encoded.
-    Piece,
+    /// A leg of a long burst begins. What is known of it at its end comes next, encoded.
+    Leg,
     Value(u64),
     /// Who saw something rare, and what.
     Sighting(u64, u64),
@@ -29,8 +29,8 @@ struct Log {
     /// Entries that the agent has yet to be given, and the step of the last one written.
     written: RefCell<Vec<u8>>,
     written_step: Cell<u64>,
-    /// Where in those the end of a piece that is under way is to be put.
-    piece_at: Cell<Option<usize>>,
+    /// Where in those the end of a leg that is under way is to be put.
+    leg_at: Cell<Option<usize>>,
     is_following: Cell<bool>,
     /// The bytes to follow, and the next entry with its step.
     unread: RefCell<VecDeque<u8>>,
@@ -42,7 +42,7 @@ static LOG: Global<Log> = Global::new(Log {
     alarm_step: Cell::new(0),
     written: RefCell::new(Vec::new()),
     written_step: Cell::new(0),
-    piece_at: Cell::new(None),
+    leg_at: Cell::new(None),
     is_following: Cell::new(false),
     unread: RefCell::new(VecDeque::new()),
     next: Cell::new(None),
@@ -102,30 +102,30 @@ pub(super) fn decide(kind: impl Fn(u64) -> Entry, measure: impl FnOnce() -> u64)
     amount
 }
 
-pub(super) fn begin_piece() {
-    write(Entry::Piece);
-    LOG.piece_at.set(Some(LOG.written.borrow().len()));
+pub(super) fn begin_leg() {
+    write(Entry::Leg);
+    LOG.leg_at.set(Some(LOG.written.borrow().len()));
 }
 
-pub(super) fn end_piece(piece: &impl Serialize) {
+pub(super) fn end_leg(leg: &impl Serialize) {
     let mut written = LOG.written.borrow_mut();
-    let later = written.split_off(LOG.piece_at.take().expect("it has begun"));
-    encode(piece, &mut written);
+    let later = written.split_off(LOG.leg_at.take().expect("it has begun"));
+    encode(leg, &mut written);
     written.extend(later);
 }
 
 #[inline]
-pub(super) fn is_piece_next() -> bool {
-    matches!(LOG.next.get(), Some((at, Entry::Piece)) if at <= step())
+pub(super) fn is_leg_next() -> bool {
+    matches!(LOG.next.get(), Some((at, Entry::Leg)) if at <= step())
 }
 
-/// Takes the piece that is next. The new log gets it too.
-pub(super) fn follow_piece<T: Serialize + DeserializeOwned>() -> Option<T> {
-    let piece = read()?;
-    begin_piece();
-    end_piece(&piece);
+/// Takes the leg that is next. The new log gets it too.
+pub(super) fn follow_leg<T: Serialize + DeserializeOwned>() -> Option<T> {
+    let leg = read()?;
+    begin_leg();
+    end_leg(&leg);
     read_next();
-    Some(piece)
+    Some(leg)
 }
 
 fn read<T: DeserializeOwned>() -> Option<T> {
@@ -184,8 +184,8 @@ pub fn measure_afresh() {
     read_next();
 }
 
-/// What has been logged since the last call, unless a piece is under way.
+/// What has been logged since the last call, unless a leg is under way.
 #[inline]
 pub fn take_measurements() -> Vec<u8> {
-    if LOG.piece_at.get().is_some() { Vec::new() } else { LOG.written.take() }
+    if LOG.leg_at.get().is_some() { Vec::new() } else { LOG.written.take() }
 }
