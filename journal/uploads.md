@@ -1,0 +1,53 @@
+# Moving a gigabyte once
+
+## The problem
+
+A kubeadm episode has 813 MB of files. At 596ea74 every `run` packed and hashed them all, and downloaded them again for its results. A temporary farm also
+stored, unpacked and copied them, and then deleted it all. On a farm, every cold host pulled its own copy from the leader.
+
+## On the caller's machine
+
+Commands keep large archives on a shelf, and know a source again by its inodes, as git's index does. Results and members' trees are hard links.
+
+These are seconds outside the episode (the command's time less the report's), with the episode cut off after 1 s. They are single runs on a shared
+32-core VM at a load of about 55. The new figures are of a development build of eefa850.
+
+| | 596ea74 | eefa850 |
+|---|---|---|
+| temporary farm, empty caches | 10.9 | 1.25 |
+| again, twice | 9.3, 8.5 | 0.17, 0.20 |
+| after an edit of one small file, twice | 9.4, 9.2 | 0.15, 0.24 |
+| `lockstep up`, empty caches | 8.4 | 2.8 |
+| again, twice | 5.1, 4.0 | 0.22, 0.11 |
+| after an edit, twice | 5.8, 6.5 | 0.26, 0.30 |
+| disk for each further folder of results | 813 MB | under 1 MB |
+
+**An edit inside a large folder** would still have sent the whole folder. The usual answer is a manifest that names each file's blob. That is a new stored format,
+which the sweeper, results, replays and the API would all have to follow. But entries of `files` can already be laid inside each other. So the client cuts a
+folder into several entries, and nothing else knows. Its costs: episodes' JSON grows, and a flat folder of small files stays one piece. The manifest was only argued.
+
+**Nothing on the shelf is flushed.** An archive counts while its date is the machine's boot time, and is otherwise hashed again. That one rule covers a
+power loss, and a write through a link in some folder of results.
+
+## Between hosts
+
+Three designs were argued, and the last was built.
+
+| design | against it |
+|---|---|
+| a chain or tree that relays the stream | One slow host slows all below it, and a dead one stalls them all at once. |
+| a home agent for each chunk, by hashing | It needs no state, but with more hosts than chunks each home serves every host, and warm hosts do others' work. |
+| the leader names a source for each chunk | The leader hears of every chunk: 6,000 small requests for 400 MB on 60 hosts. |
+
+Each source has three turns, so a slow one gets little to do. Chunks have no digests of their own. A wrong one is found at the end, and costs a second fetch.
+
+`benches/cold_hosts.py` gives each node a link of limited rate, on one machine. These are the seconds that a cold wave lost to a warm one, in single runs at a load of 50 to 70.
+600 Mbit/s was chosen so that 596ea74 loses what it lost with 400 MB on 30 real machines.
+
+| 100 MB | one copy takes | 596ea74, 30 hosts | 30 hosts | 60 hosts | 30, one stalled |
+|---|---|---|---|---|---|
+| 600 Mbit/s | 1.3 | 41.4 | 3.2 | 6.6 | 4.7 |
+| 150 Mbit/s | 5.3 | | 9.1 | 10.9 | |
+
+The first row's 60 hosts probably ran out of the one machine's cores: each host takes about 0.9 core-seconds for 100 MB. Where the links are the limit, twice the
+hosts lose a fifth more.
