@@ -12,16 +12,22 @@ pub mod layout;
 #[cfg(feature = "agent")]
 mod mapping;
 mod message;
+mod page;
+mod post;
 mod shared;
 mod turn;
 mod warp_page;
 mod window;
+mod word;
 
 pub use cpu::Cpu;
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
+pub use page::{ClusterPage, Door};
+pub use post::{Letter, Post, Route};
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
-pub use window::{Bell, ClusterPage, MAX_SLOTS, Passage, Tally, Terms, Window, reach_without_warp};
+pub use window::{Hearing, MAX_SLOTS, Passage, Rest, Tally, Terms, Window, reach_without_warp};
+pub use word::Bell;

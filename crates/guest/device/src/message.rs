@@ -87,6 +87,8 @@ pub enum FromGuest<'a> {
     Packet {
         to: u16,
         sent_ns: u64,
+        /// Its number in the [`Post`](crate::Post), if it was sent that way too.
+        letter: Option<u64>,
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },

@@ -38,6 +38,8 @@ pub struct Yield {
     /// The warps that it made itself.
     pub warps: u64,
     pub flushes: u64,
+    /// It has collected its letters of this window that have a lower number.
+    pub collected: u64,
     /// How many host processes it has. Zero after a panic.
     pub processes: u32,
     /// Nonzero while a slow flush is in flight.

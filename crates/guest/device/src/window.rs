@@ -4,40 +4,14 @@
 //! reach it, and then wakes the next. The agent has the turn back when no member can go on.
 //!
 //! Any member can write all of this, so the agent believes none of it. It checks warps and readings against its own terms.
+//! These rules make no host call, so the barrier's model runs them as they are.
 
-use crate::{BASE_LATENCY_NS, NEVER, TurnKind, WarpPage, WarpRecord};
-use core::{
-    sync::atomic::{AtomicU32, AtomicU64, Ordering::*},
-    time::Duration,
-};
-use rustix::thread::futex;
+use crate::{BASE_LATENCY_NS, NEVER, TurnKind, WarpPage, WarpRecord, word::Word};
 
 /// The most members of a cluster on one host.
 pub const MAX_SLOTS: usize = 256;
 /// After this many turns the agent has its say, though no host tick has come.
 const MAX_TURNS: u64 = 2048;
-
-/// A word to sleep on.
-#[repr(C)]
-pub struct Bell(AtomicU32);
-
-impl Bell {
-    /// How often it has rung.
-    pub fn rings(&self) -> u32 {
-        self.0.load(Acquire)
-    }
-
-    pub fn ring(&self) {
-        self.0.fetch_add(1, Release);
-        let _ = futex::wake(&self.0, futex::Flags::empty(), 1);
-    }
-
-    /// Sleeps while it has rung `rings` times. It may return early.
-    pub fn wait(&self, rings: u32, timeout: Option<Duration>) {
-        let timeout = timeout.and_then(|timeout| futex::Timespec::try_from(timeout).ok());
-        let _ = futex::wait(&self.0, futex::Flags::empty(), rings, timeout.as_ref());
-    }
-}
 
 /// What the barrier allows in a window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -57,6 +31,7 @@ pub struct Terms {
 }
 
 /// The latest event that a cluster can come to with no warp, from this reading and with members that compute until then.
+/// It is the one rule by which barriers and members alike tell whether a gap needs a warp.
 #[inline]
 pub fn reach_without_warp(now_ns: u64, busy_until_ns: u64, base_ns: u64) -> u64 {
     now_ns.max(busy_until_ns).saturating_add(base_ns)
@@ -81,33 +56,49 @@ pub struct Tally {
     pub ended_host_ns: u64,
 }
 
-/// Only the holder of the turn uses these, and passing the turn orders their uses.
-#[derive(Default)]
-#[repr(transparent)]
-struct Word(AtomicU64);
-
-impl Word {
-    #[inline]
-    fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-
-    #[inline]
-    fn set(&self, value: u64) {
-        self.0.store(value, Relaxed);
-    }
-
-    #[inline]
-    fn add(&self, more: u64) {
-        self.set(self.get().wrapping_add(more));
-    }
+/// What a member that is not running waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rest {
+    /// It does nothing before this time, unless a packet comes.
+    pub due_ns: u64,
+    /// Its threads compute until then.
+    pub busy_until_ns: u64,
+    pub hearing: Hearing,
 }
 
+/// Which packets a member needs a turn for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Hearing {
+    All,
+    /// Quiet acknowledgements wait until it is due.
+    Loud,
+    /// It is frozen or off, which only the agent changes.
+    Nothing,
+}
+
+/// How an idle member came to its next event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Passage {
+    /// Others have been there already, or the gap needed no warp.
+    Lived,
+    Warped,
+}
+
+/// What a window knows of one member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 #[repr(C)]
-pub struct Window {
-    pub agent: Bell,
-    /// The slot whose turn it is, plus one.
-    holder: AtomicU32,
+struct Seat {
+    due_ns: Word,
+    hearing: Word,
+    has_run: Word,
+    /// While it runs, when the next of the others is due.
+    others_due_ns: Word,
+}
+
+/// The model has fewer slots, and a shorter base latency.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[repr(C)]
+pub struct Window<const SLOTS: usize = MAX_SLOTS, const BASE_NS: u64 = BASE_LATENCY_NS> {
     kind: Word,
     slots: Word,
     front_ns: Word,
@@ -118,40 +109,52 @@ pub struct Window {
     lookahead_ns: Word,
     next_seq: Word,
     turns_left: Word,
-    /// Some packet is on its way until then. It serves only the tally, and outlasts the window.
+    /// Some packet is on its way until then. It outlasts the window.
     flight_until_ns: Word,
     warps: Word,
     busy_ns: Word,
     transit_ns: Word,
     gaps: [Word; 3],
     host_ns: [Word; 2],
-    /// A bit for each slot that has had a turn.
-    ran: [Word; MAX_SLOTS / 64],
-    due_ns: [Word; MAX_SLOTS],
-    pub bells: [Bell; MAX_SLOTS],
+    seats: [Seat; SLOTS],
+}
+
+impl<const SLOTS: usize, const BASE_NS: u64> Default for Window<SLOTS, BASE_NS> {
+    fn default() -> Self {
+        // SAFETY: it is made of atomic integers.
+        unsafe { core::mem::zeroed() }
+    }
 }
 
 /// The agent's side.
-impl Window {
-    /// `busy_until_ns` is the latest time to which a member is known to compute.
-    pub fn open(&self, kind: TurnKind, terms: Terms, busy_until_ns: u64, due_ns: impl ExactSizeIterator<Item = u64>) {
+impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
+    pub fn open(&self, kind: TurnKind, terms: Terms, members: impl ExactSizeIterator<Item = Rest>) {
         self.kind.set(kind as u64);
-        self.slots.set(due_ns.len() as u64);
+        self.slots.set(members.len() as u64);
         self.front_ns.set(terms.now_ns);
         self.limit_ns.set(terms.limit_ns);
         self.covered_ns.set(terms.covered_ns);
-        self.busy_until_ns.set(busy_until_ns);
         self.loan_until_ns.set(terms.loan_until_ns);
         self.lookahead_ns.set(terms.lookahead_ns);
         self.next_seq.set(terms.next_seq);
         self.turns_left.set(MAX_TURNS);
-        let counts = [&self.warps, &self.busy_ns, &self.transit_ns].into_iter();
-        counts.chain(&self.gaps).chain(&self.host_ns).chain(&self.ran).for_each(|word| word.set(0));
-        self.due_ns.iter().zip(due_ns).for_each(|(word, due_ns)| word.set(due_ns));
+        let counts = [&self.busy_until_ns, &self.warps, &self.busy_ns, &self.transit_ns].into_iter();
+        counts.chain(&self.gaps).chain(&self.host_ns).for_each(|word| word.set(0));
+        for (seat, rest) in self.seats.iter().zip(members) {
+            seat.has_run.set(0);
+            self.sit(seat, rest);
+        }
+    }
+
+    #[inline]
+    fn sit(&self, seat: &Seat, rest: Rest) {
+        seat.due_ns.set(rest.due_ns);
+        seat.hearing.set(rest.hearing as u64);
+        self.busy_until_ns.raise(rest.busy_until_ns);
     }
 
     pub fn has_run(&self, slot: usize) -> bool {
-        self.ran[slot / 64].get() >> (slot % 64) & 1 != 0
+        self.seats[slot].has_run.get() != 0
     }
 
     pub fn tally(&self) -> Tally {
@@ -162,41 +165,28 @@ impl Window {
         Tally { now_ns, warps, busy_ns, transit_ns, busy_gaps, transit_gaps, short_gaps, began_host_ns, ended_host_ns }
     }
 
-    /// A packet is on its way until this time. Members say so too.
+    /// A packet is on its way until this time, so no warp begins before it. Members say so too.
     #[inline]
     pub fn note_flight(&self, until_ns: u64) {
-        self.flight_until_ns.set(self.flight_until_ns.get().max(until_ns));
+        self.flight_until_ns.raise(until_ns);
     }
 
     pub fn flight_until_ns(&self) -> u64 {
         self.flight_until_ns.get()
     }
-
-    /// Gives a member the turn.
-    pub fn wake(&self, slot: usize) {
-        self.holder.store(u32::try_from(slot + 1).unwrap_or(0), Release);
-        self.bells[slot].ring();
-    }
 }
 
 /// A member's side.
-impl Window {
-    /// Whether this member has been given the turn. It is said once.
-    pub fn claim(&self, slot: usize) -> bool {
-        let is_mine = self.holder.load(Acquire) as usize == slot + 1;
-        if is_mine {
-            self.holder.store(0, Relaxed);
-        }
-        is_mine
-    }
-
+impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
+    #[inline]
     pub fn begin_turn(&self, slot: usize, host_ns: u64) -> TurnKind {
-        let ran = &self.ran[slot / 64];
-        ran.set(ran.get() | 1 << (slot % 64));
+        let seat = &self.seats[slot];
+        seat.has_run.set(1);
         if self.host_ns[0].get() == 0 {
             self.host_ns.iter().for_each(|word| word.set(host_ns));
         }
-        self.due_ns[slot].set(NEVER);
+        seat.due_ns.set(NEVER);
+        seat.others_due_ns.set(self.earliest().1);
         match self.kind.get() {
             0 => TurnKind::Running,
             1 => TurnKind::Still,
@@ -206,9 +196,8 @@ impl Window {
 
     /// The member that is due first, and when. The one whose turn it is does not count.
     #[inline]
-    pub fn earliest(&self) -> (usize, u64) {
-        let slots = usize::try_from(self.slots.get()).unwrap_or(0);
-        let due_ns = self.due_ns.iter().take(slots).map(Word::get).enumerate();
+    fn earliest(&self) -> (usize, u64) {
+        let due_ns = self.seats.iter().take(self.slots.size()).map(|seat| seat.due_ns.get()).enumerate();
         due_ns.fold((0, NEVER), |first, other| if other.1 < first.1 { other } else { first })
     }
 
@@ -216,17 +205,33 @@ impl Window {
         self.limit_ns.get()
     }
 
-    /// The earliest time at which anything could reach a member, if no other is due before `others_due_ns`.
-    pub fn horizon_ns(&self, others_due_ns: u64) -> u64 {
-        self.limit_ns().min(others_due_ns.saturating_add(self.lookahead_ns.get()))
+    /// The earliest time at which anything could reach a running member. What the member itself sends may lower it.
+    #[inline]
+    pub fn horizon_ns(&self, slot: usize) -> u64 {
+        self.limit_ns().min(self.seats[slot].others_due_ns.get().saturating_add(self.lookahead_ns.get()))
     }
 
     /// A member has sent something that only the agent can pass on. No warp may pass it, and the window ends before it arrives.
     #[inline]
-    pub fn note_sent(&self, at_ns: u64) -> u64 {
+    pub fn note_sent(&self, at_ns: u64) {
         self.loan_until_ns.set(0);
-        self.limit_ns.set(self.limit_ns().min(at_ns.saturating_add(self.lookahead_ns.get())));
-        self.limit_ns()
+        self.limit_ns.lower(at_ns.saturating_add(self.lookahead_ns.get()));
+    }
+
+    /// Whether a member can be sent a packet through the post.
+    #[inline]
+    pub fn hears(&self, slot: usize) -> bool {
+        self.seats[slot].hearing.get() != Hearing::Nothing as u64
+    }
+
+    /// A running member has posted a packet to another.
+    #[inline]
+    pub fn note_posted(&self, slot: usize, to_slot: usize, arrival_ns: u64, is_quiet: bool) {
+        let receiver = &self.seats[to_slot];
+        if !is_quiet || receiver.hearing.get() == Hearing::All as u64 {
+            receiver.due_ns.lower(arrival_ns);
+            self.seats[slot].others_due_ns.lower(arrival_ns);
+        }
     }
 
     /// The agent has the next turn.
@@ -243,21 +248,51 @@ impl Window {
         }
     }
 
+    /// From when the cluster is wholly idle, with no packet in flight, as far as its members know.
+    #[inline]
+    fn idle_from_ns(&self) -> u64 {
+        self.front_ns.get().max(self.busy_until_ns.get()).max(self.flight_until_ns())
+    }
+
     #[inline]
     fn needs_warp(&self, to_ns: u64) -> bool {
-        to_ns
-            > reach_without_warp(self.front_ns.get(), self.busy_until_ns.get(), BASE_LATENCY_NS)
-                .max(self.covered_ns.get())
+        to_ns > reach_without_warp(self.front_ns.get(), self.idle_from_ns(), BASE_NS).max(self.covered_ns.get())
     }
 
     fn may_warp(&self, to_ns: u64) -> bool {
-        to_ns < self.loan_until_ns.get() && self.warps.get() < WarpPage::SLOTS as u64
+        to_ns < self.loan_until_ns.get() && self.warps.size() < WarpPage::SLOTS
+    }
+
+    /// Takes the cluster to an idle member's next event, if the window allows. `log` gets a warp, and its place in the page.
+    #[inline]
+    pub fn pass_to(&self, slot: usize, to_ns: u64, log: impl FnOnce(usize, WarpRecord)) -> Option<Passage> {
+        let from_ns = self.front_ns.get();
+        if to_ns <= from_ns {
+            return Some(Passage::Lived);
+        }
+        let busy_until_ns = self.busy_until_ns.get().clamp(from_ns, to_ns);
+        let transit_ns = self.flight_until_ns().min(to_ns).saturating_sub(busy_until_ns);
+        let passage = if !self.needs_warp(to_ns) {
+            self.gaps[if busy_until_ns > from_ns { 0 } else { 2 - usize::from(transit_ns > 0) }].add(1);
+            Passage::Lived
+        } else if to_ns <= self.seats[slot].others_due_ns.get() && self.may_warp(to_ns) {
+            let seq = self.next_seq.get().wrapping_add(self.warps.get());
+            log(self.warps.size(), WarpRecord { seq, from_ns: self.idle_from_ns(), to_ns: to_ns - 1, pause_ns: 0 });
+            self.warps.add(1);
+            Passage::Warped
+        } else {
+            return None;
+        };
+        self.busy_ns.add(busy_until_ns - from_ns);
+        self.transit_ns.add(transit_ns);
+        self.front_ns.set(to_ns);
+        Some(passage)
     }
 
     /// Ends a turn, and returns the member that has the next. With none it is the agent's.
-    pub fn end_turn(&self, slot: usize, due_ns: u64, busy_until_ns: u64, host_ns: u64) -> Option<usize> {
-        self.due_ns[slot].set(due_ns);
-        self.busy_until_ns.set(self.busy_until_ns.get().max(busy_until_ns));
+    #[inline]
+    pub fn end_turn(&self, slot: usize, rest: Rest, host_ns: u64) -> Option<usize> {
+        self.sit(&self.seats[slot], rest);
         self.host_ns[1].set(host_ns);
         self.turns_left.set(self.turns_left.get().checked_sub(1)?);
         let (next, due_ns) = self.earliest();
@@ -268,51 +303,5 @@ impl Window {
     /// The host's time when the turn before this one ended.
     pub fn handed_over_host_ns(&self) -> u64 {
         self.host_ns[1].get()
-    }
-}
-
-/// How an idle member came to its next event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Passage {
-    /// Others have been there already, or the gap needed no warp.
-    Lived,
-    Warped,
-}
-
-/// The file that all of a cluster's members on one host share with their agent.
-#[repr(C)]
-pub struct ClusterPage {
-    pub warps: WarpPage,
-    pub window: Window,
-}
-
-impl ClusterPage {
-    /// Takes the cluster to an idle member's next event, if the window allows. A warp is logged before this returns.
-    #[inline]
-    pub fn pass_to(&self, to_ns: u64, others_due_ns: u64, pause_ns: impl FnOnce() -> u64) -> Option<Passage> {
-        let window = &self.window;
-        let from_ns = window.front_ns.get();
-        if to_ns <= from_ns {
-            return Some(Passage::Lived);
-        }
-        let busy_until_ns = window.busy_until_ns.get().clamp(from_ns, to_ns);
-        let passage = if !window.needs_warp(to_ns) {
-            let transit_ns = window.flight_until_ns().min(to_ns).saturating_sub(busy_until_ns);
-            window.transit_ns.add(transit_ns);
-            window.gaps[if busy_until_ns > from_ns { 0 } else { 2 - usize::from(transit_ns > 0) }].add(1);
-            Passage::Lived
-        } else if to_ns <= others_due_ns && window.may_warp(to_ns) {
-            let nth = window.warps.get();
-            let (seq, pause_ns) = (window.next_seq.get().wrapping_add(nth), pause_ns());
-            let record = WarpRecord { seq, from_ns: busy_until_ns, to_ns: to_ns - 1, pause_ns };
-            self.warps.write(usize::try_from(nth).ok()?, record);
-            window.warps.add(1);
-            Passage::Warped
-        } else {
-            return None;
-        };
-        window.busy_ns.add(busy_until_ns - from_ns);
-        window.front_ns.set(to_ns);
-        Some(passage)
     }
 }

@@ -16,6 +16,7 @@ pub(crate) const SIGNAL_STACK: usize = PRIVATE + PAGE;
 pub(crate) const HOME_STACK_TOP: usize = SIGNAL_STACK + 2 * STACK_BYTES;
 pub(crate) const WARP_PAGE: usize = PRIVATE + (256 << 10);
 pub(crate) const DEVICE: usize = PRIVATE + (512 << 10);
+const _: () = assert!(WARP_PAGE + size_of::<lockstep_device::ClusterPage>() <= DEVICE);
 pub(crate) const HEAP: usize = IMAGE + (32 << 20);
 pub(crate) const HEAP_BYTES: usize = 16 << 30;
 

@@ -40,11 +40,10 @@ pub fn wait_for_first() {
 /// After a fork it returns in the source and in each copy.
 pub fn park(next: Option<usize>) {
     extern "C" fn pass_and_wait(next: usize) {
-        let window = &cluster_page().window;
         if next == AGENT {
-            window.agent.ring()
+            cluster_page().agent.ring()
         } else {
-            window.wake(next)
+            cluster_page().doors[next].wake()
         }
         wait_for_turn();
     }
@@ -66,7 +65,7 @@ pub fn serve_freezes(freeze: impl Fn() -> bool) {
 
 /// Gives the agent the turn, and never takes another.
 pub fn abandon() -> ! {
-    cluster_page().window.agent.ring();
+    cluster_page().agent.ring();
     while device().phase() == Ok(Phase::Usual) {
         device().wait(Phase::Usual, None);
     }
@@ -74,16 +73,16 @@ pub fn abandon() -> ! {
 }
 
 fn wait_for_turn() {
-    let (window, slot) = (&cluster_page().window, slot());
+    let door = &cluster_page().doors[slot()];
     loop {
-        let rings = window.bells[slot].rings();
-        if window.claim(slot) {
+        let rings = door.bell.rings();
+        if door.claim() {
             return;
         }
         match device().phase() {
             Ok(Phase::Freeze) => return,
             Ok(Phase::Fork) => copy_member(),
-            Ok(_) => window.bells[slot].wait(rings, None),
+            Ok(_) => door.bell.wait(rings, None),
             Err(_) => host::exit(1),
         }
     }

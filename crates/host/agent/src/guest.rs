@@ -1,6 +1,6 @@
 //! One member's host processes and device. Nothing that they write is trusted.
 
-use lockstep_device::{Device, Mapped, Phase, Window, Yield};
+use lockstep_device::{ClusterPage, Device, Mapped, Phase, Yield};
 use lockstep_sandbox::{Launch, Member as Processes, MemoryFile, SandboxGroup};
 use std::{
     io,
@@ -76,9 +76,9 @@ impl Guest {
     }
 
     /// Hands a parked guest a phase, and waits for the one that it answers with.
-    fn enter(&self, phase: Phase, window: &Window, cancelled: &AtomicBool) -> Result<Phase, String> {
+    fn enter(&self, phase: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<Phase, String> {
         self.device.pass(phase);
-        window.bells[self.slot].ring();
+        page.doors[self.slot].bell.ring();
         let answered = || {
             self.device.wait(phase, Some(CHECK_EVERY));
             self.device.phase() != Ok(phase)
@@ -97,12 +97,12 @@ impl Guest {
 
     /// Lets a parked guest that has had a turn freeze its files' contents, so that copies share them.
     /// The outer error means that the guest is lost.
-    pub fn offer_freeze(&mut self, window: &Window, cancelled: &AtomicBool) -> Result<io::Result<()>, String> {
+    pub fn offer_freeze(&mut self, page: &ClusterPage, cancelled: &AtomicBool) -> Result<io::Result<()>, String> {
         let store = match MemoryFile::new().and_then(|store| self.processes.offer_store(&store).map(|()| store)) {
             Ok(store) => store,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Freeze, window, cancelled)? {
+        match self.enter(Phase::Freeze, page, cancelled)? {
             Phase::Usual => Ok(Ok(())),
             Phase::Frozen => Ok(std::mem::replace(&mut self.store, store).seal()),
             _ => Err(garbled()),
@@ -114,7 +114,7 @@ impl Guest {
         &self,
         warp_page: BorrowedFd,
         core: usize,
-        window: &Window,
+        page: &ClusterPage,
         cancelled: &AtomicBool,
     ) -> Result<io::Result<Self>, String> {
         let prepare = || {
@@ -127,7 +127,7 @@ impl Guest {
             Ok(copy) => copy,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Fork, window, cancelled)? {
+        match self.enter(Phase::Fork, page, cancelled)? {
             Phase::Usual => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
             Phase::ForkFailed => Ok(Err(io::Error::other("the host refused to start more processes"))),
             _ => Err(garbled()),
@@ -136,12 +136,12 @@ impl Guest {
 }
 
 /// Gives a member the turn, and waits until that comes back from any.
-pub fn run(window: &Window, slot: usize, cancelled: impl Fn() -> bool) -> Result<(), String> {
-    let rings = window.agent.rings();
-    window.wake(slot);
+pub fn run(page: &ClusterPage, slot: usize, cancelled: impl Fn() -> bool) -> Result<(), String> {
+    let rings = page.agent.rings();
+    page.doors[slot].wake();
     let has_rung = || {
-        window.agent.wait(rings, Some(CHECK_EVERY));
-        window.agent.rings() != rings
+        page.agent.wait(rings, Some(CHECK_EVERY));
+        page.agent.rings() != rings
     };
     wait_until(has_rung, cancelled)
 }

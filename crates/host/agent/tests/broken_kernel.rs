@@ -41,7 +41,8 @@ impl Cage {
             ("STATUS", offset_of!(Device, status)),
             ("OUTBOX", offset_of!(Device, outbox)),
             ("WINDOW", offset_of!(ClusterPage, window)),
-            ("BELL", offset_of!(ClusterPage, window.bells)),
+            ("AGENT", offset_of!(ClusterPage, agent)),
+            ("BELL", offset_of!(ClusterPage, doors)),
         ];
         gcc.args(offsets.map(|(name, offset)| format!("-D{name}={offset}")));
         assert!(gcc.status().unwrap().success());
@@ -106,6 +107,7 @@ async fn each_lie_fails_the_cluster_and_names_the_member() {
         (script(Yield { has_more: 1, ..honest() }, &[]), "no end"),
         (overwritten(WINDOW_AT + 2 * 8 + 4), "past its limit"),
         (overwritten(WINDOW_AT + 11 * 8), "a warp"),
+        (script(honest(), &[FromGuest::Packet { to: 0, sent_ns: 0, letter: Some(0), bytes: b"" }]), "no post"),
         (script(Yield::default(), &[FromGuest::Panic { text: "last words" }]), "last words"),
         (overwritten(0), "garbled"),
         (overwritten(4), "garbled"),
@@ -124,7 +126,7 @@ async fn each_lie_fails_the_cluster_and_names_the_member() {
 async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
     let stream = Stream::Stdout;
     let messages = [
-        FromGuest::Packet { to: 0, sent_ns: NEVER, bytes: b"packet" },
+        FromGuest::Packet { to: 0, sent_ns: NEVER, letter: None, bytes: b"packet" },
         FromGuest::Output { stream, at_ns: 0, bytes: b"output" },
         FromGuest::Measured(b"measured"),
         FromGuest::Fault { id: 2, at_ns: NEVER, line: "heal = 1" },

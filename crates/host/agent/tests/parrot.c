@@ -21,7 +21,7 @@ void _start(void) {
     long file = call(SYS_openat, FILES_FD, (long)"script", O_RDONLY | O_NOFOLLOW | O_CLOEXEC, 0, 0);
     const char *script = (char *)call(SYS_mmap, 0, SCRIPT_BYTES, PROT_READ, MAP_PRIVATE, file);
     volatile char *page = (char *)call(SYS_mmap, 0, BELL + 4, PROT_READ | PROT_WRITE, MAP_SHARED, PAGE_FD);
-    volatile int *bell = (int *)(page + BELL), *agents_bell = (int *)(page + WINDOW);
+    volatile int *bell = (int *)(page + BELL), *agents_bell = (int *)(page + AGENT);
     for (int rings = 1;; rings++) {
         while (*bell < rings)
             call(SYS_futex, (long)bell, FUTEX_WAIT, rings - 1, 0, 0);
@@ -29,7 +29,7 @@ void _start(void) {
         for (int at = 0; at < STATUS_BYTES; at++)
             device[STATUS + at] = script[4 + at];
         for (int at = 0; at < WINDOW_BYTES; at++)
-            page[WINDOW + 8 + at] |= script[WINDOW_AT + at];
+            page[WINDOW + at] |= script[WINDOW_AT + at];
         for (int at = 0; OUTBOX_AT + at < SCRIPT_BYTES; at++)
             device[OUTBOX + at] = script[OUTBOX_AT + at];
         ++*agents_bell;

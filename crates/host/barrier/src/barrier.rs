@@ -9,7 +9,7 @@ use crate::{
     window,
 };
 use lockstep_device::{Tally, Terms, WarpRecord};
-use std::mem;
+use std::{mem, ops::Range};
 
 /// A peer that nothing wakes gets its warps this long after they happen, in real time.
 const SHARE_AFTER_NS: u64 = 100_000_000;
@@ -164,6 +164,12 @@ impl Barrier {
         self.meter.ran(tally);
         self.note_unfree(tally.ended_host_ns.cast_signed(), false);
         Ok(())
+    }
+
+    /// Whether a warp that members made in the last window overlaps this span.
+    pub fn members_warped_in(&self, span_ns: Range<u64>) -> bool {
+        let next = self.loaned.get(self.loaned.partition_point(|warp| warp.to_ns <= span_ns.start));
+        next.is_some_and(|warp| warp.from_ns < span_ns.end)
     }
 
     /// Sends a packet to another host. This host must [be awake](Self::is_awake).

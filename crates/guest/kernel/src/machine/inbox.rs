@@ -9,8 +9,8 @@ use crate::{
     time,
     vfs::tree::durability,
 };
-use lockstep_device::{Delivery, ToGuest, decode};
-use lockstep_platform::turn::{cluster_page, device};
+use lockstep_device::{Delivery, Letter, ToGuest, decode};
+use lockstep_platform::turn::{cluster_page, device, slot};
 
 struct Entry {
     at_ns: u64,
@@ -106,10 +106,7 @@ pub(super) fn collect() {
         let encoded = rest;
         let Delivery { at_ns, message } = decode(&mut rest).expect("the agent's messages are well formed");
         match message {
-            ToGuest::Packet { from, bytes } => {
-                let is_ack = lockstep_netstack::is_quiet(bytes, at_ns);
-                insert(&INBOX.packets, Entry { at_ns, rank: from, is_ack, bytes: bytes.to_vec() })
-            }
+            ToGuest::Packet { from, bytes } => add_packet(Letter { from, arrival_ns: at_ns, bytes: bytes.to_vec() }),
             message if message.is_timeless() => obey(message),
             message => {
                 if message == ToGuest::OutOfMemory {
@@ -122,6 +119,20 @@ pub(super) fn collect() {
     }
     INBOX.buffer.replace(buffer);
     note_next();
+}
+
+/// Takes the packets that other members have posted. They were sent after any that [`collect`] finds.
+#[inline]
+pub(super) fn collect_letters() -> u64 {
+    cluster_page().post.collect(slot(), |letter| {
+        add_packet(letter);
+        note_next();
+    })
+}
+
+fn add_packet(Letter { from, arrival_ns, bytes }: Letter) {
+    let is_ack = lockstep_netstack::is_quiet(&bytes, arrival_ns);
+    insert(&INBOX.packets, Entry { at_ns: arrival_ns, rank: from, is_ack, bytes });
 }
 
 pub(super) fn obey_due_orders() {

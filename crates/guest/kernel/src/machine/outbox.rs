@@ -6,10 +6,10 @@ use crate::{
 };
 use core::panic::PanicInfo;
 use lockstep_device::{
-    FromGuest, Yield, encode,
+    BASE_LATENCY_NS, ClusterPage, FromGuest, Route, Yield, encode,
     layout::{MAILBOX_BYTES, MAX_CHUNK_BYTES},
 };
-use lockstep_platform::turn::{abandon, cluster_page, device};
+use lockstep_platform::turn::{abandon, cluster_page, device, slot};
 
 /// With this much queued the turn ends, so that the queue stays short.
 const HIGH_WATER_BYTES: usize = MAILBOX_BYTES / 4;
@@ -46,7 +46,12 @@ pub(super) fn send_in_flight(message: &FromGuest) {
 
 /// No warp may pass what has just begun, and the agent must hear of it before one lookahead has passed.
 pub(super) fn note_in_flight() {
-    clock::set_limit(clock::limit_ns().min(cluster_page().window.note_sent(clock::now())));
+    cluster_page().window.note_sent(clock::now());
+    keep_to_horizon();
+}
+
+fn keep_to_horizon() {
+    clock::set_limit(clock::limit_ns().min(cluster_page().window.horizon_ns(slot())));
 }
 
 /// Adds to the device's outbox, and returns whether everything fitted.
@@ -79,8 +84,24 @@ fn end_turn_now() {
 
 /// Sends an IP packet to the member with this index.
 pub fn send_packet(to: u16, bytes: &[u8]) {
-    cluster_page().window.note_flight(clock::now() + lockstep_device::BASE_LATENCY_NS);
-    send_in_flight(&FromGuest::Packet { to, sent_ns: clock::now(), bytes });
+    let (ClusterPage { window, post, .. }, sent_ns) = (cluster_page(), clock::now());
+    let (arrival_ns, mut letter) = (sent_ns + BASE_LATENCY_NS, None);
+    window.note_flight(arrival_ns);
+    match post.route(slot(), to) {
+        Route::Post(to_slot) if window.hears(to_slot) => {
+            letter = post.send(super::boot().index, to_slot, arrival_ns, bytes);
+            match letter {
+                Some(_) => {
+                    window.note_posted(slot(), to_slot, arrival_ns, lockstep_netstack::is_quiet(bytes, arrival_ns))
+                }
+                None => window.note_sent(sent_ns),
+            }
+        }
+        Route::Post(_) | Route::Nowhere => {}
+        Route::Agent => window.note_sent(sent_ns),
+    }
+    keep_to_horizon();
+    send(&FromGuest::Packet { to, sent_ns, letter, bytes });
 }
 
 pub(super) fn clipped(text: &str) -> &str {

@@ -9,7 +9,7 @@ use crate::{
     prelude::*,
     sched::{self, Demand, LONG_CHARGE_NS, NEVER, clock, timer},
 };
-use lockstep_device::{BASE_LATENCY_NS, Passage, TurnKind, Yield};
+use lockstep_device::{BASE_LATENCY_NS, Hearing, Passage, Rest, TurnKind, WarpRecord, Yield};
 use lockstep_platform::{
     Space, meter,
     turn::{cluster_page, device, park, serve_freezes, slot, wait_for_first},
@@ -27,6 +27,7 @@ pub fn run() -> ! {
         let woke_host_ns = meter::restart();
         let kind = window.begin_turn(slot(), woke_host_ns);
         inbox::collect();
+        status.collected = inbox::collect_letters();
         match kind {
             TurnKind::Running => Turn::new(&mut status, woke_host_ns).run(),
             TurnKind::Still => {
@@ -62,7 +63,13 @@ pub fn run() -> ! {
             ..status
         };
         device().status.put(status.as_bytes());
-        park(window.end_turn(slot(), status.due_ns, status.busy_until_ns, host_ns));
+        let hearing = match status.lets_acks_wait {
+            _ if !window.hears(slot()) => Hearing::Nothing,
+            0 => Hearing::All,
+            _ => Hearing::Loud,
+        };
+        let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
+        park(window.end_turn(slot(), rest, host_ns));
         serve_freezes(mm::freeze_store);
     }
 }
@@ -87,19 +94,17 @@ fn pay(owed_ns: u64) {
 
 struct Turn<'a> {
     status: &'a mut Yield,
-    /// When the next of the other members is due.
-    others_due_ns: u64,
     /// The host's time at which this turn began, until anything has run in it.
     woke_host_ns: Option<u64>,
 }
 
 impl<'a> Turn<'a> {
     fn new(status: &'a mut Yield, woke_host_ns: u64) -> Self {
-        Self { status, others_due_ns: cluster_page().window.earliest().1, woke_host_ns: Some(woke_host_ns) }
+        Self { status, woke_host_ns: Some(woke_host_ns) }
     }
 
     fn horizon_ns(&self) -> u64 {
-        cluster_page().window.horizon_ns(self.others_due_ns)
+        cluster_page().window.horizon_ns(slot())
     }
 
     fn run(mut self) {
@@ -176,9 +181,12 @@ impl<'a> Turn<'a> {
             Some(_) => Some(page.window.handed_over_host_ns()),
             None => (due_ns - clock::now() > BASE_LATENCY_NS).then(meter::lap),
         };
-        let pause_ns =
-            || self.woke_host_ns.unwrap_or_else(meter::restart).saturating_sub(idle_host_ns.unwrap_or(NEVER));
-        let Some(passage) = page.pass_to(due_ns, self.others_due_ns, pause_ns) else {
+        let log = |nth, record| {
+            let pause_ns =
+                self.woke_host_ns.unwrap_or_else(meter::restart).saturating_sub(idle_host_ns.unwrap_or(NEVER));
+            page.warps.write(nth, WarpRecord { pause_ns, ..record });
+        };
+        let Some(passage) = page.window.pass_to(slot(), due_ns, log) else {
             return Some((due_ns, 0));
         };
         self.status.warps += u64::from(passage == Passage::Warped);

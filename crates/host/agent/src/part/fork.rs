@@ -79,7 +79,7 @@ impl PartRunner {
     fn share_disk(&mut self, slot: usize) -> Flow<io::Result<()>> {
         let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
         let before_bytes = guest.file_bytes()?;
-        let frozen = guest.offer_freeze(&self.page.window, &self.mailbox.removed).map_err(|why| member.lost(why))?;
+        let frozen = guest.offer_freeze(&self.page, &self.mailbox.removed).map_err(|why| member.lost(why))?;
         memory.bytes = (memory.bytes + guest.file_bytes()?).saturating_sub(before_bytes);
         Ok(frozen)
     }
@@ -112,12 +112,12 @@ impl PartRunner {
         let targets: Vec<_> =
             copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
         let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
-        let window = &self.page.window;
+        let page = &*self.page;
         let copy_member = |member: &Member, slot: &Slot| {
             let mut made = Vec::new();
             for (warp_page, core, folder) in &targets {
                 let guest =
-                    slot.guest.fork(warp_page.as_fd(), *core, window, cancelled).map_err(|why| member.lost(why))?;
+                    slot.guest.fork(warp_page.as_fd(), *core, page, cancelled).map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, slot.console.fork(folder)?))) {
                     Ok((guest, console)) => made.push(Slot {
                         guest,

@@ -2,12 +2,12 @@
 
 use super::{
     Flow, PartRunner,
-    turns::validate,
-    world::{Home, Member, Power},
+    turns::{WARPED_IN_FLIGHT, validate},
+    world::{Ending, Home, Member, Power},
 };
 use crate::{channel::Overdrawn, guest::garbled};
 use lockstep_barrier::Packet;
-use lockstep_device::FromGuest;
+use lockstep_device::{BASE_LATENCY_NS, FromGuest};
 use lockstep_episode::units::format_size;
 use lockstep_record::{MissingFile, output::Stream};
 use std::{mem, ops::RangeInclusive};
@@ -39,7 +39,7 @@ impl PartRunner {
         };
         match message {
             FromGuest::Packet { to, .. } if usize::from(to) >= self.world.plan.homes.len() => {}
-            FromGuest::Packet { to, sent_ns, bytes } => {
+            FromGuest::Packet { to, sent_ns, letter, bytes } => {
                 member.record.packets_sent += 1;
                 if let Some(pcap) = &mut self.pcap {
                     self.upkeep.unwritten_bytes += bytes.len();
@@ -47,7 +47,9 @@ impl PartRunner {
                         member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                     }
                 }
-                self.transmit(index, to, sent_ns, bytes);
+                if !letter.map_or(Ok(false), |letter| self.check_letter(slot, to, sent_ns, letter, bytes))? {
+                    self.transmit(index, to, sent_ns, bytes);
+                }
             }
             FromGuest::Output { stream, at_ns, bytes } => {
                 if self.slots[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
@@ -114,6 +116,20 @@ impl PartRunner {
             }
         }
         Ok(())
+    }
+
+    /// Holds a packet that was posted to the terms of the post, and returns whether its receiver has it already.
+    fn check_letter(&mut self, slot: usize, to: u16, sent_ns: u64, letter: u64, bytes: &[u8]) -> Flow<bool> {
+        let (sender, arrival_ns) = (&self.world.members[slot], sent_ns + BASE_LATENCY_NS);
+        let is_collected = self.turns.shortcuts.is_collected(self.world.route(sender.record.index, to), letter);
+        let is_collected = is_collected.ok_or_else(|| sender.lost("it posted a packet on a link that has no post"))?;
+        if self.barrier.members_warped_in(sent_ns..arrival_ns) {
+            return Err(Ending::failure(WARPED_IN_FLIGHT));
+        }
+        if is_collected && arrival_ns > self.barrier.now_ns() {
+            self.world.note_flight(to, arrival_ns, bytes);
+        }
+        Ok(is_collected)
     }
 
     /// Puts a packet on its link. It waits for its time at its receiver's host.

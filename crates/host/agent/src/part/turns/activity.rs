@@ -1,7 +1,7 @@
 //! What a member's last turn says of its next.
 
-use crate::part::world::Member;
-use lockstep_device::NEVER;
+use crate::part::world::{Member, Power};
+use lockstep_device::{Hearing, NEVER, Rest};
 
 /// It is part of the world, so a fork copies it.
 #[derive(Clone, Copy)]
@@ -29,5 +29,15 @@ impl Member {
     pub fn due_ns(&self) -> u64 {
         let ack_ns = if self.activity.lets_acks_wait { NEVER } else { self.inbox.ack_due_ns() };
         self.activity.due_ns.min(self.inbox.due_ns()).min(ack_ns)
+    }
+
+    /// How a window finds it.
+    pub fn rest(&self) -> Rest {
+        let hearing = match self.power {
+            Power::On if !self.frozen && self.activity.lets_acks_wait => Hearing::Loud,
+            Power::On if !self.frozen => Hearing::All,
+            _ => Hearing::Nothing,
+        };
+        Rest { due_ns: self.due_ns(), busy_until_ns: self.activity.busy_until_ns, hearing }
     }
 }

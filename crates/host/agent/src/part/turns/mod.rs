@@ -2,9 +2,11 @@
 
 mod activity;
 mod inbox;
+mod shortcuts;
 pub mod validate;
 mod window;
 
 pub use activity::Activity;
 pub use inbox::Inbox;
+pub(super) use shortcuts::{Shortcuts, WARPED_IN_FLIGHT};
 pub(super) use window::Turns;

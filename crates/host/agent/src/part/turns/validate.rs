@@ -90,7 +90,7 @@ mod tests {
             let (payload, mut outbox) = (vec![b'x'; length], Vec::new());
             encode(&FromGuest::Output { stream: Stream::Stdout, at_ns: stamp_ns, bytes: b"hello" }, &mut outbox);
             encode(&FromGuest::Notice { at_ns: stamp_ns, text: "crashed" }, &mut outbox);
-            encode(&FromGuest::Packet { to: 1, sent_ns: stamp_ns, bytes: &payload }, &mut outbox);
+            encode(&FromGuest::Packet { to: 1, sent_ns: stamp_ns, letter: None, bytes: &payload }, &mut outbox);
             let size = outbox.len();
             scribbles.iter().for_each(|(at, byte)| outbox[at % size] = *byte);
             let (mut rest, mut accepted) = (&outbox[..], 0);

@@ -1,9 +1,13 @@
 //! Opening a window for the members, and hearing what they did in it.
 
+use super::{Shortcuts, WARPED_IN_FLIGHT};
 use crate::{
     guest::{self, garbled},
     hooks,
-    part::{Flow, PartRunner, real_ns, world::Ending},
+    part::{
+        Flow, PartRunner, real_ns,
+        world::{Ending, Member},
+    },
 };
 use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
 use std::fmt::Display;
@@ -24,6 +28,7 @@ pub(crate) struct Turns {
     /// The quick windows since the clock read `since_ns`.
     windows: u64,
     since_ns: u64,
+    pub shortcuts: Shortcuts,
     /// Kept so that no window allocates.
     pub outbox: Vec<u8>,
     ran: Vec<(usize, Yield)>,
@@ -55,11 +60,9 @@ impl PartRunner {
             self.world.serve_timers(own_ns);
             return self.live_to(&terms, own_ns + 1, began_real_ns);
         }
-        if arrival_ns.is_some_and(|arrival_ns| first_ns < arrival_ns) {
-            terms.loan_until_ns = 0;
-        }
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(slot))?;
+        self.turns.shortcuts.prepare(&self.world, &self.page.post);
         self.turns.opened += 1;
         if self.turns.opened.is_multiple_of(WINDOWS_PER_TRAP) {
             lockstep_sandbox::trap_like_guests();
@@ -79,6 +82,10 @@ impl PartRunner {
         let now_ns = ran.iter().map(|(_, status)| status.now_ns).fold(tally.now_ns, u64::max);
         let ended = self.barrier.end_window(&terms, now_ns, &tally, |nth| self.page.warps.read(nth));
         ended.map_err(|lie| self.blame(&ran, lie))?;
+        if arrival_ns.is_some_and(|arrival_ns| self.barrier.members_warped_in(terms.now_ns..arrival_ns)) {
+            return Err(self.blame(&ran, WARPED_IN_FLIGHT));
+        }
+        ran.iter().for_each(|(slot, status)| self.turns.shortcuts.note_collected(*slot, status.collected));
 
         let (took_ns, turns_before) = (closed_real_ns - opened_real_ns, self.turns_so_far(&ran));
         let mut used_ns = 0_u64;
@@ -161,12 +168,11 @@ impl PartRunner {
 
     /// Wakes a member, and waits until the turn comes back.
     fn open(&self, kind: TurnKind, terms: Terms, first: usize) -> Flow {
-        let members = self.world.members.iter();
-        let busy_until_ns = members.clone().map(|member| member.activity.busy_until_ns).fold(0, u64::max);
-        self.page.window.open(kind, terms, busy_until_ns, members.map(|member| member.due_ns()));
+        self.page.window.open(kind, terms, self.world.members.iter().map(Member::rest));
+        self.page.post.reset(self.slots.len(), kind == TurnKind::Running);
         // The turn can be lost with any member.
         let interruption = || self.first_death().or_else(|| self.removal());
-        let ran = guest::run(&self.page.window, first, || interruption().is_some());
+        let ran = guest::run(&self.page, first, || interruption().is_some());
         ran.map_err(|why| interruption().unwrap_or_else(|| self.world.members[first].lost(why)))
     }
 

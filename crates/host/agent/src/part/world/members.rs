@@ -5,7 +5,7 @@ use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
 };
-use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, ToGuest};
+use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, Route, ToGuest};
 use lockstep_episode::{Computing, DEFAULT_PATH, Warp};
 use lockstep_record::{EventKind, MemberRecord, Notice};
 
@@ -119,12 +119,27 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
-        let Some(member) = self.slot_of(to).map(|slot| &mut self.members[slot]) else { return };
+    /// A packet has begun its last base latency. Returns its receiver, if that is here.
+    pub fn note_flight(&mut self, to: u16, arrival_ns: u64, bytes: &[u8]) -> Option<&mut Member> {
+        let member = self.slot_of(to).map(|slot| &mut self.members[slot])?;
         if lockstep_netstack::is_quiet(bytes, arrival_ns) {
             self.last_ack_ns = self.last_ack_ns.max(arrival_ns);
         }
         member.last_arrival_ns = member.last_arrival_ns.max(arrival_ns);
+        Some(member)
+    }
+
+    /// What a member may do with a link's packets without the agent.
+    pub fn route(&self, from: u16, to: u16) -> Route {
+        match self.slot_of(to) {
+            _ if self.switch.cuts_all(from, to) => Route::Nowhere,
+            Some(slot) if from != to && self.switch.is_plain(from, to) => Route::Post(slot),
+            _ => Route::Agent,
+        }
+    }
+
+    fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
+        let Some(member) = self.note_flight(to, arrival_ns, bytes) else { return };
         match member.power {
             Power::Off => {}
             Power::Waiting { start_ns } if arrival_ns < start_ns => {}

@@ -144,6 +144,7 @@ pub struct Switch {
     /// By sender.
     backlogs: Vec<Backlog>,
     seed: [u8; 32],
+    changes: u64,
 }
 
 impl Switch {
@@ -158,6 +159,7 @@ impl Switch {
             delayed_count: 0,
             backlogs: vec![Backlog::default(); members],
             seed,
+            changes: 0,
         }
     }
 
@@ -172,11 +174,13 @@ impl Switch {
         let conditions = Conditions { latency_ns: conditions.latency_ns.max(BASE_LATENCY_NS), ..conditions };
         let dice = self.links.remove(&(from, to)).map_or_else(|| dice(&self.seed, (from, to)), |link| link.dice);
         self.links.insert((from, to), Link { conditions, dice, free_ns: 0 });
+        self.changes += 1;
     }
 
     /// No sides heal the network.
     pub fn partition(&mut self, sides: &[Vec<u16>], one_way: bool, port: Option<u16>) {
         (self.one_way, self.port) = (one_way, port);
+        self.changes += 1;
         self.sides.iter_mut().for_each(Vec::clear);
         for (side, members) in sides.iter().enumerate() {
             members.iter().for_each(|member| self.sides[usize::from(*member)].push(side));
@@ -193,10 +197,30 @@ impl Switch {
         self.links.values().map(|link| link.conditions.latency_ns).fold(self.reach_ns(), u64::min)
     }
 
-    pub fn cut(&self, from: u16, to: u16, packet: &[u8]) -> bool {
+    /// How often a fault has changed the links.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// Whether every packet of a link arrives once, after the base latency.
+    pub fn is_plain(&self, from: u16, to: u16) -> bool {
+        let plain = Conditions { latency_ns: BASE_LATENCY_NS, ..Conditions::default() };
+        let link = self.links.get(&(from, to));
+        link.map_or(self.latency_ns == BASE_LATENCY_NS, |link| link.conditions == plain) && !self.are_parted(from, to)
+    }
+
+    pub fn cuts_all(&self, from: u16, to: u16) -> bool {
+        self.are_parted(from, to) && self.port.is_none()
+    }
+
+    fn are_parted(&self, from: u16, to: u16) -> bool {
         let (from, to) = (&self.sides[usize::from(from)], &self.sides[usize::from(to)]);
         from.first().zip(to.last()).is_some_and(|(first, last)| !self.one_way || first < last)
             && !from.iter().any(|side| to.contains(side))
+    }
+
+    pub fn cut(&self, from: u16, to: u16, packet: &[u8]) -> bool {
+        self.are_parted(from, to)
             && self.port.is_none_or(|port| lockstep_netstack::ports(packet).is_some_and(|ports| ports.contains(&port)))
     }
 
