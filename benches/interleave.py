@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares builds on a noisy machine. On each core they run an episode in turns of 100 ms, so that all meet the same noise.
+"""Compares builds on a noisy machine. They run an episode on one core in turns of 100 ms, and so meet the same noise.
 
 A run's time is the sum of its turns. Each build's gain is over the first one named, within one core and round.
 """
