@@ -5,6 +5,8 @@
 
 mod explore;
 mod failure;
+mod hearing;
+mod pace;
 mod retry;
 mod run;
 mod shrink;
@@ -15,34 +17,20 @@ pub use run::{Ancestor, Job};
 pub use watch::Running;
 
 use explore::Explorer;
-use lockstep_api::{
-    ClusterId, Finding, Goal, NoVerdictKind, Outcomes, RetrySettings, SearchSettings, SearchStatus, SignCount,
-};
-use lockstep_episode::{Episode, units::format_duration};
-use lockstep_record::{Assertion, AssertionKind, Record};
+use lockstep_api::{ClusterId, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus};
+use lockstep_episode::Episode;
+use lockstep_record::{Assertion, AssertionKind};
 use oorandom::Rand64;
 use retry::Retry;
-use run::{Plan, Run};
+use run::Plan;
 use serde::{Deserialize, Serialize};
-use shrink::{Failed, Shrinker, Ticket};
+use shrink::{Shrinker, Ticket};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 use tally::Tally;
-use watch::{Leeway, Watch};
-
-const MAX_FINDINGS: usize = 50;
-const MAX_ASSERTIONS: usize = 10_000;
-/// However short the search, shrinking may go on for this long after it.
-const LEAST_OVERTIME: Duration = Duration::from_secs(60);
-/// A run that is cut off when that is over has this long to say so.
-const GRACE: Duration = Duration::from_secs(10);
-const MAX_OVERRUNS: usize = 100;
-/// An episode that is to be shrunk, and has no recording, may take this many runs to fail again.
-const FIRST_TRIES: u64 = 20;
-/// If the farm loses this many runs before it finishes any, the episode cannot be run.
-const HOPELESS_AFTER: u64 = 16;
+use watch::Watch;
 
 #[derive(Serialize, Deserialize)]
 pub struct Search {
@@ -209,147 +197,6 @@ impl Search {
         Some((Purpose::Explore { sweep }, job, plans))
     }
 
-    /// Hears how one run of a job ended, and says whether to keep its results.
-    pub fn hear(
-        &mut self,
-        elapsed: Duration,
-        job: u32,
-        branch: Option<u32>,
-        cluster: ClusterId,
-        record: &Record,
-    ) -> bool {
-        let Some(under_way) = self.under_way.get_mut(&job) else { return false };
-        let Some(plan) = under_way.plans.remove(&branch.unwrap_or(0)) else { return false };
-        let UnderWay { purpose, ancestor, boot, .. } = *under_way;
-        if under_way.plans.is_empty() {
-            self.under_way.remove(&job);
-        }
-        let (run, watched) = (Run::new(cluster, boot, plan.clone(), record), self.watch.forget(cluster));
-        let lack = run::lack_of_verdict(record, &self.base.faults);
-        if lack.is_none() {
-            self.watch.hear_of_verdict(watched.age.max(Duration::from_nanos(record.wall_ns)));
-        } else if lack == Some(NoVerdictKind::Lost) {
-            self.status.lost_runs += 1;
-            self.status.last_loss.clone_from(&record.reason);
-            ancestor.into_iter().for_each(|ancestor| self.explorer.distrust(ancestor, record.differed));
-        }
-        if let Some(overrun) = self.overruns.extract_if(.., |overrun| overrun.job == Some(job)).next() {
-            self.tally.take_back(overrun.kind);
-            self.status.branches -= 1;
-        }
-        let keep = match (purpose, lack) {
-            (Purpose::Shrink { finding, ticket }, _) => {
-                self.status.shrink_runs += 1;
-                self.found[finding].shrinker.hear(&self.base, ticket, run, record)
-            }
-            (Purpose::Retry { trial }, _) => self.retry.as_mut().is_some_and(|retry| {
-                retry.hear(trial, run, record, |failure| self.tally.mute(&failure::messages(failure)));
-                retry.runs().any(|run| run == cluster)
-            }),
-            _ if ancestor.is_some() && run::could_not_follow(record) => {
-                self.tally.outcomes.dropped += 1;
-                false
-            }
-            (Purpose::Confirm, _) => {
-                self.status.branches += 1;
-                self.tally.outcomes.lost += u64::from(lack == Some(NoVerdictKind::Lost));
-                Failed::of(run, record).is_some_and(|failed| self.add_failure(failed, elapsed))
-            }
-            (Purpose::Explore { sweep }, None) => self.hear_of_verdict(elapsed, sweep, run, record),
-            (Purpose::Explore { sweep }, Some(lack)) => {
-                let time = &mut self.tally.coverage.core_seconds;
-                let took = watched.age.as_secs_f64().min(time.branches);
-                (time.branches, time.no_verdict) = (time.branches - took, time.no_verdict + took);
-                self.count_branch(&run, record);
-                if self.tally.mute(&[record.reason.as_deref().unwrap_or_default()]) {
-                    return self.kept.contains(&cluster);
-                }
-                let kind = self.tally.add(&self.base, lack, &run, record);
-                let had = self.watch.patience().filter(|_| watched.is_cut_off && self.overruns.len() < MAX_OVERRUNS);
-                self.overruns.extend(had.map(|had| Overrun { sweep, plan, had, kind, job: None }));
-                self.tally.runs().any(|run| run == cluster)
-            }
-        };
-        if keep {
-            self.kept.insert(cluster);
-        }
-        self.kept.contains(&cluster)
-    }
-
-    fn count_branch(&mut self, run: &Run, record: &Record) {
-        self.status.branches += 1;
-        self.status.branches_without_faults += u64::from(run.faults_that_acted(record).next().is_none());
-        for assertion in &record.assertions {
-            assertion.clone().add_to(&mut self.assertions);
-            self.assertions.truncate(MAX_ASSERTIONS);
-        }
-    }
-
-    /// Hears of a branch that passed or failed, and says whether to keep it.
-    fn hear_of_verdict(&mut self, elapsed: Duration, sweep: usize, run: Run, record: &Record) -> bool {
-        self.count_branch(&run, record);
-        self.tally.cover(&self.base, &run, record);
-        if let Some(failed) = Failed::of(run.clone().with_faults_of(&self.base), record) {
-            let is_muted = self.tally.mute(&failure::messages(&failed.failure));
-            self.tally.outcomes.failed += u64::from(!is_muted);
-            return !is_muted && self.add_failure(failed, elapsed);
-        }
-        self.tally.outcomes.passed += 1;
-        let is_state = self.explorer.hear(sweep, run, record);
-        if is_state {
-            let (seconds, branches, signs) = (elapsed.as_secs_f64(), self.status.branches, self.explorer.signs());
-            self.tally.note_signs(SignCount { seconds, branches, signs: signs as u64 });
-        }
-        is_state
-    }
-
-    /// Takes in which of its clusters run, a few times a second. It gives those that are to be cut off, and why.
-    pub fn watch(&mut self, elapsed: Duration, running: &[Running]) -> Vec<(ClusterId, String)> {
-        let purposes = running.iter().filter_map(|run| Some((*run, self.under_way.get(&run.job)?.purpose)));
-        let is_branch = |run: Running, purpose| !run.is_trunk && matches!(purpose, Purpose::Explore { .. });
-        let passed = self.watch.look(elapsed, purposes.clone().map(|(run, purpose)| (run, is_branch(run, purpose))));
-        let time = &mut self.tally.coverage.core_seconds;
-        let mut needless = Vec::new();
-        for (run, purpose) in purposes {
-            if let Purpose::Shrink { finding, ticket } = purpose
-                && self.found[finding].shrinker.is_past(ticket)
-                && self.watch.cut_off(run.cluster)
-            {
-                needless.push((run.cluster, "another try has failed first".to_owned()));
-            }
-            *match purpose {
-                Purpose::Shrink { .. } | Purpose::Confirm => &mut time.shrinking,
-                _ if run.is_trunk => &mut time.prefixes,
-                _ => &mut time.branches,
-            } += passed.as_secs_f64();
-        }
-        let leeway = match self.is_looking(elapsed) {
-            true => Leeway::SomeSlow,
-            false if elapsed < self.deadline() => Leeway::NoSlow,
-            false => Leeway::None,
-        };
-        let why = |age: Duration| {
-            format!("it had not ended after {} of real time", format_duration(age.as_secs() * 1_000_000_000))
-        };
-        self.watch.overdue(leeway).into_iter().map(|(cluster, age)| (cluster, why(age))).chain(needless).collect()
-    }
-
-    fn add_failure(&mut self, failed: Failed, elapsed: Duration) -> bool {
-        let Failed { run, failure, .. } = &failed;
-        if let Some(found) = self.found.iter_mut().find(|found| failure::alike(&found.finding.failure, failure)) {
-            found.finding.count += 1;
-            return found.shrinker.offer(&self.base, failed);
-        }
-        if self.found.len() >= if self.settings.goal == Goal::All { MAX_FINDINGS } else { 1 } {
-            self.status.other_failures += 1;
-            return false;
-        }
-        let (found_after_seconds, found_after_branches) = (elapsed.as_secs_f64(), self.status.branches);
-        let finding = Finding { found_after_seconds, found_after_branches, ..run.finding(failure.clone()) };
-        self.found.push(Found { finding, shrinker: Shrinker::new(&self.base, failed) });
-        true
-    }
-
     /// The runs whose results it has asked to keep.
     pub fn kept(&self) -> impl Iterator<Item = ClusterId> {
         self.kept.iter().copied()
@@ -371,51 +218,6 @@ impl Search {
         self.overruns.iter_mut().for_each(|overrun| overrun.job = None);
         self.retry.iter_mut().for_each(Retry::restart);
         self.tally.outcomes.dropped += self.watch.restart();
-    }
-
-    fn is_looking(&self, elapsed: Duration) -> bool {
-        let hopeless = self.status.branches == self.tally.outcomes.lost && self.status.lost_runs >= HOPELESS_AFTER;
-        let wanted = match self.settings.goal {
-            Goal::All => true,
-            Goal::First => self.found.is_empty(),
-            Goal::Retry => return self.retry.as_ref().is_some_and(|retry| !retry.is_done()) && elapsed < self.time(),
-            Goal::Shrink => {
-                let tries = if self.base.follow.is_some() { 1 } else { FIRST_TRIES };
-                self.found.is_empty() && self.status.branches < tries
-            }
-        };
-        wanted && !hopeless && elapsed < self.time()
-    }
-
-    fn time(&self) -> Duration {
-        Duration::from_nanos(self.settings.for_ns)
-    }
-
-    /// When shrinking stops, and the last branches are cut off.
-    fn deadline(&self) -> Duration {
-        match self.settings.goal {
-            Goal::All | Goal::First => self.time() + self.time().max(LEAST_OVERTIME),
-            Goal::Shrink | Goal::Retry => self.time(),
-        }
-    }
-
-    /// Whether a branch could still change what it concludes.
-    fn wants_verdicts(&self) -> bool {
-        self.settings.goal == Goal::All || self.found.is_empty()
-    }
-
-    /// Whether it wants no more runs to begin.
-    pub fn is_done(&self, elapsed: Duration) -> bool {
-        let shrinking = self.found.iter().any(|found| !found.shrinker.is_done());
-        let runs_again = self.due_overrun().is_some() || self.overruns.iter().any(|overrun| overrun.job.is_some());
-        !self.is_looking(elapsed) && (!(shrinking || runs_again) || elapsed >= self.deadline())
-    }
-
-    /// Whether a run of this job that has begun must be heard of, even once the search is done. Those that are still
-    /// running then are the likeliest to hang.
-    pub fn awaits(&self, elapsed: Duration, job: u32) -> bool {
-        let explores = self.under_way.get(&job).is_some_and(|job| matches!(job.purpose, Purpose::Explore { .. }));
-        explores && self.wants_verdicts() && elapsed < self.deadline() + GRACE
     }
 
     pub fn status(&self, elapsed: Duration) -> SearchStatus {

@@ -68,7 +68,7 @@ pub struct Retry {
     /// How many runs the old programs get, and how many the new [default: 30, or up to 300 until it can tell]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     runs: Option<u32>,
-    /// The most real time to take. It then goes by the runs so far
+    /// The most real time to take
     #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::parse_duration)]
     for_ns: u64,
     /// Write the new programs' failures to folders in here

@@ -183,7 +183,7 @@ fn rate(when: &str, of: &Rate) -> String {
 }
 
 fn conclusion(Retried { before, after, chance, conclusion, .. }: &Retried) -> String {
-    let why = |of: &Rate| of.no_verdict_reason.clone().unwrap_or_default();
+    let why = |of: &Rate| of.no_verdict_reason.clone().unwrap_or_else(|| "time was up; raise --for".to_owned());
     match conclusion {
         Conclusion::Fixed => format!("it no longer fails that way; the chance that this is luck is {chance:.1e}"),
         Conclusion::StillFails => "it still fails that way".to_owned(),

@@ -101,8 +101,12 @@ pub async fn add_trunk(leader: &Arc<Leader>) -> ClusterId {
 }
 
 async fn add_first_job(leader: &Arc<Leader>, search: Option<SearchSettings>) -> ClusterId {
+    add_job_of(leader, episode(), search).await
+}
+
+async fn add_job_of(leader: &Arc<Leader>, episode: Episode, search: Option<SearchSettings>) -> ClusterId {
     let submission = Submission {
-        episodes: vec![episode()],
+        episodes: vec![episode],
         repeat: 1,
         jobs: None,
         fresh: false,
@@ -178,6 +182,24 @@ async fn a_search_whose_time_is_up_waits_for_a_failure_that_is_being_stored() {
         Searches::of(leader).save(BATCH).await.unwrap();
         assert_eq!(Searches::of(leader).status(BATCH).await.unwrap().findings.len(), 1);
         assert!(leader.farm().batches[BATCH].queue.is_none());
+    };
+    Stores::new().term(usize::MAX, work).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_search_whose_time_is_up_tries_again_a_run_that_failed_by_itself() {
+    let work = async |leader: &Arc<Leader>| {
+        let time = Duration::from_secs(2);
+        let mut episode = episode();
+        episode.members.push(lockstep_episode::Member::new("server", ["true"]));
+        let id =
+            add_job_of(leader, episode, Some(SearchSettings { goal: Goal::All, for_ns: time.as_nanos() as u64 })).await;
+        tokio::time::sleep(time).await;
+        let record =
+            Record { outcome: Some(Outcome::ClusterFailed), reason: Some("it died".into()), ..Record::default() };
+        leader.part_changed(&mut leader.farm(), HOST, id, PartState::Ended(Box::new(record)));
+        Searches::of(leader).save(BATCH).await.unwrap();
+        assert!(leader.farm().batches[BATCH].running_queue().is_some());
     };
     Stores::new().term(usize::MAX, work).await.unwrap();
 }

@@ -192,6 +192,9 @@ impl Retry {
             Conclusion::NoVerdict
         } else if chance > SIGNIFICANCE + ROUNDING {
             Conclusion::TooSeldom
+        } else if self.trials.keys().any(|number| number % 2 == 1) {
+            // Those that are left when time is up may be the ones that hang.
+            Conclusion::NoVerdict
         } else {
             Conclusion::Fixed
         };

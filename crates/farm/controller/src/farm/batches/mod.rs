@@ -123,7 +123,7 @@ impl Batch {
 
     /// Its queue, if more is to be started from it.
     pub fn running_queue(&self) -> Option<&Queue> {
-        self.queue.as_ref().filter(|queue| self.record.state == BatchState::Running && !queue.source.is_done())
+        self.queue.as_ref().filter(|queue| self.record.state == BatchState::Running && !queue.is_done())
     }
 
     pub fn queued(&self) -> u64 {

@@ -121,6 +121,12 @@ impl Queue {
         Self { source, jobs, since, open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns }
     }
 
+    /// Whether nothing more is to start. A run that its source awaits gets all its attempts, or its failure would go unheard.
+    pub fn is_done(&self) -> bool {
+        let is_owed = |(slot, losses): (&Slot, &Vec<Loss>)| own_failures(losses) > 0 && self.source.awaits(*slot);
+        self.source.is_done() && !self.losses.iter().any(is_owed)
+    }
+
     pub fn may_have_work(&self) -> bool {
         !self.waiting.is_empty() || self.source.left() != Some(0)
     }

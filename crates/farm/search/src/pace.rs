@@ -1,0 +1,93 @@
+//! What a search does as real time passes: when it stops looking, what it cuts off, and when it is over.
+
+use crate::{Purpose, Running, Search, watch::Leeway};
+use lockstep_api::{ClusterId, Goal};
+use lockstep_episode::units::format_duration;
+use std::time::Duration;
+
+/// However short the search, shrinking may go on for this long after it.
+const LEAST_OVERTIME: Duration = Duration::from_secs(60);
+/// A run that is cut off when that is over has this long to say so.
+const GRACE: Duration = Duration::from_secs(10);
+/// An episode that is to be shrunk, and has no recording, may take this many runs to fail again.
+const FIRST_TRIES: u64 = 20;
+/// If the farm loses this many runs before it finishes any, the episode cannot be run.
+const HOPELESS_AFTER: u64 = 16;
+
+impl Search {
+    /// Takes in which of its clusters run, a few times a second. It gives those that are to be cut off, and why.
+    pub fn watch(&mut self, elapsed: Duration, running: &[Running]) -> Vec<(ClusterId, String)> {
+        let purposes = running.iter().filter_map(|run| Some((*run, self.under_way.get(&run.job)?.purpose)));
+        let is_branch = |run: Running, purpose| !run.is_trunk && matches!(purpose, Purpose::Explore { .. });
+        let passed = self.watch.look(elapsed, purposes.clone().map(|(run, purpose)| (run, is_branch(run, purpose))));
+        let time = &mut self.tally.coverage.core_seconds;
+        let mut needless = Vec::new();
+        for (run, purpose) in purposes {
+            if let Purpose::Shrink { finding, ticket } = purpose
+                && self.found[finding].shrinker.is_past(ticket)
+                && self.watch.cut_off(run.cluster)
+            {
+                needless.push((run.cluster, "another try has failed first".to_owned()));
+            }
+            *match purpose {
+                Purpose::Shrink { .. } | Purpose::Confirm => &mut time.shrinking,
+                _ if run.is_trunk => &mut time.prefixes,
+                _ => &mut time.branches,
+            } += passed.as_secs_f64();
+        }
+        let leeway = match self.is_looking(elapsed) {
+            true => Leeway::SomeSlow,
+            false if elapsed < self.deadline() => Leeway::NoSlow,
+            false => Leeway::None,
+        };
+        let why = |age: Duration| {
+            format!("it had not ended after {} of real time", format_duration(age.as_secs() * 1_000_000_000))
+        };
+        self.watch.overdue(leeway).into_iter().map(|(cluster, age)| (cluster, why(age))).chain(needless).collect()
+    }
+
+    pub(crate) fn is_looking(&self, elapsed: Duration) -> bool {
+        let hopeless = self.status.branches == self.tally.outcomes.lost && self.status.lost_runs >= HOPELESS_AFTER;
+        let wanted = match self.settings.goal {
+            Goal::All => true,
+            Goal::First => self.found.is_empty(),
+            Goal::Retry => return self.retry.as_ref().is_some_and(|retry| !retry.is_done()) && elapsed < self.time(),
+            Goal::Shrink => {
+                let tries = if self.base.follow.is_some() { 1 } else { FIRST_TRIES };
+                self.found.is_empty() && self.status.branches < tries
+            }
+        };
+        wanted && !hopeless && elapsed < self.time()
+    }
+
+    fn time(&self) -> Duration {
+        Duration::from_nanos(self.settings.for_ns)
+    }
+
+    /// When shrinking stops, and the last branches are cut off.
+    fn deadline(&self) -> Duration {
+        match self.settings.goal {
+            Goal::All | Goal::First => self.time() + self.time().max(LEAST_OVERTIME),
+            Goal::Shrink | Goal::Retry => self.time(),
+        }
+    }
+
+    /// Whether a branch could still change what it concludes.
+    pub(crate) fn wants_verdicts(&self) -> bool {
+        self.settings.goal == Goal::All || self.found.is_empty()
+    }
+
+    /// Whether it wants no more runs to begin.
+    pub fn is_done(&self, elapsed: Duration) -> bool {
+        let shrinking = self.found.iter().any(|found| !found.shrinker.is_done());
+        let runs_again = self.due_overrun().is_some() || self.overruns.iter().any(|overrun| overrun.job.is_some());
+        !self.is_looking(elapsed) && (!(shrinking || runs_again) || elapsed >= self.deadline())
+    }
+
+    /// Whether a run of this job that has begun must be heard of, even once the search is done. Those that are still
+    /// running then are the likeliest to hang.
+    pub fn awaits(&self, elapsed: Duration, job: u32) -> bool {
+        let explores = self.under_way.get(&job).is_some_and(|job| matches!(job.purpose, Purpose::Explore { .. }));
+        explores && self.wants_verdicts() && elapsed < self.deadline() + GRACE
+    }
+}
