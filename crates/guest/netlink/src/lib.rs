@@ -60,6 +60,8 @@ pub struct Message {
 pub enum Answer {
     /// An acknowledgement follows these, if one was asked for.
     Messages(Vec<Message>),
+    /// The same, but each is marked as a part of a list. Programs then read on to the acknowledgement.
+    Parts(Vec<Message>),
     /// A list, whose end is marked.
     Dump(Vec<Message>),
 }
@@ -117,8 +119,9 @@ impl Request<'_> {
                 }
                 datagrams.into_iter().chain([reply.message(NLMSG_DONE, NLM_F_MULTI, &[0; 4])]).collect()
             }
-            Ok(Answer::Messages(answers)) => {
-                let answers = answers.iter().map(|answer| reply.message(answer.kind, 0, &answer.body));
+            Ok(ref kind @ (Answer::Messages(ref answers) | Answer::Parts(ref answers))) => {
+                let flags = if let Answer::Parts(_) = kind { NLM_F_MULTI } else { 0 };
+                let answers = answers.iter().map(|answer| reply.message(answer.kind, flags, &answer.body));
                 answers.chain(self.has(NLM_F_ACK).then(|| status(0))).collect()
             }
         }

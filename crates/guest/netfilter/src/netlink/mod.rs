@@ -83,7 +83,11 @@ impl<'a> Asked<'a> {
     }
 
     fn answer(&self, messages: Vec<Message>) -> Answer {
-        if self.is_dump() { Answer::Dump(messages) } else { Answer::Messages(messages) }
+        match self.request.kind() >> 8 {
+            _ if self.is_dump() => Answer::Dump(messages),
+            NFTABLES => Answer::Messages(messages),
+            _ => Answer::Parts(messages),
+        }
     }
 }
 
