@@ -1,5 +1,7 @@
 # Networks inside a member
 
+Partly replaced by [netfilter](netfilter.md): a packet now goes hop by hop, and an address on `eth0` can move.
+
 ## The problem
 
 A member had one stack, and a route was arithmetic: an address gave a member's index. Pods need a stack each, links between them, and routes that

@@ -7,18 +7,18 @@ import pytest
 
 from lockstep import Cluster
 
-SHOP = Path(__file__).parent / "shop.yaml"
+SHOP = Path(__file__).parent / "chart/templates/shop.yaml"
 Kubectl = Callable[..., str]
 
 # The nodes are ready well before this.
-pytestmark = pytest.mark.episode("cluster.toml", until=40)
+pytestmark = pytest.mark.episode("cluster.toml", until=60)
 
 
-def test_a_pod_can_be_read_and_entered(cluster: Cluster, kubectl: Kubectl) -> None:
+def test_a_pod_can_be_read_and_entered_and_reaches_a_service(cluster: Cluster, kubectl: Kubectl) -> None:
     kubectl("apply", "--filename", SHOP)
     cluster.advance(15)
     assert kubectl("logs", "deployment/shop") == "listening\n"
-    assert kubectl("exec", "deployment/shop", "--", "wget", "-qO-", "localhost:8080") == "open\n"
+    assert kubectl("exec", "deployment/shop", "--", "wget", "-qO-", "shop") == "open\n"
 
 
 def test_pods_on_every_node_reach_each_other(cluster: Cluster, kubectl: Kubectl) -> None:
@@ -33,7 +33,8 @@ def test_pods_on_every_node_reach_each_other(cluster: Cluster, kubectl: Kubectl)
 def test_a_pod_comes_back_with_its_node(cluster: Cluster, kubectl: Kubectl) -> None:
     assert kubectl("get", "pods", "--output=name") == ""
     kubectl("apply", "--filename", SHOP)
-    cluster.advance(15)
+    kubectl("scale", "deployment/shop", "--replicas=1")
+    cluster.advance(45)
     cluster.restart(kubectl("get", "pods", "--output=jsonpath={..nodeName}"))
     cluster.advance(45)
     assert kubectl("get", "pods", "--no-headers").split()[1:4] == ["1/1", "Running", "1"]

@@ -1,29 +1,31 @@
 """Runs the pods of pods.yaml on real nodes, and checks through the API that Kubernetes' timers keep their times.
 
-At 120 s node2 loses power, or in the branch `partition` its network.
+It checks Services too. At 150 s node2 loses power, or in the branch `partition` its network.
 """
 
 import itertools
+import socket
 import subprocess
 import sys
+import time
 import urllib.request
 from typing import Any
 
-from kube import PODS, call, sleep_until, wait_for_api
+from kube import PODS, call, sleep_until
 from steps import expect, wait_for_nodes
 
 from lockstep_guest import branch, fault, say
 
-FAULT_AT_SECONDS = 120
-EPISODE_SECONDS = 720
+FAULT_AT_SECONDS = 150
+# From when the pods are made, until the crashing one has waited out its longest back-off.
+PODS_SECONDS = 700
 BACKOFF_SECONDS = [10, 20, 40, 80, 160, 300]
 # The kubelet looks at a failing pod every 10 to 15 s, and takes up to 3 s to see an exit and start a container.
 BACKOFF_SLACK_SECONDS = 18
 
 
 def kubectl(*words: str) -> str:
-    command = ["kubectl", "--kubeconfig", "/app/kubeconfig.yaml", *words]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(["kubectl", *words], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def check(what: str, holds: bool) -> None:
@@ -49,17 +51,46 @@ def serving() -> Any:
     return None
 
 
+def fetch(*urls: str, ignoring: str | None = None) -> str:
+    """What a pod on node1 gets from some URLs, with any errors. That is nothing if it includes `ignoring`."""
+    script = 'for url; do timeout 5 wget -qO- "$url" 2>&1 || echo failed; done'
+    answers = kubectl("exec", "neighbour", "--", "sh", "-c", script, "sh", *urls)
+    return "" if ignoring and ignoring in answers else answers
+
+
+def backends() -> set[str]:
+    """The nodes whose pods answer for the Service `everywhere`."""
+    return set(fetch(*["everywhere"] * 40).splitlines())
+
+
+def echoes(connection: socket.socket) -> bool:
+    connection.sendall(b"hello")
+    return connection.recv(5) == b"hello"
+
+
+def check_services() -> socket.socket:
+    """Gives a connection through a node port of node1 to a pod on node0."""
+    client = call("GET", f"{PODS}/neighbour")["status"]["podIP"]
+    check("a Service keeps the client's address", client in fetch("web/cgi-bin/client"))
+    check("a Service spreads its clients", backends() == {"node0", "node1", "node2"})
+    check("a host port leads to its pod", echoes(socket.create_connection(("node0", 7007), timeout=10)))
+    held = socket.create_connection(("node1", 30007), timeout=10)
+    check("a node port leads to another node", echoes(held))
+    return held
+
+
 def check_answers(pod: Any) -> None:
-    """Asks a pod of `web` which node it is on: from here, and from a pod on node1."""
+    """Asks a pod of `web` which node it is on: from here, and from a pod on node1 through its Service."""
     url, node = f"http://{pod['status']['podIP']}:8080/", pod["spec"]["nodeName"]
     with urllib.request.urlopen(url, timeout=10) as reply:
-        answers = {reply.read().decode(), kubectl("exec", "neighbour", "--", "wget", "-qO-", url)}
+        answers = {
+            reply.read().decode(),
+            expect("its Service answers", (0, 10), lambda: fetch("web", ignoring="refused")),
+        }
     check(f"web answers from {node}, at {url}", answers == {f"{node}\n"})
 
 
 def start_pods() -> None:
-    wait_for_nodes(3)
-    expect("pods are admitted", (0, 30), lambda: call("GET", "/api/v1/namespaces/default/serviceaccounts")["items"])
     kubectl("create", "--validate=false", "--filename", "/app/pods.yaml")
     web = expect("web is ready", (0, 20), serving)
     check("web is on node2", web["spec"]["nodeName"] == "node2")
@@ -80,12 +111,17 @@ def lose_and_regain_node2() -> None:
     lost = serving()["metadata"]["name"]
     is_partition = branch() == "partition"
     if is_partition:
-        fault(partition=[["node2"], ["node0", "node1", "api", "driver"]])
+        fault(partition=[["node2"], ["node0", "node1", "control", "driver"]])
     else:
         fault(kill="node2")
     # 50 s from its last renewal, which was up to 10 s before the fault. The controller looks every 5 s.
     expect("node2 is NotReady", (40, 60), lambda: not is_ready())
-    expect("its pod is evicted", (298, 308), lambda: "deletionTimestamp" in call("GET", f"{PODS}/{lost}")["metadata"])
+    noticed = time.monotonic()
+    time.sleep(5)
+    check("a Service moves on to the other nodes", backends() == {"node0", "node1"})
+    check("a Service with no endpoint refuses", "Connection refused" in fetch("web"))
+    sleep_until(noticed + 290)
+    expect("its pod is evicted", (8, 18), lambda: "deletionTimestamp" in call("GET", f"{PODS}/{lost}")["metadata"])
     replacement = expect("a replacement is ready", (0, 20), serving)
     check("it is on another node", replacement["spec"]["nodeName"] != "node2")
     check_answers(replacement)
@@ -117,14 +153,17 @@ def check_the_other_pods() -> None:
 
 
 def main() -> None:
-    subprocess.run(["sh", "/app/routes.sh"], check=True)
-    wait_for_api()
+    wait_for_nodes(3)
+    expect("pods are admitted", (0, 30), lambda: call("GET", "/api/v1/namespaces/default/serviceaccounts")["items"])
+    began = time.monotonic()
     start_pods()
+    held = check_services()
     sleep_until(FAULT_AT_SECONDS)
     lose_and_regain_node2()
-    sleep_until(EPISODE_SECONDS)
+    sleep_until(began + PODS_SECONDS)
     check_the_other_pods()
-    say(f"PASS at {EPISODE_SECONDS} s")
+    check("a connection from before the fork is still translated", echoes(held))
+    say("PASS")
 
 
 main()

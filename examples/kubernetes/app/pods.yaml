@@ -1,4 +1,4 @@
-# The pods that pods.py watches. All but `web` stay on node0 and node1, which meet no fault.
+# The pods that pods.py watches. All but `web` and `everywhere` stay on node0 and node1, which meet no fault.
 apiVersion: v1
 kind: List
 items:
@@ -86,5 +86,46 @@ items:
             - name: main
               image: busybox:local
               env: [{ name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }]
-              command: [sh, -c, "echo $NODE > /tmp/index.html; exec httpd -f -p 8080 -h /tmp"]
+              command:
+                - sh
+                - -c
+                - |
+                  cd /tmp; echo $NODE > index.html; mkdir cgi-bin
+                  printf '#!/bin/sh\necho; echo $REMOTE_ADDR' > cgi-bin/client; chmod +x cgi-bin/client
+                  exec httpd -f -p 8080
               readinessProbe: { httpGet: { port: 8080 } }
+  - apiVersion: v1
+    kind: Service
+    metadata: { name: web }
+    spec: { selector: { app: web }, ports: [{ port: 80, targetPort: 8080 }] }
+  - apiVersion: apps/v1
+    kind: DaemonSet
+    metadata: { name: everywhere }
+    spec:
+      selector: { matchLabels: { app: everywhere } }
+      template:
+        metadata: { labels: { app: everywhere } }
+        spec:
+          containers:
+            - name: main
+              image: busybox:local
+              env: [{ name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }]
+              command: [sh, -c, "echo $NODE > /tmp/index.html; exec httpd -f -h /tmp"]
+  - apiVersion: v1
+    kind: Service
+    metadata: { name: everywhere }
+    spec: { selector: { app: everywhere }, ports: [{ port: 80 }] }
+  - apiVersion: v1
+    kind: Pod
+    metadata: { name: echo, labels: { app: echo } }
+    spec:
+      nodeName: node0
+      containers:
+        - name: main
+          image: busybox:local
+          command: [nc, -ll, -p, "7", -e, cat]
+          ports: [{ containerPort: 7, hostPort: 7007 }]
+  - apiVersion: v1
+    kind: Service
+    metadata: { name: echo }
+    spec: { type: NodePort, selector: { app: echo }, ports: [{ port: 7, nodePort: 30007 }] }

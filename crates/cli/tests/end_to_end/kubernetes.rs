@@ -44,18 +44,18 @@ fn the_other_controller_manager_takes_over_on_four_hosts() {
 }
 
 #[test]
-fn real_nodes_keep_their_timers_in_two_branches_and_in_a_replay() {
+fn a_kubeadm_cluster_keeps_its_timers_and_services_in_two_branches_and_in_a_replay() {
     let scratch = Scratch::new();
     scratch.lockstep(&["run", repository("examples/kubernetes/pods.toml").to_str().unwrap(), "--out", "out"]).exits(0);
     for episode in ["kubernetes-pods.power-loss", "kubernetes-pods.partition"] {
         let output = scratch.stdout(episode, "driver");
-        assert!(output.ends_with("PASS at 720 s\n"), "{output}");
+        assert!(output.ends_with("PASS\n"), "{output}");
         // The pods would run even if the kubelet could not measure them.
         let log = scratch.read(&format!("out/{episode}/node0.stderr"));
         assert!(log.contains("Started kubelet") && !log.contains("failed to construct signal"), "{log}");
     }
     scratch.lockstep(&["replay", "out/kubernetes-pods.power-loss", "--out", "again"]).exits(0);
-    for log in ["driver.stdout", "api.stderr", "node2.stderr"] {
+    for log in ["driver.stdout", "control.stderr", "node2.stderr"] {
         let [first, second] =
             ["out", "again"].map(|run| scratch.read(&format!("{run}/kubernetes-pods.power-loss/{log}")));
         assert!(first == second, "{log} differs");
