@@ -19,6 +19,7 @@ macro_rules! checks {
 
 checks! {
     recurring_jobs
+    jobs_among_many_readings
     a_lone_job_before_a_write
     cpu_time_of_a_server_that_mostly_waits
     cpu_time_of_two_that_take_turns

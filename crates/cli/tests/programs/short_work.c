@@ -30,6 +30,10 @@ static void recurring_jobs(void) {
     for (long us = 200; us < 2000; us *= 3) NEAR(MEDIAN(51, sleep_ms(5), compute_us(us)), us * 1000);
 }
 
+static void jobs_among_many_readings(void) {
+    NEAR(MEDIAN(201, TIMES(100) (compute_us(1), NOW), compute_us(150)), 150000);
+}
+
 static void a_lone_job_before_a_write(void) {
     int sink = OK(open("/dev/null", O_WRONLY));
     NEAR(MEDIAN(9, TIMES(1000) sleep_ms(1), compute_us(500), OK(write(sink, "", 1))), MS / 2);
@@ -113,6 +117,7 @@ int main(int count, char **arguments) {
     steps_per_ms = steps_per_ms * MS / MEDIAN(1, , compute_us(1000));
 #define OFFER(check) if (!strcmp(arguments[1], #check)) return check(), 0
     OFFER(recurring_jobs);
+    OFFER(jobs_among_many_readings);
     OFFER(a_lone_job_before_a_write);
     OFFER(cpu_time_of_a_server_that_mostly_waits);
     OFFER(cpu_time_of_two_that_take_turns);

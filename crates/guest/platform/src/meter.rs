@@ -92,6 +92,12 @@ pub fn leave_out(own_ns: u64) {
     USED_NS.update(|total| total.saturating_sub(own_ns));
 }
 
+/// The host's time when the present lap began.
+#[inline]
+pub fn lap_began_ns() -> u64 {
+    LAP_BEGAN_NS.get()
+}
+
 /// What the laps since the last call have used.
 #[inline]
 pub fn take_used_ns() -> u64 {

@@ -19,6 +19,8 @@ use lockstep_platform::meter;
 
 /// No host gives a process new pages faster than this.
 const MOST_BYTES_PER_NS: u64 = 16;
+/// The host's tick ends a lap before it has had this much CPU time, so the clock need not be read to know that.
+const LONGEST_LAP_NS: u64 = 25_000_000;
 /// Linux's delay for each batch of pages that is taken above `memory.high`.
 const BATCH_BYTES: u64 = 64 * PAGE as u64;
 const MAX_DELAY_NS: u128 = 2_000_000_000;
@@ -185,7 +187,9 @@ impl Cgroup {
 
     /// Measures what is `used`, if that may be too much. Gives the id of the process to kill if it is.
     fn look(self: &Rc<Self>, host_ns: &HostTime, used: &mut Option<u64>) -> Option<u64> {
-        if used.is_none() && **host_ns < self.memory.safe_until_host_ns.get() {
+        let safe_until_ns = self.memory.safe_until_host_ns.get();
+        let is_far_off = meter::lap_began_ns() + LONGEST_LAP_NS < safe_until_ns;
+        if used.is_none() && (is_far_off || **host_ns < safe_until_ns) {
             return None;
         }
         meter::lap();

@@ -180,10 +180,12 @@ pub(super) fn note_resumed(task: &Rc<Task>) {
     if !is_measuring() {
         return;
     }
-    if !core::ptr::eq(tab.last.borrow().as_ptr(), Rc::as_ptr(task)) {
-        let last = tab.last.replace(Rc::downgrade(task));
-        if let Some(last) = waker.and_then(|_| last.upgrade()).filter(|last| last.wants_cpu()) {
-            set_aside(tab, &last);
+    let is_other = !core::ptr::eq(tab.last.borrow().as_ptr(), Rc::as_ptr(task));
+    let last = is_other.then(|| tab.last.replace(Rc::downgrade(task)));
+    if let Some(waker) = waker {
+        match last.and_then(|last| last.upgrade()).filter(|last| last.wants_cpu()) {
+            Some(last) => set_aside(tab, &last),
+            None => tab.sampler.note_woken(waker),
         }
     }
     let idle_ns = BOOKS.idle_ns.get();

@@ -31,8 +31,9 @@ pub(super) enum State {
 }
 
 /// What has woken a thread, if that was no other thread.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Waker {
+    #[default]
     Timer,
     Message,
 }
