@@ -47,6 +47,9 @@ pub const CHANNEL_WINDOW_BYTES: u32 = 256 * 1024;
 /// The most host processes that one member has at once.
 pub const MAX_PROCESSES: usize = 1024;
 
+/// No host gives a process new pages faster than this.
+pub const MOST_BYTES_PER_NS: u64 = 16;
+
 /// The request of `arch_prctl` that says whether `cpuid` runs or traps.
 pub const ARCH_SET_CPUID: i32 = 0x1012;
 

@@ -15,10 +15,9 @@ use crate::{
 };
 use core::cell::{LazyCell, OnceCell};
 use linux_raw_sys::general::SIGKILL;
+use lockstep_device::layout::MOST_BYTES_PER_NS;
 use lockstep_platform::meter;
 
-/// No host gives a process new pages faster than this.
-const MOST_BYTES_PER_NS: u64 = 16;
 /// The host's tick ends a lap before it has had this much CPU time, so the clock need not be read to know that.
 const LONGEST_LAP_NS: u64 = 25_000_000;
 /// Linux's delay for each batch of pages that is taken above `memory.high`.

@@ -5,13 +5,14 @@ use super::{
     world::{Ending, StopReason},
 };
 use crate::cores::{self, CoreClaim};
-use lockstep_device::NEVER;
+use lockstep_device::{NEVER, layout::MOST_BYTES_PER_NS};
 use lockstep_episode::units::{format_duration, format_size};
-use std::{io, sync::atomic::Ordering};
+use std::{io, ops::RangeInclusive, sync::atomic::Ordering};
 
 const PERIOD_NS: u64 = 100_000_000;
-/// A member's memory is measured whenever it has run this long, which bounds how far it can get past its cap.
-const MEASURE_AFTER_NS: u64 = 10_000_000;
+/// A member's memory is measured when it has run for long enough to reach its cap, within these limits. The first bounds
+/// how far it can get past the cap, and the second how old the host's figures are.
+const MEASURE_AFTER_NS: RangeInclusive<u64> = 10_000_000..=200_000_000;
 /// One member is also measured this often, since a guest that has taken over its kernel need not wait for a turn.
 const SPOT_CHECK_NS: u64 = 1_000_000_000;
 /// One large read can take an honest member far past its caps. This is how long its kernel has to kill the reader.
@@ -48,6 +49,8 @@ pub(super) struct MemoryUse {
     pub buffered_bytes: u64,
     /// Real time that the member has run since then.
     unmeasured_ns: u64,
+    /// How far it then was from its caps.
+    spare_bytes: u64,
     /// Every measurement since then has found it far past its caps.
     overrun_since_real_ns: Option<u64>,
 }
@@ -126,6 +129,12 @@ impl PartRunner {
     pub(super) fn set_running(&mut self, running: bool) -> io::Result<()> {
         self.record.wall_ns += self.upkeep.running_ns();
         self.upkeep.running_since_real_ns = running.then(real_ns);
+        // Forks and kept trunks go by these figures. Whatever is amiss is found again at the member's next turn.
+        for slot in 0..self.slots.len() {
+            if !running && self.slots[slot].memory.unmeasured_ns >= *MEASURE_AFTER_NS.start() {
+                let _ = self.is_over_memory_cap(slot);
+            }
+        }
         self.update_gauges();
         if running && self.upkeep.claim.is_none() {
             self.upkeep.claim = Some(CoreClaim::take(&self.host.0.cores));
@@ -151,9 +160,11 @@ impl PartRunner {
 
     /// A member has run for `took_ns` of real time.
     pub(super) fn after_turn(&mut self, slot: usize, took_ns: u64) -> Flow {
-        self.slots[slot].memory.unmeasured_ns += took_ns;
-        if self.slots[slot].memory.unmeasured_ns >= MEASURE_AFTER_NS {
-            self.slots[slot].memory.unmeasured_ns = 0;
+        let memory = &mut self.slots[slot].memory;
+        memory.unmeasured_ns += took_ns;
+        let safe_ns = memory.spare_bytes.saturating_sub(memory.buffered_bytes) / MOST_BYTES_PER_NS;
+        if memory.unmeasured_ns >= safe_ns.clamp(*MEASURE_AFTER_NS.start(), *MEASURE_AFTER_NS.end()) {
+            memory.unmeasured_ns = 0;
             if self.is_over_memory_cap(slot)? {
                 self.note_out_of_memory(slot);
             }
@@ -175,6 +186,8 @@ impl PartRunner {
         // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
         // So do the bytes that unflushed writes replaced, which take up to a fifth of `memory` more.
         let whole_cap_bytes = spec.memory_bytes + spec.memory_bytes / 5 + spec.disk_bytes + KERNEL_ALLOWANCE_BYTES;
+        memory.spare_bytes =
+            spec.memory_bytes.saturating_sub(private_bytes).min(whole_cap_bytes.saturating_sub(memory.bytes));
         let is_far_past = memory.bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES;
         let since_ns = memory.overrun_since_real_ns.filter(|_| is_far_past);
         memory.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
