@@ -1,6 +1,17 @@
 //! Builds the guest kernel with a second Cargo, since it needs its own profile and features.
 
-use std::{env, fs, path::PathBuf, process::Command};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+/// Naming it keeps the kernel's flags from build scripts.
+const TARGET: &str = "x86_64-unknown-linux-gnu";
+/// `benches/train.py` sets it, for a kernel that counts how often each branch is taken.
+const COUNTS: &str = "LOCKSTEP_COUNT_BRANCHES";
+/// Profiling values would need LLVM's runtime, which link.ld leaves out.
+const NO_VALUES: &str = "-Cllvm-args=-disable-vp";
 
 fn main() {
     let here = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").expect("Cargo sets it"));
@@ -15,6 +26,7 @@ fn main() {
 
     for source in [
         "src",
+        "kernel.profdata",
         "../bpf",
         "../device",
         "../elf",
@@ -32,7 +44,7 @@ fn main() {
     println!("cargo::rerun-if-changed=../../../python/src/lockstep_guest.py");
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
     let target = out.ancestors().nth(4).expect("OUT_DIR is inside the target folder").join("kernel");
-    let profile = if env::var("PROFILE").as_deref() == Ok("release") { "guest" } else { "guest-dev" };
+    let (profile, flags) = profile_and_flags(&here);
     let status = Command::new(env::var_os("CARGO").expect("Cargo sets it"))
         .args([
             "build",
@@ -41,15 +53,31 @@ fn main() {
             "--features=link",
             "--profile",
             profile,
+            "--target",
+            TARGET,
         ])
         .arg("--target-dir")
         .arg(&target)
-        // Flags such as `target-cpu=native` would let the kernel use registers that it does not save.
-        .env("CARGO_ENCODED_RUSTFLAGS", "")
+        // A user's flags, such as `target-cpu=native`, would let the kernel use registers that it does not save.
+        .env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"))
         .env_remove("RUSTC_WORKSPACE_WRAPPER")
-        .env_remove("CARGO_BUILD_TARGET")
         .status()
         .expect("Cargo can be run");
     assert!(status.success(), "the guest kernel did not build");
-    fs::copy(target.join(profile).join("lockstep-guest"), out.join("kernel")).expect("the image can be copied");
+    let image = target.join(TARGET).join(profile).join("lockstep-guest");
+    fs::copy(image, out.join("kernel")).expect("the image can be copied");
+}
+
+fn profile_and_flags(here: &Path) -> (&'static str, Vec<String>) {
+    println!("cargo::rerun-if-env-changed={COUNTS}");
+    if env::var_os(COUNTS).is_some() {
+        ("guest", vec!["-Cprofile-generate".into(), NO_VALUES.into()])
+    } else if env::var("PROFILE").as_deref() == Ok("release") {
+        // A function that has changed since the counts were taken is optimized without them. So is every function if
+        // another compiler took them.
+        let counts = format!("-Cprofile-use={}", here.join("kernel.profdata").display());
+        ("guest", vec![counts, NO_VALUES.into(), "-Cllvm-args=-no-pgo-warn-mismatch".into()])
+    } else {
+        ("guest-dev", Vec::new())
+    }
 }
