@@ -1,5 +1,8 @@
 // nftables' transactions, listings, sets and NAT, through the real `nft`.
 #include "netfilter.h"
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_acct.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
 
 static void a_batch_is_all_or_nothing(void) {
     OK(unshare(CLONE_NEWNET));
@@ -139,6 +142,39 @@ static void connections_are_remembered_for_a_time(void) {
     sh("conntrack -C");
 }
 
+// Sends the request, and prints the kind and flags of each answer, up to an acknowledgement or the end of a list.
+static void print_answers(void) {
+    static char answers[32768];
+    int fd = OK(socket(AF_NETLINK, SOCK_RAW, NETLINK_NETFILTER));
+    OK(send(fd, &request, request.header.nlmsg_len, 0));
+    for (;;) {
+        int len = OK(recv(fd, answers, sizeof answers, 0));
+        for (struct nlmsghdr *answer = (void *)answers; NLMSG_OK(answer, len); answer = NLMSG_NEXT(answer, len)) {
+            if (answer->nlmsg_type < NLMSG_MIN_TYPE) return (void)printf("ends with %d\n", *(int *)NLMSG_DATA(answer));
+            printf("%#x %s\n", answer->nlmsg_type, answer->nlmsg_flags & NLM_F_MULTI ? "as a part" : "alone");
+        }
+    }
+}
+
+// What kube-proxy and later versions of `conntrack` ask, and the tools here do not.
+static void counters_and_filtered_lists(void) {
+    struct nfgenmsg fixed = {AF_INET};
+    build_router();
+    for (int step = 0; step < 4; step++) {
+        begin(NFNL_SUBSYS_ACCT << 8 | (step % 2 ? NFNL_MSG_ACCT_NEW : NFNL_MSG_ACCT_GET), step % 2 ? NLM_F_CREATE : 0, &fixed, sizeof fixed);
+        text(NFACCT_NAME, "dropped"), print_answers();
+    }
+    nft("table ip t { chain f { type filter hook forward priority 0; ct state new accept; }\n}");
+    probe(pods[0], UDP, "10.9.1.2", 80), probe(pods[0], UDP, "10.9.2.2", 80), probe(pods[0], TCP, "10.9.2.2", 80);
+    for (int parts = 2; parts <= 10; parts += 8) {
+        begin(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, NLM_F_DUMP, &fixed, sizeof fixed);
+        NEST(CTA_TUPLE_ORIG | NLA_F_NESTED, NEST(CTA_TUPLE_IP | NLA_F_NESTED, ip(CTA_IP_V4_DST, "10.9.2.2"));
+             NEST(CTA_TUPLE_PROTO | NLA_F_NESTED, attribute(CTA_PROTO_NUM, &(char){IPPROTO_UDP}, 1)));
+        NEST(CTA_FILTER | NLA_F_NESTED, number(CTA_FILTER_ORIG_FLAGS, parts));
+        print_answers();
+    }
+}
+
 // Two clients with one port are told apart behind one address.
 static void masquerading_keeps_a_port_if_it_can(void) {
     build_router();
@@ -185,6 +221,7 @@ int main(void) {
     RUN_APART(packets_meet_the_hooks_in_order);
     RUN_APART(rejections);
     RUN_APART(connections_are_remembered_for_a_time);
+    RUN_APART(counters_and_filtered_lists);
     RUN_APART(masquerading_keeps_a_port_if_it_can);
     RUN_APART(bridges_show_packets_to_the_rules);
 }

@@ -77,6 +77,8 @@ pub const DYING: u32 = 1 << 9;
 
 /// UDP counts as a stream once it has gone both ways for this long.
 const STREAM_AFTER_NS: u64 = 2 * SECOND;
+/// A search takes as long as the table is large, so a flood must not cause one for each packet.
+const SEARCH_EVERY_NS: u64 = SECOND / 10;
 /// The type and code of an echo request and of its reply, for each version of ICMP.
 const ECHOES: [(u8, [u16; 2]); 2] = [(ICMP, [8 << 8, 0]), (ICMPV6, [128 << 8, 129 << 8])];
 
@@ -197,6 +199,8 @@ pub struct Connections {
     by_tuple: BTreeMap<Tuple, Shared>,
     /// The expired ones are swept out when there are this many tuples.
     sweep_at: usize,
+    /// When a full table may next be searched for room.
+    next_search_ns: u64,
     last_id: u32,
     pub settings: Settings,
 }
@@ -242,11 +246,12 @@ impl Connections {
     fn make_room(&mut self, now_ns: u64) -> bool {
         let most = self.limit() as usize;
         let is_full = |this: &Self| most != 0 && this.by_tuple.len() / 2 >= most;
-        if is_full(self) || self.by_tuple.len() >= self.sweep_at {
+        if self.by_tuple.len() >= self.sweep_at || is_full(self) && now_ns >= self.next_search_ns {
             self.retain(|connection| connection.expires_ns > now_ns);
-        }
-        if is_full(self) {
-            self.retain(|connection| connection.status & ASSURED != 0);
+            if is_full(self) {
+                self.retain(|connection| connection.status & ASSURED != 0);
+            }
+            self.next_search_ns = now_ns + SEARCH_EVERY_NS;
         }
         !is_full(self)
     }

@@ -2,7 +2,7 @@
 
 use super::{
     Asked, CONNECTIONS,
-    fields::{ABSENT, Build, INVALID, Read},
+    fields::{ABSENT, Build, INVALID, Read, attributes_of},
     message,
 };
 use crate::{
@@ -28,6 +28,7 @@ const MARK: u32 = 8;
 const USES: u32 = 11;
 const ID: u32 = 12;
 const MARK_MASK: u32 = 21;
+const FILTER: u32 = 25;
 const STATUS_MASK: u32 = 26;
 const TUPLE_ADDRESSES: u32 = 1;
 const TUPLE_PORTS: u32 = 2;
@@ -37,6 +38,23 @@ const DETAILS_TCP: u32 = 1;
 const TCP_PHASE: u32 = 1;
 const TOTAL_ENTRIES: u32 = 1;
 const TOTAL_LIMIT: u32 = 2;
+
+/// The parts of a tuple that the bits of a filter stand for, from the lowest on. Each address has a kind for each version.
+const FILTERED_PARTS: [(u32, &[u32]); 12] = [
+    (TUPLE_ADDRESSES, &[1, 3]),
+    (TUPLE_ADDRESSES, &[2, 4]),
+    // The zone, of which there is only one.
+    (0, &[]),
+    (TUPLE_PORTS, &[PROTOCOL]),
+    (TUPLE_PORTS, &[2]),
+    (TUPLE_PORTS, &[3]),
+    (TUPLE_PORTS, &[5]),
+    (TUPLE_PORTS, &[6]),
+    (TUPLE_PORTS, &[4]),
+    (TUPLE_PORTS, &[8]),
+    (TUPLE_PORTS, &[9]),
+    (TUPLE_PORTS, &[7]),
+];
 
 /// The attributes of a tuple's source and destination.
 fn address_kinds(is_v4: bool) -> [u32; 2] {
@@ -99,22 +117,41 @@ fn describe(connection: &Connection, now_ns: u64) -> Message {
 /// The connection with the tuple that a request gives, if it gives one.
 fn named(connections: &mut Connections, asked: &mut Asked) -> Result<Option<Shared>> {
     let Some(tuple) = TUPLES.into_iter().find_map(|kind| asked.attributes.bytes(kind)) else { return Ok(None) };
-    let (tuple, id) = (read_tuple(super::fields::attributes_of(tuple)?, asked.family)?, asked.attributes.number(ID)?);
+    let (tuple, id) = (read_tuple(attributes_of(tuple)?, asked.family)?, asked.attributes.number(ID)?);
     let found = connections.find(asked.now_ns, &tuple).filter(|it| id.is_none_or(|id| id == it.borrow().id));
     found.ok_or(ABSENT).map(Some)
 }
 
-/// All with the family, mark and status that a request asks for.
+/// The parts of a described tuple that some bits of a filter choose.
+fn parts(tuple: &[u8], bits: u32) -> Result<Vec<Option<&[u8]>>> {
+    let chosen = FILTERED_PARTS.iter().enumerate().filter(|(bit, _)| bits >> bit & 1 != 0);
+    let values = chosen.map(|(_, &(group, kinds))| {
+        let mut group = attributes_of(tuple)?.nested(group)?;
+        Ok(kinds.iter().find_map(|&kind| group.bytes(kind)))
+    });
+    values.collect()
+}
+
+/// All with the family, mark, status and parts of tuples that a request asks for.
 fn matching(connections: &mut Connections, asked: &mut Asked) -> Result<Vec<Shared>> {
     let mut given = core::mem::take(&mut asked.attributes);
     let (mark, status) = (given.number(MARK)?, given.number(STATUS)?.unwrap_or(0));
     let mark_mask = given.number(MARK_MASK)?.or(mark.and(Some(u32::MAX))).unwrap_or(0);
     let status_mask = given.number(STATUS_MASK)?.unwrap_or(status);
-    // Linux too passes over a tuple here, unless a filter says which of its parts count.
-    given.pass_over(&TUPLES);
-    given.finish("choosing tracked connections by a zone or a part of their tuples")?;
+    let (mut filter, mut wanted) = (given.nested(FILTER)?, Vec::new());
+    for (index, kind) in TUPLES.into_iter().enumerate() {
+        let (tuple, bits) = (given.bytes(kind).unwrap_or_default(), filter.value(kind)?.unwrap_or(0));
+        if bits != 0 {
+            wanted.push((index, bits, parts(tuple, bits)?));
+        }
+    }
+    given.finish("choosing tracked connections by a zone")?;
     let is_chosen = |it: &Connection| {
-        asked.covers(family(it)) && it.mark & mark_mask == mark.unwrap_or(0) && it.status & status_mask == status
+        asked.covers(family(it))
+            && (it.mark & mark_mask, it.status & status_mask) == (mark.unwrap_or(0), status)
+            && wanted.iter().all(|(index, bits, wanted)| {
+                parts(&describe_tuple(&it.tuples[*index]).0, *bits).is_ok_and(|own| own == *wanted)
+            })
     };
     Ok(connections.all(asked.now_ns).filter(|it| is_chosen(&it.borrow())).cloned().collect())
 }
