@@ -48,3 +48,15 @@ Apart from the first of those, the rules, listings and packets of the two C test
 
 TCP's window is not tracked. From Linux's source, a segment is invalid for that only when the tracker has missed part of a connection that it saw begin.
 ICMP errors have no rate limit, here or in the rest of the stack.
+
+## What a member with no rules pays
+
+Instructions for 20,000 round trips of 32 bytes through the stack alone, half between members and half on loopback, by callgrind:
+
+| | millions |
+|---|---|
+| before, with a route found in one step | 191 |
+| hop by hop, as it first landed | 214 |
+| with the hooks out of line, and addresses compared as numbers | 199 |
+
+That leaves 190 instructions for each packet, none of them in netfilter. A second path for members with no rules would win those back, and repeat the logic.

@@ -94,10 +94,12 @@ impl Layout {
 
 /// The address at the start of some bytes, which the caller knows to be enough.
 pub(crate) fn read_address(is_v6: bool, bytes: &[u8]) -> IpAddr {
-    match is_v6 {
-        true => core::array::from_fn::<u8, 16, _>(|at| bytes[at]).into(),
-        false => [bytes[0], bytes[1], bytes[2], bytes[3]].into(),
-    }
+    let address = if is_v6 {
+        bytes.first_chunk::<16>().map(|&it| it.into())
+    } else {
+        bytes.first_chunk::<4>().map(|&it| it.into())
+    };
+    address.expect("the caller has checked the length")
 }
 
 pub(crate) fn with_octets<T>(address: IpAddr, take: impl FnOnce(&[u8]) -> T) -> T {

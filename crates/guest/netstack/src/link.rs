@@ -80,6 +80,7 @@ impl Link {
     }
 
     /// The next packet that has come to this stack from itself, once all that was sent has set out.
+    #[inline]
     pub fn next_looped(&mut self, now_ns: u64) -> Option<Vec<u8>> {
         while let Some((reach, mark, packet)) = self.sent.pop_front() {
             // As on Linux, only a datagram's sender hears that its own rules have dropped it.

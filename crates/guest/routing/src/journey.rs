@@ -114,6 +114,11 @@ impl Journey<'_, '_> {
     /// Returns whether the destination was changed.
     #[inline]
     fn hook(&mut self, at: NamespaceId, hook: Hook, in_link: u32, out_link: u32) -> Step<bool> {
+        if self.topology.filters.is_empty() { Ok(false) } else { self.filter(at, hook, in_link, out_link) }
+    }
+
+    #[inline(never)]
+    fn filter(&mut self, at: NamespaceId, hook: Hook, in_link: u32, out_link: u32) -> Step<bool> {
         let Some(filter) = self.topology.filters.get_mut(&at) else { return Ok(false) };
         let (routes, to) = (&self.topology.namespaces[at], self.packet.to());
         let rejection = match filter.pass(Visit { hook, now_ns: self.now_ns, in_link, out_link, routes }, self.packet) {

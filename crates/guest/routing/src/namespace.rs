@@ -278,10 +278,21 @@ impl Namespace {
         self.addresses.iter().any(|address| address.net.addr() == ip)
     }
 
+    /// Each IPv4 address, also as a number and with the mask of its host part. Every packet is compared with these.
+    fn networks_v4(&self) -> impl Iterator<Item = (&Address, u32, u32)> {
+        self.addresses.iter().filter_map(|address| match address.net {
+            IpNet::V4(net) => Some((address, net.addr().to_bits(), u32::MAX.unbounded_shr(net.prefix_len().into()))),
+            IpNet::V6(_) => None,
+        })
+    }
+
     /// Whether packets to this address are for the namespace itself. All of an IPv4 network on `lo` is.
     pub fn owns(&self, ip: IpAddr) -> bool {
-        let is_looped = |address: &Address| address.link == LOOPBACK && ip.is_ipv4() && address.net.contains(&ip);
-        self.addresses.iter().any(|address| address.net.addr() == ip || is_looped(address) && self.loops())
+        let IpAddr::V4(v4) = ip else { return self.has_address(ip) };
+        self.networks_v4().any(|(address, own, host_bits)| {
+            own == v4.to_bits()
+                || address.link == LOOPBACK && own | host_bits == v4.to_bits() | host_bits && self.loops()
+        })
     }
 
     /// Whether `lo` is up, without which it cannot reach itself.
@@ -291,9 +302,12 @@ impl Namespace {
 
     /// The address whose network this is the broadcast of.
     pub(crate) fn broadcaster(&self, to: IpAddr) -> Option<&Address> {
-        let is_top = |address: &Address| address.net.prefix_len() < 31 && address.net.broadcast() == to;
-        let mut candidates = self.addresses.iter().filter(|address| to.is_ipv4() && address.link != LOOPBACK);
-        candidates.find(|address| address.broadcast == Some(to) || is_top(address))
+        let IpAddr::V4(v4) = to else { return None };
+        let found = self.networks_v4().find(|&(address, own, host_bits)| {
+            address.link != LOOPBACK
+                && (address.broadcast == Some(to) || host_bits > 1 && own | host_bits == v4.to_bits())
+        });
+        found.map(|(address, ..)| address)
     }
 
     pub fn is_broadcast(&self, to: IpAddr) -> bool {

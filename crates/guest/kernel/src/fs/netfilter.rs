@@ -33,6 +33,7 @@ pub const BRIDGE_SETTINGS: Node = Folder(&[
 /// and here none is too small.
 pub const MODULES: Node = Folder(&[
     ("br_netfilter", Folder(&[])),
+    ("bridge", Folder(&[])),
     ("nf_conntrack", Folder(&[("parameters", Folder(&[("hashsize", Fixed("16777216\n"))]))])),
     ("nf_nat", Folder(&[])),
     ("nf_tables", Folder(&[])),
