@@ -15,7 +15,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// Stores that go straight on through memory get ever larger chunks, up to this.
 const LARGEST_CHUNK_BYTES: usize = 2 << 20;
 /// What the host takes to report a fault and to go back, which no lap here can leave out.
-const FAULT_NS: u64 = 2_000;
+const FAULT_NS: u64 = 3_000;
 /// Guards cut the host's mappings into pieces, of which it allows a process about 65,000.
 const MOST_PIECES: usize = 30_000;
 /// Only a sanitizer's shadow is longer, and merely listing its pages would take seconds.

@@ -16,8 +16,8 @@ use rangemap::RangeSet;
 
 /// About what a name costs: once, for each page that it hashes, and for each store that met a guard.
 const NAME_NS: u64 = 400_000;
-const PAGE_NS: u64 = 400;
-const FAULT_NS: u64 = 5_000;
+const PAGE_NS: u64 = 500;
+const FAULT_NS: u64 = 10_000;
 /// A loop whose rounds are longer than this can afford a trap in each, so only shorter ones need probes.
 const WATCH_NS: u64 = 100_000;
 const MOST_WATCHES: usize = 6;
