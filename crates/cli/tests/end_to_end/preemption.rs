@@ -31,6 +31,26 @@ fn python_loses_an_update_and_does_not_beat_its_alarm() {
 }
 
 #[test]
+fn a_large_heap_does_not_let_a_loop_beat_its_alarm() {
+    let program = "
+import signal, timeit
+heap = b'x' * 200_000_000
+rounds = int(0.1 * 100_000 / min(timeit.repeat('for _ in range(100_000): pass', number=1, repeat=20)))
+def expire(*_): raise TimeoutError
+def count():
+    for _ in range(rounds): pass
+    finished.append(True)
+finished = []
+signal.signal(signal.SIGALRM, expire)
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.015)
+    count()
+except TimeoutError: pass
+assert not finished";
+    check_is_preempted_and_replays(&Scratch::new(), &verdict_member("guest", &["python3", "-c", program]));
+}
+
+#[test]
 fn java_in_generated_code() {
     let scratch = Scratch::new();
     scratch.shell(&format!("javac -d app {:?}", repository("crates/cli/tests/programs/racing/Race.java")));

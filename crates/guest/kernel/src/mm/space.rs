@@ -92,6 +92,7 @@ pub struct AddressSpace {
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) writes: Writes,
+    pub allowance: crate::place::Allowance,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
     /// The flags of the `mlockall` that has asked for new mappings to be locked.
@@ -147,6 +148,7 @@ impl AddressSpace {
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
             writes,
+            allowance: Default::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),

@@ -4,6 +4,7 @@
 //! agree in all that have the same whole state, so it does not matter at which of them a replay stops. Less than that is
 //! not enough: an inner loop repeats its registers and its stack, while the outer one counts somewhere on the heap.
 
+mod allowance;
 mod comparator;
 mod naming;
 mod program;
@@ -11,7 +12,8 @@ mod seeking;
 mod site;
 mod spin;
 
-pub use naming::{cost_ns, name};
+pub use allowance::{Allowance, cost_ns};
+pub use naming::name;
 pub use program::Program;
 pub use seeking::seek;
 pub use spin::stop_if_spinning;

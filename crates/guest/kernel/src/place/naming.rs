@@ -14,10 +14,6 @@ use core::result::Result;
 use lockstep_platform::{Trap, meter::host_now_ns};
 use rangemap::RangeSet;
 
-/// About what a name costs: once, for each page that it hashes, and for each store that met a guard.
-const NAME_NS: u64 = 400_000;
-const PAGE_NS: u64 = 500;
-const FAULT_NS: u64 = 10_000;
 /// A loop whose rounds are longer than this can afford a trap in each, so only shorter ones need probes.
 const WATCH_NS: u64 = 100_000;
 const MOST_WATCHES: usize = 6;
@@ -25,13 +21,6 @@ const MOST_WORDS: usize = 12;
 const MOST_LANES: usize = 4;
 /// How many steps to take in the hope of a site of the first rank, of the second, and of any.
 const STEPS_BY_RANK: [usize; 3] = [24, 48, 160];
-
-/// About how much CPU time naming a place would take now.
-pub fn cost_ns() -> u64 {
-    let space = AddressSpace::current();
-    let pages = space.written().iter().map(|run| run.len() / PAGE).sum::<usize>();
-    NAME_NS + PAGE_NS * pages as u64 + FAULT_NS * space.guard_faults()
-}
 
 /// Runs a thread a little further, and names the place that it has come to, if it has come to any.
 pub fn name(program: Program) -> Result<Option<Place>, Trap> {

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     cgroup, machine,
+    mm::AddressSpace,
     place::{self, Place, Program},
     prelude::*,
 };
@@ -20,10 +21,11 @@ use serde::{Deserialize, Serialize};
 
 /// A burst that a tick meets before this is left alone.
 const LONG_NS: u64 = 2_000_000;
-/// A leg that is to be settled first runs for this long, and for so many times what its name would cost. Many end meanwhile.
-const SHORTEST_LEG: Length = Length { least_ns: 3_500_000, names: 4 };
-/// One that nothing waits for is settled after this, so that a paused replay is never far ahead.
-const LONGEST_LEG: Length = Length { least_ns: 1_000_000_000, names: 50 };
+/// A leg that is to be settled first runs for this long. Many bursts end meanwhile.
+const SHORTEST_LEG_NS: u64 = 3_500_000;
+/// One that nothing waits for is settled after this long, and so many times what its name would cost. So a paused replay
+/// is never far ahead.
+const LONGEST_LEG: (u64, u64) = (1_000_000_000, 50);
 /// A burst that has shown no place in this much CPU time is preempted anyway.
 const WATCHDOG_NS: u64 = 200_000_000;
 /// With free computing, a burst takes no time unless it runs this long. Then it must, or its kill would never come.
@@ -40,11 +42,6 @@ const WRONG_VISIT_NS: u64 = 4_000;
 /// The thread whose leg is under way.
 static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
-
-struct Length {
-    least_ns: u64,
-    names: u64,
-}
 
 /// What a thread's earlier bursts have shown, with free computing.
 #[derive(Default)]
@@ -215,14 +212,9 @@ impl Recording<'_> {
         ran
     }
 
-    /// How long a leg of this length would be, going by the pages that have been written so far.
-    fn length_ns(&self, length: &Length) -> u64 {
-        charge::unthrottled(length.least_ns.max(length.names * charge::off_the_clock(place::cost_ns)))
-    }
-
     /// Runs and pays in turn, until the leg has to be settled.
     fn run_until_wanted(&mut self) -> Result<(), Trap> {
-        let (thread, mut longest_ns) = (self.program.thread, LONGEST_LEG.least_ns);
+        let (thread, mut longest_ns) = (self.program.thread, LONGEST_LEG.0);
         loop {
             let charge_ns = self.take_charge_ns();
             measured::write(Entry::Progress(charge_ns));
@@ -231,7 +223,7 @@ impl Recording<'_> {
                 return Ok(());
             }
             if self.leg.used_ns >= longest_ns {
-                longest_ns = self.length_ns(&LONGEST_LEG);
+                longest_ns = LONGEST_LEG.1 * charge::off_the_clock(place::cost_ns);
                 if self.leg.used_ns >= longest_ns {
                     return Ok(());
                 }
@@ -241,17 +233,17 @@ impl Recording<'_> {
     }
 
     fn settle(&mut self) -> Result<(), Trap> {
-        // Finding the cost has a cost too.
-        while self.leg.used_ns < charge::unthrottled(SHORTEST_LEG.least_ns) {
-            self.run_a_tick()?;
-        }
-        let shortest_ns = self.length_ns(&SHORTEST_LEG);
+        let (space, cpu_ns) = (AddressSpace::current(), self.program.thread.process.cpu_ns());
+        let wait_ns = space.allowance.wait_ns(cpu_ns);
+        let shortest_ns = charge::unthrottled(SHORTEST_LEG_NS).max(self.leg.used_ns + charge::unthrottled(wait_ns));
         while self.leg.used_ns < shortest_ns {
             self.run_a_tick()?;
         }
         let latest_ns = self.leg.used_ns + WATCHDOG_NS;
         while self.leg.used_ns < latest_ns {
+            let (began_ns, faults) = (cpu::used_ns(), space.guard_faults());
             self.leg.place = charge::off_the_clock(|| place::name(self.program))?;
+            space.allowance.spend(cpu_ns, cpu::used_ns() - began_ns, faults);
             if self.leg.place.is_some() {
                 return Ok(());
             }
