@@ -1,5 +1,7 @@
 # How a search chooses
 
+> Blind jobs now share boots, and replays start from [kept trunks](trunks-along-recordings.md), so the core-seconds below are of an earlier design.
+
 **Problem.** A blind sweep's chance of a bug falls with each fault that must land in its window. On a simulated cluster whose windows are 200 ms
 in every 5 s, a million branches of eight faults failed 34,860 times at depth 1, 549 times at depth 2, 4 times at depth 3 and never at depth 4.
 Programs are unmodified, so there is no coverage to go by.
