@@ -2,7 +2,7 @@
 
 **Problem.** A recording does not fit changed programs, and in a trial a finding's `branch.toml` failed again 1 time in 8. So a pass after a fix showed nothing.
 
-**The choice** (17dac71, eb010f2). `retry` places one fault at a time. It runs with the faults so far, finds the next one's line in that run, and replays up to there. Since the replay is
+**The choice** (17dac71, d10c879). `retry` places one fault at a time. It runs with the faults so far, finds the next one's line in that run, and replays up to there. Since the replay is
 exact, the fault comes as long after its line as it did in the failure, whatever the seed. That costs up to one run more than there are faults.
 
 The shrinker's way was the other candidate: run with all faults, and move those that missed. It was only argued against. A fault at the wrong time often kills the member before it prints the line.

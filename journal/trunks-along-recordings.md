@@ -2,7 +2,7 @@
 
 **Problem.** Each job of a search and each try of a shrink replayed its prefix from the boot. Trials with ZooKeeper and RabbitMQ spent 47 to 68% of their time on that.
 
-**The choice** (eb010f2). Agents keep paused copies along the recordings that they follow, in the same cache as other kept trunks. A run starts as a copy of the latest one that has its
+**The choice** (d10c879). Agents keep paused copies along the recordings that they follow, in the same cache as other kept trunks. A run starts as a copy of the latest one that has its
 past, and its kernels get the rest of the recording. The agent compares faults, forks and the measured log itself, so the controller needs no tree of who descends from whom, and a wrong match
 would show as a replay that differs.
 
