@@ -84,13 +84,14 @@ def main() -> None:
     parser.add_argument("--repeat", type=int, default=10, help="runs of each episode in a round")
     parser.add_argument("--replay-with", default="--pcap", help="flags for the replays")
     parser.add_argument("--keep", type=Path, help="where to move the results of runs that differed")
+    parser.add_argument("--save", type=os.path.abspath, help="a new folder for the last round, to replay elsewhere")
     args = parser.parse_args()
 
     counts: Counter[str] = Counter()
     with scratch_for(args.lockstep) as scratch:
         mix = mixed_episodes(scratch) + computing_episodes(scratch) if args.mix or not args.files else []
         files = args.files + [name for name in mix if args.only in name]
-        for _ in range(args.rounds):
+        for nth in range(args.rounds):
             began = time.monotonic()
             runs = reports(scratch, "run", *files, "--repeat", args.repeat)
             for name, run in runs.items():
@@ -109,6 +110,8 @@ def main() -> None:
                     if args.keep:
                         shutil.move(scratch.folder / "out" / name, args.keep / f"{name}-{run['digest']}")
             print(f"{len(runs)} runs took {ran - began:.1f} s, and their replays {time.monotonic() - ran:.1f} s")
+            if args.save and nth == args.rounds - 1:
+                shutil.copytree(scratch.folder / "out", args.save)
             for folder in ("out", "replays"):
                 shutil.rmtree(scratch.folder / folder)
     print(dict(counts))

@@ -1,5 +1,7 @@
 # What a recording holds
 
+**Partly replaced:** counter sites, and starting a run again for one, gave way to [places](places.md).
+
 A sweep found NATS losing acknowledged messages, but its `branch.toml` failed only 17 times in 60. The time model made a run a function of
 its episode and of what the kernel measures. This entry is about keeping that, and about checking a replay against it.
 

@@ -1,5 +1,7 @@
 # Cluster time that owes nothing to the host
 
+**Partly replaced:** counters in loops, and finishing a burst before anything sees it, gave way to [places](places.md).
+
 ## The problem
 
 At 3e5d2b2 a busy member's clock was the host's plus an offset. Five reproducers showed what that did to verdicts: eight members that each
