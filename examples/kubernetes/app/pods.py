@@ -51,11 +51,10 @@ def serving() -> Any:
     return None
 
 
-def fetch(*urls: str, ignoring: str | None = None) -> str:
-    """What a pod on node1 gets from some URLs, with any errors. That is nothing if it includes `ignoring`."""
+def fetch(*urls: str) -> str:
+    """What a pod on node1 gets from some URLs, with any errors."""
     script = 'for url; do timeout 5 wget -qO- "$url" 2>&1 || echo failed; done'
-    answers = kubectl("exec", "neighbour", "--", "sh", "-c", script, "sh", *urls)
-    return "" if ignoring and ignoring in answers else answers
+    return kubectl("exec", "neighbour", "--", "sh", "-c", script, "sh", *urls)
 
 
 def backends() -> set[str]:
@@ -83,11 +82,9 @@ def check_answers(pod: Any) -> None:
     """Asks a pod of `web` which node it is on: from here, and from a pod on node1 through its Service."""
     url, node = f"http://{pod['status']['podIP']}:8080/", pod["spec"]["nodeName"]
     with urllib.request.urlopen(url, timeout=10) as reply:
-        answers = {
-            reply.read().decode(),
-            expect("its Service answers", (0, 10), lambda: fetch("web", ignoring="refused")),
-        }
-    check(f"web answers from {node}, at {url}", answers == {f"{node}\n"})
+        check(f"web answers from {node}, at {url}", reply.read().decode() == f"{node}\n")
+    # kube-proxy takes a moment to follow.
+    expect("its Service leads there", (0, 10), lambda: fetch("web") == f"{node}\n")
 
 
 def start_pods() -> None:
