@@ -22,6 +22,9 @@ These are seconds outside the episode (the command's time less the report's), wi
 | after an edit, twice | 5.8, 6.5 | 0.26, 0.30 |
 | disk for each further folder of results | 813 MB | under 1 MB |
 
+With `TMPDIR` on another file system than the shelf, a release build took 0.4 to 0.6 s. With the results on another too, it took 1.0 to 2.1 s,
+and each folder of results had its own copy.
+
 **An edit inside a large folder** would still have sent the whole folder. The usual answer is a manifest that names each file's blob. That is a new stored format,
 which the sweeper, results, replays and the API would all have to follow. But entries of `files` can already be laid inside each other. So the client cuts a
 folder into several entries, and nothing else knows. Its costs: episodes' JSON grows, and a flat folder of small files stays one piece. The manifest was only argued.
@@ -50,4 +53,4 @@ Each source has three turns, so a slow one gets little to do. Chunks have no dig
 | 150 Mbit/s | 5.3 | | 9.1 | 10.9 | |
 
 The first row's 60 hosts probably ran out of the one machine's cores: each host takes about 0.9 core-seconds for 100 MB. Where the links are the limit, twice the
-hosts lose a fifth more.
+hosts lose a fifth more. With the whole 400 MB at 2,400 Mbit/s, 30 hosts lost 8.5 s, at a load of about 45.
