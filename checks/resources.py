@@ -26,7 +26,7 @@ def disk_bytes(folder: Path) -> int:
 
 
 def strays(farm: Farm, client: Client) -> list[str]:
-    """An idle farm has no clusters, and no processes but its nodes and a warden for each agent."""
+    """An idle farm whose hosts are drained has no clusters, and no processes but its nodes and their wardens."""
     table = processes()
     mine = {1, os.getpid()}
     for node in farm.nodes:
@@ -42,7 +42,7 @@ def strays(farm: Farm, client: Client) -> list[str]:
         if pid not in mine and pid not in others and not (parent in agents and name == "lockstep-warden")
     ]
     hosts = persist(lambda: client.call("GET", "/hosts"))
-    found += [f"host {host}" for host in hosts if host["clusters"] or host["state"] != "up"]
+    found += [f"host {host}" for host in hosts if host["clusters"] or host["state"] != "draining"]
     for kind in "clusters", "batches":
         found += [f"{kind}: {item['id']} {item['state']}" for item in persist(lambda: client.call("GET", f"/{kind}"))]  # noqa: B023
     return found + stray_results(farm)
@@ -55,12 +55,20 @@ def stray_results(farm: Farm) -> list[str]:
     return [f"{len(names)} folders of results are left, such as {names[:5]}"] if names else []
 
 
+def drain(client: Client, on: bool) -> None:
+    """Hosts keep trunks on purpose, until they are drained."""
+    for host in persist(lambda: client.call("GET", "/hosts")):
+        persist(lambda: client.call("PUT", f"/hosts/{host['name']}/drain", {"drain": on}))  # noqa: B023
+
+
 def settle(farm: Farm, client: Client, first: Resources | None) -> Resources:
     """A leak is what stays. Clean-up takes a moment, and pools of threads and connections shrink only when idle."""
+    drain(client, True)
     deadline = time.monotonic() + SETTLE_SECONDS
     while True:
         now = measure(farm, client)
         if not any(no_leak(now, first or now)) or time.monotonic() > deadline:
+            drain(client, False)
             return now
         time.sleep(0.5)
 

@@ -43,6 +43,8 @@ pub enum ToAgent {
     /// Answers `Hello` and each `Load`. An agent with no link tries these others, to learn whether it is cut off.
     Heard {
         witnesses: Vec<SocketAddr>,
+        /// It is to become empty, so it keeps no trunks.
+        draining: bool,
     },
     /// Answers `Hello`, and ends the link.
     Refused(String),

@@ -110,7 +110,11 @@ impl Node {
 
     fn obey(self: &Arc<Self>, message: ToAgent, outbox: &mpsc::UnboundedSender<ToController>) -> Result<()> {
         match message {
-            ToAgent::Heard { witnesses } => self.state.lock().witnesses = witnesses,
+            ToAgent::Heard { witnesses, draining } => {
+                let mut state = self.state.lock();
+                state.witnesses = witnesses;
+                state.trunks.retain(|_| !draining);
+            }
             ToAgent::Refused(why) => return Err(ErrorKind::Conflict.because(why)),
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),

@@ -222,7 +222,8 @@ impl<'a> Hosts<'a> {
         let parts = std::mem::take(&mut load.parts);
         farm.warmth.hear(name, std::mem::take(&mut load.trunks));
         (host.silence, host.load) = (Duration::ZERO, load);
-        farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name) });
+        let draining = farm.hosts[name].record.draining;
+        farm.tell(name, ToAgent::Heard { witnesses: farm.witnesses(name), draining });
         for (id, load) in parts {
             let Some(part) = farm.clusters.get_mut(&id).and_then(|cluster| cluster.part_on_mut(name)) else {
                 self.leader.disown(farm, name, id);
