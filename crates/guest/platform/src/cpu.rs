@@ -141,10 +141,10 @@ impl UserContext {
         &mut self.state().registers
     }
 
-    /// Puts the thread at an instruction, and clears the flags that tell how it was stopped.
-    pub fn stand_at(&mut self, address: u64) {
+    /// Puts the thread at an instruction, with these flags but for those that tell how it was stopped.
+    pub fn stand_at(&mut self, address: u64, flags: u64) {
         let registers = self.registers();
-        (registers.rip, registers.rflags) = (address, registers.rflags & USER_FLAGS | FIXED_FLAGS);
+        (registers.rip, registers.rflags) = (address, flags & USER_FLAGS | FIXED_FLAGS);
     }
 
     /// An exact copy, for a new thread.

@@ -34,7 +34,7 @@ pub fn name(program: Program) -> Result<Option<Place>, Trap> {
         written.iter().for_each(|run| _ = space.unguard(run));
         return Ok(None);
     };
-    program.stand_at(site.address);
+    program.stand_at(site.address, program.registers().rflags);
     written.extend(space.written());
 
     let (registers, mut probes) = (program.snapshot(), changed_words(copies, &site));

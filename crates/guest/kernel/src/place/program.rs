@@ -28,9 +28,9 @@ pub struct Program<'a> {
 pub(super) struct Snapshot {
     /// In the order in which instructions number them.
     pub general: [u64; 16],
-    flags: u64,
+    pub flags: u64,
     /// A digest of the others.
-    rest: [u8; 8],
+    pub rest: [u8; 8],
 }
 
 pub(super) fn general(registers: &Registers) -> [u64; 16] {
@@ -52,8 +52,8 @@ impl Program<'_> {
     }
 
     /// Leaves it at an instruction, with no sign of how it was stopped there.
-    pub(super) fn stand_at(self, address: usize) {
-        self.thread.context.borrow_mut().stand_at(address as u64);
+    pub(super) fn stand_at(self, address: usize, flags: u64) {
+        self.thread.context.borrow_mut().stand_at(address as u64, flags);
     }
 
     pub(super) fn snapshot(self) -> Snapshot {

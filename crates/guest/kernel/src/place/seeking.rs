@@ -1,6 +1,6 @@
 //! Running a replayed burst to a recorded place.
 
-use super::{Place, Program, comparator::Comparator};
+use super::{Place, Program, comparator::Comparator, program::Snapshot};
 use crate::{
     mm::{AddressSpace, Region, page_floor, patch::overwrite_code},
     prelude::*,
@@ -71,12 +71,13 @@ impl Search<'_> {
                 Trap::Tick if goes_on(true) => {}
                 Trap::Tick => return Ok(false),
                 Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if rip == comparator.breakpoint() + 1 => {
-                    if program.snapshot() == *registers {
+                    // Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
+                    if (Snapshot { flags: registers.flags, ..program.snapshot() }) == *registers {
                         let mut agrees = || memory.agrees(&pages, &mut suspect);
                         // The digest may cover the site, if that can be written.
                         let is_there = if views.is_empty() { agrees() } else { self.unpatched(agrees) };
                         if is_there {
-                            program.stand_at(site.address);
+                            program.stand_at(site.address, registers.flags);
                             return Ok(true);
                         }
                         if !goes_on(false) {

@@ -52,6 +52,6 @@ pub fn stop_if_spinning(program: Program) -> Result<bool, Trap> {
     }
     let Some((goal, _)) = visits.into_iter().find(|(_, count)| is_spinning && *count == 1) else { return Ok(false) };
     let has_arrived = step_until(&mut || (program.rip(), program.snapshot()) == goal)?;
-    program.stand_at(program.rip());
+    program.stand_at(program.rip(), program.registers().rflags);
     Ok(has_arrived)
 }
