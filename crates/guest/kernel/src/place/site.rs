@@ -161,6 +161,34 @@ mod tests {
         assert_eq!(moved(&[0xeb, 0xfe]).unwrap()[..5], branch(&[JMP_OPCODE], TO, AT).unwrap());
     }
 
+    /// An instruction's opcode, and the address that it names from `rip`, if it names one.
+    fn meaning(code: &[u8], at: usize) -> (Opcode, Option<usize>) {
+        let instruction = decode(code).unwrap();
+        let branches = instruction.opcode().is_jcc() || instruction.opcode() == Opcode::JMP;
+        let offset = match branches.then(|| instruction.operand(0)) {
+            Some(Operand::ImmediateI8 { imm }) => Some(imm.into()),
+            Some(Operand::ImmediateI32 { imm }) => Some(imm),
+            _ => offset_from_rip(&instruction),
+        };
+        (instruction.opcode(), offset.map(|it| (at + length(&instruction)).wrapping_add_signed(it as isize)))
+    }
+
+    #[test]
+    fn any_bytes_are_refused_or_keep_their_meaning() {
+        use rand_chacha::rand_core::{RngCore, SeedableRng};
+        let (mut dice, mut sites) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..30_000 {
+            let mut code = vec![0; dice.next_u32() as usize % (CODE_BYTES + 1)];
+            dice.fill_bytes(&mut code);
+            let Some(moved) = Site::new(AT, &code).and_then(|(site, _)| site.moved_to(TO)) else { continue };
+            for (from, to) in moved.starts {
+                assert_eq!(meaning(&moved.code[to - TO..], to), meaning(&code[from - AT..], from), "{code:x?}");
+            }
+            sites += 1;
+        }
+        assert!(sites > 5000, "{sites}");
+    }
+
     #[test]
     fn calls_and_repeated_instructions_are_no_sites() {
         assert_eq!((moved(&[0xe8, 0, 0, 0, 0]), moved(&[0xf3, 0xa4])), (None, None));
