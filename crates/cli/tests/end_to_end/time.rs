@@ -229,6 +229,28 @@ fn with_warps_off_the_clock_never_outruns_real_time() {
 }
 
 #[test]
+fn whether_members_run_side_by_side_never_shows() {
+    let branch = "[[branch]]\nname = 'cut'\n[[branch.fault]]\nat = '2500ms'\nfreeze = 'm0'\n\
+        [[branch.fault]]\nat = '2700ms'\nthaw = 'm0'\n[[branch]]\nname = 'plain'\n";
+    let keys = "seed = 7\ndate = '2027-01-05T12:00:00Z'\nfork_at = '2400ms'";
+    let (free, charged) = (mixture(&format!("computing = 'free'\n{keys}")) + branch, mixture(keys) + branch);
+    let (mut single, mut several) = (Scratch::new(), Scratch::new());
+    several.set_env("LOCKSTEP_FORCE_LANES", "1");
+    single.run(&free, &[]).exits(0);
+    for flags in [&[][..], TWO_HOSTS] {
+        several.run(&free, flags).exits(0);
+        for name in ["episode.cut", "episode.plain"] {
+            assert_eq!(several.record(name).digest().unwrap(), single.record(name).digest().unwrap());
+        }
+    }
+    several.run(&charged, &[]).exits(0);
+    several.check_replay("episode.cut", TWO_HOSTS);
+    single.run(&charged, &[]).exits(0);
+    single.set_env("LOCKSTEP_FORCE_LANES", "1");
+    single.check_replay("episode.cut", &[]);
+}
+
+#[test]
 fn where_a_turn_ends_never_shows() {
     let free = mixture("computing = 'free'\nseed = 7\ndate = '2027-01-05T12:00:00Z'");
     let (whole, mut cut) = (Scratch::new(), Scratch::new());

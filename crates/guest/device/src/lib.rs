@@ -1,6 +1,6 @@
 //! What a guest and its agent share.
 //!
-//! They run in strict turns. The agent fills the inboxes, opens a [`Window`] and wakes the first member. Each member
+//! The agent never runs while its members do. It fills the inboxes, opens a [`Window`] and wakes the first member. Each member
 //! runs, fills its outbox, writes a [`Yield`] and wakes the next, or the agent. A hostile guest may write any of this
 //! memory at any time, so the agent copies each value out once and checks the copy.
 #![no_std]
@@ -24,10 +24,10 @@ pub use cpu::Cpu;
 #[cfg(feature = "agent")]
 pub use mapping::{Mapped, SharedLayout};
 pub use message::*;
-pub use page::{ClusterPage, Door};
+pub use page::{ClusterPage, Door, Held};
 pub use post::{Letter, Post, Route};
 pub use shared::{Device, Mailbox, Phase};
 pub use turn::{BASE_LATENCY_NS, NEVER, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
-pub use window::{Hearing, MAX_SLOTS, Passage, Rest, Tally, Terms, Window, reach_without_warp};
+pub use window::{Hearing, MAX_LANES, MAX_SLOTS, Passage, Rest, Starts, Tally, Terms, Window, reach_without_warp};
 pub use word::Bell;

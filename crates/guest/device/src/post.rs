@@ -11,8 +11,8 @@ use core::{
     sync::atomic::{AtomicU8, Ordering::Relaxed},
 };
 
-const BAG_BYTES: usize = 144 << 10;
-const MOST_LETTERS: usize = 512;
+const BAG_BYTES: usize = 128 << 10;
+const MOST_LETTERS: usize = 256;
 /// Ends a list of letters.
 const NONE: u64 = u64::MAX;
 

@@ -3,6 +3,10 @@
 //! The agent opens it with [`Terms`] and each member's due time. The member that is due first runs until anything could
 //! reach it, and then wakes the next. The agent has the turn back when no member can go on.
 //!
+//! Each member has a *lane*, which stands for a core. Members of different lanes run side by side, if nothing that the
+//! earliest of them could yet do would reach the others in time. A running member's due time stays as its *promise*:
+//! it does nothing before that. Only a member that runs alone can need a warp.
+//!
 //! Any member can write all of this, so the agent believes none of it. It checks warps and readings against its own terms.
 //! These rules make no host call, so the barrier's model runs them as they are.
 
@@ -10,6 +14,9 @@ use crate::{BASE_LATENCY_NS, NEVER, TurnKind, WarpPage, WarpRecord, word::Word};
 
 /// The most members of a cluster on one host.
 pub const MAX_SLOTS: usize = 256;
+const _: () = assert!(MAX_SLOTS <= 1 << u8::BITS);
+/// The most cores that they use at once.
+pub const MAX_LANES: usize = 32;
 /// After this many turns the agent has its say, though no host tick has come.
 const MAX_TURNS: u64 = 2048;
 
@@ -90,9 +97,30 @@ pub enum Passage {
 struct Seat {
     due_ns: Word,
     hearing: Word,
+    /// A bit of its own for each lane.
+    lane: Word,
     has_run: Word,
+    is_running: Word,
+    /// While it runs, the first arrival of the loud letters and of the quiet ones that it has yet to collect.
+    letters_ns: [Word; 2],
     /// While it runs, when the next of the others is due.
     others_due_ns: Word,
+}
+
+/// The members that are to be woken now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Starts {
+    slots: [u8; MAX_LANES],
+    count: usize,
+    /// Nobody runs any more, so the agent is to be woken.
+    pub ends_window: bool,
+}
+
+impl Starts {
+    #[inline]
+    pub fn slots(&self) -> impl Iterator<Item = usize> {
+        self.slots[..self.count].iter().map(|slot| usize::from(*slot))
+    }
 }
 
 /// The model has fewer slots, and a shorter base latency.
@@ -116,6 +144,10 @@ pub struct Window<const SLOTS: usize = MAX_SLOTS, const BASE_NS: u64 = BASE_LATE
     transit_ns: Word,
     gaps: [Word; 3],
     host_ns: [Word; 2],
+    is_closed: Word,
+    /// The lanes that have members, and those in which one is running.
+    lanes: Word,
+    busy_lanes: Word,
     seats: [Seat; SLOTS],
 }
 
@@ -128,7 +160,14 @@ impl<const SLOTS: usize, const BASE_NS: u64> Default for Window<SLOTS, BASE_NS> 
 
 /// The agent's side.
 impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
-    pub fn open(&self, kind: TurnKind, terms: Terms, members: impl ExactSizeIterator<Item = Rest>) {
+    /// Each member comes with its lane. The caller wakes the `first`.
+    pub fn open(
+        &self,
+        kind: TurnKind,
+        terms: Terms,
+        first: usize,
+        members: impl ExactSizeIterator<Item = (Rest, usize)>,
+    ) {
         self.kind.set(kind as u64);
         self.slots.set(members.len() as u64);
         self.front_ns.set(terms.now_ns);
@@ -138,16 +177,29 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         self.lookahead_ns.set(terms.lookahead_ns);
         self.next_seq.set(terms.next_seq);
         self.turns_left.set(MAX_TURNS);
-        let counts = [&self.busy_until_ns, &self.warps, &self.busy_ns, &self.transit_ns].into_iter();
+        self.is_closed.set((kind != TurnKind::Running).into());
+        let counts = [&self.lanes, &self.busy_lanes, &self.busy_until_ns, &self.warps, &self.busy_ns, &self.transit_ns]
+            .into_iter();
         counts.chain(&self.gaps).chain(&self.host_ns).for_each(|word| word.set(0));
-        for (seat, rest) in self.seats.iter().zip(members) {
+        for (seat, (rest, lane)) in self.seats.iter().zip(members) {
             seat.has_run.set(0);
+            seat.lane.set(1 << lane);
+            self.lanes.set(self.lanes.get() | 1 << lane);
             self.sit(seat, rest);
         }
+        self.start(&self.seats[first]);
+    }
+
+    #[inline]
+    fn start(&self, seat: &Seat) {
+        seat.has_run.set(1);
+        seat.is_running.set(1);
+        self.busy_lanes.set(self.busy_lanes.get() | seat.lane.get());
     }
 
     #[inline]
     fn sit(&self, seat: &Seat, rest: Rest) {
+        seat.is_running.set(0);
         seat.due_ns.set(rest.due_ns);
         seat.hearing.set(rest.hearing as u64);
         self.busy_until_ns.raise(rest.busy_until_ns);
@@ -168,7 +220,7 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     /// A packet is on its way until this time, so no warp begins before it. Members say so too.
     #[inline]
     pub fn note_flight(&self, until_ns: u64) {
-        self.flight_until_ns.raise(until_ns);
+        self.flight_until_ns.raise_at_once(until_ns);
     }
 
     pub fn flight_until_ns(&self) -> u64 {
@@ -176,17 +228,18 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     }
 }
 
-/// A member's side.
+/// A member's side. While there are several lanes, it holds the page's lock to change anything, except to
+/// [`close`](Self::close) and to [`note_flight`](Self::note_flight).
 impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
+    /// The member collects its letters next.
     #[inline]
     pub fn begin_turn(&self, slot: usize, host_ns: u64) -> TurnKind {
         let seat = &self.seats[slot];
-        seat.has_run.set(1);
         if self.host_ns[0].get() == 0 {
             self.host_ns.iter().for_each(|word| word.set(host_ns));
         }
-        seat.due_ns.set(NEVER);
-        seat.others_due_ns.set(self.earliest().1);
+        seat.letters_ns.iter().for_each(|word| word.set(NEVER));
+        seat.others_due_ns.set(self.earliest(|other| !core::ptr::eq(other, seat)).1);
         match self.kind.get() {
             0 => TurnKind::Running,
             1 => TurnKind::Still,
@@ -194,11 +247,23 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         }
     }
 
-    /// The member that is due first, and when. The one whose turn it is does not count.
+    /// Which of these members is due first, and when.
     #[inline]
-    fn earliest(&self) -> (usize, u64) {
-        let due_ns = self.seats.iter().take(self.slots.size()).map(|seat| seat.due_ns.get()).enumerate();
+    fn earliest(&self, counts: impl Fn(&Seat) -> bool) -> (usize, u64) {
+        let seats = self.seats.iter().take(self.slots.size());
+        let due_ns = seats.map(|seat| if counts(seat) { seat.due_ns.get() } else { NEVER }).enumerate();
         due_ns.fold((0, NEVER), |first, other| if other.1 < first.1 { other } else { first })
+    }
+
+    #[inline]
+    pub fn has_lanes(&self) -> bool {
+        !self.lanes.get().is_power_of_two()
+    }
+
+    /// Whether a member that waits has been given the turn, or has its core to itself while another runs.
+    pub fn may_spin(&self, slot: usize) -> bool {
+        let (seat, busy_lanes) = (&self.seats[slot], self.busy_lanes.get());
+        seat.is_running.get() != 0 || (busy_lanes != 0 && busy_lanes & seat.lane.get() == 0)
     }
 
     pub fn limit_ns(&self) -> u64 {
@@ -228,15 +293,18 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     #[inline]
     pub fn note_posted(&self, slot: usize, to_slot: usize, arrival_ns: u64, is_quiet: bool) {
         let receiver = &self.seats[to_slot];
+        if receiver.is_running.get() != 0 {
+            receiver.letters_ns[usize::from(is_quiet)].lower(arrival_ns);
+        }
         if !is_quiet || receiver.hearing.get() == Hearing::All as u64 {
             receiver.due_ns.lower(arrival_ns);
             self.seats[slot].others_due_ns.lower(arrival_ns);
         }
     }
 
-    /// The agent has the next turn.
+    /// No more turns begin.
     pub fn close(&self) {
-        self.turns_left.set(0);
+        self.is_closed.set(1);
     }
 
     /// A member has computed, and done nothing at or after `front_ns`.
@@ -266,8 +334,9 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     /// Takes the cluster to an idle member's next event, if the window allows. `log` gets a warp, and its place in the page.
     #[inline]
     pub fn pass_to(&self, slot: usize, to_ns: u64, log: impl FnOnce(usize, WarpRecord)) -> Option<Passage> {
-        let from_ns = self.front_ns.get();
+        let (from_ns, promise_ns) = (self.front_ns.get(), &self.seats[slot].due_ns);
         if to_ns <= from_ns {
+            promise_ns.set(to_ns);
             return Some(Passage::Lived);
         }
         let busy_until_ns = self.busy_until_ns.get().clamp(from_ns, to_ns);
@@ -286,18 +355,43 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         self.busy_ns.add(busy_until_ns - from_ns);
         self.transit_ns.add(transit_ns);
         self.front_ns.set(to_ns);
+        promise_ns.set(to_ns);
         Some(passage)
     }
 
-    /// Ends a turn, and returns the member that has the next. With none it is the agent's.
+    /// Gives the turn to each member that can run now, which the caller must wake.
     #[inline]
-    pub fn end_turn(&self, slot: usize, rest: Rest, host_ns: u64) -> Option<usize> {
-        self.sit(&self.seats[slot], rest);
-        self.host_ns[1].set(host_ns);
-        self.turns_left.set(self.turns_left.get().checked_sub(1)?);
-        let (next, due_ns) = self.earliest();
-        let can_run = due_ns < self.limit_ns() && (!self.needs_warp(due_ns) || self.may_warp(due_ns));
-        (can_run && next != slot).then_some(next)
+    pub fn start_due(&self) -> Starts {
+        let mut starts = Starts::default();
+        while self.is_closed.get() == 0 && self.busy_lanes.get() != self.lanes.get() && starts.count < MAX_LANES {
+            let busy_lanes = self.busy_lanes.get();
+            let (next, due_ns) = self.earliest(|seat| seat.lane.get() & busy_lanes == 0);
+            let can_run = if busy_lanes == 0 {
+                !self.needs_warp(due_ns) || self.may_warp(due_ns)
+            } else {
+                !self.needs_warp(due_ns) && due_ns < self.earliest(|_| true).1.saturating_add(self.lookahead_ns.get())
+            };
+            if !can_run || due_ns >= self.limit_ns() {
+                break;
+            }
+            self.start(&self.seats[next]);
+            starts.slots[starts.count] = next.to_le_bytes()[0];
+            starts.count += 1;
+        }
+        Starts { ends_window: self.busy_lanes.get() == 0, ..starts }
+    }
+
+    /// Ends a turn. The member may be among those that go on.
+    #[inline]
+    pub fn end_turn(&self, slot: usize, rest: Rest, host_ns: u64) -> Starts {
+        let seat = &self.seats[slot];
+        let [loud_ns, quiet_ns] = seat.letters_ns.each_ref().map(Word::get);
+        let letter_ns = if rest.hearing == Hearing::All { loud_ns.min(quiet_ns) } else { loud_ns };
+        self.sit(seat, Rest { due_ns: rest.due_ns.min(letter_ns), ..rest });
+        self.busy_lanes.set(self.busy_lanes.get() & !seat.lane.get());
+        self.host_ns[1].raise(host_ns);
+        self.turns_left.get().checked_sub(1).map_or_else(|| self.close(), |left| self.turns_left.set(left));
+        self.start_due()
     }
 
     /// The host's time when the turn before this one ended.

@@ -29,7 +29,38 @@ impl Bell {
     }
 }
 
-/// Only the holder of the turn uses these, and passing the turn orders their uses.
+/// Keeps processes out of each other's way. It is free, held, or held with some waiter asleep.
+#[repr(C)]
+pub(crate) struct Lock(AtomicU32);
+
+impl Lock {
+    const FREE: u32 = 0;
+    const HELD: u32 = 1;
+    const AWAITED: u32 = 2;
+    /// A holder that takes longer than this has lost its core.
+    const SPINS: u32 = 1000;
+
+    pub fn acquire(&self) {
+        for _ in 0..Self::SPINS {
+            let is_free = self.0.load(Relaxed) == Self::FREE;
+            if is_free && self.0.compare_exchange(Self::FREE, Self::HELD, Acquire, Relaxed).is_ok() {
+                return;
+            }
+            core::hint::spin_loop();
+        }
+        while self.0.swap(Self::AWAITED, Acquire) != Self::FREE {
+            let _ = futex::wait(&self.0, futex::Flags::empty(), Self::AWAITED, None);
+        }
+    }
+
+    pub fn release(&self) {
+        if self.0.swap(Self::FREE, Release) == Self::AWAITED {
+            let _ = futex::wake(&self.0, futex::Flags::empty(), 1);
+        }
+    }
+}
+
+/// Passing the turn orders the uses of these, and so does the lock among members that run side by side.
 #[derive(Debug, Default)]
 #[repr(transparent)]
 pub(crate) struct Word(AtomicU64);
@@ -64,6 +95,14 @@ impl Word {
     #[inline]
     pub fn raise(&self, least: u64) {
         self.set(self.get().max(least));
+    }
+
+    /// The same, for a word that is raised without the lock.
+    #[inline]
+    pub fn raise_at_once(&self, least: u64) {
+        if least > self.get() {
+            self.0.fetch_max(least, Relaxed);
+        }
     }
 }
 

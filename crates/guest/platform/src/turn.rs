@@ -1,11 +1,11 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
-use crate::{Global, copy, host, layout, space};
+use crate::{Global, copy, host, layout, meter, space};
 use core::{cell::Cell, sync::atomic::Ordering};
-use lockstep_device::{ClusterPage, Device, Phase};
+use lockstep_device::{ClusterPage, Device, Phase, Rest};
 
-/// Stands for the agent where a slot is expected.
-const AGENT: usize = usize::MAX;
+/// A member that has a core to itself waits awake for this long, since waking it would take a good part of a turn.
+const WATCH_NS: u64 = 500_000;
 
 static SLOT: Global<Cell<usize>> = Global::new(Cell::new(0));
 
@@ -36,18 +36,27 @@ pub fn wait_for_first() {
     space::on_home_stack(wait, 0);
 }
 
-/// Wakes the member in this slot, or else the agent, and waits for the next turn.
+/// Ends the member's turn at this time of the host, and waits for its next.
 /// After a fork it returns in the source and in each copy.
-pub fn park(next: Option<usize>) {
-    extern "C" fn pass_and_wait(next: usize) {
-        if next == AGENT {
-            cluster_page().agent.ring()
-        } else {
-            cluster_page().doors[next].wake()
+pub fn park(rest: Rest, host_ns: u64) {
+    // From the end of the turn on, the agent may copy the kernel's memory, so that comes only on the private stack.
+    extern "C" fn pass_and_wait(ending: usize) {
+        // SAFETY: it is the address of `ending` below, which outlives this call.
+        let (rest, host_ns) = unsafe { *(ending as *const (Rest, u64)) };
+        let (page, slot) = (cluster_page(), slot());
+        let (held, has_lanes) = (page.hold(), page.window.has_lanes());
+        let starts = page.window.end_turn(slot, rest, host_ns);
+        drop(held);
+        if page.wake(slot, &starts) {
+            return;
+        }
+        if has_lanes {
+            page.doors[slot].watch(|| page.window.may_spin(slot) && meter::host_now_ns() < host_ns + WATCH_NS);
         }
         wait_for_turn();
     }
-    space::on_home_stack(pass_and_wait, next.unwrap_or(AGENT));
+    let ending = (rest, host_ns);
+    space::on_home_stack(pass_and_wait, &raw const ending as usize);
 }
 
 /// Follows [`park`], which also returns for the agent to offer a freeze. `freeze` says whether it took the offer.

@@ -2,16 +2,26 @@
 //!
 //! A part claims its core by binding an abstract socket name, which the host frees however the agent ends.
 //! Every core's first claim is taken before any second one. Claims guide placement only, so nothing else rests on them.
+//!
+//! A part may also borrow idle cores that nobody has claimed. That takes another name, so it keeps no claim from them.
 
 use rustix::{
     fd::OwnedFd,
     net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
     thread::{self, CpuSet},
 };
-use std::io;
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 /// Past this many parts on every core, it no longer matters where one more goes.
 const CLAIMS_PER_CORE: usize = 16;
+
+/// The host counts idle time in ticks of this length.
+const TICK: Duration = Duration::from_millis(10);
+/// A survey of idle cores needs two looks that are this far apart.
+const SURVEY_SPAN: std::ops::Range<Duration> = Duration::from_millis(40)..Duration::from_secs(3);
 
 /// The cores that the agent may use.
 pub fn allowed() -> io::Result<Vec<usize>> {
@@ -28,6 +38,54 @@ pub fn set_of(cores: &[usize]) -> CpuSet {
 /// The `nth` of `count` even shares of the cores. Shares overlap only if there are more of them than cores.
 pub fn share_of(cores: &[usize], nth: usize, count: usize) -> CpuSet {
     set_of(&cores.iter().copied().skip(nth % count.min(cores.len())).step_by(count).collect::<Vec<_>>())
+}
+
+/// A stream socket that never listens: nobody can connect or send to it.
+fn nameless() -> Option<OwnedFd> {
+    net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()
+}
+
+fn take_name(socket: &OwnedFd, core: usize, row: impl std::fmt::Display) -> bool {
+    let name = SocketAddrUnix::new_abstract_name(format!("lockstep/core/{core}/{row}").as_bytes());
+    name.and_then(|name| net::bind(socket, &name)).is_ok()
+}
+
+fn is_claimed(core: usize) -> bool {
+    !nameless().is_some_and(|socket| take_name(&socket, core, 0))
+}
+
+pub struct BorrowedCore {
+    pub core: usize,
+    _socket: OwnedFd,
+}
+
+impl BorrowedCore {
+    pub fn take(core: usize) -> Option<Self> {
+        let socket = nameless().filter(|socket| !is_claimed(core) && take_name(socket, core, "borrowed"))?;
+        Some(Self { core, _socket: socket })
+    }
+
+    /// Whether a part has claimed it since, so that it must be given back.
+    pub fn is_wanted(&self) -> bool {
+        is_claimed(self.core)
+    }
+}
+
+/// Finds cores that no program is using.
+#[derive(Default)]
+pub struct Survey(Option<(Instant, Vec<(usize, u64)>)>);
+
+impl Survey {
+    /// Those that were mostly idle since the last look, the idlest first. With `None` it is too early to say.
+    pub fn idle_cores(&mut self, allowed: &[usize]) -> Option<Vec<usize>> {
+        if self.0.as_ref().is_some_and(|(looked, _)| looked.elapsed() < SURVEY_SPAN.start) {
+            return None;
+        }
+        let (now, ticks) = (Instant::now(), read_idle_ticks());
+        let (looked, before) =
+            self.0.replace((now, ticks.clone())).filter(|(looked, _)| now - *looked < SURVEY_SPAN.end)?;
+        Some(idle_for(&before, &ticks, allowed, ((now - looked) * 3 / 4).div_duration_f32(TICK).round() as u64))
+    }
 }
 
 pub struct CoreClaim {
@@ -50,13 +108,9 @@ impl CoreClaim {
     }
 
     fn first_free(cores: &[usize], rows: usize) -> Option<Self> {
-        // A stream socket that never listens: nobody can connect or send to it.
-        let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None).ok()?;
+        let socket = nameless()?;
         let mut claims = (0..rows).flat_map(|row| cores.iter().map(move |core| (row, *core)));
-        let (row, core) = claims.find(|(row, core)| {
-            let name = SocketAddrUnix::new_abstract_name(format!("lockstep/core/{core}/{row}").as_bytes());
-            name.and_then(|name| net::bind(&socket, &name)).is_ok()
-        })?;
+        let (row, core) = claims.find(|(row, core)| take_name(&socket, *core, row))?;
         Some(Self { core, row, _socket: Some(socket), idle_ticks: Vec::new() })
     }
 
@@ -67,11 +121,15 @@ impl CoreClaim {
             return false;
         }
         let better = Self::first_free(cores, self.row).or_else(|| {
-            self.idle_ticks = idle_ticks(&std::fs::read_to_string("/proc/stat").ok()?);
+            self.idle_ticks = read_idle_ticks();
             Self::first_free(&quiet_cores(&before, &self.idle_ticks, cores, self.core), self.row + 1)
         });
         better.is_some_and(|claim| std::mem::replace(self, claim).core != self.core)
     }
+}
+
+fn read_idle_ticks() -> Vec<(usize, u64)> {
+    idle_ticks(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
 }
 
 fn idle_ticks(stat: &str) -> Vec<(usize, u64)> {
@@ -85,10 +143,18 @@ fn idle_ticks(stat: &str) -> Vec<(usize, u64)> {
 /// The allowed cores that were idle for clearly longer than `own` between two looks, the idlest first.
 fn quiet_cores(before: &[(usize, u64)], after: &[(usize, u64)], allowed: &[usize], own: usize) -> Vec<usize> {
     const CLEARLY_TICKS: u64 = 5;
-    let gains = before.iter().zip(after).map(|((core, before), (_, after))| (after.saturating_sub(*before), *core));
-    let own_gain = gains.clone().find(|(_, core)| *core == own).map_or(0, |(gain, _)| gain);
+    let own_gain = gains(before, after).find(|(_, core)| *core == own).map_or(0, |(gain, _)| gain);
+    idle_for(before, after, allowed, own_gain + CLEARLY_TICKS)
+}
+
+fn gains(before: &[(usize, u64)], after: &[(usize, u64)]) -> impl Iterator<Item = (u64, usize)> {
+    before.iter().zip(after).map(|((core, before), (_, after))| (after.saturating_sub(*before), *core))
+}
+
+/// The allowed cores that were idle for this many ticks between two looks, the idlest first.
+fn idle_for(before: &[(usize, u64)], after: &[(usize, u64)], allowed: &[usize], ticks: u64) -> Vec<usize> {
     let mut quiet: Vec<_> =
-        gains.filter(|(gain, core)| *gain >= own_gain + CLEARLY_TICKS && allowed.contains(core)).collect();
+        gains(before, after).filter(|(gain, core)| *gain >= ticks && allowed.contains(core)).collect();
     quiet.sort_unstable_by(|first, second| second.cmp(first));
     quiet.into_iter().map(|(_, core)| core).collect()
 }
@@ -108,6 +174,17 @@ mod tests {
         assert!(!third.rebalance(&cores, false));
         assert!(third.rebalance(&cores, true));
         assert_eq!(third.core, cores[1]);
+    }
+
+    #[test]
+    fn only_an_unclaimed_core_is_lent_and_a_part_that_lacks_one_gets_it() {
+        let cores = [0, 1].map(|nth| (1 << 33) + 2 * std::process::id() as usize + nth);
+        let first = CoreClaim::take(&cores);
+        assert!(BorrowedCore::take(first.core).is_none());
+        let borrowed = BorrowedCore::take(cores[1]).unwrap();
+        assert!(BorrowedCore::take(cores[1]).is_none() && !borrowed.is_wanted());
+        let second = CoreClaim::take(&cores);
+        assert!(second.core == borrowed.core && borrowed.is_wanted());
     }
 
     #[test]

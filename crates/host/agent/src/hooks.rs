@@ -12,6 +12,7 @@ mod present {
     use std::{
         env,
         hash::{BuildHasher, RandomState},
+        io,
         sync::LazyLock,
         time::Duration,
     };
@@ -40,6 +41,18 @@ mod present {
         }
     }
 
+    static HAS_LANES: LazyLock<bool> = LazyLock::new(|| env::var_os("LOCKSTEP_FORCE_LANES").is_some());
+
+    /// With `LOCKSTEP_FORCE_LANES` set, members run side by side however little that saves, in lanes drawn for each window.
+    pub fn lane(slot: usize) -> Option<usize> {
+        HAS_LANES.then(|| (RandomState::new().hash_one(slot) % 4) as usize)
+    }
+
+    /// They may then use any core.
+    pub fn unpin_lanes(cores: &[usize], pin: impl FnOnce(&[usize]) -> io::Result<()>) -> io::Result<()> {
+        if *HAS_LANES { pin(cores) } else { Ok(()) }
+    }
+
     /// What the agent sends to others is delayed at random, by up to this much.
     pub fn link_delay() -> Duration {
         Duration::from_micros(env::var("LOCKSTEP_LINK_DELAY_US").ok().and_then(|text| text.parse().ok()).unwrap_or(0))
@@ -49,7 +62,15 @@ mod present {
 #[cfg(not(feature = "test-hooks"))]
 mod absent {
     use lockstep_device::Terms;
-    use std::time::Duration;
+    use std::{io, time::Duration};
+
+    pub fn lane(_slot: usize) -> Option<usize> {
+        None
+    }
+
+    pub fn unpin_lanes(_cores: &[usize], _pin: impl FnOnce(&[usize]) -> io::Result<()>) -> io::Result<()> {
+        Ok(())
+    }
 
     pub fn cut_window(_due_ns: u64, _terms: &mut Terms) {}
 

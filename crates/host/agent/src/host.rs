@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub file_trees: FileTrees,
     pub base: BaseDigests,
     pub cores: Vec<usize>,
+    /// Under a quota of CPU time, a core that is idle is not free.
+    pub lends_cores: bool,
     pub network: Option<Network>,
     pub flush_before_resume: bool,
 }
@@ -40,11 +42,13 @@ impl Host {
     /// Runs another program in place of the guest kernel, to test how the agent takes a broken one.
     pub fn with_kernel(config: HostConfig, kernel: &[u8]) -> io::Result<Self> {
         std::fs::create_dir_all(&config.scratch)?;
+        let cores = cores::allowed()?;
         Ok(Self(Arc::new(Shared {
             sandbox: Sandbox::start(kernel)?,
             file_trees: FileTrees::new(config.scratch),
             base: BaseDigests::new()?,
-            cores: cores::allowed()?,
+            lends_cores: cores.len() > 1 && std::thread::available_parallelism()?.get() >= cores.len(),
+            cores,
             network: config.network,
             flush_before_resume: config.flush_before_resume,
         })))

@@ -23,6 +23,8 @@ mod terms;
 #[cfg(test)]
 mod tests;
 mod window;
+#[cfg(test)]
+mod window_model;
 
 pub use barrier::Barrier;
 pub use message::Message;

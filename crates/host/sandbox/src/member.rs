@@ -119,9 +119,11 @@ impl Member {
         Ok(shares_kib.max(largest_kib) * 1024)
     }
 
-    /// Moves a parked member to one CPU.
-    pub fn pin(&self, cpu: usize) -> io::Result<()> {
-        self.processes()?.into_iter().try_for_each(|pid| match confine::pin(Some(pid), cpu) {
+    /// Moves a parked member to these CPUs.
+    pub fn pin(&self, cpus: &[usize]) -> io::Result<()> {
+        let mut set = CpuSet::new();
+        cpus.iter().for_each(|cpu| set.set(*cpu));
+        self.processes()?.into_iter().try_for_each(|pid| match sched_setaffinity(Some(pid), &set) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error.into()),
         })

@@ -179,7 +179,7 @@ fn memory_is_counted_and_processes_move() {
     probe.call(SYS_mmap, &[0, 16 << 20, PROT_READ | PROT_WRITE, flags, -1]).unwrap();
     assert_eq!(probe.member.private_bytes().unwrap() >> 20, 16);
     let cpu = rustix::thread::sched_getcpu();
-    probe.member.pin(cpu).unwrap();
+    probe.member.pin(&[cpu]).unwrap();
     let status = fs::read_to_string(proc_file(probe.pid(), "status")).unwrap();
     assert!(status.contains(&format!("Cpus_allowed_list:\t{cpu}\n")));
 }

@@ -46,6 +46,7 @@ pub(super) fn send_in_flight(message: &FromGuest) {
 
 /// No warp may pass what has just begun, and the agent must hear of it before one lookahead has passed.
 pub(super) fn note_in_flight() {
+    let _held = cluster_page().hold();
     cluster_page().window.note_sent(clock::now());
     keep_to_horizon();
 }
@@ -87,6 +88,7 @@ pub fn send_packet(to: u16, bytes: &[u8]) {
     let (ClusterPage { window, post, .. }, sent_ns) = (cluster_page(), clock::now());
     let (arrival_ns, mut letter) = (sent_ns + BASE_LATENCY_NS, None);
     window.note_flight(arrival_ns);
+    let held = cluster_page().hold();
     match post.route(slot(), to) {
         Route::Post(to_slot) if window.hears(to_slot) => {
             letter = post.send(super::boot().index, to_slot, arrival_ns, bytes);
@@ -100,6 +102,7 @@ pub fn send_packet(to: u16, bytes: &[u8]) {
         Route::Post(_) | Route::Nowhere => {}
         Route::Agent => window.note_sent(sent_ns),
     }
+    drop(held);
     keep_to_horizon();
     send(&FromGuest::Packet { to, sent_ns, letter, bytes });
 }

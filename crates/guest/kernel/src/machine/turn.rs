@@ -9,7 +9,7 @@ use crate::{
     prelude::*,
     sched::{self, Demand, LONG_CHARGE_NS, NEVER, clock, timer},
 };
-use lockstep_device::{BASE_LATENCY_NS, Hearing, Passage, Rest, TurnKind, WarpRecord, Yield};
+use lockstep_device::{BASE_LATENCY_NS, Hearing, Held, Passage, Rest, TurnKind, WarpRecord, Yield};
 use lockstep_platform::{
     Space, meter,
     turn::{cluster_page, device, park, serve_freezes, slot, wait_for_first},
@@ -25,9 +25,11 @@ pub fn run() -> ! {
     wait_for_first();
     loop {
         let woke_host_ns = meter::restart();
-        let kind = window.begin_turn(slot(), woke_host_ns);
         inbox::collect();
+        let held = cluster_page().hold();
+        let kind = window.begin_turn(slot(), woke_host_ns);
         status.collected = inbox::collect_letters();
+        start_others(held);
         match kind {
             TurnKind::Running => Turn::new(&mut status, woke_host_ns).run(),
             TurnKind::Still => {
@@ -47,7 +49,7 @@ pub fn run() -> ! {
             power::report_wakeups();
         }
         let has_more = !outbox::post();
-        if has_more || kind != TurnKind::Running {
+        if has_more {
             window.close();
         }
         let (flushes, flushing) = requests::flushes();
@@ -69,8 +71,22 @@ pub fn run() -> ! {
             _ => Hearing::Loud,
         };
         let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
-        park(window.end_turn(slot(), rest, host_ns));
+        park(rest, host_ns);
         serve_freezes(mm::freeze_store);
+    }
+}
+
+/// Wakes the members of other lanes that can run beside this one.
+#[inline]
+fn start_others(held: Held) {
+    let page = cluster_page();
+    if page.window.has_lanes() {
+        let starts = page.window.start_due();
+        drop(held);
+        // That takes host calls, which the member's programs must not pay for.
+        if starts.slots().next().is_some() {
+            sched::off_the_clock(|| page.wake(slot(), &starts));
+        }
     }
 }
 
@@ -119,6 +135,7 @@ impl<'a> Turn<'a> {
     }
 
     fn note_computed(&self) {
+        let _held = cluster_page().hold();
         cluster_page().window.note_computed((clock::now() + 1).min(self.horizon_ns()));
     }
 
@@ -186,9 +203,11 @@ impl<'a> Turn<'a> {
                 self.woke_host_ns.unwrap_or_else(meter::restart).saturating_sub(idle_host_ns.unwrap_or(NEVER));
             page.warps.write(nth, WarpRecord { pause_ns, ..record });
         };
+        let held = page.hold();
         let Some(passage) = page.window.pass_to(slot(), due_ns, log) else {
             return Some((due_ns, 0));
         };
+        start_others(held);
         self.status.warps += u64::from(passage == Passage::Warped);
         self.woke_host_ns = None;
         if core::mem::take(&mut self.status.lets_acks_wait) != 0 {

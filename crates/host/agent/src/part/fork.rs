@@ -4,14 +4,12 @@ use super::{
     Flow, PartRunner, Slot,
     callers::{Callers, expiry_after},
     handle::{ForkRequest, PartEndpoint},
+    seating::Seating,
     start::{create_log, spawn},
     upkeep::Upkeep,
     world::Member,
 };
-use crate::{
-    CopySpec, Error, Part, State,
-    cores::{self, CoreClaim},
-};
+use crate::{CopySpec, Error, Part, State, cores};
 use lockstep_device::ToGuest;
 use rustix::thread::sched_setaffinity;
 use std::{
@@ -39,6 +37,7 @@ impl PartRunner {
     /// The outer error ends the source. After the inner one it is as it was.
     fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
         let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
+        self.seating.give_back(&self.slots)?;
         for slot in 0..self.world.members.len() {
             if !self.slots[slot].guest.has_run() {
                 // A kernel can copy itself only once it has started up.
@@ -110,8 +109,9 @@ impl PartRunner {
     /// by side, each on cores of its own: left to the host, several end up waiting for one.
     fn copy_members(&self, copies: &[(Part, PartEndpoint, Self)]) -> Flow<Vec<io::Result<Vec<Slot>>>> {
         let targets: Vec<_> =
-            copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.upkeep.core, copy.folder.as_path())).collect();
-        let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.upkeep.core, &self.mailbox.removed);
+            copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.seating.home, copy.folder.as_path())).collect();
+        let (all_cores, home, cancelled) =
+            (cores::set_of(&self.host.0.cores), self.seating.home, &self.mailbox.removed);
         let page = &*self.page;
         let copy_member = |member: &Member, slot: &Slot| {
             let mut made = Vec::new();
@@ -149,7 +149,7 @@ impl PartRunner {
             };
             workers.collect::<Vec<_>>().into_iter().map(join).collect()
         });
-        sched_setaffinity(None, &cores::set_of(&[home])).map_err(io::Error::from)?;
+        self.seating.sit()?;
         copied
     }
 
@@ -188,7 +188,8 @@ impl PartRunner {
             turns: Default::default(),
             stops: Default::default(),
             callers,
-            upkeep: Upkeep::new(CoreClaim::take(&self.host.0.cores)),
+            upkeep: Upkeep::new(),
+            seating: Seating::new(&self.host),
         };
         copy.stop_following();
         if spec.branch.is_some() && self.world.plan.episode.branches.len() > 1 {

@@ -1,6 +1,6 @@
 //! The thread that runs one host's part of a cluster.
 //!
-//! It and its guests share one core and run in strict turns, so while it runs they are all parked. The episode's state
+//! While it runs, its guests are all parked. The episode's state
 //! and rules are the [`World`]. [`PartRunner`] joins that to guests, peers, the log and real time: each file here adds
 //! one such job, and `run` has the loop that calls them.
 
@@ -13,6 +13,7 @@ mod outbox;
 mod recorder;
 mod report;
 mod run;
+mod seating;
 mod sequel;
 mod start;
 mod stops;
@@ -59,6 +60,7 @@ pub(crate) struct PartRunner {
     stops: stops::Stops,
     callers: callers::Callers,
     upkeep: upkeep::Upkeep,
+    seating: seating::Seating,
 }
 
 /// What the host keeps for one member.

@@ -54,7 +54,7 @@ impl PartRunner {
         for slot in self.world.late_slots(self.barrier.now_ns()) {
             let member = &spec.episode.members[usize::from(self.world.members[slot].record.index)];
             self.slots[slot] =
-                Slot::launch(&self.host, &group, &self.log, self.upkeep.core, &self.folder, member, slot)?;
+                Slot::launch(&self.host, &group, &self.log, self.seating.home, &self.folder, member, slot)?;
         }
         if let Some(replay) = &spec.replay {
             self.recorder.follow(&mut self.world, replay.clone(), self.barrier.now_ns());

@@ -5,6 +5,7 @@ use super::{
     handle::{Mailbox, PartEndpoint},
     real_ns,
     recorder::Recorder,
+    seating::Seating,
     sequel::SeenPaths,
     upkeep::Upkeep,
     world::{Ending, Member, Plan, World},
@@ -12,7 +13,6 @@ use super::{
 use crate::{
     Host, PartSpec, State, WARPS_FOLDER,
     capture::{Console, Pcap},
-    cores::{self, CoreClaim},
     files,
     guest::Guest,
     peer::Peers,
@@ -123,12 +123,12 @@ impl PartRunner {
         let peers = plan.connect(&host, &cluster)?;
         let (log, page) = create_log(&host, &folder, Position::default())?;
         let sandbox_group = host.0.sandbox.sandbox_group()?;
-        let claim = CoreClaim::take(&host.0.cores);
+        let seating = Seating::new(&host);
 
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
         let launch = |(slot, member): (usize, &Member)| {
             let member = &episode.members[usize::from(member.record.index)];
-            Slot::launch(&host, &sandbox_group, &log, claim.core, &folder, member, slot)
+            Slot::launch(&host, &sandbox_group, &log, seating.home, &folder, member, slot)
         };
         Ok(Self {
             slots: world.members.iter().enumerate().map(launch).collect::<io::Result<_>>()?,
@@ -140,7 +140,8 @@ impl PartRunner {
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),
-            upkeep: Upkeep::new(claim),
+            upkeep: Upkeep::new(),
+            seating,
             host,
             world,
             folder,
@@ -153,7 +154,7 @@ impl PartRunner {
     }
 
     fn run(&mut self, endpoint: &PartEndpoint) -> Flow<std::convert::Infallible> {
-        rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.upkeep.core])).map_err(io::Error::from)?;
+        self.seating.sit()?;
         // While time passes at the stock rate, the default slack of 50 µs would make every guest timer that late.
         rustix::thread::set_current_timer_slack(NonZero::new(1)).map_err(io::Error::from)?;
         // A guest wakes this thread just before it sleeps, and preempting it there would cost a third switch.

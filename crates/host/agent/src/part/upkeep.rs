@@ -1,10 +1,9 @@
-//! The chores that go by real time: watching guests' lives and memory, writing files out, and choosing a core.
+//! The chores that go by real time: watching guests' lives and memory, and writing files out.
 
 use super::{
     Flow, PartRunner, Slot, real_ns,
     world::{Ending, StopReason},
 };
-use crate::cores::{self, CoreClaim};
 use lockstep_device::{NEVER, layout::MOST_BYTES_PER_NS};
 use lockstep_episode::units::{format_duration, format_size};
 use std::{io, ops::RangeInclusive, sync::atomic::Ordering};
@@ -21,21 +20,14 @@ const OVERRUN_NS: u64 = 3_000_000_000;
 const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// Output waits in memory until there is this much, or a caller asks.
 const WRITE_AFTER_BYTES: usize = 1 << 20;
-/// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
-const HANDOFF_NS: u64 = 10_000;
-const SLOW_HANDOFF_NS: u64 = 200_000;
 
 pub(super) struct Upkeep {
     pub due_real_ns: u64,
     /// A fork's copy that is not committed by then is given up.
     pub commit_by_real_ns: u64,
     pub unwritten_bytes: usize,
-    pub core: usize,
-    /// Given up while the cluster is paused.
-    claim: Option<CoreClaim>,
     running_since_real_ns: Option<u64>,
     asked_cut_off: bool,
-    waited_ns: u64,
     /// How many spans of `SPOT_CHECK_NS` the host's clock had counted at the last check.
     spot_check: u64,
 }
@@ -56,16 +48,13 @@ pub(super) struct MemoryUse {
 }
 
 impl Upkeep {
-    pub fn new(claim: CoreClaim) -> Self {
+    pub fn new() -> Self {
         Self {
             due_real_ns: real_ns() + PERIOD_NS,
             commit_by_real_ns: NEVER,
             unwritten_bytes: 0,
-            core: claim.core,
-            claim: Some(claim),
             running_since_real_ns: None,
             asked_cut_off: false,
-            waited_ns: 0,
             spot_check: real_ns() / SPOT_CHECK_NS,
         }
     }
@@ -91,12 +80,7 @@ impl PartRunner {
             self.is_over_memory_cap(check as usize % self.world.members.len())?;
         }
         self.update_gauges();
-        let contended = std::mem::take(&mut self.upkeep.waited_ns) > PERIOD_NS / 10;
-        self.upkeep.claim.take_if(|_| self.world.control.paused);
-        if self.upkeep.claim.as_mut().is_some_and(|claim| claim.rebalance(&self.host.0.cores, contended)) {
-            self.move_to_claimed_core()?;
-        }
-        Ok(())
+        Ok(self.seating.review(&self.slots, self.world.control.paused, PERIOD_NS)?)
     }
 
     fn check_real_limit(&mut self) {
@@ -136,26 +120,7 @@ impl PartRunner {
             }
         }
         self.update_gauges();
-        if running && self.upkeep.claim.is_none() {
-            self.upkeep.claim = Some(CoreClaim::take(&self.host.0.cores));
-            self.move_to_claimed_core()?;
-        }
-        Ok(())
-    }
-
-    fn move_to_claimed_core(&mut self) -> io::Result<()> {
-        let Some(claim) = self.upkeep.claim.as_ref().filter(|claim| claim.core != self.upkeep.core) else {
-            return Ok(());
-        };
-        self.upkeep.core = claim.core;
-        self.slots.iter().try_for_each(|slot| slot.guest.processes.pin(claim.core))?;
-        Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[claim.core]))?)
-    }
-
-    /// A window with this many turns has taken `extra_ns` of real time beyond what its guests say that they used.
-    pub(super) fn note_waiting(&mut self, extra_ns: u64, turns: u64) {
-        let waited_ns = extra_ns.saturating_sub(turns.saturating_mul(HANDOFF_NS));
-        self.upkeep.waited_ns += if waited_ns > SLOW_HANDOFF_NS { waited_ns } else { 0 };
+        if running { self.seating.resume(&self.slots) } else { self.seating.give_back(&self.slots) }
     }
 
     /// A member has run for `took_ns` of real time.

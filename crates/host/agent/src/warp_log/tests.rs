@@ -90,8 +90,8 @@ fn a_long_log_is_compact_and_keeps_its_newest_warps_in_bounded_space() {
     let (folder, mut log) = log_of(300_000, limits);
     log.close().unwrap();
     let bytes: u64 = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
-    // The post shares a file with the guests' warps, and is no part of the log.
-    let bytes = bytes - size_of::<lockstep_device::Post>() as u64;
+    // The window and the post share a file with the guests' warps, and are no part of the log.
+    let bytes = bytes - (size_of::<ClusterPage>() - size_of::<WarpPage>()) as u64;
     let kept = read(folder.path()).unwrap();
     assert!(bytes < 4 * limits.segment_bytes && bytes < 8 * kept.warps.len() as u64, "{bytes}");
     assert!(warps(300_000).ends_with(&kept.warps));

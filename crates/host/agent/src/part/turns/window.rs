@@ -4,10 +4,7 @@ use super::{Shortcuts, WARPED_IN_FLIGHT};
 use crate::{
     guest::{self, garbled},
     hooks,
-    part::{
-        Flow, PartRunner, real_ns,
-        world::{Ending, Member},
-    },
+    part::{Flow, PartRunner, real_ns, seating::Work, world::Ending},
 };
 use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
 use std::fmt::Display;
@@ -32,6 +29,7 @@ pub(crate) struct Turns {
     /// Kept so that no window allocates.
     pub outbox: Vec<u8>,
     ran: Vec<(usize, Yield)>,
+    works: Vec<Work>,
 }
 
 impl Turns {
@@ -74,11 +72,16 @@ impl PartRunner {
         self.crash_point("resume");
 
         let (tally, mut ran) = (self.page.window.tally(), std::mem::take(&mut self.turns.ran));
+        let mut silent = None;
         for slot in (0..self.slots.len()).filter(|slot| *slot == first || self.page.window.has_run(*slot)) {
-            ran.push((slot, self.slots[slot].guest.take_status().map_err(|why| self.world.members[slot].lost(why))?));
+            match self.slots[slot].guest.take_status() {
+                Ok(status) => ran.push((slot, status)),
+                Err(why) => silent = silent.or_else(|| Some(self.world.members[slot].lost(why))),
+            }
         }
-        // A kernel that has panicked cannot account for its turn, and its last words say more than that would.
+        // A kernel that has panicked cannot account for its turn, and does not wait for those of other lanes.
         ran.iter().filter(|(_, status)| status.processes == 0).try_for_each(|(slot, _)| self.hear_panic(*slot))?;
+        silent.map_or(Ok(()), Err)?;
         let now_ns = ran.iter().map(|(_, status)| status.now_ns).fold(tally.now_ns, u64::max);
         let ended = self.barrier.end_window(&terms, now_ns, &tally, |nth| self.page.warps.read(nth));
         ended.map_err(|lie| self.blame(&ran, lie))?;
@@ -87,23 +90,31 @@ impl PartRunner {
         }
         ran.iter().for_each(|(slot, status)| self.turns.shortcuts.note_collected(*slot, status.collected));
 
-        let (took_ns, turns_before) = (closed_real_ns - opened_real_ns, self.turns_so_far(&ran));
-        let mut used_ns = 0_u64;
+        let (took_ns, mut works) = (closed_real_ns - opened_real_ns, std::mem::take(&mut self.turns.works));
         for &(slot, status) in &ran {
-            let own_used_ns = status.used_ns.wrapping_sub(self.world.members[slot].activity.used_ns).min(took_ns);
-            used_ns += own_used_ns;
+            let member = &self.world.members[slot];
+            let used_ns = status.used_ns.wrapping_sub(member.activity.used_ns).min(took_ns);
+            let (busy_before_ns, turns) = (member.record.busy_ns, status.turns.wrapping_sub(member.record.turns));
             self.take_in(slot, TurnKind::Running, status)?;
+            works.push(Work {
+                slot,
+                used_ns,
+                turns,
+                busy_ns: self.world.members[slot].record.busy_ns - busy_before_ns,
+            });
             // No guest can put off being measured by saying that it used nothing.
-            self.after_turn(slot, own_used_ns.max(took_ns / ran.len() as u64))?;
+            self.after_turn(slot, used_ns.max(took_ns / ran.len() as u64))?;
         }
+        let (used_ns, position) = (works.iter().map(|work| work.used_ns).sum::<u64>(), self.barrier.position());
         self.record.real_time.guests_ns += used_ns.min(took_ns);
         self.record.real_time.hand_offs_ns += took_ns.saturating_sub(used_ns);
-        self.note_waiting(took_ns.saturating_sub(used_ns), self.turns_so_far(&ran).wrapping_sub(turns_before));
+        self.seating.after_window(&self.slots, &works, took_ns, position.now_ns - position.offset_ns)?;
         if self.turns.is_stalled(now_ns, took_ns) {
             return Err(self.blame(&ran, "a kernel keeps the clock from moving"));
         }
         ran.clear();
-        self.turns.ran = ran;
+        works.clear();
+        (self.turns.ran, self.turns.works) = (ran, works);
         Ok(true)
     }
 
@@ -112,10 +123,6 @@ impl PartRunner {
         let tally = Tally { began_host_ns: host_ns, ended_host_ns: host_ns, ..Tally::default() };
         let ended = self.barrier.end_window(terms, terms.now_ns.max(to_ns), &tally, |_| None);
         ended.map(|()| true).map_err(Ending::failure)
-    }
-
-    fn turns_so_far(&self, ran: &[(usize, Yield)]) -> u64 {
-        ran.iter().map(|(slot, _)| self.world.members[*slot].record.turns).fold(0, u64::wrapping_add)
     }
 
     /// Any member that ran could have written the window, so one is named only if it ran alone.
@@ -168,7 +175,13 @@ impl PartRunner {
 
     /// Wakes a member, and waits until the turn comes back.
     fn open(&self, kind: TurnKind, terms: Terms, first: usize) -> Flow {
-        self.page.window.open(kind, terms, self.world.members.iter().map(Member::rest));
+        let members = self.world.members.iter().enumerate();
+        self.page.window.open(
+            kind,
+            terms,
+            first,
+            members.map(|(slot, member)| (member.rest(), self.seating.lane(slot))),
+        );
         self.page.post.reset(self.slots.len(), kind == TurnKind::Running);
         // The turn can be lost with any member.
         let interruption = || self.first_death().or_else(|| self.removal());

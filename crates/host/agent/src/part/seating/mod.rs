@@ -1,0 +1,151 @@
+//! Which cores a part's thread and its members run on.
+
+mod lanes;
+
+pub(super) use lanes::Work;
+
+use super::{Slot, real_ns};
+use crate::{
+    Host,
+    cores::{self, BorrowedCore, CoreClaim, Survey},
+    hooks,
+};
+use lanes::{Advice, Lanes};
+use lockstep_device::MAX_LANES;
+use std::{io, mem};
+
+/// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
+const HANDOFF_NS: u64 = 10_000;
+const SLOW_HANDOFF_NS: u64 = 200_000;
+/// How often a part asks whether another wants a core that it has borrowed.
+const ASK_EVERY_NS: u64 = 2_000_000;
+
+pub(super) struct Seating {
+    host: Host,
+    /// The core of the part's thread, and of its first lane.
+    pub home: usize,
+    /// Given up while the cluster is paused.
+    claim: Option<CoreClaim>,
+    waited_ns: u64,
+    lanes: Lanes,
+    /// The cores of the other lanes.
+    borrowed: Vec<BorrowedCore>,
+    asked_real_ns: u64,
+    survey: Survey,
+}
+
+impl Seating {
+    pub fn new(host: &Host) -> Self {
+        let claim = CoreClaim::take(&host.0.cores);
+        Self {
+            host: host.clone(),
+            home: claim.core,
+            claim: Some(claim),
+            waited_ns: 0,
+            lanes: Lanes::default(),
+            borrowed: Vec::new(),
+            asked_real_ns: 0,
+            survey: Survey::default(),
+        }
+    }
+
+    pub fn lane(&self, slot: usize) -> usize {
+        hooks::lane(slot).unwrap_or_else(|| self.lanes.of(slot))
+    }
+
+    /// Moves the calling thread to the part's core.
+    pub fn sit(&self) -> io::Result<()> {
+        Ok(rustix::thread::sched_setaffinity(None, &cores::set_of(&[self.home]))?)
+    }
+
+    pub fn resume(&mut self, slots: &[Slot]) -> io::Result<()> {
+        self.claim.get_or_insert_with(|| CoreClaim::take(&self.host.0.cores));
+        self.follow_claim(slots)?;
+        hooks::unpin_lanes(&self.host.0.cores, |cores| {
+            slots.iter().try_for_each(|slot| slot.guest.processes.pin(cores))
+        })
+    }
+
+    /// Comes once in each `period_ns` of real time.
+    pub fn review(&mut self, slots: &[Slot], is_paused: bool, period_ns: u64) -> io::Result<()> {
+        let contended = mem::take(&mut self.waited_ns) > period_ns / 10;
+        if is_paused || real_ns() > self.asked_real_ns + period_ns {
+            self.give_back(slots)?;
+        }
+        self.claim.take_if(|_| is_paused);
+        if let Some(claim) = &mut self.claim {
+            claim.rebalance(&self.host.0.cores, contended);
+        }
+        self.follow_claim(slots)
+    }
+
+    fn follow_claim(&mut self, slots: &[Slot]) -> io::Result<()> {
+        let Some(claim) = self.claim.as_ref().filter(|claim| claim.core != self.home) else { return Ok(()) };
+        self.home = claim.core;
+        self.lanes.gather();
+        self.borrowed.clear();
+        self.pin(slots, 0..slots.len())?;
+        self.sit()
+    }
+
+    /// A window has taken `took_ns` of real time, and by now `lived_ns` of cluster time has passed without warps.
+    pub fn after_window(&mut self, slots: &[Slot], works: &[Work], took_ns: u64, lived_ns: u64) -> io::Result<()> {
+        let needed_ns = |work: &Work| work.turns.saturating_mul(HANDOFF_NS).saturating_add(work.used_ns);
+        let waited_ns = works.iter().map(needed_ns).fold(took_ns, u64::saturating_sub);
+        if waited_ns > SLOW_HANDOFF_NS && !self.lanes.are_several() {
+            self.waited_ns += waited_ns;
+        }
+        match self.lanes.judge(works, took_ns, lived_ns) {
+            Advice::Gather => self.give_back(slots),
+            _ if self.is_borrowed_core_wanted() => self.give_back(slots),
+            Advice::Spread(heavy) if self.host.0.lends_cores => self.spread(slots, &heavy),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_borrowed_core_wanted(&mut self) -> bool {
+        if self.borrowed.is_empty() || real_ns() < self.asked_real_ns + ASK_EVERY_NS {
+            return false;
+        }
+        self.asked_real_ns = real_ns();
+        self.borrowed.iter().any(BorrowedCore::is_wanted)
+    }
+
+    fn spread(&mut self, slots: &[Slot], heavy: &[usize]) -> io::Result<()> {
+        let (began_ns, wanted) = (real_ns(), heavy.len().min(MAX_LANES).min(self.host.0.cores.len()) - 1);
+        if self.borrowed.len() < wanted {
+            let Some(idle) = self.survey.idle_cores(&self.host.0.cores) else { return Ok(()) };
+            let others = idle.into_iter().filter(|core| *core != self.home);
+            let more = wanted - self.borrowed.len();
+            self.borrowed.extend(others.filter_map(BorrowedCore::take).take(more));
+            self.asked_real_ns = began_ns;
+        }
+        let moved = self.lanes.spread(heavy, self.borrowed.len() + 1);
+        if moved.is_empty() {
+            self.lanes.put_off();
+        }
+        self.pin(slots, moved)?;
+        self.lanes.note_cost(real_ns() - began_ns);
+        Ok(())
+    }
+
+    /// Brings every member back to the part's own core.
+    pub fn give_back(&mut self, slots: &[Slot]) -> io::Result<()> {
+        if self.borrowed.is_empty() {
+            return Ok(());
+        }
+        let moved = self.lanes.gather();
+        self.pin(slots, moved)?;
+        self.borrowed.clear();
+        // The last look would count this part's own use of them.
+        self.survey = Survey::default();
+        Ok(())
+    }
+
+    fn pin(&self, slots: &[Slot], moved: impl IntoIterator<Item = usize>) -> io::Result<()> {
+        moved.into_iter().try_for_each(|slot| {
+            let core = self.lanes.of(slot).checked_sub(1).map_or(self.home, |nth| self.borrowed[nth].core);
+            slots[slot].guest.processes.pin(&[core])
+        })
+    }
+}
