@@ -1,0 +1,37 @@
+# Several cores for one cluster
+
+**Problem.** Seven members that compute together took seven times their cluster time on one core, while the others idled.
+
+**Design.** A running member's due time stays in the window as its promise, and members of other lanes start if they are due within a lookahead
+of the earliest one. Guests do this themselves under a lock in their page, which the agent never takes. A member that waits spins for up to
+500 µs, since its core is otherwise idle. The agent only assigns lanes between windows.
+
+A hand-off to another core costs many times one on the same core ([cores.md](cores.md)), so the agent keeps books. Lanes are tried when members
+were charged 1.5 times the time that passed, in turns of 60 µs or more. Each window adds the CPU time used and takes off nine eighths of its real
+time. The balance is capped at 10 ms, and at −3 ms the cores go back. These constants were argued and not tuned.
+
+Seconds on an idle 32-vCPU EPYC VM, every run. In *fanout*, seven Python members hash at once, make a call every 100 hashes, and exchange requests.
+
+| | one core | two | eight | 32 |
+|---|---|---|---|---|
+| fanout | 7.06, 6.99 | 4.84, 4.51 | 2.06, 2.14, 2.38, 2.16 | 2.35, 2.07 |
+| its pause p99, µs | 50, 52 | 125, 87 | 117, 125, 129, 108 | 87, 108 |
+| its cluster time, s | 4.3, 4.3 | 4.5, 4.4 | 4.5, 4.6, 4.8, 4.6 | 4.7, 4.5 |
+| fanout with no calls | 7.11 | | 6.96 | |
+
+| on eight cores | before | with lanes |
+|---|---|---|
+| seven etcd members | 12.83, 14.08 | 11.96, 12.21 |
+| 12 fanouts, a full host | 15.01 | 15.27 |
+| the worst p99 among those, µs | 1,429 | 1,540 |
+
+**Costs.** Members' work reads longer side by side, as it does on a loaded host: the same run had 2 to 12% more cluster time, and 16% with no calls.
+We did not trace why.
+
+**What it does not gain.** A member that makes no call runs for a whole tick before it pays, and its promise stands still meanwhile. The others are
+then seldom due within 250 µs of it. An earlier trial ended long charges on a 2 ms grid on every placement, and let a burst run ahead of its
+charge. Neither was built here: the first makes readings depend on whether cores were idle, and the second adds to how far a preempted thread
+can be ahead of its clock.
+
+**The model.** `window_model.rs` runs the shipping window. With three members, two packets and one wait, it found nothing in 6.4 million states
+with a lane each, nor in 3.9 million with a shared lane and a tick. The tests keep smaller budgets, and add random runs.
