@@ -16,6 +16,8 @@ pub struct HostConfig {
     pub scratch: PathBuf,
     /// Flush each warp's record before any guest runs. Without it, the flush comes before anything leaves the farm.
     pub flush_before_resume: bool,
+    /// How many cores its clusters may keep busy, if not all that it may run on.
+    pub cores: Option<usize>,
     /// The streams to other agents. Without it, a cluster must be wholly on this host.
     pub network: Option<Network>,
 }
@@ -28,7 +30,7 @@ pub(crate) struct Shared {
     pub file_trees: FileTrees,
     pub base: BaseDigests,
     pub cores: Vec<usize>,
-    /// Under a quota of CPU time, a core that is idle is not free.
+    /// Under a quota of CPU time or of cores, a core that is idle is not free.
     pub lends_cores: bool,
     pub network: Option<Network>,
     pub flush_before_resume: bool,
@@ -43,11 +45,12 @@ impl Host {
     pub fn with_kernel(config: HostConfig, kernel: &[u8]) -> io::Result<Self> {
         std::fs::create_dir_all(&config.scratch)?;
         let cores = cores::allowed()?;
+        let quota = std::thread::available_parallelism()?.get().min(config.cores.unwrap_or(usize::MAX));
         Ok(Self(Arc::new(Shared {
             sandbox: Sandbox::start(kernel)?,
             file_trees: FileTrees::new(config.scratch),
             base: BaseDigests::new()?,
-            lends_cores: cores.len() > 1 && std::thread::available_parallelism()?.get() >= cores.len(),
+            lends_cores: cores.len() > 1 && quota >= cores.len(),
             cores,
             network: config.network,
             flush_before_resume: config.flush_before_resume,

@@ -46,7 +46,12 @@ impl Cage {
         ];
         gcc.args(offsets.map(|(name, offset)| format!("-D{name}={offset}")));
         assert!(gcc.status().unwrap().success());
-        let config = HostConfig { scratch: folder.path().join("scratch"), flush_before_resume: false, network: None };
+        let config = HostConfig {
+            scratch: folder.path().join("scratch"),
+            flush_before_resume: false,
+            cores: None,
+            network: None,
+        };
         Self { host: Host::with_kernel(config, &fs::read(parrot).unwrap()).unwrap(), folder }
     }
 

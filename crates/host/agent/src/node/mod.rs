@@ -116,7 +116,7 @@ impl Node {
         let network = Network::new(listener, settings)?;
         let swarm = Swarm::new(client.clone(), network.clone(), &agent);
         let network = Some(network);
-        let host = Host::new(HostConfig { scratch: data.work.join(data::TREES), flush_before_resume, network })
+        let host = Host::new(HostConfig { scratch: data.work.join(data::TREES), flush_before_resume, cores, network })
             .map_err(|error| {
                 ErrorKind::Internal
                     .because(format!("cannot set up the sandbox: {error}; `lockstep doctor` may say why"))
