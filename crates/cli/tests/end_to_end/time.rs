@@ -228,6 +228,42 @@ fn with_warps_off_the_clock_never_outruns_real_time() {
     });
 }
 
+/// On two hosts most of these packets go by the agents, and on one by the post, until a link or its room rules that out.
+#[test]
+fn which_way_a_packet_goes_never_shows() {
+    let talk = "import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.bind(('', 9))
+own.setblocking(False)
+for step in range(14):
+    time.sleep(0.2 - time.time() % 0.2)
+    for to in range(18):
+        own.sendto(bytes(9000 if step % 3 == 0 else 9), (f'10.0.0.{to + 1}', 9))
+    time.sleep(0.01)
+    try:
+        while True:
+            print(own.recvfrom(1)[1][0], time.time())
+    except BlockingIOError:
+        pass";
+    let plan = faults(&[
+        (1, "link = { from = 'm0', to = 'm2', latency = '3ms', loss = 0.3 }"),
+        (1, "freeze = 'm5'"),
+        (2, "partition = [['m1', 'm2'], ['m3', 'm4']]"),
+        (2, "thaw = 'm5'"),
+    ]);
+    let members = verdict_member("m", &["python3", "-S", "-c", talk]);
+    let episode = format!("computing = 'free'\nseed = 7\ndate = '2027-01-05T12:00:00Z'\n{members}count = 18\n{plan}");
+    let mut scratch = Scratch::new();
+    scratch.run(&episode, TWO_HOSTS).exits(0);
+    assert!(scratch.stdout("episode", "m17").lines().count() > 200);
+    let digest = scratch.record("episode").digest().unwrap();
+    scratch.run(&episode, &[]).exits(0);
+    assert_eq!(scratch.record("episode").digest().unwrap(), digest);
+    scratch.set_env("LOCKSTEP_FORCE_LANES", "1");
+    scratch.run(&episode, &[]).exits(0);
+    assert_eq!(scratch.record("episode").digest().unwrap(), digest);
+}
+
 #[test]
 fn whether_members_run_side_by_side_never_shows() {
     let branch = "[[branch]]\nname = 'cut'\n[[branch.fault]]\nat = '2500ms'\nfreeze = 'm0'\n\

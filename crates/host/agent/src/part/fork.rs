@@ -1,12 +1,10 @@
 //! Copying a part that stands still.
 
 use super::{
-    Flow, PartRunner, Slot,
-    callers::{Callers, expiry_after},
+    Flow, PartRunner, Past, Slot,
+    callers::expiry_after,
     handle::{ForkRequest, PartEndpoint},
-    seating::Seating,
-    start::{create_log, spawn},
-    upkeep::Upkeep,
+    start::spawn,
     world::Member,
 };
 use crate::{CopySpec, Error, Part, State, cores};
@@ -164,33 +162,20 @@ impl PartRunner {
     fn copy_without_guests(&self, spec: &CopySpec) -> io::Result<(Part, PartEndpoint, Self)> {
         let position = self.barrier.position();
         let (part, endpoint) = Part::new(State::Paused { clock_ns: position.now_ns })?;
-        let (log, page) = create_log(&self.host, &spec.folder, position)?;
-        let mut callers = Callers::default();
-        callers.last_id = self.callers.last_id;
-        let mut copy = Self {
-            host: self.host.clone(),
-            folder: spec.folder.clone(),
-            mailbox: endpoint.mailbox.clone(),
-            barrier: self.world.barrier(&self.host, position),
-            peers: self.world.plan.connect(&self.host, &spec.cluster)?,
-            spin_wait: Default::default(),
-            log,
-            page,
+        let past = Past {
             world: match &spec.sequel {
                 Some(sequel) => self.world.sequel(&sequel.episode, sequel.own_seed, position.now_ns),
                 None => self.world.fork(spec.branch.as_ref(), &spec.cluster, position.now_ns),
             },
-            slots: Vec::new(),
-            pcap: self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?,
+            position,
             record: self.cluster_record(),
             recorder: self.recorder.clone(),
             seen: if spec.sequel.is_some() { self.seen.clone() } else { Default::default() },
-            turns: Default::default(),
-            stops: Default::default(),
-            callers,
-            upkeep: Upkeep::new(),
-            seating: Seating::new(&self.host),
         };
+        let (host, mailbox) = (self.host.clone(), endpoint.mailbox.clone());
+        let mut copy = Self::without_guests(host, &spec.cluster, spec.folder.clone(), mailbox, past)?;
+        copy.pcap = self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?;
+        copy.callers.last_id = self.callers.last_id;
         copy.stop_following();
         if spec.branch.is_some() && self.world.plan.episode.branches.len() > 1 {
             copy.record.shared_ns = copy.record.wall_ns;

@@ -9,6 +9,7 @@ mod ending;
 mod extracts;
 mod fork;
 mod handle;
+mod memory_use;
 mod outbox;
 mod recorder;
 mod report;
@@ -33,7 +34,7 @@ use crate::{
     peer::{Peers, SpinWait},
     warp_log::WarpLog,
 };
-use lockstep_barrier::Barrier;
+use lockstep_barrier::{Barrier, Position};
 use lockstep_device::{ClusterPage, Mapped};
 use lockstep_record::Record;
 use std::{io, path::PathBuf, sync::Arc};
@@ -63,12 +64,21 @@ pub(crate) struct PartRunner {
     seating: seating::Seating,
 }
 
+/// What a part starts from, and all that a fork's copy takes over beside its guests.
+struct Past {
+    world: World,
+    position: Position,
+    record: Record,
+    recorder: recorder::Recorder,
+    seen: sequel::SeenPaths,
+}
+
 /// What the host keeps for one member.
 struct Slot {
     guest: Guest,
     console: Console,
     cores: CoreFiles,
-    memory: upkeep::MemoryUse,
+    memory: memory_use::MemoryUse,
     /// Keeps the member's `files` on disk.
     files: Option<Arc<FileTree>>,
 }

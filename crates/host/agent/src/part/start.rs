@@ -1,7 +1,7 @@
 //! Setting a part up, and the life of its thread.
 
 use super::{
-    Flow, PartRunner, Slot,
+    Flow, PartRunner, Past, Slot,
     handle::{Mailbox, PartEndpoint},
     real_ns,
     recorder::Recorder,
@@ -19,11 +19,17 @@ use crate::{
     warp_log::WarpLog,
 };
 use lockstep_barrier::{Barrier, Config, Position};
-use lockstep_device::{ClusterPage, Mapped};
+use lockstep_device::Mapped;
 use lockstep_episode::Warp;
 use lockstep_record::Record;
 use lockstep_sandbox::SandboxGroup;
-use std::{io, num::NonZero, os::fd::AsFd, path::Path, sync::Arc};
+use std::{
+    io,
+    num::NonZero,
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 /// Starts the thread of a part, which `make` builds there.
 pub(crate) fn spawn(
@@ -47,7 +53,7 @@ pub(crate) fn spawn(
 }
 
 impl World {
-    pub(super) fn barrier(&self, host: &Host, start: Position) -> Barrier {
+    fn barrier(&self, host: &Host, start: Position) -> Barrier {
         let config = Config {
             host: self.plan.part.into(),
             hosts: self.plan.hosts.len().max(1),
@@ -61,20 +67,13 @@ impl World {
 }
 
 impl Plan {
-    pub(super) fn connect(&self, host: &Host, cluster: &str) -> io::Result<Peers> {
+    fn connect(&self, host: &Host, cluster: &str) -> io::Result<Peers> {
         if self.hosts.len() <= 1 {
             return Ok(Peers::none());
         }
         let network = host.0.network.as_ref().ok_or_else(|| io::Error::other("this agent has no link to others"))?;
         Peers::connect(network, cluster, &self.hosts, self.part.into()).map_err(io::Error::other)
     }
-}
-
-/// Makes a part's folder, and in it the warp log, with the page where guests write their own warps.
-pub(super) fn create_log(host: &Host, folder: &Path, start: Position) -> io::Result<(WarpLog, Mapped<ClusterPage>)> {
-    let log = WarpLog::create(&folder.join(WARPS_FOLDER), start, host.0.flush_before_resume)?;
-    let page = Mapped::new(log.page_file())?;
-    Ok((log, page))
 }
 
 impl Slot {
@@ -119,37 +118,54 @@ impl PartRunner {
         }
         let mut world = World::new(plan, until_ns);
         let recorder = Recorder::new(&mut world, submitted, replay);
-        let (plan, episode) = (&world.plan, &world.plan.episode);
-        let peers = plan.connect(&host, &cluster)?;
-        let (log, page) = create_log(&host, &folder, Position::default())?;
+        let record = Record { epoch_ns, seed: world.plan.episode.seed, ..Record::default() };
+        let past =
+            Past { world, position: Position::default(), record, recorder, seen: SeenPaths::new(own_seed.is_some()) };
+        let mut runner = Self::without_guests(host, &cluster, folder, mailbox, past)?;
+        let Self { host, world, log, seating, folder, .. } = &runner;
         let sandbox_group = host.0.sandbox.sandbox_group()?;
-        let seating = Seating::new(&host);
 
         // Members that start late are launched now too, so that a host that cannot run them says so at once.
         let launch = |(slot, member): (usize, &Member)| {
-            let member = &episode.members[usize::from(member.record.index)];
-            Slot::launch(&host, &sandbox_group, &log, seating.home, &folder, member, slot)
+            let member = &world.plan.episode.members[usize::from(member.record.index)];
+            Slot::launch(host, &sandbox_group, log, seating.home, folder, member, slot)
         };
+        runner.slots = world.members.iter().enumerate().map(launch).collect::<io::Result<_>>()?;
+        runner.pcap = runner.world.plan.episode.pcap.then(|| Pcap::new(&runner.folder, part));
+        Ok(runner)
+    }
+
+    /// Gives a new part, or a copy, its own peers, core, clock and folder. Guests write their warps to a page of its log.
+    pub(super) fn without_guests(
+        host: Host,
+        cluster: &str,
+        folder: PathBuf,
+        mailbox: Arc<Mailbox>,
+        past: Past,
+    ) -> io::Result<Self> {
+        let Past { world, position, record, recorder, seen } = past;
+        let peers = world.plan.connect(&host, cluster)?;
+        let log = WarpLog::create(&folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
         Ok(Self {
-            slots: world.members.iter().enumerate().map(launch).collect::<io::Result<_>>()?,
-            barrier: world.barrier(&host, Position::default()),
-            pcap: episode.pcap.then(|| Pcap::new(&folder, part)),
-            record: Record { epoch_ns, seed: episode.seed, ..Record::default() },
-            recorder,
-            seen: SeenPaths::new(own_seed.is_some()),
+            page: Mapped::new(log.page_file())?,
+            barrier: world.barrier(&host, position),
+            seating: Seating::new(&host),
+            upkeep: Upkeep::new(),
+            slots: Vec::new(),
+            pcap: None,
             turns: Default::default(),
             stops: Default::default(),
             callers: Default::default(),
-            upkeep: Upkeep::new(),
-            seating,
-            host,
+            spin_wait: Default::default(),
             world,
+            record,
+            recorder,
+            seen,
+            host,
             folder,
             mailbox,
             peers,
-            spin_wait: Default::default(),
             log,
-            page,
         })
     }
 
