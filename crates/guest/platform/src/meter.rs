@@ -87,6 +87,11 @@ pub fn restart() -> u64 {
     LAP_BEGAN_NS.get()
 }
 
+/// The process has waited awake. The next restart reads the CPU clock, so that no later lap can count that time.
+pub(crate) fn note_spun() {
+    private().readings.update(|old| Readings { hand_offs: HAND_OFFS_PER_READING, ..old });
+}
+
 /// Takes back some of what the laps have counted.
 pub fn leave_out(own_ns: u64) {
     USED_NS.update(|total| total.saturating_sub(own_ns));

@@ -52,6 +52,7 @@ pub fn park(rest: Rest, host_ns: u64) {
         }
         if has_lanes {
             page.doors[slot].watch(|| page.window.may_spin(slot) && meter::host_now_ns() < host_ns + WATCH_NS);
+            meter::note_spun();
         }
         wait_for_turn();
     }
