@@ -27,7 +27,7 @@ pub use message::*;
 pub use page::{ClusterPage, Door, Held};
 pub use post::{Letter, Post, Route};
 pub use shared::{Device, Mailbox, Phase};
-pub use turn::{BASE_LATENCY_NS, NEVER, TurnKind, Yield};
+pub use turn::{BASE_LATENCY_NS, NEVER, QuietAcks, TurnKind, Yield};
 pub use warp_page::{WarpPage, WarpRecord};
 pub use window::{Hearing, MAX_LANES, MAX_SLOTS, Passage, Rest, Starts, Tally, Terms, Window, reach_without_warp};
 pub use word::Bell;

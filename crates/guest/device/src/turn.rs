@@ -20,6 +20,20 @@ pub enum TurnKind {
     Exchange,
 }
 
+/// What a quiet TCP acknowledgement would do to a member, until it is due.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
+pub struct QuietAcks(u8);
+
+impl QuietAcks {
+    /// Anything, as another packet might.
+    pub const AWAITED: Self = Self(0);
+    /// At most it makes the member due later. That is worth a turn, which can come at any time before it is due.
+    pub const MAY_CANCEL: Self = Self(1);
+    /// Nothing that it could not do when the member wakes anyway.
+    pub const CAN_WAIT: Self = Self(2);
+}
+
 /// How a member's latest turn left it. The counts are from its launch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -44,8 +58,7 @@ pub struct Yield {
     pub processes: u32,
     /// Nonzero while a slow flush is in flight.
     pub flushing: u8,
-    /// Nonzero if it is idle, and quiet TCP acknowledgements can wait until it is due.
-    pub lets_acks_wait: u8,
+    pub quiet_acks: QuietAcks,
     /// Nonzero if it has messages that did not fit its outbox.
     pub has_more: u16,
 }

@@ -35,7 +35,7 @@ fn converse(seed: u64) -> usize {
                 sent.extend(flushed(stack, now_ns));
                 while stack.next_event().is_some() {}
                 let wake_ns = stack.deadline_ns().unwrap_or(u64::MAX) - 1;
-                let can_wait = is_quiet(packet, now_ns) && stack.only_notes_acks(wake_ns);
+                let can_wait = is_quiet(packet, now_ns) && stack.only_notes_acks();
                 stack.receive_packet(now_ns, packet);
                 if can_wait {
                     waited += 1;

@@ -60,7 +60,7 @@ impl Barrier {
         self.elapse(real_ns);
         let (timing, real_ns) = (message.timing, self.real_ns.cast_signed());
         let skew_ns = self.skews.get_mut(from).ok_or(Violation("no such host"))?.observe(real_ns, timing);
-        if !matches!(message.body, Body::Wish(_)) {
+        if message.letter.body.is_awaited() {
             self.note_unfree(timing.free_since_real_ns.saturating_add(skew_ns).min(real_ns), true);
             self.free_since.crosses_hosts = true;
             self.meter.woke();
@@ -69,7 +69,7 @@ impl Barrier {
             let since_real_ns = since_real_ns.saturating_add(skew_ns);
             self.meter.open(OpenPause { since_real_ns, crosses_hosts: true }, real_ns);
         }
-        self.protocol.receive(from, message.body)?;
+        self.protocol.receive(from, message.letter)?;
         if skew_ns != 0 && self.skews[from].owes_echo(real_ns) {
             self.protocol.write_to(from);
         }
@@ -107,16 +107,17 @@ impl Barrier {
 
     /// The next message and the host that it is for.
     pub fn next_message(&mut self) -> Option<(usize, Message)> {
-        let (host, body) = self.protocol.outgoing.pop_front()?;
+        let (host, letter) = self.protocol.outgoing.pop_front()?;
         // If the warp wakes no member here, the pause ends where this message wakes one.
-        let wakes = matches!(body, Body::Grant(..) | Body::Token(..)) && self.protocol.terms().is_none();
+        let wakes = matches!(letter.body, Body::Grant(..) | Body::Token(..) | Body::Copy(..))
+            && self.protocol.terms().is_none();
         let mut timing = self.skews[host].stamp(self.real_ns.cast_signed());
         timing.paused_since_real_ns = self.meter.open_pause.take_if(|_| wakes).map(|pause| pause.since_real_ns);
         timing.free_since_real_ns = self.free_since.since_real_ns;
-        if let Body::Vote(_) = body {
+        if let Body::Vote(_) | Body::Ballot { .. } = letter.body {
             self.meter.close_pause(timing.sent_real_ns);
         }
-        Some((host, Message { body, timing }))
+        Some((host, Message { letter, timing }))
     }
 
     /// When to step again if nothing else happens. It may be in the past.

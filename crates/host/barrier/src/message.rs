@@ -6,8 +6,15 @@ use serde::{Deserialize, Serialize};
 /// What one host has for another after a step. Its contents are the barrier's own.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) body: Body,
+    pub(crate) letter: Letter,
     pub(crate) timing: Timing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    /// How many rounds its sender has ended. It may overtake those rounds' ballots, which come by other streams.
+    pub rounds: u64,
+    pub body: Body,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +26,23 @@ pub(crate) enum Body {
     Token(News, Token),
     /// To every host, since any may have the token by now: the sender wants a grant, for this many times in all.
     Wish(u64),
+    /// From the holder to every other host: a round begins.
+    Copy(News, Token),
+    /// A vote in a round, to every host.
+    Ballot {
+        vote: Vote,
+        needs_holder: bool,
+    },
+    /// From the holder: take in the quiet acknowledgements that have arrived, and answer with `Noted`.
+    Errand(News, Window),
+    Noted(Local),
+}
+
+impl Body {
+    /// Whether the cluster's time may be waiting for it.
+    pub fn is_awaited(&self) -> bool {
+        !matches!(self, Self::Wish(_) | Self::Errand(..) | Self::Noted(_))
+    }
 }
 
 /// What a host has missed since its vote.
@@ -78,10 +102,15 @@ pub(crate) struct Standing {
     pub seq: u64,
     /// How many of its wishes its last vote met.
     pub wishes: u64,
+    pub on_errand: bool,
+    /// Those that it has yet to be sent, and their size.
     pub packets: Vec<Packet>,
-    /// The earliest of their arrivals, and their size.
-    pub arrival_ns: u64,
     pub packet_bytes: usize,
+    /// Of the packets since its last call, the earliest that calls for another, and whether any do not.
+    pub arrival_ns: u64,
+    pub has_quiet: bool,
+    /// The latest arrival of one that did not.
+    pub lands_ns: u64,
 }
 
 /// Real times on the sender's clock. They serve measurement, and no promise rests on them.

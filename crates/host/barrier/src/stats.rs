@@ -3,7 +3,7 @@
 use lockstep_record::{Declined, Histogram};
 
 /// Why idle time passed without a warp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Decline {
     /// Another member was computing.
     Busy,

@@ -45,14 +45,32 @@ pub struct Config {
     pub start: Position,
 }
 
+/// A set of members, which may seem to hold more than were put in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Members(u64);
+
+impl Members {
+    pub fn insert(&mut self, member: u16) {
+        self.0 |= 1 << (member % 64);
+    }
+
+    pub(crate) fn may_hold(self, member: u16) -> bool {
+        self.0 >> (member % 64) & 1 != 0
+    }
+}
+
 /// The state of this host's members. To the token's holder, it is the host's vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Local {
     /// Nothing happens here before this time, unless a packet comes.
     pub due_ns: u64,
+    /// That time is a timer's which a quiet acknowledgement may cancel.
+    pub due_may_lapse: bool,
+    /// The members that a quiet acknowledgement could make do something.
+    pub awaiting: Members,
     /// Some member is known to compute until then.
     pub busy_until_ns: u64,
-    /// Some packet is on its way until then. Only the statistics use it.
+    /// Some packet is on its way until then. It may wake nobody, and no warp may pass it all the same.
     pub flight_until_ns: u64,
     /// An outside caller has input for a member. It needs a time, which only a host that [is awake](crate::Barrier::is_awake) can give.
     pub has_input: bool,
@@ -70,6 +88,8 @@ impl Default for Local {
     fn default() -> Self {
         Self {
             due_ns: NEVER,
+            due_may_lapse: false,
+            awaiting: Members::default(),
             busy_until_ns: 0,
             flight_until_ns: 0,
             has_input: false,
@@ -88,6 +108,8 @@ pub struct Packet {
     pub to: u16,
     /// It is in flight for one base latency before this, and until then it waits as under a timer.
     pub arrival_ns: u64,
+    /// It is a quiet acknowledgement.
+    pub is_quiet: bool,
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
@@ -104,7 +126,7 @@ pub struct Stop {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// A packet from another host, whose time may be still to come.
+    /// A packet from another host, whose time may be still to come. That of a quiet one may be long past.
     Packet(Packet),
     /// This must be logged before any guest runs or any message is sent.
     Warp(Warp),

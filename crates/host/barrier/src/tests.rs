@@ -177,7 +177,8 @@ impl Ring {
             barrier.end_window(&terms, terms.now_ns.max(due_ns + 1), &tally, |_| None).unwrap();
             local.due_ns += hosts * Self::GAP_NS;
             if self.talks {
-                let packet = Packet { from: 0, to: 1, arrival_ns: due_ns + BASE_LATENCY_NS, bytes: vec![7] };
+                let packet =
+                    Packet { from: 0, to: 1, arrival_ns: due_ns + BASE_LATENCY_NS, is_quiet: false, bytes: vec![7] };
                 barrier.send_packet((host + 1) % hosts as usize, packet);
             }
         }

@@ -9,7 +9,7 @@ use crate::{
     prelude::*,
     sched::{self, Demand, LONG_CHARGE_NS, NEVER, clock, timer},
 };
-use lockstep_device::{BASE_LATENCY_NS, Hearing, Held, Passage, Rest, TurnKind, WarpRecord, Yield};
+use lockstep_device::{BASE_LATENCY_NS, Hearing, Held, Passage, QuietAcks, Rest, TurnKind, WarpRecord, Yield};
 use lockstep_platform::{
     Space, meter,
     turn::{cluster_page, device, park, serve_freezes, slot, wait_for_first},
@@ -33,7 +33,7 @@ pub fn run() -> ! {
         match kind {
             TurnKind::Running => Turn::new(&mut status, woke_host_ns).run(),
             TurnKind::Still => {
-                if core::mem::take(&mut status.lets_acks_wait) != 0 {
+                if core::mem::take(&mut status.quiet_acks) != QuietAcks::AWAITED {
                     inbox::receive_waiting_acks(window.limit_ns());
                 }
                 sched::off_the_clock(|| stand_still(window.limit_ns()));
@@ -65,10 +65,10 @@ pub fn run() -> ! {
             ..status
         };
         device().status.put(status.as_bytes());
-        let hearing = match status.lets_acks_wait {
+        let hearing = match status.quiet_acks {
             _ if !window.hears(slot()) => Hearing::Nothing,
-            0 => Hearing::All,
-            _ => Hearing::Loud,
+            QuietAcks::CAN_WAIT => Hearing::Loud,
+            _ => Hearing::All,
         };
         let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
         park(rest, host_ns);
@@ -125,7 +125,7 @@ impl<'a> Turn<'a> {
 
     fn run(mut self) {
         clock::set_limit(self.horizon_ns());
-        self.status.lets_acks_wait = 0;
+        self.status.quiet_acks = QuietAcks::AWAITED;
         (self.status.due_ns, self.status.busy_until_ns) = loop {
             if let Some(times_ns) = self.advance() {
                 break times_ns;
@@ -184,8 +184,8 @@ impl<'a> Turn<'a> {
 
     /// With nothing runnable, goes to `timer_ns` or to the next message, if the window allows.
     fn wait(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
-        let (page, lets_acks_wait) = (cluster_page(), net::only_notes_acks(timer_ns));
-        self.status.lets_acks_wait = lets_acks_wait.into();
+        self.status.quiet_acks = net::quiet_acks(timer_ns);
+        let (page, lets_acks_wait) = (cluster_page(), self.status.quiet_acks == QuietAcks::CAN_WAIT);
         let arrival_ns = if lets_acks_wait { inbox::next_waking_ns() } else { inbox::next_ns() };
         let due_ns = timer_ns.min(arrival_ns);
         if due_ns >= clock::limit_ns() {
@@ -210,8 +210,14 @@ impl<'a> Turn<'a> {
         start_others(held);
         self.status.warps += u64::from(passage == Passage::Warped);
         self.woke_host_ns = None;
-        if core::mem::take(&mut self.status.lets_acks_wait) != 0 {
-            inbox::receive_waiting_acks(due_ns);
+        match core::mem::take(&mut self.status.quiet_acks) {
+            QuietAcks::CAN_WAIT => inbox::receive_waiting_acks(due_ns),
+            // It must not show whether this took a turn of its own, or came with a stop's.
+            QuietAcks::MAY_CANCEL if due_ns < timer_ns.min(inbox::next_waking_ns()) => {
+                inbox::receive_waiting_acks(due_ns + 1);
+                return None;
+            }
+            _ => {}
         }
         clock::advance_to(due_ns);
         sched::note_woken(timer_ns <= arrival_ns, due_ns.saturating_sub(idle_since_ns));

@@ -7,6 +7,7 @@ use crate::{
     system::Buffered,
 };
 use core::cell::Ref;
+use lockstep_device::QuietAcks;
 use lockstep_netstack::{Error, SocketId, Stack};
 use lockstep_routing::{Destination, INITIAL, Namespace, NamespaceId, Refusal, Topology};
 
@@ -185,10 +186,15 @@ pub fn receive(packet: &[u8]) {
     }
 }
 
-/// Whether quiet acknowledgements can wait, if the member sleeps until `wake_ns`.
+/// What quiet acknowledgements would do, if the member sleeps until `wake_ns`.
 #[inline]
-pub fn only_notes_acks(wake_ns: u64) -> bool {
-    find(INITIAL).is_some_and(|network| network.stack.borrow().only_notes_acks(wake_ns))
+pub fn quiet_acks(wake_ns: u64) -> QuietAcks {
+    match find(INITIAL).filter(|network| network.stack.borrow().only_notes_acks()) {
+        Some(network) if wake_ns < network.timer_ns.get() => QuietAcks::CAN_WAIT,
+        // With slack, one timer less can mean waking sooner.
+        Some(_) if machine::boot().slack_ns == 0 => QuietAcks::MAY_CANCEL,
+        _ => QuietAcks::AWAITED,
+    }
 }
 
 /// Sends the acknowledgements that no reply has carried. It comes before the member sleeps or computes for long.

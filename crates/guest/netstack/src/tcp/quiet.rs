@@ -59,12 +59,10 @@ impl Stack {
         });
     }
 
-    /// Whether a member that sleeps until `wake_ns` can leave quiet acknowledgements until then. A router or a firewall
-    /// cannot. Nor should one that would wake for a timer that they may cancel.
+    /// Whether it would only note any quiet acknowledgement. A router or a firewall might send something.
     #[inline]
-    pub fn only_notes_acks(&self, wake_ns: u64) -> bool {
+    pub fn only_notes_acks(&self) -> bool {
         self.tcp.awaiting_acks == 0
-            && wake_ns < self.deadline_ns().unwrap_or(u64::MAX)
             && !(self.link.own().forwards_v4 || self.link.own().forwards_v6)
             && !self.topology().borrow().is_filtered(self.namespace())
     }

@@ -47,7 +47,7 @@ impl PartRunner {
                         member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                     }
                 }
-                if !letter.map_or(Ok(false), |letter| self.check_letter(slot, to, sent_ns, letter, bytes))? {
+                if !letter.map_or(Ok(false), |letter| self.check_letter(slot, to, sent_ns, letter))? {
                     self.transmit(index, to, sent_ns, bytes);
                 }
             }
@@ -119,7 +119,7 @@ impl PartRunner {
     }
 
     /// Holds a packet that was posted to the terms of the post, and returns whether its receiver has it already.
-    fn check_letter(&mut self, slot: usize, to: u16, sent_ns: u64, letter: u64, bytes: &[u8]) -> Flow<bool> {
+    fn check_letter(&mut self, slot: usize, to: u16, sent_ns: u64, letter: u64) -> Flow<bool> {
         let (sender, arrival_ns) = (&self.world.members[slot], sent_ns + BASE_LATENCY_NS);
         let is_collected = self.turns.shortcuts.is_collected(self.world.route(sender.record.index, to), letter);
         let is_collected = is_collected.ok_or_else(|| sender.lost("it posted a packet on a link that has no post"))?;
@@ -127,7 +127,7 @@ impl PartRunner {
             return Err(Ending::failure(WARPED_IN_FLIGHT));
         }
         if is_collected && arrival_ns > self.barrier.now_ns() {
-            self.world.note_flight(to, arrival_ns, bytes);
+            self.world.note_flight(to, arrival_ns);
         }
         Ok(is_collected)
     }
@@ -138,7 +138,8 @@ impl PartRunner {
             match self.world.plan.homes[usize::from(to)] {
                 Home::Here { .. } => self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns()),
                 Home::On { part } => {
-                    self.barrier.send_packet(part, Packet { from, to, arrival_ns, bytes: bytes.into_owned() })
+                    let is_quiet = lockstep_netstack::is_quiet(&bytes, arrival_ns);
+                    self.barrier.send_packet(part, Packet { from, to, arrival_ns, is_quiet, bytes: bytes.into_owned() })
                 }
             }
         }

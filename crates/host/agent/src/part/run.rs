@@ -2,7 +2,7 @@
 
 use super::{Flow, PartRunner, handle::PartEndpoint, real_ns, world::Ending};
 use lockstep_barrier::{Event, Local, Packet};
-use lockstep_device::NEVER;
+use lockstep_device::{NEVER, QuietAcks};
 use std::{io, sync::atomic::Ordering, time::Duration};
 
 /// A shorter wait is spent going round the loop, since waking up would take longer.
@@ -63,11 +63,8 @@ impl PartRunner {
     fn local(&mut self) -> Local {
         self.page.window.note_flight(self.world.flight_until_ns());
         let mut local = Local {
-            flight_until_ns: self.page.window.flight_until_ns(),
-            due_ns: self
-                .world
-                .own_deadline_ns()
-                .min(self.world.last_arrival_ns(self.barrier.now_ns()).unwrap_or(NEVER)),
+            flight_until_ns: self.world.flight_until_ns(),
+            due_ns: self.world.own_deadline_ns(),
             held: self.callers.want_hold(),
             log_full: !self.log.has_room(),
             paused: self.world.control.paused || self.world.control.is_stopped_for_fork(),
@@ -78,7 +75,12 @@ impl PartRunner {
                 member.inbox.stamp(self.barrier.now_ns());
             }
             local.has_input |= member.inbox.has_outside();
-            local.due_ns = local.due_ns.min(member.due_ns());
+            if member.due_ns() < local.due_ns {
+                (local.due_ns, local.due_may_lapse) = (member.due_ns(), member.due_may_lapse());
+            }
+            if member.activity.quiet_acks == QuietAcks::AWAITED {
+                local.awaiting.insert(member.record.index);
+            }
             local.busy_until_ns = local.busy_until_ns.max(member.activity.busy_until_ns);
             local.flushing |= member.activity.flushing;
         }
@@ -92,7 +94,7 @@ impl PartRunner {
             moved |= !matches!(event, Event::Warp(_));
             match event {
                 Event::Warp(warp) => self.log_warp(warp)?,
-                Event::Packet(Packet { from, to, arrival_ns, bytes }) => {
+                Event::Packet(Packet { from, to, arrival_ns, bytes, .. }) => {
                     self.world.receive(from, to, arrival_ns, &bytes, self.barrier.now_ns());
                 }
                 Event::Stopped(stop) => {

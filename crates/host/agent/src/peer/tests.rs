@@ -34,7 +34,8 @@ fn messages() -> Vec<Message> {
     let config = Config { host: 1, hosts: 2, warps: false, lookahead_ns, flush_before_resume: false, start };
     let message = |power: u16| {
         let mut barrier = Barrier::new(config, 0);
-        barrier.send_packet(0, Packet { from: power, to: 0, arrival_ns: 0, bytes: vec![7; 1 << power] });
+        barrier
+            .send_packet(0, Packet { from: power, to: 0, arrival_ns: 0, is_quiet: false, bytes: vec![7; 1 << power] });
         barrier.step(0, Local::default());
         barrier.next_message().unwrap().1
     };

@@ -2,26 +2,55 @@
 
 use super::{Outcome, Protocol, Role, Shares, require};
 use crate::{
-    Decline, Event, Packet, Violation, Warp,
+    Decline, Event, Stop, Violation, Warp,
     message::{Body, Grant, News, Standing, Token, Vote, Window},
 };
 use lockstep_device::{NEVER, reach_without_warp};
 use std::mem;
 
 impl Standing {
-    fn post(&mut self, packet: Packet) {
-        self.arrival_ns = self.arrival_ns.min(packet.arrival_ns);
-        self.packet_bytes = self.packet_bytes.saturating_add(packet.bytes.len());
-        self.packets.push(packet);
+    /// It has nothing to answer.
+    pub(super) fn is_still(&self) -> bool {
+        self.granted_ns.is_none() && !self.on_errand
+    }
+
+    /// Until when a packet is in flight to it that may wake nobody.
+    fn last_landing_ns(&self) -> u64 {
+        self.lands_ns.max(self.local.flight_until_ns)
+    }
+
+    /// Its host is about to take its packets.
+    pub(super) fn call(&mut self) {
+        (self.arrival_ns, self.has_quiet) = (NEVER, false);
     }
 }
 
 impl Token {
     fn all_voted(&self) -> bool {
-        self.hosts.iter().all(|host| host.granted_ns.is_none())
+        self.hosts.iter().all(Standing::is_still)
     }
 
-    fn next_stop_ns(&self) -> u64 {
+    fn is_paused(&self) -> bool {
+        self.hosts.iter().any(|host| host.local.paused)
+    }
+
+    pub(super) fn check_vote(&self, from: usize, vote: &Vote) -> Result<(), Violation> {
+        let granted_ns = self.hosts[from].granted_ns.ok_or(Violation("a vote with no grant"))?;
+        require(vote.now_ns <= granted_ns, "a reading past the limit")?;
+        require(vote.packets.iter().all(|(host, _)| *host < self.hosts.len()), "a packet for no host")
+    }
+
+    pub(super) fn book(&mut self, mut stop: Stop, floor_ns: u64) {
+        stop.at_ns = stop.at_ns.max(floor_ns);
+        let place = self.schedule.partition_point(|other| (other.at_ns, other.rank) <= (stop.at_ns, stop.rank));
+        self.schedule.insert(place, stop);
+    }
+
+    fn lands_ns(&self) -> u64 {
+        self.hosts.iter().map(Standing::last_landing_ns).fold(0, u64::max)
+    }
+
+    pub(super) fn next_stop_ns(&self) -> u64 {
         self.schedule.first().map_or(NEVER, |stop| stop.at_ns)
     }
 
@@ -33,58 +62,68 @@ impl Token {
 impl Protocol {
     pub(super) fn count_vote(&mut self, from: usize, vote: Vote) -> Result<(), Violation> {
         let Role::Holder(token) = &mut self.role else { return Err(Violation("a vote for a host with no token")) };
-        let granted_ns = token.hosts[from].granted_ns.take().ok_or(Violation("a vote with no grant"))?;
-        require(vote.now_ns <= granted_ns, "a reading past the limit")?;
-        (token.hosts[from].local, token.hosts[from].wishes) = (vote.local, vote.wishes);
-        require(vote.packets.iter().all(|(host, _)| *host < token.hosts.len()), "a packet for no host")?;
+        token.check_vote(from, &vote)?;
+        let standing = &mut token.hosts[from];
+        (standing.local, standing.wishes, standing.granted_ns) = (vote.local, vote.wishes, None);
         self.packets.extend(vote.packets);
         self.asks.extend(vote.asks);
         self.ran(vote.now_ns, vote.shares);
         Ok(())
     }
 
-    pub(super) fn decide(&mut self, mut token: Token) -> Outcome {
+    pub(super) fn decide(&mut self, mut token: Token) {
         self.post(&mut token);
-        let mut outcome = Outcome::default();
         (self.window, self.loan_until_ns) = (Window::default(), 0);
-        let mut successor = None;
         if !self.events.iter().any(|event| matches!(event, Event::Packet(_))) {
             self.serve_wishes(&mut token);
-            if token.hosts.iter().any(|host| host.local.paused) {
+            if token.is_paused() {
                 self.pace = None;
             } else {
-                outcome = self.pass_time(&token);
-                successor = self.open_windows(&mut token);
+                let outcome = self.pass_time(&token);
+                self.outcome.warped |= outcome.warped;
+                self.outcome.declined = self.outcome.declined.or(outcome.declined);
+                let (window, due) = self.next_window(&token);
+                let may_leave = token.all_voted() && self.pace.is_none() && !self.local.has_input;
+                match due[..] {
+                    [only] if may_leave && only != self.me => return self.hand_over(token, only),
+                    [_, _, ..] if may_leave && token.hosts.len() <= self.tuning.round_hosts => {
+                        return self.share(token);
+                    }
+                    _ => self.open_windows(&mut token, window, due),
+                }
             }
             self.reach_stops(&mut token);
         }
-        match successor {
-            Some(host) => {
-                token.hosts[self.me].seq = self.at.seq;
-                let news = self.news_for(&mut token, host);
-                self.outgoing.push_back((host, Body::Token(news, token)));
-            }
-            None => self.role = Role::Holder(token),
-        }
-        outcome
+        self.role = Role::Holder(token);
+    }
+
+    /// Sends the token to the one host that is due, where it is of more use.
+    fn hand_over(&mut self, mut token: Token, host: usize) {
+        token.hosts[self.me].seq = self.at.seq;
+        token.hosts[host].call();
+        let news = self.news_for(&mut token, host);
+        self.send(host, Body::Token(news, token));
     }
 
     /// Takes in this host's own vote, and the packets and stops that have come.
     fn post(&mut self, token: &mut Token) {
         (token.hosts[self.me].local, token.hosts[self.me].wishes) = (self.local, self.wishes[self.me]);
-        for (host, packet) in self.packets.drain(..) {
-            if host == self.me { self.events.push_back(Event::Packet(packet)) } else { token.hosts[host].post(packet) }
+        for (host, packet) in mem::take(&mut self.packets) {
+            if host == self.me {
+                self.events.push_back(Event::Packet(packet));
+                continue;
+            }
+            let standing = &mut token.hosts[host];
+            self.note_packet(standing, &packet);
+            standing.packet_bytes = standing.packet_bytes.saturating_add(packet.bytes.len());
+            standing.packets.push(packet);
         }
         // A host with a grant may already have gone up to its limit.
         let floor_ns = token.hosts.iter().filter_map(|host| host.granted_ns).fold(self.at.now_ns, u64::max);
-        for mut stop in self.asks.drain(..) {
-            stop.at_ns = stop.at_ns.max(floor_ns);
-            let place = token.schedule.partition_point(|other| (other.at_ns, other.rank) <= (stop.at_ns, stop.rank));
-            token.schedule.insert(place, stop);
-        }
+        self.asks.drain(..).for_each(|stop| token.book(stop, floor_ns));
     }
 
-    fn others(&self) -> impl Iterator<Item = usize> + use<> {
+    pub(super) fn others(&self) -> impl Iterator<Item = usize> + use<> {
         let me = self.me;
         (0..self.wishes.len()).filter(move |&host| host != me)
     }
@@ -95,36 +134,36 @@ impl Protocol {
             let standing = &token.hosts[host];
             let is_behind = self.at.seq - standing.seq >= self.tuning.batch_warps
                 || standing.packet_bytes >= self.tuning.batch_bytes;
-            if standing.granted_ns.is_none() && (self.wishes[host] > standing.wishes || is_behind) {
+            if standing.is_still() && (self.wishes[host] > standing.wishes || is_behind) {
                 self.grant(token, host, Grant { window: Window::default(), stops: Vec::new() });
             }
         }
     }
 
     /// The earliest time at which a host can act.
-    fn due_ns(&self, standing: &Standing) -> u64 {
+    pub(super) fn due_ns(&self, standing: &Standing) -> u64 {
         let takeoff_ns = standing.arrival_ns.saturating_sub(self.tuning.base_ns);
         let waits = standing.arrival_ns != NEVER && takeoff_ns >= self.at.now_ns;
         standing.local.due_ns.min(if waits { takeoff_ns } else { standing.arrival_ns })
     }
 
-    fn earliest_ns(&self, token: &Token) -> u64 {
+    pub(super) fn earliest_ns(&self, token: &Token) -> u64 {
         token.hosts.iter().map(|host| self.due_ns(host)).fold(NEVER, u64::min)
     }
 
     fn reach_ns(&self, token: &Token) -> u64 {
-        reach_without_warp(self.at.now_ns, token.busy_until_ns(), self.tuning.base_ns)
+        reach_without_warp(self.at.now_ns, token.busy_until_ns().max(token.lands_ns()), self.tuning.base_ns)
     }
 
     /// Until when some packet is on its way, within a host or between two.
     fn flight_until_ns(&self, token: &Token) -> u64 {
         let reach_ns = self.reach_ns(token);
         let between = token.hosts.iter().map(|host| host.arrival_ns).filter(|arrival_ns| *arrival_ns <= reach_ns);
-        between.chain(token.hosts.iter().map(|host| host.local.flight_until_ns)).fold(0, u64::max)
+        between.fold(token.lands_ns(), u64::max)
     }
 
     /// Takes the reading toward the next event: at the stock rate, by a warp, or through a gap that needs none.
-    fn pass_time(&mut self, token: &Token) -> Outcome {
+    pub(super) fn pass_time(&mut self, token: &Token) -> Outcome {
         let (now_ns, busy_until_ns) = (self.at.now_ns, token.busy_until_ns());
         let mut target_ns = self.earliest_ns(token).min(token.next_stop_ns());
         let obstacle = token.hosts.iter().find_map(|host| host.local.obstacle());
@@ -145,6 +184,8 @@ impl Protocol {
             self.ran(busy_until_ns.min(target_ns), Shares { busy_ns: NEVER, transit_ns: 0 });
             let from_ns = self.at.now_ns;
             if target_ns > reach_ns {
+                self.ran(token.lands_ns(), Shares { busy_ns: 0, transit_ns: NEVER });
+                let from_ns = self.at.now_ns;
                 // A host that is awake is due no later than the reading, so every vote is in.
                 outcome.warped = self.apply(Warp { seq: self.at.seq + 1, from_ns, to_ns: target_ns - 1 });
             } else if target_ns > now_ns {
@@ -158,39 +199,48 @@ impl Protocol {
         outcome
     }
 
-    /// Lets each host do what nothing can still reach. Returns the host where the token is of more use, if there is one.
-    fn open_windows(&mut self, token: &mut Token) -> Option<usize> {
-        let bound_ns = token.next_stop_ns().min(self.pace.map_or(NEVER, |(pace_ns, _)| pace_ns));
-        let covered_ns = if self.pace.is_some() { bound_ns } else { self.reach_ns(token) };
-        let limit_ns = self.earliest_ns(token).saturating_add(self.lookahead_ns).min(bound_ns);
+    /// No window reaches past this.
+    fn bound_ns(&self, token: &Token) -> u64 {
+        token.next_stop_ns().min(self.pace.map_or(NEVER, |(pace_ns, _)| pace_ns))
+    }
+
+    /// What nothing can still reach, and the hosts that stand still and are due in it.
+    pub(super) fn next_window(&self, token: &Token) -> (Window, Vec<usize>) {
+        let covered_ns = if self.pace.is_some() { self.bound_ns(token) } else { self.reach_ns(token) };
+        let limit_ns = self.earliest_ns(token).saturating_add(self.lookahead_ns).min(self.bound_ns(token));
         let is_due = |host: &usize| {
             let (standing, due_ns) = (&token.hosts[*host], self.due_ns(&token.hosts[*host]));
-            standing.granted_ns.is_none() && due_ns < limit_ns && due_ns <= covered_ns
+            standing.is_still() && due_ns < limit_ns && due_ns <= covered_ns
         };
-        let due: Vec<_> = self.others().filter(is_due).collect();
-        if let [only] = due[..]
-            && !is_due(&self.me)
-            && token.all_voted()
-            && self.pace.is_none()
-            && !self.local.has_input
-        {
-            return Some(only);
+        // A lone host has nobody to choose among, and need not allocate.
+        (
+            Window { limit_ns, covered_ns },
+            (0..token.hosts.len()).filter(|_| token.hosts.len() > 1).filter(is_due).collect(),
+        )
+    }
+
+    /// Grants the window to the others that are due, and opens this host's own, which only they bound.
+    fn open_windows(&mut self, token: &mut Token, window: Window, due: Vec<usize>) {
+        for host in self.others().filter(|host| due.contains(host)) {
+            self.grant(token, host, Grant { window, stops: Vec::new() });
         }
-        for host in due {
-            self.grant(token, host, Grant { window: Window { limit_ns, covered_ns }, stops: Vec::new() });
-        }
+        self.send_errands(token);
         let others_ns = self.others().map(|host| self.due_ns(&token.hosts[host])).fold(NEVER, u64::min);
-        self.window = Window { limit_ns: others_ns.saturating_add(self.lookahead_ns).min(bound_ns), covered_ns };
-        if self.pace.is_none() && token.all_voted() {
+        let bound_ns = self.bound_ns(token);
+        self.window = Window { limit_ns: others_ns.saturating_add(self.lookahead_ns).min(bound_ns), ..window };
+        // Members know of the flights on their own host.
+        let is_calm = |host: &Standing| host.granted_ns.is_none() && host.last_landing_ns() <= self.at.now_ns;
+        if self.pace.is_none() && self.others().all(|host| is_calm(&token.hosts[host])) {
             self.loan_until_ns = others_ns.min(bound_ns);
         }
-        None
     }
 
     /// Calls the stops that every host has come to.
     fn reach_stops(&mut self, token: &mut Token) {
         let now_ns = self.at.now_ns;
-        if token.next_stop_ns() > now_ns || !token.all_voted() || self.earliest_ns(token) < now_ns {
+        // All that a paused cluster can have left from before its reading is an acknowledgement to note.
+        let is_behind = || self.earliest_ns(token) < now_ns && !token.is_paused();
+        if token.next_stop_ns() > now_ns || !token.all_voted() || is_behind() {
             return;
         }
         let due = token.schedule.partition_point(|stop| stop.at_ns <= now_ns);
@@ -206,15 +256,16 @@ impl Protocol {
         // Outside input that waits there will be given the present reading.
         token.hosts[host].local.due_ns = self.due_ns(&token.hosts[host]).min(self.at.now_ns);
         token.hosts[host].granted_ns = Some(grant.window.limit_ns.max(self.at.now_ns));
+        token.hosts[host].call();
         let news = self.news_for(token, host);
-        self.outgoing.push_back((host, Body::Grant(news, grant)));
+        self.send(host, Body::Grant(news, grant));
     }
 
-    fn news_for(&mut self, token: &mut Token, host: usize) -> News {
+    pub(super) fn news_for(&mut self, token: &mut Token, host: usize) -> News {
         let standing = &mut token.hosts[host];
         let known_seq = mem::replace(&mut standing.seq, self.at.seq);
         let warps = self.history.range(self.history.partition_point(|warp| warp.seq <= known_seq)..).copied().collect();
-        (standing.arrival_ns, standing.packet_bytes) = (NEVER, 0);
+        standing.packet_bytes = 0;
         let packets = mem::take(&mut standing.packets);
         let common_seq = self.others().map(|host| token.hosts[host].seq).fold(self.at.seq, u64::min);
         self.forget_warps(common_seq);

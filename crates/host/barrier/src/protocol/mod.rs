@@ -4,15 +4,17 @@
 //! host stands still, except between a grant and the vote that answers it. So the holder always knows who may be
 //! running, and how early they could act.
 //!
-//! This file has what every host does, and `holder` what one does with the token.
+//! This file has what every host does, and `holder` what one does with the token. `rounds` and `errands` save messages.
 
+mod errands;
 mod holder;
 #[cfg(test)]
 mod model;
+mod rounds;
 
 use crate::{
     Config, Decline, Event, Local, Packet, Position, Stop, Violation, Warp,
-    message::{Body, Grant, News, Standing, Token, Vote, Window},
+    message::{Body, Grant, Letter, News, Standing, Token, Vote, Window},
 };
 use lockstep_device::{BASE_LATENCY_NS, NEVER, Terms, reach_without_warp};
 use serde::{Deserialize, Serialize};
@@ -27,11 +29,19 @@ pub(crate) struct Tuning {
     /// A host that lacks this many warps, or this many bytes of packets, is sent them unasked.
     pub batch_warps: u64,
     pub batch_bytes: usize,
+    /// With more hosts than this, sending each vote to all would take longer than a message's delay.
+    pub round_hosts: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { base_ns: BASE_LATENCY_NS, catch_up_ns: 1_000_000, batch_warps: 1024, batch_bytes: 16 << 10 }
+        Self {
+            base_ns: BASE_LATENCY_NS,
+            catch_up_ns: 1_000_000,
+            batch_warps: 1024,
+            batch_bytes: 16 << 10,
+            round_hosts: 8,
+        }
     }
 }
 
@@ -61,7 +71,7 @@ impl Shares {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Outcome {
     pub declined: Option<Decline>,
     pub warped: bool,
@@ -70,7 +80,7 @@ pub(crate) struct Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
     Holder(Token),
-    /// It has a grant from this host, and time has passed in these ways under it.
+    /// It has a grant from this host, or from itself in a round, and time has passed in these ways under it.
     Awake {
         holder: usize,
         shares: Shares,
@@ -79,6 +89,8 @@ enum Role {
     Bound {
         vote: Local,
         has_wished: bool,
+        /// Whose errand it is on.
+        errand: Option<usize>,
     },
 }
 
@@ -103,8 +115,17 @@ pub(crate) struct Protocol {
     wishes: Vec<u64>,
     /// The warps that some host may lack.
     history: VecDeque<Warp>,
+    round: Option<rounds::Round>,
+    /// How many have ended.
+    rounds: u64,
+    /// The letters that have overtaken a round, with their senders.
+    early: VecDeque<(usize, Letter)>,
+    /// This host's packets, until it is called.
+    kept: Vec<Packet>,
+    /// What the next step has to tell.
+    outcome: Outcome,
     pub events: VecDeque<Event>,
-    pub outgoing: VecDeque<(usize, Body)>,
+    pub outgoing: VecDeque<(usize, Letter)>,
     pub passed: Passed,
 }
 
@@ -118,6 +139,11 @@ impl Local {
         [(self.held, Decline::Hold), (self.flushing, Decline::Disk), (self.log_full, Decline::Log)]
             .into_iter()
             .find_map(|(applies, reason)| applies.then_some(reason))
+    }
+
+    /// Whether all that it calls for follows from cluster time, so that any host can decide it.
+    fn is_plain(&self) -> bool {
+        !self.paused && !self.has_input && self.obstacle().is_none()
     }
 }
 
@@ -133,8 +159,11 @@ impl Protocol {
             seq: start.seq,
             wishes: 0,
             packets: Vec::new(),
-            arrival_ns: NEVER,
             packet_bytes: 0,
+            on_errand: false,
+            arrival_ns: NEVER,
+            has_quiet: false,
+            lands_ns: 0,
         };
         let token = Token { hosts: (0..hosts).map(standing).collect(), schedule: Vec::new() };
         Self {
@@ -152,6 +181,11 @@ impl Protocol {
             packets: Vec::new(),
             wishes: vec![0; hosts],
             history: VecDeque::new(),
+            round: None,
+            rounds: 0,
+            early: VecDeque::new(),
+            kept: Vec::new(),
+            outcome: Outcome::default(),
             events: VecDeque::new(),
             outgoing: VecDeque::new(),
             passed: Passed::default(),
@@ -166,31 +200,49 @@ impl Protocol {
     }
 
     pub fn step(&mut self, local: Local) -> Outcome {
+        self.act(local);
+        mem::take(&mut self.outcome)
+    }
+
+    fn act(&mut self, local: Local) {
         // `local` says nothing of packets and stops that the owner has yet to take.
         if self.events.iter().any(|event| !matches!(event, Event::Warp(_))) {
             self.local.paused = true;
-            return Outcome::default();
+            return;
         }
         self.local = local;
-        match mem::replace(&mut self.role, Role::Bound { vote: local, has_wished: false }) {
-            Role::Holder(token) => return self.decide(token),
-            awake @ Role::Awake { .. } if self.terms_of_window().is_some() => self.role = awake,
+        match mem::replace(&mut self.role, Role::Bound { vote: local, has_wished: false, errand: None }) {
+            Role::Holder(token) => self.decide(token),
+            busy @ (Role::Awake { .. } | Role::Bound { errand: Some(_), .. }) if self.terms_of_window().is_some() => {
+                self.role = busy;
+            }
             Role::Awake { holder, shares } => {
                 let (now_ns, wishes) = (self.at.now_ns, self.wishes[self.me]);
                 let (packets, asks) = (mem::take(&mut self.packets), mem::take(&mut self.asks));
-                self.outgoing.push_back((holder, Body::Vote(Vote { now_ns, shares, local, wishes, packets, asks })));
+                let vote = Vote { now_ns, shares, local, wishes, packets, asks };
+                if self.round.is_none() {
+                    return self.send(holder, Body::Vote(vote));
+                }
+                self.cast(vote);
+                // Its ballot was the last, and it is due again.
+                if self.is_awake() {
+                    self.act(local);
+                }
             }
-            Role::Bound { vote, has_wished } => {
+            Role::Bound { vote, has_wished, errand } => {
+                let vote = errand.map_or(vote, |holder| self.end_errand(holder, vote));
                 let wishes = !has_wished && (local != vote || local.has_input || !self.asks.is_empty());
-                self.role = Role::Bound { vote, has_wished: has_wished || wishes };
+                self.role = Role::Bound { vote, has_wished: has_wished || wishes, errand: None };
                 if wishes {
                     self.wishes[self.me] += 1;
-                    let wish = |host| (host, Body::Wish(self.wishes[self.me]));
-                    self.outgoing.extend((0..self.wishes.len()).filter(|host| *host != self.me).map(wish));
+                    self.others().for_each(|host| self.write_to(host));
                 }
             }
         }
-        Outcome::default()
+    }
+
+    fn send(&mut self, host: usize, body: Body) {
+        self.outgoing.push_back((host, Letter { rounds: self.rounds, body }));
     }
 
     /// Whether this host may act at its reading. One that is bound by its vote may be far behind.
@@ -200,12 +252,16 @@ impl Protocol {
 
     /// The terms on which members can run now, if one is due.
     pub fn terms(&self) -> Option<Terms> {
-        self.terms_of_window().filter(|_| self.is_awake())
+        self.terms_of_window().filter(|_| self.is_called())
+    }
+
+    fn is_called(&self) -> bool {
+        !matches!(self.role, Role::Bound { errand: None, .. })
     }
 
     fn terms_of_window(&self) -> Option<Terms> {
-        let Local { due_ns, busy_until_ns, paused, .. } = self.local;
-        let lived_ns = reach_without_warp(self.at.now_ns, busy_until_ns, self.tuning.base_ns);
+        let Local { due_ns, busy_until_ns, flight_until_ns, paused, .. } = self.local;
+        let lived_ns = reach_without_warp(self.at.now_ns, busy_until_ns.max(flight_until_ns), self.tuning.base_ns);
         let (limit_ns, covered_ns) = (self.window.limit_ns, self.window.covered_ns.max(lived_ns));
         let (now_ns, loan_until_ns, lookahead_ns) = (self.at.now_ns, self.loan_until_ns, self.lookahead_ns);
         let terms = Terms {
@@ -267,44 +323,80 @@ impl Protocol {
     }
 
     pub fn send_packet(&mut self, host: usize, packet: Packet) {
-        assert!(host != self.me && self.is_awake(), "only a host that is awake sends, and only to others");
+        assert!(host != self.me && self.is_called(), "only a host that has been called sends, and only to others");
         self.packets.push((host, packet));
     }
 
     /// Sends a peer a message that says nothing new.
     pub fn write_to(&mut self, host: usize) {
-        self.outgoing.push_back((host, Body::Wish(self.wishes[self.me])));
+        self.send(host, Body::Wish(self.wishes[self.me]));
     }
 
     pub fn ask_stop(&mut self, stop: Stop) {
         self.asks.push(stop);
     }
 
-    pub fn receive(&mut self, from: usize, body: Body) -> Result<(), Violation> {
+    pub fn receive(&mut self, from: usize, letter: Letter) -> Result<(), Violation> {
         require(from < self.wishes.len() && from != self.me, "no such host")?;
+        if let Body::Wish(_) = letter.body {
+            return self.obey(from, letter.body);
+        }
+        require(letter.rounds >= self.rounds, "a message from a past round")?;
+        self.early.push_back((from, letter));
+        while let Some(place) = self.early.iter().position(|(_, letter)| self.is_timely(letter))
+            && let Some((from, letter)) = self.early.remove(place)
+        {
+            self.obey(from, letter.body)?;
+        }
+        Ok(())
+    }
+
+    fn is_timely(&self, letter: &Letter) -> bool {
+        letter.rounds == self.rounds && matches!(letter.body, Body::Ballot { .. }) == self.round.is_some()
+    }
+
+    fn obey(&mut self, from: usize, body: Body) -> Result<(), Violation> {
         match body {
             Body::Wish(count) => self.wishes[from] = self.wishes[from].max(count),
             Body::Vote(vote) => self.count_vote(from, vote)?,
+            Body::Ballot { vote, needs_holder } => self.count_ballot(from, vote, needs_holder)?,
+            Body::Noted(vote) => self.take_noted(from, vote)?,
             Body::Grant(news, Grant { window, stops }) => {
                 self.catch_up(news)?;
                 require(stops.iter().all(|stop| stop.at_ns == self.at.now_ns), "a stop away from the reading")?;
+                self.wake(Role::Awake { holder: from, shares: Shares::default() }, window);
                 self.events.extend(stops.into_iter().map(Event::Stopped));
-                (self.role, self.window) = (Role::Awake { holder: from, shares: Shares::default() }, window);
+            }
+            Body::Errand(news, window) => {
+                self.catch_up(news)?;
+                require(window.limit_ns <= self.at.now_ns, "an errand into the future")?;
+                if let Role::Bound { vote, has_wished, .. } = self.role {
+                    self.wake(Role::Bound { vote, has_wished, errand: Some(from) }, window);
+                }
             }
             Body::Token(news, token) => {
                 self.catch_up(news)?;
-                let is_whole = token.hosts.len() == self.wishes.len() && token.hosts[self.me].packets.is_empty();
-                let stands = |host: &Standing| host.granted_ns.is_none() && host.seq <= self.at.seq;
-                require(is_whole && token.hosts.iter().all(stands), "a malformed token")?;
-                require(token.schedule.iter().all(|stop| stop.at_ns >= self.at.now_ns), "a stop in the past")?;
-                self.role = Role::Holder(token);
+                self.check_token(&token)?;
+                self.wake(Role::Holder(token), Window::default());
+            }
+            Body::Copy(news, token) => {
+                self.catch_up(news)?;
+                self.check_token(&token)?;
+                self.begin_round(token);
             }
         }
         Ok(())
     }
 
+    fn check_token(&self, token: &Token) -> Result<(), Violation> {
+        let is_whole = token.hosts.len() == self.wishes.len() && token.hosts[self.me].packets.is_empty();
+        let stands = |host: &Standing| host.is_still() && host.seq <= self.at.seq;
+        require(is_whole && token.hosts.iter().all(stands), "a malformed token")?;
+        require(token.schedule.iter().all(|stop| stop.at_ns >= self.at.now_ns), "a stop in the past")
+    }
+
     fn catch_up(&mut self, news: News) -> Result<(), Violation> {
-        require(!self.is_awake(), "a call to a host that has not voted")?;
+        require(!self.is_called(), "a call to a host that has not voted")?;
         for warp in news.warps {
             require(self.apply(warp), "a warp out of order")?;
         }
@@ -312,9 +404,14 @@ impl Protocol {
         require(news.now_ns >= self.at.now_ns, "a clock that went back")?;
         self.at.now_ns = news.now_ns;
         self.forget_warps(news.common_seq);
-        self.events.extend(news.packets.into_iter().map(Event::Packet));
-        (self.window, self.loan_until_ns) = (Window::default(), 0);
+        self.kept.extend(news.packets);
         Ok(())
+    }
+
+    /// Answers a call: the members get their packets, and this window.
+    fn wake(&mut self, role: Role, window: Window) {
+        self.events.extend(self.kept.drain(..).map(Event::Packet));
+        (self.role, self.window, self.loan_until_ns) = (role, window, 0);
     }
 
     fn forget_warps(&mut self, common_seq: u64) {

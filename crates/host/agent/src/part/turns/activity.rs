@@ -1,7 +1,7 @@
 //! What a member's last turn says of its next.
 
 use crate::part::world::{Member, Power};
-use lockstep_device::{Hearing, NEVER, Rest};
+use lockstep_device::{Hearing, NEVER, QuietAcks, Rest};
 
 /// It is part of the world, so a fork copies it.
 #[derive(Clone, Copy)]
@@ -12,32 +12,36 @@ pub struct Activity {
     pub due_ns: u64,
     pub busy_until_ns: u64,
     pub flushing: bool,
-    /// Quiet acknowledgements do not wake it.
-    pub lets_acks_wait: bool,
+    pub quiet_acks: QuietAcks,
     /// The host's CPU time that it says it has used.
     pub used_ns: u64,
 }
 
 impl Default for Activity {
     fn default() -> Self {
-        Self { now_ns: 0, due_ns: NEVER, busy_until_ns: 0, flushing: false, lets_acks_wait: false, used_ns: 0 }
+        Self { now_ns: 0, due_ns: NEVER, busy_until_ns: 0, flushing: false, quiet_acks: QuietAcks::AWAITED, used_ns: 0 }
     }
 }
 
 impl Member {
     /// When it next needs a turn.
     pub fn due_ns(&self) -> u64 {
-        let ack_ns = if self.activity.lets_acks_wait { NEVER } else { self.inbox.ack_due_ns() };
+        let ack_ns = if self.activity.quiet_acks == QuietAcks::CAN_WAIT { NEVER } else { self.inbox.ack_due_ns() };
         self.activity.due_ns.min(self.inbox.due_ns()).min(ack_ns)
     }
 
     /// How a window finds it.
     pub fn rest(&self) -> Rest {
         let hearing = match self.power {
-            Power::On if !self.frozen && self.activity.lets_acks_wait => Hearing::Loud,
+            Power::On if !self.frozen && self.activity.quiet_acks == QuietAcks::CAN_WAIT => Hearing::Loud,
             Power::On if !self.frozen => Hearing::All,
             _ => Hearing::Nothing,
         };
         Rest { due_ns: self.due_ns(), busy_until_ns: self.activity.busy_until_ns, hearing }
+    }
+
+    /// Whether it is due only for a timer that a quiet acknowledgement may cancel.
+    pub fn due_may_lapse(&self) -> bool {
+        self.activity.quiet_acks == QuietAcks::MAY_CANCEL && self.due_ns() == self.activity.due_ns
     }
 }

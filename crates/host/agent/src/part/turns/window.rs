@@ -49,11 +49,6 @@ impl PartRunner {
         let own_ns = self.world.own_deadline_ns();
         let due = self.world.members.iter().map(|member| member.due_ns()).enumerate();
         let (first, first_ns) = due.min_by_key(|(_, due_ns)| *due_ns).unwrap_or((0, NEVER));
-        let (next_ns, arrival_ns) = (first_ns.min(own_ns), self.world.last_arrival_ns(terms.now_ns));
-        if next_ns >= terms.limit_ns || next_ns > terms.covered_ns {
-            // Only a packet that wakes nobody was due.
-            return self.live_to(&terms, arrival_ns.unwrap_or(terms.now_ns), began_real_ns);
-        }
         if own_ns <= first_ns {
             self.world.serve_timers(own_ns);
             return self.live_to(&terms, own_ns + 1, began_real_ns);
@@ -85,7 +80,7 @@ impl PartRunner {
         let now_ns = ran.iter().map(|(_, status)| status.now_ns).fold(tally.now_ns, u64::max);
         let ended = self.barrier.end_window(&terms, now_ns, &tally, |nth| self.page.warps.read(nth));
         ended.map_err(|lie| self.blame(&ran, lie))?;
-        if arrival_ns.is_some_and(|arrival_ns| self.barrier.members_warped_in(terms.now_ns..arrival_ns)) {
+        if self.barrier.members_warped_in(terms.now_ns..self.world.flight_until_ns()) {
             return Err(self.blame(&ran, WARPED_IN_FLIGHT));
         }
         ran.iter().for_each(|(slot, status)| self.turns.shortcuts.note_collected(*slot, status.collected));
@@ -207,7 +202,7 @@ impl PartRunner {
         let began_ns = if activity.busy_until_ns > from_ns { from_ns } else { activity.due_ns };
         if kind != TurnKind::Exchange {
             (activity.due_ns, activity.busy_until_ns) = (status.due_ns, status.busy_until_ns);
-            activity.lets_acks_wait = status.lets_acks_wait != 0;
+            activity.quiet_acks = status.quiet_acks;
         }
         (activity.now_ns, activity.flushing, activity.used_ns) = (to_ns, status.flushing != 0, status.used_ns);
         let busy_ns = status.busy_ns.saturating_sub(record.busy_ns).min(to_ns - from_ns);

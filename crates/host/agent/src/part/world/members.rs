@@ -120,11 +120,8 @@ impl World {
     }
 
     /// A packet has begun its last base latency. Returns its receiver, if that is here.
-    pub fn note_flight(&mut self, to: u16, arrival_ns: u64, bytes: &[u8]) -> Option<&mut Member> {
+    pub fn note_flight(&mut self, to: u16, arrival_ns: u64) -> Option<&mut Member> {
         let member = self.slot_of(to).map(|slot| &mut self.members[slot])?;
-        if lockstep_netstack::is_quiet(bytes, arrival_ns) {
-            self.last_ack_ns = self.last_ack_ns.max(arrival_ns);
-        }
         member.last_arrival_ns = member.last_arrival_ns.max(arrival_ns);
         Some(member)
     }
@@ -139,7 +136,7 @@ impl World {
     }
 
     fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
-        let Some(member) = self.note_flight(to, arrival_ns, bytes) else { return };
+        let Some(member) = self.note_flight(to, arrival_ns) else { return };
         match member.power {
             Power::Off => {}
             Power::Waiting { start_ns } if arrival_ns < start_ns => {}

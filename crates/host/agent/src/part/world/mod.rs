@@ -51,8 +51,6 @@ pub struct World {
     faults: VecDeque<Fault>,
     findings: Findings,
     lineage: Lineage,
-    /// The latest arrival of a plain acknowledgement that a member here has been given.
-    last_ack_ns: u64,
 }
 
 impl World {
@@ -71,7 +69,6 @@ impl World {
             faults: episode.faults.iter().cloned().collect(),
             findings: Findings::new(episode.members.len()),
             lineage,
-            last_ack_ns: 0,
             plan: Arc::new(plan),
         }
     }
@@ -98,13 +95,6 @@ impl World {
     /// The earliest of the agent's own timers: delayed packets and late starts. Slack never delays these.
     pub fn own_deadline_ns(&self) -> u64 {
         self.members.iter().map(Member::own_deadline_ns).fold(self.switch.deadline_ns(), u64::min)
-    }
-
-    /// Until when a packet is in flight that may wake nobody: an acknowledgement, or one whose member is not running.
-    /// No warp may pass it all the same.
-    pub fn last_arrival_ns(&self, now_ns: u64) -> Option<u64> {
-        let deaf = self.members.iter().filter(|member| member.frozen || member.power != Power::On);
-        Some(deaf.map(|member| member.last_arrival_ns).fold(self.last_ack_ns, u64::max)).filter(|ns| *ns > now_ns)
     }
 
     /// The latest arrival of the packets that members here have been given.

@@ -11,6 +11,8 @@ const PROMISES: &str = "every promise is kept";
 const PROGRESS: &str = "only a crash keeps the cluster from its end";
 const PACKETS: &str = "no packet is late";
 const WARPS: &str = "it warps";
+const ROUNDS: &str = "it has rounds";
+const ERRANDS: &str = "it has errands";
 
 fn is_stuck(world: &World) -> bool {
     let mut acts = Vec::new();
@@ -42,6 +44,8 @@ impl Model for Scenario {
             Property::always(PROGRESS, |_, world| !is_stuck(world)),
             Property::always(PACKETS, |_, world: &World| world.broken != Some(LATE_PACKET)),
             Property::sometimes(WARPS, |_, world: &World| !world.warps.is_empty()),
+            Property::sometimes(ROUNDS, |_, world: &World| world.has_had_round()),
+            Property::sometimes(ERRANDS, |_, world: &World| world.has_had_errand),
         ]
     }
 }
@@ -55,12 +59,14 @@ fn explore(scenario: Scenario, properties: &[&'static str]) -> Result<(), String
         return Err(format!("{}, after {:?}", path.last_state().broken.unwrap_or("stuck"), path.into_actions()));
     }
     assert_eq!(checker.discovery(WARPS).is_some(), scenario.warps);
+    assert_eq!(checker.discovery(ROUNDS).is_some(), scenario.warps && scenario.rounds);
+    assert_eq!(checker.discovery(ERRANDS).is_some(), scenario.budget.acks > 0);
     Ok(())
 }
 
 fn scenario(timers_ns: &[u64], end_ns: u64, budget: Budget) -> Scenario {
     let timers_ns = timers_ns.to_vec();
-    Scenario { warps: true, timers_ns, end_ns, latency_ns: BASE_NS, lookahead_ns: BASE_NS, budget }
+    Scenario { warps: true, rounds: true, timers_ns, end_ns, latency_ns: BASE_NS, lookahead_ns: BASE_NS, budget }
 }
 
 fn check(scenario: Scenario) {
@@ -73,7 +79,9 @@ fn packet_race() -> Scenario {
 
 #[test]
 fn delayed_packets_among_three_hosts() {
-    check(packet_race());
+    for rounds in [false, true] {
+        check(Scenario { rounds, ..packet_race() });
+    }
 }
 
 #[test]
@@ -86,7 +94,15 @@ fn with_too_much_lookahead_a_packet_is_late() {
 fn slow_links_with_little_and_much_lookahead() {
     for lookahead_ns in [BASE_NS, 7] {
         let budget = Budget { packets: 3, timers: 1, charges: 1, ..Budget::default() };
-        check(Scenario { latency_ns: 7, lookahead_ns, ..scenario(&[1, 4, 9], 24, budget) });
+        check(Scenario { rounds: false, latency_ns: 7, lookahead_ns, ..scenario(&[1, 4, 9], 24, budget) });
+    }
+}
+
+#[test]
+fn slow_links_in_rounds() {
+    for lookahead_ns in [BASE_NS, 7] {
+        let budget = Budget { packets: 2, charges: 1, ..Budget::default() };
+        check(Scenario { latency_ns: 7, lookahead_ns, ..scenario(&[1, 2, 9], 20, budget) });
     }
 }
 
@@ -97,7 +113,9 @@ fn timers_loans_and_charges() {
 
 #[test]
 fn the_token_travels_among_three_hosts() {
-    check(scenario(&[12, 3, 7], 22, Budget { packets: 2, timers: 3, charges: 1, ..Budget::default() }));
+    let budget = Budget { packets: 2, timers: 3, charges: 1, ..Budget::default() };
+    check(Scenario { rounds: false, ..scenario(&[12, 3, 7], 22, budget) });
+    check(scenario(&[12, 3, 7], 22, Budget { timers: 2, charges: 0, ..budget }));
 }
 
 #[test]
@@ -116,6 +134,23 @@ fn stops_asked_for_at_any_moment() {
 }
 
 #[test]
+fn quiet_acknowledgements_among_three_hosts() {
+    check(scenario(&[0, 1, 7], 16, Budget { packets: 1, acks: 2, timers: 1, ..Budget::default() }));
+}
+
+#[test]
+fn an_errand_beside_holds_input_and_stops() {
+    for budget in [
+        Budget { holds: 1, ..Budget::default() },
+        Budget { inputs: 1, ..Budget::default() },
+        Budget { stops: 1, crashes: 1, ..Budget::default() },
+        Budget { stops: 1, pauses: true, ..Budget::default() },
+    ] {
+        check(scenario(&[0, 1], 14, Budget { acks: 1, timers: 1, ..budget }));
+    }
+}
+
+#[test]
 fn the_stock_clock() {
     let budget = Budget { packets: 2, charges: 1, stops: 1, ..Budget::default() };
     check(Scenario { warps: false, ..scenario(&[4, 3, 5], 10, budget) });
@@ -128,12 +163,13 @@ proptest! {
     fn long_random_runs_keep_every_promise(
         timers_ns in prop::collection::vec(0..20u64, 1..7),
         warps in prop::bool::weighted(0.8),
+        rounds in prop::bool::weighted(0.7),
         (latency_ns, lookahead_ns) in prop::sample::select(&[(BASE_NS, BASE_NS), (7, BASE_NS), (7, 5)][..]),
         mut random: u64,
     ) {
         let budget =
-            Budget { packets: 60, timers: 40, charges: 20, flushes: 4, guest_stops: 4, holds: 4, inputs: 4, stops: 4, crashes: 0 };
-        let mut world = World::new(&Scenario { warps, latency_ns, lookahead_ns, ..scenario(&timers_ns, 120, budget) });
+            Budget { packets: 60, acks: 40, timers: 40, charges: 20, flushes: 4, guest_stops: 4, holds: 4, inputs: 4, stops: 4, pauses: random.is_multiple_of(2), crashes: 0 };
+        let mut world = World::new(&Scenario { warps, rounds, latency_ns, lookahead_ns, ..scenario(&timers_ns, 120, budget) });
         let mut acts = Vec::new();
         for _ in 0..100_000 {
             acts.clear();

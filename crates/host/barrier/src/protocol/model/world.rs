@@ -4,7 +4,7 @@
 
 use crate::{
     Config, Event, Local, Packet, Position, Stop, Warp,
-    message::Body,
+    message::Letter,
     protocol::{Protocol, Tuning},
 };
 use lockstep_device::NEVER;
@@ -15,11 +15,14 @@ pub const BASE_NS: u64 = 2;
 /// How far ahead a member sets its next timer, and how long it computes or flushes.
 const SLEEP_NS: u64 = 5;
 const LAST_STOP: &[u8] = b"end";
+/// The cluster stays at this stop until another, which the first host asks for there.
+const PAUSE: &[u8] = b"pause";
 
 /// How many of each optional act the world may still make.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Budget {
     pub packets: u8,
+    pub acks: u8,
     pub timers: u8,
     pub charges: u8,
     pub flushes: u8,
@@ -27,12 +30,16 @@ pub struct Budget {
     pub holds: u8,
     pub inputs: u8,
     pub stops: u8,
+    /// Those stops are pauses.
+    pub pauses: bool,
     pub crashes: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Scenario {
     pub warps: bool,
+    /// Clusters of many hosts have none.
+    pub rounds: bool,
     /// Each host's first timer.
     pub timers_ns: Vec<u64>,
     pub end_ns: u64,
@@ -46,7 +53,12 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deed {
     Nothing,
+    /// It then awaits acknowledgements, until it next runs.
     Send(usize),
+    /// It also sleeps, if it has no timer.
+    Acknowledge(usize),
+    /// It sets a timer that an acknowledgement would cancel.
+    Expect,
     /// It also warps to its new timer, if it has a loan.
     Sleep,
     Compute,
@@ -74,6 +86,14 @@ pub enum Act {
     CrashInStep(usize),
 }
 
+/// What a quiet acknowledgement does to a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Effect {
+    Nothing,
+    CancelsTimer,
+    Wakes,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Host {
     protocol: Protocol,
@@ -85,7 +105,10 @@ struct Host {
     flushing: bool,
     held: bool,
     has_input: bool,
+    paused: bool,
     arrivals_ns: Vec<u64>,
+    acks_ns: Vec<u64>,
+    ack_effect: Effect,
     /// Its member has done nothing at or after this time.
     front_ns: u64,
     logged: usize,
@@ -93,15 +116,36 @@ struct Host {
 }
 
 impl Host {
+    fn has_taken_off(&self, arrival_ns: u64) -> bool {
+        arrival_ns - BASE_NS < self.protocol.at.now_ns
+    }
+
     /// A packet that has yet to begin its flight is a timer.
     fn due_ns(&self) -> u64 {
-        let due_ns = |&at_ns: &u64| if at_ns - BASE_NS >= self.protocol.at.now_ns { at_ns - BASE_NS } else { at_ns };
-        self.arrivals_ns.iter().map(due_ns).fold(self.timer_ns, u64::min)
+        let due_ns = |&at_ns: &u64| if self.has_taken_off(at_ns) { at_ns } else { at_ns - BASE_NS };
+        let acks =
+            self.acks_ns.iter().filter(|at_ns| self.ack_effect != Effect::Nothing || !self.has_taken_off(**at_ns));
+        self.arrivals_ns.iter().chain(acks).map(due_ns).fold(self.timer_ns, u64::min)
+    }
+
+    /// Whether it is due only to cancel its timer.
+    fn only_notes(&self) -> bool {
+        let due_ns = self.due_ns();
+        let has_more = self.timer_ns == due_ns || self.arrivals_ns.contains(&due_ns);
+        self.ack_effect == Effect::CancelsTimer && self.acks_ns.contains(&due_ns) && !has_more
     }
 
     fn local(&self) -> Local {
-        let Self { busy_until_ns, has_input, flushing, held, .. } = *self;
-        Local { due_ns: self.due_ns(), busy_until_ns, has_input, flushing, held, ..Local::default() }
+        let Self { busy_until_ns, has_input, flushing, held, paused, .. } = *self;
+        let mut local =
+            Local { due_ns: self.due_ns(), busy_until_ns, has_input, flushing, held, paused, ..Local::default() };
+        local.flight_until_ns =
+            self.acks_ns.iter().copied().filter(|at_ns| self.has_taken_off(*at_ns)).fold(0, u64::max);
+        local.due_may_lapse = self.ack_effect == Effect::CancelsTimer && local.due_ns == self.timer_ns;
+        if self.ack_effect == Effect::Wakes {
+            local.awaiting.insert(0);
+        }
+        local
     }
 }
 
@@ -110,9 +154,12 @@ pub struct World {
     scenario: Scenario,
     hosts: Vec<Host>,
     /// By sender, then receiver.
-    streams: Vec<Vec<VecDeque<Body>>>,
+    streams: Vec<Vec<VecDeque<Letter>>>,
     /// The arrival of each packet that no member has had yet.
     in_transit_ns: Vec<u64>,
+    /// That of every acknowledgement so far.
+    acks_ns: Vec<u64>,
+    pub has_had_errand: bool,
     pub warps: Vec<Warp>,
     stops: Vec<Stop>,
     pub crashed: bool,
@@ -122,7 +169,8 @@ pub struct World {
 impl World {
     pub fn new(scenario: &Scenario) -> Self {
         let count = scenario.timers_ns.len();
-        let tuning = Tuning { base_ns: BASE_NS, catch_up_ns: 1, batch_warps: 2, batch_bytes: 2 };
+        let round_hosts = if scenario.rounds { count } else { 0 };
+        let tuning = Tuning { base_ns: BASE_NS, catch_up_ns: 1, batch_warps: 2, batch_bytes: 2, round_hosts };
         let host = |(host, &timer_ns)| {
             let (warps, lookahead_ns, start) = (scenario.warps, scenario.lookahead_ns, Position::default());
             let config = Config { host, hosts: count, warps, lookahead_ns, flush_before_resume: false, start };
@@ -135,7 +183,10 @@ impl World {
                 flushing: false,
                 held: false,
                 has_input: false,
+                paused: false,
                 arrivals_ns: Vec::new(),
+                acks_ns: Vec::new(),
+                ack_effect: Effect::Nothing,
                 front_ns: 0,
                 logged: 0,
                 stops_seen: 0,
@@ -148,6 +199,8 @@ impl World {
             hosts,
             streams: vec![vec![VecDeque::new(); count]; count],
             in_transit_ns: Vec::new(),
+            acks_ns: Vec::new(),
+            has_had_errand: false,
             warps: Vec::new(),
             stops: Vec::new(),
             crashed: false,
@@ -157,6 +210,10 @@ impl World {
 
     pub fn finished(&self) -> bool {
         self.hosts.iter().all(|host| host.gone) && !self.crashed
+    }
+
+    pub fn has_had_round(&self) -> bool {
+        self.hosts.iter().any(|host| host.protocol.rounds > 0)
     }
 
     fn require(&mut self, holds: bool, otherwise: &'static str) {
@@ -170,15 +227,20 @@ impl World {
             let waiting = others.clone().filter(|from| !self.streams[*from][at].is_empty());
             acts.extend(waiting.map(|from| Act::Deliver { from, to: at }));
             let runs = !host.stirred && host.protocol.terms().is_some();
-            let is_free = runs && [host.due_ns(), NEVER].contains(&host.timer_ns);
-            acts.extend(others.filter(|_| runs && budget.packets > 0).map(|to| Act::Run(at, Deed::Send(to))));
+            let decides = runs && !host.only_notes();
+            let is_free = decides && [host.due_ns(), NEVER].contains(&host.timer_ns);
+            acts.extend(
+                others.clone().filter(|_| decides && budget.acks > 0).map(|to| Act::Run(at, Deed::Acknowledge(to))),
+            );
+            acts.extend(others.filter(|_| decides && budget.packets > 0).map(|to| Act::Run(at, Deed::Send(to))));
             let possible = [
                 (host.stirred, Act::Step(at)),
                 (runs, Act::Run(at, Deed::Nothing)),
                 (is_free && budget.timers > 0, Act::Run(at, Deed::Sleep)),
+                (is_free && budget.timers > 0 && budget.acks > 0, Act::Run(at, Deed::Expect)),
                 (is_free && budget.charges > 0, Act::Run(at, Deed::Compute)),
                 (is_free && budget.flushes > 0, Act::Run(at, Deed::Flush)),
-                (runs && budget.guest_stops > 0, Act::Run(at, Deed::AskStop)),
+                (decides && budget.guest_stops > 0, Act::Run(at, Deed::AskStop)),
                 (!host.stirred && !runs && host.protocol.sleep_real_ns().is_some(), Act::Wait(at)),
                 (!host.held && budget.holds > 0, Act::Hold(at)),
                 (host.held && host.protocol.hold_granted(), Act::Release(at)),
@@ -206,6 +268,13 @@ impl World {
                 let body = self.streams[from][to].pop_front().expect("only what waits is delivered");
                 let obeyed = self.hosts[to].protocol.receive(from, body);
                 self.require(obeyed.is_ok(), obeyed.err().map_or("", |violation| violation.0));
+                // The last ballot of a round decides its warp, so that is when it is judged.
+                self.hosts[to].stirred = true;
+                while let Some(Event::Warp(warp)) =
+                    self.hosts[to].protocol.events.pop_front_if(|event| matches!(event, Event::Warp(_)))
+                {
+                    self.log(to, warp);
+                }
                 to
             }
             Act::Run(at, deed) => (self.run(at, deed), at).1,
@@ -215,7 +284,11 @@ impl World {
             Act::Input(at) => (budget.inputs -= 1, self.hosts[at].has_input = true, at).2,
             Act::AskStop(at) => {
                 budget.stops -= 1;
-                self.hosts[at].protocol.ask_stop(Stop { at_ns: 0, rank: 2, payload: Vec::new() });
+                self.hosts[at].protocol.ask_stop(Stop {
+                    at_ns: 0,
+                    rank: 2,
+                    payload: if budget.pauses { PAUSE.to_vec() } else { Vec::new() },
+                });
                 at
             }
             Act::Crash(at) | Act::CrashInStep(at) => {
@@ -251,8 +324,10 @@ impl World {
                 Event::Warp(warp) => self.log(at, warp),
                 Event::Packet(packet) => {
                     self.require(packet.arrival_ns >= self.hosts[at].front_ns, LATE_PACKET);
-                    self.hosts[at].arrivals_ns.push(packet.arrival_ns);
-                    self.hosts[at].stirred = true;
+                    self.require(!packet.bytes.is_empty(), "a packet lost its bytes");
+                    let host = &mut self.hosts[at];
+                    if packet.is_quiet { &mut host.acks_ns } else { &mut host.arrivals_ns }.push(packet.arrival_ns);
+                    host.stirred = true;
                 }
                 Event::Stopped(stop) => self.stop(at, stop),
             }
@@ -267,7 +342,8 @@ impl World {
         }
         self.warps.push(warp);
         let flies = self.in_transit_ns.iter().any(|arrival_ns| arrival_ns - BASE_NS < warp.to_ns);
-        self.require(!flies, "a warp passed a packet in flight");
+        let passes = |arrival_ns: &u64| arrival_ns - BASE_NS < warp.to_ns && *arrival_ns > warp.from_ns;
+        self.require(!flies && !self.acks_ns.iter().any(passes), "a warp passed a packet in flight");
         for host in self.hosts.clone() {
             self.require(host.front_ns <= warp.from_ns, "a warp began below a reading");
             self.require(host.timer_ns > warp.to_ns, "a warp passed a timer");
@@ -291,15 +367,28 @@ impl World {
         self.require(agrees && self.stops[nth] == stop, "hosts disagree at a stop");
         let passed = self.hosts.iter().map(|host| host.protocol.passed);
         let passed_ns: u64 = passed.map(|it| it.busy_ns + it.transit_ns + it.short_gap_ns + it.paced_ns).sum();
-        self.require(passed_ns + self.hosts[at].protocol.at.offset_ns == stop.at_ns, "time was counted wrongly");
+        // The first host counts the rounds' time, and may hear of them late.
+        let is_counted = at == 0 || self.hosts[0].stops_seen > nth;
+        self.require(
+            !is_counted || passed_ns + self.hosts[at].protocol.at.offset_ns == stop.at_ns,
+            "time was counted wrongly",
+        );
+        let host = &self.hosts[at];
+        let has_missed = host.ack_effect == Effect::Wakes && host.acks_ns.iter().any(|at_ns| *at_ns < stop.at_ns);
+        self.require(!has_missed, "a stop passed an acknowledgement that was awaited");
         let host = &mut self.hosts[at];
         (host.stops_seen, host.stirred) = (nth + 1, true);
         host.gone |= stop.payload == LAST_STOP;
+        host.paused = stop.payload == PAUSE;
+        if host.paused && at == 0 {
+            host.protocol.ask_stop(Stop { at_ns: 0, rank: 3, payload: Vec::new() });
+        }
     }
 
     /// Judges the moment at which a host's member is let run.
     fn judge_turn(&mut self, at: usize) {
-        let Host { timer_ns, front_ns, .. } = self.hosts[at];
+        let Host { timer_ns, front_ns, ack_effect, ref acks_ns, .. } = self.hosts[at];
+        let timer_ns = acks_ns.iter().copied().filter(|_| ack_effect == Effect::Wakes).fold(timer_ns, u64::min);
         // Other members may be ahead of it, but by no more than the lookahead.
         let reach_ns = timer_ns.saturating_add(self.scenario.lookahead_ns);
         let is_within = self.hosts.iter().all(|host| host.protocol.at.now_ns <= reach_ns);
@@ -312,9 +401,19 @@ impl World {
         self.judge_turn(at);
         let (host, budget) = (&mut self.hosts[at], &mut self.scenario.budget);
         let (terms, now_ns) = (host.protocol.terms().expect("only a host with terms runs"), host.due_ns());
-        let knows = host.logged == self.warps.len();
+        // On an errand it may lack the warps that come after all that it does.
+        let (only_notes, is_errand) = (host.only_notes(), !host.protocol.is_awake());
+        let knows = self.warps[host.logged..].iter().all(|warp| is_errand && only_notes && warp.from_ns > now_ns);
+        self.has_had_errand |= is_errand;
+        // The agent lends nothing past its own timers.
+        let takeoffs_ns = host.acks_ns.iter().filter(|at_ns| !host.has_taken_off(**at_ns)).map(|at_ns| at_ns - BASE_NS);
+        let loan_until_ns = takeoffs_ns.fold(terms.loan_until_ns, u64::min);
         host.protocol.ran(now_ns + 1, crate::protocol::Shares { busy_ns: 1, transit_ns: 0 });
         host.front_ns = host.front_ns.max(now_ns + 1);
+        host.acks_ns.retain(|at_ns| *at_ns > now_ns);
+        if only_notes {
+            host.timer_ns = NEVER;
+        }
         let arrived = host.arrivals_ns.iter().position(|arrival_ns| *arrival_ns == now_ns);
         if let Some(place) = arrived.filter(|_| host.timer_ns != now_ns) {
             host.arrivals_ns.remove(place);
@@ -322,22 +421,37 @@ impl World {
         } else if host.timer_ns == now_ns {
             (host.timer_ns, host.flushing) = (NEVER, false);
         }
+        host.ack_effect = match deed {
+            Deed::Expect => Effect::CancelsTimer,
+            Deed::Send(_) | Deed::Compute if budget.acks > 0 => Effect::Wakes,
+            _ => Effect::Nothing,
+        };
         match deed {
             Deed::Nothing => {}
+            Deed::Acknowledge(to) => {
+                budget.acks -= 1;
+                if host.timer_ns == NEVER {
+                    host.timer_ns = now_ns + SLEEP_NS;
+                }
+                let arrival_ns = now_ns + self.scenario.latency_ns;
+                self.acks_ns.push(arrival_ns);
+                self.acks_ns.sort_unstable();
+                host.protocol.send_packet(to, Packet { from: 0, to: 0, arrival_ns, is_quiet: true, bytes: vec![0] });
+            }
             Deed::Send(to) => {
                 budget.packets -= 1;
                 let arrival_ns = now_ns + self.scenario.latency_ns;
                 self.in_transit_ns.push(arrival_ns);
                 self.in_transit_ns.sort_unstable();
-                host.protocol.send_packet(to, Packet { from: 0, to: 0, arrival_ns, bytes: vec![0] });
+                host.protocol.send_packet(to, Packet { from: 0, to: 0, arrival_ns, is_quiet: false, bytes: vec![0] });
             }
             Deed::AskStop => {
                 budget.guest_stops -= 1;
                 let at_ns = now_ns + self.scenario.lookahead_ns;
                 host.protocol.ask_stop(Stop { at_ns, rank: 1, payload: at_ns.to_le_bytes().to_vec() });
             }
-            Deed::Sleep | Deed::Compute | Deed::Flush => {
-                host.timer_ns = now_ns + SLEEP_NS;
+            Deed::Sleep | Deed::Expect | Deed::Compute | Deed::Flush => {
+                host.timer_ns = now_ns + if deed == Deed::Expect { 2 * SLEEP_NS } else { SLEEP_NS };
                 match deed {
                     Deed::Compute => (budget.charges, host.busy_until_ns) = (budget.charges - 1, host.timer_ns),
                     Deed::Flush => (budget.flushes, host.flushing) = (budget.flushes - 1, true),
@@ -345,9 +459,11 @@ impl World {
                 }
             }
         }
-        let (from_ns, due_ns) = (host.protocol.at.now_ns, host.due_ns());
+        // A member's warp begins when the flights on its host have ended.
+        let (from_ns, due_ns) = (host.protocol.at.now_ns.max(host.local().flight_until_ns), host.due_ns());
         let is_far = due_ns > terms.covered_ns.max(from_ns + BASE_NS) && host.busy_until_ns <= from_ns;
-        if deed == Deed::Sleep && is_far && due_ns < terms.loan_until_ns && terms.covered_ns <= from_ns + BASE_NS {
+        if deed == Deed::Sleep && is_far && due_ns < loan_until_ns && terms.covered_ns <= from_ns + BASE_NS {
+            host.protocol.ran(from_ns, crate::protocol::Shares::default());
             let applied = host.protocol.apply(Warp { seq: terms.next_seq, from_ns, to_ns: due_ns - 1 });
             self.require(applied, "a loaned warp was refused");
             self.take_events(at);
