@@ -121,6 +121,8 @@ struct Ring {
     stalled: Option<usize>,
     /// Each timer sends a packet to the next host.
     talks: bool,
+    /// That packet is a quiet acknowledgement, and goes to the host before.
+    is_quiet: bool,
 }
 
 impl Ring {
@@ -134,7 +136,8 @@ impl Ring {
     fn new(hosts: usize, warps: bool) -> Self {
         let locals = (1..=hosts as u64).map(|turn| sleeping_until(turn * Self::GAP_NS)).collect();
         let (wire, sent, barriers) = Default::default();
-        let mut ring = Self { barriers, locals, real_ns: 0, wire, sent, late: 0, stalled: None, talks: false };
+        let mut ring =
+            Self { barriers, locals, real_ns: 0, wire, sent, late: 0, stalled: None, talks: false, is_quiet: false };
         ring.barriers = (0..hosts).map(|host| barrier(host, hosts, warps, ring.clock(host))).collect();
         ring
     }
@@ -177,9 +180,15 @@ impl Ring {
             barrier.end_window(&terms, terms.now_ns.max(due_ns + 1), &tally, |_| None).unwrap();
             local.due_ns += hosts * Self::GAP_NS;
             if self.talks {
-                let packet =
-                    Packet { from: 0, to: 1, arrival_ns: due_ns + BASE_LATENCY_NS, is_quiet: false, bytes: vec![7] };
-                barrier.send_packet((host + 1) % hosts as usize, packet);
+                let packet = Packet {
+                    from: 0,
+                    to: 1,
+                    arrival_ns: due_ns + BASE_LATENCY_NS,
+                    is_quiet: self.is_quiet,
+                    bytes: vec![7],
+                };
+                let step = if self.is_quiet { hosts as usize - 1 } else { 1 };
+                barrier.send_packet((host + step) % hosts as usize, packet);
             }
         }
     }
@@ -210,6 +219,24 @@ fn pauses_are_timed_rightly_when_the_token_only_goes_one_way_round() {
     for pauses in ring.barriers.iter().map(|barrier| &barrier.stats().cross_host_pauses) {
         assert!(pauses.quantile_ns(0.01) > HOP_NS * 9 / 10 && pauses.quantile_ns(0.99) < HOP_NS * 5 / 4);
     }
+}
+
+#[test]
+fn a_quiet_acknowledgement_costs_no_message_and_its_flight_is_lived() {
+    let mut ring = Ring { talks: true, is_quiet: true, ..Ring::new(3, true) };
+    ring.run_for(100 * MS).unwrap();
+    let Position { seq: warps, now_ns, offset_ns } = ring.latest();
+    assert!(warps > 900 && ring.sent <= warps + 9, "{warps} warps, {} messages", ring.sent);
+    assert!(now_ns - offset_ns >= (warps - 1) * BASE_LATENCY_NS);
+}
+
+#[test]
+fn hosts_that_are_due_together_pause_for_one_message() {
+    let mut ring = Ring { locals: vec![sleeping_until(SECOND); 4], ..Ring::new(4, true) };
+    ring.run_for(100 * MS).unwrap();
+    assert!(ring.latest().seq > 900 && ring.late == 0, "{:?}", ring.latest());
+    let pauses = &ring.barriers[0].stats().cross_host_pauses;
+    assert!(pauses.quantile_ns(0.01) > HOP_NS * 9 / 10 && pauses.quantile_ns(0.99) < HOP_NS * 5 / 4);
 }
 
 #[test]
