@@ -1,5 +1,7 @@
 # Cluster time that owes nothing to the host
 
+The 2 ms threshold and the fixed order are replaced by [short work and seeded orders](short-work.md).
+
 **Partly replaced:** counters in loops, and finishing a burst before anything sees it, gave way to [places](places.md).
 
 ## The problem
