@@ -1,6 +1,6 @@
 # The barrier protocol
 
-The protocol below was replaced in 911f6f1; [time-model.md](time-model.md) says by what.
+[rounds-and-errands.md](rounds-and-errands.md) has the latest rules. The protocol below was replaced in 911f6f1; [time-model.md](time-model.md) says by what.
 
 ## The problem
 
