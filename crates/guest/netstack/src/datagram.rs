@@ -273,9 +273,7 @@ impl Stack {
                     let reply = names::answer(&self.names, data).map(|reply| wire::udp(to, from, &reply));
                     reply.into_iter().for_each(|reply| self.link.send(back, reply));
                 }
-                None => icmp::error(packet.to, icmp::Cause::ClosedPort, packet)
-                    .into_iter()
-                    .for_each(|error| self.link.send(back, error)),
+                None => self.link.refuse(now_ns, back, packet),
             }
             return;
         }

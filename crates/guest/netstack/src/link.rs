@@ -131,6 +131,14 @@ impl Link {
         }
     }
 
+    /// Tells a datagram's sender that nothing listens at its port.
+    pub fn refuse(&mut self, now_ns: u64, back: Reach, packet: &IpPacket) {
+        let is_admitted = |_: &_| may_report(&mut self.topology.borrow_mut()[self.namespace], now_ns, back, packet);
+        if let Some(error) = icmp::error(packet.to, Cause::ClosedPort, packet).filter(is_admitted) {
+            self.send(back, error);
+        }
+    }
+
     /// Has the namespace that stopped a packet tell its sender. An error or a reset is never answered with another.
     fn answer(&mut self, now_ns: u64, at: NamespaceId, packet: &Packet, cause: Cause) -> Option<()> {
         let (mut topology, parsed) = (self.topology.borrow_mut(), IpPacket::parse(packet.bytes())?);
@@ -139,16 +147,22 @@ impl Link {
             Reach::Remote => topology.source_for(at, parsed.from).ok()?,
             Reach::Everyone => return None,
         };
+        let back = topology.reach(at, parsed.from);
         let mut answer = Packet::new(match cause {
             Cause::Rejected(Rejection::Reset) => tcp::reset(&parsed)?,
-            _ => icmp::error(reporter, cause, &parsed)?,
+            _ => icmp::error(reporter, cause, &parsed)
+                .filter(|_| may_report(&mut topology[at], now_ns, back, &parsed))?,
         })?;
         answer.context = packet.context.of_answer();
-        let back = topology.reach(at, parsed.from);
         let fate = topology.send(now_ns, at, back, &mut answer);
         drop(topology);
         self.meet(now_ns, fate, answer).ok()
     }
+}
+
+/// Whether a packet's sender is told of an error. A namespace's own sockets always are.
+fn may_report(reporter: &mut Namespace, now_ns: u64, back: Reach, packet: &IpPacket) -> bool {
+    back == Reach::Local || reporter.error_limit.admits(now_ns, packet.from)
 }
 
 impl Drop for Link {

@@ -8,6 +8,7 @@
 extern crate alloc;
 
 pub mod cluster;
+mod error_limit;
 mod journey;
 mod links;
 mod namespace;

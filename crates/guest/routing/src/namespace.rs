@@ -1,6 +1,6 @@
 //! One namespace's tables, and Linux's rules for changing its addresses and routes.
 
-use crate::{IpNet, Kind, LOOPBACK, Link, MAX_ENTRIES, Refusal, Result, require};
+use crate::{IpNet, Kind, LOOPBACK, Link, MAX_ENTRIES, Refusal, Result, error_limit::ErrorLimit, require};
 use alloc::{vec, vec::Vec};
 use core::{
     cmp::Reverse,
@@ -71,6 +71,7 @@ pub struct Namespace {
     pub routes_loopback: bool,
     /// For IPv4 and for IPv6, whether what a bridge passes on meets the rules.
     pub filters_bridges: [bool; 2],
+    pub error_limit: ErrorLimit,
 }
 
 pub(crate) fn same_family(one: IpAddr, other: IpAddr) -> bool {
@@ -124,9 +125,19 @@ impl Route {
 impl Namespace {
     pub(crate) fn new() -> Self {
         let links = vec![Link { mtu: 65_536, ..Link::new(LOOPBACK, b"lo", Kind::Loopback, [0; 6]) }];
-        let (addresses, routes, forwards_v4, forwards_v6, routes_loopback) = Default::default();
+        let (addresses, routes, forwards_v4, forwards_v6, routes_loopback, error_limit) = Default::default();
         let (last_index, filters_bridges) = (LOOPBACK, [true; 2]);
-        Self { links, last_index, addresses, routes, forwards_v4, forwards_v6, routes_loopback, filters_bridges }
+        Self {
+            links,
+            last_index,
+            addresses,
+            routes,
+            forwards_v4,
+            forwards_v6,
+            routes_loopback,
+            filters_bridges,
+            error_limit,
+        }
     }
 
     pub fn links(&self) -> &[Link] {

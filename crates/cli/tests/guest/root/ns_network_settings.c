@@ -1,6 +1,7 @@
 // The settings of /proc/sys/net act, each on its own namespace.
 #include "netlink.h"
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #define NET "/proc/sys/net/"
 
@@ -24,9 +25,11 @@ static int dial(int fd, const char *ip) { return connect(fd, (void *)(struct soc
 
 static void isolate(void) { OK(unshare(CLONE_NEWNET)), OK(set_up("lo", 1)); }
 
+static int last_peer;
+
 // Connects to another namespace over a pair of links. Gives the other end too.
 static int connect_out(int *accepted) {
-    int peer = new_namespace(), fd = stream(0), listening;
+    int peer = last_peer = new_namespace(), fd = stream(0), listening;
     OK(add_pair("near", "far", peer)), OK(set_up("near", 1)), OK(address(RTM_NEWADDR, "near", "10.9.0.1", 24));
     int own = OK(open("/proc/self/ns/net", O_RDONLY));
     OK(setns(peer, 0)), OK(set_up("far", 1)), OK(address(RTM_NEWADDR, "far", "10.9.0.2", 24));
@@ -132,6 +135,27 @@ static void a_datagram_that_may_not_be_cut_must_fit(void) {
     FAILS(sendto(fd, data, 1473, 0, (void *)&to, sizeof to), EMSGSIZE);
 }
 
+// Sends a datagram to a closed port, and says whether a refusal came.
+static int is_refused(const char *ip) {
+    int fd = OK(socket(AF_INET, SOCK_DGRAM, 0));
+    OK(dial(fd, ip)), OK(send(fd, "x", 1, 0));
+    return OK(poll(&(struct pollfd){fd, POLLIN, 0}, 1, 2000));
+}
+
+static void another_host_gets_only_a_burst_of_errors(void) {
+    isolate();
+    int own = OK(open("/proc/self/ns/net", O_RDONLY)), accepted;
+    connect_out(&accepted);
+    READS(NET "ipv4/icmp_ratelimit", "1000\n");
+    PUT(NET "ipv4/icmp_ratelimit", "10000");
+    for (int nth = 0; nth < 9; nth++) CHECK(is_refused("127.0.0.1"));
+    OK(setns(last_peer, 0));
+    for (int nth = 0; nth < 6; nth++) CHECK(is_refused("10.9.0.1"));
+    CHECK(!is_refused("10.9.0.1"));
+    OK(setns(own, 0)), PUT(NET "ipv4/icmp_ratelimit", "0"), OK(setns(last_peer, 0));
+    CHECK(is_refused("10.9.0.1"));
+}
+
 int main(void) {
     RUN_APART(defaults_and_bad_values);
     RUN_APART(new_sockets_take_their_namespaces_settings);
@@ -140,4 +164,5 @@ int main(void) {
     RUN_APART(somaxconn_bounds_a_backlog);
     RUN_APART(keep_alive_and_retries_can_be_shortened);
     RUN_APART(a_datagram_that_may_not_be_cut_must_fit);
+    RUN_APART(another_host_gets_only_a_burst_of_errors);
 }

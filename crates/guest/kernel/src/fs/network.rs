@@ -53,6 +53,7 @@ pub const SETTINGS: &[(&str, Node)] = &[
         "ipv4",
         Folder(&[
             ("conf", super::netfilter::LINK_SETTINGS),
+            ("icmp_ratelimit", Entry(error_interval)),
             ("ip_forward", FORWARDS_V4),
             ("ip_local_port_range", Entry(local_ports)),
             ("ip_local_reserved_ports", Entry(reserved_ports)),
@@ -190,6 +191,15 @@ pub(super) fn switch(field: fn(&mut Namespace) -> &mut bool) -> (u32, Body) {
         move |NetNamespace { network, .. }, [value]| {
             *field(&mut network.topology.borrow_mut()[network.id]) = value != 0;
             Some(())
+        },
+    )
+}
+
+fn error_interval() -> (u32, Body) {
+    setting(
+        |namespace| [namespace.network.tables().error_limit.interval_v4_ms],
+        |NetNamespace { network, .. }, [ms]| {
+            (ms <= INT_MAX).then(|| network.topology.borrow_mut()[network.id].error_limit.interval_v4_ms = ms)
         },
     )
 }
