@@ -36,6 +36,7 @@ impl PartRunner {
     fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
         let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
         self.seating.give_back(&self.slots)?;
+        self.settle_bursts()?;
         for slot in 0..self.world.members.len() {
             if !self.slots[slot].guest.has_run() {
                 // A kernel can copy itself only once it has started up.

@@ -270,13 +270,19 @@ impl PartRunner {
         Ok(self.save_recording(Some(Verdict { outcome, reason, culprit }))?)
     }
 
-    /// Writes the recording of a paused cluster. A kernel gives the log of a long burst only once it has settled it.
-    pub(super) fn save_recording_so_far(&mut self) -> Flow {
+    /// Brings each thread to a recorded place. A kernel gives the log of a long burst only then. Call it at a stop.
+    pub(super) fn settle_bursts(&mut self) -> Flow {
         for slot in 0..self.world.members.len() {
             if !matches!(self.world.members[slot].power, Power::Waiting { .. }) {
                 self.still_turn(slot)?;
             }
         }
+        Ok(())
+    }
+
+    /// Writes the recording of a paused cluster.
+    pub(super) fn save_recording_so_far(&mut self) -> Flow {
+        self.settle_bursts()?;
         Ok(self.save_recording(None)?)
     }
 
