@@ -82,8 +82,9 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
 ## What is left
 
 - **Any byte that depends on the host makes a replay miss,** even one that the program never uses. Signal frames are now the same on every host. But
-  glibc's lazy binding runs `xsave` on the stack, and the JVM keeps what `xgetbv` gave. Neither traps, so we expect misses between hosts with and without AVX-512.
-  That is argued: we had one model. A replay could take the best near match and roll back to it, which was not built.
+  glibc's lazy binding runs `xsave` on the stack, and the JVM keeps what `xgetbv` gave, and neither traps. So on a host with other registers than the
+  recording's, a replay runs past each near visit, and undoes its stores back to the nearest one. We had one CPU model, so that is tested only with
+  bytes from `rdrand`. It is not the rule everywhere, because it is slow and is a guess, where an exact match is a proof.
 - **`fegetenv` shows host task switches on AMD.** In a plain Linux process here, the last x87 instruction's address was zero after 331 of 400 short sleeps, and never
   with no switch. The instruction does not trap, and neither does `lsl`. Patching one C library's function would mend one case, so both are only documented.
 - **Code that reads itself** sees a replay's patch.

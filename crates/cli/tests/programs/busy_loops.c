@@ -15,6 +15,7 @@ enum { PAGE = 4096, HEAP = 8 << 20 };
 
 static volatile uint64_t progress, stop;
 static uint64_t *heap;
+static char litter[1 << 20];
 
 static uint64_t short_instructions(void) {
     uint64_t rounds = 0;
@@ -110,10 +111,12 @@ static void use_the_heap_in_other_ways(void) {
     memset(heap, 0, HEAP);
 }
 
-int main(void) {
+int main(int count, char **words) {
     uint64_t (*loops[])(void) = {short_instructions,   high_half_of_rcx, only_memory,    only_a_vector_register, nested,
                                  repeated_instruction, scattered_stores, rewritten_code, code_mapped_twice};
     heap = mmap(NULL, HEAP, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    // As a CPU of another model would, it leaves bytes that no replay has, and never uses them.
+    if (count > 1) asm volatile("1: rdrand %%rax; jnc 1b; mov %%rax, (%0); xor %%eax, %%eax" ::"r"(&litter[sizeof litter / 2]) : "rax", "memory");
     for (size_t nth = 0; nth < sizeof loops / sizeof *loops; nth++) {
         pthread_t watcher;
         uint64_t seen = stop = 0;

@@ -43,6 +43,8 @@ pub enum ToGuest<'a> {
     },
     /// A piece of what [`FromGuest::Measured`] gave in an earlier run. From the first, the kernel follows them and measures nothing.
     Recorded(#[serde(serialize_with = "whole")] &'a [u8]),
+    /// That log's host had other registers, which left other bytes here and there in programs' memory.
+    RecordedOnOtherCpu,
     /// The kernel drops what is left of those.
     MeasureAfresh,
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
@@ -76,7 +78,7 @@ pub enum ToGuest<'a> {
 impl ToGuest<'_> {
     /// Whether programs can see nothing of it. It is then obeyed at the member's next turn, and does not call for one.
     pub fn is_timeless(&self) -> bool {
-        matches!(self, Self::Forked | Self::Recorded(_) | Self::MeasureAfresh)
+        matches!(self, Self::Forked | Self::Recorded(_) | Self::RecordedOnOtherCpu | Self::MeasureAfresh)
     }
 }
 

@@ -190,6 +190,7 @@ fn obey(message: ToGuest) {
             name.into_iter().for_each(power::set_branch);
         }
         ToGuest::Recorded(bytes) => sched::add_to_follow(bytes),
+        ToGuest::RecordedOnOtherCpu => sched::follow_loosely(),
         ToGuest::MeasureAfresh => sched::measure_afresh(),
         ToGuest::OutOfMemory => {
             sched::hurry(false);

@@ -32,6 +32,8 @@ pub(super) struct Writes {
     last_chunk: Cell<(usize, usize)>,
     faults: Cell<u64>,
     copies: RefCell<Option<Vec<PageCopy>>>,
+    /// While stores can be undone, each run that has lost its guard, as it was.
+    undo: RefCell<Option<Vec<(usize, Vec<u8>)>>>,
     /// Pages at which a store is not served, but stops the program.
     watched: RefCell<Vec<usize>>,
 }
@@ -135,6 +137,19 @@ impl AddressSpace {
         (work(), self.writes.copies.take().unwrap_or_default())
     }
 
+    /// Guards all, and keeps what it takes to come back to the memory as it is now.
+    pub fn begin_undo(&self) {
+        self.guard();
+        self.writes.undo.replace(Some(Vec::new()));
+    }
+
+    /// Ends what [`begin_undo`](Self::begin_undo) began, if anything. No mapping may have changed since.
+    pub fn end_undo(&self, goes_back: bool) {
+        for (address, bytes) in self.writes.undo.take().into_iter().flatten().rev().filter(|_| goes_back) {
+            Addr::new(address).write_slice(&bytes).expect("it was writable");
+        }
+    }
+
     /// Lifts any guards from a range, and says whether there were any. Call it before changing a mapping on the host.
     #[inline]
     pub fn unguard(&self, range: &Range<usize>) -> bool {
@@ -149,6 +164,11 @@ impl AddressSpace {
         let runs: Vec<_> =
             guarded.overlapping(range).map(|run| run.start.max(range.start)..run.end.min(range.end)).collect();
         guarded.remove(range.clone());
+        if let Some(undo) = &mut *self.writes.undo.borrow_mut() {
+            undo.extend(
+                runs.iter().filter_map(|run| Some((run.start, Addr::new(run.start).read_vec(run.len()).ok()?))),
+            );
+        }
         // A shared mapping of a file opens its pages by its own rules, at the next fault.
         for part in runs.iter().flat_map(|run| self.within(run)).filter(|part| !part.is_shared_file()) {
             map::protect(part.start, part.bytes(), part.protection).expect("it is mapped");

@@ -63,22 +63,25 @@ impl Memory {
         self.runs.iter().flat_map(addresses).collect()
     }
 
-    /// Whether its `pages` hold the same now. It begins at the `suspect` group, and leaves that at one that differs.
-    fn agrees(&self, pages: &[usize], suspect: &mut usize) -> bool {
-        let (count, mut digests) = (self.groups.len(), vec![0; self.groups.len()]);
+    /// How many groups of its `pages` hold something else now, counting up to `most`.
+    /// It begins at the `suspect` group, and leaves that at one that differs.
+    fn differences(&self, pages: &[usize], most: usize, suspect: &mut usize) -> usize {
+        let (count, mut digests, mut found) = (self.groups.len(), vec![0; self.groups.len()], 0);
         for nth in (*suspect..count).chain(0..*suspect) {
             digests[nth] = groups(pages).nth(nth).map_or(0, digest_of);
             if shortened(digests[nth]) != self.groups[nth] {
-                *suspect = nth;
-                return false;
+                (*suspect, found) = (nth, found + 1);
+                if found == most {
+                    break;
+                }
             }
         }
-        xxh3_64(digests.as_bytes()).to_le_bytes() == self.digest
+        found.max((xxh3_64(digests.as_bytes()).to_le_bytes() != self.digest).into())
     }
 }
 
 fn groups(pages: &[usize]) -> core::slice::Chunks<'_, usize> {
-    pages.chunks(pages.len().div_ceil(256).max(16))
+    pages.chunks(pages.len().div_ceil(256).max(1))
 }
 
 fn shortened(digest: u64) -> [u8; 2] {

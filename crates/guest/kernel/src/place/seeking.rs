@@ -7,10 +7,18 @@ use crate::{
 };
 use core::result::Result;
 use linux_raw_sys::general::{SIGILL, SIGSEGV};
-use lockstep_platform::{Fault, Trap};
+use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 
 /// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick and each wrong visit.
-pub fn seek(program: Program, place: &Place, goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+///
+/// Another CPU leaves other bytes in memory, so no visit may agree. Given `patience_ns`, it then goes back to the visit whose
+/// registers agreed and whose memory differed least, once the burst has ended or has run for that long since.
+pub fn seek(
+    program: Program,
+    place: &Place,
+    patience_ns: Option<u64>,
+    goes_on: impl FnMut(bool) -> bool,
+) -> Result<bool, Trap> {
     let space = AddressSpace::current();
     let comparator = Comparator::new(&space, &place.site, &place.probes, &place.registers.general);
     let (Some(region), Some(comparator)) = (space.region_at(place.site.address), comparator) else { return Ok(false) };
@@ -20,10 +28,28 @@ pub fn seek(program: Program, place: &Place, goes_on: impl FnMut(bool) -> bool) 
     space.lend(&search.comparator.room, || {
         Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
         search.patch();
-        let found = search.run(goes_on);
+        let mut nearest = None;
+        let mut found = search.run(patience_ns, &mut nearest, goes_on);
+        let nearest = nearest.filter(|_| !matches!(found, Ok(true)));
+        space.end_undo(nearest.is_some());
+        if let Some(Visit { context, .. }) = nearest {
+            *program.thread.context.borrow_mut() = context;
+            found = Ok(true);
+        }
+        if let Ok(true) = found {
+            program.stand_at(place.site.address, place.registers.flags);
+        }
         search.restore();
         found
     })
+}
+
+/// One that the program's memory can be taken back to.
+struct Visit {
+    context: UserContext,
+    differences: usize,
+    /// For how much longer to look for a nearer one.
+    left_ns: u64,
 }
 
 struct Search<'a> {
@@ -62,23 +88,37 @@ impl Search<'_> {
         outcome
     }
 
-    fn run(&self, mut goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+    fn run(
+        &self,
+        patience_ns: Option<u64>,
+        nearest: &mut Option<Visit>,
+        mut goes_on: impl FnMut(bool) -> bool,
+    ) -> Result<bool, Trap> {
         let Self { program, place: Place { site, registers, memory, .. }, views, comparator, .. } = self;
         let (pages, mut suspect) = (memory.pages(), 0);
         loop {
             let (trap, rip) = ((program.run)(), program.rip());
             match trap {
-                Trap::Tick if goes_on(true) => {}
-                Trap::Tick => return Ok(false),
+                Trap::Tick => {
+                    nearest.iter_mut().for_each(|it| it.left_ns = it.left_ns.saturating_sub(USUAL_TICK_NS));
+                    if !goes_on(true) || nearest.as_ref().is_some_and(|it| it.left_ns == 0) {
+                        return Ok(false);
+                    }
+                }
                 Trap::Fault(Fault { trap_number: Fault::BREAKPOINT, .. }) if rip == comparator.breakpoint() + 1 => {
                     // Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
                     if (Snapshot { flags: registers.flags, ..program.snapshot() }) == *registers {
-                        let mut agrees = || memory.agrees(&pages, &mut suspect);
+                        let most = patience_ns.map_or(1, |_| nearest.as_ref().map_or(usize::MAX, |it| it.differences));
+                        let mut count = || memory.differences(&pages, most, &mut suspect);
                         // The digest may cover the site, if that can be written.
-                        let is_there = if views.is_empty() { agrees() } else { self.unpatched(agrees) };
-                        if is_there {
-                            program.stand_at(site.address, registers.flags);
+                        let differences = if views.is_empty() { count() } else { self.unpatched(count) };
+                        if differences == 0 {
                             return Ok(true);
+                        }
+                        if let Some(left_ns) = patience_ns.filter(|_| differences < most) {
+                            let context = program.thread.context.borrow_mut().duplicate();
+                            *nearest = Some(Visit { context, differences, left_ns });
+                            self.space.begin_undo();
                         }
                         if !goes_on(false) {
                             return Ok(false);

@@ -36,6 +36,8 @@ const FIRST_SPIN_CHECK_NS: u64 = 32_000_000;
 const SPIN_NS: u64 = 4_000_000;
 /// A replay has missed the end of a leg when it has run for this long, and so many times as long as the leg did.
 const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
+/// One that may take the nearest visit does so if none is nearer for this long, likewise.
+const NEAREST_AFTER: (u64, u64) = (12_000_000, 6);
 /// What a visit to a place's site counts for there, if only its memory was wrong.
 const WRONG_VISIT_NS: u64 = 4_000;
 
@@ -270,7 +272,10 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         left_ns > 0
     };
     let ran = match &leg.place {
-        Some(place) => place::seek(program, place, goes_on),
+        Some(place) => {
+            let patience_ns = measured::is_loose().then_some(NEAREST_AFTER.0 + NEAREST_AFTER.1 * leg.used_ns);
+            place::seek(program, place, patience_ns, goes_on)
+        }
         None => loop {
             match program.run_to_tick() {
                 Ok(()) if goes_on(true) => {}

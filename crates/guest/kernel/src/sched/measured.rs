@@ -32,6 +32,7 @@ struct Log {
     /// Where in those the end of a leg that is under way is to be put.
     leg_at: Cell<Option<usize>>,
     is_following: Cell<bool>,
+    is_loose: Cell<bool>,
     /// The bytes to follow, and the next entry with its step.
     unread: RefCell<VecDeque<u8>>,
     next: Cell<Option<(u64, Entry)>>,
@@ -44,6 +45,7 @@ static LOG: Global<Log> = Global::new(Log {
     written_step: Cell::new(0),
     leg_at: Cell::new(None),
     is_following: Cell::new(false),
+    is_loose: Cell::new(false),
     unread: RefCell::new(VecDeque::new()),
     next: Cell::new(None),
     read_step: Cell::new(0),
@@ -176,6 +178,15 @@ pub fn add_to_follow(bytes: &[u8]) {
     if LOG.next.get().is_none() {
         read_next();
     }
+}
+
+/// Lets the nearest visit stand for a place that no visit agrees with.
+pub fn follow_loosely() {
+    LOG.is_loose.set(true);
+}
+
+pub(super) fn is_loose() -> bool {
+    LOG.is_loose.get()
 }
 
 pub fn measure_afresh() {

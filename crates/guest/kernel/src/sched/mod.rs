@@ -23,7 +23,7 @@ pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, set_cpu_count};
 pub use cpu::{note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};
 pub use cpu_set::CpuSet;
 pub use lockstep_device::NEVER;
-pub use measured::{add_to_follow, measure_afresh, measured, sighted, take_measurements};
+pub use measured::{add_to_follow, follow_loosely, measure_afresh, measured, sighted, take_measurements};
 pub use task::{TIMER_SLACK_NS, Task, TaskKind, Woken, block, block_uninterruptibly, spawn};
 pub use task::{pay_charge, preempt_point, spend, yield_now};
 pub use timer::Timer;

@@ -79,7 +79,12 @@ impl Recorder {
 
     /// Follows a replay that it [leads to](Self::leads_to), from now on.
     pub fn follow(&mut self, world: &mut World, replay: Arc<Replay>, now_ns: u64) {
-        for (member, own) in world.members.iter_mut().zip(&self.members) {
+        for (member, own) in world.members.iter_mut().zip(&mut self.members) {
+            // The places that it follows become its own.
+            own.register_sets = replay.recording.member(own.index).register_sets;
+            if own.register_sets != host_register_sets() {
+                member.inbox.push(now_ns, &ToGuest::RecordedOnOtherCpu);
+            }
             // Even an empty log tells the kernel to measure nothing.
             let pieces = replay.recording.member(own.index).measured[own.measured.len()..].chunks(MAX_CHUNK_BYTES);
             pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(now_ns, &ToGuest::Recorded(piece)));
