@@ -78,6 +78,8 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
   took 118 s. We first blamed the fine timer. Every charge is now paid in place.
 - **A first store to a mapped file ends a burst,** since its time shows. Another thread can then open the page meanwhile, and a JVM got a false `SIGSEGV`. Such a
   fault is now looked at afresh.
+- **A loop was watched for 100 µs that all went on guards' faults,** in 1 of 120 stress runs. No changing word was seen, so its replay hashed at each round, ran out of
+  patience and called the place missed. A watch now needs a spell with no fault, and visits at which memory is still changing do not count against a replay.
 
 ## What is left
 

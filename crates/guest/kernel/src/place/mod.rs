@@ -64,13 +64,13 @@ impl Memory {
     }
 
     /// How many groups of its `pages` hold something else now, counting up to `most`.
-    /// It begins at the `suspect` group, and leaves that at one that differs.
-    fn differences(&self, pages: &[usize], most: usize, suspect: &mut usize) -> usize {
+    /// It begins at the `suspect` group, and leaves that at one that differs, with its digest.
+    fn differences(&self, pages: &[usize], most: usize, suspect: &mut (usize, u64)) -> usize {
         let (count, mut digests, mut found) = (self.groups.len(), vec![0; self.groups.len()], 0);
-        for nth in (*suspect..count).chain(0..*suspect) {
+        for nth in (suspect.0..count).chain(0..suspect.0) {
             digests[nth] = groups(pages).nth(nth).map_or(0, digest_of);
             if shortened(digests[nth]) != self.groups[nth] {
-                (*suspect, found) = (nth, found + 1);
+                (*suspect, found) = ((nth, digests[nth]), found + 1);
                 if found == most {
                     break;
                 }

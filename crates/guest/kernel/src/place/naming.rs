@@ -16,7 +16,9 @@ use rangemap::RangeSet;
 
 /// A loop whose rounds are longer than this can afford a trap in each, so only shorter ones need probes.
 const WATCH_NS: u64 = 100_000;
-const MOST_WATCHES: usize = 6;
+const MOST_WATCHES: usize = 16;
+/// A loop that has met this many guards has changed enough to tell its rounds apart.
+const ENOUGH_FAULTS: u64 = 48;
 const MOST_WORDS: usize = 12;
 const MOST_LANES: usize = 4;
 /// How many steps to take in the hope of a site of the first rank, of the second, and of any.
@@ -52,7 +54,8 @@ fn watch(program: Program, space: &AddressSpace) -> Result<(), Trap> {
         let (faults, began_ns) = (space.guard_faults(), host_now_ns());
         program.run_for(WATCH_NS)?;
         let took_ns = host_now_ns() - began_ns;
-        if space.guard_faults() - faults < 8 && (WATCH_NS..2 * WATCH_NS).contains(&took_ns) {
+        let was_undisturbed = space.guard_faults() == faults && (WATCH_NS..2 * WATCH_NS).contains(&took_ns);
+        if was_undisturbed || space.guard_faults() >= ENOUGH_FAULTS {
             break;
         }
     }

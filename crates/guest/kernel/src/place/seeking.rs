@@ -9,7 +9,8 @@ use core::result::Result;
 use linux_raw_sys::general::{SIGILL, SIGSEGV};
 use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 
-/// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick and each wrong visit.
+/// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick, and of each wrong visit
+/// that is wrong in the same way as the last.
 ///
 /// Another CPU leaves other bytes in memory, so no visit may agree. Given `patience_ns`, it then goes back to the visit whose
 /// registers agreed and whose memory differed least, once the burst has ended or has run for that long since.
@@ -95,7 +96,7 @@ impl Search<'_> {
         mut goes_on: impl FnMut(bool) -> bool,
     ) -> Result<bool, Trap> {
         let Self { program, place: Place { site, registers, memory, .. }, views, comparator, .. } = self;
-        let (pages, mut suspect) = (memory.pages(), 0);
+        let (pages, mut suspect) = (memory.pages(), (0, 0));
         loop {
             let (trap, rip) = ((program.run)(), program.rip());
             match trap {
@@ -109,6 +110,7 @@ impl Search<'_> {
                     // Models differ in the flags that an instruction leaves undefined. So those are set, and not compared.
                     if (Snapshot { flags: registers.flags, ..program.snapshot() }) == *registers {
                         let most = patience_ns.map_or(1, |_| nearest.as_ref().map_or(usize::MAX, |it| it.differences));
+                        let last_suspect = suspect;
                         let mut count = || memory.differences(&pages, most, &mut suspect);
                         // The digest may cover the site, if that can be written.
                         let differences = if views.is_empty() { count() } else { self.unpatched(count) };
@@ -120,7 +122,7 @@ impl Search<'_> {
                             *nearest = Some(Visit { context, differences, left_ns });
                             self.space.begin_undo();
                         }
-                        if !goes_on(false) {
+                        if suspect == last_suspect && !goes_on(false) {
                             return Ok(false);
                         }
                     }

@@ -38,7 +38,7 @@ const SPIN_NS: u64 = 4_000_000;
 const MISSED_AFTER: (u64, u64) = (2_000_000_000, 20);
 /// One that may take the nearest visit does so if none is nearer for this long, likewise.
 const NEAREST_AFTER: (u64, u64) = (12_000_000, 6);
-/// What a visit to a place's site counts for there, if only its memory was wrong.
+/// What a visit to a place's site counts for there, if its memory is wrong and has not changed.
 const WRONG_VISIT_NS: u64 = 4_000;
 
 /// The thread whose leg is under way.
