@@ -80,6 +80,9 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
   fault is now looked at afresh.
 - **A loop was watched for 100 µs that all went on guards' faults,** in 1 of 120 stress runs. No changing word was seen, so its replay hashed at each round, ran out of
   patience and called the place missed. A watch now needs a spell with no fault, and visits at which memory is still changing do not count against a replay.
+- **One `gzip` run missed a place by a single bit.** Trying every one-byte change to its stack against the recorded digest found the bit: the SSE flag in the
+  header that glibc's lazy binding had saved. While all XMM registers are zero, this CPU clears that flag at a task switch: in 113 to 925 of 2,000 tries in a plain
+  process, and in none with one register set. So `xmm14` now starts non-zero. A program that clears all sixteen can still show it.
 
 ## What is left
 

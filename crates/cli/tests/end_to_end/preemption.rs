@@ -152,6 +152,12 @@ fn on_a_cpu_with_other_registers_the_nearest_visit_stands_for_a_place() {
 }
 
 #[test]
+fn the_hosts_task_switches_do_not_show_in_saved_registers() {
+    let scratch = Scratch::new();
+    scratch.compile("programs/saved_header.c", &["-nostdlib", "-static"]).run(&program_episode("1m", &[]), &[]).ok();
+}
+
+#[test]
 fn a_missed_place_and_other_results_are_differences() {
     let scratch = Scratch::new();
     scratch.compile("programs/host_chance.c", &["-mrdrnd"]);

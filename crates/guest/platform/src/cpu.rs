@@ -32,6 +32,14 @@ pub const TRAP_FLAG: u64 = 0x100;
 /// so each way into the kernel clears them first.
 const HARMFUL_FLAGS: u64 = 0x4_4500;
 
+/// Linux gives zeroes, which the ABI does not promise. While all are zero, what `xsave` writes on AMD tells whether the host
+/// has switched tasks, and glibc's lazy binding leaves that on the stack. So one has 1.0 in its upper half.
+const INITIAL_XMM: [u128; 16] = {
+    let mut xmm = [0; 16];
+    xmm[14] = 0x3ff0 << 112;
+    xmm
+};
+
 /// The integer registers, in the order of Linux's `sigcontext`.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -115,7 +123,7 @@ impl UserContext {
     pub fn new(entry: u64, stack_pointer: u64) -> Self {
         Self(Box::into_raw(Box::new(State {
             registers: Registers { rip: entry, rsp: stack_pointer, ..Registers::default() },
-            xmm: [0; 16],
+            xmm: INITIAL_XMM,
             kernel_stack_pointer: 0,
             trap: Trap::Tick,
             fs_base: 0,
@@ -204,7 +212,7 @@ impl UserContext {
     /// Gives the floating-point and vector registers their first values, as a signal handler expects.
     pub fn reset_extended_state(&mut self) {
         let state = self.whole_state();
-        (state.xmm, state.extended) = ([0; 16], Extended::initial());
+        (state.xmm, state.extended) = (INITIAL_XMM, Extended::initial());
     }
 
     /// Runs the program in the current space until it traps.
