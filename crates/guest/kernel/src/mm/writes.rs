@@ -24,6 +24,8 @@ const MOST_COPIES: usize = 24;
 
 /// A page's address, and its words before a store.
 pub type PageCopy = (usize, Vec<u32>);
+/// The same for the bytes of several pages.
+type RunCopy = (usize, Vec<u8>);
 
 #[derive(Clone, Default)]
 pub(super) struct Writes {
@@ -33,7 +35,7 @@ pub(super) struct Writes {
     faults: Cell<u64>,
     copies: RefCell<Option<Vec<PageCopy>>>,
     /// While stores can be undone, each run that has lost its guard, as it was.
-    undo: RefCell<Option<Vec<(usize, Vec<u8>)>>>,
+    undo: RefCell<Option<Vec<RunCopy>>>,
     /// Pages at which a store is not served, but stops the program.
     watched: RefCell<Vec<usize>>,
 }
