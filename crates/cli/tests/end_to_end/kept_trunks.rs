@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 fn episode(name: &str, top: &str, server: &str, driver: &str) -> String {
     format!(
         "name = '{name}'\nfork_at = '10s'\n{top}\n[[member]]\nname = 'server'\nfiles = {{ '/app' = 'app' }}\n{server}\n\
-         command = ['sh', '-c', 'draw() {{ od -An -N8 -tx8 /dev/urandom; }}; draw; cat /app/*; cat /usr/src/*; sleep 12; draw; \
-         while :; do echo hello | busybox nc -l -p 7; done']\n\
+         command = ['sh', '-c', 'draw() {{ od -An -N8 -tx8 /dev/urandom; }}; draw; cat /app/*; cat /usr/src/* /usr/src/.in/*; \
+         test -x /usr/src/.tool && echo runs; sleep 12; draw; while :; do echo hello | busybox nc -l -p 7; done']\n\
          [[member]]\nname = 'driver'\nverdict = true\nfiles = {{ '/driver' = '{name}.sh' }}\n{driver}\n\
          command = ['sh', '-ec', '. /driver; sleep 5; busybox nc server 7 < /dev/null | grep hello']\n[[branch]]\nname = 'b'\n"
     )
@@ -101,7 +101,8 @@ fn sixty_files_boot_twice_and_each_has_its_own_driver_and_chance() {
 fn a_host_file_that_changes_comes_or_goes_retires_the_trunk() {
     let nodes = Nodes::new(1);
     let _controller = nodes.controller(0, &["--data", "data"]);
-    nodes.shell("mkdir src; echo a > src/library; chmod -R a+rX src");
+    nodes.shell("mkdir -p src/.in next; echo a > src/library; touch src/.tool src/.in/part; echo d > next/part");
+    nodes.shell("chmod -R a+rX src next");
     let script =
         "mount --bind src /usr/src && exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name h --data h";
     let _agent = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
@@ -112,6 +113,8 @@ fn a_host_file_that_changes_comes_or_goes_retires_the_trunk() {
         ("echo b > src/library", true, "b\n"),
         ("echo c > src/new", true, "b\nc\n"),
         ("rm src/library", true, "first\nc\n"),
+        ("chmod a+x src/.tool", true, "c\nruns\n"),
+        ("mv src/.in last; mv next src/.in", true, "c\nd\n"),
     ] {
         // Files' times move in ticks, and a change within the trunk's own tick counts as a later one.
         nodes.shell(&format!("{change}; sleep 0.05"));

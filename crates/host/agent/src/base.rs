@@ -27,6 +27,8 @@ pub struct Found {
     pub is_folder: bool,
     /// When it got these contents. A new link, owner or date is no change.
     pub changed_at: SystemTime,
+    /// Since when this very inode is known to have had them. Unlike `changed_at`, it is never a guess.
+    known_since: SystemTime,
 }
 
 /// A path's inode and that inode's time of change when it was last read, with what it held.
@@ -65,7 +67,10 @@ impl BaseDigests {
         // A name that is missing came or went with the nearest folder that is there.
         let nearest = path.ancestors().find_map(|path| Some((path, open(path, OFlags::PATH).ok()?.metadata().ok()?)));
         nearest.is_some_and(|(path, metadata)| {
-            touched_at(&metadata) >= since && self.find(path).is_none_or(|found| found.changed_at >= since)
+            // A file may only have gained a link. But a folder with the same names may have had others meanwhile, or
+            // hold other things under them.
+            let is_same = || metadata.is_file() && self.find(path).is_some_and(|found| found.known_since < since);
+            touched_at(&metadata) >= since && !is_same()
         })
     }
 }
@@ -99,7 +104,9 @@ impl Cache {
             // With nothing to compare with, only a write or a new inode shows a change.
             None => [metadata.modified(), metadata.created()].into_iter().flatten().max()?.min(touched_at),
         };
-        Some(known.insert((identity, Found { digest, is_folder: metadata.is_dir(), changed_at })).1)
+        let same = known.filter(|((inode, _), before)| (*inode, before.digest) == (identity.0, digest));
+        let known_since = same.map_or(touched_at, |(_, before)| before.known_since);
+        Some(known.insert((identity, Found { digest, is_folder: metadata.is_dir(), changed_at, known_since })).1)
     }
 }
 
