@@ -114,7 +114,8 @@ class History:
     def read_all(self, do: Callable[[], Mapping[str, T]]) -> Mapping[str, T]:
         """``do`` returns every key that exists, with its value. This is what finds a lost write."""
         call_ns, found = time.monotonic_ns(), do()
-        self._note_reads(call_ns, {key: None for key, _ in self._operations.copy()} | dict(found))
+        missing = {key: None for key, _ in self._operations.copy()}
+        self._note_reads(call_ns, missing | {str(key): value for key, value in found.items()})
         return found
 
     def check(self) -> None:

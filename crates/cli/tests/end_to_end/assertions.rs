@@ -165,6 +165,18 @@ fn a_wrong_refusal_fails_and_its_history_is_kept_and_drawn() {
 }
 
 #[test]
+fn a_key_that_is_no_string_is_one_key_in_writes_and_in_a_read_of_all() {
+    for (found, code) in [("{7: 'a'}", 0), ("{}", 1)] {
+        let driver = format!(
+            "from lockstep_guest import History; h = History(); h.write(7, 'a', lambda: None); \
+             h.read_all(lambda: {found}); h.check()"
+        );
+        let episode = verdict_member("m", &["python3", "-c", &driver]) + "env = { PYTHONPATH = '/run/lockstep' }\n";
+        Scratch::new().run(&episode, &[]).exits(code);
+    }
+}
+
+#[test]
 fn a_fault_that_can_do_nothing_says_so() {
     let faults = ["kill = 's'", "freeze = 's'", "throttle = { member = 's', by = 10 }"];
     let faults = faults.map(|fault| format!("[[fault]]\nat = '1s'\n{fault}\n")).concat();
