@@ -2,7 +2,8 @@
 
 use crate::support::{Farm, members::*};
 
-const WRITER: &str = "mkdir -p /data/empty; head -c 5000001 /dev/urandom > /data/large; ln -s large /data/link; \
+const WRITER: &str = "mkdir -p /data/empty; chmod 550 /data/empty; \
+                      head -c 5000001 /dev/urandom > /data/large; ln -s large /data/link; \
                       echo 'a b' > '/data/c:d'; chmod 750 '/data/c:d'; sha256sum < /data/large > /data/sum; sync; \
                       sleep 10; touch /later; stat -c '%i %X' /later /data/large; sleep 10";
 
@@ -13,6 +14,8 @@ fn a_folder_comes_out_whole_and_the_run_goes_on_as_recorded() {
     let id = farm.lockstep(&["replay", "out/episode", "--until", "5s"]).ok();
     assert_eq!(farm.lockstep(&["cp", &format!("{id}:m:/data/"), "copy"]).ok(), "copy");
     farm.shell("cd copy; sha256sum < link | cmp - sum; test -d empty -a -L link; test $(stat -c %a c:d) = 750");
+    farm.lockstep(&["cp", &format!("{id}:m:/data/empty"), "shut"]).ok();
+    assert_eq!(farm.shell("stat -c %a shut").trim(), "750");
     assert_eq!(farm.lockstep(&["cp", &format!("{id}:m:/data/c:d"), "."]).ok(), "./c:d");
     assert_eq!(farm.shell("cat c:d").trim(), "a b");
     for (path, why) in [("/none", "no such file"), ("/proc/meminfo", "makes it up"), ("data", "absolute path")] {

@@ -72,7 +72,11 @@ impl Archive {
                 header.set_size(size);
                 self.owed = (size, size.next_multiple_of(BLOCK_BYTES) - size);
             }
-            FileType::Directory => header.set_entry_type(EntryType::Directory),
+            FileType::Directory => {
+                header.set_entry_type(EntryType::Directory);
+                // Only root could move or delete a folder that its owner may not write.
+                header.set_mode(mode & 0o777 | 0o700);
+            }
             FileType::Symlink => {
                 header.set_entry_type(EntryType::Symlink);
                 return self.builder.append_link(&mut header, path, OsStr::from_bytes(target));
