@@ -1,0 +1,104 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are of
+their day, and [the performance page](../docs/performance.md) has the current ones.
+
+## Time and warps
+
+- [The baseline](baseline.md)
+- [The barrier protocol](barrier-protocol.md): *replaced by [time-model.md](time-model.md)*
+- [Who runs next, and for how long](turns.md): *replaced by [time-model.md](time-model.md)*
+- [Cluster time that owes nothing to the host](time-model.md): *partly replaced by [short-work.md](short-work.md)*
+- [Short work takes time, and seeds vary the order](short-work.md)
+- [Preempting at a place named by state](places.md)
+- [What a member gets when its core is overloaded](overload.md)
+- [Charging what Linux would have taken](linux-call-costs.md)
+- [How a guest reads the clock](reading-the-clock.md)
+- [Signals must not move deadlines](signals.md)
+- [When the warp log is flushed](warp-log.md)
+- [Saying what slack would gain](slack-estimate.md)
+
+## Speed on one host
+
+- [The cost of a hand-off](hand-offs.md)
+- [Trying to double the speed of an episode](twice-as-fast.md): *its conclusion is overturned by [post.md](post.md)*
+- [Packets that go from member to member](post.md)
+- [Which core a cluster runs on](cores.md)
+- [Several cores for one cluster](lanes.md)
+
+## Several hosts
+
+- [How agents talk to each other](peer-streams.md)
+- [Fewer messages between hosts](rounds-and-errands.md)
+
+## Forks and shared boots
+
+- [Forking a cluster](fork.md)
+- [How the disk forks](disk.md): *partly replaced by [disk-layers.md](disk-layers.md)*
+- [Sharing the disk with forks and programs](disk-layers.md)
+- [One sweep on the whole farm](sharing-trunks.md)
+- [Booting once](kept-trunks.md)
+- [Keeping a search's prefixes](trunks-along-recordings.md)
+
+## The guest's kernel
+
+- [How guests are started and confined](sandbox.md)
+- [How system calls are caught](catching-calls.md)
+- [How the guest kernel waits, execs and forks](guest-kernel.md)
+- [Where a new program is loaded](exec.md)
+- [Set-id bits for guests, and none on the host](set-id-modes.md)
+- [Paths, mounts and overlays](mounts.md)
+- [Process ids in namespaces, and who judges them](namespaces.md)
+- [Making a control group's limits act](cgroup-limits.md)
+- [Every option acts, or is refused and counted](options-that-act.md): *partly replaced by [settings-and-memory-figures.md](settings-and-memory-figures.md)*
+- [Settings that act, and memory that was only read](settings-and-memory-figures.md)
+- [A host's errors never reach a program](host-faults.md)
+
+## Disks and networks
+
+- [What a power loss takes](power-loss.md): *replaced by [write-back.md](write-back.md)*
+- [One model of a power loss](write-back.md): *corrected by [ext4.md](ext4.md)*
+- [The disk, judged by real power cuts](ext4.md)
+- [Our own TCP, on smoltcp's wire formats](network-stack.md)
+- [When to acknowledge](acknowledgements.md): *replaced by [tcp-segments.md](tcp-segments.md)*
+- [Link faults, beside netem](link-faults.md): *partly replaced by [tcp-segments.md](tcp-segments.md)*
+- [TCP in segments, at the price of batches](tcp-segments.md)
+- [Networks inside a member](pod-networks.md): *partly replaced by [netfilter.md](netfilter.md)*
+- [Netfilter](netfilter.md)
+- [The kubeadm example](kubeadm.md)
+- [Following log files, and signalling processes](following-and-signalling.md)
+
+## Verdicts, replays and searches
+
+- [When a failure ends the episode](verdict-rules.md)
+- [When a killed verdict member fails its episode](killed-verdict-member.md)
+- [Where a history is checked](history-checker.md)
+- [Serving Antithesis's SDKs](antithesis-sdks.md)
+- [What a recording holds](recording.md): *partly replaced by [places.md](places.md)*
+- [How a search chooses](search.md): *partly replaced by [search-accounts.md](search-accounts.md)*
+- [When a clean search may pass](search-accounts.md)
+- [Shrinking faults that depend on time](shrinking.md)
+- [Checking a fix](retry.md)
+- [Hunting published faults in real systems](real-hunts.md)
+
+## The farm
+
+- [How several controllers share one farm](controllers.md)
+- [How much work a host is given](admission.md)
+- [What clusters share on a host](shortages.md)
+- [What a leader leaves half done](unfinished-work.md)
+- [Keeping ten million verdicts, and never deleting a confirmed one](verdict-storage.md)
+- [Moving a gigabyte once](uploads.md)
+- [What only 60 machines showed](sixty-machines.md)
+
+## Interfaces
+
+- [Reading episode files](episode-files.md)
+- [The Python client](python-client.md)
+- [Commands on very large episodes](large-outputs.md)
+
+## Checks and old figures
+
+- [What the code assumed, and where it was wrong](assumptions.md)
+- [Checking the promises from outside](independent-check.md)
+- [Figures for 3e5d2b2](first-release-figures.md)
