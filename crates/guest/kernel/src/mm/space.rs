@@ -14,7 +14,7 @@ use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
     Space,
-    layout::GUEST_END,
+    layout::{GUEST_END, HUGE_PAGE},
     map::{self, Pages},
 };
 use rangemap::RangeSet;
@@ -244,6 +244,13 @@ impl AddressSpace {
         self.place_in_exchange(placement, len, 0)
     }
 
+    /// As on Linux, a large view of a file goes where the file's huge pages can show it, if there is room.
+    fn place_as_in_file(&self, len: usize, offset: u64) -> Result<Range<usize>> {
+        let gap = self.regions.borrow().find_gap(len.saturating_add(HUGE_PAGE), LOWEST_ADDRESS..MAPPINGS_TOP);
+        let start = gap.map_or(0, |gap| gap + HUGE_PAGE - gap.wrapping_sub(offset as usize) % HUGE_PAGE);
+        self.place(Placement::Near(start), len)
+    }
+
     /// Finds room for `len` bytes, `moved` of which are mapped elsewhere now and count against the limit already.
     pub(super) fn place_in_exchange(&self, placement: Placement, len: usize, moved: usize) -> Result<Range<usize>> {
         let regions = self.regions.borrow();
@@ -271,7 +278,10 @@ impl AddressSpace {
         if protection & PROT_WRITE != 0 && !may_write {
             return Err(Errno::EACCES);
         }
-        let Range { start, end } = self.place(placement, page_ceil(len))?;
+        let Range { start, end } = match (placement, &backing) {
+            (Placement::Near(0), Backing::File(_)) if len >= HUGE_PAGE => self.place_as_in_file(page_ceil(len), offset),
+            _ => self.place(placement, page_ceil(len)),
+        }?;
         if shared && matches!(backing, Backing::Zero) {
             (backing, offset) = (Backing::Shared(SharedMemory::new()?), 0);
         }
