@@ -3,6 +3,7 @@
 mod calls;
 mod extent;
 mod fault;
+mod huge;
 mod layers;
 mod limits;
 mod locking;

@@ -2,6 +2,7 @@
 
 use super::{
     Backing, Region,
+    huge::Gathering,
     limits::are_too_many,
     page_ceil,
     region::{Regions, Wishes},
@@ -100,6 +101,9 @@ pub struct AddressSpace {
     /// How many runs of its shared mappings have been made writable, since all were last read-only.
     pub(super) openings: Cell<u32>,
     pub(super) traps: super::patch::TrapCounts,
+    pub(super) gathering: Gathering,
+    /// Shared by the spaces that have run no new program since one of them forked.
+    pub(super) kin: RefCell<Rc<()>>,
 }
 
 impl AddressSpace {
@@ -121,6 +125,7 @@ impl AddressSpace {
         let mut regions = self.regions.borrow().clone();
         regions.unlock_all();
         let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone());
+        child.kin.replace(self.kin.borrow().clone());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -137,6 +142,8 @@ impl AddressSpace {
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
+        self.kin.take();
+        self.gathering.start_over();
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
@@ -153,6 +160,8 @@ impl AddressSpace {
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
             traps: Default::default(),
+            gathering: Gathering::default(),
+            kin: RefCell::default(),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
@@ -166,6 +175,7 @@ impl AddressSpace {
         if !self.outdated.borrow().is_empty() {
             self.catch_up();
         }
+        self.gather_if_due();
     }
 
     pub(super) fn outdate(&self, range: Range<usize>) {
@@ -417,6 +427,7 @@ pub fn remap_shared() {
         Backing::Shared(_) => true,
     };
     for space in spaces() {
+        space.gathering.start_over();
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
         for region in moved {
             space.enter();
