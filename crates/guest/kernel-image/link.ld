@@ -16,7 +16,7 @@ SECTIONS {
     __statics_start = .;
     /* Only the kernel that benches/train.py builds has sections of this kind. */
     __llvm_prf_cnts : { KEEP(*(__llvm_prf_cnts)) }
-    .data : { *(.data .data.*) *(.bss .bss.*) . = ALIGN(64); __swapped_end = .; *(.common) . = ALIGN(4096); }
+    .data : { *(.data .data.*) *(.bss .bss.*) . = ALIGN(4096); }
     __statics_end = .;
     __llvm_prf_data : { KEEP(*(__llvm_prf_data)) }
     __llvm_prf_names : { KEEP(*(__llvm_prf_names)) }

@@ -12,7 +12,7 @@ use std::{
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed=config");
     // Only unit tests are linked from here. They may hold code, and never run it, that needs the image's linker script.
-    for symbol in ["__text_end", "__statics_start", "__swapped_end", "__statics_end"] {
+    for symbol in ["__text_end", "__statics_start", "__statics_end"] {
         println!("cargo::rustc-link-arg=-Wl,--defsym={symbol}=main");
     }
     let folder = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo names a folder"));

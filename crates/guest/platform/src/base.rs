@@ -114,7 +114,7 @@ impl BaseFile {
     /// Does not touch the host.
     pub fn new(layer: Layer, path: CString, stat: &Stat, on_first_use: OnUse) -> Self {
         static LAST_ID: Global<Cell<u64>> = Global::new(Cell::new(0));
-        LAST_ID.set(LAST_ID.get().max((crate::hall::member() as u64) << 48) + 1);
+        LAST_ID.set(LAST_ID.get() + 1);
         Self {
             layer,
             path,

@@ -56,7 +56,7 @@ pub(crate) const BAD_ARGUMENTS: &[HostError] = &[HostError::FAULT, HostError::IN
 /// One of the descriptors that `lockstep_device::layout` names.
 pub(crate) fn fixed_fd(number: i32) -> BorrowedFd<'static> {
     // SAFETY: those descriptors are open from the start. A fork replaces them, and nothing closes them.
-    unsafe { BorrowedFd::borrow_raw(crate::hall::fd(number)) }
+    unsafe { BorrowedFd::borrow_raw(number) }
 }
 
 /// What differs between a member's host processes. All zeroes is the first process's state.

@@ -28,18 +28,12 @@ pub(crate) const HEAP_OFFSET: u64 = lockstep_device::layout::ARENA_OFFSET + (16 
 unsafe extern "C" {
     safe static __text_end: [u8; 0];
     safe static __statics_start: [u8; 0];
-    safe static __swapped_end: [u8; 0];
     safe static __statics_end: [u8; 0];
 }
 
 /// The kernel's code.
 pub(crate) fn text() -> core::ops::Range<usize> {
     IMAGE..(&raw const __text_end) as usize
-}
-
-/// The statics that each member has for itself.
-pub(crate) fn swapped() -> core::ops::Range<usize> {
-    statics().start..(&raw const __swapped_end) as usize
 }
 
 /// The kernel's writable statics, in whole pages.

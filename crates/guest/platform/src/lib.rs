@@ -19,7 +19,6 @@ mod copy;
 mod cpu;
 pub mod fiber;
 mod global;
-pub mod hall;
 mod host;
 pub mod layout;
 pub mod map;

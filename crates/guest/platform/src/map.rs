@@ -42,18 +42,15 @@ pub fn map(address: usize, len: usize, protection: u32, pages: Pages) -> Result<
         Pages::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
         Pages::Base(file, offset) => (MAP_PRIVATE, file.host_fd()?, offset),
         Pages::Layer(layer, offset) => (MAP_PRIVATE, layer.fd(), offset),
-        Pages::Top(offset) => (MAP_SHARED, crate::hall::fd(STORE_FD), offset),
-        Pages::Shared(offset) => (MAP_SHARED, crate::hall::fd(MEMORY_FD), store::shared_offset(offset, len as u64)?),
+        Pages::Top(offset) => (MAP_SHARED, STORE_FD, offset),
+        Pages::Shared(offset) => (MAP_SHARED, MEMORY_FD, store::shared_offset(offset, len as u64)?),
     };
     let flags = flags | MAP_FIXED | MAP_NORESERVE;
     on_range(__NR_mmap, address, len, [protection as usize, flags as usize, fd as usize, offset as usize])
 }
 
 pub fn unmap(address: usize, len: usize) -> Result<()> {
-    check_range(address, len)?;
-    let own = crate::hall::bounds();
-    let own = address.max(own.start)..(address + len).min(own.end);
-    if own.is_empty() { Ok(()) } else { on_range(__NR_munmap, own.start, own.len(), [0; 4]) }
+    on_range(__NR_munmap, address, len, [0; 4])
 }
 
 pub fn protect(address: usize, len: usize, protection: u32) -> Result<()> {
@@ -62,16 +59,6 @@ pub fn protect(address: usize, len: usize, protection: u32) -> Result<()> {
 
 pub fn advise(address: usize, len: usize, advice: u32) -> Result<()> {
     on_range(__NR_madvise, address, len, [advice as usize, 0, 0, 0])
-}
-
-/// Has the host's next fork copy only this range of the guest's half.
-pub(crate) fn fork_only(own: core::ops::Range<usize>) {
-    use linux_raw_sys::general::{MADV_DOFORK, MADV_DONTFORK};
-    let others = [(0..own.start, MADV_DONTFORK), (own.end..layout::GUEST_END, MADV_DONTFORK)];
-    for (range, advice) in others.into_iter().chain([(own, MADV_DOFORK)]) {
-        // SAFETY: it changes nothing that this process sees. The host complains of the gaps, and does the rest.
-        let _ = unsafe { host::call(__NR_madvise, [range.start, range.len(), advice as usize]) };
-    }
 }
 
 /// Asks the host to move the contents at `start` into one huge page, which it may refuse.

@@ -1,14 +1,14 @@
 //! What a C library would supply: the entry point, the allocator and the memory routines.
 
 use crate::{
-    copy, hall,
+    copy,
     host::{self, Result},
     layout, signals, timer,
 };
 use core::arch::{global_asm, naked_asm};
 use linux_raw_sys::general::{
-    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE,
-    MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE,
+    __NR_arch_prctl, __NR_mmap, __NR_munmap, __NR_prctl, __NR_pwrite64, MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE,
+    PROT_READ, PROT_WRITE,
 };
 use linux_raw_sys::prctl::{PR_SET_TSC, PR_TSC_SIGSEGV};
 use lockstep_device::layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD};
@@ -66,9 +66,9 @@ extern "C" fn prepare() {
             host::call(__NR_mmap, [layout::PRIVATE, private_bytes, access as usize, flags as usize, usize::MAX])?;
             host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), ARENA_OFFSET as usize])?;
             copy::map_shared_regions()?;
+            let heap = Span::from_base_size(layout::HEAP as *mut u8, layout::HEAP_BYTES).truncate(MAIN_STACK_BYTES, 0);
+            HEAP.lock().claim(heap).map_err(|()| crate::HostError::NOMEM)?;
         }
-        hall::MEMBERS.set((0..hall::MOST_MEMBERS).take_while(|&member| map_area(member).is_ok()).count());
-        claim_heap();
         // SAFETY: it touches no memory, and the kernel has no `rdtsc`.
         unsafe { host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize]) }?;
         // SAFETY: it touches no memory, and the kernel has no `cpuid`. Where a host refuses, the agent knows.
@@ -78,34 +78,6 @@ extern "C" fn prepare() {
         timer::create()
     }
     steps().unwrap_or_else(|error| host::exit(error.raw_os_error() as usize));
-}
-
-/// Maps a member's heap and device, and gives it the statics as they are before any has run.
-fn map_area(member: usize) -> Result<()> {
-    let (area, fd, live) = (hall::area(member), hall::fd_of(member, MEMORY_FD) as usize, layout::swapped());
-    let heap_bytes = hall::AREA_BYTES - hall::DEVICE_BYTES;
-    let (access, flags) = ((PROT_READ | PROT_WRITE) as usize, (MAP_SHARED | MAP_FIXED | MAP_NORESERVE) as usize);
-    // SAFETY: nothing is in the heap yet.
-    unsafe {
-        host::call(__NR_mmap, [area, heap_bytes, access, flags, fd, layout::HEAP_OFFSET as usize])?;
-        host::call(__NR_mmap, [area + heap_bytes, hall::DEVICE_BYTES, access, flags, fd, 0])?;
-        core::ptr::copy_nonoverlapping(live.start as *const u8, area as *mut u8, live.len());
-    }
-    Ok(())
-}
-
-fn claim_heap() {
-    let area = Span::from_base_size(hall::area(hall::member()) as *mut u8, hall::AREA_BYTES);
-    // SAFETY: each member claims its own once, without its main stack and its device.
-    unsafe { HEAP.lock().claim(area.truncate(MAIN_STACK_BYTES, hall::DEVICE_BYTES)) }.expect("there is room");
-}
-
-/// Runs the kernel of a member that has been swapped in for the first time.
-pub(crate) fn start_member() -> ! {
-    claim_heap();
-    let stack = hall::area(hall::member()) + MAIN_STACK_BYTES;
-    // SAFETY: the home stack holds nothing that is needed again.
-    unsafe { core::arch::asm!("mov rsp, {}", "call {}", in(reg) stack, sym lockstep_kernel_main, options(noreturn)) }
 }
 
 extern "C" fn main() -> ! {

@@ -1,7 +1,7 @@
 //! Host processes, one for each guest address space, and the baton that they pass round.
 
 use crate::{
-    Global, HostError, copy, cpu, hall,
+    Global, HostError, copy, cpu,
     host::{self, Result, private},
     layout, meter,
 };
@@ -24,9 +24,6 @@ const COPY_FAILED: u32 = 5;
 /// The first process. It never maps a program, so its forks are blank, and it outlives power-offs.
 const MONITOR: usize = 0;
 
-#[unsafe(link_section = ".common")]
-static HALL: Global<Cell<Option<usize>>> = Global::new(Cell::new(None));
-#[unsafe(link_section = ".common")]
 static SLOTS: [AtomicU32; MAX_PROCESSES] = {
     let mut slots = [const { AtomicU32::new(FREE) }; MAX_PROCESSES];
     slots[MONITOR] = AtomicU32::new(LIVE);
@@ -44,54 +41,33 @@ const BLANKS_BEFORE_SPARE: u64 = 4;
 /// A host process. Guest memory is always that of the space last entered. Dropping it ends the process.
 pub struct Space {
     slot: usize,
-    plot: usize,
 }
 
 impl Space {
     /// A space with nothing mapped. Afterwards the current space is unspecified.
-    pub fn blank(is_movable: bool) -> Result<Self> {
-        if is_movable && let Some(plot) = hall::take_plot() {
-            if HALL.get().is_none() {
-                enter(MONITOR);
-                HALL.set(Some(core::mem::ManuallyDrop::new(fork_current(0)?).slot));
-            }
-            return Ok(Self { slot: HALL.get().expect("it was made"), plot });
-        }
+    pub fn blank() -> Result<Self> {
         BLANKS_MADE.update(|count| count + 1);
         if let Some(slot) = SPARE.take() {
-            return Ok(Self { slot, plot: 0 });
+            return Ok(Self { slot });
         }
         enter(MONITOR);
-        fork_current(0)
+        fork_current()
     }
 
     /// A copy-on-write copy of this space, which is left the current one.
     pub fn fork(&self) -> Result<Self> {
         self.enter();
-        if self.is_in_hall() {
-            crate::map::fork_only(hall::bounds());
-        }
-        fork_current(self.plot)
-    }
-
-    pub fn is_in_hall(&self) -> bool {
-        HALL.get() == Some(self.slot)
-    }
-
-    /// Whether an exec of such a program would do best to stay here.
-    pub fn suits(&self, is_movable: bool) -> bool {
-        if is_movable { self.is_in_hall() } else { self.plot == 0 }
+        fork_current()
     }
 
     /// Goes on running in this space's process.
     #[inline]
     pub fn enter(&self) {
-        hall::PLOT.set(self.plot);
         enter(self.slot);
     }
 
     pub fn is_entered(&self) -> bool {
-        private().slot.get() == self.slot && hall::PLOT.get() == self.plot
+        private().slot.get() == self.slot
     }
 
     /// How many host processes the member has.
@@ -102,16 +78,7 @@ impl Space {
 
 impl Drop for Space {
     fn drop(&mut self) {
-        if self.is_in_hall() {
-            let (slot, plot) = (private().slot.get(), hall::PLOT.get());
-            self.enter();
-            let _ = crate::map::unmap(0, layout::GUEST_END);
-            hall::PLOT.set(plot);
-            enter(slot);
-            return hall::free_plot(self.plot);
-        }
-        if private().slot.get() == self.slot {
-            hall::PLOT.set(self.plot);
+        if self.is_entered() {
             let is_wanted = SPARE.get().is_none() && BLANKS_MADE.get() >= BLANKS_BEFORE_SPARE;
             if is_wanted && crate::map::unmap(0, layout::GUEST_END).is_ok() {
                 return SPARE.set(Some(self.slot));
@@ -138,7 +105,7 @@ fn enter(slot: usize) {
     }
 }
 
-fn fork_current(plot: usize) -> Result<Space> {
+fn fork_current() -> Result<Space> {
     extern "C" fn fork(slot: usize) {
         match copy::clone_process() {
             Ok(copy::Side::Child) => {
@@ -154,7 +121,7 @@ fn fork_current(plot: usize) -> Result<Space> {
     SLOTS[slot].store(LIVE, Ordering::Release);
     on_home_stack(fork, slot);
     COUNT.set(COUNT.get() + 1);
-    Ok(Space { slot, plot })
+    Ok(Space { slot })
 }
 
 fn post(slot: usize, state: u32) {

@@ -38,7 +38,7 @@ impl Layer {
     }
 
     pub(crate) fn fd(self) -> i32 {
-        if self == Self::top() { crate::hall::fd(STORE_FD) } else { self.frozen_fd() }
+        if self == Self::top() { STORE_FD } else { self.frozen_fd() }
     }
 
     fn frozen_fd(self) -> i32 {
@@ -57,8 +57,7 @@ impl Layer {
 pub fn write(offset: u64, from: Source) -> Result<usize> {
     let (address, len) = from.into_raw()?;
     // SAFETY: no reference points into the store.
-    let written =
-        unsafe { host::call(__NR_pwrite64, [crate::hall::fd(STORE_FD) as usize, address, len, offset as usize]) };
+    let written = unsafe { host::call(__NR_pwrite64, [STORE_FD as usize, address, len, offset as usize]) };
     only_errors(written, BAD_ARGUMENTS, format_args!("find memory for its disk"))
 }
 

@@ -1,6 +1,6 @@
 //! The guest's end of the device: passing the turn on and waiting for the next.
 
-use crate::{Global, copy, hall, host, layout, meter, space};
+use crate::{Global, copy, host, layout, meter, space};
 use core::{cell::Cell, sync::atomic::Ordering};
 use lockstep_device::{ClusterPage, Device, Phase, Rest};
 
@@ -12,7 +12,7 @@ static SLOT: Global<Cell<usize>> = Global::new(Cell::new(0));
 #[inline]
 pub fn device() -> &'static Device {
     // SAFETY: start-up maps it for good, any contents are valid, and it allows outside writes.
-    unsafe { &*((hall::area(hall::member() + 1) - hall::DEVICE_BYTES) as *const Device) }
+    unsafe { &*(layout::DEVICE as *const Device) }
 }
 
 #[inline]
@@ -33,9 +33,7 @@ pub fn wait_for_first() {
     extern "C" fn wait(_: usize) {
         wait_for_turn();
     }
-    if hall::member() == 0 {
-        space::on_home_stack(wait, 0);
-    }
+    space::on_home_stack(wait, 0);
 }
 
 /// Ends the member's turn at this time of the host, and waits for its next.
@@ -85,12 +83,11 @@ pub fn abandon() -> ! {
 }
 
 fn wait_for_turn() {
-    let doors = &cluster_page().doors[..hall::MEMBERS.get()];
-    let door = &doors[0];
+    let door = &cluster_page().doors[slot()];
     loop {
         let rings = door.bell.rings();
-        if let Some(next) = doors.iter().position(|door| door.claim()) {
-            return hall::swap_in(next);
+        if door.claim() {
+            return;
         }
         match device().phase() {
             Ok(Phase::Freeze) => return,

@@ -139,7 +139,6 @@ impl Guest {
 pub fn run(page: &ClusterPage, slot: usize, cancelled: impl Fn() -> bool) -> Result<(), String> {
     let rings = page.agent.rings();
     page.doors[slot].wake();
-    page.doors[0].bell.ring();
     let has_rung = || {
         page.agent.wait(rings, Some(CHECK_EVERY));
         page.agent.rings() != rings

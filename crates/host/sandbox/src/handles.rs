@@ -144,11 +144,6 @@ impl SandboxGroup {
         Ok(Member::new(self.clone(), line, control))
     }
 
-    /// Starts the one host process of all the members launched so far. It stands for them all.
-    pub fn open_hall(&self, cpu: usize) -> io::Result<Member> {
-        Ok(Member::new(self.clone(), self.admit(&ToInit::Launch { cpu: Some(cpu) }, &[])?, wire::pair()?.0))
-    }
-
     fn tree(&self, folder: Option<&Path>, otherwise: Tree) -> io::Result<Arc<OwnedFd>> {
         let tree = folder.map(std::path::absolute).transpose()?.map_or(otherwise, |path| Tree::Folder(path.into()));
         let mut trees = self.0.trees.lock();

@@ -61,8 +61,6 @@ struct Init<'a> {
     heard: Option<(Instant, String)>,
     members: BTreeMap<u64, Member>,
     next_member: u64,
-    /// The descriptors of the members that will share the next launch.
-    gathered: Vec<OwnedFd>,
 }
 
 /// Serves the agent until it closes the socket.
@@ -78,7 +76,6 @@ pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram) -> io::Resu
         heard: None,
         members: BTreeMap::new(),
         next_member: FIRST_MEMBER,
-        gathered: Vec::new(),
     };
     init.watch(agent, AGENT)?;
     init.watch(&signals, CHILD_ENDED)?;
@@ -116,11 +113,7 @@ impl Init<'_> {
         self.watch(&line, number)?;
         let mut member = Member { line: Some(line), ..Member::default() };
         let started = match request {
-            ToInit::Launch { .. } if !enclosed.descriptors.is_empty() => {
-                self.gathered.append(&mut enclosed.descriptors);
-                Ok(())
-            }
-            ToInit::Launch { cpu } => self.launch(cpu).and_then(|pid| self.join(&mut member, pid)),
+            ToInit::Launch { cpu } => self.launch(enclosed, cpu).and_then(|pid| self.join(&mut member, pid)),
             ToInit::Adopt { cpu, processes } => enclosed.exactly().and_then(|[arrivals]| {
                 (member.cpu, member.expected) = (cpu, processes);
                 self.watch(member.arrivals.insert(arrivals), number)
@@ -133,8 +126,8 @@ impl Init<'_> {
         Ok(())
     }
 
-    fn launch(&mut self, cpu: Option<usize>) -> io::Result<Pid> {
-        let given = std::mem::take(&mut self.gathered);
+    fn launch(&self, enclosed: Enclosed, cpu: Option<usize>) -> io::Result<Pid> {
+        let given: [OwnedFd; 6] = enclosed.exactly()?;
         if let Some(child) = raw::fork(UnshareFlags::empty())? {
             return Ok(child);
         }

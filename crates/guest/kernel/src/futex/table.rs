@@ -8,8 +8,7 @@ pub(super) const ANY: u32 = u32::MAX;
 
 /// Waiters by the hash of their key, oldest first. Buckets keep their room, so a wait allocates nothing.
 type Bucket = RefCell<VecDeque<Waiter>>;
-static BUCKETS: Global<core::cell::LazyCell<Box<[Bucket; 1 << BUCKET_BITS]>>> =
-    Global::new(core::cell::LazyCell::new(|| Box::new([const { RefCell::new(VecDeque::new()) }; _])));
+static BUCKETS: Global<[Bucket; 1 << BUCKET_BITS]> = Global::new([const { RefCell::new(VecDeque::new()) }; _]);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Key {

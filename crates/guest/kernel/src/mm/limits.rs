@@ -1,6 +1,6 @@
 //! Holding an address space to its process's limits as it grows.
 
-use super::{AddressSpace, Backing, Mapping, Placement, Region, space::mappings_top};
+use super::{AddressSpace, Backing, Mapping, Placement, Region, space::MAPPINGS_TOP};
 use crate::{
     machine,
     prelude::*,
@@ -31,7 +31,7 @@ pub(super) fn are_too_many(regions: usize) -> bool {
 /// Whether the machine's memory must back a region. The first stack is mapped whole, where on Linux it would grow.
 fn is_promised(region: &Region) -> bool {
     let is_memory = if region.shared { matches!(region.backing, Backing::Shared(_)) } else { region.is_writable() };
-    is_memory && !region.wishes.unreserved && region.end <= mappings_top()
+    is_memory && !region.wishes.unreserved && region.end <= MAPPINGS_TOP
 }
 
 impl AddressSpace {
@@ -54,7 +54,7 @@ impl AddressSpace {
 
     fn check_limits(&self, region: &Region, replaced: &Range<usize>, len: usize) -> Result<()> {
         let is_data = |region: &Region| {
-            region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= mappings_top()
+            region.is_writable() && !region.shared && !region.wishes.grows_down && region.end <= MAPPINGS_TOP
         };
         if is_data(region) && self.exceeds(RLIMIT_DATA, is_data, replaced, len)
             || is_promised(region) && is_past_all_memory(len)

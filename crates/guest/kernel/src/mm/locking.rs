@@ -99,7 +99,7 @@ fn mlockall(thread: &Thread, flags: u32) -> Result<()> {
     require_may_lock(thread)?;
     let space = AddressSpace::current();
     if flags & MCL_CURRENT != 0 {
-        let is_counted = |region: &&Region| region.end <= super::space::mappings_top();
+        let is_counted = |region: &&Region| region.end <= super::space::MAPPINGS_TOP;
         if space
             .locks_too_much(&(0..GUEST_END), space.regions.borrow().iter().filter(is_counted).map(Region::bytes).sum())
         {
@@ -107,7 +107,7 @@ fn mlockall(thread: &Thread, flags: u32) -> Result<()> {
         }
         space.mark(space.regions().iter().filter(is_counted).cloned().collect(), true);
         if flags & MCL_ONFAULT == 0 {
-            space.fill(&(0..super::space::mappings_top()));
+            space.fill(&(0..super::space::MAPPINGS_TOP));
         }
     }
     space.locks_new_mappings.set(Some(flags).filter(|flags| flags & MCL_FUTURE != 0));

@@ -20,7 +20,7 @@ pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault, se
 pub use layers::freeze_store;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
-pub use space::{AddressSpace, Mapping, Placement, remap_shared, stack_top};
+pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};
 pub use writes::PageCopy;
 
 use crate::prelude::*;

@@ -10,7 +10,7 @@
 //!
 //! In the second, the stub holds the `cmp`, and a thread that is to go on at the `int3` is sent there.
 
-use super::{AddressSpace, Backing, Mapping, Placement, page_floor, space::mappings_top};
+use super::{AddressSpace, Backing, Mapping, Placement, page_floor, space::MAPPINGS_TOP};
 use crate::prelude::*;
 use linux_raw_sys::general::{PROT_EXEC, PROT_READ, PROT_WRITE};
 use lockstep_platform::{Registers, direct_entry_address, map};
@@ -124,7 +124,7 @@ fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
     let is_in_executable = space.heap.borrow().start.checked_sub(site).is_some_and(|distance| distance < REACH);
     let page = match is_in_executable {
         true => space.place(Placement::Below(page_floor(site)), PAGE)?.start,
-        false => mappings_top() + rooms.len() * PAGE,
+        false => MAPPINGS_TOP + rooms.len() * PAGE,
     };
     if page.abs_diff(site) >= REACH {
         return Err(Errno::ENOMEM);

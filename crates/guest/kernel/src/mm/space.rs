@@ -14,20 +14,17 @@ use crate::{file::OpenFile, prelude::*, sched, vfs};
 use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
-    Space, hall,
+    Space,
     layout::{GUEST_END, HUGE_PAGE},
     map::{self, Pages},
 };
 use rangemap::RangeSet;
 
 /// The end of a program's first stack.
-pub fn stack_top() -> usize {
-    hall::bounds().end - PAGE
-}
+pub const STACK_TOP: usize = GUEST_END - PAGE;
 /// Mappings are placed downward from here, which leaves a gigabyte for the stack.
-pub(super) fn mappings_top() -> usize {
-    (stack_top() - (1 << 30)) & !((1 << 21) - 1)
-}
+pub(super) const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1);
+const LOWEST_ADDRESS: usize = 0x1_0000;
 /// Cutting a region in two is refused this much later than a new one, so that a call that has begun can finish.
 const SPARE_REGIONS: usize = 8;
 
@@ -111,14 +108,10 @@ pub struct AddressSpace {
 
 impl AddressSpace {
     /// An empty space. The running task stays in its own until `Task::set_space`.
-    pub fn new(is_movable: bool) -> Result<Rc<Self>> {
-        let host = Space::blank(is_movable);
+    pub fn new() -> Result<Rc<Self>> {
+        let host = Space::blank();
         return_to_own_space();
         Ok(Self::register(host?, Regions::default(), 0..0, Writes::default()))
-    }
-
-    pub fn suits(&self, is_movable: bool) -> bool {
-        self.host.suits(is_movable)
     }
 
     /// The running task's space.
@@ -152,7 +145,7 @@ impl AddressSpace {
         self.kin.take();
         self.gathering.start_over();
         self.locks_new_mappings.set(None);
-        self.unmap(hall::bounds().start..GUEST_END)
+        self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
 
     fn register(host: Space, regions: Regions, heap: Range<usize>, writes: Writes) -> Rc<Self> {
@@ -222,7 +215,7 @@ impl AddressSpace {
         let regions = self.regions.borrow();
         let is_reserved =
             |it: &Region| it.protection == PROT_NONE && matches!(it.backing, Backing::Zero) && it.end >= range.end;
-        (range.start >= hall::bounds().start && range.end <= mappings_top().midpoint(stack_top()))
+        (range.start >= LOWEST_ADDRESS && range.end <= MAPPINGS_TOP.midpoint(STACK_TOP))
             && (regions.is_free(range) || regions.at(range.start).is_some_and(is_reserved))
     }
 
@@ -263,7 +256,7 @@ impl AddressSpace {
 
     /// As on Linux, a large view of a file goes where the file's huge pages can show it, if there is room.
     fn place_as_in_file(&self, len: usize, offset: u64) -> Result<Range<usize>> {
-        let gap = self.regions.borrow().find_gap(len.saturating_add(HUGE_PAGE), hall::bounds().start..mappings_top());
+        let gap = self.regions.borrow().find_gap(len.saturating_add(HUGE_PAGE), LOWEST_ADDRESS..MAPPINGS_TOP);
         let start = gap.map_or(0, |gap| gap + HUGE_PAGE - gap.wrapping_sub(offset as usize) % HUGE_PAGE);
         self.place(Placement::Near(start), len)
     }
@@ -272,14 +265,14 @@ impl AddressSpace {
     pub(super) fn place_in_exchange(&self, placement: Placement, len: usize, moved: usize) -> Result<Range<usize>> {
         let regions = self.regions.borrow();
         let at = |start: usize| start..start.saturating_add(len);
-        let fits = |start: usize| start >= hall::bounds().start && at(start).end <= hall::bounds().end;
+        let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
         let replaced = if let Placement::Replace(start) = placement { at(start) } else { 0..0 };
         let start = match placement {
             _ if are_too_many(regions.count()) || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => None,
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
-            Placement::Near(_) => regions.find_gap(len, hall::bounds().start..mappings_top()),
-            Placement::Below(end) => regions.find_gap(len, hall::bounds().start..end.min(mappings_top())),
-            Placement::Replace(start) | Placement::Exactly(start) if start < hall::bounds().start => {
+            Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
+            Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
+            Placement::Replace(start) | Placement::Exactly(start) if start < LOWEST_ADDRESS => {
                 return Err(Errno::EPERM);
             }
             Placement::Exactly(start) if !regions.is_free(&at(start)) => return Err(Errno::EEXIST),

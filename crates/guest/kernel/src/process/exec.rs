@@ -64,9 +64,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     let load = |space: &AddressSpace| {
         loader::load(space, &executable, linker.as_ref(), &invocation, &credentials, stack_limit)
     };
-    let is_reusable =
-        |space: &Rc<AddressSpace>| Rc::strong_count(space) == SOLE_USER && space.suits(executable.is_movable());
-    let (space, (program, context)) = match thread.space().filter(is_reusable) {
+    let (space, (program, context)) = match thread.space().filter(|space| Rc::strong_count(space) == SOLE_USER) {
         // Reusing it saves a host fork. As on Linux, a failure past this point kills.
         Some(space) => {
             thread.leave_space();
@@ -74,7 +72,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
             (space, loaded.inspect_err(|_| kill(process, Status::Killed(SIGSEGV)))?)
         }
         None => {
-            let space = AddressSpace::new(executable.is_movable())?;
+            let space = AddressSpace::new()?;
             (space.clone(), space.visit(|| load(&space))?)
         }
     };

@@ -4,7 +4,7 @@ use super::{Credentials, usage::TICK_NS};
 use crate::{
     entropy,
     file::OpenFile,
-    mm::{AddressSpace, Mapping, Placement, page_ceil, stack_top},
+    mm::{AddressSpace, Mapping, Placement, STACK_TOP, page_ceil},
     prelude::*,
     signal::FRAME_BYTES,
     time::SECOND_NS,
@@ -13,10 +13,10 @@ use crate::{
 use core::ops::Range;
 use linux_raw_sys::{auxvec::*, general::*};
 use lockstep_elf::Elf;
-use lockstep_platform::{UserContext, hall, layout::HUGE_PAGE, vdso_address};
+use lockstep_platform::{UserContext, layout::HUGE_PAGE, vdso_address};
 
 /// Where Linux puts a movable program when it does not randomize.
-const MOVABLE_BASE: u64 = 0x15_5555_4000;
+const MOVABLE_BASE: u64 = 0x5555_5555_4000;
 /// What every x86-64 CPU has, as `cpuid` leaf 1 gives it in `edx`.
 const BASELINE_FEATURES: u64 = 0x078b_fbff;
 const HAS_FS_BASE_INSTRUCTIONS: u64 = 2;
@@ -57,10 +57,6 @@ impl Executable {
     pub fn parse(file: Rc<OpenFile>) -> Result<Self> {
         let read = |offset, len| read_at(&file, offset, len).ok().filter(|bytes| bytes.len() == len);
         Ok(Self { elf: lockstep_elf::parse(read).ok_or(Errno::ENOEXEC)?, file })
-    }
-
-    pub fn is_movable(&self) -> bool {
-        self.elf.movable
     }
 
     pub fn linker(&self) -> Result<Option<Self>> {
@@ -107,7 +103,7 @@ fn stack_bytes(limit: u64) -> usize {
 
 /// Follows a change of `RLIMIT_STACK`, unless the room below the stack is taken.
 pub(super) fn grow_stack(space: &AddressSpace, old_limit: u64, new_limit: u64) {
-    let start = space.visit(stack_top) - stack_bytes(new_limit);
+    let start = STACK_TOP - stack_bytes(new_limit);
     let len = stack_bytes(new_limit).saturating_sub(stack_bytes(old_limit));
     if len > 0 {
         let _ = space.visit(|| space.map(Mapping::anonymous(Placement::Exactly(start), len, PROT_READ | PROT_WRITE)));
@@ -127,12 +123,12 @@ pub(super) fn load(
     // A large program goes where its file's huge pages can show it.
     let is_large = elf.span.end - elf.span.start >= HUGE_PAGE as u64;
     let alignment = if is_large { elf.alignment.max(HUGE_PAGE as u64) } else { elf.alignment };
-    let bias = executable.bias((hall::bounds().start as u64 + MOVABLE_BASE).next_multiple_of(alignment));
+    let bias = executable.bias(MOVABLE_BASE.next_multiple_of(alignment));
     let heap_start = elf.span.end.wrapping_add(bias) as usize;
     space.heap.replace(heap_start..heap_start);
     executable.map(space, bias)?;
     let protection = PROT_READ | PROT_WRITE | if elf.executable_stack { PROT_EXEC } else { 0 };
-    space.map(Mapping::anonymous(Placement::Exactly(stack_top() - stack_bytes), stack_bytes, protection))?;
+    space.map(Mapping::anonymous(Placement::Exactly(STACK_TOP - stack_bytes), stack_bytes, protection))?;
     let (mut entry, mut linker_bias) = (elf.entry.wrapping_add(bias), 0);
     if let Some(linker) = linker {
         let span_bytes = (linker.elf.span.end - linker.elf.span.start) as usize;
@@ -142,7 +138,7 @@ pub(super) fn load(
         entry = linker.elf.entry.wrapping_add(linker_bias);
     }
 
-    let mut stack = Stack { pointer: stack_top() - 8 };
+    let mut stack = Stack { pointer: STACK_TOP - 8 };
     let path = stack.push_strings(core::slice::from_ref(&invocation.path))?[0];
     let (env_end, env) = (stack.pointer, stack.push_strings(&invocation.env)?);
     let (args_end, args) = (stack.pointer, stack.push_strings(&invocation.args)?);

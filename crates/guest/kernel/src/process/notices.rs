@@ -3,7 +3,7 @@
 use super::Process;
 use crate::{
     machine,
-    mm::{AddressSpace, stack_top},
+    mm::{AddressSpace, STACK_TOP},
     prelude::*,
     signal::{Info, SignalName},
     syscall,
@@ -37,7 +37,7 @@ pub fn report_crash(thread: &Thread, info: &Info) {
         _ if info.code <= 0 && info.sender() == 0 => "a fault sent it".into(),
         _ if info.code <= 0 => format!("process {} sent it", info.sender()),
         (SIGSEGV, SI_KERNEL) => "it used an impossible address, or had no stack left for a signal".into(),
-        (SIGSEGV, _) if address.abs_diff(registers.rsp) < 1 << 16 && address < stack_top() as u64 => {
+        (SIGSEGV, _) if address.abs_diff(registers.rsp) < 1 << 16 && address < STACK_TOP as u64 => {
             "its stack overflowed".into()
         }
         (SIGSEGV, SEGV_MAPERR) => format!("it {access} {address:#x}, where nothing is mapped"),

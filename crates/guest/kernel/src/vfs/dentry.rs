@@ -10,9 +10,8 @@ use smallvec::SmallVec;
 
 static LAST_KEY: Global<Cell<u64>> = Global::new(Cell::new(0));
 /// Entries of the disk's folders, each in the slot for its key, so that most walks allocate nothing on their way.
-static RECENT: Global<core::cell::LazyCell<Box<Recent>>> =
-    Global::new(core::cell::LazyCell::new(|| Box::new([const { Cell::new(None) }; _])));
-type Recent = [Cell<Option<Rc<Dentry>>>; RECENT_SLOTS];
+static RECENT: Global<[Cell<Option<Rc<Dentry>>>; RECENT_SLOTS]> =
+    Global::new([const { Cell::new(None) }; RECENT_SLOTS]);
 const RECENT_SLOTS: usize = 1024;
 
 pub struct Dentry {

@@ -53,7 +53,7 @@ impl Slot {
     pub(super) fn is_over_memory_cap(&mut self, plan: &Plan, member: &Member) -> Flow<bool> {
         let Self { guest, memory, .. } = self;
         let spec = &plan.episode.members[usize::from(member.record.index)];
-        let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()? / 16, guest.file_bytes()?);
+        let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
         let room_bytes = spec.memory_bytes.saturating_sub(memory.buffered_bytes);
         if private_bytes > room_bytes {
             // The quick figure counts a page once for each process that shares it.

@@ -131,9 +131,6 @@ impl PartRunner {
             Slot::launch(host, &sandbox_group, log, seating.home, folder, member, slot)
         };
         runner.slots = world.members.iter().enumerate().map(launch).collect::<io::Result<_>>()?;
-        if let Some(first) = runner.slots.first_mut() {
-            first.guest.processes = sandbox_group.open_hall(runner.seating.home)?;
-        }
         runner.pcap = runner.world.plan.episode.pcap.then(|| Pcap::new(&runner.folder, part));
         Ok(runner)
     }

@@ -3,7 +3,7 @@
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number},
     machine,
-    mm::{AddressSpace, Backing, Region, page_floor, stack_top},
+    mm::{AddressSpace, Backing, Region, STACK_TOP, page_floor},
     prelude::*,
     process, sched,
     vfs::{generated::Text, location_of, path_of, tree::Body},
@@ -71,7 +71,7 @@ fn heading(space: &AddressSpace, region: &Region) -> Vec<u8> {
     let rights = String::from_iter([letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'), sharing]);
     let (offset, stat, name) = match &region.file {
         Some(file) => (region.offset, location_of(file).stat().unwrap_or_default(), path_of(file)),
-        None if region.end == stack_top() => (0, Default::default(), b"[stack]".into()),
+        None if region.end == STACK_TOP => (0, Default::default(), b"[stack]".into()),
         None if region.start < heap.end && heap.start < region.end => (0, Default::default(), b"[heap]".into()),
         None => Default::default(),
     };
