@@ -1,8 +1,6 @@
 //! Members as machines: their clocks, their limits, and what is recorded of them.
 
-use crate::support::{
-    Farm, Scratch, eventually, members::*, processes::crowd_one_core, programs::program_episode, repository,
-};
+use crate::support::{Farm, Scratch, eventually, members::*, processes::crowd_one_core, repository};
 use itertools::Itertools;
 use pcap_file::pcap::PcapReader;
 use std::{
@@ -103,13 +101,6 @@ fn a_member_past_its_memory_loses_its_largest_process_and_the_report_says_so() {
     scratch.run(&(verdict(&["sh", "-c", hog]) + "memory = '64MiB'\n"), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "only"), "survived 137\n");
     assert!(scratch.record("episode").members[0].notices.iter().any(|notice| notice.text.contains("memory")));
-}
-
-#[test]
-fn a_busy_program_takes_no_more_memory_than_it_has_written() {
-    let scratch = Scratch::new();
-    scratch.compile("programs/busy_memory.c", &[]);
-    scratch.run(&(program_episode("10m", &[]) + "memory = '48MiB'\n"), &[]).exits(0);
 }
 
 #[test]

@@ -2,8 +2,6 @@
 
 /// The size of a page.
 pub const PAGE: usize = 4096;
-/// The size of the host's huge pages.
-pub const HUGE_PAGE: usize = 2 << 20;
 /// Programs may map anything below this address.
 pub const GUEST_END: usize = 0x7eef_ffff_f000;
 

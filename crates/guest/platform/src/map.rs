@@ -5,12 +5,12 @@
 use crate::{
     base::BaseFile,
     host::{self, BAD_ARGUMENTS, Result, only_errors},
-    layout, store,
+    store,
     user::{Sink, check_range},
 };
 use linux_raw_sys::general::{
-    __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MADV_COLLAPSE,
-    MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, RUSAGE_SELF,
+    __NR_getrusage, __NR_madvise, __NR_mincore, __NR_mmap, __NR_mprotect, __NR_mremap, __NR_munmap, MAP_ANONYMOUS,
+    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, MREMAP_FIXED, MREMAP_MAYMOVE, RUSAGE_SELF,
 };
 use lockstep_device::layout::{MEMORY_FD, STORE_FD};
 
@@ -61,17 +61,6 @@ pub fn advise(address: usize, len: usize, advice: u32) -> Result<()> {
     on_range(__NR_madvise, address, len, [advice as usize, 0, 0, 0])
 }
 
-/// Asks the host to move the contents at `start` into one huge page, which it may refuse.
-pub fn collapse(start: usize) {
-    // SAFETY: it changes no contents.
-    let _ = unsafe { host::call(__NR_madvise, [start, layout::HUGE_PAGE, MADV_COLLAPSE as usize]) };
-}
-
-/// The same for the kernel's busiest code, which all guests share.
-pub fn collapse_kernel() {
-    collapse(layout::IMAGE);
-}
-
 /// Moves private pages, with their contents, over whatever is at `to`.
 pub fn relocate(from: usize, len: usize, to: usize, new_len: usize) -> Result<()> {
     check_range(to, new_len)?;
@@ -81,7 +70,7 @@ pub fn relocate(from: usize, len: usize, to: usize, new_len: usize) -> Result<()
 /// Writes one byte for each page from `address`, as `mincore` does.
 pub fn residency(address: usize, to: Sink) -> Result<()> {
     let (vector, pages) = to.into_raw()?;
-    on_range(__NR_mincore, address, pages.saturating_mul(layout::PAGE), [vector, 0, 0, 0])
+    on_range(__NR_mincore, address, pages.saturating_mul(crate::layout::PAGE), [vector, 0, 0, 0])
 }
 
 /// The most memory that the current space's host process has had at once, of every kind.

@@ -48,21 +48,10 @@ pub fn host_now_ns() -> u64 {
     read(CLOCK_MONOTONIC)
 }
 
-/// The CPU time of the running host process.
-pub fn cpu_ns() -> u64 {
-    read(CLOCK_THREAD_CPUTIME_ID)
-}
-
-/// The same as it was a few laps ago, with no host call.
-#[inline]
-pub fn last_cpu_ns() -> u64 {
-    private().readings.get().cpu_ns
-}
-
 /// Reads the CPU clocks, and returns the most that the present lap can have used.
 #[cold]
 fn read_cpu() -> u64 {
-    let (cpu_ns, old) = (cpu_ns(), private().readings.get());
+    let (cpu_ns, old) = (read(CLOCK_THREAD_CPUTIME_ID), private().readings.get());
     // The ticks bound only a long lap, so they are read about once a tick.
     let (ticked_ns, ticks_read_ns) = match cpu_ns.wrapping_sub(old.ticks_read_ns) {
         ..TICK_NS => (old.ticked_ns, old.ticks_read_ns),

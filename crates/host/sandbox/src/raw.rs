@@ -143,16 +143,6 @@ pub fn trap_like_guests() -> bool {
     }
 }
 
-/// Gives this process and its descendants huge pages only where they ask for them. It needs Linux 6.18.
-pub fn allow_only_advised_huge_pages() -> io::Result<()> {
-    const EXCEPT_ADVISED: c_long = 1 << 1;
-    // SAFETY: it touches no memory.
-    match unsafe { libc::syscall(libc::SYS_prctl, libc::PR_SET_THP_DISABLE, 1_u64, EXCEPT_ADVISED, 0_u64, 0_u64) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
 /// The host's `CLOCK_MONOTONIC`, by a real system call.
 pub fn monotonic_ns() -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };

@@ -3,7 +3,6 @@
 mod calls;
 mod extent;
 mod fault;
-mod huge;
 mod layers;
 mod limits;
 mod locking;

@@ -2,7 +2,6 @@
 
 use super::{
     Backing, Region,
-    huge::Gathering,
     limits::are_too_many,
     page_ceil,
     region::{Regions, Wishes},
@@ -15,7 +14,7 @@ use core::ops::Range;
 use linux_raw_sys::general::{MADV_DONTNEED, PROT_EXEC, PROT_NONE, PROT_READ, PROT_WRITE, RLIMIT_AS};
 use lockstep_platform::{
     Space,
-    layout::{GUEST_END, HUGE_PAGE},
+    layout::GUEST_END,
     map::{self, Pages},
 };
 use rangemap::RangeSet;
@@ -101,9 +100,6 @@ pub struct AddressSpace {
     /// How many runs of its shared mappings have been made writable, since all were last read-only.
     pub(super) openings: Cell<u32>,
     pub(super) traps: super::patch::TrapCounts,
-    pub(super) gathering: Gathering,
-    /// Shared by the spaces that have run no new program since one of them forked.
-    pub(super) kin: RefCell<Rc<()>>,
 }
 
 impl AddressSpace {
@@ -125,7 +121,6 @@ impl AddressSpace {
         let mut regions = self.regions.borrow().clone();
         regions.unlock_all();
         let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone());
-        child.kin.replace(self.kin.borrow().clone());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -142,8 +137,6 @@ impl AddressSpace {
     /// Empties the running task's space, for an exec that reuses it.
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
-        self.kin.take();
-        self.gathering.start_over();
         self.locks_new_mappings.set(None);
         self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
@@ -160,8 +153,6 @@ impl AddressSpace {
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
             traps: Default::default(),
-            gathering: Gathering::default(),
-            kin: RefCell::default(),
         });
         let mut spaces = SPACES.borrow_mut();
         spaces.retain(|space| space.strong_count() > 0);
@@ -175,7 +166,6 @@ impl AddressSpace {
         if !self.outdated.borrow().is_empty() {
             self.catch_up();
         }
-        self.gather_if_due();
     }
 
     pub(super) fn outdate(&self, range: Range<usize>) {
@@ -254,13 +244,6 @@ impl AddressSpace {
         self.place_in_exchange(placement, len, 0)
     }
 
-    /// As on Linux, a large view of a file goes where the file's huge pages can show it, if there is room.
-    fn place_as_in_file(&self, len: usize, offset: u64) -> Result<Range<usize>> {
-        let gap = self.regions.borrow().find_gap(len.saturating_add(HUGE_PAGE), LOWEST_ADDRESS..MAPPINGS_TOP);
-        let start = gap.map_or(0, |gap| gap + HUGE_PAGE - gap.wrapping_sub(offset as usize) % HUGE_PAGE);
-        self.place(Placement::Near(start), len)
-    }
-
     /// Finds room for `len` bytes, `moved` of which are mapped elsewhere now and count against the limit already.
     pub(super) fn place_in_exchange(&self, placement: Placement, len: usize, moved: usize) -> Result<Range<usize>> {
         let regions = self.regions.borrow();
@@ -288,10 +271,7 @@ impl AddressSpace {
         if protection & PROT_WRITE != 0 && !may_write {
             return Err(Errno::EACCES);
         }
-        let Range { start, end } = match (placement, &backing) {
-            (Placement::Near(0), Backing::File(_)) if len >= HUGE_PAGE => self.place_as_in_file(page_ceil(len), offset),
-            _ => self.place(placement, page_ceil(len)),
-        }?;
+        let Range { start, end } = self.place(placement, page_ceil(len))?;
         if shared && matches!(backing, Backing::Zero) {
             (backing, offset) = (Backing::Shared(SharedMemory::new()?), 0);
         }
@@ -427,7 +407,6 @@ pub fn remap_shared() {
         Backing::Shared(_) => true,
     };
     for space in spaces() {
-        space.gathering.start_over();
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
         for region in moved {
             space.enter();

@@ -13,7 +13,7 @@ use crate::{
 use core::ops::Range;
 use linux_raw_sys::{auxvec::*, general::*};
 use lockstep_elf::Elf;
-use lockstep_platform::{UserContext, layout::HUGE_PAGE, vdso_address};
+use lockstep_platform::{UserContext, vdso_address};
 
 /// Where Linux puts a movable program when it does not randomize.
 const MOVABLE_BASE: u64 = 0x5555_5555_4000;
@@ -120,10 +120,7 @@ pub(super) fn load(
     stack_limit: u64,
 ) -> Result<(Program, UserContext)> {
     let (elf, stack_bytes) = (&executable.elf, stack_bytes(stack_limit));
-    // A large program goes where its file's huge pages can show it.
-    let is_large = elf.span.end - elf.span.start >= HUGE_PAGE as u64;
-    let alignment = if is_large { elf.alignment.max(HUGE_PAGE as u64) } else { elf.alignment };
-    let bias = executable.bias(MOVABLE_BASE.next_multiple_of(alignment));
+    let bias = executable.bias(MOVABLE_BASE.next_multiple_of(elf.alignment));
     let heap_start = elf.span.end.wrapping_add(bias) as usize;
     space.heap.replace(heap_start..heap_start);
     executable.map(space, bias)?;
