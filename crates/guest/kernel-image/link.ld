@@ -1,17 +1,15 @@
 /* The guest kernel sits above all that programs map. Its writable statics fill
    whole pages of their own, which start-up moves into the shared arena. */
 ENTRY(_start)
-PHDRS { code PT_LOAD FILEHDR PHDRS; data PT_LOAD; stack PT_GNU_STACK; }
 SECTIONS {
     /* LLVM would write its counts with this, which needs a C library. */
     /DISCARD/ : { *libprofiler_builtins*:*(*) }
-    /* The file is mapped from its start, with the busy code first, so that one huge page can hold that.
-       What the compiler finds unlikely comes last. */
-    . = 0x7ef000000000 + SIZEOF_HEADERS;
-    .text : { *(.text.vdso) *(.text.hot .text.hot.*) *(.text .text.[!u]*) *(.text.*) } :code
+    . = 0x7ef000000000;
+    /* Busy code comes first and unlikely code last, so that a turn touches few pages. */
+    .text : { *(.text.vdso) *(.text.hot .text.hot.*) *(.text .text.[!u]*) *(.text.*) }
     __text_end = .;
     . = ALIGN(4096);
-    .rodata : { *(.rodata .rodata.*) *(.data.rel.ro .data.rel.ro.*) *(.got .got.*) } :data
+    .rodata : { *(.rodata .rodata.*) *(.data.rel.ro .data.rel.ro.*) *(.got .got.*) }
     . = ALIGN(4096);
     __statics_start = .;
     /* Only the kernel that benches/train.py builds has sections of this kind. */
