@@ -191,6 +191,10 @@ static void options(void) {
     EQ(option(server, SOL_TCP, TCP_USER_TIMEOUT), 1234);
     EQ(option(server, SOL_SOCKET, SO_SNDBUF), 20000);
     EQ(option(server, SOL_TCP, TCP_INFO) & 0xff, TCP_ESTABLISHED);
+    struct tcp_info info;
+    OK(write(server, "x", 1)), sleep_ms(50);
+    OK(getsockopt(server, SOL_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}));
+    CHECK(info.tcpi_last_data_sent >= 30);
 }
 
 static void shutdown_wakes_an_acceptor(void) {

@@ -182,7 +182,7 @@ static void access_times_follow_the_mount(void) {
 
 static void tmpfs_keeps_to_its_caps(void) {
     FOLDERS("a");
-    OK(TMPFS("a", 0, "size=16k,nr_inodes=3,mode=710,uid=3,gid=4"));
+    OK(TMPFS("a", 0, "size=0x10k,nr_inodes=3,mode=710,uid=3,gid=0x4"));
     struct stat root = status("a");
     CHECK(root.st_mode == (S_IFDIR | 0710) && root.st_uid == 3 && root.st_gid == 4);
     int fd = OK(open("a/one", O_WRONLY | O_CREAT, 0644));

@@ -61,7 +61,13 @@ static void a_user_has_a_quota(void) {
     EQ(count / 10, 19);
 }
 
+static void a_users_rings_are_the_kernels(void) {
+    show(KEYCTL_DESCRIBE, KEY_SPEC_USER_KEYRING), show(KEYCTL_DESCRIBE, KEY_SPEC_USER_SESSION_KEYRING);
+    FAILS(add_ring(".reserved", SESSION), EPERM);
+}
+
 int main(void) {
+    RUN(a_users_rings_are_the_kernels);
     RUN(a_container_gets_a_session_of_its_own);
     RUN(keys_are_found_through_rings);
     RUN(keys_expire_and_are_revoked);

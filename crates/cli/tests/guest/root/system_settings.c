@@ -144,6 +144,13 @@ static void locking_everything_brings_pages_in(void) {
     EQ(resident_kib() / 8192, 3);
 }
 
+static void numbers_have_a_sign_and_a_base(void) {
+    PUT("kernel/panic", "-1"), READS("kernel/panic", "-1\n");
+    PUT("kernel/shmmax", "0x7fffffff"), READS("kernel/shmmax", "2147483647\n");
+    PUT("net/core/somaxconn", "0400"), READS("net/core/somaxconn", "256\n");
+    FAILS(put("vm/swappiness", "+5"), EINVAL);
+}
+
 int main(void) {
     OK(chdir("/proc/sys"));
     RUN_APART(one_allocation_may_not_exceed_the_machine);
@@ -155,4 +162,5 @@ int main(void) {
     RUN(runtimes_find_what_they_look_for);
     RUN_APART(namespaces_lead_to_their_owner_and_parent);
     RUN_APART(locking_everything_brings_pages_in);
+    RUN(numbers_have_a_sign_and_a_base);
 }

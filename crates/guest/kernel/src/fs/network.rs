@@ -11,6 +11,7 @@ use crate::{
             Node::{self, Entry, Fixed, Folder},
             Text, folder, name_of, text,
         },
+        parse_integer,
         tree::{Body, Name},
     },
 };
@@ -125,7 +126,7 @@ pub(super) fn setting<const LEN: usize>(
         move |namespace, text| {
             let mut numbers = get(namespace);
             for (number, word) in numbers.iter_mut().zip(text.split_whitespace()) {
-                *number = word.parse().or(Err(Errno::EINVAL))?;
+                *number = parse_integer(word).ok_or(Errno::EINVAL)?;
             }
             set(namespace, numbers).ok_or(Errno::EINVAL)
         },

@@ -41,10 +41,13 @@ fn mount(options: &mut Options) -> Result<Rc<Dentry>> {
 
 /// A number with a suffix such as `k` or `G`.
 pub(super) fn parse_amount(text: &str) -> Option<u64> {
-    let digits = text.trim_end_matches(|letter: char| letter.is_ascii_alphabetic());
+    if let Some(number) = vfs::parse_integer(text) {
+        return Some(number);
+    }
+    let digits = text.get(..text.len().checked_sub(1)?)?;
     let power =
         ["", "k", "m", "g", "t", "p", "e"].iter().position(|unit| text[digits.len()..].eq_ignore_ascii_case(unit))?;
-    digits.parse::<u64>().ok()?.checked_mul(1 << (10 * power))
+    vfs::parse_integer::<u64>(digits)?.checked_mul(1 << (10 * power))
 }
 
 /// An amount, or a percentage of the member's memory, in whole pages.

@@ -12,7 +12,7 @@ pub struct Tuning {
     pub max_inotify_events: Cell<u64>,
     /// Nothing is swapped, and the kernel never panics and goes on. So these hold, whatever they are.
     pub swappiness: Cell<u64>,
-    pub panic_seconds: Cell<u64>,
+    pub panic_seconds: Cell<i32>,
     pub panic_on_oops: Cell<u64>,
 }
 

@@ -42,6 +42,7 @@ pub struct TcpInfo {
     pub timeout_ns: u64,
     pub round_trip_ns: u64,
     pub round_trip_variance_ns: u64,
+    pub least_round_trip_ns: u64,
     pub segment_bytes: usize,
     pub unsent_bytes: usize,
     pub unacknowledged_segments: usize,
@@ -57,7 +58,8 @@ pub struct TcpInfo {
     pub is_interactive: bool,
     pub acknowledged_bytes: u64,
     pub received_bytes: u64,
-    /// When data last came, and when anything did.
+    /// When data last went, when it last came, and when anything did.
+    pub sent_ns: u64,
     pub received_ns: u64,
     pub heard_ns: u64,
 }
@@ -323,6 +325,7 @@ impl Connection {
             timeout_ns: self.timeout_ns(),
             round_trip_ns: self.round_trip.mean_ns.unwrap_or(0),
             round_trip_variance_ns: self.round_trip.deviation_ns,
+            least_round_trip_ns: self.round_trip.least_ns,
             segment_bytes: self.flights.segment_bytes,
             unsent_bytes: self.unsent_bytes(),
             unacknowledged_segments: self.flights.unacknowledged() as usize,
@@ -340,6 +343,7 @@ impl Connection {
             is_interactive: self.receive.is_interactive,
             acknowledged_bytes: self.send.unacknowledged as u64,
             received_bytes: (self.receive.next - 1).max(0) as u64,
+            sent_ns: self.send.sent_ns,
             received_ns: self.receive.received_ns,
             heard_ns: self.timer.heard_ns,
         }

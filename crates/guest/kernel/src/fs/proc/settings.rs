@@ -83,7 +83,7 @@ const KERNEL: &[(&str, Node)] = &[
     ("ostype", Fixed("Linux\n")),
     pinned!("overflowgid", 65_534),
     pinned!("overflowuid", 65_534),
-    number!("panic", user.tuning.panic_seconds, ANY_COUNT),
+    ("panic", Entry(panic_seconds)),
     number!("panic_on_oops", user.tuning.panic_on_oops, ANY_COUNT),
     pinned!("pid_max", 1 << 22),
     (
@@ -140,7 +140,7 @@ fn numbers<const LEN: usize>(
     range: RangeInclusive<u64>,
 ) -> (u32, Body) {
     let store = move |set: &Namespaces, text: &str| {
-        let parse = |word: &str| word.parse().or(Err(Errno::EINVAL));
+        let parse = |word: &str| vfs::parse_integer(word).ok_or(Errno::EINVAL);
         let values: Vec<u64> = text.split_whitespace().map(parse).collect::<Result<_>>()?;
         if !values.iter().all(|value| range.contains(value)) {
             return Err(refuse(name, text));
@@ -157,6 +157,14 @@ fn name(which: fn(&UtsNamespace) -> &RefCell<Vec<u8>>) -> (u32, Body) {
         Ok(())
     };
     setting(move |set| String::from_utf8_lossy(&which(&set.uts).borrow()).into(), store)
+}
+
+/// Less than zero means at once.
+fn panic_seconds() -> (u32, Body) {
+    let store = |set: &Namespaces, text: &str| {
+        vfs::parse_integer(text.trim()).map(|seconds| set.user.tuning.panic_seconds.set(seconds)).ok_or(Errno::EINVAL)
+    };
+    setting(|set| set.user.tuning.panic_seconds.get().to_string(), store)
 }
 
 fn forced_removal() -> (u32, Body) {

@@ -199,7 +199,7 @@ impl Inet {
         Ok(true)
     }
 
-    /// Linux's `tcp_info`. The fields that have no meaning here are zero.
+    /// Linux's `tcp_info`. The fields that the stack does not keep are zero.
     fn tcp_info(&self) -> Vec<u8> {
         let (mtu, stack) = (self.mtu(), self.stack());
         let (summary, info) = (stack.summary(self.id), stack.tcp_info(self.id));
@@ -223,6 +223,8 @@ impl Inet {
         put(core::mem::offset_of!(tcp_info, tcpi_unacked), info.unacknowledged_segments as u64);
         if summary.peer.is_some() {
             let ms_since = |ns: u64| clock::now().saturating_sub(ns) / MILLISECOND_NS;
+            put(core::mem::offset_of!(tcp_info, tcpi_min_rtt), info.least_round_trip_ns.div_ceil(1000));
+            put(core::mem::offset_of!(tcp_info, tcpi_last_data_sent), ms_since(info.sent_ns));
             put(core::mem::offset_of!(tcp_info, tcpi_last_data_recv), ms_since(info.received_ns));
             put(core::mem::offset_of!(tcp_info, tcpi_last_ack_recv), ms_since(info.heard_ns));
         }

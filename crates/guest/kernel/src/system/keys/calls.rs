@@ -107,6 +107,9 @@ fn read_payload(kind: Kind, from: Addr, len: usize) -> Result<Vec<u8>> {
 fn add_key(thread: &Thread, kind: Addr, description: Addr, payload: Addr, len: usize, ring: i32) -> Result<i32> {
     let kind = read_kind(kind)?.ok_or_else(|| machine::unsupported("another type of key", Errno::ENODEV))?;
     let description = if description.is_null() { Vec::new() } else { read_text(description, PAGE)? };
+    if kind == Kind::Keyring && description.starts_with(b".") {
+        return Err(Errno::EPERM);
+    }
     let (caller, payload) = (Caller::new(thread), read_payload(kind, payload, len)?);
     if description.is_empty()
         || kind == Kind::Logon && description.iter().position(|&byte| byte == b':').unwrap_or(0) == 0
@@ -148,7 +151,7 @@ fn keyctl(thread: &Thread, command: u32, first: usize, second: usize, third: usi
         KEYCTL_DESCRIBE => {
             let key = caller.get(id, VIEW, false)?;
             let kind = KINDS.iter().find(|(kind, _)| *kind == key.kind).map_or("", |(_, name)| name);
-            let head = format!("{kind};{};{};{:08x};", key.uid, key.gid, key.permissions.get());
+            let head = format!("{kind};{};{};{:08x};", key.uid, key.gid.get(), key.permissions.get());
             return give([head.as_bytes(), &key.description, b"\0"].concat());
         }
         KEYCTL_SEARCH => {

@@ -33,6 +33,9 @@ const SESSION: i32 = -3;
 const USER: i32 = -4;
 const USER_SESSION: i32 = -5;
 
+/// That of a user's own keyrings.
+const NO_GROUP: u32 = 65_534;
+
 /// About what a key costs beyond its description and payload.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -49,7 +52,7 @@ struct Key {
     kind: Kind,
     description: Vec<u8>,
     uid: u32,
-    gid: u32,
+    gid: Cell<u32>,
     permissions: Cell<u32>,
     payload: RefCell<Vec<u8>>,
     links: RefCell<Vec<Rc<Key>>>,
@@ -111,7 +114,7 @@ impl Keys {
             kind,
             description,
             uid,
-            gid,
+            gid: gid.into(),
             permissions,
             payload,
             links,
@@ -130,6 +133,10 @@ impl Keys {
         }
         let make = |name| self.make(Kind::Keyring, format!("{name}.{uid}").as_bytes(), ALL);
         let rings = [make("_uid")?, make("_uid_ses")?];
+        for ring in &rings {
+            ring.gid.set(NO_GROUP);
+            ring.permissions.update(|rights| rights & !(SET_ATTRIBUTES << 24));
+        }
         rings[1].link(&rings[0])?;
         self.of_users.borrow_mut().insert(uid, rings.clone());
         Ok(rings)
@@ -188,7 +195,7 @@ impl Key {
         let (who, [others, group, user, possessor]) = (Credentials::effective(), self.permissions.get().to_le_bytes());
         let own = match () {
             () if who.uid == self.uid => user,
-            () if group != 0 && who.in_group(self.gid) => group,
+            () if group != 0 && who.in_group(self.gid.get()) => group,
             () => others,
         };
         u32::from(own | if is_possessed { possessor } else { 0 }) & rights == rights

@@ -1,6 +1,6 @@
 //! The list of `name` and `name=value` that `mount` hands to a file system.
 
-use crate::{machine, prelude::*};
+use crate::{machine, prelude::*, vfs::parse_integer};
 use linux_raw_sys::general::MS_RDONLY;
 
 /// The options that nobody has taken yet.
@@ -33,7 +33,7 @@ impl Options {
 
     /// Takes a user or a group.
     pub fn id(&mut self, name: &str) -> Result<Option<u32>> {
-        self.value(name, |digits| digits.parse().ok().filter(|&id| id != u32::MAX))
+        self.value(name, |digits| parse_integer(digits).filter(|&id| id != u32::MAX))
     }
 
     /// Takes an option that has no value, and says whether it was given.
