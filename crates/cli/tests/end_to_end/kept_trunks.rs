@@ -110,6 +110,9 @@ fn a_host_file_that_changes_comes_or_goes_retires_the_trunk() {
     let mut boots = BTreeSet::from([boot_of(&nodes, "e", &plain("e"), &[])]);
     for (change, is_stale, seen) in [
         ("ln src/library link", false, "a\n"),
+        // It might have been seen in between.
+        ("cp -p link kept; echo z > link; cp -p kept link", true, "a\n"),
+        ("touch src/brief; rm src/brief", true, "a\n"),
         ("echo b > src/library", true, "b\n"),
         ("echo c > src/new", true, "b\nc\n"),
         ("rm src/library", true, "first\nc\n"),

@@ -27,8 +27,9 @@ pub struct Found {
     pub is_folder: bool,
     /// When it got these contents. A new link, owner or date is no change.
     pub changed_at: SystemTime,
-    /// Since when this very inode is known to have had them. Unlike `changed_at`, it is never a guess.
-    known_since: SystemTime,
+    /// When it was last touched in a way that a change in its count of links does not explain.
+    disturbed_at: SystemTime,
+    links: u64,
 }
 
 /// A path's inode and that inode's time of change when it was last read, with what it held.
@@ -67,9 +68,10 @@ impl BaseDigests {
         // A name that is missing came or went with the nearest folder that is there.
         let nearest = path.ancestors().find_map(|path| Some((path, open(path, OFlags::PATH).ok()?.metadata().ok()?)));
         nearest.is_some_and(|(path, metadata)| {
-            // A file may only have gained a link. But a folder with the same names may have had others meanwhile, or
-            // hold other things under them.
-            let is_same = || metadata.is_file() && self.find(path).is_some_and(|found| found.known_since < since);
+            // A file may only have gained a link. Otherwise the same contents show nothing: there may have been others
+            // meanwhile, and a folder may hold other things under the same names.
+            let is_unwritten = metadata.is_file() && metadata.modified().is_ok_and(|at| at < since);
+            let is_same = || is_unwritten && self.find(path).is_some_and(|found| found.disturbed_at < since);
             touched_at(&metadata) >= since && !is_same()
         })
     }
@@ -104,9 +106,11 @@ impl Cache {
             // With nothing to compare with, only a write or a new inode shows a change.
             None => [metadata.modified(), metadata.created()].into_iter().flatten().max()?.min(touched_at),
         };
+        let (is_folder, links) = (metadata.is_dir(), metadata.nlink());
         let same = known.filter(|((inode, _), before)| (*inode, before.digest) == (identity.0, digest));
-        let known_since = same.map_or(touched_at, |(_, before)| before.known_since);
-        Some(known.insert((identity, Found { digest, is_folder: metadata.is_dir(), changed_at, known_since })).1)
+        let linked = same.filter(|(_, before)| before.links != links);
+        let disturbed_at = linked.map_or(touched_at, |(_, before)| before.disturbed_at);
+        Some(known.insert((identity, Found { digest, is_folder, changed_at, disturbed_at, links })).1)
     }
 }
 
