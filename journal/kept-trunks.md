@@ -47,8 +47,8 @@ missing. So it reports every path that it has looked up.
 **We first asked the replay's cache whether each had changed,** since that ignores a new hard link. The cache compares with the last digest
 that it took, for any run. The outside check installed a file, ran, removed it and ran again: the folder's listing was one that the cache had seen before,
 so it counted as unchanged, and the guest still saw the file. A review found two relatives: a `chmod` of a file that was only looked at, and a folder
-swapped for another with the same names. Now any touch of a folder retires the trunk, and only a regular file whose very inode is known to have
-kept its contents is forgiven.
+swapped for another with the same names. Now any touch of a folder retires the trunk, and a regular file is forgiven only if its count of links has moved, and
+its inode and digest have not. The digest alone would not do: a file can be rewritten in place, looked at, and put back.
 
 **The outside check took kept trunks for leaked processes.** Draining a host now drops them, which a user would want too, and the check drains first.
 
