@@ -33,6 +33,12 @@ pub(super) enum Probe {
     Register(u8),
 }
 
+impl Probe {
+    pub fn is_sound(&self) -> bool {
+        !matches!(self, Self::Register(16..) | Self::Lane { nth: 64.., .. })
+    }
+}
+
 pub(super) struct Comparator {
     /// Pages that the program does not use. A burst that touched them would have ended.
     pub room: Range<usize>,

@@ -32,6 +32,19 @@ pub struct Place {
     memory: Memory,
 }
 
+impl Place {
+    /// Whether a run could have named it, in a space where this many pages can be written. A recording is anyone's file.
+    fn is_sound(&self, writable_pages: usize) -> bool {
+        let add = |(end, count): (usize, usize), &(passed, taken): &(usize, usize)| {
+            Some((end.checked_add(passed)?.checked_add(taken)?, count + taken))
+        };
+        let pages = self.memory.runs.iter().try_fold((0, 0), add);
+        pages.is_some_and(|(end, count)| end <= usize::MAX / PAGE && count <= writable_pages)
+            && self.site.is_sound()
+            && self.probes.iter().all(comparator::Probe::is_sound)
+    }
+}
+
 /// A digest of some pages.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 struct Memory {
@@ -95,4 +108,28 @@ fn digest_of(pages: &[usize]) -> u64 {
         let digest = Addr::new(page).read_slice(&mut bytes).map_or(0, |()| xxh3_64(&bytes));
         xxh3_64([so_far, digest].as_bytes())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{comparator::Probe, *};
+
+    #[test]
+    fn a_place_that_no_run_names_is_unsound() {
+        let is_sound = |damage: fn(&mut Place)| {
+            let (site, _) = site::Site::new(PAGE, &[0x90; 8]).unwrap();
+            let memory = Memory { runs: vec![(9, 2), (1, 1)], groups: Vec::new(), digest: [0; 8] };
+            let probes = vec![Probe::Register(15), Probe::Lane { nth: 63, value: 0 }];
+            let mut place = Place { site, registers: Default::default(), probes, memory };
+            damage(&mut place);
+            place.is_sound(3)
+        };
+        assert!(is_sound(|_| {}));
+        assert!(!is_sound(|place| place.probes.push(Probe::Register(16))));
+        assert!(!is_sound(|place| place.probes.push(Probe::Lane { nth: 64, value: 0 })));
+        assert!(!is_sound(|place| place.site.code.truncate(4)));
+        assert!(!is_sound(|place| place.site.address = 2 * PAGE - 4));
+        assert!(!is_sound(|place| place.memory.runs.push((0, 1))));
+        assert!(!is_sound(|place| place.memory.runs.push((usize::MAX, 0))));
+    }
 }

@@ -24,7 +24,7 @@ pub struct Program<'a> {
 }
 
 /// All of a thread's registers but `rip`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Snapshot {
     /// In the order in which instructions number them.
     pub general: [u64; 16],

@@ -9,6 +9,9 @@ use core::result::Result;
 use linux_raw_sys::general::{SIGILL, SIGSEGV};
 use lockstep_platform::{Fault, Trap, UserContext, timer::USUAL_TICK_NS};
 
+/// More than a stack can grow by in a burst.
+const STACK_GROWTH_BYTES: usize = 1 << 30;
+
 /// Runs a thread to a place, and says whether it got there. `goes_on` hears of each tick, and of each wrong visit
 /// that is wrong in the same way as the last.
 ///
@@ -21,8 +24,12 @@ pub fn seek(
     goes_on: impl FnMut(bool) -> bool,
 ) -> Result<bool, Trap> {
     let space = AddressSpace::current();
-    let comparator = Comparator::new(&space, &place.site, &place.probes, &place.registers.general);
-    let (Some(region), Some(comparator)) = (space.region_at(place.site.address), comparator) else { return Ok(false) };
+    let writable_bytes: usize = space.regions().iter().filter(|it| it.is_writable()).map(Region::bytes).sum();
+    let is_sound = place.is_sound((writable_bytes + STACK_GROWTH_BYTES) / PAGE);
+    let Some(region) = space.region_at(place.site.address).filter(|_| is_sound) else { return Ok(false) };
+    let Some(comparator) = Comparator::new(&space, &place.site, &place.probes, &place.registers.general) else {
+        return Ok(false);
+    };
     let page = page_floor(place.site.address);
     space.unguard(&(page..page + PAGE));
     let search = Search { program, place, space: &space, views: space.writable_views(page), region, comparator };

@@ -64,7 +64,12 @@ impl Site {
         let instructions = covered(code).filter(|all| !is_repeated(&all[0].1))?;
         let ends: Vec<_> = instructions.iter().map(|(start, instruction)| start + length(instruction)).collect();
         let code = code.get(..JUMP_BYTES.max(*ends.last()?))?.to_vec();
-        (address % PAGE + code.len() <= PAGE).then_some((Self { address, code }, ends))
+        Some(Self { address, code }).filter(Self::is_sound).zip(Some(ends))
+    }
+
+    /// Whether a jump can take its place, within one page.
+    pub fn is_sound(&self) -> bool {
+        (JUMP_BYTES..=CODE_BYTES).contains(&self.code.len()) && self.address % PAGE + self.code.len() <= PAGE
     }
 
     pub fn contains(&self, address: usize) -> bool {

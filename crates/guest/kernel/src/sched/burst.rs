@@ -262,7 +262,8 @@ impl Recording<'_> {
 fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
     let program = Program { thread, run: &without_free_steps(run_on) };
     let leg: Leg = measured::follow_leg().unwrap_or_default();
-    let mut left_ns = MISSED_AFTER.0 + MISSED_AFTER.1 * leg.used_ns;
+    let after_ns = |(fixed_ns, times): (u64, u64)| leg.used_ns.saturating_mul(times).saturating_add(fixed_ns);
+    let mut left_ns = after_ns(MISSED_AFTER);
     let mut goes_on = |is_tick| {
         if is_tick {
             charge::sample();
@@ -273,7 +274,7 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
     };
     let ran = match &leg.place {
         Some(place) => {
-            let patience_ns = measured::is_loose().then_some(NEAREST_AFTER.0 + NEAREST_AFTER.1 * leg.used_ns);
+            let patience_ns = measured::is_loose().then_some(after_ns(NEAREST_AFTER));
             place::seek(program, place, patience_ns, goes_on)
         }
         None => loop {
