@@ -92,4 +92,5 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
   bytes from `rdrand`. It is not the rule everywhere, because it is slow and is a guess, where an exact match is a proof.
 - **`fegetenv` shows host task switches on AMD.** In a plain Linux process here, the last x87 instruction's address was zero after 331 of 400 short sleeps, and never
   with no switch. The instruction does not trap, and neither does `lsl`. Patching one C library's function would mend one case, so both are only documented.
-- **Code that reads itself** sees a replay's patch.
+- **Code that reads itself** sees a replay's patch. One .NET run missed a place at a far `jne`, whose registers no visit had. It looked like a dispatch
+  stub, which that runtime reads, so far jumps in generated code are now the last choice of site. That cause is inferred, and was not shown.

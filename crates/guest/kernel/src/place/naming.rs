@@ -113,9 +113,13 @@ fn rank_of_site(space: &AddressSpace, site: &Site, ends: &[usize], targets: &[us
     let region = space.region_at(site.address).filter(|it| !it.shared || (it.may_write && !it.is_writable()))?;
     let is_generated = region.shared || matches!(region.backing, Backing::Zero);
     let is_entered = |end: &usize| targets.contains(&(site.address + end)) || may_be_jumped_to(site.address + end);
+    let jumps_far =
+        |start: &usize| matches!(site.code[*start..], [0xe9, ..] | [0x0f, 0x80..=0x8f, ..] | [0xff, 0x25, ..]);
     match ends {
         // A collector reads the addresses in generated code.
         _ if is_generated && site.code.len() >= 10 => None,
+        // And a runtime reads the far jumps of its stubs, to learn their kinds and targets.
+        _ if is_generated && [0].iter().chain(ends).any(jumps_far) => Some(2),
         [.., last] if *last < JUMP_BYTES => Some(2),
         [_] => Some(0),
         [inner @ .., _] => Some(if inner.iter().any(is_entered) { 2 } else { 1 }),
