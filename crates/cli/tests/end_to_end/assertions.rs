@@ -128,7 +128,7 @@ fn an_assertion_that_stdio_is_never_told_to_flush_arrives() {
 }
 
 #[test]
-fn a_history_that_cannot_be_read_is_no_pass() {
+fn a_history_or_an_assertion_that_cannot_be_read_is_no_pass() {
     let history = |key, end| {
         format!(
             r#"{{"lockstep_history":{{"name":"h","key":{key},"operations":[{{"action":{{"read":null}},"call_ns":5,{end}"#
@@ -139,6 +139,7 @@ fn a_history_that_cannot_be_read_is_no_pass() {
         (history("7", r#""return_ns":6}]}}"#), "\\n", "incomplete"),
         (history("\"k\"", r#""returnNs":6}]}}"#), "\\n", "incomplete"),
         (history("\"k\"", r#""return_ns":6"#), "", "incomplete"),
+        (r#"{"antithesis_assert":{"assert_type":"always","condition":false}}"#.to_owned(), "\\n", "incomplete"),
     ] {
         let scratch = Scratch::new();
         scratch.run(

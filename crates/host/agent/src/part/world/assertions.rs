@@ -109,8 +109,14 @@ impl Report {
     }
 }
 
-fn names_a_history(line: &[u8]) -> bool {
-    String::from_utf8_lossy(line).contains("\"lockstep_history\"")
+fn has_key(line: &[u8], key: &str) -> bool {
+    String::from_utf8_lossy(line).contains(&format!("\"{key}\""))
+}
+
+/// What a line that cannot be read was meant to be, if that could have failed the episode.
+fn check_in(line: &[u8]) -> Option<&'static str> {
+    let is_assertion = has_key(line, "antithesis_assert") && has_key(line, "assert_type");
+    has_key(line, "lockstep_history").then_some("a history").or(is_assertion.then_some("an assertion"))
 }
 
 impl AssertionLines {
@@ -136,7 +142,7 @@ impl AssertionLines {
 
     /// The threads are gone, and others will get their numbers.
     pub(super) fn forget_unfinished(&mut self) {
-        self.lost_history |= mem::take(&mut self.unfinished).values().any(|line| names_a_history(line));
+        self.lost_history |= mem::take(&mut self.unfinished).values().any(|line| has_key(line, "lockstep_history"));
     }
 }
 
@@ -151,10 +157,10 @@ impl World {
                     heard.news.extend(self.check(slot, at_ns, &history));
                     heard.histories.push(line);
                 }
-                Err(error) if names_a_history(&line) => {
+                Err(error) if let Some(what) = check_in(&line) => {
                     let (name, why) = (&self.members[slot].record.name, error.to_string());
                     let why = if line.len() > MAX_UNFINISHED_BYTES { "it is over 16 MiB" } else { clipped(&why) };
-                    heard.news.push(StopReason::CutOff(format!("a history of {name} cannot be read: {why}")));
+                    heard.news.push(StopReason::CutOff(format!("{what} of {name} cannot be read: {why}")));
                 }
                 Ok(Line { antithesis_sdk: None, antithesis_guidance: None, .. }) => heard.events.push(line),
                 Ok(_) => {}
