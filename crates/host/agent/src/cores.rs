@@ -88,11 +88,17 @@ impl Survey {
     }
 }
 
+/// All the cores in a ring, beginning at `first`.
+fn from_core(cores: &[usize], first: usize) -> Vec<usize> {
+    let (below, rest) = cores.split_at(cores.partition_point(|core| *core < first));
+    [rest, below].concat()
+}
+
 pub struct CoreClaim {
     pub core: usize,
     /// How many parts had the core first.
     row: usize,
-    _socket: Option<OwnedFd>,
+    socket: Option<OwnedFd>,
     /// Each core's idle ticks at the last look, if this core was contended then.
     idle_ticks: Vec<(usize, u64)>,
 }
@@ -100,10 +106,8 @@ pub struct CoreClaim {
 impl CoreClaim {
     /// Takes the best free claim. Among equals it prefers the thread's present core, which the host chose as quiet.
     pub fn take(cores: &[usize]) -> Self {
-        let here = thread::sched_getcpu();
-        let (below, from_here) = cores.split_at(cores.partition_point(|core| *core < here));
-        let cores = [from_here, below].concat();
-        let standing = || Self { core: cores[0], row: CLAIMS_PER_CORE, _socket: None, idle_ticks: Vec::new() };
+        let cores = from_core(cores, thread::sched_getcpu());
+        let standing = || Self { core: cores[0], row: CLAIMS_PER_CORE, socket: None, idle_ticks: Vec::new() };
         Self::first_free(&cores, CLAIMS_PER_CORE).unwrap_or_else(standing)
     }
 
@@ -111,7 +115,23 @@ impl CoreClaim {
         let socket = nameless()?;
         let mut claims = (0..rows).flat_map(|row| cores.iter().map(move |core| (row, *core)));
         let (row, core) = claims.find(|(row, core)| take_name(&socket, *core, row))?;
-        Some(Self { core, row, _socket: Some(socket), idle_ticks: Vec::new() })
+        Some(Self { core, row, socket: Some(socket), idle_ticks: Vec::new() })
+    }
+
+    /// Leaves the core to others while the part sleeps.
+    pub fn release(&mut self) {
+        self.socket = None;
+    }
+
+    /// Claims the same core again, or a free one if another part has that by now.
+    pub fn renew(&mut self, cores: &[usize]) {
+        if self.socket.is_none() {
+            let own = [self.core];
+            let free = Self::first_free(&own, 1).or_else(|| Self::first_free(&from_core(cores, self.core + 1), 1));
+            if let Some(claim) = free.or_else(|| Self::first_free(&own, CLAIMS_PER_CORE)) {
+                (self.core, self.row, self.socket) = (claim.core, claim.row, claim.socket);
+            }
+        }
     }
 
     /// Moves to a better claim if the part has been kept waiting for its core, and says whether the core changed.
@@ -174,6 +194,19 @@ mod tests {
         assert!(!third.rebalance(&cores, false));
         assert!(third.rebalance(&cores, true));
         assert_eq!(third.core, cores[1]);
+    }
+
+    #[test]
+    fn a_part_that_wakes_leaves_a_taken_core_only_for_a_free_one() {
+        let cores = [0, 1].map(|nth| (1 << 34) + 2 * std::process::id() as usize + nth);
+        let mut sleeper = CoreClaim::take(&cores);
+        let mut wake_after = |others: usize| {
+            sleeper.release();
+            let _others: Vec<_> = (0..others).map(|_| CoreClaim::take(&cores)).collect();
+            sleeper.renew(&cores);
+            sleeper.core
+        };
+        assert_eq!([0, 2, 1, 0].map(&mut wake_after), [cores[0], cores[0], cores[1], cores[1]]);
     }
 
     #[test]

@@ -51,7 +51,10 @@ impl PartRunner {
     }
 
     /// The whole cluster waits for a part that a peer has woken, so it does not wait for whoever has its core meanwhile.
-    fn sleep(&self, most: Duration) -> io::Result<()> {
+    fn sleep(&mut self, most: Duration) -> io::Result<()> {
+        if self.world.plan.is_spread() {
+            self.seating.before_sleep();
+        }
         let set_preempting =
             |on| if self.world.plan.is_spread() { lockstep_sandbox::set_preempting(on) } else { Ok(()) };
         set_preempting(true)?;

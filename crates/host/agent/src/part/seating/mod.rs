@@ -66,6 +66,16 @@ impl Seating {
         })
     }
 
+    /// A part of a spread cluster is often idle, so its core counts as free until its members run again.
+    pub fn before_sleep(&mut self) {
+        self.claim.iter_mut().for_each(CoreClaim::release);
+    }
+
+    pub fn before_window(&mut self, slots: &[Slot]) -> io::Result<()> {
+        self.claim.iter_mut().for_each(|claim| claim.renew(&self.host.0.cores));
+        self.follow_claim(slots)
+    }
+
     /// Comes once in each `period_ns` of real time.
     pub fn review(&mut self, slots: &[Slot], is_paused: bool, period_ns: u64) -> io::Result<()> {
         let contended = mem::take(&mut self.waited_ns) > period_ns / 10;

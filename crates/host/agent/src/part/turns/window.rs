@@ -56,6 +56,7 @@ impl PartRunner {
         (terms.limit_ns, terms.loan_until_ns) = (terms.limit_ns.min(own_ns), terms.loan_until_ns.min(own_ns));
         (0..self.slots.len()).try_for_each(|slot| self.load(slot))?;
         self.turns.shortcuts.prepare(&self.world, &self.page.post);
+        self.seating.before_window(&self.slots)?;
         self.turns.opened += 1;
         if self.turns.opened.is_multiple_of(WINDOWS_PER_TRAP) {
             lockstep_sandbox::trap_like_guests();
