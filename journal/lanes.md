@@ -33,5 +33,17 @@ then seldom due within 250 µs of it. An earlier trial ended long charges on a 2
 charge. Neither was built here: the first makes readings depend on whether cores were idle, and the second adds to how far a preempted thread
 can be ahead of its clock.
 
+**Leaving a taken core.** Parts of spread clusters queued for their pinned core while others idled. Now such a part drops its claim while it
+sleeps, and takes a free core if it finds its own claimed. The claims are the table of users, so this works between agents too. On the same VM:
+
+| | pinned | moving | unspread |
+|---|---|---|---|
+| five profiles of 600 steps, each on 4 agents, 8 cores in all: seconds | 27.4, 23.4 | 19.1, 17.6 | 14.7 |
+| their clusters' pause p99, ms | 3.1 to 3.9 | 0.39 to 1.3, median 0.46 | 0.03 |
+| `cross_host.py crowd --with-boots`, cut to 12 or 15 s: pause p99, ms | 1.3, 2.0, 9.4 | 2.9, 3.1, 11.5 | |
+
+The crowd was worse in each of three pairs, though the machine drifted by more than that, and neither side is under 1 ms. Our guess is that parts
+which run for microseconds move where waiting would be quicker; we did not trace it. We kept the moves, since a farm's hosts are like the first case.
+
 **The model.** `window_model.rs` runs the shipping window. With three members, two packets and one wait, it found nothing in 6.4 million states
 with a lane each, nor in 3.9 million with a shared lane and a tick. The tests keep smaller budgets, and add random runs.
