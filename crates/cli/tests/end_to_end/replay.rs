@@ -90,6 +90,14 @@ fn with_free_computing_a_run_that_lost_its_host_has_the_same_digest() {
 }
 
 #[test]
+fn a_member_that_stays_frozen_through_a_stop_replays() {
+    let scratch = Scratch::new();
+    let frozen = "[[fault]]\nat = '2300ms'\nfreeze = 'm2'\n[[fault]]\nat = '4s'\nheal = true\n";
+    scratch.run(&(chatter("") + frozen), &[]).ok();
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
 fn a_branch_replays_through_its_fork() {
     let branches = "[[branch]]\nname = 'a'\nfault = [{ at = '2s', restart = 'm2' }]\n[[branch]]\nname = 'b'\n";
     let scratch = Scratch::new();

@@ -184,7 +184,8 @@ impl<'a> Turn<'a> {
 
     /// With nothing runnable, goes to `timer_ns` or to the next message, if the window allows.
     fn wait(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
-        self.status.quiet_acks = net::quiet_acks(timer_ns);
+        // A frozen member takes no packet, not even at a stop.
+        self.status.quiet_acks = if inbox::is_frozen() { QuietAcks::AWAITED } else { net::quiet_acks(timer_ns) };
         let (page, lets_acks_wait) = (cluster_page(), self.status.quiet_acks == QuietAcks::CAN_WAIT);
         let arrival_ns = if lets_acks_wait { inbox::next_waking_ns() } else { inbox::next_ns() };
         let due_ns = timer_ns.min(arrival_ns);
