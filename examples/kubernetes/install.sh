@@ -5,7 +5,7 @@ set -eu
 here=$(cd "$(dirname "$0")" && pwd)
 programs=/usr/local/lib/kubernetes
 version=1.34.3
-[ -e $programs/redis.tar ] && command -v kube-apiserver > /dev/null && exit 0
+cmp -s "$here/install.sh" $programs/install.sh && command -v kube-apiserver > /dev/null && exit 0
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
@@ -43,19 +43,19 @@ image() {
 }
 mkdir empty
 for part in kube-apiserver kube-controller-manager kube-scheduler; do
-    image control/$part registry.k8s.io/$part:v$version empty null conda/bin/$part
+    image control/$part images.local/$part:v$version empty null conda/bin/$part
 done
-image control/etcd registry.k8s.io/etcd:3.4.23-0 empty null debian/usr/bin/etcd
+image control/etcd images.local/etcd:3.4.23-0 empty null debian/usr/bin/etcd
 
 install -D -t shell/bin debian/bin/busybox
 for applet in $(debian/bin/busybox --list); do
     [ -e "shell/bin/$applet" ] || ln -s busybox "shell/bin/$applet"
 done
 install -d -m 1777 shell/tmp
-image images/pause registry.k8s.io/pause:3.10.1 shell '["sleep", "2147483647"]'
+image images/pause images.local/pause:3.10.1 shell '["sleep", "2147483647"]'
 image images/busybox busybox:local shell '["sh"]'
 # kubeadm gives CoreDNS only arguments, so the rest of its command is an entry point.
-image images/coredns registry.k8s.io/coredns/coredns:v1.12.1 empty 'null, "Entrypoint": ["coredns"]' conda/bin/coredns
+image images/coredns images.local/coredns:v1.12.1 empty 'null, "Entrypoint": ["coredns"]' conda/bin/coredns
 
 cp -a shell proxy
 install -D -t proxy/usr/local/bin conda/bin/kube-proxy
@@ -65,8 +65,11 @@ install -D -t proxy/etc /etc/protocols
 for name in iptables iptables-save iptables-restore ip6tables ip6tables-save ip6tables-restore; do
     ln -s xtables-nft-multi proxy/bin/$name
 done
-image images/kube-proxy registry.k8s.io/kube-proxy:v$version proxy null /usr/sbin/nft /usr/sbin/xtables-nft-multi
+image images/kube-proxy images.local/kube-proxy:v$version proxy null /usr/sbin/nft /usr/sbin/xtables-nft-multi
 
 # For the hunt. The server is this program under another name.
 cp /usr/bin/redis-check-rdb redis-server
 image redis redis:local shell '["redis-server"]' ./redis-server
+
+# The next run does nothing, unless this script has changed.
+install -m 644 "$here/install.sh" $programs/

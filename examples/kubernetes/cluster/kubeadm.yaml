@@ -7,6 +7,7 @@ patches: { directory: /cluster/patches }
 apiVersion: kubeadm.k8s.io/v1beta4
 kind: ClusterConfiguration
 kubernetesVersion: v1.34.3
+imageRepository: images.local
 controlPlaneEndpoint: api:6443
 etcd: { local: { imageTag: 3.4.23-0 } }
 # With a token that is known beforehand, kubeconfig.yaml serves for every cluster.
