@@ -16,6 +16,7 @@ restart blocks were not built.
 - A thread takes its signals before it can be preempted, so that the one which ended its wait is still there.
 
 The price is one visible difference: after a stop, Linux ends `epoll_wait` and a few others with `EINTR`, and a guest does not.
+(Those waits now end so too, and a stop uses none of `select`'s time: see [the comparison with Linux](comparison-with-linux.md).)
 
 ## The hole in the first version
 

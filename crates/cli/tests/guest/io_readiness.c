@@ -181,6 +181,29 @@ static void a_stop_ends_a_wait_for_events(void) {
     EQ(wait_status(child), 0);
 }
 
+// Stops a child in its wait, for longer than that wait's timeout. `fd` then gets a byte.
+static void stop_for_long(pid_t child, int fd) {
+    await_sleep(child);
+    OK(kill(child, SIGSTOP)), OK(waitpid(child, NULL, WUNTRACED));
+    sleep_ms(2100);
+    OK(write(fd, "x", 1)), OK(kill(child, SIGCONT));
+    EQ(wait_status(child), 0);
+}
+
+static void what_comes_during_a_stop_is_too_late(void) {
+    int ends[2], epoll = OK(epoll_create1(0));
+    OK(pipe(ends)), OK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &(struct epoll_event){EPOLLIN}));
+    stop_for_long(CHILD(FAILS(epoll_wait(epoll, &(struct epoll_event){}, 1, 2000), EINTR)), ends[1]);
+}
+
+static void a_stop_uses_none_of_selects_time(void) {
+    int ends[2];
+    OK(pipe(ends));
+    long long began = now_ns(CLOCK_MONOTONIC);
+    stop_for_long(CHILD(EQ(select(0, NULL, NULL, NULL, &(struct timeval){2, 0}), 0)), ends[1]);
+    CHECK(now_ns(CLOCK_MONOTONIC) - began > 4 * SECOND);
+}
+
 int main(void) {
     RUN(poll_reports_each_entry);
     RUN(select_fills_its_sets);
@@ -193,4 +216,6 @@ int main(void) {
     RUN_APART(a_mask_lasts_for_the_wait);
     RUN(one_event_wakes_one_exclusive_waiter);
     RUN(a_stop_ends_a_wait_for_events);
+    RUN(what_comes_during_a_stop_is_too_late);
+    RUN(a_stop_uses_none_of_selects_time);
 }

@@ -240,7 +240,7 @@ fn wait(thread: &Thread, fd: i32, to: Ptr<Event>, most: i32, timeout_ns: u64) ->
     let outcome = match (collect(), timeout_ns) {
         (Err(Errno::EAGAIN), 1..) => {
             let deadline_ns = if timeout_ns == NEVER { NEVER } else { time::deadline_after(timeout_ns) };
-            signal::until_stopped(thread, || epoll.queue.retry(Events::IN, deadline_ns, collect))
+            signal::retry_until_stopped(thread, (&epoll.queue, Events::IN), deadline_ns, collect)
         }
         (outcome, _) => outcome,
     };

@@ -156,7 +156,7 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
             refused => Ok(refused.is_none()),
         }
     };
-    let outcome = signal::until_stopped(thread, || set.changed.retry(Events::IN, deadline_ns, attempt));
+    let outcome = signal::retry_until_stopped(thread, (&set.changed, Events::IN), deadline_ns, attempt);
     set.stop_waiting(waiting);
     match outcome {
         Ok(true) => Ok(()),

@@ -4,7 +4,7 @@ use super::{Info, SignalSet, signalfd, state::Effect};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
-    sched::Events,
+    sched::{self, Events, WaitQueue, Woken, clock},
 };
 use linux_raw_sys::general::*;
 
@@ -100,9 +100,8 @@ pub fn retarget(process: &Process) {
         let is_taker = taker.as_ref().is_some_and(|taker| Rc::ptr_eq(taker, thread));
         let (own, open) = (thread.signals.pending(), !thread.signals.blocked());
         let awaited = (own | process.signals.pending()) & thread.signals.awaited.get();
-        let was_stopped = thread.signals.was_stopped.get() == Some(true);
         let has_any = (is_taker && !offered.is_empty()) || !((own | unclaimed) & open | awaited).is_empty();
-        thread.task.set_interrupted(was_stopped || has_any);
+        thread.task.set_interrupted(was_stopped(thread) || has_any);
         unclaimed = unclaimed & !open;
     }
 }
@@ -135,13 +134,35 @@ pub(super) fn discard(process: &Process, unwanted: impl Fn(&Info) -> bool) {
 
 /// Runs one of the few waits that Linux interrupts when their process is stopped, though no handler runs.
 #[inline]
-pub fn until_stopped<T>(thread: &Thread, wait: impl FnOnce() -> T) -> T {
+fn until_stopped<T>(thread: &Thread, wait: impl FnOnce() -> T) -> T {
     thread.signals.was_stopped.set(Some(false));
     let outcome = wait();
     if thread.signals.was_stopped.take() == Some(true) {
         retarget(&thread.process);
     }
     outcome
+}
+
+/// [`WaitQueue::retry`] for such a wait. It ended at the stop, so no event or deadline since then counts.
+#[inline]
+pub fn retry_until_stopped<T>(
+    thread: &Thread,
+    (queue, interest): (&WaitQueue, Events),
+    deadline_ns: u64,
+    mut attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    let attempt = || if was_stopped(thread) { Err(Errno::ERESTARTSYS) } else { attempt() };
+    until_stopped(thread, || queue.retry(interest, deadline_ns, attempt))
+}
+
+/// The same for [`sched::block`].
+pub(super) fn block_until_stopped(thread: &Thread, deadline_ns: u64) -> Woken {
+    until_stopped(thread, || Some(sched::block(deadline_ns)).filter(|_| !was_stopped(thread)))
+        .unwrap_or(Woken::Interrupted)
+}
+
+fn was_stopped(thread: &Thread) -> bool {
+    thread.signals.was_stopped.get() == Some(true)
 }
 
 pub(super) fn stop(process: &Process, signal: u32) {
@@ -155,6 +176,8 @@ fn set_stopped(process: &Process, status: Status) {
     let (from, to) = if stopped { (State::Running, State::Stopped) } else { (State::Stopped, State::Running) };
     if process.state() == from {
         process.state.set(to);
+        let since_ns = process.signals.last_stop_ns.replace(clock::now());
+        process.signals.stopped_ns.update(|total| total + if stopped { 0 } else { clock::now() - since_ns });
         for thread in process.threads.borrow().iter() {
             thread.signals.was_stopped.update(|waiting| waiting.and(Some(true)));
             thread.update_hold();

@@ -85,6 +85,9 @@ pub struct ProcessSignals {
     pub(super) first_taker: RefCell<(Weak<Thread>, SignalSet)>,
     /// It is the first of a PID namespace, and so takes only the signals that it has handlers for.
     pub is_protected: Cell<bool>,
+    /// When it was last stopped or continued, and for how long it had been stopped by then in all.
+    pub(super) last_stop_ns: Cell<u64>,
+    pub stopped_ns: Cell<u64>,
 }
 
 impl ProcessSignals {

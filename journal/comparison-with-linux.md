@@ -1,0 +1,107 @@
+# The same episodes on Linux and in Lockstep
+
+## The problem
+
+A verdict must be one that separate Linux machines could give. The models of time, TCP, netfilter and the disk had each been checked with their
+authors' own cases. These episodes were written afterwards, from the manual alone, mostly with programs that no test used.
+
+## Method
+
+Each member's shell command was the same on both sides. Lockstep was at 824cb9c or a few commits later, and ran each episode two or three times.
+
+- **Networks, firewalls and pauses:** Debian's Linux 6.1 under QEMU, once each, on a clock that counts instructions. Each member had a network namespace, on a bridge
+  with netem and one segment to a packet. That CPU is slower, so Linux's later steps come up to 4 s later.
+- **Threads:** this machine's own kernel in real time, three times each, on as many cores as `cpus`. Its load was 70 to 270, on 32 cores.
+- **Power losses:** ext4 under QEMU in real time, reset with no flush about 10 s after the writes. Lockstep had 20 seeds.
+
+## What differed
+
+| episode | Linux | Lockstep | now |
+|---|---|---|---|
+| 12 `curl`s at a `REJECT` rule, 0.5 s allowed | fail: 4 time out | pass | the same 4 time out |
+| 20 datagrams to a closed port | fail: 11 get silence | pass | the same 11 |
+| `SIGSTOP` for 100 s in `epoll_wait`, or in `recv` with a timeout | `EINTR` | timed out | `EINTR` |
+| the same in a `select` of 5 s | ends at 105 s | at 101 s | at 105 s |
+| 20 MB through `-m statistic` dropping 5%, 10 ms round trip | 36 s, or 26 s with offload | 7 to 11 s | **not mended** |
+| two threads check and then set, with some 30 µs between, 3,000 times, 2 CPUs | fail: 4 to 33 races | pass: none | **not mended** |
+| two threads spin on a flag, 4,000 hand-overs in 5 s, 4 CPUs | pass in 2 of 3: 0.1 and 0.4 s | fail: about 1,750 | **not mended** |
+
+The manual had listed the missing limit on ICMP errors as a mere difference. It changes verdicts, so it was built.
+
+The last two come from preempting only bursts of 2 ms or more, at the host's tick. [The time page](../docs/time.md#several-cpus) now states both. A way to try, only argued:
+when a tick meets a short burst whose sibling could run, name a place at a seeded rate. That would show such a race about as often as one CPU does.
+
+## What agreed
+
+| episode | verdict | Linux | Lockstep |
+|---|---|---|---|
+| nginx `sendfile`, 3 MB at 2 Mbit/s | pass | 12.7 s | 12.6 s |
+| nginx with a 5 s `send_timeout`, 1 Mbit/s | pass | 25.1 s | 24.9 s |
+| nginx, 100 ms round trip, 4% loss, 8 s allowed | fail | 0.7 MB | 0.7 to 1.2 MB |
+| nginx, one of two ports cut | fail | only that one | the same |
+| a request beside a download at 1 Mbit/s, 0.3 s allowed | fail | ping 1.2 s | 1.4 s |
+| rsync at 4 Mbit/s through a 10 s partition | pass | done at 29.1 s | 26.6 s |
+| Redis subscriber that never reads | fail | dropped after 116 messages | 124 |
+| Redis keep-alive finds a cut-off subscriber | pass | at 14 s | 14 s |
+| HAProxy before a stopped memcached | fail | second call | the same |
+| memcached with duplicates and 20 ms of jitter | pass | 3.2 s | 2.1 s |
+| stateful firewall, 2% loss, jitter | pass | 3.2 s | 2.0 to 3.4 s |
+| a connection idles past its conntrack entry | fail | third call hangs | the same |
+| `limit rate` on SYNs | fail | 5 of 25 | 5 |
+| `REJECT` on an open connection for 8 s | pass | it goes on | the same |
+| DNAT and masquerade, 1% loss | pass | 4.7 s | 4.9 to 6.5 s |
+| NAT rule flushed, and later conntrack | fail | reset after 6 calls | the same |
+| full conntrack table; 20 local ports | fail; fail | 20 of 30 | 20 |
+| `tcp_retries2 = 5` in a partition | fail | at 23.9 s | 20.1 s |
+| a lock-free pair read torn | fail | 98 to 99% | 93 to 100% |
+| unlocked counter, 100 million each | fail | 71 to 75% lost | 69 to 72% |
+| unlocked counter, 1 million each | pass | none lost, on the loaded host | none |
+| Go's concurrent map writes | fail | caught | caught |
+| four threads on a spin lock | pass | 0.3 to 0.5 s | 0.03 to 0.04 s |
+| Node ends a busy worker and a runaway regex | pass | both | both |
+| four SQLite writers, with no busy timeout; with one | fail; pass | 32 to 36 of 160; all | 57 to 65; all |
+| a shell counter with no lock, 1 and 2 CPUs; under `flock` | fail; fail; pass | 1 to 26 of 180; all | 3 to 155; all |
+| `xz -T4` under `timeout 0.3` | fail | killed | killed |
+| power loss: SQLite `extra`; WAL `full`; git with `core.fsync`; rsync over a file | pass, each | whole | 20 of 20 |
+| power loss: SQLite `off` | either | whole 2 times, malformed once | whole 8, malformed 6, empty 6 |
+| power loss: git's defaults | fail | empty object, twice | 15 of 20 |
+| power loss: `tar x` | either | whole, 3 times | whole 11, empty 8, cut 1 |
+
+These only measured:
+
+| | Linux | Lockstep |
+|---|---|---|
+| 30 outcomes of `DROP` and four `REJECT`s; backlogs and resets; `conntrack -L`; a set with timeouts; `recent`; dropping large packets | | all the same |
+| connect and call at 10% loss: median, 80th, 90th percentile | 0.04, 0.52, 1.06 s | 0.04, 0.49, 1.04 s |
+| calls at 10% loss: median, 87th, 99th | 0.02, 0.25, 0.71 s | 0.02, 0.25, 0.7 to 0.9 s |
+| 500 kB echoes at 100 ms: first, next, after 5 s idle | 0.7, 0.2, 0.6 s | 0.6, 0.2, 0.6 s |
+| sent to a peer that never reads | 218 kB | 413 to 453 kB |
+| datagrams that a socket holds, of 100, 1,400 and 4,000 bytes | 278, 93, 31 | 246, 99, 45 |
+| a connect behind a UDP flood at 1 Mbit/s | 8.3 s | 12.0 s |
+| two busy loops under `cpu.max` of 20% for 5 s | 1.02 s, throttled 51 times | 1.01 s, 50 |
+
+One script was itself racy: `socat` writing to `echo`, which may have ended. It lost answers in Lockstep's three runs and not in QEMU's one.
+
+## Two leads
+
+**RabbitMQ's `noproc` is RabbitMQ's own.** After a power loss and a restart within 5 s, 3.10.8 on Erlang 25 never finished booting in 3 of 4 branches. It waits in `global:sync`, and
+its workaround sends messages that this Erlang logs as unexpected. On Linux in real time, with namespaces and a link that went silent before the kill, 2 of 9 such restarts
+stuck in the same workaround, and the driver's messages were refused as they are here.
+
+**The JVM's `SIGSEGV` on `hsperfdata` did not come back.** 16 branches of a JVM that updated it every 10 ms had four freezes each, of up to 42 s, and two were replayed. 40 branches of a C program had the
+same: three computing threads and a handler stored to a shared file, beside `fsync`, `msync`, `fork`, `mprotect` and `fadvise`. All passed.
+
+## Bad input
+
+| input | tried | found |
+|---|---|---|
+| a recording's measurements, under a true checksum | 150, and 900 after the mend | A probe of a register that does not exist made the kernel panic. Places are now checked. |
+| settings, with traffic and IPC between | 13,500 writes | nothing |
+| TCP options on live connections | 8,000 connections | nothing |
+| `sock_diag`; `keyctl`; mounts with `mount_setattr`; affinities with `cpuset` | 200,000; 120,000; 60,000; 6,000 | nothing |
+| assertion lines | 6,000 | nothing. A history that cannot be read ended both its runs at once, as `incomplete` |
+| the new episode keys | 38 values, and 25 forms of one file | Each refusal named its line. |
+
+About 190 probes of settings, keys, `ss`, TCP options, `mount_setattr` and affinities were compared with Linux 6.1. Mended: numbers in hexadecimal and octal, `kernel.panic = -1`, the rights of a user's
+keyrings, reserved keyring names, and two fields of `TCP_INFO`. Left, since they are refused or only read back: `keyctl chown`, `/proc/keys`, `mpol`, thin-stream options,
+`TCP_INQ`, the timers and memory in `ss`, `ss -K`, and some bounds that are looser than Linux's.
