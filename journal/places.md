@@ -83,6 +83,7 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
 - **One `gzip` run missed a place by a single bit.** Trying every one-byte change to its stack against the recorded digest found the bit: the SSE flag in the
   header that glibc's lazy binding had saved. While all XMM registers are zero, this CPU clears that flag at a task switch: in 113 to 925 of 2,000 tries in a plain
   process, and in none with one register set. So `xmm14` now starts non-zero. A program that clears all sixteen can still show it.
+- **A frozen member answered packets at a stop,** once quiet acknowledgements could cancel a timer. 52 of 664 mixed runs differed, and none of 747 after 4106f22.
 
 ## What is left
 
@@ -92,5 +93,5 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
   bytes from `rdrand`. It is not the rule everywhere, because it is slow and is a guess, where an exact match is a proof.
 - **`fegetenv` shows host task switches on AMD.** In a plain Linux process here, the last x87 instruction's address was zero after 331 of 400 short sleeps, and never
   with no switch. The instruction does not trap, and neither does `lsl`. Patching one C library's function would mend one case, so both are only documented.
-- **Code that reads itself** sees a replay's patch. One .NET run missed a place at a far `jne`, whose registers no visit had. It looked like a dispatch
-  stub, which that runtime reads, so far jumps in generated code are now the last choice of site. That cause is inferred, and was not shown.
+- **Code that reads itself** sees a replay's patch. A .NET program missed a place in 4 of 54 runs, each at the far `jne` of what looks like a
+  dispatch stub, which that runtime reads. With far jumps in generated code the last choice of site, it missed none in 342. That it reads them is inferred, and was not shown.
