@@ -22,11 +22,12 @@ Each member's shell command was the same on both sides. Lockstep was at 824cb9c 
 | 20 datagrams to a closed port | fail: 11 get silence | pass | the same 11 |
 | `SIGSTOP` for 100 s in `epoll_wait`, or in `recv` with a timeout | `EINTR` | timed out | `EINTR` |
 | the same in a `select` of 5 s | ends at 105 s | at 101 s | at 105 s |
-| 20 MB through `-m statistic` dropping 5%, 10 ms round trip | 36 s, or 26 s with offload | 7 to 11 s | **not mended** |
+| 20 MB through `-m statistic` dropping 5%, 10 ms round trip | 36 s, or 26 s with offload | 7 to 11 s | 33 to 36 s |
 | two threads check and then set, with some 30 µs between, 3,000 times, 2 CPUs | fail: 4 to 33 races | pass: none | **not mended** |
 | two threads spin on a flag, 4,000 hand-overs in 5 s, 4 CPUs | pass in 2 of 3: 0.1 and 0.4 s | fail: about 1,750 | **not mended** |
 
-The manual had listed the missing limit on ICMP errors as a mere difference. It changes verdicts, so it was built.
+The manual had listed the missing limit on ICMP errors as a mere difference. It changes verdicts, so it was built. The dropping rule had met a whole window as one batch;
+such a rule now has batches cut. Other rules do not, since kube-proxy draws with `statistic` too, and would pay for every segment.
 
 The last two come from preempting only bursts of 2 ms or more, at the host's tick. [The time page](../docs/time.md#several-cpus) now states both. A way to try, only argued:
 when a tick meets a short burst whose sibling could run, name a place at a seeded rate. That would show such a race about as often as one CPU does.

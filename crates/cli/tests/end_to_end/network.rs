@@ -53,6 +53,7 @@ cases! {
     a_new_connection_starts_slowly_and_its_window_grows
     a_long_reply_comes_in_pieces
     loss_slows_a_transfer
+    a_rule_that_drops_a_share_slows_a_transfer
     a_slow_link_is_never_silent_for_long
     a_download_leaves_room_for_heartbeats
     a_writer_soon_blocks_on_a_peer_that_is_cut_off

@@ -1,6 +1,7 @@
 """What Linux's TCP does to programs on real links. Both members run `links.py NAME`, and the client checks the case."""
 
 import socket
+import subprocess
 import sys
 import threading
 import time
@@ -91,6 +92,12 @@ def a_long_reply_comes_in_pieces() -> None:
 def loss_slows_a_transfer() -> None:
     set_links('latency = "20ms", loss = 0.02')
     within(15, download_seconds(10_000_000), 70)
+
+
+def a_rule_that_drops_a_share_slows_a_transfer() -> None:
+    set_links('latency = "5ms"')
+    subprocess.run("iptables -A INPUT -m statistic --mode random --probability 0.05 -j DROP", shell=True, check=True)
+    within(18, download_seconds(20_000_000), 70)
 
 
 def a_slow_link_is_never_silent_for_long() -> None:

@@ -101,6 +101,8 @@ pub struct Netfilter {
     ruleset: Ruleset,
     /// What the ruleset has each hook do, for IPv4 and for IPv6.
     stages: [[Vec<Stage>; Hook::ALL.len()]; 2],
+    /// Some rule drops a share of packets, to stand for a lossy link.
+    drops_a_share: bool,
     connections: Connections,
     /// Those of iptables' `recent`, each of which lasts as long as a rule names it.
     recent_lists: BTreeMap<Name, Weak<RecentList>>,
@@ -112,13 +114,25 @@ pub struct Netfilter {
 impl Netfilter {
     /// One with no rules. Ports and random matches are drawn from `seed`.
     pub fn new(seed: u64) -> Self {
-        let (ruleset, stages, connections, recent_lists, accounts) = Default::default();
-        Self { ruleset, stages, connections, recent_lists, accounts, random: fastrand::Rng::with_seed(seed) }
+        let (ruleset, stages, drops_a_share, connections, recent_lists, accounts) = Default::default();
+        Self {
+            ruleset,
+            stages,
+            drops_a_share,
+            connections,
+            recent_lists,
+            accounts,
+            random: fastrand::Rng::with_seed(seed),
+        }
     }
 
     /// Whether any packet meets a rule or a policy.
     pub fn is_in_use(&self) -> bool {
         self.stages.as_flattened().iter().any(|stages| !stages.is_empty())
+    }
+
+    pub fn drops_a_share(&self) -> bool {
+        self.drops_a_share
     }
 
     /// The value of the entry of [`SETTINGS`] at this index.

@@ -2,6 +2,7 @@
 
 use crate::{
     Error, IpFamily, Options, Protocol, Ready, SocketId, State, Summary, Sysctls,
+    frames::Frames,
     link::Link,
     socket::{Claim, Role, Socket},
     tcp::{Tables, grow_receive_buffer},
@@ -86,6 +87,17 @@ impl Stack {
 
     /// Takes in a packet from another member, which may be for another namespace.
     pub fn receive_packet(&mut self, now_ns: u64, packet: &[u8]) {
+        // Were a batch judged whole, a window would meet one draw, and a transfer would be several times too fast.
+        let is_lossy = self.topology().borrow().drops_a_share();
+        match is_lossy.then(|| Frames::of(packet)).filter(|frames| frames.are_segments() && frames.count() > 1) {
+            Some(frames) => {
+                (0..frames.count()).flat_map(|nth| frames.cut(nth, 1)).for_each(|segment| self.admit(now_ns, &segment));
+            }
+            None => self.admit(now_ns, packet),
+        }
+    }
+
+    fn admit(&mut self, now_ns: u64, packet: &[u8]) {
         let Some(mut packet) = Packet::new(packet) else { return };
         let fate = self.topology().borrow_mut().receive(now_ns, &mut packet);
         match fate {

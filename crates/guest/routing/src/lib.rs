@@ -97,6 +97,12 @@ impl Topology {
     pub fn is_filtered(&self, id: NamespaceId) -> bool {
         self.filters.get(&id).is_some_and(Netfilter::is_in_use)
     }
+
+    /// Whether a rule of any namespace drops a share of packets.
+    #[inline]
+    pub fn drops_a_share(&self) -> bool {
+        self.filters.values().any(Netfilter::drops_a_share)
+    }
 }
 
 impl core::ops::Index<NamespaceId> for Topology {

@@ -55,7 +55,7 @@ pub fn serve<'a>(
     if let Err(refusal) = check_beginning(&netfilter.ruleset, begin) {
         return vec![(begin, Err(refusal))];
     }
-    let Netfilter { ruleset, recent_lists, accounts, stages, .. } = netfilter;
+    let Netfilter { ruleset, recent_lists, accounts, stages, drops_a_share, .. } = netfilter;
     recent_lists.retain(|_, list| list.strong_count() > 0);
     let mut batch = Batch { ruleset: ruleset.clone(), ids: BTreeMap::new(), recent_lists, accounts };
     // A program checks a batch by leaving out its end.
@@ -75,6 +75,7 @@ pub fn serve<'a>(
         Ok(()) if has_end => {
             *ruleset = Ruleset { changes: ruleset.changes.wrapping_add(1), ..batch.ruleset };
             *stages = [Family::V4, Family::V6].map(|version| ruleset.stages(version));
+            *drops_a_share = ruleset.drops_a_share();
         }
         Ok(()) => {}
     }

@@ -239,4 +239,13 @@ impl Ruleset {
             stages.into_iter().map(|(_, stage)| stage).collect()
         })
     }
+
+    /// Whether some rule drops packets by a number that it draws or counts.
+    pub fn drops_a_share(&self) -> bool {
+        let chains = self.tables.iter().flat_map(|table| table.chains.items.values());
+        chains.flat_map(|chain| &chain.rules).any(|rule| {
+            matches!(rule.operations.last(), Some(Operation::Verdict(Flow::Drop)))
+                && rule.operations.iter().any(|it| matches!(it, Operation::Load(Source::Number { .. }, _)))
+        })
+    }
 }
