@@ -101,8 +101,10 @@ same: three computing threads and a handler stored to a shared file, beside `fsy
 | TCP options on live connections | 8,000 connections | nothing |
 | `sock_diag`; `keyctl`; mounts with `mount_setattr`; affinities with `cpuset` | 200,000; 120,000; 60,000; 6,000 | nothing |
 | assertion lines | 6,000 | nothing. A history that cannot be read ended both its runs at once, as `incomplete` |
-| the new episode keys | 38 values, and 25 forms of one file | Each refusal named its line. |
+| the new episode keys | 37 values, and 25 forms of one file | Each refusal named its cause. |
+| histories with extreme times and odd values | 1,500 | nothing. The one impossible read was found in each run |
+| `follow` with `**`, over links that lead back to their own folder, while names change | 3 runs | No panic, and a notice. But 0.4 s of cluster time took the whole real limit of 40 s. Left as it is. |
 
-About 190 probes of settings, keys, `ss`, TCP options, `mount_setattr` and affinities were compared with Linux 6.1. Mended: numbers in hexadecimal and octal, `kernel.panic = -1`, the rights of a user's
+About 160 probes of settings, keys, `ss`, TCP options, `mount_setattr` and affinities were compared with Linux 6.1. Mended: numbers in hexadecimal and octal, `kernel.panic = -1`, the rights of a user's
 keyrings, reserved keyring names, and two fields of `TCP_INFO`. Left, since they are refused or only read back: `keyctl chown`, `/proc/keys`, `mpol`, thin-stream options,
 `TCP_INQ`, the timers and memory in `ss`, `ss -K`, and some bounds that are looser than Linux's.
