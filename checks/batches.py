@@ -77,12 +77,15 @@ def _key(action: Json) -> str:
 class Submission:
     """Once the farm has accepted it, it must never say that it lacks the batch or a verdict's output."""
 
-    def __init__(self, client: Client, name: str, episodes: list[Episode], repeat: int, every: int = 1) -> None:
+    def __init__(
+        self, client: Client, name: str, episodes: list[Episode], repeat: int, every: int = 1, fresh: bool = False
+    ) -> None:
         """It reads the output of one verdict in `every`."""
         self.client = client
         self.episodes = episodes
         self.files = [str(episode.path) for episode in episodes]
         self.every = every
+        self.fresh = fresh
         self.path = f"/batches/{name}"
         expected = {name: outcome for episode in episodes for name, outcome in episode.outcomes.items()}
         self.entry = Batch(
@@ -101,7 +104,10 @@ class Submission:
         self.submit()
 
     def submit(self) -> None:
-        flags = ["--repeat", str(self.entry["repeat"]), "--batch", self.entry["id"], "--detach", "--keep-warps"]
+        flags = ["--batch", self.entry["id"], "--detach", "--keep-warps"]
+        flags += ["--fresh"] if self.fresh else []
+        # Even a repeat of 1 would keep it from kept trunks.
+        flags += ["--repeat", str(self.entry["repeat"])] if self.entry["repeat"] > 1 else []
         persist(lambda: self.client.command("run", *self.files, *flags))
 
     def read(self, all_output: bool = False) -> list[Json]:

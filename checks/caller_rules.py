@@ -130,6 +130,12 @@ def streams_are_whole(cluster: Cluster) -> Iterator[str]:
             yield f"a command's output or exit code was not its own: {call}"
 
 
+def copies_are_whole(cluster: Cluster) -> Iterator[str]:
+    for call, digest in replies(cluster, "cp"):
+        if digest != call["asked"]["digest"]:
+            yield f"cp succeeded, and gave other contents for {call['asked']['path']}"
+
+
 def declines_are_counted(cluster: Cluster, trace: Trace) -> Iterator[str]:
     """An `exec` sleeps under its hold, and a probe waits for its flush. So both leave the cluster idle."""
     if len(list(replies(cluster, "exec"))) > 1 and not trace.evidence["declined"]["hold"]:

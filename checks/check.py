@@ -12,8 +12,9 @@ import farm_rules
 import guest_rules
 import history
 import run_rules
+import trunk_rules
 from guest_rules import Trace
-from history import Batch, Cluster, Entry, Replay, Resources
+from history import Batch, Cluster, Edited, Entry, Replay, Resources
 
 GUEST_RULES = [
     guest_rules.readings_rise,
@@ -23,6 +24,7 @@ GUEST_RULES = [
     guest_rules.no_late_timer,
     guest_rules.packets_on_time,
     guest_rules.no_warp_in_transit,
+    guest_rules.no_warp_in_acknowledgement,
     guest_rules.time_is_accounted,
     guest_rules.packets_arrive_once,
     guest_rules.no_warp_in_flush,
@@ -39,6 +41,7 @@ CALLER_RULES = [
     caller_rules.goes_on_or_fails,
     caller_rules.sessions_replay,
     caller_rules.streams_are_whole,
+    caller_rules.copies_are_whole,
 ]
 CALLER_AND_LOG_RULES = [
     caller_rules.only_warps_skip_time,
@@ -60,11 +63,26 @@ BATCH_RULES = [
     run_rules.no_attempt_fails_by_itself,
     run_rules.runs_are_replayable,
 ]
-SEARCH_RULES = [run_rules.search_finds_the_bug, run_rules.search_keeps_its_findings]
+SEARCH_RULES = [
+    run_rules.search_finds_the_bug,
+    run_rules.search_keeps_its_findings,
+    run_rules.search_counts_every_branch,
+    run_rules.clean_search_is_checked,
+]
+TRUNK_RULES = [
+    trunk_rules.no_stale_trunk,
+    trunk_rules.files_are_right,
+    trunk_rules.own_faults_are_felt,
+    trunk_rules.trunks_retire,
+    trunk_rules.fresh_runs_boot,
+    trunk_rules.branches_have_own_chance,
+    trunk_rules.kept_is_as_booted,
+]
 
 MUST_BE_SEEN = ["warps", "timers", "packets", "flushes", "planned faults", "replays", "searches", "free runs repeated"]
 MUST_BE_SEEN += [f"verdicts: {outcome}" for outcome in ("pass", "fail", "timeout", "incomplete")]
-MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "stream", "replay", "logs")]
+MUST_BE_SEEN += [f"calls: {op}" for op in ("fork", "release", "exec", "forward", "stream", "cp", "replay", "logs")]
+MUST_BE_SEEN += ["acknowledgements", "branches of a trunk that an earlier batch booted"]
 MUST_BE_SEEN += ["batches collected", "batches told to cancel", "removed batches", "removed clusters"]
 """A record without one of these would pass some rule for lack of evidence."""
 
@@ -98,8 +116,14 @@ class Checker:
             self._judge_replay(entry)
         elif entry["kind"] == "search":
             self.seen.update({"searches": 1, "searches' findings": len(entry["reports"])})
+            self.seen[f"searches with the flaw {entry['flaw']} that exited with {entry['code']}"] += 1
             for rule in SEARCH_RULES:
                 self._apply(rule, entry["id"], entry)
+        elif entry["kind"] == "retry":
+            self.seen[f"retries: {entry['retried'] and entry['retried']['conclusion']}"] += 1
+            self._apply(run_rules.retry_tells_a_fix, entry["id"], entry)
+        elif entry["kind"] == "edited":
+            self._judge_edited(entry)
         elif entry["kind"] == "removal":
             self.seen[f"removed {entry['path'].split('/')[1]}"] += 1
             self._apply(farm_rules.stays_removed, entry["path"], entry)
@@ -158,10 +182,21 @@ class Checker:
         timers = [line.now_ns - due_ns for line, due_ns in trace.waits()]
         packets = [receipt.now_ns - sending.now_ns - setup["latency_ns"] for sending, receipt in trace.deliveries()]
         self.seen.update(warps=len(trace.warps), timers=len(timers), packets=len(packets))
-        self.seen.update(flushes=len(trace.lines["flushed"]))
+        self.seen.update(
+            flushes=len(trace.lines["flushed"]), acknowledgements=len(list(guest_rules.acknowledgements(trace)))
+        )
         if setup["warp"] == "jump":
             for what, lateness in ("timer", timers), ("packet", packets):
                 self._note_worst(f"ns late at most for a {what}, {setup['computing']}", max(lateness, default=0))
+
+    def _judge_edited(self, edited: Edited) -> None:
+        self.seen["branches of edited scenarios"] += len(edited["runs"])
+        for runs in trunk_rules.by_boot(edited).values():
+            kept = sum(run["number"] != runs[0]["number"] for run in runs)
+            self.seen["branches of a trunk that an earlier batch booted"] += kept
+            self._note_worst("branches at most from one boot", len(runs))
+        for rule in TRUNK_RULES:
+            self._apply(rule, edited["id"], edited)
 
     def _judge_replay(self, replay: Replay) -> None:
         report = replay["original"]["report"]

@@ -21,6 +21,7 @@ CONNECT_SECONDS = 2
 REPLY_SECONDS = 45
 PATIENCE_SECONDS = 240
 """Faults may cost time. What takes longer than this counts as lost."""
+UNANSWERED = "no controller has answered yet"
 
 
 class Failed(Exception):
@@ -63,25 +64,31 @@ class Client:
         )
 
     def command(self, *arguments: str, seconds: float = REPLY_SECONDS, codes: tuple[int, ...] = (0,)) -> str:
+        return self._run(arguments, seconds, codes)[1]
+
+    def _run(self, arguments: tuple[str, ...], seconds: float, codes: tuple[int, ...]) -> tuple[int, str, str]:
         with self.spawn(*arguments) as process:
             try:
                 output, errors = process.communicate(timeout=seconds)
             except subprocess.TimeoutExpired:
                 process.kill()
                 raise Failed(f"no answer: lockstep {arguments[0]}") from None
-        if process.returncode not in codes:
+        if process.returncode not in codes or (process.returncode and UNANSWERED in errors):
             raise Failed(f"exit {process.returncode}: {errors.strip()}")
-        return output
+        return process.returncode, output, errors
 
     def outlasting_command(self, *arguments: str, codes: tuple[int, ...]) -> str:
+        return self.outlasting_run(*arguments, codes=codes)[1]
+
+    def outlasting_run(self, *arguments: str, codes: tuple[int, ...]) -> tuple[int, str, str]:
         """Once the farm has answered it, a command has to get through faults by itself. Until then, it takes an outage
-        for a wrong address, and only that is tried again."""
+        for a wrong address, and only that is tried again. Gives its exit code, output and errors."""
         deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
             try:
-                return self.command(*arguments, seconds=PATIENCE_SECONDS, codes=codes)
+                return self._run(arguments, PATIENCE_SECONDS, codes)
             except Failed as error:
-                if "no controller has answered yet" not in str(error) or time.monotonic() > deadline:
+                if UNANSWERED not in str(error) or time.monotonic() > deadline:
                     raise
                 time.sleep(0.3)
 

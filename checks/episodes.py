@@ -60,6 +60,8 @@ command = ["sh", "-c", '''sleep 1; {script}''']
 {more}
 """
 
+SIGNAL = 'fault = [{{ at = "2s", signal = {{ member = "bystander", process = "{process}", signal = "KILL" }} }}]'
+
 BROKEN_ASSERTION = (
     """echo '{"antithesis_assert": {"assert_type": "always", "message": "sane", "hit": true, "must_hit": true, """
     """"condition": false}}' > /run/lockstep/assertions"""
@@ -121,17 +123,21 @@ lasting = ["100ms", "1s"]
 delay = "5ms"
 actions = [
     "kill", "crash", "freeze", "restart", "relaunch", "partition", "one_way", "bridge",
-    "link", "jitter", "duplicate", "bandwidth", "disk", "full", "fail", "clock", "throttle",
+    "link", "jitter", "duplicate", "bandwidth", "disk", "full", "fail", "clock", "throttle", "signal", "port",
 ]
+processes = ["python3"]
+ports = [7000]
 """
 
 BUG = "the state is torn"
 SEARCHED = """
+{top}
+
 [[member]]
 name = "keeper"
 count = 2
 command = ["sh", "-c", '''
-    [ -e /torn ] && {{ echo {bug}; exit 1; }}
+    [ -e /torn ] && {{ {if_torn}; }}
     while sleep 2; do echo saving; {save}; sync; sleep 0.5; rm -f /torn; sync; echo saved; done''']
 
 [[member]]
@@ -144,7 +150,10 @@ actions = ["restart", "freeze"]
 faults = 3
 gap = ["1s", "3s"]
 lasting = ["1s", "2s"]
+mute = [{mute}]
 """
+ROLL_CALL = 'fault = [{ at = "19s", signal = { member = "keeper", process = "sh", signal = "WINCH" } }]'
+"""It leaves a run with no verdict if a keeper's shell is gone."""
 
 
 @dataclass
@@ -174,6 +183,7 @@ class Episodes:
         early: dict[str, str | None] = {"early.calm": "incomplete", "early.late": "incomplete"}
         return [
             self._probes("calm", {"calm": "pass"}),
+            self._probes("streamed", {"streamed": "pass"}),
             self._probes("cut", {"cut": "fail"}, faults=CUT),
             self._probes("endless", {"endless": "timeout"}, top='limit = "6s"'),
             self._probes("forked", {"forked.calm": "pass", "forked.cut": "fail"}, 'fork_at = "2500ms"', end=BRANCHES),
@@ -187,6 +197,8 @@ class Episodes:
             self._bystander("excused", "pass", "exit 1", more="may_crash = true"),
             self._bystander("asserted", "fail", BROKEN_ASSERTION),
             self._bystander("unfinished", "incomplete", "true", top='fault = [{ at = "4s", kill = "bystander" }]'),
+            self._bystander("signalled", "pass", "exec sleep 60", top=SIGNAL.format(process="sleep")),
+            self._bystander("missed", "incomplete", "exec sleep 60", top=SIGNAL.format(process="absent")),
             self._plain("overrun", "fail", OVERRUN),
             self._plain("neighbours", "pass", NEIGHBOURS),
         ]
@@ -200,8 +212,14 @@ class Episodes:
             self._sweep("charged", self.draw.choice(["", 'fork_at = "1s"']), self.draw.randrange(10**6)),
         ]
 
-    def searched(self, buggy: bool) -> Path:
-        return self._write("searched", SEARCHED.format(bug=BUG, save="touch /torn" if buggy else "true"))
+    def searched(self, flaw: str) -> Path:
+        text = SEARCHED.format(
+            top=ROLL_CALL if flaw == "no-verdict" else "",
+            if_torn="exec sleep 60" if flaw == "no-verdict" else f"echo {BUG}; exit 1",
+            save="true" if flaw == "none" else "touch /torn",
+            mute=f'"{BUG}"' if flaw == "muted" else "",
+        )
+        return self._write("searched", text)
 
     def trivial(self) -> Episode:
         return self._plain("trivial", "pass", '[[member]]\nname = "only"\ncommand = ["echo", "done"]\nverdict = true')
@@ -224,7 +242,9 @@ class Episodes:
         draw = random.Random(self.seed) if name == "free" else self.draw
         warp = draw.choice(["jump"] * 4 + ["slack"])
         computing = "free" if name == "free" else draw.choice(["charged", "charged", "free"])
-        latency_ns = draw.choice([0, 0, 200_000, 400_000, 30_000_000])
+        latency_ns = 0 if name == "streamed" else draw.choice([0, 0, 200_000, 400_000, 30_000_000])
+        # TCP would send again what a cut has dropped, and hold back what does not fit the window of a long link.
+        may_stream = not faults and not end and latency_ns < BASE_LATENCY_NS
         setup = Setup(
             warp=warp,
             computing=computing,
@@ -233,11 +253,13 @@ class Episodes:
             flush_ns=FLUSH_NS,
             lossless=not faults,
             payload=f"payload{draw.randrange(PAYLOADS)}",
+            transport="tcp" if may_stream and (name == "streamed" or draw.random() < 0.5) else "udp",
         )
         (self.folder / setup["payload"]).write_text(setup["payload"])
         # A farm keeps each distinct upload for a day, and a file's time is part of it.
         os.utime(self.folder / setup["payload"], (0, 0))
         slow_disks = "".join(f'{{ at = "0s", disk = {{ member = "{p}", flush = "{FLUSH_NS}ns" }} }}, ' for p in PROBES)
+        timing = f'SECONDS = "{seconds}", LONGEST_GAP_MS = "{longest_gap_ms}"'
         text = f"""{top}
 warp = "{warp}"
 {f'slack = "{SLACK_NS}ns"' if warp == "slack" else ""}
@@ -250,7 +272,7 @@ fault = [{slow_disks}{faults}]
 name = "probe"
 count = {len(PROBES)}
 command = ["python3", "-IS", "/probe.py"]
-env = {{ PEERS = "{" ".join(PROBES)}", SECONDS = "{seconds}", LONGEST_GAP_MS = "{longest_gap_ms}" }}
+env = {{ PEERS = "{" ".join(PROBES)}", TRANSPORT = "{setup["transport"]}", {timing} }}
 files = {{ "/probe.py" = "{PROBE}", "/payload" = "{setup["payload"]}" }}
 verdict = true
 {end}"""

@@ -13,6 +13,8 @@ import sys
 from pathlib import Path
 
 SUBNET = "192.0.2"
+HOST_FOLDER = Path("/usr/src")
+"""A system folder that the farm's mount namespace covers, so that a host's files can change under its trunks."""
 INSIDE = "LOCKSTEP_CHECK_INSIDE"
 
 
@@ -109,6 +111,8 @@ class Farm:
     def __init__(self, binary: str, folder: Path, token: str, *, agents: int, controllers: int, etcds: int) -> None:
         for step in "link set lo up", "link add switch up type bridge", f"address add {SUBNET}.1/24 dev switch":
             run(f"ip {step}")
+        (folder / "host").mkdir()
+        subprocess.run(["mount", "--bind", folder / "host", HOST_FOLDER], check=True)
         self.etcds = [Node("etcd", index, 10 + index, folder) for index in range(etcds)]
         self.controllers = [Node("controller", index, 20 + index, folder) for index in range(controllers)]
         self.agents = [Node("agent", index, 30 + index, folder) for index in range(agents)]

@@ -153,6 +153,20 @@ def no_warp_in_transit(trace: Trace) -> Iterator[str]:
             yield f"the warp {warp} came while {sending} was in flight"
 
 
+def acknowledgements(trace: Trace) -> Iterator[tuple[Line, int, int]]:
+    """A probe acknowledges a segment between its arrival and the reading. So this is some of the time in flight."""
+    latency_ns = trace.setup["latency_ns"]
+    for sending, receipt in trace.deliveries() if trace.setup["transport"] == "tcp" else []:
+        if receipt.now_ns < (end_ns := trace.time(sending.words[0]) + 2 * latency_ns):
+            yield receipt, receipt.now_ns, end_ns
+
+
+def no_warp_in_acknowledgement(trace: Trace) -> Iterator[str]:
+    for receipt, begin_ns, end_ns in acknowledgements(trace):
+        if warp := trace.warp_between(begin_ns, end_ns):
+            yield f"the warp {warp} came while the acknowledgement of {receipt} was in flight"
+
+
 def time_is_accounted(trace: Trace) -> Iterator[str]:
     """What no warp skipped was computed, or was waited for in real time, or is a base latency for some event."""
     evidence = trace.evidence

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NotRequired, TypedDict
 
-VERSION = 3
+VERSION = 4
 
 Json = Any
 """A reply of the product, as it came."""
@@ -36,6 +36,7 @@ class Setup(TypedDict):
     flush_ns: int
     lossless: bool
     payload: str
+    transport: str
 
 
 class Evidence(TypedDict):
@@ -111,15 +112,48 @@ class Replay(TypedDict):
 class Search(TypedDict):
     kind: Literal["search"]
     id: str
-    bug: str | None
-    """The last words of the one way in which the episode can fail."""
+    flaw: str
+    """What a restart in mid-save does: `none`, a `bug`, one that is `muted`, or a run with `no-verdict`."""
     readings: list[Json]
     """Its status as read time after time."""
     collected: Json
     """What `lockstep collect` printed, or None if `stuck` says why not."""
+    code: int | None
+    """How it exited."""
     reports: list[Json]
     """Those in the findings' folders."""
     stuck: str | None
+
+
+class Retry(TypedDict):
+    """A search's finding, tried again with the same programs or with mended ones."""
+
+    kind: Literal["retry"]
+    id: str
+    mended: bool
+    runs: int
+    retried: Json
+    code: int | None
+    stuck: str | None
+
+
+class EditedRun(TypedDict):
+    number: int
+    step: str
+    """What was edited before its batch, and how many edits had come before."""
+    inputs: dict[str, Json]
+    report: Json
+    seen: dict[str, Json]
+    """What its guests say that they had."""
+
+
+class Edited(TypedDict):
+    """Every branch of a scenario that was run after each of many edits."""
+
+    kind: Literal["edited"]
+    id: str
+    free: bool
+    runs: list[EditedRun]
 
 
 class Removal(TypedDict):
@@ -174,7 +208,7 @@ class Resources(TypedDict):
     strays: list[str]
 
 
-Entry = Cluster | Batch | Replay | Search | Removal | Reference | Fault | Crash | Reread | Resources
+Entry = Cluster | Batch | Replay | Search | Retry | Edited | Removal | Reference | Fault | Crash | Reread | Resources
 
 
 class Writer:

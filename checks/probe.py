@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable
 
 PING_PORT = 7000
+PING_BYTES = 40
 CLOCK_PORT = 7001
 SECOND = 10**9
 QUIET_NS = 2 * SECOND  # No pings while peers boot, or once they may have left.
@@ -22,6 +23,7 @@ TFD_TIMER_ABSTIME = 1
 
 NAME = socket.gethostname()
 PEERS = [peer for peer in os.environ["PEERS"].split() if peer != NAME]
+STREAMS = os.environ["TRANSPORT"] == "tcp"
 END_NS = int(os.environ["SECONDS"]) * SECOND
 LONGEST_GAP_NS = int(os.environ["LONGEST_GAP_MS"]) * 10**6
 
@@ -79,10 +81,29 @@ def read_other_clocks() -> None:
     say("clocks", time.time_ns(), before_ns, modified_ns, *since_boot)
 
 
+def connect(peer: str) -> socket.socket:
+    while True:
+        try:
+            stream = socket.create_connection((peer, PING_PORT))
+        except ConnectionRefusedError:
+            time.sleep(0.01)
+        else:
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            return stream
+
+
 class Pinger:
+    """Over TCP, each direction has a connection of its own, so that every acknowledgement travels bare."""
+
     def __init__(self) -> None:
-        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.socket.bind(("", PING_PORT))
+        if STREAMS:
+            with socket.create_server(("", PING_PORT)) as server:
+                self.outlets = {peer: connect(peer) for peer in PEERS}
+                self.inlets = [server.accept()[0] for _ in PEERS]
+        else:
+            self.inlets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM)]
+            self.inlets[0].bind(("", PING_PORT))
+            self.outlets = dict.fromkeys(PEERS, self.inlets[0])
         self.addresses = {peer: (socket.gethostbyname(peer), PING_PORT) for peer in PEERS}
         self.sent = 0
         self.unanswered: dict[str, int] = {}
@@ -91,7 +112,7 @@ class Pinger:
         self.sent += 1
         packet = f"{NAME}:{self.sent}"
         before_ns = time.time_ns()
-        self.socket.sendto(f"{packet} {answers}".encode(), self.addresses[peer])
+        self.outlets[peer].sendto(f"{packet} {answers}".encode().ljust(PING_BYTES), self.addresses[peer])
         say("sent", time.time_ns(), before_ns, packet, peer)
         return packet
 
@@ -99,8 +120,13 @@ class Pinger:
         now_ns = time.time_ns()
         self.unanswered[self.send(random.choice(PEERS))] = now_ns
 
-    def receive(self) -> None:
-        packet, answers = self.socket.recv(100).decode().split()
+    def receive(self, inlet: socket.socket) -> None:
+        if not (ping := inlet.recv(PING_BYTES)):
+            self.inlets.remove(inlet)
+            return
+        if STREAMS:
+            inlet.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        packet, answers = ping.decode().split()
         now_ns = time.time_ns()
         say("received", now_ns, packet)
         if answers == "-":
@@ -119,8 +145,8 @@ def main() -> int:
     while time.monotonic_ns() < END_NS:
         due_ns = time.time_ns() + gap_ns()
         libc.timerfd_settime(timer, TFD_TIMER_ABSTIME, (ctypes.c_long * 4)(0, 0, *divmod(due_ns, SECOND)), None)
-        while timer not in select.select([timer, pinger.socket], [], [])[0]:
-            pinger.receive()
+        while timer not in (ready := select.select([timer, *pinger.inlets], [], [])[0]):
+            pinger.receive(random.choice(ready))
         say("fired", time.time_ns(), due_ns)
         if QUIET_NS < time.monotonic_ns() < END_NS - QUIET_NS:
             pinger.ping()

@@ -21,14 +21,15 @@ from batches import Submission, run_reference
 from check import Checker
 from client import Client, Failed, persist
 from deposed import ask_deposed_leader
-from episodes import BUG, Episode, Episodes
-from farm import Farm, enter_namespaces
+from episodes import Episode, Episodes
+from farm import HOST_FOLDER, Farm, enter_namespaces
 from faults import Faults
 from history import Crash, Entry, Writer
 from removals import Removals
 from replays import replay
-from searches import search
+from searches import retry, search
 from sessions import Handle, Session
+from trunks import Scenario
 
 KEEP_SECONDS = 20
 """How long a cancelled batch or a failed cluster stays, so that it meets more faults before it is read again."""
@@ -105,6 +106,8 @@ class Recorder:
     def reference(self, extras: bool) -> None:
         _, source = self.new_work()
         episodes = self.extras if extras else [*source.with_verdicts(), *source.sweeps(), source.trivial()]
+        if not extras:
+            episodes += Scenario(source.folder, None, None, source.draw).with_each_outcome()
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
 
     def batch(self, calm: bool) -> None:
@@ -162,17 +165,29 @@ class Recorder:
 
     def search(self, calm: bool) -> None:
         name, source = self.new_work()
-        buggy = calm or source.draw.random() < 0.7
-        first = buggy and (calm or source.draw.random() < 0.5)
+        flaw = "bug" if calm else source.draw.choice(["bug", "bug", "bug", "none", "muted", "no-verdict"])
+        first = flaw == "bug" and (calm or source.draw.random() < 0.5)
         out = source.folder / "out"
-        entry = search(self.client, name, source.searched(buggy), BUG if buggy else None, out, first=first)
+        entry = search(self.client, name, source.searched(flaw), flaw, out, first=first)
         self.emit(entry)
         found = entry["collected"] or {"findings": [], "folders": []}
         self.removals.remove(f"/batches/{name}", *(f"/clusters/{f['cluster']}/logs" for f in found["findings"]))
-        for folder in found["folders"]:
-            self.emit(replay(self.client, Path(folder), source.draw.randint(1, source.hosts)))
+        for folder in map(Path, found["folders"][: len(found["findings"])]):
+            self.emit(replay(self.client, folder, source.draw.randint(1, source.hosts)))
+            mended = calm or source.draw.random() < 0.5
+            episode = source.searched("none" if mended else "bug")
+            self.emit(retry(self.client, f"{name}-retry", folder, episode, out / "retried", mended=mended))
+            self.removals.remove(f"/batches/{name}-retry")
         shutil.rmtree(source.folder)
         time.sleep(source.draw.uniform(0, 2))
+
+    def edit(self, free: bool, again: Callable[[], bool]) -> None:
+        name, source = self.new_work()
+        host_file = None if self.options.server else HOST_FOLDER / name
+        scenario = Scenario(source.folder, host_file, source.draw.randrange(10**6) if free else None, source.draw)
+        for entry in scenario.run(self.client, name, source.hosts, self.removals, again):
+            self.emit(entry)
+        shutil.rmtree(source.folder)
 
     def session(self, calm: bool) -> None:
         name, source = self.new_work()
@@ -206,6 +221,7 @@ class Recorder:
         threads += [self.thread(lambda: self.session(calm), again) for _ in range(self.options.sessions)]
         threads += [self.thread(partial(job, calm), again) for job in (self.cancel, self.sweep, self.search)]
         threads += [self.thread(job, again) for job in (self.collect, self.watch)]
+        threads += [self.thread(partial(self.edit, free, lambda: calm or again()), again) for free in (False, True)]
         if self.options.bulk and not calm:
             threads.append(self.thread(self.bulk))
         if faults:
@@ -277,6 +293,7 @@ def main() -> int:
         farm = Farm(binary, options.out, token, agents=options.agents, controllers=controllers, etcds=options.etcd)
         client = Client(binary, farm.servers, token)
     os.environ.pop("LOCKSTEP_SERVER", None)
+    os.environ["XDG_CACHE_HOME"] = str(options.out.resolve() / "cache")
     recorder = Recorder(options, client)
     recorder.run(farm)
     return recorder.checker.conclude()

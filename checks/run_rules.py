@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
-from history import Batch, Json, Replay, Search
+from episodes import BUG
+from history import Batch, Json, Replay, Retry, Search
 
 END_NS = 10_000_000
 """The end of an episode takes effect at most this much later."""
@@ -12,6 +13,7 @@ BOOT_NS = 1_000_000_000
 """A witness that is left alone has printed its first line by then."""
 SURE_TO_FIND = 100
 """About one blind branch in five meets the known bug."""
+UNJUDGED = ["incomplete", "lost", "cut_off"]
 REPLAYED = ["outcome", "reason", "culprit", "exit_codes", "cluster_seconds", "seed", "date", "faults", "digest"]
 
 
@@ -111,14 +113,63 @@ def search_finds_the_bug(search: Search) -> Iterator[str]:
         return
     findings = search["collected"]["findings"]
     messages = [finding["failure"]["message"] for finding in findings]
-    may_miss = search["bug"] is None or search["collected"]["branches"] < SURE_TO_FIND
-    if messages != [search["bug"]] and (messages or not may_miss):
-        yield f"in {search['collected']['branches']} branches it found {findings}, and the bug is {search['bug']}"
+    wanted = [BUG] if search["flaw"] == "bug" else []
+    if messages != wanted and (messages or search["collected"]["branches"] >= SURE_TO_FIND):
+        yield f"in {search['collected']['branches']} branches it found {findings}, and not {wanted}"
     if len(findings) != len(search["reports"]):
         yield f"{len(findings)} findings have {len(search['reports'])} folders"
     for finding, report in zip(findings, search["reports"], strict=False):
         if report["outcome"] != "fail" or (finding["shrunk"] and has_a_needless_fault(report)):
             yield f"the folder of {finding} is {report['outcome']} with {report['faults']}"
+
+
+def search_counts_every_branch(search: Search) -> Iterator[str]:
+    """Each branch is counted once, and as what it was."""
+    if (status := search["collected"]) is None:
+        return
+    outcomes = status["outcomes"]
+    sums = {
+        "branches": (status["branches"], sum(outcomes.values()) - outcomes["running"] - outcomes["dropped"]),
+        "failures": (outcomes["failed"], sum(f["count"] for f in status["findings"]) + status["other_failures"]),
+        "muted branches": (outcomes["muted"], sum(status["muted"].values())),
+        "branches with no verdict": (sum(outcomes[k] for k in UNJUDGED), sum(k["count"] for k in status["no_verdict"])),
+    }
+    for what, (total, parts) in sums.items():
+        if total != parts:
+            yield f"it has {total} {what}, and their parts come to {parts}: {outcomes}"
+    for flaw, outcome in ("bug", "failed"), ("muted", "muted"), ("no-verdict", "incomplete"):
+        if bool(outcomes[outcome]) != (search["flaw"] == flaw) and (
+            outcomes[outcome] or status["branches"] >= SURE_TO_FIND
+        ):
+            yield f"its flaw is {search['flaw']}, and its branches were {outcomes}"
+
+
+def clean_search_is_checked(search: Search) -> Iterator[str]:
+    """It exits with 0 only if it tried faults, found nothing, and has a verdict for every branch that began."""
+    if (status := search["collected"]) is None:
+        return
+    outcomes = status["outcomes"]
+    codes = {3} if outcomes["running"] or any(outcomes[kind] for kind in UNJUDGED) else {0}
+    if status["findings"]:
+        codes = {1}
+    elif status["branches"] == status["branches_without_faults"]:
+        codes = {1, 3}
+    if search["code"] not in codes:
+        yield f"it exited with {search['code']}, with {len(status['findings'])} findings and the branches {outcomes}"
+
+
+def retry_tells_a_fix(retry: Retry) -> Iterator[str]:
+    """A fault of the farm may leave it unable to tell, but it never takes the bug for mended, or the fix for broken."""
+    if (retried := retry["retried"]) is None:
+        yield f"it got stuck: {retry['stuck']}"
+        return
+    before, after, conclusion = retried["before"], retried["after"], retried["conclusion"]
+    if conclusion not in ("fixed" if retry["mended"] else "still_fails", "no_verdict", "too_seldom"):
+        yield f"the programs were {'mended' if retry['mended'] else 'the same'}, and it gave {retried}"
+    if conclusion == "fixed" and (after["passed"] < retry["runs"] or not before["failed"]):
+        yield f"it gave {retried} for {retry['runs']} runs"
+    if retry["code"] != {"fixed": 0, "no_verdict": 3, "too_seldom": 3}.get(conclusion, 1):
+        yield f"it exited with {retry['code']} for {conclusion}"
 
 
 def search_keeps_its_findings(search: Search) -> Iterator[str]:

@@ -8,6 +8,8 @@ import socket
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 
 from batches import fetch_evidence, fetch_lines, fetch_warps
 from client import REPLY_SECONDS, Client, Failed, Refused, persist
@@ -17,6 +19,7 @@ from removals import Removals
 
 SECOND = 10**9
 CLOCK_PORT = 7001
+LARGE_FILE = Path("/usr/bin/python3").resolve()
 STREAM_LINES = 100_000
 """More than the buffers on a command's way can hold."""
 
@@ -101,7 +104,7 @@ class Session:
         actions: list[Callable[[Handle], None]]
         entering = [self.execute, self.execute, self.forward, self.stream]
         actions = [self.step, self.hold, self.hold, self.abandon_a_hold, self.read_output, self.fault]
-        actions += [self.fork_paused, self.fork_running, self.crowd, *entering]
+        actions += [self.fork_paused, self.fork_running, self.crowd, self.copy, *entering]
         self.draw.shuffle(actions)
         # Entering a cluster ends its replays, so half of the sessions leave that until last.
         if self.calm or self.draw.random() < 0.5:
@@ -116,6 +119,7 @@ class Session:
                 action(cluster)
             for cluster in self.family:
                 self.execute(cluster)
+            self.copy(self.draw.choice(self.family))
             self.abandon_a_fork(self.draw.choice(self.family))
         for cluster in self.family:
             cluster.finish()
@@ -175,6 +179,23 @@ class Session:
         cluster.resume()
         cluster.record("stream", {}, lambda: self.client.command(*command, codes=(7,)) == whole)
         cluster.pause()
+
+    def copy(self, cluster: Handle) -> None:
+        """The host's file is large, so that a fault may cut it. The status afterwards shows that nothing ran."""
+
+        def digest_of_copy(path: str) -> str:
+            to = self.path.with_name("copied")
+            to.unlink(missing_ok=True)
+            self.client.command("cp", f"{cluster.id}:{PROBES[0]}:{path}", str(to))
+            return hashlib.sha256(to.read_bytes()).hexdigest()
+
+        files = {"/payload": self.setup["payload"].encode(), str(LARGE_FILE): LARGE_FILE.read_bytes()}
+        if cluster.marks:
+            files["/marks"] = "".join(f"{mark}\n" for mark in cluster.marks).encode()
+        for path, contents in files.items():
+            asked = {"path": path, "digest": hashlib.sha256(contents).hexdigest()}
+            cluster.record("cp", asked, partial(digest_of_copy, path))
+        cluster.status()
 
     def fault(self, cluster: Handle) -> None:
         """It sets what is in force already, so only a replay can tell that it happened."""

@@ -4,12 +4,14 @@ import copy
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from pathlib import Path
 
 import history
 import pytest
 from check import Checker
-from history import Batch, Cluster, Entry, Evidence, Json, Replay, Resources, Search
+from guest_rules import Trace, acknowledgements
+from history import Batch, Cluster, EditedRun, Entry, Evidence, Json, Replay, Resources, Retry, Search
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
 SECOND = 10**9
@@ -60,6 +62,27 @@ class Record:
 
     def search(self) -> Search:
         return next(entry for entry in self.entries if entry["kind"] == "search")
+
+    def retry(self) -> Retry:
+        return next(entry for entry in self.entries if entry["kind"] == "retry")
+
+    def edited(self, free: bool = False) -> list[EditedRun]:
+        return next(entry["runs"] for entry in self.entries if entry["kind"] == "edited" and entry["free"] == free)
+
+    def forget_edit(self, step: str, *keys: str) -> None:
+        """A run after that edit has what the last one before it had."""
+        before, after = next(pair for pair in pairwise(self.edited()) if pair[1]["step"] == step)
+        after["seen"] |= {key: before["seen"][key] for key in keys}
+
+    def clean_search(self) -> Json:
+        """The status of a search that has truthfully found nothing."""
+        search = self.search()
+        status = search["collected"]
+        search.update({"flaw": "none", "code": 0, "reports": [], "readings": []})
+        status.update(findings=[], no_verdict=[], branches=200)
+        status["outcomes"] = dict.fromkeys(status["outcomes"], 0) | {"passed": 200}
+        assert not {rule for rule in self.broken_rules() if "search" in rule}
+        return status
 
     def cancelled_batch(self) -> Batch:
         return next(e for e in self.entries if e["kind"] == "batch" and e["cancelled_at"] is not None)
@@ -346,6 +369,82 @@ def attempt_that_failed_by_itself(record: Record) -> None:
     record.report("calm")["flaky"] = True
 
 
+def trunk_with_an_old_host_file(record: Record) -> None:
+    record.forget_edit("host_file", "host_file")
+
+
+def trunk_with_an_old_driver(record: Record) -> None:
+    record.forget_edit("script", "script")
+
+
+def trunk_with_old_faults(record: Record) -> None:
+    record.forget_edit("late_signal", "signals")
+
+
+def old_file_from_a_peer(record: Record) -> None:
+    record.forget_edit("blob", "mirror")
+
+
+def fresh_run_from_a_kept_trunk(record: Record) -> None:
+    record.forget_edit("fresh", "boot")
+
+
+def cut_of_every_port(record: Record) -> None:
+    next(run for run in record.edited() if run["report"]["name"].endswith(".cut"))["seen"]["ports"] = []
+
+
+def line_that_is_not_followed(record: Record) -> None:
+    record.edited()[0]["seen"]["followed"] = ""
+
+
+def trunk_that_serves_51_branches(record: Record) -> None:
+    for run in record.edited()[:51]:
+        run["seen"]["boot"] = "one"
+
+
+def branches_with_the_same_chance(record: Record) -> None:
+    record.forget_edit("script", "chance")
+
+
+def kept_trunk_that_differs_from_a_boot(record: Record) -> None:
+    next(run for run in record.edited(free=True) if run["step"] == "fresh")["report"]["digest"] = "0"
+
+
+def copy_that_is_cut_short(record: Record) -> None:
+    next(call for call in record.call("cp")[0]["calls"] if call["op"] == "cp")["reply"] = "another"
+
+
+def warp_past_an_acknowledgement(record: Record) -> None:
+    traces = (Trace(cluster["setup"], cluster["evidence"]) for cluster in record.clusters() if cluster["evidence"])
+    trace, end_ns = next((trace, end_ns) for trace in traces for _, _, end_ns in acknowledgements(trace))
+    trace.warps.append((0, end_ns - 1, end_ns))
+    trace.warps.sort(key=lambda warp: warp[1])
+
+
+def branch_that_is_not_counted(record: Record) -> None:
+    record.search()["collected"]["outcomes"]["passed"] -= 1
+
+
+def clean_search_with_a_lost_branch(record: Record) -> None:
+    status = record.clean_search()
+    status["outcomes"].update(passed=199, lost=1)
+    status["no_verdict"] = [{"count": 1}]
+
+
+def clean_search_with_a_running_branch(record: Record) -> None:
+    record.clean_search()["outcomes"]["running"] = 1
+
+
+def no_verdict_that_counts_as_a_pass(record: Record) -> None:
+    record.clean_search()
+    record.search()["flaw"] = "no-verdict"
+
+
+def bug_that_is_called_fixed(record: Record) -> None:
+    record.retry()["mended"] = False
+    record.retry()["retried"]["conclusion"] = "fixed"
+
+
 def no_load(record: Record) -> None:
     record.entries.clear()
 
@@ -405,6 +504,23 @@ PLANTS = [
     (finding_that_is_not_shrunk, "search_finds_the_bug"),
     (forgotten_finding, "search_keeps_its_findings"),
     (attempt_that_failed_by_itself, "no_attempt_fails_by_itself"),
+    (trunk_with_an_old_host_file, "no_stale_trunk"),
+    (trunk_with_an_old_driver, "no_stale_trunk"),
+    (line_that_is_not_followed, "no_stale_trunk"),
+    (trunk_with_old_faults, "own_faults_are_felt"),
+    (cut_of_every_port, "own_faults_are_felt"),
+    (old_file_from_a_peer, "files_are_right"),
+    (fresh_run_from_a_kept_trunk, "fresh_runs_boot"),
+    (trunk_that_serves_51_branches, "trunks_retire"),
+    (branches_with_the_same_chance, "branches_have_own_chance"),
+    (kept_trunk_that_differs_from_a_boot, "kept_is_as_booted"),
+    (copy_that_is_cut_short, "copies_are_whole"),
+    (warp_past_an_acknowledgement, "no_warp_in_acknowledgement"),
+    (branch_that_is_not_counted, "search_counts_every_branch"),
+    (no_verdict_that_counts_as_a_pass, "search_counts_every_branch"),
+    (clean_search_with_a_lost_branch, "clean_search_is_checked"),
+    (clean_search_with_a_running_branch, "clean_search_is_checked"),
+    (bug_that_is_called_fixed, "retry_tells_a_fix"),
     (no_load, "coverage"),
 ]
 
