@@ -5,11 +5,13 @@ every process that it can see is its own.
 """
 
 import contextlib
+import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 SUBNET = "192.0.2"
@@ -139,3 +141,25 @@ class Farm:
             node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
         for node in self.nodes:
             node.start()
+
+    def rejoin(self, node: Node) -> None:
+        """Replaces an etcd member that has lost data, as its manual says. etcd refuses a change while it is unwell."""
+        node.kill()
+        node.replace_disk(old=False)
+        etcdctl = ["etcdctl", f"--endpoints={self.store}", "--write-out=json", "member"]
+        peer = f"http://{node.address}:2380"
+        while True:
+            listed = subprocess.run([*etcdctl, "list"], capture_output=True, check=False).stdout
+            own = [m for m in json.loads(listed or "{}").get("members", []) if m["peerURLs"] == [peer]]
+            if own and "name" not in own[0]:
+                break
+            change = ["remove", f"{own[0]['ID']:x}"] if own else ["add", node.name, f"--peer-urls={peer}"]
+            subprocess.run([*etcdctl, *change], capture_output=True, check=False)
+            time.sleep(0.5)
+        node.command = [*dict.fromkeys([*node.command, "--initial-cluster-state=existing"])]
+        node.start()
+        health = ["etcdctl", f"--endpoints=http://{node.address}:2379", "endpoint", "health"]
+        while subprocess.run(health, capture_output=True, check=False).returncode:
+            if node.process.poll() is not None:
+                node.start()
+            time.sleep(0.5)

@@ -11,17 +11,21 @@ from history import Crash, Entry, Fault
 
 LONG_SECONDS = (11, 16)
 """Longer than the 10 s after which a silent host is lost."""
+FORGETFUL_SECONDS = 5
+"""How long an etcd member that has lost data is left to answer, if etcd does not stop it."""
 
 
-def possible_faults(farm: Farm) -> list[tuple[list[Node], str]]:
+def possible_faults(farm: Farm, etcd_disks: bool) -> list[tuple[list[Node], str]]:
     """The first agent and the first of several controllers are never killed, so that their leaks add up.
 
-    The store's own disks are left alone. The embedded store is the only copy, and etcd's are etcd's business.
+    The embedded store's disk is left alone, since it is the only copy.
     """
     faults = [(nodes, action) for nodes in (farm.agents, farm.controllers, farm.etcds) for action in ("pause", "cut")]
     faults += [(farm.agents, "freeze"), (farm.etcds, "kill")]
     for action in "kill", "empty-disk", "old-disk":
         faults += [(farm.agents[1:], action), (farm.controllers[1:], action)]
+    if etcd_disks:
+        faults += [(farm.etcds, "empty-disk"), (farm.etcds, "old-disk")]
     if not farm.etcds:
         faults.append((farm.controllers, "kill"))
     return [(nodes, action) for nodes, action in faults if nodes]
@@ -30,14 +34,16 @@ def possible_faults(farm: Farm) -> list[tuple[list[Node], str]]:
 class Faults:
     """Goes through every kind of fault in a random order, again and again. Two may be in force at once."""
 
-    def __init__(self, farm: Farm, long_share: float, draw: random.Random, emit: Callable[[Entry], None]) -> None:
+    def __init__(
+        self, farm: Farm, long_share: float, etcd_disks: bool, draw: random.Random, emit: Callable[[Entry], None]
+    ) -> None:
         self.farm = farm
         self.long_share = long_share
         self.draw = draw
         self.emit = emit
         self.lock = threading.Lock()
         self.busy: set[str] = set()
-        self.kinds = possible_faults(farm)
+        self.kinds = possible_faults(farm, etcd_disks)
         self.order = self._order()
         self.begun = 0
 
@@ -53,14 +59,17 @@ class Faults:
         with self.lock:
             nodes, action = next(self.order)
             self.begun += 1
-        node = self._take(nodes)
+        # Raft allows for no loss of data, so the other members are left alone until that one has been replaced.
+        taken = self._take(nodes, every=nodes is self.farm.etcds and action.endswith("disk"))
+        node = taken[0]
         try:
             self.revive(node)
             seconds = self.draw.uniform(*(LONG_SECONDS if self.draw.random() < self.long_share else (0.1, 2)))
             self.emit(Fault(kind="fault", node=node.name, action=action, date=time.time(), seconds=seconds))
             self._apply(node, action, seconds)
         finally:
-            self.busy.remove(node.name)
+            with self.lock:
+                self.busy -= {node.name for node in taken}
 
     def revive(self, node: Node) -> None:
         """No fault is a reason for a node to end by itself."""
@@ -68,13 +77,14 @@ class Faults:
             self.emit(Crash(kind="crash", node=node.name, text=f"exit {code}: {node.log.read_text()[-500:]}"))
             node.start()
 
-    def _take(self, nodes: list[Node]) -> Node:
+    def _take(self, nodes: list[Node], every: bool) -> list[Node]:
         while True:
             with self.lock:
-                if free := [node for node in nodes if node.name not in self.busy]:
-                    node = self.draw.choice(free)
-                    self.busy.add(node.name)
-                    return node
+                free = [node for node in nodes if node.name not in self.busy]
+                if len(free) >= (count := len(nodes) if every else 1):
+                    taken = self.draw.sample(free, count)
+                    self.busy |= {node.name for node in taken}
+                    return taken
             time.sleep(0.1)
 
     def _apply(self, node: Node, action: str, seconds: float) -> None:
@@ -98,3 +108,6 @@ class Faults:
             if action != "kill":
                 node.replace_disk(old=action == "old-disk")
             node.start()
+            if action != "kill" and node.role == "etcd":
+                time.sleep(FORGETFUL_SECONDS)
+                self.farm.rejoin(node)

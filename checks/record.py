@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
     add("--controllers", type=int, default=2)
     add("--etcd", type=int, default=3, help="members of the store; with 0, one controller uses the embedded store")
+    add("--etcd-disks", action="store_true", help="etcd's members also come back on old and empty disks")
     add("--gap", type=float, default=3, help="the mean seconds before each of the two sources of faults strikes")
     add("--long-share", type=float, default=0.1, help="the share of faults that outlast a host's lease")
     return parser.parse_args()
@@ -256,7 +257,8 @@ class Recorder:
         references = [self.thread(lambda: self.reference(extras=False))]
         if self.extras:
             references.append(self.thread(lambda: self.reference(extras=True)))
-        faults = Faults(farm, self.options.long_share, random.Random(self.options.seed), self.emit) if farm else None
+        draw = random.Random(self.options.seed)
+        faults = Faults(farm, self.options.long_share, self.options.etcd_disks, draw, self.emit) if farm else None
         for number in range(self.options.rounds + 1):
             if number == 0:
                 self.round(0, None, calm=True)
