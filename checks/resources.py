@@ -13,7 +13,8 @@ from farm import Farm, processes
 from farm_rules import no_leak
 from history import Crash, Resources
 
-SETTLE_SECONDS = 30
+SETTLE_SECONDS = 90
+"""An agent offers an upload to its peers for a minute, and holds it open meanwhile."""
 
 
 def disk_bytes(folder: Path) -> int:

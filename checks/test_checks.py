@@ -308,11 +308,14 @@ def wait_for_a_core_on_a_free_clock(record: Record) -> None:
 
 
 def warp_in_a_transit(record: Record) -> None:
+    """Of the packet that was sent most quickly, since only the time outside that call is surely in flight."""
     evidence = record.evidence()
-    latency_ns = next(c for c in record.clusters() if c["evidence"] is evidence)["setup"]["latency_ns"]
-    arrival_ns = next(line[0] for line in evidence["lines"] if line[2].startswith("sent")) + latency_ns
-    evidence["warps"].append((0, arrival_ns - 240_000, arrival_ns - 10_000))
-    evidence["warps"].sort(key=lambda warp: warp[1])
+    trace = Trace(next(c for c in record.clusters() if c["evidence"] is evidence)["setup"], evidence)
+    sendings = (sending for sending, _ in trace.deliveries())
+    quickest = min(sendings, key=lambda sending: sending.now_ns - trace.time(sending.words[0]))
+    arrival_ns = trace.time(quickest.words[0]) + trace.setup["latency_ns"]
+    trace.warps.append((0, arrival_ns - 10_001, arrival_ns - 10_000))
+    trace.warps.sort(key=lambda warp: warp[1])
 
 
 def time_that_nothing_explains(record: Record) -> None:
