@@ -78,9 +78,11 @@ fault = [{{ at = "3500ms", partition = [["server"], ["driver"]], port = {cut_por
 def overwrite(path: Path, contents: bytes | str | None) -> None:
     """An edit keeps the file's inode, size and date, so that only its contents tell."""
     contents = contents.encode() if isinstance(contents, str) else contents
+    if contents == (path.read_bytes() if path.exists() else None):
+        return
     if contents is None:
-        path.unlink(missing_ok=True)
-    elif not path.exists() or path.read_bytes() != contents:
+        path.unlink()
+    else:
         path.write_bytes(contents)
         os.utime(path, (0, 0))
     os.utime(path.parent, (0, 0))
