@@ -22,7 +22,8 @@ over df17499, and each column includes those to its left. Like builds differ by 
 | Nomad | 6 | 8.9 | 1.01 | 1.02 | 1.02 | 0.99 | 1.03 | 1.06 |
 
 The last column is that release by itself. The last six systems are not in the profile's training. With the profile, their geometric mean is 1.01 times
-596ea74's speed, where 1.2 was the aim, and ZooKeeper is 12% slower. One race of Nomad was dropped, since its `text` run did not pass; its output was not kept.
+596ea74's speed, where 1.2 was the aim, and ZooKeeper is 12% slower. One race of Nomad was dropped, since a run did not pass. That release's example does so now and then (1 of 40 in a later trial), when
+a restarted client kills a reused process id.
 
 A kubeadm cluster with three control planes and two branches had a core to itself, in one or two runs, so differences under 7% mean nothing:
 
