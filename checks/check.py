@@ -194,6 +194,9 @@ class Checker:
         for runs in trunk_rules.by_boot(edited).values():
             kept = sum(run["number"] != runs[0]["number"] for run in runs)
             self.seen["branches of a trunk that an earlier batch booted"] += kept
+            self.seen["kept trunks on several hosts"] += (
+                bool(kept) and len({str(r["report"]["hosts"]) for r in runs}) > 1
+            )
             self._note_worst("branches at most from one boot", len(runs))
         for rule in TRUNK_RULES:
             self._apply(rule, edited["id"], edited)

@@ -110,7 +110,9 @@ class Node:
 class Farm:
     """With no etcd members, its one controller uses the embedded store."""
 
-    def __init__(self, binary: str, folder: Path, token: str, *, agents: int, controllers: int, etcds: int) -> None:
+    def __init__(
+        self, binary: str, folder: Path, token: str, *, agents: int, cores: int | None, controllers: int, etcds: int
+    ) -> None:
         for step in "link set lo up", "link add switch up type bridge", f"address add {SUBNET}.1/24 dev switch":
             run(f"ip {step}")
         (folder / "host").mkdir()
@@ -139,6 +141,7 @@ class Farm:
         for node in self.agents:
             node.command = [binary, "agent", f"--token={token}", f"--data={node.data}", f"--name={node.name}"]
             node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
+            node.command += [f"--cores={cores}"] if cores else []
         for node in self.nodes:
             node.start()
 

@@ -48,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--bulk", type=int, default=2100, help="the size of one batch in each round of faults, to fill several chunks")
     add("--episode", type=Path, action="append", default=[], help="also run this file now and then")
     add("--agents", type=int, default=4, help="how many to start, or with --server to wait for")
+    add("--cores", type=int, help="of each agent. With few, a trunk's branches reach other hosts")
     add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
     add("--controllers", type=int, default=2)
     add("--etcd", type=int, default=3, help="members of the store; with 0, one controller uses the embedded store")
@@ -292,7 +293,15 @@ def main() -> int:
         options.out.mkdir(parents=True)
         token = secrets.token_hex(16)
         controllers = options.controllers if options.etcd else 1
-        farm = Farm(binary, options.out, token, agents=options.agents, controllers=controllers, etcds=options.etcd)
+        farm = Farm(
+            binary,
+            options.out,
+            token,
+            agents=options.agents,
+            cores=options.cores,
+            controllers=controllers,
+            etcds=options.etcd,
+        )
         client = Client(binary, farm.servers, token)
     os.environ.pop("LOCKSTEP_SERVER", None)
     os.environ["XDG_CACHE_HOME"] = str(options.out.resolve() / "cache")
