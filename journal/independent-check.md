@@ -157,8 +157,47 @@ replay on 675ff7c under 18 faults, none of which cost it an attempt.
 until their files had been copied there, and then they differed: the loader reads `ld.so.cache`, and Python lists its folders. With those
 and `/etc/passwd` copied too, all replayed exactly, on one host and on three. Hosts that are not installed alike need an image.
 
+## Checking kept trunks and clean searches
+
+Two more promises came then: that a kept trunk never gives a stale answer, and that a clean search has checked every branch.
+
+**A trunk is known by what its guest drew.** No report says which boot a branch grew from. So the scenario's server draws random bytes
+as it boots, and the driver prints them with every input that the server took in. That gives the count of branches for each boot, and a
+stale input by name. Edits keep a file's inode, size and date, since an edit that moves those is the easy case.
+
+**Hosts' files change in a mount namespace.** The recorder covers `/usr/src` with a folder of its own, which all agents then see.
+
+**An acknowledgement is timed by forcing it.** A probe sets `TCP_QUICKACK` before it reads its clock. The acknowledgement is then surely
+in flight from that reading until two latencies after the send began, and no warp may fall there.
+
+All runs were on one 32-vCPU machine, at a load of 40 to 280. No real machines could be had, so **no node or object store lost power**.
+
+| run | commit | faults | verdicts | branches of an earlier batch's trunk | replays | searches | violations |
+|---|---|---|---|---|---|---|---|
+| the short form, twice | 83ebd17 | | | | | | 1 stale trunk, whose result did not replay |
+| 90 seconds on etcd | 83ebd17 | 34 | 1,669 | 104 | | 7 | none |
+| 5 minutes, with etcd's members on old and empty disks | c0a9ea7 | 84 | 10,145 | 368 | 177 | 36 | 3 stale trunks |
+| 2 minutes on the embedded store, with 2 cores an agent | df614ee | 58 | 4,715 | 240 | 140 | 17 | none |
+
+**The stale trunk.** A file of the host was added and removed, or removed and put back. The agent compared the folder with the last digest
+that it had of it, which was not what the trunk had seen, so going from A to B and back looked like no change. Guests then saw a
+file that was gone, or missed one that was there. Since 90498f2, any change of a seen path's inode drops the trunk.
+
+etcd stops a member that has lost data, with a panic, as soon as the leader speaks to it. The farm gave no old answer meanwhile.
+
+By hand, on c0a9ea7:
+
+- **Kubernetes.** `helm.toml` passed from boot, and from its kept trunk with the agent paused for 4 s. An edited driver failed from that trunk, as it
+  should. With the trunk's agent killed, it booted again and passed. Two of the kept trunk's results replayed from boot with their digests, one on two hosts.
+- **A shortage.** Sixteen episodes that print 40 MB each shared an agent with 100 MB of disk. All passed, after up to 6 attempts, and none was flaky.
+
 ## Where the check itself was wrong
 
+- **Its first scenario never met a kept trunk**, since the recorder gave every batch `--repeat 1`, and any `--repeat` boots. Later it touched
+  the host's folder at each step, which drops trunks too. A record without a kept trunk now fails.
+- **Sibling branches report one seed**, their episode's, from which each derives its own by its name. The rule now asks that no seed and name come
+  twice, and that no two branches draw the same bytes.
+- **A planted warp could miss its transit**, if the send took longer than the latency. It now goes into the quickest send's.
 - **A shrunk failure need not have one fault.** A restart moved a keeper's next save to where a second restart hit it, so neither
   could go alone. The rule now asks for just that. Following the second fault's cue should have done better. A try that the farm lost counted as one that had not failed, which may be why; it is now made again.
 - **Python rounds `epoll`'s timeout up**, a float's error too. That showed as a timer 1 ms late once the allowance was 100 µs.
