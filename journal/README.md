@@ -25,6 +25,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Packets that go from member to member](post.md)
 - [Which core a cluster runs on](cores.md)
 - [Several cores for one cluster](lanes.md)
+- [A profile-guided kernel, huge pages and one host process](cheaper-turns.md)
 
 ## Several hosts
 
@@ -102,3 +103,4 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What the code assumed, and where it was wrong](assumptions.md)
 - [Checking the promises from outside](independent-check.md)
 - [Figures for 3e5d2b2](first-release-figures.md)
+- [The same episodes on Linux and in Lockstep](comparison-with-linux.md)
