@@ -14,6 +14,7 @@ import sys
 import time
 from pathlib import Path
 
+REJOIN_SECONDS = 60
 SUBNET = "192.0.2"
 HOST_FOLDER = Path("/usr/src")
 """A system folder that the farm's mount namespace covers, so that a host's files can change under its trunks."""
@@ -151,6 +152,13 @@ class Farm:
         node.replace_disk(old=False)
         etcdctl = ["etcdctl", f"--endpoints={self.store}", "--write-out=json", "member"]
         peer = f"http://{node.address}:2380"
+        deadline = time.monotonic() + REJOIN_SECONDS
+
+        def wait() -> None:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"etcd does not take {node.name} back")
+            time.sleep(0.5)
+
         while True:
             listed = subprocess.run([*etcdctl, "list"], capture_output=True, check=False).stdout
             own = [m for m in json.loads(listed or "{}").get("members", []) if m["peerURLs"] == [peer]]
@@ -158,11 +166,11 @@ class Farm:
                 break
             change = ["remove", f"{own[0]['ID']:x}"] if own else ["add", node.name, f"--peer-urls={peer}"]
             subprocess.run([*etcdctl, *change], capture_output=True, check=False)
-            time.sleep(0.5)
+            wait()
         node.command = [*dict.fromkeys([*node.command, "--initial-cluster-state=existing"])]
         node.start()
         health = ["etcdctl", f"--endpoints=http://{node.address}:2379", "endpoint", "health"]
         while subprocess.run(health, capture_output=True, check=False).returncode:
             if node.process.poll() is not None:
                 node.start()
-            time.sleep(0.5)
+            wait()

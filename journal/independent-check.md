@@ -178,12 +178,19 @@ All runs were on one 32-vCPU machine, at a load of 40 to 280. No real machines c
 | 90 seconds on etcd | 83ebd17 | 34 | 1,669 | 104 | | 7 | none |
 | 5 minutes, with etcd's members on old and empty disks | c0a9ea7 | 84 | 10,145 | 368 | 177 | 36 | 3 stale trunks |
 | 2 minutes on the embedded store, with 2 cores an agent | df614ee | 58 | 4,715 | 240 | 140 | 17 | none |
+| with etcd's members on old and empty disks, until etcd broke | c6c2267 | 40 | | | | | 2 accepted batches were lost, and a cluster's output |
+| 4 minutes on etcd, with 2 cores an agent, and the leases' and NATS' examples | 468d8c5 | 98 | 6,675 | 224 | 170 | 28 | none |
+| 3 minutes on the embedded store | 468d8c5 | 79 | 3,879 | 331 | 117 | 21 | none |
 
 **The stale trunk.** A file of the host was added and removed, or removed and put back. The agent compared the folder with the last digest
 that it had of it, which was not what the trunk had seen, so going from A to B and back looked like no change. Guests then saw a
 file that was gone, or missed one that was there. Since 90498f2, any change of a seen path's inode drops the trunk.
 
-etcd stops a member that has lost data, with a panic, as soon as the leader speaks to it. The farm gave no old answer meanwhile.
+**etcd forgot confirmed writes**, once in 18 restarts of a member on an old or empty disk. Such a member mostly panics when the leader
+speaks to it. But this one had been the leader, and a peer that had just been cut off asked for its vote first. With an empty log it gave
+that, so the peer won at index 15,193 over one at 15,456. The controller saw that a later copy of its store had used the object store, and went on
+as after a restored backup: two accepted batches gave 404. etcd then lost its quorum for good. This is not mended. A member that has lost
+data must be removed and added again before it starts. The last two runs left etcd's disks alone.
 
 By hand, on c0a9ea7:
 
