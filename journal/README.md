@@ -103,5 +103,6 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [What the code assumed, and where it was wrong](assumptions.md)
 - [Checking the promises from outside](independent-check.md)
 - [Figures for 3e5d2b2](first-release-figures.md)
-- [Figures for 596ea74](second-release-figures.md)
 - [The same episodes on Linux and in Lockstep](comparison-with-linux.md)
+- [Figures for 596ea74](second-release-figures.md)
+- [A farm of small hosts](small-hosts.md)
