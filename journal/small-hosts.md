@@ -6,8 +6,8 @@ Sixty machines were asked for, and 44 started: EPYCs of family 26, with 4 cores 
 ## Caps spread a cluster, and then it shares no boot
 
 160 copies of the kubeadm episode went to 20 hosts. Its five nodes set `memory = "4GiB"`, though the whole cluster uses about 3.5 GiB. An episode that has not been
-measured is taken to need its caps, so each was dealt to two hosts. A spread cluster has no kept trunk, so 147 booted at once. They waited for the network, looked idle,
-and more were admitted, until hosts had under 50 MiB free and two went silent. After 170 s the furthest clock was at 35 s, and we cancelled the batch.
+measured is taken to need its caps, so each was dealt to two hosts. A spread cluster has no kept trunk, so 147 booted at once. They probably looked idle while they waited for the network,
+and more were admitted, until hosts had under 50 MiB free and two went silent. After about 160 s the furthest clock was at 35 s, and we cancelled the batch.
 
 No test on one machine could show this: a cluster is never spread to fit unless there is a second machine. Each copy also has a driver's file of its own, so
 it is a new kind, and learns nothing from the others.
