@@ -3,8 +3,11 @@
 
 crowd:   many clusters of 8 at spread 4, each paced by slow flushes, optionally with one agent stopped half the time.
 outside: one cluster that only sleeps. It times the warps as they appear in the logs, to check the reported pauses.
+profile: the profile at spread 4 and on one host, in turn: its speed and all its pauses.
 shared:  the profile at spread 4, with as many parts to a core as on a full farm; and a ring beside spinning programs.
 hops:    rings whose pauses all take one hop, or all two. It uses the farm that LOCKSTEP_SERVER names, if any.
+
+--delay-us delays every packet one way, in a network namespace of its own. That takes root, and the first of the cores.
 """
 
 import argparse
@@ -14,9 +17,12 @@ import os
 import signal
 import statistics
 import subprocess
+import sys
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
@@ -32,6 +38,33 @@ STOPPED_SECONDS = 0.5
 CALM_SECONDS = 7
 # The layout of a warp log's `tail` page, in 64-bit words.
 TAIL_SLOTS, SLOT_WORDS = 512, 4
+INSIDE = "LOCKSTEP_BENCH_INSIDE"
+# What this machine sends itself goes to the device `delay`, and only what comes from there is delivered.
+DETOUR = """
+ip link set lo up; ip tuntap add mode tun name delay; ip link set delay mtu 65000 txqueuelen 10000 up
+echo 1 | tee /proc/sys/net/ipv4/conf/delay/accept_local > /proc/sys/net/ipv4/conf/delay/route_localnet
+ip rule add pref 100 lookup local; ip rule del pref 0; ip rule add pref 10 iif lo lookup 10
+ip route add default dev delay src 127.0.0.1 table 10
+"""
+
+
+@contextmanager
+def delayed_links(binary: str, delay_us: int | None) -> Iterator[None]:
+    if delay_us is None:
+        yield
+        return
+    if INSIDE not in os.environ:
+        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {INSIDE: "1"})
+    subprocess.run(["sh", "-ec", DETOUR], check=True)
+    first, *others = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, others)
+    with scratch_for(binary) as scratch:
+        program = scratch.compile("../delay.c")
+        with subprocess.Popen(["taskset", "-c", str(first), program, str(delay_us)]) as delay:
+            try:
+                yield
+            finally:
+                delay.kill()
 
 
 def hosts(farm: Scratch) -> list[Any]:
@@ -57,20 +90,24 @@ def write_ring(farm: Scratch, warps: int, paced: bool, calm: bool = False, tells
     farm.write("\n".join(lines), "ring")
 
 
-def pooled_us(records: list[Any], share: float) -> float:
-    """A quantile over all the records' cross-host pauses: the top of its bucket, of which a power of two has 8."""
+def pooled_us(records: list[Any], share: float, pauses: str = "cross_host_pauses") -> float:
+    """A quantile over all the records' pauses: the top of its bucket, of which a power of two has 8."""
     counts: Counter[int] = Counter()
     for record in records:
-        counts.update(dict(enumerate(record["cross_host_pauses"]["counts"])))
+        counts.update(dict(enumerate(record[pauses]["counts"])))
     sums = accumulate(counts[bucket] for bucket in range(len(counts)))
     bucket = next(bucket for bucket, seen in enumerate(sums) if seen >= share * counts.total())
     shift = max(bucket // 8 - 1, 0)
     return ((bucket - 8 * shift + 1) << shift) / 1000
 
 
-def summarize(title: str, folders: list[Path], calm_seconds: int) -> None:
+def results(folders: list[Path]) -> tuple[list[Any], list[Any]]:
     reports = [json.loads((folder / "report.json").read_text()) for folder in folders]
-    records = [json.loads((folder / "record.json").read_text())["record"] for folder in folders]
+    return reports, [json.loads((folder / "record.json").read_text())["record"] for folder in folders]
+
+
+def summarize(title: str, folders: list[Path], calm_seconds: int) -> None:
+    reports, records = results(folders)
     rates = [report["warps"] / (report["wall_seconds"] - calm_seconds) for report in reports]
     outcomes = Counter(f"{report['outcome']} at attempt {report['attempts']}" for report in reports)
     print(f"{title}: {dict(outcomes)}")
@@ -149,6 +186,29 @@ def run_spread(scratch: Scratch, title: str, episode: object, clusters: int) -> 
     summarize(title, [report.parent for report in (scratch.folder / title).glob("*/report.json")], 0)
 
 
+def profile(options: argparse.Namespace) -> None:
+    source = REPOSITORY / "examples/profile"
+    episode = (source / "profile.toml").read_text().replace('"10800"', f'"{options.steps}"')
+    with scratch_for(options.lockstep) as scratch:
+        scratch.write(episode.replace('"app"', f'"{source}/app"'))
+        for spread in options.spread:
+            at_once = ["--repeat", options.clusters, "--jobs", options.clusters]
+            scratch.lockstep("run", "episode.toml", "--spread", spread, "--hosts", spread, *at_once, "--out", spread)
+            reports, records = results([path.parent for path in scratch.folder.glob(f"{spread}/*/report.json")])
+            cluster, busy, wall, warps = (
+                sum(report[key] for report in reports)
+                for key in ("cluster_seconds", "busy_seconds", "wall_seconds", "warps")
+            )
+            crossed = sum(report["cross_host_pause_us"]["count"] for report in reports)
+            quantiles = (f"p{100 * share:g} {pooled_us(records, share, 'pauses'):.0f}" for share in (0.5, 0.9, 0.99))
+            print(
+                f"spread {spread}: {wall / len(reports):.2f} s each, {cluster / wall:.2f} times real time,",
+                f"{busy / wall:.2f} of it charged; {crossed} of {warps} warps crossed hosts; pause in us:",
+                ", ".join(quantiles),
+                flush=True,
+            )
+
+
 def shared(options: argparse.Namespace) -> None:
     cores = sorted(os.sched_getaffinity(0))[-8:]
     os.sched_setaffinity(0, cores)
@@ -174,6 +234,7 @@ def hops(options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = flags(__doc__)
+    parser.add_argument("--delay-us", type=int)
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("crowd")
     command.add_argument("--hosts", type=int, default=60)
@@ -185,13 +246,19 @@ def main() -> None:
     command = commands.add_parser("outside")
     command.add_argument("--warps", type=int, default=40_000)
     command.set_defaults(run=outside)
+    command = commands.add_parser("profile")
+    command.add_argument("--steps", type=int, default=600)
+    command.add_argument("--clusters", type=int, default=1)
+    command.add_argument("--spread", type=int, nargs="+", default=[SPREAD, 1])
+    command.set_defaults(run=profile)
     commands.add_parser("shared").set_defaults(run=shared)
     command = commands.add_parser("hops")
     command.add_argument("--warps", type=int, default=8000)
     command.add_argument("--clusters", type=int, default=1)
     command.set_defaults(run=hops)
     options = parser.parse_args()
-    options.run(options)
+    with delayed_links(options.lockstep, options.delay_us):
+        options.run(options)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """Runs episodes, replays every run, and counts those that were not replayable and those that differed.
 
-With no files, it runs a mix of small episodes: the kernel's C tests, small clusters under drawn faults, and loops
-in C, Go, Java, Node and Python that have to be preempted. Files are run beside that mix if `--mix` is given.
+It runs the files that it is given, `--examples`, or else the mix: the kernel's C tests, small clusters under drawn
+faults, and loops in C, Go, Java, Node and Python that have to be preempted, on one CPU and on several. A branch counts
+as a run, and each replay starts from the boot. The examples need `.ci/install` and `examples/retries/build.sh`.
 """
 
 import json
@@ -9,8 +10,13 @@ import os
 import random
 import shutil
 import subprocess
+import tempfile
+import threading
 import time
+from argparse import Namespace
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -29,10 +35,34 @@ FAULTS = [
     "partition = [['m{}'], ['judge']]",
     "heal = true",
     "link = {{ from = 'm{}', to = 'judge', latency = '2ms', jitter = '3ms', loss = 0.1, duplicate = 0.1 }}",
+    "link = {{ from = 'm{}', to = 'judge', latency = '0s', loss = 0.0 }}",
 ]
+# It has no end of its own.
+NOT_RUN = {"cluster"}
+COLUMNS = ["runs", "not replayable", "differed", "did not pass", "seconds"]
 
 
-def mixed_episodes(scratch: Scratch) -> list[str]:
+@dataclass
+class Kind:
+    """Episodes that are counted together, and that one command runs once each."""
+
+    name: str
+    files: list[Path]
+    wanted: int
+    counts: Counter[str] = field(default_factory=Counter)
+    begun: int = 0
+
+    def each(self, column: str) -> float:
+        """What one command is likely to add."""
+        return self.counts[column] / max(1, self.counts["commands"])
+
+    def is_wanted(self, seconds_left: float) -> bool:
+        return (
+            self.begun * max(len(self.files), self.each("runs")) < self.wanted and self.each("seconds") < seconds_left
+        )
+
+
+def small_episodes(scratch: Scratch) -> list[str]:
     files, dice = [], random.Random(1)
     for source in sorted(TESTS.glob("guest/*.c")):
         program = scratch.folder / source.stem
@@ -43,7 +73,7 @@ def mixed_episodes(scratch: Scratch) -> list[str]:
     for nth in range(len(files)):
         talker = ["python3", "-u", "/chatter.py", "m0", "m1", "m2", "judge"]
         text = f"limit = '1m'\nwarp = '{dice.choice(['jump', 'jump', 'slack'])}'\n"
-        text += member("m", talker, {"/chatter.py": str(TALKER)}, count=3, may_crash=True)
+        text += member("m", talker, {"/chatter.py": str(TALKER)}, count=3, may_crash=True, cpus=1 + nth % 2)
         text += member("judge", talker, {"/chatter.py": str(TALKER)}, verdict=True)
         table = "[[fault]]"
         for at_ms in sorted(dice.sample(range(1, 4000), 6)):
@@ -54,18 +84,35 @@ def mixed_episodes(scratch: Scratch) -> list[str]:
     return files
 
 
-def computing_episodes(scratch: Scratch) -> list[str]:
+def computing_episodes(scratch: Scratch) -> dict[str, str]:
     app, racing = scratch.folder / "app", TESTS / "programs/racing"
     shutil.copytree(racing, app)
     subprocess.run(["javac", app / "Race.java"], check=True)
     subprocess.run(["go", "build", "-o", app / "go", app / "race.go"], check=True)
     commands = {"go": ["/app/go"], "node": ["node", "/app/race.js"], "python": ["python3", "/app/race.py"]}
     commands["java"] = ["java", "-Xmx128m", "-cp", "/app", "Race"]
-    for name in ("busy_loops", "seen_in_mid_burst", "waiting_loops"):
-        subprocess.run(["cc", "-O1", "-pthread", "-o", app / name, TESTS / f"programs/{name}.c"], check=True)
+    for path in ("busy_loops", "seen_in_mid_burst", "waiting_loops", "windows/window", "hand_overs"):
+        name = Path(path).name
+        subprocess.run(["cc", "-O1", "-pthread", "-o", app / name, TESTS / f"programs/{path}.c"], check=True)
         commands[name] = [f"/app/{name}"]
-    members = {name: member("m", command, {"/app": "app"}, verdict=True) for name, command in commands.items()}
-    return [scratch.write(f"limit = '1m'\n{text}", f"computing-{name}") for name, text in members.items()]
+    commands["window"] += ["threads"]
+    commands["hand_overs"] += ["20", "30000"]
+    subprocess.run(["javac", "-d", app, TESTS / "programs/windows/Window.java"], check=True)
+    commands["java-window"] = ["java", "-Xmx128m", "-cp", "/app", "Window"]
+    return {
+        f"{name}-on-{cpus}": scratch.write(
+            "limit = '1m'\n" + member("m", command, {"/app": "app"}, verdict=True, cpus=cpus), f"{name}-on-{cpus}"
+        )
+        for name, command in commands.items()
+        for cpus in (1, 3)
+    }
+
+
+def mix(scratch: Scratch, runs: int, small_runs: int) -> list[Kind]:
+    small = [scratch.folder / name for name in small_episodes(scratch)]
+    parts = len(small) // 8
+    kinds = [Kind("small", small[nth::parts], -(-small_runs // parts)) for nth in range(parts)]
+    return kinds + [Kind(name, [scratch.folder / file], runs) for name, file in computing_episodes(scratch).items()]
 
 
 def reports(scratch: Scratch, *args: object) -> dict[str, Any]:
@@ -75,47 +122,86 @@ def reports(scratch: Scratch, *args: object) -> dict[str, Any]:
     return {Path(report["folder"]).name: report for report in map(json.loads, printed.splitlines())}
 
 
+def run_and_replay(scratch: Scratch, files: list[Path], args: Namespace) -> Counter[str]:
+    began, counts = time.monotonic(), Counter(commands=1)
+    # A whole sweep would take up too much of the time at once.
+    branch = ["--branch", f"sweep-{random.randrange(8)}"] if "[[sweep]]" in files[0].read_text() else []
+    runs = reports(scratch, "run", *files, "--jobs", 1, *branch, *args.run_with.split())
+    if not runs:
+        raise SystemExit(f"{files[0]} gave no report")
+    for name, run in runs.items():
+        counts.update({"runs": 1, "did not pass": run["outcome"] != "pass"})
+        if run["not_replayable"]:
+            counts["not replayable"] += 1
+            print(f"{name} is not replayable: {run['not_replayable']} ({run['reason']})", flush=True)
+            shutil.rmtree(scratch.folder / "out" / name)
+    runs = {name: run for name, run in runs.items() if not run["not_replayable"]}
+    replays = reports(scratch, "replay", "out", *args.replay_with.split()) if runs else {}
+    for name, run in runs.items():
+        replay = replays.get(name, {"digest": None, "reason": "it gave no report"})
+        if has_differed := replay["digest"] != run["digest"] or replay["outcome"] != run["outcome"]:
+            counts["differed"] += 1
+            print(f"{name} differed: {replay['reason']}", flush=True)
+        if kept := has_differed and args.keep or args.save:
+            shutil.move(scratch.folder / "out" / name, kept / f"{name}-{run['digest']}")
+    counts["seconds"] = round(time.monotonic() - began)
+    return counts
+
+
+def work_through(kinds: list[Kind], args: Namespace) -> None:
+    """Gives each kind an equal share of the time, until it has had its runs."""
+    lock, end = threading.Lock(), time.monotonic() + 60 * args.minutes
+
+    def take() -> Kind | None:
+        with lock:
+            wanted = [kind for kind in kinds if kind.is_wanted(end - time.monotonic())]
+            # One that has yet to come back may be long.
+            kind = min(wanted, key=lambda it: it.begun * (it.each("seconds") if it.counts else 60), default=None)
+            if kind:
+                kind.begun += 1
+            return kind
+
+    def work(_: int) -> None:
+        while kind := take():
+            with tempfile.TemporaryDirectory() as folder:
+                counts = run_and_replay(Scratch(args.lockstep, Path(folder)), kind.files, args)
+            with lock:
+                kind.counts.update(counts)
+
+    with ThreadPoolExecutor(args.workers) as pool:
+        list(pool.map(work, range(args.workers)))
+
+
 def main() -> None:
     parser = flags(__doc__)
-    parser.add_argument("files", nargs="*", type=os.path.abspath)
-    parser.add_argument("--mix", action="store_true", help="run the mix as well as the files")
-    parser.add_argument("--only", default="", help="part of the names of the mix's episodes")
-    parser.add_argument("--rounds", type=int, default=1)
-    parser.add_argument("--repeat", type=int, default=10, help="runs of each episode in a round")
+    parser.add_argument("files", nargs="*", type=lambda name: Path(name).resolve())
+    parser.add_argument("--examples", action="store_true", help="run every example")
+    parser.add_argument("--mix", action="store_true", help="run the mix as well as the files or the examples")
+    parser.add_argument("--only", nargs="+", default=[""], help="parts of the names in the table")
+    parser.add_argument("--runs", type=int, default=100, help="of each file, example and loop")
+    parser.add_argument("--small-runs", type=int, default=8600, help="of the rest of the mix, in all")
+    parser.add_argument("--minutes", type=float, default=float("inf"), help="begin nothing that would end later")
+    parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)), help="commands at once")
+    parser.add_argument("--run-with", default="", help="flags for the runs")
     parser.add_argument("--replay-with", default="--pcap", help="flags for the replays")
     parser.add_argument("--keep", type=Path, help="where to move the results of runs that differed")
-    parser.add_argument("--save", type=os.path.abspath, help="a new folder for the last round, to replay elsewhere")
+    parser.add_argument("--save", type=Path, help="where to move the results of the rest, to replay elsewhere")
     args = parser.parse_args()
 
-    counts: Counter[str] = Counter()
+    examples = [path for path in sorted(REPOSITORY.glob("examples/*/*.toml")) if path.stem not in NOT_RUN]
+    kinds = [Kind(path.stem, [path], args.runs) for path in args.files + (examples if args.examples else [])]
     with scratch_for(args.lockstep) as scratch:
-        mix = mixed_episodes(scratch) + computing_episodes(scratch) if args.mix or not args.files else []
-        files = args.files + [name for name in mix if args.only in name]
-        for nth in range(args.rounds):
-            began = time.monotonic()
-            runs = reports(scratch, "run", *files, "--repeat", args.repeat)
-            for name, run in runs.items():
-                counts[run["outcome"]] += 1
-                if run["not_replayable"]:
-                    counts["not replayable"] += 1
-                    print(f"{name} is not replayable: {run['not_replayable']} ({run['reason']})")
-                    shutil.rmtree(scratch.folder / "out" / name)
-            ran = time.monotonic()
-            replays = reports(scratch, "replay", "out", *args.replay_with.split())
-            for name, run in runs.items():
-                replay = replays.get(name, {"digest": None, "reason": "it gave no report"})
-                if not run["not_replayable"] and replay["digest"] != run["digest"]:
-                    counts["differed"] += 1
-                    print(f"{name} differed: {replay['reason']}")
-                    if args.keep:
-                        shutil.move(scratch.folder / "out" / name, args.keep / f"{name}-{run['digest']}")
-            print(f"{len(runs)} runs took {ran - began:.1f} s, and their replays {time.monotonic() - ran:.1f} s")
-            if args.save and nth == args.rounds - 1:
-                shutil.copytree(scratch.folder / "out", args.save)
-            for folder in ("out", "replays"):
-                shutil.rmtree(scratch.folder / folder)
-    print(dict(counts))
-    raise SystemExit(counts["differed"] > 0)
+        kinds += mix(scratch, args.runs, args.small_runs) if args.mix or not kinds else []
+        kinds = [kind for kind in kinds if any(part in kind.name for part in args.only)]
+        work_through(kinds, args)
+    rows = {kind.name: Counter[str]() for kind in kinds} | {"all": Counter[str]()}
+    for kind in kinds:
+        for name in (kind.name, "all"):
+            rows[name].update(kind.counts)
+    print(", ".join(COLUMNS))
+    for name, counts in rows.items():
+        print(name, *(counts[column] for column in COLUMNS))
+    raise SystemExit(rows["all"]["differed"] > 0)
 
 
 main()

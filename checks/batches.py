@@ -143,7 +143,8 @@ class Submission:
                 self.follow(math.inf, 0.4 if self.every == 1 else 3)
             else:
                 self.follow(cancel_after, 0.02)
-                persist(lambda: self.client.call("POST", f"{self.path}/cancel"), refusals=False)
+                reply = persist(lambda: self.client.call("POST", f"{self.path}/cancel"), refusals=False)
+                self.entry["stopping"] = reply["running"]
                 self.entry["cancelled_at"] = len(self.entry["readings"])
                 self.entry["states"].append("told to cancel")
             verdicts = self.read()

@@ -96,6 +96,35 @@ for _ in range(100):
 verdict = true
 """
 
+INSTALLED = """
+[[member]]
+name = "reader"
+command = ["cksum", "/etc/passwd", "/etc/ld.so.cache"]
+verdict = true
+"""
+
+RACED = """
+[[member]]
+name = "racer"
+cpus = 2
+command = ["python3", "-ISc", '''
+import fcntl, mmap, os, time
+counts, lock, child = memoryview(mmap.mmap(-1, 16)).cast("q"), open("/lock", "w"), os.fork()
+for _ in range(200):
+    time.sleep(0.01 - time.time() % 0.01)
+    for _ in range(1000):
+        counts[0] += 1
+    fcntl.lockf(lock, fcntl.LOCK_EX)
+    for _ in range(1000):
+        counts[1] += 1
+    fcntl.lockf(lock, fcntl.LOCK_UN)
+if child:
+    os.wait()
+    print("lost", 400_000 - counts[0])
+    assert counts[1] == 400_000''']
+verdict = true
+"""
+
 SWEEP_BRANCHES = 24
 SWEEP = """
 {top}
@@ -202,6 +231,10 @@ class Episodes:
             self._plain("overrun", "fail", OVERRUN),
             self._plain("neighbours", "pass", NEIGHBOURS),
         ]
+
+    def hard_to_replay(self) -> list[Episode]:
+        """What they print comes from their host's own files, and from where two CPUs met."""
+        return [self._plain("installed", "pass", INSTALLED), self._plain("raced", "pass", RACED)]
 
     def sweeps(self) -> list[Episode]:
         """Their branches are forked at one time, or each at its first fault."""

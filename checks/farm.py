@@ -1,23 +1,22 @@
-"""A farm on this machine, with each node in a network namespace of its own.
+"""A farm on this machine, with each node in network and mount namespaces of its own.
 
 It runs inside the network and PID namespaces that `enter_namespaces` makes. So its addresses reach nothing else, and
 every process that it can see is its own.
 """
 
 import contextlib
-import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-REJOIN_SECONDS = 60
 SUBNET = "192.0.2"
 HOST_FOLDER = Path("/usr/src")
 """A system folder that the farm's mount namespace covers, so that a host's files can change under its trunks."""
+OWN_FILES = {"/etc/passwd": b"service%d:x:999:999::/:/bin/false\n", "/etc/ld.so.cache": b"%d"}
+"""Each agent's copy of these has this at its end, with its number, as on hosts that are installed otherwise."""
 INSIDE = "LOCKSTEP_CHECK_INSIDE"
 
 
@@ -57,15 +56,23 @@ class Node:
         self.command: list[str] = []
         self.process: subprocess.Popen[bytes]
         self.data.mkdir(parents=True)
-        # The namespace lasts as long as this process, so across restarts of the node.
-        self.anchor = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        # The namespaces last as long as this process, so across restarts of the node.
+        self.anchor = subprocess.Popen(
+            ["unshare", "--net", "--mount", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
         assert self.anchor.stdin is not None and self.anchor.stdout is not None
         os.write(self.anchor.stdin.fileno(), b"\n")
         self.anchor.stdout.readline()
-        self.inside = ["nsenter", f"--net=/proc/{self.anchor.pid}/ns/net"]
+        self.inside = ["nsenter", f"--target={self.anchor.pid}", "--net", "--mount", "--wd"]
         run(f"ip link add {self.name} up master switch type veth peer name eth0 netns {self.anchor.pid}")
         for step in "link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up":
             run(f"ip {step}", *self.inside)
+
+    def install(self, path: str, ending: bytes) -> None:
+        """Gives it a system file of its own."""
+        own = self.data.with_name(f"{self.name}.{Path(path).name}")
+        own.write_bytes(Path(path).read_bytes() + ending)
+        run(f"mount --bind {own} {path}", *self.inside)
 
     def start(self) -> None:
         with self.log.open("ab") as log:
@@ -139,38 +146,21 @@ class Farm:
             node.command = [binary, "controller", f"--token={token}", f"--data={node.data}"]
             node.command += [f"--listen={node.address}:7480", f"--objects={self.objects}"]
             node.command += [f"--etcd={self.store}"] if etcds else []
-        for node in self.agents:
+        for index, node in enumerate(self.agents):
+            for path, ending in OWN_FILES.items():
+                node.install(path, ending % 10**index)
             node.command = [binary, "agent", f"--token={token}", f"--data={node.data}", f"--name={node.name}"]
             node.command += [f"--server={','.join(self.servers)}", "--cache=64KiB"]
             node.command += [f"--cores={cores}"] if cores else []
         for node in self.nodes:
             node.start()
 
-    def rejoin(self, node: Node) -> None:
-        """Replaces an etcd member that has lost data, as its manual says. etcd refuses a change while it is unwell."""
-        node.kill()
-        node.replace_disk(old=False)
-        etcdctl = ["etcdctl", f"--endpoints={self.store}", "--write-out=json", "member"]
-        peer = f"http://{node.address}:2380"
-        deadline = time.monotonic() + REJOIN_SECONDS
-
-        def wait() -> None:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"etcd does not take {node.name} back")
-            time.sleep(0.5)
-
-        while True:
-            listed = subprocess.run([*etcdctl, "list"], capture_output=True, check=False).stdout
-            own = [m for m in json.loads(listed or "{}").get("members", []) if m["peerURLs"] == [peer]]
-            if own and "name" not in own[0]:
-                break
-            change = ["remove", f"{own[0]['ID']:x}"] if own else ["add", node.name, f"--peer-urls={peer}"]
-            subprocess.run([*etcdctl, *change], capture_output=True, check=False)
-            wait()
-        node.command = [*dict.fromkeys([*node.command, "--initial-cluster-state=existing"])]
-        node.start()
-        health = ["etcdctl", f"--endpoints=http://{node.address}:2379", "endpoint", "health"]
-        while subprocess.run(health, capture_output=True, check=False).returncode:
-            if node.process.poll() is not None:
-                node.start()
-            wait()
+    def renew_etcd(self, old: bool) -> None:
+        """Starts all of etcd again, from its members' copies or from nothing."""
+        for node in self.etcds:
+            node.kill()
+        for node in self.etcds:
+            node.replace_disk(old)
+            # A new etcd has the ids of the last, and would take such a copy for a part of its own history.
+            shutil.rmtree(node.old_data, ignore_errors=True)
+            node.start()

@@ -41,7 +41,7 @@ def batch_end_is_final(batch: Batch) -> Iterator[str]:
         yield f"its states were {states}"
     if batch["cancelled_at"] is not None:
         counts = [len(verdicts) for verdicts in batch["readings"][batch["cancelled_at"] :]]
-        if len(set(counts)) > 1:
+        if counts and max(counts) - min(counts) > batch.get("stopping", 0):
             yield f"after it was cancelled, it had {counts} verdicts"
 
 

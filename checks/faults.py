@@ -11,21 +11,19 @@ from history import Crash, Entry, Fault
 
 LONG_SECONDS = (11, 16)
 """Longer than the 10 s after which a silent host is lost."""
-FORGETFUL_SECONDS = 5
-"""How long an etcd member that has lost data is left to answer, if etcd does not stop it."""
+FORGETFUL_SECONDS = 3
+"""How long an etcd member that has lost data is left to answer, and how much a backup of etcd lacks."""
 
 
-def possible_faults(farm: Farm, etcd_disks: bool) -> list[tuple[list[Node], str]]:
+def possible_faults(farm: Farm) -> list[tuple[list[Node], str]]:
     """The first agent and the first of several controllers are never killed, so that their leaks add up.
 
     The embedded store's disk is left alone, since it is the only copy.
     """
     faults = [(nodes, action) for nodes in (farm.agents, farm.controllers, farm.etcds) for action in ("pause", "cut")]
-    faults += [(farm.agents, "freeze"), (farm.etcds, "kill")]
+    faults += [(farm.agents, "freeze"), (farm.etcds, "backed-up-disk")]
     for action in "kill", "empty-disk", "old-disk":
-        faults += [(farm.agents[1:], action), (farm.controllers[1:], action)]
-    if etcd_disks:
-        faults += [(farm.etcds, "empty-disk"), (farm.etcds, "old-disk")]
+        faults += [(farm.agents[1:], action), (farm.controllers[1:], action), (farm.etcds, action)]
     if not farm.etcds:
         faults.append((farm.controllers, "kill"))
     return [(nodes, action) for nodes, action in faults if nodes]
@@ -34,16 +32,14 @@ def possible_faults(farm: Farm, etcd_disks: bool) -> list[tuple[list[Node], str]
 class Faults:
     """Goes through every kind of fault in a random order, again and again. Two may be in force at once."""
 
-    def __init__(
-        self, farm: Farm, long_share: float, etcd_disks: bool, draw: random.Random, emit: Callable[[Entry], None]
-    ) -> None:
+    def __init__(self, farm: Farm, long_share: float, draw: random.Random, emit: Callable[[Entry], None]) -> None:
         self.farm = farm
         self.long_share = long_share
         self.draw = draw
         self.emit = emit
         self.lock = threading.Lock()
         self.busy: set[str] = set()
-        self.kinds = possible_faults(farm, etcd_disks)
+        self.kinds = possible_faults(farm)
         self.order = self._order()
         self.begun = 0
 
@@ -59,7 +55,7 @@ class Faults:
         with self.lock:
             nodes, action = next(self.order)
             self.begun += 1
-        # Raft allows for no loss of data, so the other members are left alone until that one has been replaced.
+        # Raft allows for no loss of data, so the other members are left alone until all have been replaced.
         taken = self._take(nodes, every=nodes is self.farm.etcds and action.endswith("disk"))
         node = taken[0]
         try:
@@ -97,6 +93,13 @@ class Faults:
             node.plug(False)
             time.sleep(seconds)
             node.plug(True)
+        elif action == "backed-up-disk":
+            for member in self.farm.etcds:
+                member.kill()
+                member.copy_disk()
+                member.start()
+            time.sleep(FORGETFUL_SECONDS + seconds)
+            self.farm.renew_etcd(old=True)
         else:
             if action == "old-disk" and not node.old_data.exists():
                 node.copy_disk()
@@ -110,4 +113,4 @@ class Faults:
             node.start()
             if action != "kill" and node.role == "etcd":
                 time.sleep(FORGETFUL_SECONDS)
-                self.farm.rejoin(node)
+                self.farm.renew_etcd(old=False)

@@ -89,6 +89,8 @@ class Batch(TypedDict):
     """As read time after time."""
     cancelled_at: int | None
     """How many readings came before it was cancelled."""
+    stopping: NotRequired[int]
+    """How many episodes were still running, by the reply to its cancellation. That does not wait for a slow host."""
     collected: NotRequired[list[Json]]
     """The reports that one `lockstep collect` printed, if one waited for it."""
     stuck: str | None

@@ -52,7 +52,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--server", help="use this farm, with LOCKSTEP_TOKEN, and leave faults to whoever runs it: URL,URL,...")
     add("--controllers", type=int, default=2)
     add("--etcd", type=int, default=3, help="members of the store; with 0, one controller uses the embedded store")
-    add("--etcd-disks", action="store_true", help="etcd's members also come back on old and empty disks")
     add("--gap", type=float, default=3, help="the mean seconds before each of the two sources of faults strikes")
     add("--long-share", type=float, default=0.1, help="the share of faults that outlast a host's lease")
     return parser.parse_args()
@@ -109,6 +108,7 @@ class Recorder:
         _, source = self.new_work()
         episodes = self.extras if extras else [*source.with_verdicts(), *source.sweeps(), source.trivial()]
         if not extras:
+            episodes += source.hard_to_replay()
             episodes += Scenario(source.folder, None, None, source.draw).with_each_outcome()
         self.emit(run_reference(self.client.binary, episodes, self.options.agents, source.folder / "out"))
 
@@ -153,7 +153,7 @@ class Recorder:
     def collect(self) -> None:
         """The batch is gone from the farm by the time that its folders are replayed."""
         name, source = self.new_work()
-        episodes = source.draw.sample(source.with_verdicts(), 4)
+        episodes = source.draw.sample(source.with_verdicts(), 3) + source.hard_to_replay()
         episodes.append(source.draw.choice(source.sweeps() + self.extras))
         batch = Submission(self.client, name, episodes, 1)
         batch.collect(source.folder / "out")
@@ -259,7 +259,7 @@ class Recorder:
         if self.extras:
             references.append(self.thread(lambda: self.reference(extras=True)))
         draw = random.Random(self.options.seed)
-        faults = Faults(farm, self.options.long_share, self.options.etcd_disks, draw, self.emit) if farm else None
+        faults = Faults(farm, self.options.long_share, draw, self.emit) if farm else None
         for number in range(self.options.rounds + 1):
             if number == 0:
                 self.round(0, None, calm=True)

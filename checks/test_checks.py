@@ -11,7 +11,7 @@ import history
 import pytest
 from check import Checker
 from guest_rules import Trace, acknowledgements
-from history import Batch, Cluster, EditedRun, Entry, Evidence, Json, Replay, Resources, Retry, Search
+from history import Batch, Cluster, EditedRun, Entry, Evidence, Json, Replay, Resources, Results, Retry, Search
 
 SHORT = ["--agents=3", "--batches=1", "--sessions=1", "--seconds=12", "--gap=0.5", "--long-share=0", "--bulk=0"]
 SECOND = 10**9
@@ -59,6 +59,10 @@ class Record:
 
     def replay(self) -> Replay:
         return next(entry for entry in self.entries if entry["kind"] == "replay")
+
+    def replayed(self, name: str) -> Results:
+        replays = (e for e in self.entries if e["kind"] == "replay" and e["original"]["report"]["name"] == name)
+        return next(replay["again"] for replay in replays if replay["again"])
 
     def search(self) -> Search:
         return next(entry for entry in self.entries if entry["kind"] == "search")
@@ -237,6 +241,7 @@ def cancelled_batch_that_runs_again(record: Record) -> None:
 
 
 def verdict_after_cancelling(record: Record) -> None:
+    record.cancelled_batch()["stopping"] = 0
     verdicts = record.cancelled_batch()["readings"][-1]
     verdicts.append(record.batch()["readings"][-1][0] | {"seq": len(verdicts)})
 
@@ -448,6 +453,29 @@ def bug_that_is_called_fixed(record: Record) -> None:
     record.retry()["retried"]["conclusion"] = "fixed"
 
 
+def store_that_forgets_a_verdict(record: Record) -> None:
+    """It has the verdict again by the end, so only the readings in between tell."""
+    readings = record.batch()["readings"]
+    readings += [readings[-1][:-1], readings[-1]]
+
+
+def store_that_forgets_a_batch(record: Record) -> None:
+    record.batch()["stuck"] = "404: no batch has the id"
+
+
+def replay_that_sees_its_own_hosts_files(record: Record) -> None:
+    record.replayed("installed")["printed"]["reader.stdout"] = "others"
+
+
+def replay_with_another_race(record: Record) -> None:
+    record.replayed("raced")["printed"]["racer.stdout"] = "another"
+
+
+def lock_that_lets_two_cpus_in(record: Record) -> None:
+    batch = next(e for e in record.entries if e["kind"] == "batch" and "raced" in e["expected"])
+    next(v for v in batch["readings"][-1] if v["report"]["name"] == "raced")["report"]["outcome"] = "fail"
+
+
 def no_load(record: Record) -> None:
     record.entries.clear()
 
@@ -524,6 +552,11 @@ PLANTS = [
     (clean_search_with_a_lost_branch, "clean_search_is_checked"),
     (clean_search_with_a_running_branch, "clean_search_is_checked"),
     (bug_that_is_called_fixed, "retry_tells_a_fix"),
+    (store_that_forgets_a_verdict, "verdicts_stay"),
+    (store_that_forgets_a_batch, "one_verdict_each"),
+    (replay_that_sees_its_own_hosts_files, "replays_are_exact"),
+    (replay_with_another_race, "replays_are_exact"),
+    (lock_that_lets_two_cpus_in, "verdicts_are_right"),
     (no_load, "coverage"),
 ]
 

@@ -10,27 +10,33 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Who runs next, and for how long](turns.md): *replaced by [time-model.md](time-model.md)*
 - [Cluster time that owes nothing to the host](time-model.md): *partly replaced by [short-work.md](short-work.md)*
 - [Short work takes time, and seeds vary the order](short-work.md)
-- [Preempting at a place named by state](places.md)
+- [Preempting at a place named by state](places.md): *partly replaced by [large-programs.md](large-programs.md)*
 - [What a member gets when its core is overloaded](overload.md)
 - [Charging what Linux would have taken](linux-call-costs.md)
 - [How a guest reads the clock](reading-the-clock.md)
 - [Signals must not move deadlines](signals.md)
 - [When the warp log is flushed](warp-log.md)
 - [Saying what slack would gain](slack-estimate.md)
+- [Splitting short bursts, and ending spins at their stores](splits-and-spins.md)
+- [One model for windows and the protocol](one-model.md)
 
 ## Speed on one host
 
 - [The cost of a hand-off](hand-offs.md)
 - [Trying to double the speed of an episode](twice-as-fast.md): *its conclusion is overturned by [post.md](post.md)*
 - [Packets that go from member to member](post.md)
-- [Which core a cluster runs on](cores.md)
+- [Which core a cluster runs on](cores.md): *partly replaced by [slow-pauses.md](slow-pauses.md)*
 - [Several cores for one cluster](lanes.md)
 - [A profile-guided kernel, huge pages and one host process](cheaper-turns.md)
+- [Long bursts side by side](strides.md)
+- [Waiting in line, and a second look at a turn's cost](waiting-in-line.md)
+- [What Lockstep costs large programs](large-programs.md)
 
 ## Several hosts
 
 - [How agents talk to each other](peer-streams.md)
-- [Fewer messages between hosts](rounds-and-errands.md)
+- [Fewer messages between hosts](rounds-and-errands.md): *partly replaced by [slow-pauses.md](slow-pauses.md)*
+- [Why spread clusters paused for long](slow-pauses.md)
 
 ## Forks and shared boots
 
@@ -50,7 +56,7 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Set-id bits for guests, and none on the host](set-id-modes.md)
 - [Paths, mounts and overlays](mounts.md)
 - [Process ids in namespaces, and who judges them](namespaces.md)
-- [Making a control group's limits act](cgroup-limits.md)
+- [Making a control group's limits act](cgroup-limits.md): *partly replaced by [large-programs.md](large-programs.md)*
 - [Every option acts, or is refused and counted](options-that-act.md): *partly replaced by [settings-and-memory-figures.md](settings-and-memory-figures.md)*
 - [Settings that act, and memory that was only read](settings-and-memory-figures.md)
 - [A host's errors never reach a program](host-faults.md)
@@ -81,16 +87,21 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Shrinking faults that depend on time](shrinking.md)
 - [Checking a fix](retry.md)
 - [Hunting published faults in real systems](real-hunts.md)
+- [Instructions that show the host and do not trap](telltales.md)
+- [Replaying on a host that is installed otherwise](stand-ins.md)
 
 ## The farm
 
-- [How several controllers share one farm](controllers.md)
-- [How much work a host is given](admission.md)
+- [How several controllers share one farm](controllers.md): *partly replaced by [forgetful-etcd.md](forgetful-etcd.md)*
+- [How much work a host is given](admission.md): *partly replaced by [last-wave.md](last-wave.md)*
 - [What clusters share on a host](shortages.md)
 - [What a leader leaves half done](unfinished-work.md)
 - [Keeping ten million verdicts, and never deleting a confirmed one](verdict-storage.md)
 - [Moving a gigabyte once](uploads.md)
 - [What only 60 machines showed](sixty-machines.md)
+- [When etcd forgets](forgetful-etcd.md)
+- [A farm of small hosts](small-hosts.md)
+- [Where fifty kubeadm files spend their time](last-wave.md)
 
 ## Interfaces
 
@@ -105,4 +116,3 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Figures for 3e5d2b2](first-release-figures.md)
 - [The same episodes on Linux and in Lockstep](comparison-with-linux.md)
 - [Figures for 596ea74](second-release-figures.md)
-- [A farm of small hosts](small-hosts.md)

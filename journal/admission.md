@@ -1,5 +1,7 @@
 # How much work a host is given
 
+**Partly replaced:** caps no longer [spread a batch's cluster](small-hosts.md#the-mend), and [a batch's last episodes](last-wave.md) may outnumber the cores.
+
 ## The problem
 
 A warped cluster keeps a core busy, and a cluster in real time may use a thousandth of one. A fixed count of clusters

@@ -1,5 +1,7 @@
 # Making a control group's limits act
 
+**Partly replaced:** most looks now take [a bound from the count of faults](large-programs.md), and list no pages.
+
 ## The problem
 
 A pod over its memory limit must be `OOMKilled`, at the same place in a replay. But programs take pages from the host with no word to the guest's

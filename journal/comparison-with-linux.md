@@ -1,5 +1,7 @@
 # The same episodes on Linux and in Lockstep
 
+**The two differences that this left open are [mended](splits-and-spins.md).** [A second comparison](#after-splits-and-spins) tried that mend.
+
 ## The problem
 
 A verdict must be one that separate Linux machines could give. The models of time, TCP, netfilter and the disk had each been checked with their
@@ -108,3 +110,45 @@ same: three computing threads and a handler stored to a shared file, beside `fsy
 About 160 probes of settings, keys, `ss`, TCP options, `mount_setattr` and affinities were compared with Linux 6.1. Mended: numbers in hexadecimal and octal, `kernel.panic = -1`, the rights of a user's
 keyrings, reserved keyring names, and two fields of `TCP_INFO`. Left, since they are refused or only read back: `keyctl chown`, `/proc/keys`, `mpol`, thin-stream options,
 `TCP_INQ`, the timers and memory in `ss`, `ss -K`, and some bounds that are looser than Linux's.
+
+## After splits and spins
+
+34 more episodes were written by someone who had read the new code and written none of it. 14 were meant to fail. Linux was this machine's own kernel, three or six times each, on as many cores
+as `cpus`, at a load of 60 to 90. Its members talked over loopback with no delay. Lockstep was f983824, five times each unless a row says otherwise.
+
+| episode | Linux | Lockstep | now |
+|---|---|---|---|
+| one server polls three clients' words in turn, 3,000 hand-overs in 1 s | pass: 2 to 24 ms | fail: 4 s, just before f983824 | pass: 13 to 17 ms |
+| a loop of fixed length branches on a word that a thread flips every 200 µs, over the same loop alone | 0.99 to 1.3 | 0.53 to 0.59 | 0.93 to 1.00, since 2b3eaec |
+| a CLH lock whose four waiters back off in an inner loop, 8,000 times in 1 s | pass: 6 to 14 ms | of 3, one pass, one fail at 5.5 s, and one cut off after 90 s of real time | [mended for short back-offs](splits-and-spins.md#brief-programs-and-back-offs), in a like episode |
+| four goroutines append to one slice, for 0.1 s, mostly asleep | fail: 148 to 168 lost | 3 of 100 fail | 35 of 100, in a like episode |
+| three Python processes add to a `Value` with no lock, mostly asleep | 4 of 6 fail | 0 of 100 fail | 23 of 100, in a like episode |
+
+The first has a state that repeats, but a brief look gave up after two rounds with new addresses. The second kept its verdict only because its bound was a half: each flip
+took the loop down its other path, which counted as leaving a spin. Its first test, with a flip every 200 µs, read 1.0 to 1.3 on the faulty build, and we did not find why. A flip every 1 ms shows it.
+
+The last three were [mended afterwards](splits-and-spins.md#brief-programs-and-back-offs), with episodes that were written anew from these rows.
+
+| episode | verdict | Linux | Lockstep |
+|---|---|---|---|
+| lazy set-up with no lock, 4 threads | fail | 184 to 789 times | 1 to 3 times, in 3 of 5 |
+| processes read a pair with no retry; under a seqlock | fail; pass | 28 to 153 torn; none | 1 to 5; none |
+| ABA in a lock-free stack | fail | 3 of 6 | 3 of 5 |
+| a signal with no mutex loses a wake-up | fail | each time | the same |
+| Java's shared `SimpleDateFormat` | fail | 38 to 106 wrong | 1 to 5 |
+| Peterson's lock with no fence, which was meant to fail; with one (3 runs each) | pass; pass | 15 ms or less; 0.08 to 2.6 s | 0.2 to 0.3 s; 0.5 to 1.7 s, and over 20 s of real time a run |
+| four processes on a ticket lock | pass | 4 to 6 ms | 2 to 4 ms |
+| 2 million words through a ring between processes | pass | 0.12 to 0.59 s | 0.03 s |
+| a spin that gives up after 20,000 rounds, for a quick answer; a slow one | pass; fail | 4 of 6; always | always; always |
+| rounds that a loop counts in 0.2 s | pass | 157 to 179 million | 222 to 232 |
+| Go: a lock with `Gosched`; three goroutines pass a baton 3,000 times | pass; pass | 0.11 to 0.15 s; 1 ms | 0.08 s; 11 to 29 ms |
+| Java's `Exchanger`, 10,000 times | pass | 0.04 to 0.08 s | 0.11 to 0.16 s |
+| Python's `Value` under its lock | pass | none lost | the same |
+| six threads with their own rounding, flush-to-zero, `feholdexcept` and AVX, under a timer's signals | pass | no state leaks | the same |
+| a million `swapcontext`s between rounding modes | pass | 0.6 to 0.7 s | 0.45 s |
+| division by zero in the thread that unmasked it; in another | fail; pass | `SIGFPE`; none | the same |
+| `rdrand` without asking `cpuid` | pass | even bits | the same, and reported as not replayable |
+| two processes answer each other 50,000 times | pass | 0.46 to 0.53 s | 0.29 to 0.36 s |
+| two members, 3,000 calls; 50 calls in two writes with no `TCP_NODELAY` | pass; fail | 0.1 to 0.2 s; 2.2 s | 1.7 s, of which 1.5 is latency; 2.0 s |
+| 3,000 datagrams to a slow reader; to a quick one | fail; pass | 400 to 452 arrive; all | 489 to 495; all |
+| three members compute between heartbeats; one for too long | pass; fail | gaps of 11 to 22 ms; 328 ms | 9 to 10 ms; 354 to 363 ms |

@@ -1,5 +1,7 @@
 # How several controllers share one farm
 
+**Partly replaced:** the leader's key is not enough where etcd forgets commits, so [a log](forgetful-etcd.md) now comes before it.
+
 ## The problem
 
 Any controller may die, stall or be cut off, and there must still be exactly one verdict for each accepted episode. The

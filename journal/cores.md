@@ -1,5 +1,7 @@
 # Which core a cluster runs on
 
+[slow-pauses.md](slow-pauses.md) changes how a spread cluster's part keeps its core.
+
 **Problem.** An etcd episode hands the turn between the agent and a guest about a million times. Waking a process on an idle core of
 a VM costs many times more than switching to it on the same core, and the host's scheduler prefers the idle core. So a cluster should
 keep to one core. But several agents can share a machine, and none of them sees the others' clusters, or anyone else's load.

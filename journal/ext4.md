@@ -53,6 +53,8 @@ A set of uncached pages for each file is cheap, since it is empty until a power 
 
 With ids starting over at every boot, the Nomad example failed 1 run of 18: a client kills whatever has its old executor's id. That can happen on Linux, but a real
 machine has far more processes to hide behind. So one boot in eight starts over, which is a guess and not a measured rate. The example now starts above its old ids, and passed 18 of 18.
+We later repeated it on Linux 6.1 under QEMU. Nomad 1.6 ran a task, and its data folder was taken to a second boot, where `ns_last_pid` gave one of the agent's threads the old executor's id.
+The agent died of `SIGKILL` as it started. So the fault is Nomad's. That run forced the id, and says nothing of how often it comes by chance.
 
 ## Private mappings
 

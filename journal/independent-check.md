@@ -189,8 +189,8 @@ file that was gone, or missed one that was there. Since 90498f2, any change of a
 **etcd forgot confirmed writes**, once in 18 restarts of a member on an old or empty disk. Such a member mostly panics when the leader
 speaks to it. But this one had been the leader, and a peer that had just been cut off asked for its vote first. With an empty log it gave
 that, so the peer won at index 15,193 over one at 15,456. The controller saw that a later copy of its store had used the object store, and went on
-as after a restored backup: two accepted batches gave 404. etcd then lost its quorum for good. This is not mended. A member that has lost
-data must be removed and added again before it starts. The last two runs left etcd's disks alone.
+as after a restored backup: two accepted batches gave 404. etcd then lost its quorum for good. [A log in the object store](forgetful-etcd.md) has since mended this.
+The last two runs left etcd's disks alone.
 
 By hand, on c0a9ea7:
 
@@ -198,8 +198,61 @@ By hand, on c0a9ea7:
   should. With the trunk's agent killed, it booted again and passed. Two of the kept trunk's results replayed from boot with their digests, one on two hosts.
 - **A shortage.** Sixteen episodes that print 40 MB each shared an agent with 100 MB of disk. All passed, after up to 6 attempts, and none was flaky.
 
+## Power losses on real machines
+
+Eleven VMs on Linux 7.3 ran two controllers, three etcd members, SeaweedFS 4.18, four agents of 4 cores and the recorder. A power loss dropped all that a node had not
+flushed. Nodes also paused, were cut off one way or both, lost and reordered packets, had slow disks, and came back on old or empty ones.
+
+**SeaweedFS shows no switch that flushes all that it confirms.** Its folder got `chattr +S`, so ext4 made each write synchronous. 150 objects that were
+put just before a power loss all read back.
+
+| run | commit | faults | verdicts | replays, and those on other hosts | searches | violations |
+|---|---|---|---|---|---|---|
+| each role loses power as a whole; etcd on old disks, and empty along with both controllers | a build of about db9f60d | 16 | 3,921 | 74, 71 | 25 | none |
+| random faults, on hosts that each had another account, library and Python module | db9f60d | 32 | 4,634 | 91, 51 | 25 | 29 refused replays; and, seen in the logs, all hosts fenced |
+| an etcd member votes on an empty disk; slow disks; the whole farm loses power at once | db9f60d | 17 | 3,877 | 75, 40 | 14 | 22 refused replays; 1 that was the rule's |
+| short stalls, cuts and loss between agents | 27700fe | 29 | 4,542 | 90, 76 | 30 | 1 deleted upload |
+| after the fixes: most of the above, with three power losses of S3, on hosts that all differed | f983824 | 23 | 4,484 | 87, 73 | 35 | none, and only hosts that had a fault were lost |
+| etcd emptied eight times among changes of leader | f983824 | 26 | 3,643 | 59, 48 | 11 | none |
+| one machine: seven rounds on etcd | f983824 | 134 | 21,767 | 240, 204 | 46 | none |
+| one machine: etcd | 0c6420c | 41 | 5,251 | 118, 99 | 17 | none |
+| one machine: the embedded store | 0c6420c | 62 | 5,288 | 128, 105 | 15 | none |
+| one machine: etcd | e2a3261 | 22 | 3,542 | 39, 33 | 5 | none |
+| one machine: the embedded store | e2a3261 | 18 | 3,865 | 49, 42 | 6 | none |
+
+No verdict was wrong or lost, and no clock was wrong. Beside that load, a kubeadm cluster of three control planes passed 4 times of 4, once on its fifth attempt. Of
+three replays two were exact, and one was refused like the others. At f983824 it passed twice more, and both replayed exactly. Forty episodes that each grow to 5 GiB all passed on hosts of 16 GiB: 8 were shed once, and none was flaky.
+
+| what was found | how | then |
+|---|---|---|
+| On a host with one more system account, every run that had not itself read `/etc/passwd` was refused its replay. The product's test had read it. | hosts that differ, which the local farm now has too | mended in 0907a6e |
+| A restart of S3 fenced all four healthy hosts, twice. SeaweedFS took the empty claim at once, and other writes after 20 s. The new leader answered no agent meanwhile, and counted that as their silence. | asking why a kubeadm run took five attempts. No rule sees it, since it costs only time | mended in 99bdc28 |
+| A search deleted its recordings by digest, just as a replay of its finding had uploaded the same one. | a round with no faults, on S3, where a deletion is slow | mended in 1831d10 |
+| An etcd that was behind lost batches in silence, if the log's snapshot was gone, an entry was cut to nothing, or a newer stray object lay beside the log. | 54 cases of damage to the log, by hand | mended in cd04f58 and 99bdc28. If the newest entries are gone too, nothing can tell |
+
+## Old builds, bad input and upgrades
+
+**The check fails on the build before.** At 82a61bc the short form reports lost batches and verdicts within seconds of etcd's first rollback, and replays that differ by
+their hosts' files. One member on an empty disk had lost data once in 18 tries. So the check now empties or restores all of etcd, which always does.
+
+**Bad input,** on db9f60d:
+
+- 1,200 recordings with damaged host files under a true checksum: each replayed, was refused with a reason or was said to differ, in under 10 s. No node was harmed.
+- 1,500 programs with damaged section headers, symbols and unwinding tables: no crash or hang. But 55 printed a wrong sum of a table in their code, which was made to read as
+  `fnstenv` and a return. In those that were looked at, damaged symbols seem to have made it part of a function. So the search for telltales trusts a file's symbols.
+
+**From 596ea74,** on db9f60d: an etcd farm and an embedded one were killed with 1,200 verdicts, a finding, a running search, a half-run batch and a queue. All was collected or went on, and again after
+etcd was emptied. Only the two fields that the changelog names had gone from the results. Its 18 examples outside `hunts` gave their verdicts, and its 36 Python tests and 3 of Kubernetes
+passed. One more, of links between pages, was not given the pages.
+
+**An idle controller's memory** crept from 35 to 48 MiB over seven local rounds, and from 41 to 54 over three longer ones. Neither run shows that it stops. On S3, one that had carried kubeadm's programs held 152 MiB, and kept that after it was deposed. Five uploads of 200 MB took another from
+27 MiB to between 35 and 76, with no trend. That fits memory that the allocator keeps, but a slow leak is not ruled out. The [108 MiB](forgetful-etcd.md#the-price) did not come again.
+
 ## Where the check itself was wrong
 
+- **The reply to a cancellation does not wait for a slow host.** Two stopped episodes got their `incomplete` after it, as the manual allows. The rule now allows as many
+  verdicts as the reply says are running.
+- **It missed a replay that differed** when a link lost packets, was mended and lost them again. The replay benchmark found that in a real system.
 - **Its first scenario never met a kept trunk**, since the recorder gave every batch `--repeat 1`, and any `--repeat` boots. Later it touched
   the host's folder at each step, which drops trunks too. A record without a kept trunk now fails.
 - **Sibling branches report one seed**, their episode's, from which each derives its own by its name. The rule now asks that no seed and name come

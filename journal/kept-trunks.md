@@ -59,3 +59,21 @@ its driver. Of those, 32 s were the branch itself and most of the rest was packi
 The second result replayed from boot, exactly. [The performance page](../docs/performance.md) has the figures for 50 files.
 
 The gain is bounded by the branch. Fifty files on eight cores are one boot and seven waves of branches, against seven waves of both.
+
+## A certificate that is newer than the trunk
+
+A branch has its trunk's date. We issued a certificate two seconds after a boot and gave it to a late member, and `openssl verify` failed where a fresh boot passes.
+Only the last of these was built.
+
+| option | why not |
+|---|---|
+| Bound how far a trunk may be behind. | The certificate is issued seconds before the run. Any bound that keeps the edited driver quick is too long. |
+| Step the date at the fork. | Leases and tokens that the trunk holds would run out, as they would not in a fresh run. |
+| Boot anew for any late file that is newer than the trunk. | An edited driver is such a file. |
+| Run each failure again from a fresh boot. | A rare race would be lost. |
+| **Boot anew if such a file, or a late command or variable, looks like a credential.** | It misses a date in any other form, and a file whose time was set back. |
+
+## A late member's double
+
+A sequel first copied every member, and then replaced the late ones. The replaced copy was killed with no wait, and listened at the same door as its successor.
+At a load average over 100 it took the turn in 2 of the outside check's batches, and the trunk failed with `its kernel's messages are garbled`. Late members are no longer copied.

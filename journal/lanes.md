@@ -25,13 +25,8 @@ Seconds on an idle 32-vCPU EPYC VM, every run. In *fanout*, seven Python members
 | 12 fanouts, a full host | 15.01 | 15.27 |
 | the worst p99 among those, µs | 1,429 | 1,540 |
 
-**Costs.** Members' work reads longer side by side, as it does on a loaded host: the same run had 2 to 12% more cluster time, and 16% with no calls.
-We did not trace why.
-
-**What it does not gain.** A member that makes no call runs for a whole tick before it pays, and its promise stands still meanwhile. The others are
-then seldom due within 250 µs of it. An earlier trial ended long charges on a 2 ms grid on every placement, and let a burst run ahead of its
-charge. Neither was built here: the first makes readings depend on whether cores were idle, and the second adds to how far a preempted thread
-can be ahead of its clock.
+**Costs.** Members' work reads longer side by side: the same run had 2 to 12% more cluster time, and 16% with no calls. [strides.md](strides.md)
+traces that, has what was done for members that make no calls, and raises the cap on the balance.
 
 **Leaving a taken core.** Parts of spread clusters queued for their pinned core while others idled. Now such a part drops its claim while it
 sleeps, and takes a free core if it finds its own claimed. The claims are the table of users, so this works between agents too. On the same VM:
@@ -45,5 +40,5 @@ sleeps, and takes a free core if it finds its own claimed. The claims are the ta
 The crowd was worse in each of three pairs, though the machine drifted by more than that, and neither side is under 1 ms. Our guess is that parts
 which run for microseconds move where waiting would be quicker; we did not trace it. We kept the moves, since a farm's hosts are like the first case.
 
-**The model.** `window_model.rs` runs the shipping window. With three members, two packets and one wait, it found nothing in 6.4 million states
-with a lane each, nor in 3.9 million with a shared lane and a tick. The tests keep smaller budgets, and add random runs.
+**The model.** The first ran the shipping window under terms that it made up, and found nothing in 6.4 million states with a lane each.
+[one-model.md](one-model.md) has what replaced it.

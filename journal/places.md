@@ -1,5 +1,7 @@
 # Preempting at a place named by state
 
+**Partly replaced:** guards are now lifted in larger blocks, and [many legs end with no digest](large-programs.md#guards-cost-more-than-digests).
+
 ## The problem
 
 At 596ea74 a burst could not be interrupted until it had run for 200 ms. So four Python threads never lost an unlocked update, where Linux
@@ -92,6 +94,6 @@ A loop whose whole state repeats is stopped at the least of its states, which ev
   recording's, a replay runs past each near visit, and undoes its stores back to the nearest one. We had one CPU model, so that is tested only with
   bytes from `rdrand`. It is not the rule everywhere, because it is slow and is a guess, where an exact match is a proof.
 - **`fegetenv` shows host task switches on AMD.** In a plain Linux process here, the last x87 instruction's address was zero after 331 of 400 short sleeps, and never
-  with no switch. The instruction does not trap, and neither does `lsl`. Patching one C library's function would mend one case, so both are only documented.
+  with no switch. The instruction does not trap, and neither does `lsl`. Patching one C library's function would mend one case, so both were only documented, until [telltales](telltales.md).
 - **Code that reads itself** sees a replay's patch. A .NET program missed a place in 4 of 54 runs, each at the far `jne` of what looks like a
   dispatch stub, which that runtime reads. With far jumps in generated code the last choice of site, it missed none in 342. That it reads them is inferred, and was not shown.

@@ -1,6 +1,7 @@
 # What a recording holds
 
-**Partly replaced:** counter sites, and starting a run again for one, gave way to [places](places.md).
+**Partly replaced:** counter sites, and starting a run again for one, gave way to [places](places.md). Trying a replay
+with other files, and naming them if it differed, gave way to [stand-ins](stand-ins.md).
 
 A sweep found NATS losing acknowledged messages, but its `branch.toml` failed only 17 times in 60. The time model made a run a function of
 its episode and of what the kernel measures. This entry is about keeping that, and about checking a replay against it.
@@ -66,6 +67,7 @@ All the examples and five other systems replayed at the first try. The faults we
 | A site was known by 32 bytes of memory, which a neighbouring patch could have changed. | Reading the code. | 935ced6 reads the file. |
 | A loop that stored to a mapped file was read with `read`, or killed, wherever the host had got to. | 12 of 12 such runs were called replayable, and differed. | b51c150 finishes those bursts first. |
 | A fault at the end of a charged burst paid the charge first only if the turn ended there. | 4 of 10,080 mixed runs differed, all of them C tests that fault on purpose. The two that we read each lacked exactly one logged charge. | 64da89e always pays first. One of those tests went from 11 differences in 1,200 runs to none. |
+| A link that a fault had mended still drew a jitter of zero for each packet that came through the agent, and most go by the post. So a later loss on it hit other packets. | The first bulk replay of the hunts: 33 of 100 runs of `etcd-locks`. The mix had never mended a link, so 10,292 runs had missed it. | A plain link draws nothing. |
 | A replay pays for a burst before it runs it, so the core of a stuck process would have shown its last call. | Reading the code. | b51c150 catches the burst up. |
 
 A loop of only short instructions that also computes, such as `++*p` at `-O1`, still gets no counter. A breakpoint would slow it a thousandfold, and a

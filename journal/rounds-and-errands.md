@@ -1,5 +1,7 @@
 # Fewer messages between hosts
 
+[slow-pauses.md](slow-pauses.md) traces the p99 that is left here, and replaces the rules for errands and stops.
+
 ## The problem
 
 A spread cluster waits for its messages. Each step of the profile moved the token three times: for the job, for its bare acknowledgement, and back.

@@ -2,6 +2,8 @@
 
 This replaces the 2 ms threshold and the fixed order of [the time model](time-model.md). [The manual](../docs/time.md) has the rules.
 
+[A later entry](splits-and-spins.md) finds why lone jobs read short, and makes the test of timers strict again.
+
 ## The problem
 
 At 596ea74 work under 2 ms took no time, and every seed ordered threads and packets alike. A comparison with plain Linux showed what that hid.
@@ -101,5 +103,6 @@ With free computing and `cpus = 3`, the peer etcd and Sentinel episodes each gav
 
 ## Races in the tests
 
-No example had a race of its own. In `charges.c`, each reading after a timer had to be within 125 µs, which a charged wake-up on a busy host can miss. Now one reading in a run
+One example had a race of its own. The driver of `control-planes.toml` called a Service 0.1 s after `helm install --wait`, which does not wait for kube-proxy. It failed in 7 of 8 runs on one
+machine and in none of 8 on another, and now waits 5 s. In `charges.c`, each reading after a timer had to be within 125 µs, which a charged wake-up on a busy host can miss. Now one reading in a run
 may be up to 4 ms late, as on Linux, and none may be early.

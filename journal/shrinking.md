@@ -27,3 +27,9 @@ rewritten as a `restart`, so a result has only kinds of fault that its sweep all
 
 **The same failure** takes the member's last line, or a panic's message, without its numbers. The exit code alone would merge every check of a driver. A timeout
 takes no line, since what a hung member printed last varies from run to run.
+
+## A twin's cue
+
+A test's failure now and then shrank to three kills where two will do. The first kill only moved the member's rhythm. Without it the others followed their cue, but to the member's twin,
+whose boot skew had put the same line a few milliseconds nearer. Then the twin failed, which is not the same failure, and the try was thrown away. A fault now changes members only for a
+line that is 2 s nearer. The case that had stuck at three shrinks to two.

@@ -34,3 +34,20 @@ The shrinks' failure was planted: one more member exits 40 s after its restart. 
 **The aim of twice the branches was missed.** The wrong guess was that the trials' share held for any search. In the first and third searches above, prefixes were only 22% before this change, since a branch
 that restarts a JVM or an Erlang VM costs a good part of a boot. No keeping can gain more than 1.3 there. And one plain run of RabbitMQ's `power-loss` took 17.2 core-seconds at eb010f2 against 12.1 at 596ea74,
 which outweighs the gain. Its cause was not found.
+
+## What is left
+
+Searches of 60 s at 82a61bc, with `--jobs 2`, under `perf` on a loaded VM:
+
+| share of samples | the host's kernel | the guest kernel | the agent and controller |
+|---|---|---|---|
+| ZooKeeper, with up to three faults | 17% | 7% | under 2% |
+| the RabbitMQ example | 21% | 12% | 1% |
+
+The rest is the programs' own code, and its busiest functions load and compile classes or modules: a branch that kills a member pays for that member's start. So forks, signs and
+tear-down are not where a search's time goes, and even with no kernel at all it would gain 1.3 to 1.5 times. Three more designs were argued, and none was built.
+
+- **Keep the run that booted, after a fork has settled its bursts.** It saves one replay of each boot, which we put at 5% of a search of five minutes. But a kernel would have to turn from measuring
+  to following, and a difference there costs a search its states.
+- **More branches for each job.** That saves at most half of the prefixes' share, and each sign then gets its turn half as often.
+- **Draw fewer kills.** That counts more branches and finds less.

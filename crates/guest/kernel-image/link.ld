@@ -14,7 +14,15 @@ SECTIONS {
     __statics_start = .;
     /* Only the kernel that benches/train.py builds has sections of this kind. */
     __llvm_prf_cnts : { KEEP(*(__llvm_prf_cnts)) }
-    .data : { *(.data .data.*) *(.bss .bss.*) . = ALIGN(4096); }
+    .data : {
+        /* The statics that most turns use lie together, after the one large table among them. */
+        *(.data.*5space5SLOTS*)
+        *(.data.*17lockstep_platform* .bss.*17lockstep_platform*)
+        *(.data.*kernel5sched* .bss.*kernel5sched* .data.*kernel7machine* .bss.*kernel7machine*)
+        *(.data.*3net7network* .bss.*3net7network*)
+        *(.data .data.*) *(.bss .bss.*)
+        . = ALIGN(4096);
+    }
     __statics_end = .;
     __llvm_prf_data : { KEEP(*(__llvm_prf_data)) }
     __llvm_prf_names : { KEEP(*(__llvm_prf_names)) }

@@ -3,13 +3,15 @@
 use std::{fs, io};
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 13] = [
+const SOURCES: [&str; 15] = [
     "../../guest",
     "../barrier/src",
     "../modes/src",
     "../oci/src",
     "../sandbox/src/trees.rs",
+    "src/base.rs",
     "src/files.rs",
+    "src/stand_ins.rs",
     "src/part",
     "../../farm/episode/src/model.rs",
     "../../farm/episode/src/seed.rs",

@@ -79,10 +79,10 @@ def check_services() -> socket.socket:
 
 
 def check_answers(pod: Any) -> None:
-    """Asks a pod of `web` which node it is on: from here, and from a pod on node1 through its Service."""
+    """Asks a pod of `web` which node it is on: from here, and from a pod on node1, directly and through its Service."""
     url, node = f"http://{pod['status']['podIP']}:8080/", pod["spec"]["nodeName"]
     with urllib.request.urlopen(url, timeout=10) as reply:
-        check(f"web answers from {node}, at {url}", reply.read().decode() == f"{node}\n")
+        check(f"web answers from {node}, at {url}", {reply.read().decode(), fetch(url)} == {f"{node}\n"})
     # kube-proxy takes a moment to follow.
     expect("its Service leads there", (0, 10), lambda: fetch("web") == f"{node}\n")
 

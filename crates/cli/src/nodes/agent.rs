@@ -31,7 +31,7 @@ pub struct Agent {
     /// Past this size, files that no cluster uses are dropped from the cache
     #[arg(long, env = "LOCKSTEP_CACHE", value_name = "SIZE", default_value = "8GiB", value_parser = parse_size)]
     cache: u64,
-    /// The most memory for trunks that it keeps paused for later episodes [default: a quarter of the machine's]
+    /// The most memory for trunks that it keeps paused for later episodes [default: half of the machine's]
     #[arg(long, env = "LOCKSTEP_TRUNK_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     trunk_memory: Option<u64>,
     /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm

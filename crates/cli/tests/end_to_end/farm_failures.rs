@@ -1,7 +1,7 @@
 //! A fault in the farm may cost time, but never changes a verdict or loses an accepted episode.
 
 use crate::support::nodes::{Nodes, SPREAD_TICKERS, kill, napper, spawn};
-use crate::support::{BINARY, eventually};
+use crate::support::{BINARY, Running, eventually};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::time::Duration;
@@ -299,21 +299,52 @@ fn on_etcd_and_s3_every_episode_gets_one_right_verdict_whatever_dies() {
     assert_eq!(nodes.collect("batch", 1).len(), 200);
 }
 
+fn etcd_controller(nodes: &Nodes, index: usize) -> Running {
+    nodes.controller(index, &["--etcd", &nodes.etcd_url(0), "--objects", "objects"])
+}
+
+/// A farm on etcd with a leader, a follower and an agent.
+struct Followed {
+    follower: Running,
+    /// For a caller that does not know the leader, and finds only the follower until controller 2 starts.
+    servers: String,
+    others: Vec<Running>,
+}
+
+impl Followed {
+    fn start(nodes: &Nodes) -> Self {
+        let mut others = Vec::from([0, 1, 2].map(|index| nodes.etcd(index)));
+        others.push(etcd_controller(nodes, 1));
+        let follower = etcd_controller(nodes, 0);
+        others.push(nodes.agent("a", 2));
+        let servers = [0, 2].map(|index| format!("http://{}", nodes.controller_address(index))).join(",");
+        Self { follower, servers, others }
+    }
+}
+
 #[test]
 fn a_stalled_controller_is_passed_over_before_a_request_and_left_during_one() {
     let nodes = Nodes::new(2);
-    let _etcd = [0, 1, 2].map(|index| nodes.etcd(index));
-    let flags = ["--etcd", &nodes.etcd_url(0), "--objects", "objects"];
-    let (_leader, follower) = (nodes.controller(1, &flags), nodes.controller(0, &flags));
-    let _agent = nodes.agent("a", 2);
+    let Followed { follower, servers, others: _others } = Followed::start(&nodes);
     let id = nodes.start("warp = 'off'\n[[member]]\nname = 'm'\nverdict = true\ncommand = ['sleep', '5']");
-    // This caller does not know the leader, and finds only the follower at first.
-    let servers = [0, 2].map(|index| format!("http://{}", nodes.controller_address(index))).join(",");
-    let mut waiting = crate::support::nodes::spawn(nodes.command(&["wait", &id, "--server", &servers]));
+    let mut waiting = spawn(nodes.command(&["wait", &id, "--server", &servers]));
     std::thread::sleep(Duration::from_secs(1));
-    let _late = nodes.controller(2, &flags);
+    let _late = etcd_controller(&nodes, 2);
     follower.signal(Signal::STOP);
     // Neither has a time limit of its own.
     nodes.start(&napper("e", 0.0, 0));
     eventually("the wait has ended", || waiting.0.try_wait().unwrap().map(|status| assert!(status.success())));
+}
+
+#[test]
+fn a_command_that_runs_through_a_stalled_controller_is_cut() {
+    let nodes = Nodes::new(2);
+    let Followed { follower, servers, others: _others } = Followed::start(&nodes);
+    let id = nodes.start(&napper("e", 9999.0, 0));
+    let exec = ["exec", &id, "m", "--server", &servers, "--", "sh", "-c", "touch /in; sleep 9999"];
+    let mut inside = spawn(nodes.command(&exec));
+    eventually("it runs", || (nodes.lockstep(&["exec", &id, "m", "--", "ls", "/in"]).code == Some(0)).then_some(()));
+    let _late = etcd_controller(&nodes, 2);
+    follower.signal(Signal::STOP);
+    assert!(!eventually("it is cut", || inside.0.try_wait().unwrap()).success());
 }

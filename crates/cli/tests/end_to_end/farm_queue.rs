@@ -3,6 +3,7 @@
 use crate::support::nodes::{Nodes, TOKEN, kill, napper, spawn};
 use crate::support::{Farm, Scratch, eventually};
 use std::{
+    collections::BTreeSet,
     io::{Read, Write},
     net::TcpStream,
     time::Duration,
@@ -53,6 +54,28 @@ fn idle_clusters_share_a_core_and_busy_ones_wait_for_it() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     let batch = nodes.batch("busy");
     assert_eq!(batch["running"], 1, "{batch}");
+}
+
+#[test]
+fn the_last_of_a_batch_start_early_and_all_take_turns() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    nodes.submit("busy", &SPINNER.replace("1s", "1h"), &["--repeat", "3"]);
+    let (mut waited, mut went_on) = (BTreeSet::new(), BTreeSet::new());
+    eventually("two of them have waited, and gone on", || {
+        for cluster in nodes.lockstep(&["status", "--json"]).json_lines() {
+            let id = cluster["id"].to_string();
+            if cluster["state"] == "paused" {
+                waited.insert(id);
+            } else if waited.contains(&id) {
+                went_on.insert(id);
+            }
+        }
+        (went_on.len() >= 2).then_some(())
+    });
+    nodes.lockstep(&["cancel", "busy"]).ok();
+    let reports = nodes.collect("busy", 1);
+    assert!(reports.len() == 3 && reports.iter().all(|it| it["outcome"] == "incomplete" && it["attempts"] == 1));
 }
 
 #[test]

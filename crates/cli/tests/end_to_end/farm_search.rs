@@ -23,9 +23,13 @@ fn count(nodes: &Nodes, folder: &str) -> usize {
     nodes.path("data/objects/v1").join(folder).read_dir().into_iter().flatten().count()
 }
 
-fn status(nodes: &Nodes) -> Value {
-    let answer = nodes.get(0, "/v1/batches/hunt/search").unwrap();
+fn ask(nodes: &Nodes, method: &str, path: &str) -> Value {
+    let answer = nodes.ask(0, method, path).unwrap();
     serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+fn status(nodes: &Nodes) -> Value {
+    ask(nodes, "GET", "/v1/batches/hunt/search")
 }
 
 fn await_more_branches(nodes: &Nodes) -> Value {
@@ -75,4 +79,20 @@ fn a_search_that_has_ended_has_stored_only_its_findings() {
     });
     nodes.lockstep(&["cancel", "hunt", "--delete"]).ok();
     eventually("all has gone", || (count(&nodes, "results") + count(&nodes, "batches") == 0).then_some(()));
+}
+
+#[test]
+fn a_search_that_ends_deletes_no_recording_that_a_caller_has_stored() {
+    let nodes = Nodes::new(1);
+    let (_controller, _agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    start_search(&nodes);
+    let finding = status(&nodes)["findings"][0]["cluster"].take();
+    let replay = ask(&nodes, "POST", &format!("/v1/clusters/{}/recording", finding.as_str().unwrap()));
+    nodes.lockstep(&["cancel", "hunt"]).ok();
+    // The other is the submission.
+    eventually("only two files are left", || (count(&nodes, "files") <= 2).then_some(()));
+    nodes.lockstep(&["cancel", "hunt", "--delete"]).ok();
+    eventually("the search has gone", || (count(&nodes, "batches") == 0).then_some(()));
+    let digest = replay["follow"]["recording"]["stored"].as_str().unwrap();
+    assert_eq!(ask(&nodes, "GET", &format!("/v1/files/{digest}/present")), true);
 }

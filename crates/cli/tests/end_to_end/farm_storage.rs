@@ -176,3 +176,21 @@ fn batches_and_clusters_go_on_by_themselves_once_their_objects_are_back() {
     nodes.lockstep(&["wait", &kept]).ok();
     eventually("the agent has let go", || files_in(nodes.parts_folder("a")).is_empty().then_some(()));
 }
+
+#[test]
+fn a_batch_waits_for_a_file_that_goes_missing_under_its_leader() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, DATA);
+    nodes.write("given", "unusual");
+    nodes.submit("batch", &(napper("e", 0.0, 0) + "files = { '/given' = 'given' }"), &["--repeat", "5"]);
+    nodes.shell("mkdir away; mv $(grep -l unusual data/objects/v1/files/*) away");
+    let _agent = nodes.agent("a", 2);
+    let waits = |batch: &Value| batch["waiting_for"].as_str().is_some_and(|why| why.contains("is missing"));
+    let batch = eventually("it waits or ends", || {
+        Some(nodes.batch("batch")).filter(|it| waits(it) || it["state"] != "running")
+    });
+    assert_eq!(batch["cluster_failed"], 0);
+    nodes.write("other.toml", napper("other", 0.0, 0)).lockstep(&["run", "other.toml"]).ok();
+    nodes.shell("mv away/* data/objects/v1/files");
+    assert!(nodes.collect("batch", 0).iter().all(|report| report["flaky"] == false));
+}

@@ -71,3 +71,20 @@ fn following_changes_nothing_that_a_guest_sees_and_needs_no_warp() {
     });
     assert_eq!(with, without);
 }
+
+#[test]
+fn a_search_sees_followed_lines() {
+    let script = "for step in compacting repairing serving; do echo $step >> /tmp/log; sleep 1; done";
+    let sweep =
+        "seed = 1\ncomputing = 'free'\nsweep = [{ faults = 1, actions = ['freeze'], lasting = ['1s', '2s'] }]\n";
+    let [with, without] = [&["/tmp/log"][..], &[]].map(|paths| {
+        let scratch = Scratch::new();
+        let members =
+            format!("{}follow = {paths:?}\n{}", member("m", &["sh", "-c", &format!("{script}; sleep 1h")]), judge(9));
+        scratch.write("episode.toml", format!("{sweep}{members}"));
+        scratch.lockstep(&["search", "episode.toml", "--for", "3s", "--jobs", "2", "--json"]).json()["signs"]
+            .as_u64()
+            .unwrap()
+    });
+    assert!(with >= without + 3, "{with} signs against {without}");
+}

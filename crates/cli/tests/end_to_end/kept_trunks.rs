@@ -156,3 +156,22 @@ fn a_warm_host_is_chosen_and_its_death_costs_only_a_boot() {
     assert_eq!(reports[0]["hosts"]["server"], "a");
     assert_ne!(draws(&nodes, "slow").0, boot);
 }
+
+#[test]
+fn a_certificate_that_is_newer_than_the_trunk_boots_again_but_an_edit_beside_it_does_not() {
+    let farm = Farm::up(1);
+    let episode = "name = 'e'\nfork_at = '100ms'\n[[member]]\nname = 'server'\ncommand = ['sleep', '1d']\n\
+                   [[member]]\nname = 'driver'\nverdict = true\nstart = '100ms'\nfiles = { '/app' = 'app' }\n\
+                   command = ['openssl', 'verify', '-CAfile', '/app/pem', '/app/pem']\n[[branch]]\nname = 'b'\n";
+    farm.write("e.toml", episode);
+    let date_after = |edit: &str| {
+        farm.shell(edit);
+        farm.lockstep(&["run", "e.toml"]).exits(0);
+        farm.report("e.b")["date"].clone()
+    };
+    let issue = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=a -keyout key -out app/pem";
+    let first = date_after(&format!("mkdir app; {issue}"));
+    let second = date_after(&format!("sleep 2; {issue}"));
+    assert_ne!(first, second);
+    assert_eq!(date_after("sleep 1; echo edited > app/script"), second);
+}

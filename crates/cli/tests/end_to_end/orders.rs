@@ -2,7 +2,7 @@
 
 use crate::support::{
     Scratch,
-    members::{MILLISECOND_NS, member, verdict_member},
+    members::{MILLISECOND_NS, UDP_ECHO, member, verdict_member},
 };
 use itertools::Itertools;
 
@@ -22,10 +22,6 @@ fn python_judge(program: &str) -> String {
 
 #[test]
 fn either_replica_may_answer_first_and_each_link_keeps_its_order() {
-    let replica = "import socket
-own = socket.socket(type=socket.SOCK_DGRAM)
-own.bind(('', 9))
-while True: own.sendto(*own.recvfrom(9))";
     let client = "import socket, time
 own, overtaken = socket.socket(type=socket.SOCK_DGRAM), 0
 for _ in range(100):
@@ -35,7 +31,7 @@ for _ in range(100):
     assert sorted(order, key=lambda nth: nth // 3) == sorted(order)
     overtaken += order[0] == 3
 print('saw', overtaken)";
-    let seen = seen_by_seed(&(member("replica", &["python3", "-c", replica]) + "count = 2\n" + &python_judge(client)));
+    let seen = seen_by_seed(&(member("replica", &UDP_ECHO) + "count = 2\n" + &python_judge(client)));
     assert!(seen.concat().iter().all(|overtaken| (10..90).contains(overtaken)), "{seen:?}");
 }
 

@@ -23,7 +23,7 @@ fn racing(command: &[&str]) -> String {
 fn loops_of_every_shape() {
     let scratch = Scratch::new();
     check_is_preempted_and_replays(scratch.compile("programs/busy_loops.c", &[]), &program_episode("1m", &[]));
-    assert_eq!(scratch.stdout("episode", "guest").lines().count(), 9);
+    assert_eq!(scratch.stdout("episode", "guest").lines().count(), 11);
 }
 
 #[test]
@@ -160,7 +160,7 @@ fn the_hosts_task_switches_do_not_show_in_saved_registers() {
 #[test]
 fn a_missed_place_and_other_results_are_differences() {
     let scratch = Scratch::new();
-    scratch.compile("programs/host_chance.c", &["-mrdrnd"]);
+    scratch.compile("programs/host_chance.c", &[]);
     for (episode, code, said) in [
         (program_episode("1m", &[]), 1, "did not come to the place"),
         (program_episode("1m", &["/chance"]) + "results = ['/chance']", 0, "guest left other results"),

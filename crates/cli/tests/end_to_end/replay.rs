@@ -1,7 +1,7 @@
 //! A folder of results runs again exactly, or says why it cannot.
 
 use crate::support::{
-    FOUR_HOSTS, Farm, Scratch, TWO_HOSTS, eventually,
+    BINARY, FOUR_HOSTS, Farm, Finished, Scratch, TWO_HOSTS, eventually,
     members::{faults, judge, member, script, verdict_member},
     nodes::{Nodes, kill},
     programs::program_episode,
@@ -225,4 +225,56 @@ fn callers_faults_and_forks_replay_through_the_api() {
     let run = farm.lockstep(&["wait", copy, "--json"]).json();
 
     assert_eq!(farm.replay_through_the_api(copy)["digest"], run["digest"]);
+}
+
+/// Runs `lockstep` as on a host whose `/usr/src` is the folder `src`, and whose files in `/etc` are those in `etc`.
+#[track_caller]
+fn on_host(scratch: &Scratch, host: &str, arguments: &[&str]) -> Finished {
+    let script = format!(
+        "mount --bind {host}/src /usr/src && for file in {host}/etc/*; do mount --bind $file /etc/${{file##*/}}; done && \
+         exec unshare --map-user=1000 --map-group=1000 \"$0\" \"$@\""
+    );
+    let head = ["--map-root-user", "--mount", "sh", "-c", &script, BINARY];
+    Finished::of(scratch.other_command("unshare", &[&head, arguments].concat()))
+}
+
+#[test]
+fn a_host_that_is_installed_otherwise_replays_or_refuses_by_name() {
+    let scratch = Scratch::new();
+    scratch.shell(
+        "mkdir -p a/etc a/src/listed; cp /etc/ld.so.cache a/etc; touch a/src/listed/gone; echo 1 | tee a/src/read > a/src/sized
+         printf 'root:x:0:0::/root:/bin/sh\\nada:x:1001:1001:Lovelace:/:/bin/sh\\n' > a/etc/passwd; chmod -R u+w,a+rX a
+         cp -a a b; echo more >> b/etc/ld.so.cache; echo 'new:x:9:9::/:/bin/sh' >> b/etc/passwd
+         mv b/src/listed/gone b/src/listed/come; touch b/src/absent",
+    );
+    let script =
+        "cd /usr/src; cksum /etc/ld.so.cache /etc/passwd; stat /etc/ld.so.cache sized absent; echo listed/*; cat read";
+    let restart = "[[fault]]\nat = '1s'\nrestart = 'looker'\n";
+    scratch
+        .write("episode.toml", &(member("looker", &["sh", "-c", &format!("{script}; sleep 9")]) + &judge(2) + restart));
+    on_host(&scratch, "a", &["run", "episode.toml"]).ok();
+    assert!(scratch.stdout("episode", "looker").ends_with("listed/gone\n1\n"));
+    scratch.shell("! grep -r Lovelace out");
+
+    on_host(&scratch, "b", &["replay", "out/episode", "--spread", "2"]).ok();
+    // A replay's own recording has what stood in.
+    on_host(&scratch, "b", &["replay", "replays/episode", "--out", "again"]).ok();
+    scratch.shell("cmp out/episode/looker.stdout again/episode/looker.stdout");
+    // Each boot looks for the account files, and that alone asks nothing of them.
+    scratch.shell("cp -a b d; echo 'root:x:0:0::/:/bin/sh' > d/etc/passwd");
+    for (command, host) in [(&["true"][..], "d"), (&["stat", "/etc/passwd"], "b")] {
+        scratch.write("brief.toml", verdict_member("m", command));
+        on_host(&scratch, "a", &["run", "brief.toml"]).ok();
+        on_host(&scratch, host, &["replay", "out/brief"]).ok();
+    }
+    for (change, named) in [
+        ("echo 2 > c/src/read", "/usr/src/read"),
+        ("echo 22 > c/src/sized", "/usr/src/sized"),
+        ("rm c/src/sized", "/usr/src/sized"),
+        ("sed -i /ada/d c/etc/passwd", "/etc/passwd"),
+    ] {
+        scratch.shell(&format!("rm -rf c; cp -a b c; {change}"));
+        let refusal = on_host(&scratch, "c", &["replay", "out/episode"]).exits(2).stderr;
+        assert!(refusal.trim_end().ends_with(&format!("changed or missing: {named}")), "{refusal}");
+    }
 }

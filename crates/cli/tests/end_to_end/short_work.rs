@@ -48,3 +48,18 @@ while True:
     let found = scratch.stdout("episode", "app");
     assert!(found.contains("torn") && found.contains("done"), "{found}");
 }
+
+#[test]
+fn the_hosts_page_copies_after_a_fork_are_not_charged() {
+    let (scratch, names) = (Scratch::new(), ["a", "b", "c", "d", "e"]);
+    let branches: String = names.iter().map(|name| format!("[[branch]]\nname = '{name}'\n")).collect();
+    let episode = format!("fork_at = '10s'\n{}{branches}", program_episode("1m", &["0"]));
+    scratch.compile("programs/after_fork.c", &[]).run(&episode, &[]).ok();
+    let figures = |name| -> Vec<u64> {
+        scratch.stdout(&format!("episode.{name}"), "guest").split_whitespace().map(|ns| ns.parse().unwrap()).collect()
+    };
+    // A copy takes as long as a new page, and the estimate of that is rough. So the best branch counts.
+    let figures = names.map(figures);
+    assert!(figures.iter().any(|it| matches!(it[..], [_, after_ns, new_ns] if after_ns < new_ns / 4)), "{figures:?}");
+    scratch.check_replay("episode.a", &[]);
+}

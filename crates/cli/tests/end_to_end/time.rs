@@ -2,7 +2,7 @@
 
 use crate::support::{
     FOUR_HOSTS, Running, Scratch, TWO_HOSTS, eventually,
-    members::{MILLISECOND_NS, faults, judge, member, on_one_host_and_on, rows, script, verdict_member},
+    members::{MILLISECOND_NS, UDP_ECHO, faults, judge, member, on_one_host_and_on, rows, script, verdict_member},
     processes::{crowd_one_core, guests_under},
     programs::program_episode,
     repository,
@@ -132,10 +132,6 @@ fn spinners_reach_their_faults_and_their_limit() {
 
 #[test]
 fn an_echo_takes_two_base_latencies_beside_busy_members() {
-    let server = "import socket
-own = socket.socket(type=socket.SOCK_DGRAM)
-own.bind(('', 9))
-while True: own.sendto(*own.recvfrom(9))";
     let client = "import socket, time
 own = socket.socket(type=socket.SOCK_DGRAM)
 own.connect(('server', 9))
@@ -146,7 +142,7 @@ for _ in range(30):
     own.send(b'x')
     own.recv(9)
     print('echo', time.monotonic_ns() - sent)";
-    let episode = member("server", &["python3", "-c", server])
+    let episode = member("server", &UDP_ECHO)
         + &verdict_member("client", &["python3", "-c", client])
         + &member("busy", &SPIN)
         + "count = 2";

@@ -144,12 +144,40 @@ static void a_wait_for_any_word_names_the_one_that_was_woken(void) {
     FAILS(syscall(SYS_futex, words, FUTEX_WAKE, 1), EFAULT);
 }
 
+// The low bits of `nth` say whether the thread holds a value in the x87 stack, and in the upper half of a YMM register.
+static void *sleep_with_registers(void *nth) {
+    long bits = (long)nth, mxcsr = 0x1f80 | bits >> 2 << 13;
+    __builtin_ia32_ldmxcsr(mxcsr);
+    for (long round = 1; round <= 40; round++) {
+        long wanted = 100 * bits + round, x87 = 0, upper, number = SYS_futex, uses = round % 4 ? bits & 3 : 0;
+        register struct timespec *timeout __asm__("r10") = &(struct timespec){0, 1000 * (1 + wanted % 7)};
+        __asm__ volatile("vzeroupper; test $1, %[uses]; jz 1f; fildq %[wanted];"
+                         "1: test $2, %[uses]; jz 2f; vbroadcastsd %[wanted], %%ymm7;"
+                         "2: syscall; vextractf128 $1, %%ymm7, %%xmm7; vmovq %%xmm7, %[upper]; vzeroupper;"
+                         "test $1, %[uses]; jz 3f; fistpq %[x87]; 3: fninit"
+                         : "+a"(number), [upper] "=m"(upper), [x87] "+m"(x87)
+                         : "D"(&(int){0}), "S"(FUTEX_WAIT), "d"(0), "r"(timeout), [uses] "b"(uses), [wanted] "m"(wanted)
+                         : "rcx", "r11", "xmm7", "memory");
+        EQ(x87, uses & 1 ? wanted : 0);
+        EQ(upper, uses & 2 ? wanted : 0);
+        EQ(__builtin_ia32_stmxcsr(), mxcsr);
+    }
+    return NULL;
+}
+
+static void each_sleeper_keeps_its_own_registers(void) {
+    pthread_t threads[16];
+    for (long nth = 0; nth < 16; nth++) EQ(pthread_create(&threads[nth], NULL, sleep_with_registers, (void *)nth), 0);
+    for (int nth = 0; nth < 16; nth++) EQ(pthread_join(threads[nth], NULL), 0);
+}
+
 int main(void) {
     RUN(refusals_and_deadlines);
     RUN(bitsets_requeue_and_wake_op);
     RUN(shared_between_processes);
     RUN(mutexes_exclude_and_outlive_their_owner);
     RUN(a_signal_does_not_open_a_mutex);
+    RUN(each_sleeper_keeps_its_own_registers);
     RUN(spinning_lets_others_run);
     RUN(a_wait_for_any_word_names_the_one_that_was_woken);
 }

@@ -1,6 +1,7 @@
 // Loops with no calls, each of a shape that is hard to stop at an exact place. Another thread looks at each a few times
 // and then ends it. All that is printed depends on the very instruction at which the loop was preempted.
 #define _GNU_SOURCE
+#include "unseen_chance.h"
 #include <assert.h>
 #include <pthread.h>
 #include <stdint.h>
@@ -11,7 +12,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { PAGE = 4096, HEAP = 8 << 20 };
+enum { PAGE = 4096, HEAP = 8 << 20, FRESH = 256 << 20 };
 
 static volatile uint64_t progress, stop;
 static uint64_t *heap;
@@ -63,6 +64,24 @@ static uint64_t scattered_stores(void) {
     return dice;
 }
 
+// It keeps coming to pages that it has never written, as a program that allocates does.
+static uint64_t fresh_pages(int is_repeated) {
+    char *fresh = mmap(NULL, FRESH, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    for (; !stop; progress++) {
+        char *to = fresh + progress * (PAGE + 8) % (FRESH - 2 * PAGE);
+        size_t bytes = PAGE;
+        if (is_repeated) asm volatile("rep stosb" : "+D"(to), "+c"(bytes) : "a"(1) : "memory");
+        else *(volatile uint64_t *)to = progress;
+        asm volatile("mov $10000, %%eax; 1: dec %%eax; jnz 1b" ::: "rax");
+    }
+    munmap(fresh, FRESH);
+    return progress;
+}
+
+static uint64_t fresh_words(void) { return fresh_pages(0); }
+
+static uint64_t fresh_runs(void) { return fresh_pages(1); }
+
 // mov rax, rdi; mov ecx, 100000; again: imul rax, rax, FACTOR; dec ecx; jnz again; ret
 static uint64_t generate(char *written, char *run) {
     static const char code[] = "\x48\x89\xf8\xb9\xa0\x86\x01\x00\x48\x69\xc0....\xff\xc9\x75\xf5\xc3";
@@ -113,10 +132,11 @@ static void use_the_heap_in_other_ways(void) {
 
 int main(int count, char **words) {
     uint64_t (*loops[])(void) = {short_instructions,   high_half_of_rcx, only_memory,    only_a_vector_register, nested,
-                                 repeated_instruction, scattered_stores, rewritten_code, code_mapped_twice};
+                                 repeated_instruction, scattered_stores, fresh_words,    fresh_runs,             rewritten_code,
+                                 code_mapped_twice};
     heap = mmap(NULL, HEAP, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     // As a CPU of another model would, it leaves bytes that no replay has, and never uses them.
-    if (count > 1) asm volatile("1: rdrand %%rax; jnc 1b; mov %%rax, (%0); xor %%eax, %%eax" ::"r"(&litter[sizeof litter / 2]) : "rax", "memory");
+    if (count > 1) asm volatile("call unseen_chance; mov %%rax, (%0); xor %%eax, %%eax" ::"r"(&litter[sizeof litter / 2]) : "rax", "memory");
     for (size_t nth = 0; nth < sizeof loops / sizeof *loops; nth++) {
         pthread_t watcher;
         uint64_t seen = stop = 0;

@@ -4,15 +4,21 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 
 #define NOW now_ns(CLOCK_MONOTONIC)
-// A short slice and the timer slack are 50 microseconds each. The work between a timer and its reading is charged too, and on
-// a busy host that now and then takes longer. So one reading in a run may be as late as a tick of Linux's scheduler makes it.
-#define ON_TIME(at_ns, due_ns) ({ long long late_ = (at_ns) - (due_ns); \
+// A short slice and the timer slack are 50 microseconds each. A thread has its CPU by then, every time. Its timer shows that
+// by the periods that it has missed, which the kernel counts before the program goes on.
+#define PERIOD_NS 1000
+#define ON_TIME(late_ns) ({ long long late_ = (late_ns); if (late_ < 0 || late_ > MS / 8) FAIL("%s is %lld ns", #late_ns, late_); })
+// The work between that and a reading is charged too, and a busy host now and then slows it. Beside a thread that computes,
+// a third of Linux's readings are later than the above, by up to a tick of its scheduler. Here one in a run may be.
+#define READ_ON_TIME(at_ns, due_ns) ({ long long late_ = (at_ns) - (due_ns); \
     if (late_ < 0 || late_ > 4 * MS || (late_ > MS / 8 && (*late_readings)++)) FAIL("%s is %lld ns late", #at_ns, late_); })
 
 static long rounds, *late_readings;
-static volatile long long handled_ns;
+static volatile long long handled_ns, missed_periods;
+static timer_t timer;
 static clockid_t handlers_clock;
 
 static void *compute(void *unused) {
@@ -23,30 +29,41 @@ static void *compute(void *unused) {
     return unused;
 }
 
-static void note_time(int signal) { handled_ns = now_ns(handlers_clock); }
+static void note_time(int number, siginfo_t *info, void *context) {
+    handled_ns = now_ns(handlers_clock), missed_periods = info->si_overrun;
+    signal(SIGALRM, SIG_IGN), timer_delete(timer);
+}
 
 static void timer_interrupts(clockid_t clock) {
-    timer_t timer;
     handlers_clock = clock;
-    signal(SIGALRM, note_time);
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = note_time, .sa_flags = SA_SIGINFO}, 0));
     OK(timer_create(clock, 0, &timer));
     sleep_ms(200);
+    // Work that the sleep has paid for becomes CPU time at the next sample, which a write is sure to have.
+    OK(write(1, "", 0));
     long long due_ns = now_ns(clock) + 30 * MS;
-    OK(timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(due_ns)}, 0));
+    OK(timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){timespec_of(PERIOD_NS), timespec_of(due_ns)}, 0));
     compute(0);
-    ON_TIME(handled_ns, due_ns);
+    ON_TIME(missed_periods * PERIOD_NS);
+    READ_ON_TIME(handled_ns, due_ns);
 }
 
 static void an_alarm(void) { timer_interrupts(CLOCK_MONOTONIC); }
 static void a_cpu_timer(void) { timer_interrupts(CLOCK_PROCESS_CPUTIME_ID); }
 
 // The deadlines are absolute, since this thread may be charged too, but never between its timer and its reading.
-static long long sleep_on_time(void) {
+static void sleep_on_time(void) {
+    int descriptor = OK(timerfd_create(CLOCK_MONOTONIC, 0));
+    long long periods;
+    OK(timerfd_settime(descriptor, 0, &(struct itimerspec){timespec_of(PERIOD_NS), timespec_of(20 * MS)}, 0));
+    EQ(read(descriptor, &periods, sizeof periods), sizeof periods);
+    ON_TIME((periods - 1) * PERIOD_NS);
+    OK(close(descriptor));
+
     long long due_ns = NOW + 20 * MS;
     struct timespec due = timespec_of(due_ns);
     EQ(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, 0), 0);
-    ON_TIME(NOW, due_ns);
-    return due_ns;
+    READ_ON_TIME(NOW, due_ns);
 }
 
 static void a_sibling(void) {
@@ -65,7 +82,7 @@ static void a_stop_and_a_kill(void) {
     EQ(waitpid(child, &status, WUNTRACED), child);
     long long used_ns = now_ns(childs_clock);
     sleep_ms(1000);
-    ON_TIME(now_ns(childs_clock), used_ns);
+    ON_TIME(now_ns(childs_clock) - used_ns);
     OK(kill(child, SIGCONT));
     sleep_on_time();
     CHECK(now_ns(childs_clock) > used_ns + 10 * MS);

@@ -17,6 +17,9 @@ pub const HEARTBEAT: Duration = Duration::from_secs(1);
 pub const SILENCE: Duration = Duration::from_secs(3);
 /// Why a copy ends whose fork was not committed in time.
 pub const UNCOMMITTED: &str = "the fork that made it was not completed";
+/// Why an agent that is running out of memory ends a cluster, after the host's name: if it has others, and if not.
+pub const CROWDED_OUT: &str = "ran short of memory, and kept its other work";
+pub const OUTGROWN: &str = "has too little memory for it";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {

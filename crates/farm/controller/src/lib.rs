@@ -16,11 +16,14 @@ pub use objects::Objects;
 pub use store::{Compaction, EtcdTls, Store};
 
 use farm::Leader;
-use lockstep_api::{Client, Error, Result};
+use lockstep_api::{Client, Error, ErrorKind, Result};
 use metrics::Metrics;
-use std::{net::TcpListener, sync::Arc, time::Duration};
-use term::Outlook;
+use std::{convert::Infallible, net::TcpListener, sync::Arc, time::Duration};
+use term::{Journal, Log, Outlook};
 use tokio::sync::{OnceCell, watch};
+
+/// Each try at leading leaves a claim in the log, and damage waits for a person.
+const DAMAGE_GAP: Duration = Duration::from_secs(30);
 
 pub struct Config {
     pub store: Store,
@@ -88,23 +91,34 @@ pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
     }
 }
 
-/// Leads whenever nobody else does. It returns only if this build cannot use the store at all.
+/// Leads whenever nobody else does. It returns only if this build cannot use the stores at all.
 async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
-    let Config { store, url, .. } = &controller.config;
+    let Config { store, objects, url, .. } = &controller.config;
     let process = rand::random();
     loop {
         let (journal, writer) = term::campaign(store, url, process, |outlook| controller.take_role(outlook)).await?;
-        tracing::info!(term = journal.term(), "leading");
         controller.role.send_replace(Role::Waiting);
         let lead = async {
-            let leader = Leader::load(controller.clone(), journal).await?;
-            let _deposed = leader.deposed.clone().drop_guard();
-            controller.role.send_replace(Role::Leading(leader.clone()));
-            leader.run().await
+            if !store.is_shared() {
+                return lead(controller, journal).await;
+            }
+            let (journal, logging) = Log::open(store, objects, journal).await?.into_journal();
+            tokio::select! { ended = logging => ended, ended = lead(controller, journal) => ended }
         };
         let Err(error) = tokio::select! { ended = writer.run(store) => ended, ended = lead => ended };
+        if error.kind == ErrorKind::BadInput {
+            return Err(error);
+        }
         tracing::warn!(%error, "no longer leading");
         controller.role.send_replace(Role::Waiting);
-        tokio::time::sleep(term::RENEWAL).await;
+        tokio::time::sleep(if error.kind == ErrorKind::Damaged { DAMAGE_GAP } else { term::RENEWAL }).await;
     }
+}
+
+async fn lead(controller: &Arc<Controller>, journal: Journal) -> Result<Infallible> {
+    tracing::info!(term = journal.term(), "leading");
+    let leader = Leader::load(controller.clone(), journal).await?;
+    let _deposed = leader.deposed.clone().drop_guard();
+    controller.role.send_replace(Role::Leading(leader.clone()));
+    leader.run().await
 }

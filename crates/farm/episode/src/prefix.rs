@@ -8,15 +8,26 @@ use serde::{Deserialize, Serialize};
 pub struct PrefixKey(pub [u8; 32]);
 
 impl Episode {
+    /// Whether a member starts too late to be part of the prefix.
+    pub fn is_late(&self, member: &Member) -> bool {
+        self.fork_at_ns.is_some_and(|fork_ns| member.start_ns >= fork_ns)
+    }
+
+    /// Only a cluster on one host is kept, so one that asks to be spread has no key.
+    fn key_of(&self, past: &impl Serialize) -> Option<PrefixKey> {
+        let bytes = serde_json::to_vec(past).ok().filter(|_| self.spread.unwrap_or(1) == 1)?;
+        Some(PrefixKey(blake3::hash(&bytes).into()))
+    }
+
     /// The key of one of its trunks, if another episode's run may stand in for that.
     pub fn prefix_key(&self, trunk: u16) -> Option<PrefixKey> {
         let fork_ns = self.fork_at_ns?;
-        let is_late = |member: &Member| member.start_ns >= fork_ns;
+        let is_late = |member: &Member| self.is_late(member);
         let faults: Vec<_> = self.faults.iter().filter(|fault| fault.at_ns <= fork_ns).cloned().collect();
         let mut hit = faults.iter().filter_map(|fault| self.members.get(usize::from(fault.action.member()?)));
         // With free computing the reported seed must name the whole run, and a borrowed boot would have another.
         let is_named = self.computing == Computing::Free && self.seed.is_none();
-        let is_plain = self.follow.is_none() && self.as_branch.is_empty() && self.spread.unwrap_or(1) == 1;
+        let is_plain = self.follow.is_none() && self.as_branch.is_empty();
         if is_named || !is_plain || hit.any(is_late) {
             return None;
         }
@@ -29,8 +40,7 @@ impl Episode {
             (String::new(), self.members.iter().map(member).collect(), Vec::new(), Vec::new());
         let (limit_ns, signs, as_branch, follow) = (0, false, Vec::new(), None);
         let prefix = Self { name, limit_ns, members, faults, branches, sweeps, signs, as_branch, follow, ..*self };
-        let bytes = serde_json::to_vec(&(prefix, trunk)).ok()?;
-        Some(PrefixKey(blake3::hash(&bytes).into()))
+        self.key_of(&(prefix, trunk))
     }
 
     /// The key of the runs that follow recordings of one boot, whatever their faults and forks. It must have its seed and
@@ -38,8 +48,7 @@ impl Episode {
     pub fn boot_key(&self, boot: u32) -> Option<PrefixKey> {
         let (name, faults, fork_at_ns, branches, sweeps, as_branch, follow) = Default::default();
         let booted = Self { name, faults, fork_at_ns, branches, sweeps, as_branch, follow, ..self.clone() };
-        let bytes = serde_json::to_vec(&("boot", booted, boot)).ok().filter(|_| self.spread.unwrap_or(1) == 1)?;
-        Some(PrefixKey(blake3::hash(&bytes).into()))
+        self.key_of(&("boot", booted, boot))
     }
 }
 

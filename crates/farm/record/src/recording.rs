@@ -4,7 +4,7 @@
 //! text with the format and the version of Lockstep, a [`Piece`] in postcard's encoding, and a BLAKE3 hash of both.
 
 use crate::{Outcome, Trail};
-use lockstep_device::Cpu;
+use lockstep_device::{Cpu, Look};
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::Path};
 
@@ -12,7 +12,7 @@ use std::{fs, io, path::Path};
 pub const FOLDER: &str = "recording";
 /// The episode as it ran, in the same folder.
 pub const EPISODE_FILE: &str = "episode.json";
-const FORMAT: &str = "lockstep-recording-1";
+const FORMAT: &str = "lockstep-recording-2";
 
 /// One part's share of a recording.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Piece {
     pub members: Vec<MemberRecording>,
     /// What those members used of the host's own system folders.
     pub base: Vec<BaseEntry>,
+    /// What they found at the paths there that they only looked up, or that are carried.
+    pub looks: Vec<(Vec<u8>, Option<Look>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +67,25 @@ pub struct BaseEntry {
     pub path: Vec<u8>,
     /// Of a file's contents, a link's target or a folder's names.
     pub digest: [u8; 16],
+    pub carried: Option<Carried>,
+}
+
+/// What was at a path at which like hosts often differ, for a replay on a host that has something else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Carried {
+    /// A folder's, as the kernel takes them.
+    Names(Vec<u8>),
+    /// A file's contents, in Zstandard.
+    Packed(Vec<u8>),
+    Accounts(Vec<AccountLine>),
+}
+
+/// A line of `/etc/passwd` or `/etc/group`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountLine {
+    System(Vec<u8>),
+    /// Only its digest.
+    Personal([u8; 16]),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -160,10 +181,9 @@ impl Recording {
         &self.pieces[part].members[nth]
     }
 
-    /// All that these members may have used of their hosts' system folders.
-    pub fn base_of(&self, members: &[u16]) -> impl Iterator<Item = &BaseEntry> {
-        let has_any = |piece: &&Piece| piece.members.iter().any(|member| members.contains(&member.index));
-        self.pieces.iter().filter(has_any).flat_map(|piece| &piece.base)
+    /// The pieces that hold any of these members.
+    pub fn pieces_of(&self, members: &[u16]) -> impl Iterator<Item = &Piece> {
+        self.pieces.iter().filter(|piece| piece.members.iter().any(|member| members.contains(&member.index)))
     }
 }
 
@@ -175,7 +195,7 @@ mod tests {
     fn piece(index: u16) -> Piece {
         let mut member = MemberRecording { index, measured: vec![7; 40], ..MemberRecording::default() };
         (0..20).for_each(|nth| member.trail.add(nth, 1, b"text"));
-        let base = vec![BaseEntry { path: b"/usr/bin/true".to_vec(), digest: [1; 16] }];
+        let base = vec![BaseEntry { path: b"/usr/bin/true".to_vec(), digest: [1; 16], carried: None }];
         Piece { parts: 2, clock_ns: 20, members: vec![member], base, ..Piece::default() }
     }
 

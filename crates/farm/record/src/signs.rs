@@ -196,6 +196,17 @@ mod tests {
     }
 
     #[test]
+    fn blank_lines_are_no_last_words() {
+        let cases: [(&[&str], _); 2] = [
+            (&["up", "panic: index 7", "", "goroutine 1 [running]:", "\tmain.go:9"], "panic: index 7"),
+            (&["Traceback (most recent call last):", "AssertionError: lost 3", " "], "AssertionError: lost 3"),
+        ];
+        for (lines, words) in cases {
+            assert_eq!(read(lines.iter().copied(), &[]).last_words, words);
+        }
+    }
+
+    #[test]
     fn random_words_make_no_shapes() {
         let word = |n: u32| String::from_iter([n % 26, n / 26 % 26, n / 676].map(|digit| (b'a' + digit as u8) as char));
         let signs =

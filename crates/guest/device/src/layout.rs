@@ -59,6 +59,11 @@ pub fn keeps_its_time(path: &[u8]) -> bool {
     path.ends_with(b".py")
 }
 
+/// Whether a recording carries this file of the host, since like hosts seldom have the same one. A path may start with a dot.
+pub fn is_carried(path: &[u8]) -> bool {
+    matches!(path.strip_prefix(b".").unwrap_or(path), b"/etc/ld.so.cache" | b"/etc/passwd" | b"/etc/group")
+}
+
 /// The id of the host's clock that counts the calling thread's scheduler ticks, which a paused VM does not add to.
 pub const CLOCK_THREAD_TICKS: u32 = (-4_i32).cast_unsigned();
 

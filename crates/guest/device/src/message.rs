@@ -12,6 +12,9 @@ pub struct Delivery<'a> {
     pub message: ToGuest<'a>,
 }
 
+/// A host file's device, its inode, and the seconds and nanoseconds of that inode's last change.
+pub type FileId = [u64; 4];
+
 /// From the agent to a guest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGuest<'a> {
@@ -47,6 +50,14 @@ pub enum ToGuest<'a> {
     RecordedOnOtherCpu,
     /// The kernel drops what is left of those.
     MeasureAfresh,
+    /// What the kernel would find if it searched these files for telltales: each one's offset, and the room that it has.
+    Telltales(Vec<(FileId, Vec<(u64, u8)>)>),
+    /// What to find at an absolute path in the host's own system folders, whatever is there.
+    StandIn {
+        path: &'a [u8],
+        #[serde(borrow)]
+        part: StandIn<'a>,
+    },
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
     FaultAnswered { id: u64, accepted: bool },
     /// The first message that a fork's copy gets. Programs see nothing of it.
@@ -78,7 +89,15 @@ pub enum ToGuest<'a> {
 impl ToGuest<'_> {
     /// Whether programs can see nothing of it. It is then obeyed at the member's next turn, and does not call for one.
     pub fn is_timeless(&self) -> bool {
-        matches!(self, Self::Forked | Self::Recorded(_) | Self::RecordedOnOtherCpu | Self::MeasureAfresh)
+        matches!(
+            self,
+            Self::Forked
+                | Self::Recorded(_)
+                | Self::RecordedOnOtherCpu
+                | Self::MeasureAfresh
+                | Self::Telltales(_)
+                | Self::StandIn { .. }
+        )
     }
 }
 
@@ -200,8 +219,17 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         path: &'a [u8],
     },
-    /// The kernel looked this path up there, or listed it, and remembers what it found.
+    /// The kernel looked this path up there, and remembers what it found.
     BaseSeen {
+        look: Option<Look>,
+        #[serde(serialize_with = "whole")]
+        path: &'a [u8],
+    },
+    /// The kernel searched this file of its base, or else of its `files`, for telltales.
+    Scanned {
+        file: FileId,
+        found: Vec<(u64, u8)>,
+        is_in_base: bool,
         #[serde(serialize_with = "whole")]
         path: &'a [u8],
     },
@@ -223,6 +251,30 @@ pub enum FromGuest<'a> {
 pub enum Stream {
     Stdout,
     Stderr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StandIn<'a> {
+    Nothing,
+    /// More of a file's contents, or of a folder's names. Each name comes after the top four bits of its mode, and ends in a zero.
+    Bytes(&'a [u8]),
+}
+
+/// All that the status of one of the host's own files shows a guest. To see the size of one that is carried is to use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Look {
+    pub mode: u32,
+    size: i64,
+    modified_s: i64,
+}
+
+impl Look {
+    pub fn new(path: &[u8], mode: u32, size: i64, modified_s: i64) -> Self {
+        let is_regular = mode >> 12 == 0o10;
+        let shows_size = is_regular && !crate::layout::is_carried(path);
+        let shows_time = is_regular && crate::layout::keeps_its_time(path);
+        Self { mode, size: if shows_size { size } else { 0 }, modified_s: if shows_time { modified_s } else { 0 } }
+    }
 }
 
 /// The next piece of the files that a caller has asked for.
@@ -303,7 +355,29 @@ fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> 
 
 /// Appends a value to a mailbox's contents.
 pub fn encode(value: &impl Serialize, into: &mut Vec<u8>) {
-    *into = postcard::to_extend(value, core::mem::take(into)).expect("messages always serialize");
+    postcard::serialize_with_flavor(value, Appending(into)).expect("messages always serialize");
+}
+
+/// Postcard's own way to extend a vector copies a byte at a time.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Bytes that are not a message.

@@ -1,6 +1,9 @@
 //! The file that all of a cluster's members on one host share with their agent.
 
-use crate::{Bell, MAX_SLOTS, Post, Starts, WarpPage, Window, word::Lock};
+use crate::{
+    Bell, MAX_SLOTS, Post, Starts, WarpPage, Window,
+    word::{Lock, Word},
+};
 use core::sync::atomic::{AtomicU32, Ordering::*};
 
 #[repr(C)]
@@ -12,7 +15,17 @@ pub struct ClusterPage {
     pub window: Window,
     pub doors: [Door; MAX_SLOTS],
     pub post: Post,
+    /// Until this time of the host, other work is taken to want the cluster's core.
+    crowded_until_host_ns: Word,
 }
+
+/// A member waits in line if so few others are due before it.
+const LONGEST_LINE: usize = 3;
+/// It does not while more than one part in so many of the time has lately been lost, and "lately" is this long.
+const TIME_PER_LOST: u64 = 20;
+const MEMORY_NS: u64 = 150_000_000;
+/// About what waiting in line in vain has cost.
+const VAIN_WAIT_NS: u64 = 3_000;
 
 /// A member's right to change the window and the post, until it is dropped.
 pub struct Held<'a>(Option<&'a Lock>);
@@ -39,6 +52,34 @@ impl ClusterPage {
         }
         starts.slots().any(|next| next == slot)
     }
+
+    /// Lets a member whose turn will soon come stay in the host's queue. The caller must then [`claim`](Door::claim) its
+    /// turn, or sleep.
+    #[inline]
+    pub fn wait_in_line(&self, slot: usize, host_ns: u64, lost_ns: u64) {
+        if self.may_yield(host_ns, lost_ns)
+            && let ahead @ 1..=LONGEST_LINE = self.window.due_before(slot)
+            && !self.doors[slot].yield_for_turn(ahead)
+        {
+            self.may_yield(host_ns, VAIN_WAIT_NS);
+        }
+    }
+
+    /// A yield costs under half of a sleep and a wake-up. But it gives the core away to any other work, so none is made while
+    /// the cluster loses time to that. `lost_ns` is what the caller has lost since it last asked.
+    #[inline]
+    pub fn may_yield(&self, host_ns: u64, lost_ns: u64) -> bool {
+        let until_ns = crowded_until_ns(self.crowded_until_host_ns.get(), host_ns, lost_ns);
+        self.crowded_until_host_ns.set(until_ns);
+        host_ns >= until_ns
+    }
+}
+
+/// A leaky bucket, as the time at which it will have room again.
+#[inline]
+fn crowded_until_ns(before_ns: u64, now_ns: u64, lost_ns: u64) -> u64 {
+    let from_ns = before_ns.max(now_ns.saturating_sub(MEMORY_NS));
+    from_ns.saturating_add(lost_ns.saturating_mul(TIME_PER_LOST)).min(now_ns + MEMORY_NS)
 }
 
 /// Where a member waits for its turn. Each has a cache line of its own to watch.
@@ -65,6 +106,18 @@ impl Door {
         self.has_turn.swap(0, SeqCst) != 0
     }
 
+    /// Yields the core up to so many times. Returns whether the turn has come.
+    #[inline]
+    fn yield_for_turn(&self, times: usize) -> bool {
+        self.is_watched.store(1, SeqCst);
+        let has_come = (0..times).any(|_| {
+            rustix::thread::sched_yield();
+            self.has_turn.load(Relaxed) != 0
+        });
+        self.is_watched.store(0, SeqCst);
+        has_come
+    }
+
     /// Waits for the turn without sleeping, for as long as `is_worth_it`. The caller must then [`claim`](Self::claim) it.
     pub fn watch(&self, is_worth_it: impl Fn() -> bool) {
         let has_come = |_| {
@@ -74,5 +127,28 @@ impl Door {
         self.is_watched.store(1, SeqCst);
         while is_worth_it() && !(0..Self::LOOKS_PER_QUESTION).any(has_come) {}
         self.is_watched.store(0, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of ten seconds, the percentages that are lost and in which members may wait in line, if a rival takes 3 ms whenever
+    /// they have done so for `every_ns`.
+    fn lost_and_in_line(every_ns: u64) -> (u64, u64) {
+        let (mut now_ns, mut until_ns, mut lost_ns, mut in_line_ns) = (0, 0, 0, 0);
+        while now_ns < 10_000_000_000 {
+            now_ns = until_ns.max(now_ns) + every_ns + 3_000_000;
+            until_ns = crowded_until_ns(until_ns, now_ns, 3_000_000);
+            (lost_ns, in_line_ns) = (lost_ns + 3_000_000, in_line_ns + every_ns);
+        }
+        (100 * lost_ns / now_ns, 100 * in_line_ns / now_ns)
+    }
+
+    #[test]
+    fn a_rival_gains_little_from_yields_and_a_rare_one_does_not_stop_them() {
+        assert!([0, 10_000, 1_000_000, 30_000_000].into_iter().all(|every_ns| lost_and_in_line(every_ns).0 <= 5));
+        assert!(lost_and_in_line(100_000_000).1 >= 96);
     }
 }

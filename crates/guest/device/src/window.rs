@@ -255,6 +255,16 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         due_ns.fold((0, NEVER), |first, other| if other.1 < first.1 { other } else { first })
     }
 
+    /// How many turns are likely to come before a member's next.
+    #[inline]
+    pub fn due_before(&self, slot: usize) -> usize {
+        let (seats, due_ns) = (self.seats.iter().take(self.slots.size()), self.seats[slot].due_ns.get());
+        seats
+            .enumerate()
+            .filter(|(other, seat)| (seat.due_ns.get(), *other) < (due_ns, slot) && seat.due_ns.get() != NEVER)
+            .count()
+    }
+
     #[inline]
     pub fn has_lanes(&self) -> bool {
         !self.lanes.get().is_power_of_two()
@@ -327,6 +337,11 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         to_ns > reach_without_warp(self.front_ns.get(), self.idle_from_ns(), BASE_NS).max(self.covered_ns.get())
     }
 
+    #[inline]
+    pub fn is_due_after_warp(&self, slot: usize) -> bool {
+        self.needs_warp(self.seats[slot].due_ns.get())
+    }
+
     fn may_warp(&self, to_ns: u64) -> bool {
         to_ns < self.loan_until_ns.get() && self.warps.size() < WarpPage::SLOTS
     }
@@ -397,5 +412,11 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
     /// The host's time when the turn before this one ended.
     pub fn handed_over_host_ns(&self) -> u64 {
         self.host_ns[1].get()
+    }
+
+    /// The same, if another member has just passed the turn straight to this one.
+    #[inline]
+    pub fn hand_off_began_host_ns(&self) -> Option<u64> {
+        Some(self.handed_over_host_ns()).filter(|host_ns| *host_ns != 0 && !self.has_lanes())
     }
 }

@@ -4,6 +4,9 @@
 extern crate alloc;
 
 pub mod core_file;
+mod functions;
+pub mod telltale;
+
 use alloc::vec::Vec;
 use core::ops::Range;
 use object::{

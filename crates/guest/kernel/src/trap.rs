@@ -1,7 +1,7 @@
 //! Running a program's code until it needs the kernel.
 
 use crate::{
-    mm::{is_first_store, patch, serve_fault, serve_fault_late},
+    mm::{is_first_store, note_mark, pass_mark, patch, serve_fault, serve_fault_late},
     prelude::*,
     sched::{self, BurstEnd, clock},
     system,
@@ -80,7 +80,7 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
     match is_served {
         true => None,
         false if is_first_store(&fault) => Some(fault),
-        false => serve_fault(fault),
+        false => with_registers(thread, |registers| note_mark(&fault, registers.rip)).or_else(|| serve_fault(fault)),
     }
 }
 
@@ -88,6 +88,9 @@ fn serve(thread: &Thread, fault: Fault) -> Option<Fault> {
 #[cold]
 fn on_fault(thread: &Thread, fault: Fault, is_early: bool) -> Event {
     let Some(fault) = serve_fault_late(fault, is_early) else { return Event::Interrupted };
+    if pass_mark(thread, &fault) {
+        return Event::Interrupted;
+    }
     if let Some(len) = with_registers(thread, |registers| counter_instruction_bytes(&fault, registers.rip)) {
         if !is_early {
             sched::spend(clock::reading_ns());

@@ -73,3 +73,12 @@ fn an_acknowledgement_that_can_wait_sends_wakes_and_arms_nothing() {
     let waited: usize = (0..1000).map(converse).sum();
     assert!(waited > 1000, "only {waited} could wait");
 }
+
+#[test]
+fn a_call_to_a_silent_member_does_not_make_other_acknowledgements_wake_the_caller() {
+    let mut pair = Pair::new(1);
+    pair.cut();
+    pair.dial(|_| {});
+    pair.run_for(5 * SECOND);
+    assert!(pair.stacks[CLIENT].deadline_ns().is_some() && pair.stacks[CLIENT].only_notes_acks());
+}

@@ -12,7 +12,10 @@ use crate::{
 use alloc::{ffi::CString, vec::Vec};
 use core::{cell::Cell, ffi::CStr, mem::MaybeUninit};
 use linux_raw_sys::general::{__NR_close, __NR_pread64};
-use lockstep_device::layout::{BASE_FD, FILES_FD, MAX_MODE_RECORD_BYTES, MODE_ATTRIBUTE};
+use lockstep_device::{
+    FileId,
+    layout::{BASE_FD, FILES_FD, MAX_MODE_RECORD_BYTES, MODE_ATTRIBUTE},
+};
 use rustix::{
     fd::{BorrowedFd, IntoRawFd, OwnedFd},
     fs::{self, AtFlags, Mode, OFlags, RawDir},
@@ -99,8 +102,9 @@ pub type OnUse = fn(Layer, &CStr);
 
 /// A regular file in a layer.
 pub struct BaseFile {
-    layer: Layer,
-    path: CString,
+    pub layer: Layer,
+    pub path: CString,
+    pub identity: FileId,
     id: u64,
     size: u64,
     modified: (i64, u64),
@@ -118,6 +122,7 @@ impl BaseFile {
         Self {
             layer,
             path,
+            identity: [stat.st_dev, stat.st_ino, stat.st_ctime as u64, stat.st_ctime_nsec],
             id: LAST_ID.get(),
             size: stat.st_size as u64,
             modified: (stat.st_mtime, stat.st_mtime_nsec),
@@ -142,6 +147,10 @@ impl BaseFile {
         }
     }
 
+    pub fn note_use(&self) {
+        self.on_first_use.take().inspect(|tell| tell(self.layer, &self.path));
+    }
+
     fn lost(&self) -> ! {
         host_failed(format_args!("read {:?} as it was when the guest first saw it", self.path))
     }
@@ -151,7 +160,7 @@ impl BaseFile {
         let open_files = &private().open_files;
         let entry = &open_files[self.id as usize % open_files.len()];
         if entry.get().0 != self.id {
-            self.on_first_use.take().inspect(|tell| tell(self.layer, &self.path));
+            self.note_use();
             replace(entry, (self.id, self.layer.open(&self.path)?.into_raw_fd()));
             // An upgrade of the host would otherwise give the new file's bytes, at the old one's length.
             let now = self.layer.stat_on_host(&self.path);

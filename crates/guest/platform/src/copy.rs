@@ -3,7 +3,7 @@
 //! This runs on the home stack and without the baton, so it touches no static and no heap.
 
 use crate::{
-    HostError, base,
+    HostError, base, copied_pages,
     host::{self, Result, fixed_fd},
     layout, signals, timer,
 };
@@ -35,6 +35,7 @@ pub(crate) fn clone_process() -> Result<Side> {
     }
     host::private().readings.take();
     host::private().fine_timer.take();
+    host::private().copied_pages.end();
     // Neither is inherited, and without dispatch a program's calls would reach the host.
     signals::arm_dispatch().and_then(|()| timer::create()).unwrap_or_else(|_| host::exit(1));
     Ok(Side::Child)
@@ -44,7 +45,9 @@ pub(crate) fn clone_process() -> Result<Side> {
 pub(crate) fn join_new_member() -> Result<Side> {
     [NEW_MEMORY_FD, NEW_STORE_FD].into_iter().for_each(base::free_number);
     let descriptors = receive_descriptors(RecvFlags::PEEK)?;
+    copied_pages::prepare();
     let side = clone_process()?;
+    host::private().copied_pages.begin();
     if let Side::Child = side {
         adopt(&descriptors).unwrap_or_else(|_| host::exit(1));
     }

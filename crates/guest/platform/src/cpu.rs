@@ -3,7 +3,7 @@
 //! The kernel is built for plain x86-64 and has no thread-local storage, so a trap saves only the
 //! integer and XMM registers. The rest stays in the CPU until another thread needs it.
 
-use crate::{Global, layout};
+use crate::{Global, fiber::call_by_jumps, layout};
 use alloc::boxed::Box;
 use core::{
     arch::{asm, naked_asm},
@@ -18,6 +18,7 @@ pub const EXTENDED_STATE_BYTES: usize = 2688;
 pub(crate) const EXTENDED_MASK: u32 = 0x8_00e7;
 /// The parts of it that every guest's CPU has: x87, SSE and AVX.
 pub const OFFERED_FEATURES: u64 = 0b111;
+const SSE_FEATURE: u64 = 0b10;
 const XMM_AT: usize = 160;
 const MXCSR_AT: usize = 24;
 const HEADER_AT: usize = 512;
@@ -103,8 +104,10 @@ pub(crate) struct State {
     xmm: [u128; 16],
     kernel_stack_pointer: usize,
     pub trap: Trap,
-    /// These two are stale while this state is the loaded one.
+    /// These three are stale while this state is the loaded one.
     fs_base: u64,
+    /// If MXCSR is all that the thread has beyond the XMM registers, this stands for `extended`.
+    only_mxcsr: Option<u32>,
     extended: Extended,
 }
 
@@ -114,6 +117,8 @@ struct Extended([u8; EXTENDED_STATE_BYTES]);
 
 /// The state whose FS base and extended registers are in this process's CPU.
 pub(crate) static LOADED: Global<Cell<*mut State>> = Global::new(Cell::new(ptr::null_mut()));
+/// Whether the CPU can say which of its registers have their first values.
+static TELLS_USE: Global<Cell<bool>> = Global::new(Cell::new(false));
 
 /// One thread's CPU state.
 pub struct UserContext(*mut State);
@@ -127,6 +132,7 @@ impl UserContext {
             kernel_stack_pointer: 0,
             trap: Trap::Tick,
             fs_base: 0,
+            only_mxcsr: None,
             extended: Extended::initial(),
         })))
     }
@@ -142,7 +148,9 @@ impl UserContext {
         if LOADED.get() == self.0 {
             unload();
         }
-        self.state()
+        let state = self.state();
+        state.spell_out();
+        state
     }
 
     pub fn registers(&mut self) -> &mut Registers {
@@ -203,7 +211,7 @@ impl UserContext {
         let own = &mut state.extended.0;
         *own = *area;
         own[MXCSR_AT + 2..][..2].fill(0);
-        for (byte, allowed) in own[HEADER_AT..].iter_mut().zip(extended_features().to_le_bytes()) {
+        for (byte, allowed) in own[HEADER_AT..].iter_mut().zip(extended_features(false).to_le_bytes()) {
             *byte &= allowed;
         }
         own[HEADER_AT + 8..][..56].fill(0);
@@ -233,7 +241,7 @@ impl UserContext {
         registers.rflags = registers.rflags & USER_FLAGS | FIXED_FLAGS;
         state.trap = Trap::DirectCall;
         // SAFETY: this state is the loaded one, so each way back into the kernel finds its stack pointer.
-        unsafe { enter_program(self.0, by_jump) };
+        unsafe { call_by_jumps!(enter_program, in("rdi") self.0, in("esi") u32::from(by_jump)) };
         let state = self.state();
         match state.trap {
             Trap::DirectCall if state.registers.rip == crate::vdso::paid_address() => Trap::Reading,
@@ -242,15 +250,31 @@ impl UserContext {
     }
 
     fn load(&mut self) {
-        unload();
+        let is_clean = unload();
         let state = self.state();
-        // SAFETY: the area is aligned and came from XSAVE, `Extended::initial` or `set_extended_state`,
-        // and the base is canonical. The kernel uses neither FS nor x87, and XMM is declared clobbered.
+        // SAFETY: the base is canonical. The area is aligned, and it and MXCSR came from the CPU, `Extended::initial` or
+        // `set_extended_state`. The kernel uses neither FS nor floating point, and XMM is declared clobbered.
         unsafe {
-            asm!("wrfsbase {}", "xrstor64 [{}]", in(reg) state.fs_base, in(reg) &raw const state.extended,
-                in("eax") EXTENDED_MASK, in("edx") 0, clobber_abi("C"), options(nostack));
+            asm!("wrfsbase {}", in(reg) state.fs_base, options(nomem, nostack));
+            if let (Some(mxcsr), true) = (&state.only_mxcsr, is_clean) {
+                asm!("ldmxcsr [{}]", in(reg) mxcsr, options(readonly, nostack));
+            } else {
+                state.spell_out();
+                asm!("xrstor64 [{}]", in(reg) &raw const state.extended, in("eax") EXTENDED_MASK, in("edx") 0,
+                    clobber_abi("C"), options(nostack));
+            }
         }
         LOADED.set(self.0);
+    }
+}
+
+impl State {
+    /// Brings `extended` up to date. Nothing reads the parts that its header leaves out.
+    fn spell_out(&mut self) {
+        if let Some(mxcsr) = self.only_mxcsr.take() {
+            self.extended.0[MXCSR_AT..][..4].copy_from_slice(&mxcsr.to_le_bytes());
+            self.extended.0[HEADER_AT..][..8].fill(0);
+        }
     }
 }
 
@@ -274,24 +298,42 @@ impl Extended {
     }
 }
 
-/// The parts of an XSAVE area that are in use on this CPU.
-fn extended_features() -> u64 {
-    let enabled: u32;
-    // SAFETY: it only reads XCR0, which exists wherever XSAVE does.
-    unsafe { asm!("xgetbv", in("ecx") 0, out("eax") enabled, out("edx") _, options(nomem, nostack)) };
-    u64::from(enabled & EXTENDED_MASK)
+/// The parts of an XSAVE area that this CPU has, or with `in_use` those that have left their first values.
+#[inline]
+fn extended_features(in_use: bool) -> u64 {
+    let features: u32;
+    // SAFETY: it only reads a register. The first exists wherever XSAVE does, and the second if `TELLS_USE`.
+    unsafe {
+        asm!("xgetbv", in("ecx") u32::from(in_use && TELLS_USE.get()), out("eax") features, out("edx") _,
+            options(nomem, nostack));
+    }
+    u64::from(features & EXTENDED_MASK)
 }
 
-/// Moves the loaded thread's remaining registers from the CPU to its state.
-pub(crate) fn unload() {
-    let state = LOADED.replace(ptr::null_mut());
-    if !state.is_null() {
-        // SAFETY: a context clears `LOADED` before it frees its state, and the area is aligned and large enough.
-        unsafe {
-            asm!("xsave64 [{}]", in(reg) &raw mut (*state).extended, in("eax") EXTENDED_MASK, in("edx") 0, options(nostack));
-            asm!("rdfsbase {}", out(reg)(*state).fs_base, options(nomem, nostack));
+/// Call it before `cpuid` traps.
+#[cfg(feature = "runtime")]
+pub(crate) fn identify() {
+    TELLS_USE.set(core::arch::x86_64::__cpuid_count(0xd, 1).eax & 0b100 != 0);
+}
+
+/// Moves the loaded thread's remaining registers from the CPU to its state. Returns whether MXCSR was all, as it is for
+/// most threads that wait. XSAVE and XRSTOR would then be most of the cost of a switch.
+#[inline]
+pub(crate) fn unload() -> bool {
+    let (state, is_clean) = (LOADED.replace(ptr::null_mut()), extended_features(true) & !SSE_FEATURE == 0);
+    // SAFETY: a context clears `LOADED` before it frees its state, and the area is aligned and large enough.
+    unsafe {
+        if let Some(state) = state.as_mut() {
+            asm!("rdfsbase {}", out(reg) state.fs_base, options(nomem, nostack));
+            if is_clean {
+                asm!("stmxcsr [{}]", in(reg) state.only_mxcsr.insert(0), options(nostack));
+            } else {
+                state.only_mxcsr = None;
+                asm!("xsave64 [{}]", in(reg) &raw mut state.extended, in("eax") EXTENDED_MASK, in("edx") 0, options(nostack));
+            }
         }
     }
+    is_clean
 }
 
 /// Where a patched call site jumps, with the address to return to in `rcx`.
@@ -312,9 +354,9 @@ macro_rules! each_kept_register {
 }
 
 #[unsafe(naked)]
+#[unsafe(link_section = ".text.hot")]
 unsafe extern "C" fn enter_program(state: *mut State, by_jump: bool) {
     naked_asm!(
-        "push rbp; push rbx; push r12; push r13; push r14; push r15",
         "mov r11, rdi; mov [r11 + {kernel_sp}], rsp",
         ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
         "movaps xmm\\n, [r11 + {xmm} + 16 * \\n]",
@@ -339,6 +381,7 @@ unsafe extern "C" fn enter_program(state: *mut State, by_jump: bool) {
 
 /// Does what `syscall` does, without the host. It never touches the program's stack.
 #[unsafe(naked)]
+#[unsafe(link_section = ".text.hot")]
 pub(crate) unsafe extern "C" fn direct_entry() {
     naked_asm!(
         "mov r11, [rip + {loaded}]",
@@ -363,14 +406,14 @@ pub(crate) unsafe extern "C" fn direct_entry() {
 
 /// Saves the XMM registers in the state at `r11`, and returns from its `enter_program`.
 #[unsafe(naked)]
+#[unsafe(link_section = ".text.hot")]
 pub(crate) unsafe extern "C" fn leave_program() {
     naked_asm!(
         ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
         "movaps [r11 + {xmm} + 16 * \\n], xmm\\n",
         ".endr",
         "mov rsp, [r11 + {kernel_sp}]",
-        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
-        "ret",
+        "pop rax; jmp rax",
         kernel_sp = const offset_of!(State, kernel_stack_pointer),
         xmm = const offset_of!(State, xmm),
     )

@@ -23,6 +23,16 @@ static RUNNING: Global<Cell<bool>> = Global::new(Cell::new(false));
 static FINISHED: Global<Cell<bool>> = Global::new(Cell::new(false));
 static STARTING: Global<Cell<Option<Body>>> = Global::new(Cell::new(None));
 
+/// Calls code that keeps no register, and that comes back by popping an address and jumping there. A `call` or a `ret`
+/// with no partner on its own stack would make the CPU mispredict the returns after it.
+macro_rules! call_by_jumps {
+    ($code:path, $($arguments:tt)*) => {
+        core::arch::asm!("push rbp; push rbx; lea rax, [rip + 2f]; push rax; jmp {}", "2: pop rbx; pop rbp", sym $code,
+            $($arguments)*, out("r12") _, out("r13") _, out("r14") _, out("r15") _, clobber_abi("C"))
+    };
+}
+pub(crate) use call_by_jumps;
+
 /// A function that can [`suspend`] in mid-call. Dropping an unfinished one leaks its stack.
 pub struct Fiber {
     stack: ManuallyDrop<Stack>,
@@ -36,16 +46,17 @@ impl Fiber {
         let spare = SPARE_STACKS.borrow_mut().pop();
         let mut stack = spare.unwrap_or_else(|| Box::new_uninit_slice(STACK_WORDS));
         stack[0].write(CANARY);
-        // `swap_stacks` pops six registers and returns into `start`, which
+        // `swap_stacks` pops the address of `start` and jumps there, which
         // must find the stack as a call leaves it: 8 bytes off a multiple of 16.
         let top = STACK_WORDS - 2 - (stack.as_ptr() as usize / 8) % 2;
         stack[top].write(start as *const () as usize);
         stack[top + 1].write(0);
-        let stack_pointer = stack[top - 6].as_mut_ptr() as usize;
+        let stack_pointer = stack[top].as_mut_ptr() as usize;
         Self { stack: ManuallyDrop::new(stack), stack_pointer, body: Some(Box::new(body)), finished: false }
     }
 
     /// Runs the fiber until it suspends or ends, and returns whether it ended. Fibers do not nest.
+    #[inline]
     pub fn resume(&mut self) -> bool {
         assert!(!self.finished && !RUNNING.replace(true), "this fiber cannot be resumed now");
         if self.body.is_some() {
@@ -54,7 +65,7 @@ impl Fiber {
         OTHER_SIDE.set(self.stack_pointer);
         // SAFETY: the pointer is a frame that `new` or `suspend` left on a stack that `self` owns,
         // and the assertion rules out a finished fiber and one that is already running.
-        unsafe { swap_stacks(OTHER_SIDE.as_ptr()) };
+        unsafe { call_by_jumps!(swap_stacks, in("rdi") OTHER_SIDE.as_ptr()) };
         RUNNING.set(false);
         self.stack_pointer = OTHER_SIDE.get();
         self.finished = FINISHED.replace(false);
@@ -74,10 +85,11 @@ impl Drop for Fiber {
 }
 
 /// Returns from the current [`Fiber::resume`].
+#[inline]
 pub fn suspend() {
     assert!(RUNNING.get(), "only a fiber can block");
     // SAFETY: a fiber is running, so the other side is the frame that its `resume` left.
-    unsafe { swap_stacks(OTHER_SIDE.as_ptr()) };
+    unsafe { call_by_jumps!(swap_stacks, in("rdi") OTHER_SIDE.as_ptr()) };
 }
 
 extern "C" fn start() {
@@ -88,13 +100,9 @@ extern "C" fn start() {
     suspend();
 }
 
-/// Saves the callee-saved registers, and exchanges the stack pointer with `*other`.
+/// Exchanges the stack pointer with `*other`.
 #[unsafe(naked)]
+#[unsafe(link_section = ".text.hot")]
 unsafe extern "C" fn swap_stacks(other: *mut usize) {
-    naked_asm!(
-        "push rbp; push rbx; push r12; push r13; push r14; push r15",
-        "mov rax, [rdi]; mov [rdi], rsp; mov rsp, rax",
-        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
-        "ret",
-    )
+    naked_asm!("mov rax, [rdi]; mov [rdi], rsp; mov rsp, rax", "pop rax; jmp rax")
 }

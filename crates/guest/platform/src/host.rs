@@ -68,6 +68,7 @@ pub(crate) struct Private {
     pub missing_page: Cell<usize>,
     /// One more than the id of its fine timer, or zero if it has none yet.
     pub fine_timer: Cell<i32>,
+    pub copied_pages: crate::copied_pages::CopiedPages,
     pub open_files: crate::base::OpenFiles,
 }
 

@@ -8,10 +8,12 @@ pub const GUEST_END: usize = 0x7eef_ffff_f000;
 /// Where the image is linked. `crates/guest/kernel-image/link.ld` repeats it, and so do the tests `damage.py` and `hostile.c`.
 /// Sanitizers claim most lower addresses, and accept mappings only from 0x7e80_0000_0000 up.
 pub(crate) const IMAGE: usize = 0x7ef0_0000_0000;
-/// The only kernel memory that is private to a host process: `Private` and two stacks.
+/// The only kernel memory that is private to a host process: `Private`, some pages to time, and two stacks.
 pub(crate) const PRIVATE: usize = IMAGE + (16 << 20);
 pub(crate) const STACK_BYTES: usize = 64 << 10;
-pub(crate) const SIGNAL_STACK: usize = PRIVATE + PAGE;
+pub(crate) const PROBES: usize = PRIVATE + PAGE;
+pub(crate) const PROBE_PAGES: usize = 5;
+pub(crate) const SIGNAL_STACK: usize = PROBES + PROBE_PAGES * PAGE;
 /// The top of the stack on which a process waits while another has the baton.
 pub(crate) const HOME_STACK_TOP: usize = SIGNAL_STACK + 2 * STACK_BYTES;
 pub(crate) const WARP_PAGE: usize = PRIVATE + (256 << 10);

@@ -15,10 +15,13 @@
 extern crate alloc;
 
 pub mod base;
+pub mod copied_pages;
 mod copy;
 mod cpu;
 pub mod fiber;
 mod global;
+#[cfg(feature = "runtime")]
+mod heap;
 mod host;
 pub mod layout;
 pub mod map;

@@ -73,11 +73,19 @@ pub fn residency(address: usize, to: Sink) -> Result<()> {
     on_range(__NR_mincore, address, pages.saturating_mul(crate::layout::PAGE), [vector, 0, 0, 0])
 }
 
-/// The most memory that the current space's host process has had at once, of every kind.
-pub fn peak_resident_bytes() -> usize {
-    const PEAK_KIB_AT: usize = 4;
+/// What the host has counted for the current space's process.
+pub struct Usage {
+    /// The most memory that it has had at once, of every kind.
+    pub peak_bytes: usize,
+    /// Each private page that it has gained took one. A copy of the process counts from zero.
+    pub faults: usize,
+}
+
+pub fn usage() -> Usage {
     let mut usage = [0_usize; 18];
     // SAFETY: the array has the size of Linux's `rusage`, which is all that the call writes.
     let asked = unsafe { host::call(__NR_getrusage, [RUSAGE_SELF as usize, usage.as_mut_ptr().expose_provenance()]) };
-    only_errors(asked, &[], format_args!("count a process's memory")).map_or(usize::MAX, |_| usage[PEAK_KIB_AT] << 10)
+    let _ = only_errors(asked, &[], format_args!("count a process's memory"));
+    let [_, _, _, _, peak_kib, _, _, _, minor_faults, major_faults, ..] = usage;
+    Usage { peak_bytes: peak_kib << 10, faults: minor_faults + major_faults }
 }

@@ -16,11 +16,18 @@ use lockstep_device::layout::CLOCK_THREAD_TICKS;
 const SHORT_LAP_NS: u64 = 50_000;
 /// The CPU clock also counts hand-offs, so it is read after this many of them, to keep their sum small.
 const HAND_OFFS_PER_READING: u32 = 8;
+/// A hand-off that takes longer than this has waited for the core. So many are then timed before one is taken on trust again.
+const SLOW_HAND_OFF_NS: u64 = 16_000;
+const DOUBTED_HAND_OFFS: u32 = 64;
 /// A lap may use this much with no host tick to show for it.
 const TICK_NS: u64 = 4_000_000;
 
 static LAP_BEGAN_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 static USED_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+static LOST_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+/// What a hand-off usually takes, and how many more are to be timed.
+static HAND_OFF_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+static DOUBTS: Global<Cell<u32>> = Global::new(Cell::new(DOUBTED_HAND_OFFS));
 
 /// A host process's clocks as last read. A new process starts at zero.
 #[derive(Clone, Copy, Default)]
@@ -70,7 +77,9 @@ pub fn lap() -> u64 {
     if used_ns < SHORT_LAP_NS {
         private().readings.update(|old| Readings { counted_ns: old.counted_ns + used_ns, ..old });
     } else {
-        used_ns = used_ns.min(read_cpu());
+        let lost_ns = used_ns.saturating_sub(read_cpu());
+        LOST_NS.update(|total| total + lost_ns);
+        used_ns -= lost_ns;
     }
     USED_NS.update(|total| total + used_ns);
     now_ns
@@ -79,12 +88,42 @@ pub fn lap() -> u64 {
 /// Leaves out the time since the last lap, which went on a hand-off. Returns the host's time.
 #[inline]
 pub fn restart() -> u64 {
-    private().readings.update(|old| Readings { hand_offs: old.hand_offs + 1, ..old });
-    if private().readings.get().hand_offs >= HAND_OFFS_PER_READING {
+    // This comes first, so that a hand-off which is timed is like those which are not.
+    LAP_BEGAN_NS.set(host_now_ns());
+    if count_hand_off() {
         read_cpu();
     }
-    LAP_BEGAN_NS.set(host_now_ns());
     LAP_BEGAN_NS.get()
+}
+
+/// Returns whether the CPU clock is to be read.
+#[inline]
+fn count_hand_off() -> bool {
+    private().readings.update(|old| Readings { hand_offs: old.hand_offs + 1, ..old });
+    private().readings.get().hand_offs >= HAND_OFFS_PER_READING
+}
+
+/// As [`restart`]. While hand-offs are quick, most of those that began at a known time are taken to have lasted as long as
+/// usual, and the host's time is not read unless it `is_wanted`.
+#[inline]
+pub fn restart_after(hand_off_began_ns: Option<u64>, is_wanted: bool) -> Option<u64> {
+    let Some(began_ns) = hand_off_began_ns else { return Some(restart()) };
+    if !is_wanted && DOUBTS.get() == 0 && !count_hand_off() {
+        LAP_BEGAN_NS.set(began_ns + HAND_OFF_NS.get());
+        return None;
+    }
+    let now_ns = restart();
+    match now_ns.saturating_sub(began_ns) {
+        took_ns @ ..SLOW_HAND_OFF_NS => {
+            HAND_OFF_NS.update(|usual_ns| (7 * usual_ns + took_ns) / 8);
+            DOUBTS.update(|count| count.saturating_sub(1));
+        }
+        took_ns => {
+            LOST_NS.update(|total| total + took_ns - SLOW_HAND_OFF_NS);
+            DOUBTS.set(DOUBTED_HAND_OFFS);
+        }
+    }
+    Some(now_ns)
 }
 
 /// The process has waited awake. The next restart reads the CPU clock, so that no later lap can count that time.
@@ -107,4 +146,10 @@ pub fn lap_began_ns() -> u64 {
 #[inline]
 pub fn take_used_ns() -> u64 {
     USED_NS.take()
+}
+
+/// How long the member has been seen to wait for its core since the last call.
+#[inline]
+pub(crate) fn take_lost_ns() -> u64 {
+    LOST_NS.take()
 }

@@ -1,7 +1,8 @@
 //! What a C library would supply: the entry point, the allocator and the memory routines.
 
 use crate::{
-    copy,
+    copy, cpu,
+    heap::Heap,
     host::{self, Result},
     layout, signals, timer,
 };
@@ -12,14 +13,13 @@ use linux_raw_sys::general::{
 };
 use linux_raw_sys::prctl::{PR_SET_TSC, PR_TSC_SIGSEGV};
 use lockstep_device::layout::{ARCH_SET_CPUID, ARENA_OFFSET, MEMORY_FD};
-use talc::{ErrOnOom, Span, Talc, Talck, locking::AssumeUnlockable};
 
 /// The scheduler's stack is the first part of the heap's mapping.
 const MAIN_STACK_BYTES: usize = 256 << 10;
 const HOST_USER_END: usize = 0x7fff_ffff_f000;
 
 #[global_allocator]
-static HEAP: Talck<AssumeUnlockable, ErrOnOom> = Talc::new(ErrOnOom).lock();
+static HEAP: Heap = Heap::empty();
 
 /// Names the kernel's main function and its panic handler.
 #[macro_export]
@@ -66,12 +66,12 @@ extern "C" fn prepare() {
             host::call(__NR_mmap, [layout::PRIVATE, private_bytes, access as usize, flags as usize, usize::MAX])?;
             host::call(__NR_pwrite64, [MEMORY_FD as usize, statics.start, statics.len(), ARENA_OFFSET as usize])?;
             copy::map_shared_regions()?;
-            let heap = Span::from_base_size(layout::HEAP as *mut u8, layout::HEAP_BYTES).truncate(MAIN_STACK_BYTES, 0);
-            HEAP.lock().claim(heap).map_err(|()| crate::HostError::NOMEM)?;
+            HEAP.claim(layout::HEAP + MAIN_STACK_BYTES..layout::HEAP + layout::HEAP_BYTES)?;
         }
         // SAFETY: it touches no memory, and the kernel has no `rdtsc`.
         unsafe { host::call(__NR_prctl, [PR_SET_TSC as usize, PR_TSC_SIGSEGV as usize]) }?;
-        // SAFETY: it touches no memory, and the kernel has no `cpuid`. Where a host refuses, the agent knows.
+        cpu::identify();
+        // SAFETY: it touches no memory, and the kernel has no other `cpuid`. Where a host refuses, the agent knows.
         let _ = unsafe { host::call(__NR_arch_prctl, [ARCH_SET_CPUID as usize, 0]) };
         signals::install()?;
         signals::arm_dispatch()?;
@@ -95,7 +95,7 @@ extern "C" fn main() -> ! {
 // The last two symbols are named by the prebuilt `alloc`, and never reached, since panics abort.
 global_asm!(
     r#"
-    .text
+    .pushsection .text.hot, "ax"
     .globl memcpy, memmove, memset, memcmp, bcmp, strlen, _Unwind_Resume, rust_eh_personality
 memcpy:
 memmove:
@@ -124,7 +124,11 @@ memmove:
 2:  ret
 
 memset:
-    mov r8, rdi; mov eax, esi; mov rcx, rdx; rep stosb; mov rax, r8; ret
+    lea rax, [rdx - 16]; cmp rax, 240; ja 3f
+    movd xmm0, esi; punpcklbw xmm0, xmm0; pshuflw xmm0, xmm0, 0; pshufd xmm0, xmm0, 0
+2:  movups [rdi + rax], xmm0; sub rax, 16; jg 2b
+    movups [rdi], xmm0; mov rax, rdi; ret
+3:  mov r8, rdi; mov eax, esi; mov rcx, rdx; rep stosb; mov rax, r8; ret
 
 memcmp:
 bcmp:
@@ -142,5 +146,6 @@ strlen:
 _Unwind_Resume:
 rust_eh_personality:
     ud2
+    .popsection
     "#
 );

@@ -23,14 +23,14 @@ use linux_raw_sys::{
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 
-/// The start of Linux's `siginfo_t`, for faults and SIGSYS.
+/// The start of Linux's `siginfo_t`, for faults, SIGSYS and timers.
 #[repr(C)]
 struct Info {
     signal: u32,
     errno: i32,
     code: i32,
     address: u64,
-    call: i32,
+    call_or_value: u32,
     arch: u32,
 }
 
@@ -86,7 +86,7 @@ unsafe extern "C" fn signal_entry() {
 
 extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     let at = frame.registers.rip as usize;
-    if signal == timer::SIGNAL {
+    if signal == timer::SIGNAL && info.call_or_value != timer::FINE {
         timer::TICKED.store(true, Ordering::Relaxed);
     }
     if layout::text().contains(&at) {

@@ -4,6 +4,7 @@ use crate::{
     Global, HostError, copy, cpu,
     host::{self, Result, private},
     layout, meter,
+    turn::cluster_page,
 };
 use core::{
     arch::naked_asm,
@@ -23,6 +24,7 @@ const COPY_FAILED: u32 = 5;
 
 /// The first process. It never maps a program, so its forks are blank, and it outlives power-offs.
 const MONITOR: usize = 0;
+const NOBODY: usize = usize::MAX;
 
 static SLOTS: [AtomicU32; MAX_PROCESSES] = {
     let mut slots = [const { AtomicU32::new(FREE) }; MAX_PROCESSES];
@@ -31,6 +33,10 @@ static SLOTS: [AtomicU32; MAX_PROCESSES] = {
 };
 /// Where the kernel goes on, in whichever process next has the baton.
 static RESUME_AT: AtomicUsize = AtomicUsize::new(0);
+/// A process that is not asleep, and will look at its slot before it is.
+static IN_LINE: AtomicUsize = AtomicUsize::new(NOBODY);
+/// The latest two processes to give the baton up, the latest first.
+static GIVERS: Global<Cell<[usize; 2]>> = Global::new(Cell::new([NOBODY; 2]));
 static COUNT: Global<Cell<u32>> = Global::new(Cell::new(1));
 /// An emptied process, for the next blank space. It saves a host fork and an exit, and has the kernel's pages mapped already.
 static SPARE: Global<Cell<Option<usize>>> = Global::new(Cell::new(None));
@@ -92,17 +98,38 @@ impl Drop for Space {
 
 #[inline]
 fn enter(slot: usize) {
+    if private().slot.get() != slot {
+        move_to(slot);
+    }
+}
+
+fn move_to(slot: usize) {
     extern "C" fn hand_over(slot: usize) {
         post(slot, RUN);
         wait_for_baton();
     }
-
-    if private().slot.get() != slot {
-        cpu::unload();
-        meter::lap();
-        on_home_stack(hand_over, slot);
-        meter::restart();
+    extern "C" fn hand_over_in_line(slot: usize) {
+        SLOTS[slot].store(RUN, Ordering::SeqCst);
+        if IN_LINE.swap(private().slot.get(), Ordering::SeqCst) != slot {
+            wake(slot);
+        }
+        rustix::thread::sched_yield();
+        wait_for_baton();
     }
+
+    cpu::unload();
+    let (mine, began_ns) = (private().slot.get(), meter::lap());
+    // Two that have been answering each other will probably go on.
+    let is_talk = GIVERS.replace([mine, GIVERS.get()[0]]) == [slot, mine] && slot != MONITOR && mine != MONITOR;
+    let may_yield = is_talk && cluster_page().may_yield(began_ns, meter::take_lost_ns());
+    on_home_stack(if may_yield { hand_over_in_line } else { hand_over }, slot);
+    meter::restart_after(is_talk.then_some(began_ns), false);
+}
+
+/// The member's turn is over, and with it any talk between its processes.
+#[inline]
+pub(crate) fn forget_givers() {
+    GIVERS.set([NOBODY; 2]);
 }
 
 fn fork_current() -> Result<Space> {
@@ -125,14 +152,22 @@ fn fork_current() -> Result<Space> {
 }
 
 fn post(slot: usize, state: u32) {
-    SLOTS[slot].store(state, Ordering::Release);
+    SLOTS[slot].store(state, Ordering::SeqCst);
+    if IN_LINE.load(Ordering::SeqCst) != slot {
+        wake(slot);
+    }
+}
+
+fn wake(slot: usize) {
     let _ = futex::wake(&SLOTS[slot], futex::Flags::empty(), 1);
 }
 
 fn wait_for_baton() {
     let mine = private().slot.get();
     loop {
-        match SLOTS[mine].load(Ordering::Acquire) {
+        // A copy of the member may have been made while its source stood in line, so it too comes by here.
+        let _ = IN_LINE.compare_exchange(mine, NOBODY, Ordering::SeqCst, Ordering::SeqCst);
+        match SLOTS[mine].load(Ordering::SeqCst) {
             RUN => return SLOTS[mine].store(LIVE, Ordering::Release),
             EXIT => {
                 SLOTS[mine].store(FREE, Ordering::Release);
@@ -183,6 +218,7 @@ pub(crate) fn forget_exiting() {
 /// without standing on the arena. It returns in the process where a `wait` next returns.
 /// A `wait` must return only with the baton, and must not call this again.
 #[unsafe(naked)]
+#[unsafe(link_section = ".text.hot")]
 pub(crate) extern "C" fn on_home_stack(wait: extern "C" fn(usize), argument: usize) {
     naked_asm!(
         "push rbp; push rbx; push r12; push r13; push r14; push r15",

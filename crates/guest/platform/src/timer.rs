@@ -13,35 +13,40 @@ const TICK_NS: u64 = 1_000_000;
 /// What that comes to on most hosts.
 pub const USUAL_TICK_NS: u64 = 4_000_000;
 
-/// Set by every tick, also by one that lands in the kernel or the vDSO and so interrupts nothing.
+/// In a nested VM a tick costs 20 µs, so a much quicker series would leave the program no time.
+const FINEST_REPEAT_NS: u64 = 100_000;
+/// The value that the finer tick's signal carries.
+pub(crate) const FINE: u32 = 1;
+
+/// Set by every tick but the finer, also by one that lands in the kernel or the vDSO and so interrupts nothing.
 pub(crate) static TICKED: AtomicBool = AtomicBool::new(false);
 
 /// Starts this process's tick.
 pub(crate) fn create() -> Result<()> {
-    set(new_timer(CLOCK_THREAD_CPUTIME_ID)?, TICK_NS)
+    set(new_timer(CLOCK_THREAD_CPUTIME_ID, 0)?, TICK_NS, TICK_NS)
 }
 
-/// Adds a finer tick, by the wall clock, until this is called with zero.
-pub fn hasten(every_ns: u64) {
+/// Adds a finer tick, by the wall clock, until this is called with zero. It rings again in case the first lands in the kernel.
+pub fn hasten(first_ns: u64) {
     let timer = &host::private().fine_timer;
     if timer.get() == 0 {
-        let made = host::only_errors(new_timer(CLOCK_MONOTONIC), &[], format_args!("make a timer"));
+        let made = host::only_errors(new_timer(CLOCK_MONOTONIC, FINE), &[], format_args!("make a timer"));
         timer.set(made.unwrap_or_default() + 1);
     }
-    let _ = set(timer.get() - 1, every_ns);
+    let _ = set(timer.get() - 1, first_ns, first_ns.max(FINEST_REPEAT_NS));
 }
 
-fn new_timer(clock: u32) -> Result<i32> {
+fn new_timer(clock: u32, value: u32) -> Result<i32> {
     let (mut event, mut id) = ([0_u32; 16], 0_i32);
-    (event[2], event[3]) = (SIGNAL, SIGEV_SIGNAL);
+    (event[0], event[2], event[3]) = (value, SIGNAL, SIGEV_SIGNAL);
     // SAFETY: it reads a 64-byte sigevent and writes one int, which is what these are.
     unsafe { host::call(__NR_timer_create, [clock as usize, &raw const event as usize, &raw mut id as usize]) }?;
     Ok(id)
 }
 
-/// `every_ns` is under a second.
-fn set(id: i32, every_ns: u64) -> Result<()> {
-    let times = [[0, every_ns]; 2];
+/// Both times are under a second.
+fn set(id: i32, first_ns: u64, every_ns: u64) -> Result<()> {
+    let times = [[0, every_ns], [0, first_ns]];
     // SAFETY: it reads an itimerspec, which is what this is.
     unsafe { host::call(__NR_timer_settime, [id as usize, 0, &raw const times as usize]) }.map(drop)
 }

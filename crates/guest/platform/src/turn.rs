@@ -47,16 +47,20 @@ pub fn park(rest: Rest, host_ns: u64) {
         let (held, has_lanes) = (page.hold(), page.window.has_lanes());
         let starts = page.window.end_turn(slot, rest, host_ns);
         drop(held);
+        let lost_ns = meter::take_lost_ns();
         if page.wake(slot, &starts) {
             return;
         }
         if has_lanes {
             page.doors[slot].watch(|| page.window.may_spin(slot) && meter::host_now_ns() < host_ns + WATCH_NS);
             meter::note_spun();
+        } else if !starts.ends_window {
+            page.wait_in_line(slot, host_ns, lost_ns);
         }
         wait_for_turn();
     }
     let ending = (rest, host_ns);
+    space::forget_givers();
     space::on_home_stack(pass_and_wait, &raw const ending as usize);
 }
 

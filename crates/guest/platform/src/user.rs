@@ -64,10 +64,11 @@ pub(crate) fn recovery_for(at: usize) -> Option<usize> {
     (start..start + COPY_CODE_BYTES).contains(&at).then_some(copy_failed as *const () as usize)
 }
 
-const COPY_CODE_BYTES: usize = 96;
+const COPY_CODE_BYTES: usize = 128;
 
-/// Most copies are one small struct, for which `rep movsb` is slow to start.
+/// Most copies are one small struct or message, for which `rep movsb` is slow to start.
 #[unsafe(naked)]
+#[unsafe(link_section = ".text.hot")]
 unsafe extern "C" fn copy_or_fault(to: usize, from: usize, len: usize) -> bool {
     naked_asm!(
         "2: lea rax, [rdx - 8]; cmp rax, 8; ja 3f",
@@ -76,7 +77,12 @@ unsafe extern "C" fn copy_or_fault(to: usize, from: usize, len: usize) -> bool {
         "3: cmp rdx, 4; jne 4f",
         "mov ecx, [rsi]; mov [rdi], ecx",
         "mov al, 1; ret",
-        "4: mov rcx, rdx; rep movsb",
+        "4: lea rax, [rdx - 16]; cmp rax, 496; ja 6f",
+        "xor ecx, ecx",
+        "5: movups xmm0, [rsi + rcx]; movups [rdi + rcx], xmm0; add ecx, 16; cmp ecx, eax; jb 5b",
+        "movups xmm0, [rsi + rax]; movups [rdi + rax], xmm0",
+        "mov al, 1; ret",
+        "6: mov rcx, rdx; rep movsb",
         "mov al, 1; ret",
         ".org 2b + {}, 0xcc",
         const COPY_CODE_BYTES,

@@ -5,6 +5,7 @@
 //!
 //! A part may also borrow idle cores that nobody has claimed. That takes another name, so it keeps no claim from them.
 
+use crate::hooks;
 use rustix::{
     fd::OwnedFd,
     net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
@@ -17,6 +18,9 @@ use std::{
 
 /// Past this many parts on every core, it no longer matters where one more goes.
 const CLAIMS_PER_CORE: usize = 16;
+
+/// A part that has woken to find no free core looks again after this long.
+const LOOK_AGAIN_NS: u64 = 1_000_000;
 
 /// The host counts idle time in ticks of this length.
 const TICK: Duration = Duration::from_millis(10);
@@ -46,7 +50,8 @@ fn nameless() -> Option<OwnedFd> {
 }
 
 fn take_name(socket: &OwnedFd, core: usize, row: impl std::fmt::Display) -> bool {
-    let name = SocketAddrUnix::new_abstract_name(format!("lockstep/core/{core}/{row}").as_bytes());
+    let machine = hooks::own_cores().unwrap_or("lockstep");
+    let name = SocketAddrUnix::new_abstract_name(format!("{machine}/core/{core}/{row}").as_bytes());
     name.and_then(|name| net::bind(socket, &name)).is_ok()
 }
 
@@ -78,6 +83,9 @@ pub struct Survey(Option<(Instant, Vec<(usize, u64)>)>);
 impl Survey {
     /// Those that were mostly idle since the last look, the idlest first. With `None` it is too early to say.
     pub fn idle_cores(&mut self, allowed: &[usize]) -> Option<Vec<usize>> {
+        if hooks::own_cores().is_some() {
+            return Some(allowed.to_vec());
+        }
         if self.0.as_ref().is_some_and(|(looked, _)| looked.elapsed() < SURVEY_SPAN.start) {
             return None;
         }
@@ -99,6 +107,7 @@ pub struct CoreClaim {
     /// How many parts had the core first.
     row: usize,
     socket: Option<OwnedFd>,
+    look_again_real_ns: u64,
     /// Each core's idle ticks at the last look, if this core was contended then.
     idle_ticks: Vec<(usize, u64)>,
 }
@@ -107,7 +116,13 @@ impl CoreClaim {
     /// Takes the best free claim. Among equals it prefers the thread's present core, which the host chose as quiet.
     pub fn take(cores: &[usize]) -> Self {
         let cores = from_core(cores, thread::sched_getcpu());
-        let standing = || Self { core: cores[0], row: CLAIMS_PER_CORE, socket: None, idle_ticks: Vec::new() };
+        let standing = || Self {
+            core: cores[0],
+            row: CLAIMS_PER_CORE,
+            socket: None,
+            look_again_real_ns: u64::MAX,
+            idle_ticks: Vec::new(),
+        };
         Self::first_free(&cores, CLAIMS_PER_CORE).unwrap_or_else(standing)
     }
 
@@ -115,7 +130,7 @@ impl CoreClaim {
         let socket = nameless()?;
         let mut claims = (0..rows).flat_map(|row| cores.iter().map(move |core| (row, *core)));
         let (row, core) = claims.find(|(row, core)| take_name(&socket, *core, row))?;
-        Some(Self { core, row, socket: Some(socket), idle_ticks: Vec::new() })
+        Some(Self { core, row, socket: Some(socket), look_again_real_ns: u64::MAX, idle_ticks: Vec::new() })
     }
 
     /// Leaves the core to others while the part sleeps.
@@ -123,14 +138,24 @@ impl CoreClaim {
         self.socket = None;
     }
 
-    /// Claims the same core again, or a free one if another part has that by now.
-    pub fn renew(&mut self, cores: &[usize]) {
+    /// The part has slept, and woken on this core.
+    pub fn drift_to(&mut self, core: usize) {
         if self.socket.is_none() {
-            let own = [self.core];
-            let free = Self::first_free(&own, 1).or_else(|| Self::first_free(&from_core(cores, self.core + 1), 1));
-            if let Some(claim) = free.or_else(|| Self::first_free(&own, CLAIMS_PER_CORE)) {
-                (self.core, self.row, self.socket) = (claim.core, claim.row, claim.socket);
-            }
+            self.core = core;
+        }
+    }
+
+    /// Claims the same core again, or a free one if another part has that by now. If none is free it shares its own,
+    /// and looks again in a while, since such claims last only for milliseconds.
+    pub fn renew(&mut self, cores: &[usize], real_ns: u64) {
+        if self.socket.is_some() && real_ns < self.look_again_real_ns {
+            return;
+        }
+        let free = Self::first_free(&from_core(cores, self.core), 1);
+        self.look_again_real_ns = if free.is_some() { u64::MAX } else { real_ns + LOOK_AGAIN_NS };
+        let shared = || self.socket.is_none().then(|| Self::first_free(&[self.core], CLAIMS_PER_CORE)).flatten();
+        if let Some(claim) = free.or_else(shared) {
+            (self.core, self.row, self.socket) = (claim.core, claim.row, claim.socket);
         }
     }
 
@@ -203,10 +228,22 @@ mod tests {
         let mut wake_after = |others: usize| {
             sleeper.release();
             let _others: Vec<_> = (0..others).map(|_| CoreClaim::take(&cores)).collect();
-            sleeper.renew(&cores);
+            sleeper.renew(&cores, 0);
             sleeper.core
         };
         assert_eq!([0, 2, 1, 0].map(&mut wake_after), [cores[0], cores[0], cores[1], cores[1]]);
+    }
+
+    #[test]
+    fn a_part_that_woke_to_no_free_core_takes_one_that_is_freed() {
+        let cores = [0, 1].map(|nth| (1 << 35) + 2 * std::process::id() as usize + nth);
+        let mut sleeper = CoreClaim::take(&cores);
+        sleeper.release();
+        let [_first, second] = [(); 2].map(|()| CoreClaim::take(&cores));
+        sleeper.renew(&cores, 0);
+        drop(second);
+        let core_at = |real_ns| (sleeper.renew(&cores, real_ns), sleeper.core).1;
+        assert_eq!([1, LOOK_AGAIN_NS].map(core_at), cores);
     }
 
     #[test]

@@ -135,10 +135,11 @@ impl Guest {
     }
 }
 
-/// Gives a member the turn, and waits until that comes back from any.
-pub fn run(page: &ClusterPage, slot: usize, cancelled: impl Fn() -> bool) -> Result<(), String> {
+/// Gives a member the turn, and waits until that comes back from any. `woken` is told how often the agent's bell had rung.
+pub fn run(page: &ClusterPage, slot: usize, woken: impl Fn(u32), cancelled: impl Fn() -> bool) -> Result<(), String> {
     let rings = page.agent.rings();
     page.doors[slot].wake();
+    woken(rings);
     let has_rung = || {
         page.agent.wait(rings, Some(CHECK_EVERY));
         page.agent.rings() != rings

@@ -1,4 +1,4 @@
-//! Lets tests of the barrier do what nothing from outside could. Without the feature `test-hooks`, none of it is built.
+//! Lets tests do what nothing from outside could. Without the feature `test-hooks`, none of it is built.
 
 #[cfg(not(feature = "test-hooks"))]
 pub use absent::*;
@@ -48,9 +48,23 @@ mod present {
         HAS_LANES.then(|| (RandomState::new().hash_one(slot) % 4) as usize)
     }
 
-    /// They may then use any core.
+    /// With `LOCKSTEP_OWN_CORES=NAME`, the agent seats its parts as if it had the machine to itself: its claims go by
+    /// that name, every unclaimed core counts as idle, and lanes count as saving time.
+    pub fn own_cores() -> Option<&'static str> {
+        static NAME: LazyLock<Option<String>> = LazyLock::new(|| env::var("LOCKSTEP_OWN_CORES").ok());
+        NAME.as_deref()
+    }
+
+    /// Members in forced lanes may use any core.
     pub fn unpin_lanes(cores: &[usize], pin: impl FnOnce(&[usize]) -> io::Result<()>) -> io::Result<()> {
         if *HAS_LANES { pin(cores) } else { Ok(()) }
+    }
+
+    /// The agent poses as a small machine, whose total and free bytes the file `LOCKSTEP_MEMORY_FILE` gives.
+    pub fn memory() -> Option<(u64, u64)> {
+        let text = std::fs::read_to_string(env::var_os("LOCKSTEP_MEMORY_FILE")?).ok()?;
+        let (total, free) = text.split_once(' ')?;
+        total.parse().ok().zip(free.parse().ok())
     }
 
     /// What the agent sends to others is delayed at random, by up to this much.
@@ -68,11 +82,19 @@ mod absent {
         None
     }
 
+    pub fn own_cores() -> Option<&'static str> {
+        None
+    }
+
     pub fn unpin_lanes(_cores: &[usize], _pin: impl FnOnce(&[usize]) -> io::Result<()>) -> io::Result<()> {
         Ok(())
     }
 
     pub fn cut_window(_due_ns: u64, _terms: &mut Terms) {}
+
+    pub fn memory() -> Option<(u64, u64)> {
+        None
+    }
 
     pub fn crash_point(_part: u16, _seq: u64, _step: &str) {}
 

@@ -2,11 +2,12 @@
 
 use crate::{
     Error, Part, PartSpec, State,
-    base::BaseDigests,
+    base::BaseView,
     cores,
     files::FileTrees,
     part::{self, PartRunner},
     peer::Network,
+    telltales::Telltales,
 };
 use lockstep_sandbox::Sandbox;
 use std::{io, path::PathBuf, sync::Arc};
@@ -28,7 +29,8 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub sandbox: Sandbox,
     pub file_trees: FileTrees,
-    pub base: BaseDigests,
+    pub base: BaseView,
+    pub telltales: Telltales,
     pub cores: Vec<usize>,
     /// Under a quota of CPU time or of cores, a core that is idle is not free.
     pub lends_cores: bool,
@@ -46,10 +48,12 @@ impl Host {
         std::fs::create_dir_all(&config.scratch)?;
         let cores = cores::allowed()?;
         let quota = std::thread::available_parallelism()?.get().min(config.cores.unwrap_or(usize::MAX));
+        let sandbox = Sandbox::start(kernel)?;
         Ok(Self(Arc::new(Shared {
-            sandbox: Sandbox::start(kernel)?,
             file_trees: FileTrees::new(config.scratch),
-            base: BaseDigests::new()?,
+            base: BaseView::new(sandbox.clone())?,
+            sandbox,
+            telltales: Telltales::new()?,
             lends_cores: cores.len() > 1 && quota >= cores.len(),
             cores,
             network: config.network,

@@ -4,8 +4,8 @@
 //!
 //! - [`node`] is the farm's node. It steers parts through `host`, `part`, `state` and `channel`.
 //! - `part` is a part's thread. Its `world` holds the episode's members, links, faults and verdict, and does no I/O.
-//! - `replay` decides whether this host can follow a recording.
-//! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `cores` and `memory` are its ways to the host.
+//! - `replay` decides whether this host can follow a recording, and `stand_ins` makes up for the files that differ here.
+//! - `guest`, `peer`, [`warp_log`], `capture`, `files`, `base`, `telltales`, `cores` and `memory` are its ways to the host.
 
 mod base;
 mod bell;
@@ -21,7 +21,9 @@ pub mod node;
 mod part;
 mod peer;
 mod replay;
+mod stand_ins;
 mod state;
+mod telltales;
 pub mod warp_log;
 
 pub use channel::{ChannelInput, ChannelOutput};

@@ -1,10 +1,18 @@
 //! Whether this host can follow a recording, decided before anything runs.
 
-use crate::base::BaseDigests;
+use crate::{
+    base::BaseView,
+    stand_ins::{StandIns, stand_ins_for},
+};
 use lockstep_device::Cpu;
 use lockstep_episode::Episode;
-use lockstep_record::recording::{BaseEntry, MemberRecording, Recording};
-use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path, sync::LazyLock};
+use lockstep_record::recording::{MemberRecording, Piece, Recording};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
 
 /// Recordings name it, and only the same version replays them.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -14,8 +22,6 @@ pub static VERSION: LazyLock<String> = LazyLock::new(|| {
 });
 /// Those of its code and its statics.
 const KERNEL_PROGRAM_HEADERS: Range<usize> = 64..64 + 2 * 56;
-/// Installing anything at all may change these, and that seldom changes a run. So a replay is tried all the same.
-const INCIDENTAL: [&str; 3] = ["/etc/ld.so.cache", "/etc/passwd", "/etc/group"];
 const PATHS_NAMED: usize = 5;
 
 /// Whether this host makes `cpuid` trap. A thread of its own finds out, so that no other is left trapping.
@@ -28,8 +34,12 @@ pub struct Replay {
     pub recording: Recording,
     /// The run goes its own way from here. If it is `None`, the run must end as the recording does.
     pub until_ns: Option<u64>,
+    /// For all of this host's members.
+    pub(crate) stand_ins: Arc<StandIns>,
+    /// For those that need others, since they ran on a host with other files than the rest.
+    pub(crate) own_stand_ins: BTreeMap<u16, Arc<StandIns>>,
     /// What is not as it was, and may be the cause of a difference.
-    pub suspects: Vec<String>,
+    pub suspect: Option<&'static str>,
 }
 
 impl Replay {
@@ -39,7 +49,7 @@ impl Replay {
         episode: &Episode,
         members: &[u16],
         pause_ns: Option<u64>,
-        base: &BaseDigests,
+        base: &BaseView,
     ) -> Result<Self, String> {
         let recording = Recording::read(folder, &VERSION).map_err(|error| error.to_string())?;
         if recording.member_count() != episode.members.len() {
@@ -56,24 +66,34 @@ impl Replay {
         }
         members.iter().try_for_each(|index| check_cpu(recording.member(*index)))?;
 
-        let (mut changed, mut suspects) = (Vec::new(), Vec::new());
-        for BaseEntry { path, digest } in recording.base_of(members) {
-            let path = Path::new(OsStr::from_bytes(path));
-            match base.find(path) {
-                Some(found) if found.digest == *digest => {}
-                Some(found) if found.is_folder || INCIDENTAL.map(Path::new).contains(&path) => suspects.push(path),
-                _ => changed.push(path),
-            }
-        }
+        let mut changed = Vec::new();
+        let pieces = recording.pieces_of(members).map(|piece| (piece, stand_ins_for(piece, base, &mut changed)));
+        let pieces: Vec<_> = pieces.collect();
         if let Some(changed) = name_some(changed) {
             return Err(format!("the run used files that are now changed or missing: {changed}"));
         }
-        let files = name_some(suspects).map(|paths| format!("these have changed on the host since: {paths}"));
+        let (stand_ins, own_stand_ins) = merge(pieces);
         let is_alike = members.iter().all(|index| recording.member(*index).register_sets == host_register_sets());
         let registers = "it was recorded on a CPU with other vector registers, which shows in programs' memory";
-        let suspects = files.into_iter().chain((!is_alike).then(|| registers.to_owned())).collect();
-        Ok(Self { suspects, until_ns, recording })
+        Ok(Self { suspect: (!is_alike).then_some(registers), stand_ins, own_stand_ins, until_ns, recording })
     }
+}
+
+/// A member may go on past its recording, so it also gets what stands in for paths that only other hosts' members saw.
+fn merge(pieces: Vec<(&Piece, StandIns)>) -> (Arc<StandIns>, BTreeMap<u16, Arc<StandIns>>) {
+    let all: StandIns = pieces.iter().flat_map(|(_, own)| own.clone()).collect();
+    let mut by_member = BTreeMap::new();
+    for (piece, mut own) in pieces {
+        let has_seen = |path: &Vec<u8>| {
+            piece.looks.iter().map(|it| &it.0).chain(piece.base.iter().map(|it| &it.path)).any(|it| it == path)
+        };
+        own.extend(all.clone().into_iter().filter(|(path, _)| !has_seen(path)));
+        if own != all {
+            let own = Arc::new(own);
+            by_member.extend(piece.members.iter().map(|member| (member.index, own.clone())));
+        }
+    }
+    (Arc::new(all), by_member)
 }
 
 /// A cluster time as logs show it, and as `--until` takes it.

@@ -4,7 +4,7 @@ use crate::{
     Config, Event, Lie, Local, Message, Packet, Position, Stats, Stop, Violation,
     message::Body,
     meter::{Meter, OpenPause},
-    protocol::{Protocol, Shares, Tuning},
+    protocol::{Protocol, Tuning},
     skew::Skew,
     window,
 };
@@ -131,6 +131,11 @@ impl Barrier {
         self.protocol.is_awake()
     }
 
+    /// Whether a warp's pause lasts until a member runs here.
+    pub fn is_pausing(&self) -> bool {
+        self.meter.open_pause.is_some()
+    }
+
     /// Whether [`Local::held`] is in force: no warp can begin on any host until it is cleared.
     pub fn hold_granted(&self) -> bool {
         self.protocol.hold_granted()
@@ -150,17 +155,8 @@ impl Barrier {
         tally: &Tally,
         read_slot: impl Fn(usize) -> Option<WarpRecord>,
     ) -> Result<(), Lie> {
-        window::check(terms, now_ns, tally.warps, read_slot, &mut self.loaned)?;
-        let mut shares = Shares { busy_ns: tally.busy_ns, transit_ns: tally.transit_ns };
-        let mut live_to = |protocol: &mut Protocol, to_ns: u64| {
-            protocol.ran(to_ns, shares.take(to_ns - protocol.at.now_ns));
-        };
-        for &record in &self.loaned {
-            live_to(&mut self.protocol, record.from_ns);
-            assert!(self.protocol.apply(window::warp_of(record)), "the barrier moved during a window");
-            self.meter.stats.pauses.record(record.pause_ns);
-        }
-        live_to(&mut self.protocol, now_ns);
+        window::end(&mut self.protocol, terms, now_ns, tally, read_slot, &mut self.loaned)?;
+        self.loaned.iter().for_each(|record| self.meter.stats.pauses.record(record.pause_ns));
         self.meter.passed(mem::take(&mut self.protocol.passed));
         self.meter.ran(tally);
         self.note_unfree(tally.ended_host_ns.cast_signed(), false);

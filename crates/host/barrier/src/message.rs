@@ -26,8 +26,8 @@ pub(crate) enum Body {
     Token(News, Token),
     /// To every host, since any may have the token by now: the sender wants a grant, for this many times in all.
     Wish(u64),
-    /// From the holder to every other host: a round begins.
-    Copy(News, Token),
+    /// From the holder to every other host: a round begins. If the cluster has come to stops, it is every host's.
+    Copy(News, Token, Vec<Stop>),
     /// A vote in a round, to every host.
     Ballot {
         vote: Vote,
@@ -35,19 +35,29 @@ pub(crate) enum Body {
     },
     /// From the holder: take in the quiet acknowledgements that have arrived, and answer with `Noted`.
     Errand(News, Window),
-    Noted(Local),
+    /// With the number of the errand's news.
+    Noted(u64, Local),
 }
 
 impl Body {
     /// Whether the cluster's time may be waiting for it.
     pub fn is_awaited(&self) -> bool {
-        !matches!(self, Self::Wish(_) | Self::Errand(..) | Self::Noted(_))
+        !matches!(self, Self::Wish(_) | Self::Errand(..) | Self::Noted(..))
+    }
+
+    pub fn news(&self) -> Option<&News> {
+        match self {
+            Self::Grant(news, _) | Self::Token(news, _) | Self::Copy(news, ..) | Self::Errand(news, _) => Some(news),
+            Self::Vote(_) | Self::Wish(_) | Self::Ballot { .. } | Self::Noted(..) => None,
+        }
     }
 }
 
 /// What a host has missed since its vote.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct News {
+    /// They are taken in order, since the next holder's can overtake an errand.
+    pub number: u64,
     pub warps: Vec<Warp>,
     pub now_ns: u64,
     /// Every host has logged the warps up to this one.
@@ -55,7 +65,7 @@ pub(crate) struct News {
     pub packets: Vec<Packet>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub window: Window,
     /// Those that the cluster has just come to.
@@ -100,8 +110,11 @@ pub(crate) struct Standing {
     pub granted_ns: Option<u64>,
     /// The last warp that it has been sent.
     pub seq: u64,
+    /// The number of the last news that it has been sent.
+    pub news: u64,
     /// How many of its wishes its last vote met.
     pub wishes: u64,
+    /// It has neither answered its last errand to a holder, nor been called since.
     pub on_errand: bool,
     /// Those that it has yet to be sent, and their size.
     pub packets: Vec<Packet>,

@@ -199,6 +199,24 @@ impl Ring {
 }
 
 #[test]
+fn no_stop_or_errand_makes_a_pause_of_two_messages() {
+    for has_stops in [false, true] {
+        let mut ring = Ring { talks: true, is_quiet: true, ..Ring::new(4, true) };
+        for turn in (1..100).filter(|_| has_stops) {
+            ring.barriers[0].ask_stop(stop(turn * Ring::GAP_NS + MS));
+        }
+        // Each host sends the one before on an errand, and at once has the next timer to hand on.
+        ring.locals.iter_mut().for_each(|local| local.due_may_lapse = !has_stops);
+        ring.run_for(20 * MS).unwrap();
+        assert!(ring.latest().seq > 100 && ring.late == 0, "{:?}", ring.latest());
+        // The first two hosts' pauses include that of the start, which takes a vote and then the token.
+        for barrier in &ring.barriers[2..] {
+            assert!(barrier.stats().pauses.quantile_ns(1.0) < HOP_NS * 5 / 4);
+        }
+    }
+}
+
+#[test]
 fn a_warp_to_another_host_takes_one_message_and_is_timed_across_clocks() {
     let mut ring = Ring::new(2, true);
     ring.run_for(100 * MS).unwrap();

@@ -1,15 +1,40 @@
-//! Checks the warps that members made in a window against what they were lent.
+//! Checks the warps that members made in a window against what they were lent, and adopts them.
 
-use crate::{Position, Warp};
-use lockstep_device::{Terms, WarpRecord};
+use crate::{
+    Position, Warp,
+    protocol::{Protocol, Shares},
+};
+use lockstep_device::{Tally, Terms, WarpRecord};
 
 /// A guest claimed what its window did not allow. Its cluster cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a guest broke the terms of its turn: {0}")]
 pub struct Lie(pub &'static str);
 
-/// Reads `count` warps into `records`, once each. `now_ns` is the reading that the members ended at.
-pub(crate) fn check(
+/// Takes the protocol through a window that its members ended at `now_ns`. Their warps are left in `records`.
+pub(crate) fn end(
+    protocol: &mut Protocol,
+    terms: &Terms,
+    now_ns: u64,
+    tally: &Tally,
+    read_slot: impl Fn(usize) -> Option<WarpRecord>,
+    records: &mut Vec<WarpRecord>,
+) -> Result<(), Lie> {
+    check(terms, now_ns, tally.warps, read_slot, records)?;
+    let mut shares = Shares { busy_ns: tally.busy_ns, transit_ns: tally.transit_ns };
+    let mut live_to = |protocol: &mut Protocol, to_ns: u64| {
+        protocol.ran(to_ns, shares.take(to_ns - protocol.at.now_ns));
+    };
+    for &record in &*records {
+        live_to(protocol, record.from_ns);
+        assert!(protocol.apply(warp_of(record)), "the barrier moved during a window");
+    }
+    live_to(protocol, now_ns);
+    Ok(())
+}
+
+/// Reads `count` warps into `records`, once each.
+fn check(
     terms: &Terms,
     now_ns: u64,
     count: u64,

@@ -70,6 +70,7 @@ pub fn guest(cpu: Option<usize>) -> io::Result<()> {
         (Resource::Sigpending, 4 * MAX_GROUP_PROCESSES),
         (Resource::Nofile, DESCRIPTOR_LIMIT as u64),
         (Resource::Memlock, 0),
+        (Resource::Rtprio, 0),
         // Unlike zero, one also stops a dump into a pipe.
         (Resource::Core, 1),
     ] {

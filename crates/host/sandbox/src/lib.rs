@@ -25,7 +25,6 @@ pub use handles::{Launch, Sandbox, SandboxGroup};
 pub use member::Member;
 pub use memory::MemoryFile;
 pub use raw::{limit_allocator_arenas, monotonic_ns, set_preempting, shorten_time_slice, trap_like_guests};
-pub use trees::is_in_host_base;
 
 use std::io;
 

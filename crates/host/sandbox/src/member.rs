@@ -129,6 +129,13 @@ impl Member {
         })
     }
 
+    /// Has the host run its processes, and those that they start, before others that wait for their CPU.
+    pub fn shorten_time_slices(&self) -> io::Result<()> {
+        // This only saves time, so it does no harm to miss a process.
+        self.processes()?.into_iter().for_each(|pid| _ = crate::shorten_time_slice(Some(pid)));
+        Ok(())
+    }
+
     /// Lets a parked member's processes use any of these CPUs while `work` runs, and then only `home` again.
     pub fn roaming<T>(&self, cpus: &CpuSet, home: usize, work: impl FnOnce() -> T) -> T {
         // This only saves time, so it does no harm to miss a process or to fail.

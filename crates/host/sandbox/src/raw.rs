@@ -81,28 +81,32 @@ pub fn limit_allocator_arenas() {
 }
 
 /// Says whether this thread, on being woken, may take its core from the thread that has it.
+///
+/// It always does if the process may use the lowest real-time priority, and otherwise when it has not had more than its share.
 pub fn set_preempting(preempts: bool) -> io::Result<()> {
-    let policy = if preempts { libc::SCHED_OTHER } else { libc::SCHED_BATCH };
-    let priority = libc::sched_param { sched_priority: 0 };
-    // SAFETY: the call only reads `priority`, which outlives it.
-    check(unsafe { libc::sched_setscheduler(0, policy, &raw const priority) }).map(drop)
+    let set = |policy, sched_priority| {
+        let priority = libc::sched_param { sched_priority };
+        // SAFETY: the call only reads `priority`, which outlives it.
+        check(unsafe { libc::sched_setscheduler(0, policy, &raw const priority) }).map(drop)
+    };
+    if preempts { set(libc::SCHED_FIFO, 1).or_else(|_| set(libc::SCHED_OTHER, 0)) } else { set(libc::SCHED_BATCH, 0) }
 }
 
-/// Asks for the shortest time slice. This thread then gets its core sooner, but no larger a share of it.
+/// Asks for the shortest time slice, for a process or else this thread. It then gets its core sooner, but no larger a share of it.
 /// Linux before 6.12 ignores the request.
-pub fn shorten_time_slice() -> io::Result<()> {
+pub fn shorten_time_slice(pid: Option<Pid>) -> io::Result<()> {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: libc::SCHED_BATCH as u32,
         sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None)?,
+        sched_nice: rustix::process::getpriority_process(pid)?,
         sched_priority: 0,
         sched_runtime: 100_000,
         sched_deadline: 0,
         sched_period: 0,
     };
     // SAFETY: the call only reads `size` bytes of `attributes`, which outlives it.
-    check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
+    check(unsafe { libc::syscall(libc::SYS_sched_setattr, Pid::as_raw(pid), &raw const attributes, 0) }).map(drop)
 }
 
 /// Makes `cpuid` and `rdtsc` trap in this thread, as they do in guests, and returns whether the host can trap `cpuid`.

@@ -79,15 +79,6 @@ fn is_among(name: &str, names: &str) -> bool {
         .any(|wanted| wanted.strip_suffix('*').map_or(name == wanted, |start| name.starts_with(start)))
 }
 
-/// Whether the default base shows guests this absolute path of the host, given that it leads through no link.
-pub fn is_in_host_base(path: &Path) -> bool {
-    let shows = |(folder, names): &(&str, &str)| {
-        let Ok(rest) = path.strip_prefix(Path::new("/").join(folder)) else { return false };
-        rest.iter().next().is_none_or(|name| is_among(&name.to_string_lossy(), names))
-    };
-    BORROWED.iter().any(shows) && path.iter().all(|name| name != "..")
-}
-
 /// Makes the entries of `from` that match `names` appear in the new folder `into`.
 fn borrow(from: &Path, names: &str, into: &Path) -> io::Result<()> {
     fs::create_dir(into)?;

@@ -5,6 +5,15 @@ use lockstep_record::Record;
 
 pub const MILLISECOND_NS: u64 = 1_000_000;
 pub const SECOND_NS: u64 = 1_000_000_000;
+/// A command that sends back each short datagram that comes to port 9.
+pub const UDP_ECHO: [&str; 3] = [
+    "python3",
+    "-c",
+    "import socket
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.bind(('', 9))
+while True: own.sendto(*own.recvfrom(9))",
+];
 
 /// A `[[member]]` that runs a script of `tests/members`. More keys may follow it.
 pub fn script(name: &str, file: &str, arguments: &[&str]) -> String {

@@ -96,12 +96,19 @@ impl Scratch {
         command
     }
 
+    /// `PROGRAM ARGS`, with the folder and the variables that `lockstep` commands get.
+    pub fn other_command(&self, program: &str, args: &[&str]) -> Command {
+        let (mut command, ours) = (Command::new(program), self.command(&[]));
+        command
+            .args(args)
+            .current_dir(self.path(""))
+            .envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command
+    }
+
     /// Runs `lockstep ARGS` to its end.
     pub fn lockstep(&self, args: &[&str]) -> Finished {
-        let output = self.command(args).output().unwrap();
-        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-        let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));
-        Finished { args: args.join(" "), code: output.status.code(), stdout, stderr }
+        Finished::of(self.command(args))
     }
 
     /// Runs a shell script in the folder, and gives what it printed.
@@ -151,6 +158,14 @@ pub struct Finished {
 }
 
 impl Finished {
+    pub fn of(mut command: Command) -> Self {
+        let output = command.output().unwrap();
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));
+        let args: Vec<_> = command.get_args().map(|word| word.to_string_lossy()).collect();
+        Self { args: args.join(" "), code: output.status.code(), stdout, stderr }
+    }
+
     #[track_caller]
     pub fn exits(self, code: i32) -> Self {
         assert_eq!(self.code, Some(code), "lockstep {}\n{}\n{}", self.args, self.stdout, self.stderr);

@@ -73,16 +73,6 @@ impl Nodes {
         running
     }
 
-    /// `PROGRAM ARGS`, with the folder and the variables that `lockstep` commands get.
-    pub fn other_command(&self, program: &str, args: &[&str]) -> Command {
-        let (mut command, ours) = (Command::new(program), self.command(&[]));
-        command
-            .args(args)
-            .current_dir(self.path(""))
-            .envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        command
-    }
-
     /// How many warps an agent's log of a cluster has. It needs no controller.
     pub fn logged_warps(&self, agent: &str, cluster: &str) -> u64 {
         let folder = self.parts_folder(agent).join(cluster).join(lockstep_agent::WARPS_FOLDER);
@@ -91,9 +81,13 @@ impl Nodes {
 
     /// The whole response to a `GET` from one controller, with no failover.
     pub fn get(&self, controller: usize, path: &str) -> Option<String> {
+        self.ask(controller, "GET", path)
+    }
+
+    pub fn ask(&self, controller: usize, method: &str, path: &str) -> Option<String> {
         http(
             &self.controller_address(controller),
-            &format!("GET {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"),
+            &format!("{method} {path} HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"),
             // A controller that leaves a request unanswered must not get a second try.
             None,
         )

@@ -12,7 +12,9 @@ impl Scratch {
             true => command.arg("build").env("CGO_ENABLED", "0"),
             false => command.args(["-O1", "-Wall", "-Werror", "-pthread"]),
         };
-        command.args(flags).arg("-o").arg(self.path("program")).arg(repository("crates/cli/tests").join(source));
+        let (libraries, flags): (Vec<&str>, Vec<&str>) = flags.iter().partition(|flag| **flag == "-lm");
+        command.args(flags).arg("-o").arg(self.path("program"));
+        command.arg(repository("crates/cli/tests").join(source)).args(libraries);
         assert!(command.status().unwrap().success(), "{source} does not compile");
         self
     }

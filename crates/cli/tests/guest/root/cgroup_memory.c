@@ -46,6 +46,26 @@ static void pages_are_counted_once(void) {
     ABOUT(current(), 0);
 }
 
+static void small_changes_add_up(void) {
+    join("count");
+    char *own = fill(32, MAP_PRIVATE);
+    for (int mib = 32; mib > 0; mib--)
+        for (int quarter = 0; quarter < 4; quarter++) {
+            ABOUT(current(), mib);
+            OK(madvise(own + mib * MIB - (quarter + 1) * MIB / 4, MIB / 4, MADV_DONTNEED));
+        }
+    for (int at = 0; at < 32 * MIB; at += MIB / 4) {
+        memset(own + at, 1, MIB / 4);
+        ABOUT(current() - at % MIB, at / MIB);
+    }
+    // Such pages come back with no fault.
+    OK(mprotect(own, 32 * MIB, PROT_READ));
+    current();
+    OK(mprotect(own, 32 * MIB, PROT_READ | PROT_WRITE));
+    ABOUT(current(), 32);
+    OK(munmap(own, 32 * MIB));
+}
+
 static void files_in_memory_outlive_their_writer(void) {
     EQ(wait_status(CHILD_IN("count", OK(fallocate(OK(creat("/dev/shm/file", 0600)), 0, 0, 16 * MIB)))), 0);
     ABOUT(current(), 16);
@@ -126,6 +146,7 @@ int main(void) {
     start_in_root();
     OK(pipe(ready));
     RUN_APART(pages_are_counted_once);
+    RUN_APART(small_changes_add_up);
     RUN(files_in_memory_outlive_their_writer);
     RUN(the_one_over_its_limit_dies_and_its_neighbour_lives);
     RUN(the_victim_is_the_largest_after_adjustment);

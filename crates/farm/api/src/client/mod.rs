@@ -6,13 +6,13 @@ mod operations;
 
 use crate::{
     Error, ErrorKind, Result,
-    socket::Socket,
+    socket::{self, FrameSink, FrameStream, Socket},
     tls,
     upload::{Archive, Shelf},
 };
 use bytes::Bytes;
 use futures_util::{
-    StreamExt, TryStreamExt,
+    Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
@@ -209,18 +209,39 @@ impl Client {
     pub async fn download(&self, path: &[&str], query: &(impl Serialize + ?Sized)) -> Result<ByteStream> {
         let response =
             self.patiently(|| self.promptly(self.send(|| self.request(Method::GET, path).query(query)))).await?;
-        let from = self.servers.iter().position(|server| server.origin() == response.url().origin()).unwrap_or(0);
-        let chunks = stream::try_unfold((self.clone(), response), move |(client, mut response)| async move {
+        let from = response.url().clone();
+        Ok(self.watched(&from, response.bytes_stream().map_err(Error::from)).map_err(Into::into).boxed())
+    }
+
+    /// Ends a stream with an error if the controller that it comes from stalls.
+    fn watched<T: Send + 'static>(
+        &self,
+        from: &Url,
+        items: impl Stream<Item = Result<T>> + Send + 'static,
+    ) -> BoxStream<'static, Result<T>> {
+        let from = self.servers.iter().position(|server| server.origin() == from.origin()).unwrap_or(0);
+        let items = stream::try_unfold((self.clone(), items.boxed()), move |(client, mut items)| async move {
             let failures = client.failures.load(Ordering::Relaxed);
             let failures = if failures % client.servers.len() == from { failures } else { from };
-            let chunk = client.unless_stalled(failures, response.chunk()).await?.map_err(Error::from)?;
-            Ok(chunk.map(|chunk| (chunk, (client, response))))
+            let item = client.unless_stalled(failures, items.try_next()).await??;
+            Ok(item.map(|item| (item, (client, items))))
         });
-        Ok(chunks.fuse().boxed())
+        items.fuse().boxed()
+    }
+
+    /// Opens a WebSocket that speaks frames, and is cut if its controller stalls.
+    pub async fn frames(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(FrameSink, FrameStream)> {
+        let (socket, from) = self.open_socket(path, query).await?;
+        let (sink, frames) = socket::frames(socket);
+        Ok((sink, self.watched(&from, frames)))
     }
 
     /// Opens a WebSocket.
     pub async fn socket(&self, path: &[&str], query: &[(&str, &str)]) -> Result<Socket> {
+        Ok(self.open_socket(path, query).await?.0)
+    }
+
+    async fn open_socket(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(Socket, Url)> {
         let request = || {
             self.request(Method::GET, path)
                 .query(query)
@@ -229,10 +250,11 @@ impl Client {
                 .header(header::SEC_WEBSOCKET_VERSION, "13")
                 .header(header::SEC_WEBSOCKET_KEY, generate_key())
         };
-        let upgraded = self.send(request).await?.upgrade().await?;
+        let response = self.send(request).await?;
+        let (from, upgraded) = (response.url().clone(), response.upgrade().await?);
         // The default buffer is zeroed before each read, which costs more than a small message does.
         let config = WebSocketConfig::default().read_buffer_size(16 << 10).max_frame_size(None);
-        Ok(Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await)
+        Ok((Socket::from_raw_socket(upgraded, Role::Client, Some(config)).await, from))
     }
 }
 
@@ -258,5 +280,5 @@ async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
 pub fn json_lines<T: DeserializeOwned + Send + 'static>(bytes: ByteStream) -> BoxStream<'static, Result<T>> {
     let lines = FramedRead::with_capacity(StreamReader::new(bytes), LinesCodec::new(), 64 << 10);
     let lines = lines.try_filter(|line| std::future::ready(!line.is_empty()));
-    lines.map(|line| Ok(serde_json::from_str(&line.map_err(crate::socket::broken)?)?)).boxed()
+    lines.map(|line| Ok(serde_json::from_str(&line.map_err(socket::broken)?)?)).boxed()
 }

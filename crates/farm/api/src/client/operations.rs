@@ -2,7 +2,7 @@
 
 use super::{ByteStream, Client, json, json_lines};
 use crate::{
-    socket::{FrameSink, FrameStream, frames},
+    socket::{FrameSink, FrameStream},
     *,
 };
 use futures_util::{
@@ -167,13 +167,13 @@ impl Client {
     /// Runs a command in a member, under a hold. Dropping both halves kills it.
     pub async fn exec(&self, id: ClusterId, member: &str, command: &[String]) -> Result<(FrameSink, FrameStream)> {
         let query: Vec<_> = command.iter().map(|word| ("arg", word.as_str())).collect();
-        Ok(frames(self.socket(&["clusters", &id.to_string(), "members", member, "exec"], &query).await?))
+        self.frames(&["clusters", &id.to_string(), "members", member, "exec"], &query).await
     }
 
     /// Connects to a member's TCP port, under a hold.
     pub async fn connect(&self, id: ClusterId, member: &str, port: u16) -> Result<(FrameSink, FrameStream)> {
         let path = ["clusters", &id.to_string(), "members", member, "ports", &port.to_string()];
-        Ok(frames(self.socket(&path, &[]).await?))
+        self.frames(&path, &[]).await
     }
 }
 

@@ -71,6 +71,7 @@ struct Farm {
 pub struct Leader {
     controller: Arc<Controller>,
     pub journal: Journal,
+    store: Store,
     since: tokio::time::Instant,
     farm: Mutex<Farm>,
     /// Told whenever there may be new work, or new room.
@@ -103,6 +104,7 @@ impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
         let (replan, sweep, packing, search_over, discarding, accepting, joined, streams, deposed) = Default::default();
         let leader = Arc::new(Self {
+            store: journal.view(&controller.config.store),
             controller,
             journal,
             since: tokio::time::Instant::now(),
@@ -158,7 +160,7 @@ impl Leader {
     }
 
     fn store(&self) -> &Store {
-        &self.controller.config.store
+        &self.store
     }
 
     pub fn objects(&self) -> &Objects {

@@ -6,7 +6,10 @@ use super::{
     clusters::Origin,
     hosts,
 };
-use crate::{objects::check_version, store::Write};
+use crate::{
+    objects::check_version,
+    store::{MARK, Write},
+};
 use futures_util::future::try_join_all;
 use lockstep_api::{ErrorKind, Result, Submission};
 use lockstep_episode::{Episode, Source};
@@ -20,7 +23,6 @@ const LEAST_FILE_AGE: Duration = Duration::from_secs(86_400);
 const MAX_STRAY_GAP: Duration = Duration::from_secs(86_400);
 const RETRY_GAP: Duration = Duration::from_secs(10);
 const FILES_AT_ONCE: usize = 64;
-const MARK_KEY: &str = "mark";
 const MARK_VERSION: u32 = 1;
 
 fn ago(age: Duration) -> u64 {
@@ -89,7 +91,7 @@ impl<'a> Sweeper<'a> {
         // A store from before there were marks has had terms already.
         let sure_since_s = if leader.journal.term() == 1 { now_s } else { 0 };
         let new = || Mark { version: MARK_VERSION, farm: rand::random(), sweeps: 0, sure_since_s };
-        let mut mark = leader.store().get(MARK_KEY).await?.unwrap_or_else(new);
+        let mut mark = leader.store().get(MARK).await?.unwrap_or_else(new);
         check_version("the store's mark", mark.version, MARK_VERSION)?;
         let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == MARK_VERSION);
         let found = leader.objects().mark().await?.map(read);
@@ -100,7 +102,7 @@ impl<'a> Sweeper<'a> {
             (mark.sweeps, mark.sure_since_s) = (found.map_or(0, |found| found.sweeps).max(mark.sweeps), now_s + 1);
         }
         mark.sweeps += 1;
-        leader.journal.write([Write::put(MARK_KEY.to_owned(), &mark)]);
+        leader.journal.write([Write::put(MARK.to_owned(), &mark)]);
         leader.journal.durable().await?;
         leader.objects().put_mark(serde_json::to_vec(&mark)?).await?;
         Ok(mark.sure_since_s..before_s)

@@ -4,7 +4,7 @@ use super::{
     Batches, Inspector, Leader, Searches, Steering, Sweeper, Verdicts,
     batches::{Recording, Replica},
     clusters::{Cluster, Loss, Origin, Reached, Standing},
-    placing::Demand,
+    placing::{Demand, Kind},
 };
 use crate::{Config, Controller, Objects, Store, store::Write, term};
 use futures_util::{StreamExt, stream};
@@ -91,7 +91,8 @@ fn lose(leader: &Arc<Leader>, id: ClusterId) {
 
 /// Adds a cluster, which hands in its output.
 async fn add(leader: &Leader, id: ClusterId, origin: Origin) {
-    let cluster = Cluster::new(origin, Arc::new(episode()), vec![HOST.to_owned()], Demand::default());
+    let cluster =
+        Cluster::new(origin, Arc::new(episode()), Kind::of(&episode()), vec![HOST.to_owned()], Demand::default());
     leader.add_cluster(&mut leader.farm(), id, cluster);
     leader.hand_in(id, 0, Upload::Output, stream::iter([Ok("output".into())]).boxed()).await.unwrap();
 }
@@ -440,7 +441,8 @@ async fn a_cluster_that_has_ended_goes_with_its_owner_even_under_a_later_leader(
     let (stores, id) = (Stores::new(), ClusterId::random());
     let run = async |leader: &Arc<Leader>| {
         let origin = Origin::Caller { episode: leader.objects().put_value(&episode()).await.unwrap() };
-        let mut cluster = Cluster::new(origin, Arc::new(episode()), vec![HOST.to_owned()], Demand::default());
+        let mut cluster =
+            Cluster::new(origin, Arc::new(episode()), Kind::of(&episode()), vec![HOST.to_owned()], Demand::default());
         cluster.owner = Some(Owner { name: "me".to_owned(), lease_ms: 1 });
         leader.add_cluster(&mut leader.farm(), id, cluster);
         end(leader, id).await;
@@ -500,4 +502,32 @@ async fn what_a_later_build_stored_is_refused_and_keeps_nobody_from_leading() {
         }
     };
     stores.term(usize::MAX, read).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_host_is_blamed_while_the_store_stalls() {
+    let stores = Stores::new();
+    let agent = serde_json::json!({
+        "name": HOST, "incarnation": 1, "address": "127.0.0.1:1", "pid": 1, "machine": 1, "cores": 1, "memory_bytes": 1, "descriptors": 1,
+    });
+    let join = async |leader: &Arc<Leader>| {
+        leader
+            .journal
+            .write([Write::put(super::hosts::key(HOST), &serde_json::json!({"agent": agent, "draining": false}))]);
+        leader.journal.durable().await.unwrap();
+    };
+    stores.term(usize::MAX, join).await.unwrap();
+
+    let store = &stores.controller.config.store;
+    let (journal, writer) = term::campaign(store, "leader", 2, |_| {}).await.unwrap();
+    let leader = Leader::load(stores.controller.clone(), journal).await.unwrap();
+    let is_lost = |farm: &super::Farm| farm.hosts[HOST].record.lost_at_s.is_some();
+    let watch = || super::Hosts::of(&leader).keep_watching_leases();
+    tokio::time::timeout(super::hosts::LEASE + Duration::from_secs(1), watch()).await.unwrap_err();
+    assert!(!is_lost(&leader.farm()));
+    tokio::select! {
+        Err(error) = writer.run(store) => panic!("{error}"),
+        never = watch() => match never {},
+        () = until(&leader, is_lost) => {}
+    }
 }

@@ -10,6 +10,8 @@ mod output;
 mod proxy;
 mod replay;
 
+pub use replay::Keeper;
+
 use crate::{Controller, Role, farm::Leader, metrics::Gauges, term::Journal};
 use axum::{
     Extension, Json, Router,

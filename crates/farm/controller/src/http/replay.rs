@@ -29,16 +29,30 @@ pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new().routes(routes!(keep_recording)).routes(routes!(get_core)).routes(routes!(get_files))
 }
 
+/// Whom a recording is stored for.
+#[derive(PartialEq)]
+pub enum Keeper {
+    Caller,
+    /// The farm may delete its own at once, so a mark keeps their digests apart from any that a caller relies on.
+    Farm,
+}
+
 impl Leader {
     /// Stores the recording of a cluster that is paused or has a verdict, and gives the episode that replays it.
-    pub async fn keep_recording(self: &Arc<Self>, id: ClusterId) -> Result<Episode> {
+    pub async fn keep_recording(self: &Arc<Self>, id: ClusterId, keeper: Keeper) -> Result<Episode> {
         let archives = match from_agents(self, id, usize::MAX, Target::Recording).await? {
             Some(parts) => stream::iter(parts).flatten().boxed(),
             None => self.objects().output(id).await?,
         };
         let folder = tempfile::tempdir()?;
         upload::unpack_output(archives, folder.path().to_owned()).await?;
-        let pack = move || Ok((results::read_episode(folder.path())?, upload::pack(&folder.path().join(FOLDER))?));
+        let pack = move || {
+            let recording = folder.path().join(FOLDER);
+            if keeper == Keeper::Farm {
+                std::fs::create_dir(recording.join("farm"))?;
+            }
+            Ok((results::read_episode(folder.path())?, upload::pack(&recording)?))
+        };
         let packed: Result<_> = tokio::task::spawn_blocking(pack).await?;
         let (episode, (file, digest)) =
             packed.map_err(|_| ErrorKind::Conflict.because(format!("cluster {id} left no recording")))?;
@@ -53,7 +67,7 @@ impl Leader {
 #[utoipa::path(post, path = "/v1/clusters/{id}/recording", params(Id),
     responses((status = 200, body = Episode), Failure))]
 async fn keep_recording(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Episode>> {
-    Ok(Json(leader.keep_recording(id).await?))
+    Ok(Json(leader.keep_recording(id, Keeper::Caller).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

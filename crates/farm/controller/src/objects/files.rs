@@ -1,6 +1,7 @@
 //! Objects that are named by their digests.
 
 use super::{Objects, altered, date_s, failed, found, missing, unless_gone, unreadable};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ByteStream, Result, upload};
 use object_store::{ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
@@ -8,6 +9,7 @@ use std::{ops::Range, os::unix::fs::MetadataExt};
 
 const FILES: &str = "v1/files";
 const BATCHES: &str = "v1/batches";
+const LOOKS_AT_ONCE: usize = 16;
 
 fn file(digest: &str) -> Path {
     Path::from(format!("{FILES}/{digest}"))
@@ -40,6 +42,12 @@ impl Objects {
     pub(crate) async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
         let file = found(self.store.head(&file(digest)).await.map_err(failed))?;
         Ok(file.as_ref().map(date_s))
+    }
+
+    /// One of these files that is not there, if any is not.
+    pub(crate) async fn missing_file(&self, digests: Vec<String>) -> Result<Option<String>> {
+        let look = |digest: String| async move { Ok(self.file_date_s(&digest).await?.is_none().then_some(digest)) };
+        stream::iter(digests).map(look).buffer_unordered(LOOKS_AT_ONCE).try_filter_map(future::ok).try_next().await
     }
 
     /// The agent that fetches it checks it.

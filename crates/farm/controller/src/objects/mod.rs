@@ -8,13 +8,17 @@
 //! | `results/<cluster>/{status,record}-<term>.sealed` | how the cluster ended, as the leader of that term saw it |
 //! | `mark` | which store the objects belong to |
 //!
+//! Beside `v1/`, `log/<etcd prefix>/<log>/{entry,snapshot}-<number>.sealed` is the second copy of a store in etcd.
+//!
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
 mod files;
+mod log;
 mod results;
 mod seal;
 
+pub(crate) use log::{Changes, Listing, LogObjects};
 pub(crate) use results::Ending;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -150,8 +154,11 @@ impl Objects {
         if let Some(folder) = &self.folder {
             return unless_gone(tokio::fs::remove_dir_all(folder.join(path.as_ref())).await);
         }
-        let objects = stream::iter(self.list(path).await?).map(|object| Ok(object.location));
-        let mut deleted = self.store.delete_stream(objects.boxed());
+        self.delete_all(self.list(path).await?.into_iter().map(|object| object.location).collect()).await
+    }
+
+    async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
+        let mut deleted = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(result) = deleted.next().await {
             found(result.map_err(failed))?;
         }

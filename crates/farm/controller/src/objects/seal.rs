@@ -23,6 +23,11 @@ fn seal_of(hasher: &Hasher) -> Bytes {
     hasher.finalize().to_string().into()
 }
 
+pub fn sealed(path: &Path, mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(seal_of(hasher(path).update(&bytes)));
+    bytes
+}
+
 impl Objects {
     pub(super) async fn write_sealed(&self, path: Path, body: ByteStream) -> Result<()> {
         let sealed = stream::try_unfold(Some((body, hasher(&path))), async |open| {
@@ -34,9 +39,8 @@ impl Objects {
         self.write(path, sealed.boxed()).await
     }
 
-    pub(super) async fn write_sealed_bytes(&self, path: &Path, mut bytes: Vec<u8>) -> Result<()> {
-        bytes.extend(seal_of(hasher(path).update(&bytes)));
-        self.write_bytes(path, bytes).await
+    pub(super) async fn write_sealed_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
+        self.write_bytes(path, sealed(path, bytes)).await
     }
 
     /// An object's contents. The stream ends in an error if they are not as they were written.

@@ -1,6 +1,6 @@
 //! The store of a farm with one controller.
 
-use super::{HEAD, Write};
+use super::{HEAD, Page, Write};
 use lockstep_api::{ErrorKind, Result};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::InMemoryBackend};
 use std::{
@@ -44,16 +44,20 @@ impl Embedded {
         result.map_err(|error| ErrorKind::Internal.because(explain(error)))
     }
 
-    pub async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {
+    /// Reads two ranges at one moment.
+    pub async fn ranges(&self, [first, second]: [Range<String>; 2], limit: usize) -> Result<[Page; 2]> {
         self.with(move |database| {
             let table = match database.begin_read()?.open_table(TABLE) {
-                Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
+                Err(TableError::TableDoesNotExist(_)) => return Ok(Default::default()),
                 table => table?,
             };
-            let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
-            entries
-                .map(|entry| Ok(entry.map(|(key, value)| (key.value().to_owned(), value.value().to_vec()))?))
-                .collect()
+            let read = |keys: Range<String>| {
+                let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
+                entries
+                    .map(|entry| entry.map(|(key, value)| (key.value().to_owned(), value.value().to_vec())))
+                    .collect::<Result<Page, _>>()
+            };
+            Ok([read(first)?, read(second)?])
         })
         .await
     }
@@ -67,7 +71,7 @@ impl Embedded {
             }
             for write in &writes {
                 match write {
-                    Write::Put(key, value) => drop(table.insert(key.as_str(), value.as_slice())?),
+                    Write::Put(key, value) => drop(table.insert(key.as_str(), value.as_bytes())?),
                     Write::Delete(key) => drop(table.remove(key.as_str())?),
                     Write::DeleteRange(keys) => {
                         table.retain_in(keys.start.as_str()..keys.end.as_str(), |_, _| false)?;

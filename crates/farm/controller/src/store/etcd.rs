@@ -1,6 +1,6 @@
 //! The store of a farm with several controllers, through etcd's JSON gateway (version 3.4 or later).
 
-use super::{HEAD, Write, under};
+use super::{HEAD, Page, Write, under};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use lockstep_api::{ErrorKind, Result};
 use reqwest::{Certificate, Identity, StatusCode, Url};
@@ -64,6 +64,16 @@ struct RangeAnswer {
 }
 
 #[derive(Deserialize)]
+struct RangesAnswer {
+    responses: [RangeResponse; 2],
+}
+
+#[derive(Deserialize)]
+struct RangeResponse {
+    response_range: RangeAnswer,
+}
+
+#[derive(Deserialize)]
 struct Entry {
     key: String,
     #[serde(default)]
@@ -102,6 +112,10 @@ impl Etcd {
         Ok(Self { http: http.build()?, endpoints, current: AtomicUsize::new(0), prefix, compaction })
     }
 
+    pub fn name(&self) -> &str {
+        &self.prefix
+    }
+
     fn key(&self, key: &str) -> String {
         BASE64_STANDARD.encode(format!("{}{key}", self.prefix))
     }
@@ -132,15 +146,20 @@ impl Etcd {
         Err(ErrorKind::Unavailable.because(format!("etcd failed: {failure}")))
     }
 
-    pub async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {
-        let request = json!({"key": self.key(&keys.start), "range_end": self.key(&keys.end), "limit": limit});
-        let answer: RangeAnswer = self.call("kv/range", &request).await?;
+    /// Reads two ranges at one moment.
+    pub async fn ranges(&self, ranges: [Range<String>; 2], limit: usize) -> Result<[Page; 2]> {
+        let read = |keys: Range<String>| json!({"request_range": {"key": self.key(&keys.start), "range_end": self.key(&keys.end), "limit": limit}});
+        let answer: RangesAnswer = self.call("kv/txn", &json!({"success": ranges.map(read)})).await?;
         let decode = |entry: Entry| {
             let key = String::from_utf8(BASE64_STANDARD.decode(entry.key).ok()?).ok()?;
             Some((key.strip_prefix(&self.prefix)?.to_owned(), BASE64_STANDARD.decode(entry.value).ok()?))
         };
-        let entries: Option<_> = answer.kvs.into_iter().map(decode).collect();
-        entries.ok_or_else(|| ErrorKind::Internal.because("etcd gave a key that was not asked for"))
+        let [first, second] =
+            answer.responses.map(|it| it.response_range.kvs.into_iter().map(decode).collect::<Option<Page>>());
+        first
+            .zip(second)
+            .map(Into::into)
+            .ok_or_else(|| ErrorKind::Internal.because("etcd gave a key that was not asked for"))
     }
 
     pub async fn swap(&self, expected: Option<&[u8]>, writes: &[Write]) -> Result<bool> {
@@ -263,7 +282,7 @@ mod tests {
         };
         tokio::time::timeout(Duration::from_secs(120), is_up).await.unwrap();
 
-        let head = |value: &[u8]| [Write::Put(HEAD.to_owned(), value.to_vec())];
+        let head = |value: &[u8]| [Write::Put(HEAD.to_owned(), String::from_utf8_lossy(value).into())];
         assert!(etcd.swap(None, &head(b"1")).await.unwrap());
         let first = etcd.droppable_revision().await.unwrap().unwrap();
         assert!(!etcd.swap(None, &head(b"x")).await.unwrap());
@@ -283,6 +302,7 @@ mod tests {
         etcd.make_room().await.unwrap();
         assert!(!has_history().await);
         etcd.compact(first).await.unwrap();
-        assert_eq!(etcd.range("a".into().."z".into(), 10).await.unwrap(), [(HEAD.to_owned(), b"2".to_vec())]);
+        let pages = etcd.ranges(["a".into().."z".into(), "a".into().."b".into()], 10).await.unwrap();
+        assert_eq!(pages, [vec![(HEAD.to_owned(), b"2".to_vec())], Vec::new()]);
     }
 }

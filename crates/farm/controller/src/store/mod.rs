@@ -2,39 +2,54 @@
 
 mod embedded;
 mod etcd;
+mod head;
 
 pub use etcd::{Compaction, EtcdTls};
+pub(crate) use head::{Head, Logged};
 
-use lockstep_api::Result;
-use serde::{Serialize, de::DeserializeOwned};
-use std::{convert::Infallible, ops::Range, path::Path};
+use head::HEAD;
+use lockstep_api::{ErrorKind, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{convert::Infallible, ops::Range, path::Path, sync::Arc};
+use tokio::sync::watch;
 
-/// The key that every commit compares and replaces.
-const HEAD: &str = "head";
+/// The key that says which farm a store is.
+pub(crate) const MARK: &str = "mark";
 const PAGE_KEYS: usize = 2000;
 
-pub struct Store(Backend);
+pub struct Store {
+    backend: Arc<Backend>,
+    /// A leader's last commit, which all that it reads must include.
+    committed: Option<watch::Receiver<Head>>,
+}
+
+type Page = Vec<(String, Vec<u8>)>;
 
 enum Backend {
     Embedded(embedded::Embedded),
     Etcd(etcd::Etcd),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Write {
-    Put(String, Vec<u8>),
+    Put(String, String),
     Delete(String),
     DeleteRange(Range<String>),
 }
 
 impl Write {
     pub fn put(key: String, value: &impl Serialize) -> Self {
-        Self::Put(key, serde_json::to_vec(value).expect("records are plain data"))
+        Self::Put(key, serde_json::to_string(value).expect("records are plain data"))
     }
 
     /// Deletes every key in a folder, whose name ends with a slash.
     pub fn delete_under(folder: &str) -> Self {
         Self::DeleteRange(under(folder))
+    }
+
+    /// Deletes every key but the head.
+    pub fn delete_all() -> [Self; 2] {
+        around_head().map(Self::DeleteRange)
     }
 
     /// Whether both may touch one key, which etcd refuses within a transaction.
@@ -65,37 +80,69 @@ fn under(folder: &str) -> Range<String> {
     folder.to_owned()..format!("{}0", folder.strip_suffix('/').expect("a folder's name ends with a slash"))
 }
 
+/// Every key starts with a letter.
+fn around_head() -> [Range<String>; 2] {
+    ["a".to_owned()..HEAD.to_owned(), only(HEAD).end.."~".to_owned()]
+}
+
+fn only(key: &str) -> Range<String> {
+    key.to_owned()..format!("{key}\0")
+}
+
 impl Store {
+    fn new(backend: Backend) -> Self {
+        Self { backend: Arc::new(backend), committed: None }
+    }
+
     /// A store that ends with the process.
     pub fn in_memory() -> Self {
-        Self(Backend::Embedded(embedded::Embedded::in_memory()))
+        Self::new(Backend::Embedded(embedded::Embedded::in_memory()))
     }
 
     /// A store in one file, for one controller.
     pub fn in_file(path: &Path) -> Result<Self> {
-        Ok(Self(Backend::Embedded(embedded::Embedded::in_file(path)?)))
+        Ok(Self::new(Backend::Embedded(embedded::Embedded::in_file(path)?)))
     }
 
     /// A store in etcd, under `prefix`, for any number of controllers.
     pub fn in_etcd(endpoints: &[String], prefix: &str, tls: EtcdTls, compaction: Compaction) -> Result<Self> {
-        Ok(Self(Backend::Etcd(etcd::Etcd::new(endpoints, prefix, tls, compaction)?)))
+        Ok(Self::new(Backend::Etcd(etcd::Etcd::new(endpoints, prefix, tls, compaction)?)))
     }
 
     /// Whether another controller could be using it.
     pub(crate) fn is_shared(&self) -> bool {
-        matches!(self.0, Backend::Etcd(_))
+        matches!(*self.backend, Backend::Etcd(_))
     }
 
-    async fn range(&self, keys: Range<String>, limit: usize) -> Result<Vec<(String, Vec<u8>)>> {
-        match &self.0 {
-            Backend::Embedded(store) => store.range(keys, limit).await,
-            Backend::Etcd(store) => store.range(keys, limit).await,
+    /// What tells it from another farm's in the same etcd.
+    pub(crate) fn name(&self) -> &str {
+        match &*self.backend {
+            Backend::Embedded(_) => "embedded",
+            Backend::Etcd(store) => store.name(),
+        }
+    }
+
+    /// The same store, whose reads fail unless they include the last commit.
+    pub(crate) fn as_of(&self, committed: Option<watch::Receiver<Head>>) -> Self {
+        Self { backend: self.backend.clone(), committed }
+    }
+
+    async fn range(&self, keys: Range<String>, limit: usize) -> Result<Page> {
+        let committed = self.committed.as_ref().map(|head| head.borrow().clone());
+        let ranges = [keys, only(HEAD)];
+        let [page, head] = match &*self.backend {
+            Backend::Embedded(store) => store.ranges(ranges, limit).await?,
+            Backend::Etcd(store) => store.ranges(ranges, limit).await?,
+        };
+        match committed.is_none_or(|committed| head.first().is_some_and(|(_, head)| committed.is_reached_by(head))) {
+            true => Ok(page),
+            false => Err(ErrorKind::Unavailable.because("the store has gone back, or another controller leads")),
         }
     }
 
     /// etcd keeps every old value until it is told not to, and stops when they fill its quota.
     pub(crate) async fn keep_compacting(&self) -> Infallible {
-        match &self.0 {
+        match &*self.backend {
             Backend::Embedded(_) => std::future::pending().await,
             Backend::Etcd(store) => store.keep_compacting().await,
         }
@@ -103,14 +150,14 @@ impl Store {
 
     /// Frees what it may of a store that is full, so that writes are worth another try.
     pub(crate) async fn make_room(&self) -> Result<()> {
-        match &self.0 {
+        match &*self.backend {
             Backend::Embedded(_) => Ok(()),
             Backend::Etcd(store) => store.make_room().await,
         }
     }
 
     async fn bytes(&self, key: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.range(key.to_owned()..format!("{key}\0"), 1).await?.pop().map(|(_, value)| value))
+        Ok(self.range(only(key), 1).await?.pop().map(|(_, value)| value))
     }
 
     pub(crate) async fn head(&self) -> Result<Option<Vec<u8>>> {
@@ -123,8 +170,8 @@ impl Store {
 
     /// If the head is `expected`, replaces it and makes the writes, atomically and durably.
     pub(crate) async fn swap(&self, expected: Option<&[u8]>, head: &[u8], writes: &[Write]) -> Result<bool> {
-        let writes = [writes, &[Write::Put(HEAD.to_owned(), head.to_vec())]].concat();
-        match &self.0 {
+        let writes = [writes, &[Write::Put(HEAD.to_owned(), String::from_utf8_lossy(head).into_owned())]].concat();
+        match &*self.backend {
             Backend::Embedded(store) => store.swap(expected.map(<[u8]>::to_vec), writes).await,
             Backend::Etcd(store) => store.swap(expected, &writes).await,
         }
@@ -137,14 +184,26 @@ impl Store {
 
     /// All of a folder's records, by name.
     pub(crate) async fn all<T: DeserializeOwned>(&self, folder: &str) -> Result<Vec<(String, T)>> {
-        let mut records: Vec<(String, T)> = Vec::new();
+        let record =
+            |(key, value): (String, Vec<u8>)| Ok((key[folder.len()..].to_owned(), serde_json::from_slice(&value)?));
+        self.pages(under(folder)).await?.into_iter().map(record).collect()
+    }
+
+    /// A write for each key but the head.
+    pub(crate) async fn contents(&self) -> Result<Vec<Write>> {
+        let [before, after] = around_head();
+        let records = self.pages(before).await?.into_iter().chain(self.pages(after).await?);
+        Ok(records.map(|(key, value)| Write::Put(key, String::from_utf8_lossy(&value).into_owned())).collect())
+    }
+
+    async fn pages(&self, keys: Range<String>) -> Result<Page> {
+        let mut records = Page::new();
         loop {
-            let from = records.last().map_or_else(String::new, |(name, _)| format!("{name}\0"));
-            let page = self.range(format!("{folder}{from}")..under(folder).end, PAGE_KEYS).await?;
-            for (key, value) in &page {
-                records.push((key[folder.len()..].to_owned(), serde_json::from_slice(value)?));
-            }
-            if page.len() < PAGE_KEYS {
+            let from = records.last().map_or_else(|| keys.start.clone(), |(key, _)| only(key).end);
+            let page = self.range(from..keys.end.clone(), PAGE_KEYS).await?;
+            let is_last = page.len() < PAGE_KEYS;
+            records.extend(page);
+            if is_last {
                 return Ok(records);
             }
         }

@@ -54,7 +54,9 @@ pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> 
     let cued =
         printed.filter(|(_, line)| line.shape == cue.shape).map(|(peer, line)| (peer, line.at_ns + cue.delay_ns));
     let cued = cued.filter(|(_, at_ns)| Some(*at_ns) > earliest_ns);
-    let (peer, new_ns) = cued.min_by_key(|(peer, at_ns)| (at_ns.abs_diff(old_ns), *peer != cue.member))?;
+    // Like members print alike a moment apart, and a change of places also changes which of them fails.
+    let handicap_ns = |peer| if peer == cue.member { 0 } else { MAX_DELAY_NS };
+    let (peer, new_ns) = cued.min_by_key(|&(peer, at_ns)| at_ns.abs_diff(old_ns) + handicap_ns(peer))?;
     for fault in later.iter_mut().flat_map(|span| std::iter::once(&mut span.start).chain(&mut span.end)) {
         fault.action.swap(cue.member, peer);
     }
@@ -101,5 +103,15 @@ mod tests {
         assert_eq!(follow(&mut spans, &mut cues, &record(1, 40)), Some(()));
         assert_eq!(spans, [freeze(1, 45), freeze(0, 140)]);
         assert_eq!(follow(&mut spans, &mut cues, &record(0, 900)), None);
+    }
+
+    #[test]
+    fn a_fault_stays_with_its_member_though_a_twin_printed_the_line_a_little_nearer() {
+        let mut spans = [freeze(0, 105)];
+        let mut cues = [Cue::of(&spans[0], &record(0, 100))];
+        let mut twins = record(0, 300);
+        twins.members[1] = record(1, 290).members.remove(1);
+        assert_eq!(follow(&mut spans, &mut cues, &twins), Some(()));
+        assert_eq!(spans, [freeze(0, 305)]);
     }
 }

@@ -13,7 +13,7 @@ mod turn;
 
 pub use console::{open as open_console, print_line, report_assertions};
 pub use outbox::{
-    astray, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, send_core,
+    astray, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, scanned, send_core,
     send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};

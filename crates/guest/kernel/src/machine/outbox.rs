@@ -6,10 +6,13 @@ use crate::{
 };
 use core::panic::PanicInfo;
 use lockstep_device::{
-    BASE_LATENCY_NS, ClusterPage, FromGuest, Route, Yield, encode,
+    BASE_LATENCY_NS, ClusterPage, FromGuest, Look, Route, Yield, encode,
     layout::{MAILBOX_BYTES, MAX_CHUNK_BYTES},
 };
-use lockstep_platform::turn::{abandon, cluster_page, device, slot};
+use lockstep_platform::{
+    base::{BaseFile, Layer},
+    turn::{abandon, cluster_page, device, slot},
+};
 
 /// With this much queued the turn ends, so that the queue stays short.
 const HIGH_WATER_BYTES: usize = MAILBOX_BYTES / 4;
@@ -137,9 +140,16 @@ pub fn base_used(path: &[u8]) {
     send(&FromGuest::BaseUsed { path });
 }
 
-/// Says that the kernel remembers what is at this path there, so a kept copy of the run is stale once that changes.
-pub fn base_seen(path: &[u8]) {
-    send(&FromGuest::BaseSeen { path });
+/// Says what the kernel found at this path there.
+pub fn base_seen(path: &[u8], look: Option<Look>) {
+    send(&FromGuest::BaseSeen { look, path });
+}
+
+/// Says which telltales the kernel found in a file, and ends the turn, so that the agent can spare others the search.
+pub fn scanned(file: &BaseFile, found: Vec<(u64, u8)>) {
+    let (is_in_base, path) = (file.layer == Layer::Base, file.path.to_bytes());
+    send(&FromGuest::Scanned { file: file.identity, found, is_in_base, path });
+    end_turn_now();
 }
 
 /// Sends the next bytes of a process's core file.

@@ -9,7 +9,9 @@ use crate::{
     prelude::*,
     sched::{self, Demand, LONG_CHARGE_NS, NEVER, clock, timer},
 };
-use lockstep_device::{BASE_LATENCY_NS, Hearing, Held, Passage, QuietAcks, Rest, TurnKind, WarpRecord, Yield};
+use lockstep_device::{
+    BASE_LATENCY_NS, Hearing, Held, Passage, QuietAcks, Rest, TurnKind, WarpRecord, Yield, reach_without_warp,
+};
 use lockstep_platform::{
     Space, meter,
     turn::{cluster_page, device, park, serve_freezes, slot, wait_for_first},
@@ -20,60 +22,66 @@ const REPORT_EVERY_NS: u64 = 250_000_000;
 
 /// The kernel's entry point.
 pub fn run() -> ! {
-    let window = &cluster_page().window;
     let (mut status, mut reported_host_ns) = (Yield { due_ns: NEVER, ..Yield::default() }, 0);
     wait_for_first();
     loop {
-        let woke_host_ns = meter::restart();
-        inbox::collect();
-        let held = cluster_page().hold();
-        let kind = window.begin_turn(slot(), woke_host_ns);
-        status.collected = inbox::collect_letters();
-        start_others(held);
-        match kind {
-            TurnKind::Running => Turn::new(&mut status, woke_host_ns).run(),
-            TurnKind::Still => {
-                if core::mem::take(&mut status.quiet_acks) != QuietAcks::AWAITED {
-                    inbox::receive_waiting_acks(window.limit_ns());
-                }
-                sched::off_the_clock(|| stand_still(window.limit_ns()));
-                status.due_ns = if inbox::is_frozen() { inbox::next_ns() } else { clock::now() };
-                status.busy_until_ns = 0;
-            }
-            TurnKind::Exchange => {}
-        }
-        let host_ns = meter::lap();
-        sched::book_laps();
-        if host_ns > reported_host_ns + REPORT_EVERY_NS {
-            reported_host_ns = host_ns;
-            power::report_wakeups();
-        }
-        let has_more = !outbox::post();
-        if has_more {
-            window.close();
-        }
-        let (flushes, flushing) = requests::flushes();
-        status = Yield {
-            now_ns: clock::now(),
-            busy_ns: sched::busy_ns(),
-            used_ns: sched::used_ns(),
-            turns: status.turns + 1,
-            flushes,
-            processes: Space::count(),
-            flushing: (flushing && !inbox::is_frozen()).into(),
-            has_more: has_more.into(),
-            ..status
-        };
-        device().status.put(status.as_bytes());
-        let hearing = match status.quiet_acks {
-            _ if !window.hears(slot()) => Hearing::Nothing,
-            QuietAcks::CAN_WAIT => Hearing::Loud,
-            _ => Hearing::All,
-        };
-        let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
-        park(rest, host_ns);
-        serve_freezes(mm::freeze_store);
+        take_turn(&mut status, &mut reported_host_ns);
     }
+}
+
+/// Inside a loop that has no exit, the compiler would take this for cold code, whatever the profile says.
+#[inline(never)]
+fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
+    let window = &cluster_page().window;
+    let woke_host_ns = meter::restart_after(window.hand_off_began_host_ns(), window.is_due_after_warp(slot()));
+    inbox::collect();
+    let held = cluster_page().hold();
+    let kind = window.begin_turn(slot(), meter::lap_began_ns());
+    status.collected = inbox::collect_letters();
+    start_others(held);
+    match kind {
+        TurnKind::Running => Turn::new(status, woke_host_ns).run(),
+        TurnKind::Still => {
+            if core::mem::take(&mut status.quiet_acks) != QuietAcks::AWAITED {
+                inbox::receive_waiting_acks(window.limit_ns());
+            }
+            sched::off_the_clock(|| stand_still(window.limit_ns()));
+            status.due_ns = if inbox::is_frozen() { inbox::next_ns() } else { clock::now() };
+            status.busy_until_ns = 0;
+        }
+        TurnKind::Exchange => {}
+    }
+    let host_ns = meter::lap();
+    sched::book_laps();
+    if host_ns > *reported_host_ns + REPORT_EVERY_NS {
+        *reported_host_ns = host_ns;
+        power::report_wakeups();
+    }
+    let has_more = !outbox::post();
+    if has_more {
+        window.close();
+    }
+    let (flushes, flushing) = requests::flushes();
+    *status = Yield {
+        now_ns: clock::now(),
+        busy_ns: sched::busy_ns(),
+        used_ns: sched::used_ns(),
+        turns: status.turns + 1,
+        flushes,
+        processes: Space::count(),
+        flushing: (flushing && !inbox::is_frozen()).into(),
+        has_more: has_more.into(),
+        ..*status
+    };
+    device().status.put(status.as_bytes());
+    let hearing = match status.quiet_acks {
+        _ if !window.hears(slot()) => Hearing::Nothing,
+        QuietAcks::CAN_WAIT => Hearing::Loud,
+        _ => Hearing::All,
+    };
+    let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
+    park(rest, host_ns);
+    serve_freezes(mm::freeze_store);
 }
 
 /// Wakes the members of other lanes that can run beside this one.
@@ -110,12 +118,12 @@ fn pay(owed_ns: u64) {
 
 struct Turn<'a> {
     status: &'a mut Yield,
-    /// The host's time at which this turn began, until anything has run in it.
-    woke_host_ns: Option<u64>,
+    /// Until anything has run in this turn, the host's time at which it began, if that was read.
+    woke_host_ns: Option<Option<u64>>,
 }
 
 impl<'a> Turn<'a> {
-    fn new(status: &'a mut Yield, woke_host_ns: u64) -> Self {
+    fn new(status: &'a mut Yield, woke_host_ns: Option<u64>) -> Self {
         Self { status, woke_host_ns: Some(woke_host_ns) }
     }
 
@@ -185,7 +193,11 @@ impl<'a> Turn<'a> {
     /// With nothing runnable, goes to `timer_ns` or to the next message, if the window allows.
     fn wait(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
         // A frozen member takes no packet, not even at a stop.
-        self.status.quiet_acks = if inbox::is_frozen() { QuietAcks::AWAITED } else { net::quiet_acks(timer_ns) };
+        let quiet_acks = || if inbox::is_frozen() { QuietAcks::AWAITED } else { net::quiet_acks(timer_ns) };
+        // After a short sleep that ends in this turn, with nothing on its way, the answer would not matter.
+        let is_nap = timer_ns < clock::limit_ns().min(inbox::next_ns())
+            && timer_ns <= reach_without_warp(clock::now(), 0, BASE_LATENCY_NS);
+        self.status.quiet_acks = if is_nap { QuietAcks::AWAITED } else { quiet_acks() };
         let (page, lets_acks_wait) = (cluster_page(), self.status.quiet_acks == QuietAcks::CAN_WAIT);
         let arrival_ns = if lets_acks_wait { inbox::next_waking_ns() } else { inbox::next_ns() };
         let due_ns = timer_ns.min(arrival_ns);
@@ -197,11 +209,14 @@ impl<'a> Turn<'a> {
         // What ran before a long gap is paid for by it.
         let idle_host_ns = match self.woke_host_ns {
             Some(_) => Some(page.window.handed_over_host_ns()),
-            None => (due_ns - clock::now() > BASE_LATENCY_NS).then(meter::lap),
+            None => (due_ns > reach_without_warp(clock::now(), 0, BASE_LATENCY_NS)).then(meter::lap),
         };
         let log = |nth, record| {
-            let pause_ns =
-                self.woke_host_ns.unwrap_or_else(meter::restart).saturating_sub(idle_host_ns.unwrap_or(NEVER));
+            let pause_ns = self
+                .woke_host_ns
+                .flatten()
+                .unwrap_or_else(meter::restart)
+                .saturating_sub(idle_host_ns.unwrap_or(NEVER));
             page.warps.write(nth, WarpRecord { pause_ns, ..record });
         };
         let held = page.hold();

@@ -155,6 +155,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     if !old.is_empty() {
         [&old, &(start..start + new_len)].into_iter().for_each(|range| _ = space.unguard(range));
         move_pages(&old, start)?;
+        space.census.note_closed(old.len());
     }
     if new_len > old.len() {
         space.map_on_host(&tail_of(start))?;
@@ -219,9 +220,9 @@ fn madvise(_: &Thread, address: usize, len: usize, advice: u32) -> Result<()> {
                 return Err(Errno::EINVAL);
             }
             MADV_DONTNEED | MADV_DONTNEED_LOCKED if part.borrows => AddressSpace::current().map_on_host(&part)?,
-            MADV_DONTNEED | MADV_DONTNEED_LOCKED => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
+            MADV_DONTNEED | MADV_DONTNEED_LOCKED => space.discard(&part)?,
             // Lazily freed pages would count against the member's cap.
-            MADV_FREE if anonymous => map::advise(part.start, part.bytes(), MADV_DONTNEED)?,
+            MADV_FREE if anonymous => space.discard(&part)?,
             MADV_REMOVE if !(anonymous || part.shared && part.may_write) => return Err(Errno::EACCES),
             MADV_REMOVE => match (&part.backing, &part.file) {
                 (Backing::Shared(memory), _) => memory.discard(part.offsets()),

@@ -6,6 +6,7 @@
 use super::{layers, pages_around, pages_inside, view, window::Window};
 use crate::{prelude::*, user};
 use core::{cell::OnceCell, ops::Range};
+use lockstep_elf::telltale::Telltale;
 use lockstep_platform::{
     base::BaseFile,
     store::{self, Layer},
@@ -45,6 +46,8 @@ pub struct Extent {
     pub(super) was_borrowed: Cell<bool>,
     /// Some of those are in the top layer.
     pub(super) top_is_borrowed: Cell<bool>,
+    /// Once it has been mapped as code, and until it changes.
+    pub(super) telltales: RefCell<Option<Rc<[Telltale]>>>,
 }
 
 pub(super) fn chunk_at(offset: u64) -> Range<u64> {
@@ -92,6 +95,10 @@ impl Extent {
 
     pub fn is_from_base(&self) -> bool {
         self.base.is_some()
+    }
+
+    pub fn note_use(&self) {
+        self.base.iter().for_each(BaseFile::note_use);
     }
 
     /// Its file in the base, if it is still just that.

@@ -1,6 +1,7 @@
 //! Programs' memory.
 
 mod calls;
+mod census;
 mod extent;
 mod fault;
 mod layers;
@@ -10,16 +11,19 @@ pub mod patch;
 mod region;
 mod residency;
 mod space;
+mod telltales;
 mod view;
 mod window;
 mod writes;
 
+pub use census::Precision;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault, serve_fault_late};
 pub use layers::freeze_store;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};
+pub use telltales::{learn_telltales, note_mark, pass_mark};
 pub use writes::PageCopy;
 
 use crate::prelude::*;

@@ -63,11 +63,11 @@ fn patch(space: &AddressSpace, site: usize, number: u64) -> Result<()> {
     }
     let code: [u8; 16] = Ptr::new(before).read()?;
     let (start, replacement) = if loads_number(&code[..8], number) {
-        let stub = allocate_stub(space, site)?;
+        let stub = allocate_stub(space, site, STUB_BYTES)?;
         Addr::new(stub).write_slice(&[&code[3..8], &enter_kernel(stub + 5, after)[..]].concat())?;
         (site - 5, jump(site - 5, stub))
     } else if code[10..12] == [0x48, 0x3d] {
-        let stub = allocate_stub(space, site)?;
+        let stub = allocate_stub(space, site, STUB_BYTES)?;
         let back = jump(stub + ENTER_BYTES + 6, after + 6);
         Addr::new(stub).write_slice(&[&enter_kernel(stub, after)[..], &code[10..], &back].concat())?;
         MAY_BE_DISPLACED[after % 256].set(true);
@@ -104,7 +104,7 @@ fn relative(end: usize, target: usize) -> [u8; 4] {
     (target.wrapping_sub(end) as u32).to_le_bytes()
 }
 
-fn jump(at: usize, target: usize) -> Vec<u8> {
+pub(super) fn jump(at: usize, target: usize) -> Vec<u8> {
     [&[JMP], &relative(at + 5, target)[..]].concat()
 }
 
@@ -114,11 +114,11 @@ fn enter_kernel(at: usize, return_to: usize) -> Vec<u8> {
     [&[0x48, 0x8d, 0x0d], &relative(at + 7, return_to)[..], &[0x49, 0xbb], &entry, &[0x41, 0xff, 0xe3]].concat()
 }
 
-fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
+pub(super) fn allocate_stub(space: &AddressSpace, site: usize, bytes: usize) -> Result {
     let mut rooms = space.stub_rooms.borrow_mut();
-    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= STUB_BYTES && room.start.abs_diff(site) < REACH) {
-        room.start += STUB_BYTES;
-        return Ok(room.start - STUB_BYTES);
+    if let Some(room) = rooms.iter_mut().find(|room| room.len() >= bytes && room.start.abs_diff(site) < REACH) {
+        room.start += bytes;
+        return Ok(room.start - bytes);
     }
     // Never among the program's mappings: a gap there may be one that it has just made, and means to fill.
     let is_in_executable = space.heap.borrow().start.checked_sub(site).is_some_and(|distance| distance < REACH);
@@ -130,8 +130,12 @@ fn allocate_stub(space: &AddressSpace, site: usize) -> Result {
         return Err(Errno::ENOMEM);
     }
     space.map(Mapping::anonymous(Placement::Exactly(page), PAGE, WRITABLE_CODE))?;
-    rooms.push(page + STUB_BYTES..page + PAGE);
+    rooms.push(page + bytes..page + PAGE);
     Ok(page)
+}
+
+pub fn is_in_stub(space: &AddressSpace, address: usize) -> bool {
+    space.stub_rooms.borrow().iter().any(|room| room.end == page_floor(address) + PAGE)
 }
 
 /// If `address` is the `int3` of a patched site, where the instruction that stood there is now.

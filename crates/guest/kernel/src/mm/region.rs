@@ -116,6 +116,8 @@ pub(super) struct Regions {
     taken: RangeSet<usize>,
     /// The address of each extent that is mapped, and of some that were. It spares most searches for one.
     extents: BTreeSet<usize>,
+    /// Whether any has been a shared one that could be written.
+    pub has_shared: bool,
 }
 
 impl Regions {
@@ -197,6 +199,7 @@ impl Regions {
 
     /// Records a region in a range that is free.
     pub fn insert(&mut self, mut region: Region) {
+        self.has_shared |= region.shared && region.may_write;
         if region.bytes() > 0 {
             self.taken.insert(region.start..region.end);
         }

@@ -2,6 +2,7 @@
 
 use super::{
     Backing, Region,
+    census::Census,
     limits::are_too_many,
     page_ceil,
     region::{Regions, Wishes},
@@ -92,6 +93,7 @@ pub struct AddressSpace {
     /// What is left of each page of stubs for patched call sites.
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) writes: Writes,
+    pub(super) census: Census,
     pub allowance: crate::place::Allowance,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
@@ -128,7 +130,7 @@ impl AddressSpace {
         for region in self.regions.borrow().iter().filter(special) {
             child.visit(|| match region.wishes.omit_on_fork {
                 true => child.unmap(region.start..region.end),
-                false => Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?),
+                false => child.discard(region),
             })?;
         }
         Ok(child)
@@ -148,6 +150,7 @@ impl AddressSpace {
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
             writes,
+            census: Census::default(),
             allowance: Default::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
@@ -163,9 +166,14 @@ impl AddressSpace {
     #[inline]
     pub fn enter(&self) {
         self.host.enter();
+        self.census.note_entered();
         if !self.outdated.borrow().is_empty() {
             self.catch_up();
         }
+    }
+
+    pub(super) fn is_entered(&self) -> bool {
+        self.host.is_entered()
     }
 
     pub(super) fn outdate(&self, range: Range<usize>) {
@@ -197,7 +205,11 @@ impl AddressSpace {
 
     /// Everything that is mapped, in order.
     pub fn regions(&self) -> Vec<Region> {
-        self.regions.borrow().iter().cloned().collect()
+        self.regions_where(|_| true)
+    }
+
+    pub fn regions_where(&self, mut is_wanted: impl FnMut(&Region) -> bool) -> Vec<Region> {
+        self.regions.borrow().iter().filter(|region| is_wanted(region)).cloned().collect()
     }
 
     /// Whether the program has nothing in a range but a reservation, and its stack will not grow there.
@@ -227,6 +239,21 @@ impl AddressSpace {
 
     pub fn region_at(&self, address: usize) -> Option<Region> {
         self.regions.borrow().at(address).cloned()
+    }
+
+    /// Whether it has had memory that another space could write too.
+    pub fn has_shared_memory(&self) -> bool {
+        self.regions.borrow().has_shared
+    }
+
+    /// Where it could write the byte that another space has at `address`.
+    pub fn alias_of(&self, other: &Self, address: usize) -> Option<usize> {
+        let (own, theirs) = (self.regions.borrow(), other.regions.borrow());
+        let region = theirs.at(address).filter(|region| region.shared && own.has_shared)?;
+        let offset = region.offset_of(address);
+        let is_alias =
+            |it: &&Region| it.is_writable() && it.shares_pages_with(region) && it.offsets().contains(&offset);
+        own.iter().find(is_alias).map(|alias| alias.address_of(offset))
     }
 
     /// For an address in shared memory, a number that is the same in every space that maps it.
@@ -302,8 +329,16 @@ impl AddressSpace {
     }
 
     pub(super) fn record(&self, region: Region) {
-        let _replaced = self.regions.borrow_mut().remove(&(region.start..region.end));
+        let _replaced = self.forget(&(region.start..region.end));
         self.regions.borrow_mut().insert(region);
+    }
+
+    /// Takes a range out of the record.
+    fn forget(&self, range: &Range<usize>) -> Vec<Region> {
+        let removed = self.regions.borrow_mut().remove(range);
+        let bytes_in_range = |it: &Region| it.end.min(range.end) - it.start.max(range.start);
+        self.census.note_closed(removed.iter().filter(|it| it.is_own_memory()).map(bytes_in_range).sum());
+        removed
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
@@ -311,9 +346,15 @@ impl AddressSpace {
             self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
             self.unguard(&range);
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
-            let _removed = self.regions.borrow_mut().remove(&range);
+            let _removed = self.forget(&range);
         }
         Ok(())
+    }
+
+    /// Gives a region's private pages back to the host.
+    pub(super) fn discard(&self, region: &Region) -> Result<()> {
+        self.census.note_closed(region.bytes());
+        Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?)
     }
 
     /// Refuses to cut the region at `address` if there are too many, before the host would.
@@ -358,6 +399,7 @@ impl AddressSpace {
             let part = with_protection(part, protection);
             if !was_writable {
                 self.check_room(&part).or(Err(Errno::ENOMEM))?;
+                self.census.note_opened(if part.is_own_memory() { part.bytes() } else { 0 });
             }
             match &part.backing {
                 Backing::File(extent) if borrowed => view::protect_borrowed(extent, &part)?,
@@ -407,6 +449,7 @@ pub fn remap_shared() {
         Backing::Shared(_) => true,
     };
     for space in spaces() {
+        space.census.forget();
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
         for region in moved {
             space.enter();

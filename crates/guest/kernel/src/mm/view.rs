@@ -12,6 +12,7 @@ use super::{
     extent::{Home, overlap},
     pages_around,
     space::spaces,
+    telltales,
 };
 use crate::prelude::*;
 use core::ops::Range;
@@ -30,10 +31,14 @@ pub(super) fn follows(region: &Region) -> bool {
 
 /// Gives a region fresh pages from its file.
 pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
+    let guarded = |protection| if region.shared { protection & !PROT_WRITE | readable(region) } else { protection };
+    telltales::present_marked(extent, region, |protection| present_with(extent, region, guarded(protection)))
+}
+
+fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()> {
     let show = |run: &Range<u64>, protection, pages: Pages| {
         Ok::<_, Errno>(map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?)
     };
-    let guarded = if region.shared { region.protection & !PROT_WRITE | readable(region) } else { region.protection };
     if region.borrows {
         extent.was_borrowed.set(true);
         extent.close(&region.offsets())?;
@@ -146,6 +151,7 @@ fn mappable_pages(extent: &Extent, range: &Range<u64>) -> Range<u64> {
 
 /// Gives the borrowers of a range copies of it, before it changes unseen.
 pub(super) fn detach_borrowers(extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
+    extent.telltales.take();
     for_each_borrowed_page(extent, &mappable_pages(extent, range), |page, _| page.write(&page.read()?))
 }
 
@@ -155,6 +161,7 @@ pub(super) fn change_for_borrowers<T>(
     range: &Range<u64>,
     change: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
+    extent.telltales.take();
     let (pages, mut are_unchanged) = (mappable_pages(extent, range), VecDeque::new());
     let in_file = |offset| {
         let mut bytes = [0; PAGE];

@@ -4,7 +4,7 @@
 //! the guard. So a page that is still guarded has not been written since it was guarded. No program can tell.
 
 use super::{AddressSpace, Backing, Region, overlap, page_floor};
-use crate::{prelude::*, user::Sink};
+use crate::{prelude::*, sched, user::Sink};
 use core::ops::Range;
 use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
 use lockstep_platform::{map, meter};
@@ -12,14 +12,25 @@ use rangemap::RangeSet;
 
 /// A fault costs about as much as hashing this much, so it lifts the guard from that much at once.
 const CHUNK_BYTES: usize = 64 << 10;
-/// Stores that go straight on through memory get ever larger chunks, up to this.
-const LARGEST_CHUNK_BYTES: usize = 2 << 20;
+/// After this many faults, stores are taken to be dense wherever a few have met. A block of each of these sizes then loses all
+/// its guards at a fault, if this much of it has lost them already.
+const MANY_FAULTS: u64 = 24;
+const BLOCKS: [(usize, usize); 2] = [(2 << 20, 256 << 10), (256 << 10, CHUNK_BYTES)];
+/// But a fault can [end a leg](crate::place::FirstStore) with no digest. So those that come this far apart lift only this
+/// much, and keep coming, for this much of the member's CPU time after a leg has needed an end.
+const LEISURELY_NS: u64 = 400_000;
+const LEISURELY_BYTES: usize = 32 << 10;
+const EAGER_NS: u64 = 200_000_000;
 /// What the host takes to report a fault and to go back, which no lap here can leave out.
 const FAULT_NS: u64 = 3_000;
+/// A lift that takes longer has waited for the host's core.
+const SLOWEST_LIFT_NS: u64 = 200_000;
 /// Guards cut the host's mappings into pieces, of which it allows a process about 65,000.
 const MOST_PIECES: usize = 30_000;
 /// Only a sanitizer's shadow is longer, and merely listing its pages would take seconds.
 const LONGEST_REGION_BYTES: usize = 64 << 30;
+/// Each run of untouched pages takes a host call to guard, and a program is unlikely to be filling a shorter one.
+const SHORTEST_UNTOUCHED_BYTES: usize = 128 << 10;
 const MOST_COPIES: usize = 24;
 
 /// A page's address, and its words before a store.
@@ -30,14 +41,34 @@ type RunCopy = (usize, Vec<u8>);
 #[derive(Clone, Default)]
 pub(super) struct Writes {
     guarded: RefCell<RangeSet<usize>>,
-    /// The start and the end of the chunk that the last fault opened.
-    last_chunk: Cell<(usize, usize)>,
     faults: Cell<u64>,
+    faults_ns: Cell<u64>,
+    /// By the host's clock.
+    last_fault_ns: Cell<u64>,
+    eager_until_ns: Cell<u64>,
     copies: RefCell<Option<Vec<PageCopy>>>,
     /// While stores can be undone, each run that has lost its guard, as it was.
     undo: RefCell<Option<Vec<RunCopy>>>,
     /// Pages at which a store is not served, but stops the program.
     watched: RefCell<Vec<usize>>,
+    /// Whether a store to any guarded page of private memory does too, and the page at which one has.
+    catches: Cell<bool>,
+    caught: Cell<Option<usize>>,
+}
+
+impl Writes {
+    /// What is to lose its guards at a store to `page`.
+    fn chunk_at(&self, page: usize, now_ns: u64) -> Range<usize> {
+        let block = |bytes: usize| page & !(bytes - 1)..(page | (bytes - 1)) + 1;
+        if self.last_fault_ns.replace(now_ns) + LEISURELY_NS < now_ns && sched::used_ns() < self.eager_until_ns.get() {
+            return block(LEISURELY_BYTES);
+        }
+        let is_dense = |&&(bytes, open_bytes): &&(usize, usize)| {
+            self.guarded.borrow().gaps(&block(bytes)).map(|run| run.len()).sum::<usize>() >= open_bytes
+        };
+        let dense = BLOCKS.iter().filter(|_| self.faults.get() > MANY_FAULTS).find(is_dense);
+        block(dense.map_or(CHUNK_BYTES, |(bytes, _)| *bytes))
+    }
 }
 
 impl AddressSpace {
@@ -90,10 +121,35 @@ impl AddressSpace {
     /// Guards all that is not guarded.
     pub fn guard(&self) {
         self.writes.faults.set(0);
-        if self.regions.borrow().count() > MOST_PIECES / 3 {
-            return;
+        self.writes.faults_ns.set(0);
+        if self.regions.borrow().count() <= MOST_PIECES / 3 {
+            self.unguarded().into_iter().for_each(|(run, protection)| self.guard_run(run, protection));
         }
-        self.unguarded().into_iter().for_each(|(run, protection)| self.guard_run(run, protection));
+    }
+
+    /// Guards the longer runs of private memory that are not among the [`written`](Self::written). They have no pages,
+    /// so this is quick.
+    pub fn guard_untouched(&self, written: &RangeSet<usize>) {
+        for (run, protection) in self.unguarded() {
+            if self.region_at(run.start).is_some_and(|it| it.is_own_memory()) {
+                let is_worth_it = |gap: &Range<usize>| gap.len() >= SHORTEST_UNTOUCHED_BYTES && !self.is_crowded();
+                written.gaps(&run).filter(is_worth_it).for_each(|gap| self.guard_run(gap, protection));
+            }
+        }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.regions.borrow().count() + 2 * self.writes.guarded.borrow().len() > MOST_PIECES
+    }
+
+    /// Runs `work`, in which a store to a guarded page of private memory is a trap that the kernel does not serve.
+    /// Returns that page too.
+    pub fn catching_a_store<T>(&self, work: impl FnOnce() -> T) -> (T, Option<usize>) {
+        self.writes.catches.set(true);
+        self.writes.eager_until_ns.set(sched::used_ns() + EAGER_NS);
+        let outcome = work();
+        self.writes.catches.set(false);
+        (outcome, self.writes.caught.take())
     }
 
     fn guard_run(&self, run: Range<usize>, protection: u32) {
@@ -133,6 +189,11 @@ impl AddressSpace {
         self.writes.faults.get()
     }
 
+    /// What those have cost.
+    pub fn guard_faults_ns(&self) -> u64 {
+        self.writes.faults_ns.get()
+    }
+
     /// Runs `work`, and returns the first few guarded pages that it wrote, as they were before.
     pub fn copying_on_write<T>(&self, work: impl FnOnce() -> T) -> (T, Vec<PageCopy>) {
         self.writes.copies.replace(Some(Vec::new()));
@@ -160,9 +221,8 @@ impl AddressSpace {
 
     #[cold]
     fn unguard_some(&self, range: &Range<usize>) -> bool {
+        let range = if self.is_crowded() { &(0..usize::MAX) } else { range };
         let mut guarded = self.writes.guarded.borrow_mut();
-        let is_crowded = self.regions.borrow().count() + 2 * guarded.len() > MOST_PIECES;
-        let range = if is_crowded { &(0..usize::MAX) } else { range };
         let runs: Vec<_> =
             guarded.overlapping(range).map(|run| run.start.max(range.start)..run.end.min(range.end)).collect();
         guarded.remove(range.clone());
@@ -184,23 +244,23 @@ impl AddressSpace {
         if !writes.guarded.borrow().contains(&page) {
             return false;
         }
-        meter::lap();
+        // A replay could not guard a page that its stack has yet to grow into.
+        if writes.catches.get() && region.is_own_memory() && !region.wishes.grows_down {
+            writes.caught.set(Some(page));
+            return false;
+        }
+        let now_ns = meter::lap();
         writes.faults.update(|count| count + 1);
         let chunk = match &mut *writes.copies.borrow_mut() {
             Some(copies) if copies.len() < MOST_COPIES => {
                 copies.extend(Ptr::new(page).read_vec(PAGE / size_of::<u32>()).map(|words| (page, words)));
                 page..page + PAGE
             }
-            _ => {
-                let (start, (last_start, last_end)) = (page & !(CHUNK_BYTES - 1), writes.last_chunk.get());
-                let bytes = if start == last_end { 2 * (last_end - last_start) } else { 0 };
-                let end = start + bytes.clamp(CHUNK_BYTES, LARGEST_CHUNK_BYTES);
-                writes.last_chunk.set((start, end));
-                start..end
-            }
+            _ => writes.chunk_at(page, now_ns),
         };
         self.unguard(&chunk);
-        meter::restart();
+        let took_ns = (meter::restart() - now_ns).min(SLOWEST_LIFT_NS);
+        writes.faults_ns.update(|total| total + took_ns + FAULT_NS);
         meter::leave_out(FAULT_NS);
         !region.is_shared_file()
     }

@@ -33,6 +33,8 @@ type Crossing = (NamespaceId, Vec<u8>);
 
 /// This boot's, while the member is on.
 static NETWORKS: Global<RefCell<BTreeMap<NamespaceId, Weak<Network>>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// The one of them that is on the member's link.
+static OF_MACHINE: Global<RefCell<Weak<Network>>> = Global::new(RefCell::new(Weak::new()));
 /// Those that were used since the last flush.
 static USED: Global<RefCell<Vec<Weak<Network>>>> = Global::new(RefCell::new(Vec::new()));
 /// Packets between namespaces. They arrive before the call that sent them returns, as on Linux.
@@ -56,15 +58,18 @@ impl From<Refusal> for Errno {
     }
 }
 
+#[inline]
 fn find(id: NamespaceId) -> Option<Rc<Network>> {
-    NETWORKS.borrow().get(&id)?.upgrade()
+    if id == INITIAL { OF_MACHINE.borrow().upgrade() } else { NETWORKS.borrow().get(&id)?.upgrade() }
 }
 
 impl Network {
     /// An empty stack on the member's link.
     pub fn of_machine() -> Rc<Self> {
         let boot = machine::boot();
-        Self::new(Stack::new(boot.index, boot.members.clone(), entropy::random()))
+        let network = Self::new(Stack::new(boot.index, boot.members.clone(), entropy::random()));
+        OF_MACHINE.replace(Rc::downgrade(&network));
+        network
     }
 
     /// That of a new namespace.
@@ -172,6 +177,7 @@ fn next_crossing() -> Option<Crossing> {
 
 /// From here on nothing is sent and no timer is armed. The sockets are closed afterwards.
 pub fn power_off() {
+    OF_MACHINE.take();
     for network in NETWORKS.take().values().filter_map(Weak::upgrade) {
         network.on.set(false);
         network.set_timer(NEVER);

@@ -3,20 +3,26 @@
 //! A place is an instruction, the registers, and a digest of every page that the burst may have written. Two visits that
 //! agree in all that have the same whole state, so it does not matter at which of them a replay stops. Less than that is
 //! not enough: an inner loop repeats its registers and its stack, while the outer one counts somewhere on the heap.
+//! Only a [`FirstStore`] can do without the digest.
 
 mod allowance;
 mod comparator;
+mod first_store;
 mod naming;
+mod operands;
 mod program;
 mod seeking;
 mod site;
 mod spin;
 
-pub use allowance::{Allowance, cost_ns};
-pub use naming::name;
+pub use allowance::{Allowance, cost_ns, lie_in_wait};
+pub use first_store::FirstStore;
+pub use naming::{name, name_soon};
+pub use operands::Span;
 pub use program::Program;
 pub use seeking::seek;
-pub use spin::stop_if_spinning;
+pub use site::{JUMP_BYTES, Site, code_at, decode};
+pub use spin::{Spin, find_spin};
 
 use crate::prelude::*;
 use core::ops::Range;

@@ -7,7 +7,7 @@ use super::{
     site::{JUMP_BYTES, Site, code_at, decode, length},
 };
 use crate::{
-    mm::{AddressSpace, Backing, PageCopy},
+    mm::{AddressSpace, Backing, PageCopy, patch},
     prelude::*,
 };
 use core::result::Result;
@@ -17,6 +17,7 @@ use rangemap::RangeSet;
 /// A loop whose rounds are longer than this can afford a trap in each, so only shorter ones need probes.
 const WATCH_NS: u64 = 100_000;
 const MOST_WATCHES: usize = 16;
+const GLANCE_STEPS: u8 = 8;
 /// A loop that has met this many guards has changed enough to tell its rounds apart.
 const ENOUGH_FAULTS: u64 = 48;
 const MOST_WORDS: usize = 12;
@@ -26,6 +27,19 @@ const STEPS_BY_RANK: [usize; 3] = [24, 48, 160];
 
 /// Runs a thread a little further, and names the place that it has come to, if it has come to any.
 pub fn name(program: Program) -> Result<Option<Place>, Trap> {
+    name_after(program, watch)
+}
+
+/// As [`name`], for a thread that should go no further than it must. If its burst has used little, a replay can afford a trap
+/// in each round of any loop that a few steps do not show.
+pub fn name_soon(program: Program, used_ns: u64) -> Result<Option<Place>, Trap> {
+    if used_ns > 2 * WATCH_NS {
+        return name(program);
+    }
+    name_after(program, |program, _| program.step_and_stand(GLANCE_STEPS).map(drop))
+}
+
+fn name_after(program: Program, watch: fn(Program, &AddressSpace) -> Result<(), Trap>) -> Result<Option<Place>, Trap> {
     let space = AddressSpace::current();
     let mut written: RangeSet<_> = space.written().into_iter().collect();
     space.guard();
@@ -76,8 +90,12 @@ fn changed_words(copies: Vec<PageCopy>, site: &Site) -> Vec<Probe> {
         let is_fit = |address: usize| !site.contains(address) && !site.contains(address + 3);
         let changed = words.filter(|&(address, (old, new))| old != new && is_fit(address));
         let mut changed: Vec<_> = changed.map(|(at, (old, new))| (rank(old.into(), new.into()), at, new)).collect();
+        if changed.len() > MOST_WORDS {
+            changed.select_nth_unstable(MOST_WORDS);
+            changed.truncate(MOST_WORDS);
+        }
         changed.sort_unstable();
-        best.extend(changed.into_iter().take(MOST_WORDS).enumerate().map(|(turn, word)| (turn / 2, word)));
+        best.extend(changed.into_iter().enumerate().map(|(turn, word)| (turn / 2, word)));
     }
     best.sort_unstable();
     best.into_iter().take(MOST_WORDS).map(|(_, (_, address, value))| Probe::Word { address, value }).collect()
@@ -111,6 +129,8 @@ fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<Site>, 
 fn rank_of_site(space: &AddressSpace, site: &Site, ends: &[usize], targets: &[usize]) -> Option<usize> {
     // A replay could not patch these without the file, or the program, noticing.
     let region = space.region_at(site.address).filter(|it| !it.shared || (it.may_write && !it.is_writable()))?;
+    // Half way through a telltale's stub, memory still shows the host.
+    (!patch::is_in_stub(space, site.address)).then_some(())?;
     let is_generated = region.shared || matches!(region.backing, Backing::Zero);
     let is_entered = |end: &usize| targets.contains(&(site.address + end)) || may_be_jumped_to(site.address + end);
     let jumps_far =

@@ -43,7 +43,7 @@ impl Program<'_> {
         *self.thread.context.borrow_mut().registers()
     }
 
-    pub(super) fn rip(self) -> usize {
+    pub fn rip(self) -> usize {
         self.registers().rip as usize
     }
 
@@ -96,6 +96,17 @@ impl Program<'_> {
             _ if is_repeated(&instruction) => self.run_to(at + length(&instruction)),
             _ => self.trap_after_one().map(|()| true),
         }
+    }
+
+    /// Runs this many instructions, or as many as it can unnoticed, and says whether that was all.
+    pub fn step_and_stand(self, count: u8) -> Result<bool, Trap> {
+        for _ in 0..count {
+            if !self.step()? {
+                return Ok(false);
+            }
+        }
+        self.stand_at(self.rip(), self.registers().rflags);
+        Ok(true)
     }
 
     /// A repeated instruction traps after each round.

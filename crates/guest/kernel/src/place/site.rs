@@ -5,32 +5,32 @@ use serde::{Deserialize, Serialize};
 use yaxpeax_arch::LengthedInstruction;
 use yaxpeax_x86::long_mode::{InstDecoder, Instruction, Opcode, Operand, RegSpec};
 
-pub(super) const JUMP_BYTES: usize = 5;
+pub const JUMP_BYTES: usize = 5;
 pub(super) const INT3: u8 = 0xcc;
 /// Room for the longest instruction, even if it starts at a jump's last byte.
 const CODE_BYTES: usize = 20;
 const EVEX: u8 = 0x62;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Site {
+pub struct Site {
     pub address: usize,
     /// The whole instructions that a jump covers. If they branch away sooner, whatever follows makes up its length.
     pub code: Vec<u8>,
 }
 
 /// The site's instructions, for another address.
-pub(super) struct Moved {
+pub struct Moved {
     pub code: Vec<u8>,
     /// Each one's old address, and its new one.
     pub starts: Vec<(usize, usize)>,
 }
 
-pub(super) fn code_at(address: usize) -> Vec<u8> {
+pub fn code_at(address: usize) -> Vec<u8> {
     let read = |bytes| Addr::new(address).read_vec(bytes);
     read(CODE_BYTES).or_else(|_| read(PAGE - address % PAGE)).unwrap_or_default()
 }
 
-pub(super) fn decode(code: &[u8]) -> Option<Instruction> {
+pub fn decode(code: &[u8]) -> Option<Instruction> {
     InstDecoder::default().decode_slice(code).ok()
 }
 
@@ -78,12 +78,20 @@ impl Site {
 
     /// Code that does the same at `to`, and then goes on where the site would.
     pub fn moved_to(&self, to: usize) -> Option<Moved> {
+        self.moved_with(to, &[])
+    }
+
+    /// The same, with instructions added after the first. Their offsets from `rip` count from that one's end.
+    pub fn moved_with(&self, to: usize, added: &[Vec<u8>]) -> Option<Moved> {
         let (mut moved, mut end) = (Moved { code: Vec::new(), starts: Vec::new() }, self.address);
         for (start, instruction) in covered(&self.code)? {
             let (bytes, at) = (&self.code[start..][..length(&instruction)], to + moved.code.len());
             moved.starts.push((end, at));
             end += bytes.len();
             moved.code.extend(relocated(&instruction, bytes, end, at)?);
+            for bytes in added.iter().filter(|_| start == 0) {
+                moved.code.extend(relocated(&decode(bytes)?, bytes, end, to + moved.code.len())?);
+            }
         }
         moved.code.extend(branch(&[JMP_OPCODE], to + moved.code.len(), end)?);
         Some(moved)

@@ -1,57 +1,165 @@
-//! Loops that only wait. Such a loop comes back to the same whole state, so every host can stop it at the same one.
+//! Loops that wait for a store. One whose whole state repeats needs no name, since every host can stop it at the same state.
 
-use super::{Memory, Program, program::general};
-use crate::{mm::AddressSpace, prelude::*};
+use super::{
+    Program,
+    operands::{Span, spans},
+    program::Snapshot,
+    site::{code_at, decode},
+};
+use crate::{
+    mm::{AddressSpace, patch},
+    prelude::*,
+};
+use alloc::collections::BTreeSet;
 use core::result::Result;
 use lockstep_platform::Trap;
+use serde::{Deserialize, Serialize};
+use yaxpeax_x86::long_mode::Opcode;
 
 /// The most instructions in a round.
 const MOST_STEPS: usize = 512;
+/// A loop whose rounds leave more of its memory changed than this is at work.
+const MOST_COUNTERS: usize = 3;
+/// A brief look follows a loop that only reads for this many more, since it may poll several words in turn.
+const POLLING_STEPS: usize = 128;
+/// A loop that branches on what it polls may take other paths of this length in two rounds, and still be the same loop.
+const DETOUR_STEPS: usize = 48;
+const PAUSE: [u8; 2] = [0xf3, 0x90];
 
-/// Stops a thread that will never leave its loop by itself, and says whether it did.
-/// Where it stops does not depend on where in the loop it was.
-pub fn stop_if_spinning(program: Program) -> Result<bool, Trap> {
-    let space = AddressSpace::current();
-    let position = || (program.rip(), general(&program.registers()));
-    let memory = || Memory::of(space.written().into_iter());
-    let step_until = |has_arrived: &mut dyn FnMut() -> bool| {
-        for _ in 0..MOST_STEPS {
-            match program.step()? {
-                true if has_arrived() => return Ok(true),
-                true => {}
-                false => break,
-            }
+/// A loop that has the same addresses in each round.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Spin {
+    /// Where its instructions are.
+    pub code: BTreeSet<usize>,
+    /// What another thread must change to end it.
+    pub polled: BTreeSet<Span>,
+    /// Whether its state changes as it goes. It may then end by itself, and may not be waiting at all.
+    pub counts: bool,
+    /// The memory in which it counts.
+    counters: BTreeSet<Span>,
+}
+
+/// What some steps have touched.
+#[derive(Default)]
+struct Footprint {
+    /// Each byte, as it was at first.
+    bytes: BTreeMap<usize, u8>,
+    spans: BTreeSet<Span>,
+    changed: BTreeSet<Span>,
+    has_paused: bool,
+}
+
+impl Footprint {
+    /// Runs one instruction, or says that it cannot be followed.
+    fn step(&mut self, program: Program) -> Result<bool, Trap> {
+        let fs_base = program.thread.context.borrow_mut().fs_base();
+        let code = code_at(program.rip());
+        self.has_paused |= code.starts_with(&PAUSE);
+        let touched = decode(&code).and_then(|it| spans(&it, &program.registers(), fs_base));
+        let read = |span: Span| Some((span, span.read()?));
+        let Some(before) = touched.and_then(|all| all.into_iter().map(read).collect::<Option<Vec<_>>>()) else {
+            return Ok(false);
+        };
+        if !program.step()? {
+            return Ok(false);
         }
-        Ok::<_, Trap>(false)
-    };
+        for (span, bytes) in before {
+            (span.address..).zip(&bytes).for_each(|(at, byte)| _ = self.bytes.entry(at).or_insert(*byte));
+            self.spans.insert(span);
+            self.changed.extend((span.read() != Some(bytes)).then_some(span));
+        }
+        Ok(true)
+    }
+
+    fn is_as_at_first(&self) -> bool {
+        self.changed.is_empty() || self.bytes.iter().all(|(&at, &byte)| Addr::new(at).read() == Ok(byte))
+    }
+}
+
+/// Looks for a loop that only another's store can end, and stops the thread at the least of its states. So where it stops does
+/// not depend on where in the loop it was. A look that `is_brief` mostly ends after two rounds. It finds one that counts too, and
+/// leaves the thread anywhere in that.
+pub fn find_spin(program: Program, mut is_brief: bool) -> Result<Option<Spin>, Trap> {
     // A repeated instruction may be half done, and is never so again.
     if !program.step()? {
-        return Ok(false);
+        return Ok(None);
     }
-    // Most loops fail this, which needs no guards.
-    let start = position();
-    if !step_until(&mut || position() == start)? {
-        return Ok(false);
+    let state = || (program.rip(), program.snapshot());
+    let (start, stack, mut footprint) = (state(), program.registers().rsp, Footprint::default());
+    let (mut visits, mut first_round, mut steps_left) = (BTreeMap::<_, usize>::new(), None, MOST_STEPS);
+    while steps_left > 0 && footprint.step(program)? {
+        let now = state();
+        steps_left -= 1;
+        *visits.entry(now).or_default() += 1;
+        let code = || visits.keys().map(|(rip, _)| *rip).collect();
+        if now == start && footprint.is_as_at_first() && visits.values().sum::<usize>() <= MOST_STEPS {
+            let spin = Spin { code: code(), polled: footprint.spans, counts: false, counters: BTreeSet::new() };
+            return Ok(stop_at_least(program, &visits)?.then_some(spin));
+        }
+        if is_brief && now.0 == start.0 && program.registers().rsp == stack {
+            let round: Vec<_> = footprint.spans.iter().map(|span| span.read()).collect();
+            let Some(first_round) = first_round.replace(round.clone()) else {
+                steps_left = MOST_STEPS;
+                continue;
+            };
+            let counters = round.iter().zip(&first_round).filter(|(new, old)| new != old).count();
+            let polled = &footprint.spans - &footprint.changed;
+            let spin = Spin { code: code(), polled, counts: true, counters: footprint.changed.clone() };
+            let only_counts = round.len() == first_round.len() && counters <= MOST_COUNTERS;
+            let is_counting = only_counts && !spin.polled.is_empty();
+            // Pauses with no poll between them may be a back-off within a longer round.
+            let may_back_off = footprint.has_paused && !is_counting;
+            if !may_back_off && (round.len() == first_round.len() || !footprint.changed.is_empty()) {
+                return Ok(is_counting.then_some(spin));
+            }
+            (is_brief, steps_left) = (false, if may_back_off { MOST_STEPS } else { POLLING_STEPS });
+        }
     }
-    let written = space.written();
-    space.guard();
-    // By the end of this, every page that a round writes has lost its guard.
-    let mut steps = 0;
-    let is_stepping = step_until(&mut || (steps += 1, steps == MOST_STEPS).1)?;
-    let (start, first_memory) = ((program.rip(), program.snapshot()), memory());
-    let mut visits = BTreeMap::<_, usize>::new();
-    let is_spinning = is_stepping
-        && step_until(&mut || {
-            let now = (program.rip(), program.snapshot());
-            *visits.entry(now).or_default() += 1;
-            now == start && memory() == first_memory
-        })?;
-    if !is_spinning {
-        // The burst goes on, and may yet need a name that covers these.
-        written.iter().for_each(|run| _ = space.unguard(run));
+    Ok(None)
+}
+
+fn stop_at_least(program: Program, visits: &BTreeMap<(usize, Snapshot), usize>) -> Result<bool, Trap> {
+    let Some((goal, _)) = visits.iter().find(|(_, count)| **count == 1) else { return Ok(false) };
+    for _ in 0..=MOST_STEPS {
+        if program.rip() == goal.0 && program.snapshot() == goal.1 {
+            return program.step_and_stand(0);
+        }
+        if !program.step()? {
+            break;
+        }
     }
-    let Some((goal, _)) = visits.into_iter().find(|(_, count)| is_spinning && *count == 1) else { return Ok(false) };
-    let has_arrived = step_until(&mut || (program.rip(), program.snapshot()) == goal)?;
-    program.stand_at(program.rip(), program.registers().rflags);
-    Ok(has_arrived)
+    Ok(false)
+}
+
+/// Whether a thread's next instruction could be on its way to the kernel.
+fn may_be_calling(program: Program) -> bool {
+    patch::is_in_stub(&AddressSpace::current(), program.rip())
+        || decode(&code_at(program.rip())).is_none_or(|it| it.opcode() == Opcode::CALL)
+}
+
+impl Spin {
+    /// Runs a thread for two rounds, unless it leaves the loop first, and says whether it did. One that soon comes back, with
+    /// no call made and only its counters changed, has not: it is at work, and the store has only chosen its path.
+    pub fn is_left(&self, program: Program) -> Result<bool, Trap> {
+        let (mut steps_left, mut detour_steps, mut detour) =
+            (2 * self.code.len().min(MOST_STEPS), 0, Footprint::default());
+        loop {
+            let goes_on = if !self.code.contains(&program.rip()) {
+                detour_steps += 1;
+                detour_steps <= DETOUR_STEPS
+                    && !may_be_calling(program)
+                    && detour.step(program)?
+                    && detour.changed.is_subset(&self.counters)
+            } else if steps_left > 0 {
+                steps_left -= 1;
+                program.step()?
+            } else {
+                return Ok(false);
+            };
+            program.step_and_stand(0)?;
+            if !goes_on {
+                return Ok(true);
+            }
+        }
+    }
 }

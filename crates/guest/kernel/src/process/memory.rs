@@ -3,13 +3,12 @@
 use super::Process;
 use crate::{
     cgroup::Cgroup,
-    mm::{Backing, Region},
+    machine,
+    mm::{Backing, Precision, Region},
     prelude::*,
     sched,
 };
 use alloc::collections::BTreeSet;
-use linux_raw_sys::general::PROT_WRITE;
-use lockstep_platform::map;
 
 /// A sample stands for this much of its process's CPU time, in which it could touch a few MiB, and for this much cluster time.
 const SAMPLE_CPU_NS: u64 = 2_000_000;
@@ -34,17 +33,30 @@ pub struct Lineage {
 
 /// What some processes use together, oldest first. The host does not tell which pages are shared,
 /// so those that one had from birth are taken to be shared still if a relative is there too.
-pub fn total_bytes(processes: &[Rc<Process>]) -> u64 {
+pub fn total_bytes(processes: &[Rc<Process>], precision: Precision) -> u64 {
     let own_bytes = |(at, process): (usize, &Rc<Process>)| {
         let Lineage { token, inherited_bytes } = process.lineage.borrow().clone();
         let has_relative = processes[..at].iter().any(|other| Rc::ptr_eq(&other.lineage.borrow().token, &token));
-        process.measure_resident_bytes().saturating_sub(if has_relative { inherited_bytes } else { 0 }) as u64
+        match has_relative {
+            // A small share of the whole may be far more than its own part.
+            true => process.measure_resident_bytes(Precision::Exact).saturating_sub(inherited_bytes) as u64,
+            false => process.measure_resident_bytes(precision) as u64,
+        }
     };
     let mut seen = BTreeSet::new();
-    let shared_bytes = processes.iter().map(|process| {
-        process.measure(|region| matches!(&region.backing, Backing::Shared(memory) if seen.insert((Rc::as_ptr(memory), region.offset))))
+    let mut is_new = |region: &Region| matches!(&region.backing, Backing::Shared(memory) if seen.insert((Rc::as_ptr(memory), region.offset)));
+    let shared_bytes = processes.iter().filter_map(|process| process.space()).map(|space| {
+        match space.regions_where(&mut is_new).as_slice() {
+            [] => 0,
+            regions => space.visit(|| regions.iter().map(Region::measure_resident_bytes).sum()),
+        }
     });
     shared_bytes.sum::<usize>() as u64 + processes.iter().enumerate().map(own_bytes).sum::<u64>()
+}
+
+/// That of the figures which programs see. With free computing they must be the same on every host.
+pub fn shown_precision() -> Precision {
+    if machine::boot().free_computing { Precision::Exact } else { Precision::Rough }
 }
 
 impl Process {
@@ -53,7 +65,7 @@ impl Process {
             true => usize::MAX,
             // Nothing limits the root, and measuring would slow every fork.
             false if group.is_root() => 0,
-            false => self.measure_resident_bytes(),
+            false => self.measure_resident_bytes(Precision::Exact),
         };
         Lineage { inherited_bytes, ..self.lineage.borrow().clone() }
     }
@@ -75,28 +87,15 @@ impl Process {
 
     /// Its private memory that is in use, for a program to see.
     pub fn resident_bytes(&self) -> usize {
-        let bytes = sched::measured(|| sched::off_the_clock(|| self.measure_resident_bytes() as u64)) as usize;
+        let measure = || self.measure_resident_bytes(shown_precision()) as u64;
+        let bytes = sched::measured(|| sched::off_the_clock(measure)) as usize;
         self.peak_bytes.update(|peak| peak.max(bytes));
         bytes
     }
 
-    /// Leaves no trace, so that it may be asked at any time. It takes a host call for each 16 MiB that may be written.
-    pub fn measure_resident_bytes(&self) -> usize {
-        self.measure(|region| region.protection & PROT_WRITE != 0 && matches!(region.backing, Backing::Zero))
-    }
-
-    fn measure(&self, counts: impl FnMut(&Region) -> bool) -> usize {
-        let Some(space) = self.space() else { return 0 };
-        let mut regions = space.regions();
-        regions.retain(counts);
-        if regions.is_empty() {
-            return 0;
-        }
-        space.visit(|| {
-            let bytes: usize = regions.iter().map(Region::measure_resident_bytes).sum();
-            // The host lists a page that was only read as resident, though it costs nothing. Its own count leaves those out.
-            if regions.iter().all(|region| !region.shared) { bytes.min(map::peak_resident_bytes()) } else { bytes }
-        })
+    /// Leaves no trace, so that it may be asked at any time.
+    pub fn measure_resident_bytes(&self, precision: Precision) -> usize {
+        self.space().map_or(0, |space| space.private_bytes(precision))
     }
 
     /// The most resident bytes that any measurement has found, this one included.

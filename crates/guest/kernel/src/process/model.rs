@@ -272,6 +272,11 @@ impl Thread {
         self.numbers.borrow().id()
     }
 
+    /// Whether another thread could see its stores.
+    pub fn shares_memory(&self) -> bool {
+        self.process.threads.borrow().len() > 1 || self.task.space().is_some_and(|space| space.has_shared_memory())
+    }
+
     pub fn is_ending(&self) -> bool {
         self.ending.get()
     }

@@ -5,14 +5,18 @@
 //! A replay runs the whole leg at once, and then pays as its run did.
 
 use super::{
-    Task, charge, clock, cpu,
+    Task, beside, charge, clock, cpu,
+    lap::Lap,
     measured::{self, Entry},
+    spinning,
+    splitting::{self, FINEST_NS},
+    strides,
     task::pay_charge,
 };
 use crate::{
     cgroup, machine,
     mm::AddressSpace,
-    place::{self, Place, Program},
+    place::{self, FirstStore, Place, Program, Spin},
     prelude::*,
 };
 use core::result::Result;
@@ -45,9 +49,12 @@ const WRONG_VISIT_NS: u64 = 4_000;
 static UNSETTLED: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(None));
 static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 
-/// What a thread's earlier bursts have shown, with free computing.
+/// What a thread's earlier bursts have shown.
 #[derive(Default)]
 pub(super) struct Habits {
+    pub spins: beside::Spins,
+    long_bursts: strides::Expected,
+    /// These two are for free computing.
     has_spun: Cell<bool>,
     is_endless: Cell<bool>,
 }
@@ -64,12 +71,25 @@ pub enum End {
 
 /// What the log says of a leg, before the charges that were paid while it ran.
 #[derive(Default, Serialize, Deserialize)]
-struct Leg {
-    used_ns: u64,
+pub(super) struct Leg {
+    pub used_ns: u64,
     /// Those charges, and the one for settling it.
-    charged_ns: u64,
+    pub charged_ns: u64,
     /// With none, it ran to the burst's end.
-    place: Option<Place>,
+    pub stop: Option<Stop>,
+    /// The spin that it was stopped in, and how much of its charge is spare.
+    pub wait: Option<(Spin, u64)>,
+}
+
+/// Where a leg was stopped.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Stop {
+    Place(Box<Place>),
+    Store(Box<FirstStore>),
+    /// After this many instructions.
+    Steps(u8),
+    /// At the least state of a loop that would never have ended.
+    Spin,
 }
 
 /// Runs the current thread's program to its next trap, leaving out those that `sift` deals with by itself.
@@ -81,17 +101,31 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
             return trap;
         }
     };
+    let program = Program { thread, run: &without_free_steps(&run_on) };
     if measured::is_leg_next() {
-        return follow(thread, &run_on);
+        return follow(program);
+    }
+    if (cpu::has_several() || splitting::is_due())
+        && let Some(end) = beside::run(program)
+    {
+        return end;
+    }
+    if thread.task.habits.long_bursts.begins() {
+        return run_in_strides(program);
     }
     match run_on() {
-        Trap::Tick => run_long(thread, &run_on),
+        Trap::Tick => run_long(program),
         trap => end(thread, trap, false),
     }
 }
 
+pub(super) fn run_to_end(program: Program) -> End {
+    program.run_to_tick().map_or_else(|trap| end(program.thread, trap, false), |()| run_long(program))
+}
+
 #[inline]
-fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
+pub(super) fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
+    spinning::release();
     let (task, is_call) = (&thread.task, matches!(trap, Trap::DirectCall | Trap::DispatchedCall));
     let charge_ns = charge::end_burst(task, is_call.then(|| thread.context.borrow_mut().registers().rax));
     if is_early {
@@ -108,6 +142,27 @@ fn end_long(thread: &Thread, trap: Option<Trap>, owed_ns: u64) -> End {
     let is_early = trap.is_none() || owed_ns > 0 || thread.task.is_interrupted();
     let ended = end(thread, trap.unwrap_or(Trap::Tick), is_early);
     if trap.is_some() { ended } else { End::Preempted }
+}
+
+/// As [`end_long`], for a leg of which `paid_ns` has been paid.
+pub(super) fn end_leg(program: Program, leg: &Leg, trap: Option<Trap>, paid_ns: u64) -> End {
+    let thread = program.thread;
+    let ended = end_long(thread, trap, leg.charged_ns.saturating_sub(paid_ns));
+    if trap.is_none() && cpu::has_several() {
+        cpu::end_run();
+    }
+    let Some((spin, spare_ns)) = leg.wait.as_ref().filter(|_| trap.is_none()) else { return ended };
+    cgroup::enforce_in_burst(thread);
+    let waited = spinning::wait(program, spin, *spare_ns);
+    thread.task.habits.spins.note(spin, *spare_ns, !matches!(waited, Ok(false)));
+    waited.map_or_else(|trap| end(thread, trap, false), |_| ended)
+}
+
+/// With free computing, ends a burst that has been stopped in a spin.
+pub(super) fn end_free_spin(program: Program, spin: Spin) -> End {
+    program.thread.task.habits.has_spun.set(true);
+    let wait = cpu::has_several().then_some((spin, SPIN_NS));
+    end_leg(program, &Leg { charged_ns: SPIN_NS, wait, ..Leg::default() }, None, 0)
 }
 
 /// Makes a reading in the vDSO trap, so that the burst cannot end unseen.
@@ -135,22 +190,22 @@ fn run_a_tick(program: Program) -> Result<(), Trap> {
 
 /// Goes on with a burst that a tick has met.
 #[cold]
-fn run_long(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
-    let (program, habits) = (Program { thread, run: &without_free_steps(run_on) }, &thread.task.habits);
+pub(super) fn run_long(program: Program) -> End {
+    let (thread, habits) = (program.thread, &program.thread.task.habits);
     let (mut used_ns, mut spin_check_ns) = (0, if habits.has_spun.get() { 0 } else { FIRST_SPIN_CHECK_NS });
     loop {
         let lap_ns = charge::sample();
         used_ns += lap_ns;
         if charge::is_free() && used_ns >= spin_check_ns {
             spin_check_ns = 4 * used_ns;
-            match place::stop_if_spinning(program) {
-                Ok(true) => {
-                    habits.has_spun.set(true);
-                    return end_long(thread, None, SPIN_NS);
-                }
-                Ok(false) => {}
+            match place::find_spin(program, false) {
+                Ok(Some(spin)) => return end_free_spin(program, spin),
+                Ok(None) => {}
                 Err(trap) => return end(thread, trap, false),
             }
+        }
+        if let Some(end) = beside::stop_if_spinning(program, lap_ns) {
+            return end;
         }
         habits.is_endless.update(|before| before || used_ns >= LONGEST_FREE_NS);
         let is_charged = !charge::is_free() || habits.is_endless.get() || IS_HURRIED.get();
@@ -161,6 +216,25 @@ fn run_long(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         if let Err(trap) = run_a_tick(program) {
             return end(thread, trap, false);
         }
+    }
+}
+
+/// Settles a burst that has used this much and paid nothing.
+pub(super) fn settle_now(program: Program, used_ns: u64) -> End {
+    let mut recording = Recording { program, leg: Leg { used_ns, ..Leg::default() }, free_ns: 0 };
+    let trap = recording.settle().err();
+    spinning::note_stores(recording.take_charge_ns());
+    measured::write_leg(&recording.leg);
+    end_leg(program, &recording.leg, trap, 0)
+}
+
+#[cold]
+fn run_in_strides(program: Program) -> End {
+    match Lap::run(program, strides::next_ns()) {
+        Lap { ran: Ok(()), used_ns, .. } => {
+            Recording { program, leg: Leg { used_ns, ..Leg::default() }, free_ns: 0 }.run()
+        }
+        Lap { ran: Err(trap), .. } => end(program.thread, trap, false),
     }
 }
 
@@ -194,10 +268,11 @@ impl Recording<'_> {
             settled.err()
         });
         measured::end_leg(&self.leg);
+        thread.task.habits.long_bursts.note_leg(self.leg.used_ns);
         if is_out_of_turn {
             fiber::suspend();
         }
-        end_long(thread, trap, self.leg.charged_ns - paid_ns)
+        end_leg(self.program, &self.leg, trap, paid_ns)
     }
 
     fn take_charge_ns(&mut self) -> u64 {
@@ -206,8 +281,18 @@ impl Recording<'_> {
         charge_ns
     }
 
+    fn take_stride_ns(&mut self) -> u64 {
+        let charge_ns = strides::take_charge_ns();
+        self.leg.charged_ns += charge_ns;
+        charge_ns
+    }
+
     fn run_a_tick(&mut self) -> Result<(), Trap> {
-        let ran = run_a_tick(self.program);
+        self.timed(run_a_tick)
+    }
+
+    fn timed<T>(&mut self, run: impl FnOnce(Program) -> T) -> T {
+        let ran = run(self.program);
         let lap_ns = charge::sample();
         self.leg.used_ns += lap_ns;
         self.free_ns += lap_ns;
@@ -218,7 +303,7 @@ impl Recording<'_> {
     fn run_until_wanted(&mut self) -> Result<(), Trap> {
         let (thread, mut longest_ns) = (self.program.thread, LONGEST_LEG.0);
         loop {
-            let charge_ns = self.take_charge_ns();
+            let charge_ns = if strides::are_wanted() { self.take_stride_ns() } else { self.take_charge_ns() };
             measured::write(Entry::Progress(charge_ns));
             progress(thread, charge_ns);
             if UNSETTLED.borrow().is_none() || thread.task.is_interrupted() {
@@ -230,23 +315,37 @@ impl Recording<'_> {
                     return Ok(());
                 }
             }
-            self.run_a_tick()?;
+            if strides::are_wanted() {
+                let Lap { ran, used_ns, .. } = Lap::run(self.program, strides::next_ns());
+                self.leg.used_ns += used_ns;
+                ran?;
+            } else {
+                self.run_a_tick()?;
+            }
         }
     }
 
     fn settle(&mut self) -> Result<(), Trap> {
         let (space, cpu_ns) = (AddressSpace::current(), self.program.thread.process.cpu_ns());
-        let wait_ns = space.allowance.wait_ns(cpu_ns);
-        let shortest_ns = charge::unthrottled(SHORTEST_LEG_NS).max(self.leg.used_ns + charge::unthrottled(wait_ns));
-        while self.leg.used_ns < shortest_ns {
+        let allowed_ns = self.leg.used_ns + charge::unthrottled(space.allowance.wait_ns(cpu_ns));
+        while self.leg.used_ns < charge::unthrottled(SHORTEST_LEG_NS) {
             self.run_a_tick()?;
+        }
+        let wait_ns = charge::unthrottled(charge::off_the_clock(place::lie_in_wait));
+        let until_ns = allowed_ns.max(self.leg.used_ns + wait_ns);
+        while self.leg.used_ns < until_ns {
+            let most_ns = (until_ns - self.leg.used_ns).clamp(USUAL_TICK_NS / 20, USUAL_TICK_NS);
+            if let Some(store) = self.timed(|program| FirstStore::run_to_any(program, most_ns))? {
+                self.leg.stop = Some(Stop::Store(store.into()));
+                return Ok(());
+            }
         }
         let latest_ns = self.leg.used_ns + WATCHDOG_NS;
         while self.leg.used_ns < latest_ns {
-            let (began_ns, faults) = (cpu::used_ns(), space.guard_faults());
-            self.leg.place = charge::off_the_clock(|| place::name(self.program))?;
-            space.allowance.spend(cpu_ns, cpu::used_ns() - began_ns, faults);
-            if self.leg.place.is_some() {
+            let (began_ns, faults_ns) = (cpu::used_ns(), space.guard_faults_ns());
+            self.leg.stop = charge::off_the_clock(|| place::name(self.program))?.map(Box::new).map(Stop::Place);
+            space.allowance.spend(cpu_ns, cpu::used_ns() - began_ns + faults_ns);
+            if self.leg.stop.is_some() {
                 return Ok(());
             }
             self.run_a_tick()?;
@@ -259,9 +358,8 @@ impl Recording<'_> {
 
 /// Runs a recorded leg, and pays for it as its run did.
 #[cold]
-fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
-    let program = Program { thread, run: &without_free_steps(run_on) };
-    let leg: Leg = measured::follow_leg().unwrap_or_default();
+fn follow(program: Program) -> End {
+    let (thread, leg): (_, Leg) = (program.thread, measured::follow_leg().unwrap_or_default());
     let after_ns = |(fixed_ns, times): (u64, u64)| leg.used_ns.saturating_mul(times).saturating_add(fixed_ns);
     let mut left_ns = after_ns(MISSED_AFTER);
     let mut goes_on = |is_tick| {
@@ -272,11 +370,14 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         left_ns = left_ns.saturating_sub(if is_tick { USUAL_TICK_NS } else { WRONG_VISIT_NS });
         left_ns > 0
     };
-    let ran = match &leg.place {
-        Some(place) => {
+    let ran = match &leg.stop {
+        Some(Stop::Place(place)) => {
             let patience_ns = measured::is_loose().then_some(after_ns(NEAREST_AFTER));
             place::seek(program, place, patience_ns, goes_on)
         }
+        Some(Stop::Store(store)) => store.seek(program, || goes_on(true)),
+        Some(Stop::Steps(count)) => program.step_and_stand(*count),
+        Some(Stop::Spin) => run_to_spin(program, leg.used_ns, goes_on),
         None => loop {
             match program.run_to_tick() {
                 Ok(()) if goes_on(true) => {}
@@ -284,7 +385,7 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
             }
         },
     };
-    if !matches!((&ran, &leg.place), (Ok(true), _) | (Err(_), None)) {
+    if !matches!((&ran, &leg.stop), (Ok(true), _) | (Err(_), None)) {
         let name = String::from_utf8_lossy(&thread.name()).into_owned();
         machine::astray(&format!("{name} did not come to the place where its computing was stopped"));
     }
@@ -293,7 +394,22 @@ fn follow(thread: &Thread, run_on: &dyn Fn() -> Trap) -> End {
         paid_ns += charge_ns;
         progress(thread, charge_ns);
     }
-    end_long(thread, ran.err(), leg.charged_ns.saturating_sub(paid_ns))
+    end_leg(program, &leg, ran.err(), paid_ns)
+}
+
+/// Runs a thread into the spin that its run came to after about `used_ns`, and says whether it got there.
+fn run_to_spin(program: Program, used_ns: u64, mut goes_on: impl FnMut(bool) -> bool) -> Result<bool, Trap> {
+    let mut lap_ns = used_ns.clamp(FINEST_NS, USUAL_TICK_NS);
+    loop {
+        program.run_for(lap_ns)?;
+        if place::find_spin(program, false)?.is_some() {
+            return Ok(true);
+        }
+        lap_ns = (2 * lap_ns).min(USUAL_TICK_NS);
+        if !goes_on(true) {
+            return Ok(false);
+        }
+    }
 }
 
 /// Brings a burst that is half done to a state that a replay has too. Call it between tasks, before anything that could

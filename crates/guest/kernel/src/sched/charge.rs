@@ -10,7 +10,7 @@ use super::{
     task::Waker,
 };
 use crate::prelude::*;
-use lockstep_platform::{meter, timer, turn::cluster_page};
+use lockstep_platform::{copied_pages::take_copying_ns, meter, timer, turn::cluster_page};
 
 const DUE_DEBT_NS: u64 = 50_000;
 /// Work that idle time has paid for is logged, and becomes CPU time, once there is this much.
@@ -19,6 +19,8 @@ const DUE_OFF_CLOCK_NS: u64 = 500_000;
 const WAKING_NS: u64 = 100_000;
 /// What a sample adds to the lap that it ends.
 const SAMPLE_NS: u64 = 250;
+/// Counting a lap's page copies takes a host call, so a shorter one leaves its own to the next.
+const COPYING_LAP_NS: u64 = 40_000;
 /// On several hosts, charges end near multiples of this, so that busy members meet in one window and run side by side.
 const GRID_NS: u64 = 2_000_000;
 /// They still end this far apart, or programs would read the same time and seed their generators alike.
@@ -130,8 +132,13 @@ pub(super) fn is_free() -> bool {
 
 /// Whether charges come from the host's clock.
 #[inline]
-fn is_measuring() -> bool {
+pub(super) fn is_measuring() -> bool {
     !is_free() && !measured::is_following()
+}
+
+/// Whether the next step would be charged all that is measured: not rounded to the grid, and with no allowance for waking up.
+pub(super) fn is_paid_as_measured() -> bool {
+    is_measuring() && !BOOKS.on_grid.get() && measured::step() != BOOKS.timer_step.get()
 }
 
 /// Makes computing take this share of its usual time. It outlasts a power-off.
@@ -143,6 +150,10 @@ pub fn throttle(percent: u64) {
 /// How much CPU time takes this long on the clock, but no more than it would with no throttle.
 pub(super) fn unthrottled(cluster_ns: u64) -> u64 {
     cluster_ns * 100 / BOOKS.percent.get().max(100)
+}
+
+pub(super) fn throttled(used_ns: u64) -> u64 {
+    used_ns.saturating_mul(BOOKS.percent.get()) / 100
 }
 
 fn set_haste(haste: u32) {
@@ -163,6 +174,7 @@ pub(super) fn note_idle(idle_ns: u64) {
         set_haste(1);
     }
     book_laps();
+    sampling::note_idle();
     BOOKS.idle_ns.update(|total| total + idle_ns);
     BOOKS.busy_since_ns.set(clock::now());
 }
@@ -271,8 +283,9 @@ fn book() -> (u64, u64) {
     }
     cpu::add_to_account(used_ns);
     count_fixed_costs();
-    let work_ns = (used_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
-    let owed_ns = (work_ns.saturating_mul(BOOKS.percent.get()) / 100).saturating_sub(BOOKS.fixed_ns.take());
+    let copying_ns = if used_ns >= COPYING_LAP_NS { take_copying_ns().min(used_ns) } else { 0 };
+    let work_ns = (used_ns - copying_ns + BOOKS.surcharge_ns.take()).saturating_sub(SAMPLE_NS);
+    let owed_ns = throttled(work_ns).saturating_sub(BOOKS.fixed_ns.take());
     if BOOKS.is_own_work.get() {
         return (used_ns, 0);
     }
@@ -310,12 +323,17 @@ fn sample_lap() -> (u64, u64) {
     lap
 }
 
-/// Takes the debt off the books, for the running thread to pay.
-pub(super) fn take_debt_ns() -> u64 {
-    take_ns(with_tab(Tab::owed_ns))
+/// The running thread's debt, as of the last sample.
+pub(super) fn debt_ns() -> u64 {
+    with_tab(Tab::owed_ns)
 }
 
-fn take_ns(debt_ns: u64) -> u64 {
+/// Takes the debt off the books, for the running thread to pay.
+pub(super) fn take_debt_ns() -> u64 {
+    take_ns(debt_ns())
+}
+
+pub(super) fn take_ns(debt_ns: u64) -> u64 {
     let end_ns = (clock::now() + debt_ns + GRID_NS / 2) / GRID_NS * GRID_NS + debt_ns % GRID_SPREAD_NS;
     let on_grid = BOOKS.on_grid.get() && debt_ns >= GRID_NS;
     let charge_ns = if on_grid { end_ns - clock::now() } else { debt_ns };

@@ -18,7 +18,7 @@ use crate::{cgroup, prelude::*};
 pub const SLICE_NS: u64 = 1_000_000;
 pub(super) const LONGEST_SLICE_NS: u64 = 3_000_000;
 /// How long a task may keep a CPU from one that a timer or a packet woke.
-const SHORT_SLICE_NS: u64 = TIMER_SLACK_NS;
+pub(super) const SHORT_SLICE_NS: u64 = TIMER_SLACK_NS;
 /// How long the runner may go on while a thread on another CPU is ready to.
 const RUN_ON_NS: u64 = 10_000;
 /// A thread that owes this much is computing. A shorter charge may or may not come through the scheduler, by where a turn
@@ -40,6 +40,8 @@ struct Cpus {
     slices: RefCell<Vec<Slice>>,
     /// If the first slice is the runner's, until when.
     runs_until_ns: Cell<Option<u64>>,
+    /// While its code runs, until when the others have paid.
+    paid_until_ns: Cell<u64>,
     /// The task whose code is running.
     current: RefCell<Option<Rc<Task>>>,
     /// That of the task that ran last.
@@ -59,6 +61,7 @@ static CPUS: Global<Cpus> = Global::new(Cpus {
     queue: RefCell::new(Queue::EMPTY),
     slices: RefCell::new(Vec::new()),
     runs_until_ns: Cell::new(None),
+    paid_until_ns: Cell::new(0),
     current: RefCell::new(None),
     account: RefCell::new(None),
     blames_timer: Cell::new(false),
@@ -95,6 +98,7 @@ pub(super) fn is_current(task: &Task) -> bool {
 /// Call it while no thread has a CPU.
 pub fn set_cpu_count(count: u32) {
     CPUS.all.set(CpuSet::first(count));
+    super::splitting::start();
 }
 
 #[inline]
@@ -103,8 +107,18 @@ pub fn all_cpus() -> CpuSet {
 }
 
 #[inline]
+pub(super) fn has_several() -> bool {
+    all_cpus() != CpuSet::first(1)
+}
+
+#[inline]
 fn free_cpus(slices: &[Slice]) -> CpuSet {
     CpuSet(slices.iter().fold(all_cpus().0, |free, slice| free & !(1 << slice.cpu)))
+}
+
+/// Whether the running thread is the only one that has a CPU.
+pub(super) fn has_one_running() -> bool {
+    CPUS.slices.borrow().len() == 1
 }
 
 /// The CPU that a thread has, or else the first that it could.
@@ -356,13 +370,36 @@ pub fn pay(until_ns: u64) {
 /// Runs the runner's code until it needs the scheduler. Call it after [`Demand::Run`].
 #[inline]
 pub fn run() {
-    let (task, began_ns) = (CPUS.slices.borrow()[0].task.clone(), clock::now());
+    let task = CPUS.slices.borrow()[0].task.clone();
+    CPUS.paid_until_ns.set(clock::now());
     burst::settle_for(&task);
     resume(&task);
-    CPUS.slices.borrow()[1..].iter().for_each(|other| other.task.note_paid(clock::now() - began_ns));
+    pay_beside_runner();
     if task.state.get() != State::Running {
         end_slices_if(|slice| Rc::ptr_eq(&slice.task, &task));
     }
+}
+
+#[inline]
+fn pay_beside_runner() {
+    let paid_ns = clock::now() - CPUS.paid_until_ns.replace(clock::now());
+    CPUS.slices.borrow().iter().skip(1).for_each(|other| other.task.note_paid(paid_ns));
+}
+
+/// Brings the others' charges up to date, and has the runner make way for any that is ready.
+pub(super) fn end_run() {
+    pay_beside_runner();
+    stop_runner_by(clock::now());
+}
+
+/// How soon a thread beside the runner might run, as far as is known.
+pub(super) fn rival_due_ns() -> u64 {
+    let (slices, now_ns) = (CPUS.slices.borrow(), clock::now());
+    if !CPUS.queue.borrow().is_empty() && !free_cpus(&slices).is_empty() {
+        return 0;
+    }
+    let paid_ns = slices[1..].iter().map(|other| CPUS.paid_until_ns.get() + other.task.owed_ns());
+    paid_ns.fold(clock::next_event_ns(), u64::min).saturating_sub(now_ns)
 }
 
 #[inline]

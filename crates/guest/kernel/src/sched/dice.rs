@@ -19,6 +19,9 @@ pub enum Draw {
     Runner,
     /// Which of the free CPUs a thread takes.
     Cpu,
+    /// How a short burst is split, and where.
+    Cut,
+    Split,
     Jitter {
         from: u16,
     },
@@ -27,6 +30,7 @@ pub enum Draw {
 /// Follows each seeding of the kernel's generator.
 pub fn reseed() {
     KEY.set(entropy::random());
+    super::splitting::renew_credit();
 }
 
 /// A number under `bound`.
@@ -37,6 +41,8 @@ pub fn below(draw: Draw, bound: u64) -> u64 {
         Draw::Slice => 1,
         Draw::Runner => 2,
         Draw::Cpu => 3,
+        Draw::Cut => u64::MAX,
+        Draw::Split => u64::MAX - 1,
         Draw::Jitter { from } => 4 + u64::from(from),
     };
     let bits = scramble(scramble(KEY.get().wrapping_add(purpose)) ^ clock::now());
@@ -47,6 +53,11 @@ pub fn below(draw: Draw, bound: u64) -> u64 {
 #[inline]
 pub(super) fn preempts() -> bool {
     below(Draw::Preemption, 64) < PREEMPTION_RATES[KEY.get() as usize % PREEMPTION_RATES.len()]
+}
+
+/// One of these, and the same until the next seeding.
+pub(super) fn of_boot(choices: &[u64]) -> u64 {
+    choices[scramble(KEY.get()) as usize % choices.len()]
 }
 
 /// SplitMix64's output function.

@@ -116,6 +116,12 @@ pub(super) fn end_leg(leg: &impl Serialize) {
     written.extend(later);
 }
 
+/// Logs a leg for which nothing was paid while it ran.
+pub(super) fn write_leg(leg: &impl Serialize) {
+    begin_leg();
+    end_leg(leg);
+}
+
 #[inline]
 pub(super) fn is_leg_next() -> bool {
     matches!(LOG.next.get(), Some((at, Entry::Leg)) if at <= step())
@@ -124,8 +130,7 @@ pub(super) fn is_leg_next() -> bool {
 /// Takes the leg that is next. The new log gets it too.
 pub(super) fn follow_leg<T: Serialize + DeserializeOwned>() -> Option<T> {
     let leg = read()?;
-    begin_leg();
-    end_leg(&leg);
+    write_leg(&leg);
     read_next();
     Some(leg)
 }

@@ -1,15 +1,20 @@
 //! The clock, timers, tasks and waiting. The guest is idle exactly when no task is runnable.
 
 mod account;
+mod beside;
 mod burst;
 mod charge;
 pub mod clock;
 mod cpu;
 mod cpu_set;
 pub mod dice;
+mod lap;
 mod measured;
 mod queue;
 mod sampling;
+mod spinning;
+mod splitting;
+mod strides;
 pub mod surcharge;
 mod task;
 pub mod timer;

@@ -4,8 +4,9 @@
 //! step of a process that has lately had long bursts, and otherwise now and then.
 
 use super::{measured, task::Waker};
-use crate::prelude::*;
+use crate::{prelude::*, process, vfs};
 use linux_raw_sys::general::*;
+use lockstep_platform::Registers;
 
 /// A calm process has a sample after about this much CPU time, going by how long its latest steps took.
 const SAMPLE_EVERY_NS: u64 = 200_000;
@@ -26,7 +27,7 @@ const SURE_STREAK: u64 = 32;
 /// After this many samples in a row with under `QUICK_STEP_NS` a step, a process is in a tight loop and spends none.
 const QUICK_SAMPLES: u64 = 64;
 const QUICK_STEP_NS: u64 = 1_000;
-/// After this many calls with no sample, the next clock reading has one. It may be timing them.
+/// After this many calls with no sample and no idle spell, the next clock reading has one. It may be timing them.
 const CALLS_BEFORE_READING: u64 = 24;
 
 /// What ends a burst.
@@ -44,6 +45,7 @@ impl Step {
     pub(super) fn of(call: Option<u64>) -> Self {
         let Some(number) = call else { return Self::Other };
         match number as u32 {
+            number @ (__NR_open | __NR_openat | __NR_close) if only_looks(number) => Self::Call,
             __NR_write | __NR_writev | __NR_pwrite64 | __NR_pwritev | __NR_pwritev2 | __NR_sendfile | __NR_splice
             | __NR_copy_file_range | __NR_sendto | __NR_sendmsg | __NR_sendmmsg | __NR_connect | __NR_shutdown
             | __NR_fsync | __NR_fdatasync | __NR_msync | __NR_truncate | __NR_ftruncate | __NR_flock | __NR_rename
@@ -53,6 +55,17 @@ impl Step {
             _ => Self::Call,
         }
     }
+}
+
+/// Whether the running thread's call opens a file only to read it, or closes a generated one that was opened so.
+/// Servers that watch themselves in `/proc` make more of these than of all other effects.
+fn only_looks(number: u32) -> bool {
+    let thread = process::current();
+    let &mut Registers { rdi, rsi, rdx, .. } = thread.context.borrow_mut().registers();
+    if number == __NR_close {
+        return thread.files().get(rdi as i32).is_ok_and(|open| vfs::only_reads_generated(&open));
+    }
+    (if number == __NR_open { rsi } else { rdx }) as u32 & (O_ACCMODE | O_CREAT | O_TRUNC) == O_RDONLY
 }
 
 struct Steps {
@@ -94,6 +107,12 @@ pub(super) fn take_step(free_steps: u64) {
     STEPS.calls.set(0);
     STEPS.due.set(step + free_steps);
     measured::set_steps(step, free_steps);
+}
+
+/// The calls so far are paid for, so no reading can be timing them.
+#[inline]
+pub(super) fn note_idle() {
+    STEPS.calls.set(0);
 }
 
 pub(super) fn has_steps_since_lap() -> bool {

@@ -5,8 +5,11 @@ use crate::prelude::*;
 
 type Callback = Rc<dyn Fn()>;
 
-/// Armed timers by deadline, and then by the order in which they were made.
-static ARMED: Global<RefCell<BTreeMap<(u64, u64), Callback>>> = Global::new(RefCell::new(BTreeMap::new()));
+/// By deadline, and then by the order in which they were made. Nearly all come and go near one end, where a list touches
+/// far less memory than a tree.
+type Armed = VecDeque<((u64, u64), Callback)>;
+
+static ARMED: Global<RefCell<Armed>> = Global::new(RefCell::new(VecDeque::new()));
 static EARLIEST: Global<Cell<u64>> = Global::new(Cell::new(NEVER));
 
 static IS_FIRING: Global<Cell<bool>> = Global::new(Cell::new(false));
@@ -33,11 +36,14 @@ impl Timer {
             return;
         }
         let mut armed = ARMED.borrow_mut();
-        if old_ns != NEVER {
-            armed.remove(&(old_ns, self.id));
+        if old_ns != NEVER
+            && let Ok(at) = search(&armed, (old_ns, self.id))
+        {
+            armed.remove(at);
         }
         if deadline_ns != NEVER {
-            armed.insert((deadline_ns, self.id), self.callback.clone());
+            let (Ok(at) | Err(at)) = search(&armed, (deadline_ns, self.id));
+            armed.insert(at, ((deadline_ns, self.id), self.callback.clone()));
         }
         note_earliest(&armed);
     }
@@ -53,8 +59,18 @@ impl Drop for Timer {
     }
 }
 
-fn note_earliest(armed: &BTreeMap<(u64, u64), Callback>) {
-    EARLIEST.set(armed.first_key_value().map_or(NEVER, |((deadline_ns, _), _)| *deadline_ns));
+#[inline]
+fn search(armed: &Armed, key: (u64, u64)) -> core::result::Result<usize, usize> {
+    match armed.front() {
+        Some((first, _)) if *first == key => Ok(0),
+        Some((first, _)) if *first < key => armed.binary_search_by_key(&key, |(key, _)| *key),
+        _ => Err(0),
+    }
+}
+
+#[inline]
+fn note_earliest(armed: &Armed) {
+    EARLIEST.set(armed.front().map_or(NEVER, |((deadline_ns, _), _)| *deadline_ns));
     clock::update_attention();
 }
 
@@ -72,8 +88,9 @@ pub fn wake_ns(slack_ns: u64) -> u64 {
     if slack_ns == 0 || first_ns == NEVER {
         return first_ns;
     }
-    let bound = (first_ns.saturating_add(slack_ns).min(NEVER - 1), u64::MAX);
-    let last_ns = ARMED.borrow().range(..=bound).next_back().map_or(first_ns, |((deadline_ns, _), _)| *deadline_ns);
+    let armed = ARMED.borrow();
+    let within = armed.partition_point(|((deadline_ns, _), _)| deadline_ns - first_ns <= slack_ns);
+    let ((last_ns, _), _) = armed[within - 1];
     let on_grid_ns = first_ns.checked_next_multiple_of(slack_ns).filter(|_| first_ns - clock::now() >= slack_ns);
     last_ns.max(on_grid_ns.unwrap_or(0))
 }
@@ -89,7 +106,7 @@ pub(super) fn is_firing() -> bool {
 pub fn fire_due() {
     while earliest() <= clock::now() {
         super::settle();
-        let due = ARMED.borrow_mut().pop_first();
+        let due = ARMED.borrow_mut().pop_front();
         note_earliest(&ARMED.borrow());
         if let Some((_, callback)) = due {
             IS_FIRING.set(true);

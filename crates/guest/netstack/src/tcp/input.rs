@@ -67,7 +67,9 @@ impl Connection {
     pub(super) fn note_ack(&mut self, context: &mut Context, segment: &TcpRepr) {
         let ack = segment.ack_number.map(|number| self.send.origin.position(number, self.send.unacknowledged));
         let start = self.receive.origin.position(segment.seq_number, self.receive.next);
-        if let Some(ack) = ack.filter(|&ack| ack <= self.send.next && self.is_in_window(start)) {
+        let is_acceptable =
+            |ack: &_| self.state != State::SynSent && *ack <= self.send.next && self.is_in_window(start);
+        if let Some(ack) = ack.filter(is_acceptable) {
             self.take_ack(context, segment, ack);
             self.note_timestamp(segment, start);
             if self.has_undelivered() {

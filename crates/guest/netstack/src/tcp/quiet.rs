@@ -37,7 +37,8 @@ impl Connection {
     /// Whether an acknowledgement could change its state, release data or wake a writer.
     pub(super) fn awaits_ack(&self, options: &Options) -> bool {
         match self.state {
-            State::Closed | State::TimeWait => false,
+            // To one that is opening, it can only be for an earlier connection, which is gone.
+            State::Closed | State::TimeWait | State::SynSent => false,
             State::Established | State::CloseWait | State::FinWait2 => {
                 self.send.next < self.data_end()
                     || !self.has_room(options)

@@ -166,7 +166,8 @@ impl Connection {
         let Timer { armed, tail_probe_ns, overtaken_ns, .. } = self.timer;
         let ack_ns = if let AckDue::At(at_ns) = self.receive.ack_due { Some(at_ns) } else { None };
         let main_ns = armed.map(|(_, at_ns)| at_ns).or_else(|| self.keep_alive_ns(options, sysctls));
-        [main_ns, tail_probe_ns, overtaken_ns, ack_ns].into_iter().flatten().min()
+        let times_ns = [main_ns, tail_probe_ns, overtaken_ns, ack_ns].map(|at_ns| at_ns.unwrap_or(u64::MAX));
+        Some(times_ns.into_iter().fold(u64::MAX, u64::min)).filter(|at_ns| *at_ns != u64::MAX)
     }
 
     /// Acts on one of the timers that are due.

@@ -4,7 +4,7 @@ use super::Node;
 use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{
     ErrorKind, Result,
-    link::{self, HEARTBEAT, SILENCE, ToAgent, ToController},
+    link::{self, HEARTBEAT, PartState, SILENCE, ToAgent, ToController},
     socket::{Message, broken},
 };
 use std::{
@@ -31,6 +31,8 @@ impl Node {
             refusal = self.keep_linked() => refusal,
             never = self.stop_while_cut_off() => Ok(never),
             never = self.stop_copies_while_short() => Ok(never),
+            never = self.shed_while_exhausted() => Ok(never),
+            never = self.keep_rota() => Ok(never),
         }
     }
 
@@ -97,7 +99,8 @@ impl Node {
         let mut silence = Duration::ZERO;
         while silence < SILENCE {
             let last = Instant::now();
-            let is_young = self.state.lock().parts.values().any(|held| held.meter.is_young());
+            let is_young =
+                self.state.lock().parts.values().any(|held| held.state == PartState::Running && held.meter.is_young());
             let gap = tokio::select! {
                 () = sleep(EARLY_REPORT), if is_young => EARLY_REPORT,
                 () = async { self.started.notified().await; sleep(EARLY_REPORT).await }, if !is_young => EARLY_REPORT,

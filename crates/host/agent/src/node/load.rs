@@ -1,8 +1,11 @@
 //! Measures the machine and its parts, for the controller's placement.
 
-use super::{Node, State};
+use super::{Node, State, parts::Held};
 use crate::Gauges;
-use lockstep_api::link::{Agent, Load, PartLoad, ToController};
+use lockstep_api::{
+    ClusterId,
+    link::{Agent, Load, PartLoad, PartState, ToController},
+};
 use rustix::process::{Resource, getrlimit};
 use std::{
     fs, io,
@@ -31,13 +34,19 @@ impl Meter {
         Self { last: Some((Instant::now(), gauges.idle())), ..Self::default() }
     }
 
+    pub fn busy_cores(&self) -> Option<f64> {
+        self.busy_cores
+    }
+
     pub fn is_young(&self) -> bool {
         self.last.is_some() && self.samples < EARLY_SAMPLES
     }
 
-    fn read(&mut self, gauges: &Gauges) -> PartLoad {
+    fn read(&mut self, gauges: &Gauges, is_held_back: bool) -> PartLoad {
         let (now, idle) = (Instant::now(), gauges.idle());
-        if let Some((then, before)) = self.last.filter(|(then, _)| now - *then >= LEAST_SAMPLE) {
+        if is_held_back {
+            self.last = Some((now, idle));
+        } else if let Some((then, before)) = self.last.filter(|(then, _)| now - *then >= LEAST_SAMPLE) {
             let share = 1.0 - idle.saturating_sub(before).div_duration_f64(now - then).min(1.0);
             let history = self.busy_cores.filter(|_| !self.is_young());
             self.busy_cores = Some(history.map_or(share, |history| (history + share) / 2.0));
@@ -93,9 +102,12 @@ fn available_processes(own_processes: u64) -> u64 {
 impl Node {
     /// A disk that cannot be measured, or has no inode left, counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
-        let parts = state.parts.iter_mut();
-        let parts: Vec<_> =
-            parts.filter_map(|(id, held)| Some((*id, held.meter.read(held.part.as_ref()?.gauges())))).collect();
+        let read = |(id, held): (&ClusterId, &mut Held)| {
+            let is_held_back =
+                state.is_short && held.is_copy || held.state == PartState::Paused && !held.lineage.steered;
+            Some((*id, held.meter.read(held.part.as_ref()?.gauges(), is_held_back)))
+        };
+        let parts: Vec<_> = state.parts.iter_mut().filter_map(read).collect();
         let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
         let disk = rustix::fs::statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
         let (trunks, idle_trunk_bytes) = state.describe_trunks();

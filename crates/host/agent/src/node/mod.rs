@@ -10,6 +10,8 @@ mod isolation;
 mod link;
 mod load;
 mod parts;
+mod rota;
+mod shedding;
 mod shortage;
 mod streams;
 mod swarm;
@@ -53,7 +55,7 @@ pub struct Config {
     pub cores: Option<usize>,
     /// Past this, files that no part uses are dropped from the cache.
     pub cache_bytes: u64,
-    /// The most memory that kept trunks may take. By default, a quarter of the machine's.
+    /// The most memory that kept trunks may take. By default, half of the machine's.
     pub trunk_bytes: Option<u64>,
     /// For a temporary farm, where its caller leaves large uploads.
     pub shelf: Shelf,
@@ -85,6 +87,8 @@ struct State {
     outbox: Option<mpsc::UnboundedSender<ToController>>,
     /// Some agents on other machines, as the controller last named them.
     witnesses: Vec<SocketAddr>,
+    /// Copies take turns, so they look idler than they are.
+    is_short: bool,
 }
 
 impl Node {
@@ -125,7 +129,7 @@ impl Node {
         Ok(Arc::new(Self {
             client,
             host,
-            trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 4),
+            trunk_bytes: trunk_bytes.unwrap_or(agent.memory_bytes / 2),
             agent,
             data,
             cache,

@@ -1,13 +1,18 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
-use super::{Node, State, cache::Entry, load::Meter, streams};
+use super::{Node, State, cache::Entry, load::Meter, rota::Turn, streams};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
 use lockstep_api::{
     ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
-use lockstep_episode::{Branch, Episode, Programs, Source};
-use std::{io, path::Path, sync::Arc, time::Duration};
+use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
+use std::{
+    io,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
     task::{TaskTracker, task_tracker::TaskTrackerToken},
@@ -19,9 +24,15 @@ const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
 /// What a part has in common with its forks.
 #[derive(Default)]
 pub struct ForkLineage {
+    /// The date that its launch asked for.
+    pub epoch_ns: u64,
     pub part: u16,
     pub parts: usize,
     pub keeping: Keeping,
+    /// A caller started it, so it cannot run again.
+    pub steered: bool,
+    /// Only its verdict is awaited, and it would keep a core busy for as long as it runs.
+    takes_turns: bool,
     /// Set for a trunk that other episodes may share.
     pub prefix: Option<Prefix>,
     /// Those on this host.
@@ -38,6 +49,11 @@ pub struct Held {
     pub lineage: Arc<ForkLineage>,
     /// A fork made it.
     pub is_copy: bool,
+    pub since: Instant,
+    /// Why it was ended to free memory.
+    pub shed: Option<&'static str>,
+    /// Set if it may be paused to let another have its core.
+    pub turn: Option<Turn>,
     pub meter: Meter,
     /// The streams that are reading its files.
     readers: TaskTracker,
@@ -48,7 +64,12 @@ pub struct Held {
 impl Held {
     fn new(lineage: Arc<ForkLineage>) -> Self {
         let (spec, part, meter, readers, _following) = Default::default();
-        Self { state: PartState::Preparing, spec, part, lineage, is_copy: false, meter, readers, _following }
+        let (state, since) = (PartState::Preparing, Instant::now());
+        Self { state, spec, part, lineage, is_copy: false, since, shed: None, turn: None, meter, readers, _following }
+    }
+
+    pub fn is_live(&self) -> bool {
+        matches!(self.state, PartState::Running | PartState::Paused)
     }
 }
 
@@ -95,10 +116,13 @@ impl Node {
             let files = node.fetch_files(&mut episode, &here).await.map_err(on_this_host)?;
             let members = here.iter().map(|member| episode.members[*member].name.clone()).collect();
             let parts = agents.len();
+            let takes_turns = !steered && parts == 1 && keeping != Keeping::Failures && episode.warp != Warp::Off;
             let peer = |Agent { name, incarnation, address, .. }| PeerHost { name, incarnation, address };
             let (cluster, hosts, folder) = (id.to_string(), agents.into_iter().map(peer).collect(), node.folder(id));
             let mut state = node.state.lock();
             let held = state.preparing(id)?;
+            // The controller alone pauses and resumes a trunk.
+            held.turn = (takes_turns && until_ns.is_none()).then(Turn::default);
             held.spec = Some(PartSpec {
                 cluster,
                 episode,
@@ -113,7 +137,17 @@ impl Node {
                 own_seed,
                 folder,
             });
-            held.lineage = Arc::new(ForkLineage { part, parts, keeping, prefix, members, _files: files });
+            held.lineage = Arc::new(ForkLineage {
+                part,
+                parts,
+                epoch_ns,
+                keeping,
+                steered,
+                takes_turns,
+                prefix,
+                members,
+                _files: files,
+            });
             Ok(())
         }
     }
@@ -220,7 +254,7 @@ impl Node {
         let parts = loop {
             match part.fork(lease, specs.clone(), lease_ms).await {
                 Ok(parts) => break parts,
-                Err(crate::Error::NoRoom { .. }) if self.make_room().await => {}
+                Err(crate::Error::NoRoom { .. }) if self.make_room().await || self.shed_for_fork(source).await => {}
                 Err(error) => {
                     futures_util::future::join_all(ids.iter().map(|id| remove_folder(self.folder(*id)))).await;
                     return Err(error.into());
@@ -229,7 +263,8 @@ impl Node {
         };
         let state = &mut *self.state.lock();
         for (id, part) in ids.into_iter().zip(parts) {
-            state.parts.insert(id, Held { is_copy: true, ..Held::new(lineage.clone()) });
+            let turn = lineage.takes_turns.then(Turn::default);
+            state.parts.insert(id, Held { is_copy: true, turn, ..Held::new(lineage.clone()) });
             self.adopt(state, id, part);
         }
         Ok(())
@@ -281,14 +316,17 @@ impl Node {
                 break failed(&format!("its thread on host {} ended without a word", self.agent.name));
             }
         };
-        if let Some(prefix) = lineage.prefix.filter(|_| record.outcome == Some(Outcome::ClusterFailed)) {
-            self.state.lock().distrust(prefix.key);
+        let has_failed = record.outcome == Some(Outcome::ClusterFailed);
+        let shed = self.state.lock().parts.get(&id).and_then(|held| held.shed);
+        match (shed, lineage.prefix) {
+            (Some(why), _) if has_failed => record.reason = Some(format!("host {} {why}", self.agent.name)),
+            (None, Some(prefix)) if has_failed => self.state.lock().distrust(prefix.key),
+            _ => {}
         }
         if lineage.keeping.withholds(lineage.parts, &record) {
             return self.state.lock().report(id, PartState::Ended(record));
         }
         self.state.lock().report(id, PartState::Uploading);
-        let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
         let keep_warps = lineage.keeping == Keeping::OutputAndWarps && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {

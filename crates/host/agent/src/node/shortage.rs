@@ -12,15 +12,14 @@ use futures_util::future::join_all;
 use lockstep_api::{ClusterId, link::PartState};
 use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
-const CHECK_EVERY: Duration = Duration::from_millis(100);
+pub const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Callers' requests wait while a cluster stands still, so each stop is short.
 const STOP_FOR: Duration = Duration::from_millis(500);
 const STOP_LEASE_MS: u64 = 5000;
-const MAX_RESERVE_BYTES: u64 = 4 << 30;
 
 /// The copy that goes on may yet write to all that it shares, so the largest must still fit a second time.
-fn is_short(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: u64) -> bool {
-    free_bytes < MAX_RESERVE_BYTES.min(total_bytes / 10) + largest_copy_bytes
+fn is_short(memory: Memory, largest_copy_bytes: u64) -> bool {
+    memory.free_bytes < memory.reserve_bytes() + largest_copy_bytes
 }
 
 /// Kept trunks go well before anything has to stand still.
@@ -30,7 +29,6 @@ fn is_crowded(Memory { total_bytes, free_bytes }: Memory, largest_copy_bytes: Op
 
 impl Node {
     pub(super) async fn stop_copies_while_short(&self) -> Infallible {
-        let mut was_short = false;
         loop {
             let copies = self.copies_to_stop();
             let largest_bytes = copies.iter().map(|copy| copy.gauges().memory_bytes.load(Relaxed)).max();
@@ -38,10 +36,10 @@ impl Node {
                 continue;
             }
             let short = largest_bytes.is_some_and(|bytes| is_short(memory::measure(), bytes));
+            let was_short = std::mem::replace(&mut self.state.lock().is_short, short);
             if short && !was_short {
                 tracing::warn!(clusters = copies.len(), "memory is short, so forks take turns");
             }
-            was_short = short;
             if short {
                 join_all(copies.iter().map(stop_briefly)).await;
             } else {

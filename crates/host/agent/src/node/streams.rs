@@ -13,7 +13,7 @@ use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, LogQuery, Result, WarpRecord,
     link::Target,
     pipe::{pipe, write_json_line},
-    socket::{self, Frame, FrameStream},
+    socket::{Frame, FrameStream},
     upload,
 };
 use lockstep_record::{
@@ -70,8 +70,7 @@ impl Node {
                 (None, frames.chain(end).boxed())
             }
         };
-        let (mut sink, from_caller) =
-            socket::frames(self.client.socket(&["link", "streams", &stream.to_string()], &[]).await?);
+        let (mut sink, from_caller) = self.client.frames(&["link", "streams", &stream.to_string()], &[]).await?;
         tokio::spawn(async move {
             let send = async {
                 let _ = sink.send_all(&mut frames.map(Ok)).await;

@@ -1,46 +1,56 @@
 //! Copying a part that stands still.
 
 use super::{
-    Flow, PartRunner, Past, Slot,
+    Books, Flow, PartRunner, Turns,
+    books::{MemberOutput, Past, Report},
     callers::expiry_after,
     handle::{ForkRequest, PartEndpoint},
     start::spawn,
+    turns::Slot,
     world::Member,
 };
-use crate::{CopySpec, Error, Part, State, cores};
-use lockstep_device::ToGuest;
+use crate::{CopySpec, Error, Host, Part, PartSpec, State, cores};
 use rustix::thread::sched_setaffinity;
 use std::{
     io,
     os::fd::AsFd,
+    sync::atomic::AtomicBool,
     thread::{self, ScopedJoinHandle},
 };
 
 /// A copy shares its processes' pages at first. This share of them is set aside for its page tables and first writes.
 const PRIVATE_SHARE: u64 = 8;
 
-impl PartRunner {
-    /// Serves the forks whose stop this part has reached, and returns whether there were any.
-    pub(super) fn serve_forks(&mut self) -> Flow<bool> {
-        let ready = |fork: &ForkRequest| fork.lease <= self.world.control.last_fork_stop() || fork.answer.is_closed();
-        let Some(position) = self.callers.forks.iter().position(ready) else { return Ok(false) };
-        let ForkRequest { lease, copies, lease_ms, answer } = self.callers.forks.remove(position);
-        let parts =
-            if self.world.control.has_fork_stop(lease) { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
+type NewCopy = (Part, PartEndpoint, PartRunner);
+/// A sequel gets no copy of a member that it launches anew. One that was still dying could take its successor's turn.
+type CopiedMember = Option<(Slot, MemberOutput)>;
+
+/// The source of a fork.
+pub struct Fork<'a> {
+    pub host: &'a Host,
+    pub books: &'a mut Books,
+    pub turns: &'a mut Turns,
+    pub cancelled: &'a AtomicBool,
+}
+
+impl Fork<'_> {
+    pub fn serve(mut self, ForkRequest { lease, copies, lease_ms, answer }: ForkRequest) -> Flow {
+        let is_leased = self.books.world.control.has_fork_stop(lease);
+        let parts = if is_leased { self.fork(copies, lease_ms)? } else { Err(Error::LeaseLost) };
         // If the caller is gone, dropping the copies removes them.
         let _ = answer.send(parts);
-        Ok(true)
+        Ok(())
     }
 
     /// The outer error ends the source. After the inner one it is as it was.
     fn fork(&mut self, specs: Vec<CopySpec>, lease_ms: u64) -> Flow<Result<Vec<Part>, Error>> {
         let failed = |error: io::Error| Ok(Err(Error::Host(format!("the fork failed: {error}"))));
-        self.seating.give_back(&self.slots)?;
-        self.settle_bursts()?;
-        for slot in 0..self.world.members.len() {
-            if !self.slots[slot].guest.has_run() {
+        self.turns.seating.give_back(&self.turns.slots)?;
+        self.turns.settle_bursts(self.books)?;
+        for slot in 0..self.books.world.members.len() {
+            if !self.turns.slots[slot].guest.has_run() {
                 // A kernel can copy itself only once it has started up.
-                self.exchange(slot)?;
+                self.turns.exchange(self.books, slot)?;
             }
             if let Err(error) = self.share_disk(slot)? {
                 return failed(error);
@@ -53,19 +63,23 @@ impl PartRunner {
             Ok(copies) => copies,
             Err(error) => return failed(error),
         };
-        for copied in self.copy_members(&copies)? {
+        for copied in self.copy_members(&copies, &specs)? {
             match copied {
-                Ok(slots) => copies.iter_mut().zip(slots).for_each(|((.., copy), slot)| copy.slots.push(slot)),
+                Ok(members) => copies.iter_mut().zip(members).for_each(|((.., copy), member)| {
+                    let Some((slot, output)) = member else { return };
+                    copy.turns.slots.push(slot);
+                    copy.books.output.members.push(output);
+                }),
                 Err(error) => return failed(error),
             }
         }
         for ((.., copy), spec) in copies.iter_mut().zip(&specs) {
-            if let Some(Err(error)) = spec.sequel.as_ref().map(|sequel| copy.begin_sequel(sequel)) {
+            if let Some(Err(error)) = spec.sequel.as_ref().map(|sequel| begin_sequel(copy, sequel)) {
                 return failed(error);
             }
-            self.hand_down_requests(copy);
+            self.hand_down_requests(&mut copy.books);
         }
-        let start = |(part, endpoint, mut copy): (Part, PartEndpoint, Self)| {
+        let start = |(part, endpoint, mut copy): NewCopy| {
             copy.upkeep.commit_by_real_ns = expiry_after(lease_ms);
             spawn(endpoint, |_| Ok(copy))?;
             Ok(part)
@@ -75,20 +89,20 @@ impl PartRunner {
 
     /// Lets a member freeze what its files hold, which then costs its copies neither time nor memory.
     fn share_disk(&mut self, slot: usize) -> Flow<io::Result<()>> {
-        let (member, Slot { guest, memory, .. }) = (&self.world.members[slot], &mut self.slots[slot]);
+        let (member, Slot { guest, memory, .. }) = (&self.books.world.members[slot], &mut self.turns.slots[slot]);
         let before_bytes = guest.file_bytes()?;
-        let frozen = guest.offer_freeze(&self.page, &self.mailbox.removed).map_err(|why| member.lost(why))?;
+        let frozen = guest.offer_freeze(&self.turns.page, self.cancelled).map_err(|why| member.lost(why))?;
         memory.bytes = (memory.bytes + guest.file_bytes()?).saturating_sub(before_bytes);
         Ok(frozen)
     }
 
     fn check_fork(&self, specs: &[CopySpec]) -> Result<(), Error> {
         for fault in specs.iter().flat_map(|spec| &spec.branch).flat_map(|branch| &branch.faults) {
-            self.world.check_fault(&fault.action)?;
+            self.books.world.check_fault(&fault.action)?;
         }
         specs.iter().flat_map(|spec| &spec.sequel).try_for_each(|sequel| self.check_sequel(sequel))?;
         let (mut copy_bytes, mut shared_bytes) = (0, 0);
-        for slot in &self.slots {
+        for slot in &self.turns.slots {
             // The last measurement is at most a few milliseconds of running old.
             let file_bytes = slot.guest.file_bytes()?;
             let private_bytes = slot.memory.bytes.saturating_sub(file_bytes);
@@ -106,25 +120,30 @@ impl PartRunner {
 
     /// For each member, its copy for each of `copies`. The cluster stands still meanwhile, so members are copied side
     /// by side, each on cores of its own: left to the host, several end up waiting for one.
-    fn copy_members(&self, copies: &[(Part, PartEndpoint, Self)]) -> Flow<Vec<io::Result<Vec<Slot>>>> {
-        let targets: Vec<_> =
-            copies.iter().map(|(.., copy)| (copy.log.page_file(), copy.seating.home, copy.folder.as_path())).collect();
-        let (all_cores, home, cancelled) =
-            (cores::set_of(&self.host.0.cores), self.seating.home, &self.mailbox.removed);
-        let page = &*self.page;
-        let copy_member = |member: &Member, slot: &Slot| {
+    fn copy_members(&self, copies: &[NewCopy], specs: &[CopySpec]) -> Flow<Vec<io::Result<Vec<CopiedMember>>>> {
+        let targets: Vec<_> = copies
+            .iter()
+            .zip(specs)
+            .map(|((.., PartRunner { books, turns, .. }), spec)| {
+                let anew = if spec.sequel.is_some() { books.world.late_slots(books.now_ns()) } else { Vec::new() };
+                (books.log.page_file(), turns.seating.home, &books.output.folder, anew)
+            })
+            .collect();
+        let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.turns.seating.home, self.cancelled);
+        let page = &*self.turns.page;
+        let copy_member = |place: usize, member: &Member, slot: &Slot, output: &MemberOutput| {
             let mut made = Vec::new();
-            for (warp_page, core, folder) in &targets {
+            for (warp_page, core, folder, anew) in &targets {
+                if anew.contains(&place) {
+                    made.push(None);
+                    continue;
+                }
                 let guest =
                     slot.guest.fork(warp_page.as_fd(), *core, page, cancelled).map_err(|why| member.lost(why))?;
-                match guest.and_then(|guest| Ok((guest, slot.console.fork(folder)?))) {
-                    Ok((guest, console)) => made.push(Slot {
-                        guest,
-                        console,
-                        cores: Default::default(),
-                        memory: slot.memory,
-                        files: slot.files.clone(),
-                    }),
+                match guest.and_then(|guest| Ok((guest, output.fork(folder)?))) {
+                    Ok((guest, output)) => {
+                        made.push(Some((Slot { guest, memory: slot.memory, files: slot.files.clone() }, output)))
+                    }
                     Err(error) => return Ok(Err(error)),
                 }
             }
@@ -133,12 +152,13 @@ impl PartRunner {
         // New threads inherit it.
         sched_setaffinity(None, &all_cores).map_err(io::Error::from)?;
         let copied = thread::scope(|scope| {
-            let workers = self.world.members.iter().zip(&self.slots).map(|(member, slot)| {
+            let members = self.books.world.members.iter().zip(&self.turns.slots).zip(&self.books.output.members);
+            let workers = members.enumerate().map(|(place, ((member, slot), output))| {
                 let own_cores =
-                    cores::share_of(&self.host.0.cores, member.record.index.into(), self.world.plan.names.len());
+                    cores::share_of(&self.host.0.cores, member.record.index.into(), self.books.world.plan.names.len());
                 let work = move || {
                     let _ = sched_setaffinity(None, &own_cores);
-                    slot.guest.processes.roaming(&own_cores, home, || copy_member(member, slot))
+                    slot.guest.processes.roaming(&own_cores, home, || copy_member(place, member, slot, output))
                 };
                 thread::Builder::new().name("fork".to_owned()).spawn_scoped(scope, work)
             });
@@ -148,39 +168,63 @@ impl PartRunner {
             };
             workers.collect::<Vec<_>>().into_iter().map(join).collect()
         });
-        self.seating.sit()?;
+        self.turns.seating.sit()?;
         copied
     }
 
-    fn hand_down_requests(&self, copy: &mut Self) {
-        // Callers stay with the source, so to the copy they have hung up.
-        for (id, channel) in &self.callers.channels {
-            copy.world.members[channel.slot].inbox.push_outside(&ToGuest::Close { channel: *id });
+    fn hand_down_requests(&self, copy: &mut Books) {
+        self.books.channels.hang_up_on(&mut copy.channels, &mut copy.world);
+        for (reason, when, waiter) in self.books.stops.of_guests() {
+            copy.stops.ask(&mut copy.barrier, when, reason, waiter);
         }
-        self.stops.of_guests().for_each(|(reason, when, waiter)| copy.ask_at(when, reason, waiter));
     }
 
-    fn copy_without_guests(&self, spec: &CopySpec) -> io::Result<(Part, PartEndpoint, Self)> {
-        let position = self.barrier.position();
+    fn copy_without_guests(&self, spec: &CopySpec) -> io::Result<NewCopy> {
+        let Books { world, barrier, report, recorder, output, .. } = &*self.books;
+        let position = barrier.position();
         let (part, endpoint) = Part::new(State::Paused { clock_ns: position.now_ns })?;
-        let past = Past {
+        let mut past = Past {
             world: match &spec.sequel {
-                Some(sequel) => self.world.sequel(&sequel.episode, sequel.own_seed, position.now_ns),
-                None => self.world.fork(spec.branch.as_ref(), &spec.cluster, position.now_ns),
+                Some(sequel) => world.sequel(&sequel.episode, sequel.own_seed, position.now_ns),
+                None => world.fork(spec.branch.as_ref(), &spec.cluster, position.now_ns),
             },
             position,
-            record: self.cluster_record(),
-            recorder: self.recorder.clone(),
-            seen: if spec.sequel.is_some() { self.seen.clone() } else { Default::default() },
+            report: Report::new(report.so_far(world, barrier)),
+            recorder: recorder.clone(),
+            output: output.fork_without_members(spec.folder.clone())?,
         };
-        let (host, mailbox) = (self.host.clone(), endpoint.mailbox.clone());
-        let mut copy = Self::without_guests(host, &spec.cluster, spec.folder.clone(), mailbox, past)?;
-        copy.pcap = self.pcap.as_ref().map(|pcap| pcap.fork(&spec.folder)).transpose()?;
-        copy.callers.last_id = self.callers.last_id;
-        copy.stop_following();
-        if spec.branch.is_some() && self.world.plan.episode.branches.len() > 1 {
-            copy.record.shared_ns = copy.record.wall_ns;
+        past.recorder.stop_following(&mut past.world, position.now_ns);
+        if spec.branch.is_some() && world.plan.episode.branches.len() > 1 {
+            past.report.note_shared();
         }
+        let copy = PartRunner::without_guests(self.host.clone(), &spec.cluster, &endpoint.mailbox, past)?;
         Ok((part, endpoint, copy))
     }
+
+    /// Whether this run is still a past that another episode with the same prefix could have.
+    fn check_sequel(&self, spec: &PartSpec) -> Result<(), Error> {
+        let (Books { world, recorder, .. }, now_ns) = (&*self.books, self.books.now_ns());
+        let is_other = spec.replay.as_ref().is_some_and(|replay| !recorder.leads_to(replay, now_ns));
+        let why_not = world.why_no_sequel(now_ns).or(recorder.why_not_replayable());
+        let why_not = why_not.or(is_other.then_some("the recording that is to be followed begins otherwise"));
+        let checked = why_not.map_or(Ok(()), |why| Err(why.to_owned()));
+        checked.and_then(|()| recorder.check_host_files(spec.replay.as_deref())).map_err(Error::Refused)
+    }
+}
+
+/// Gives the members that start later the new episode's commands and files, or has a replay follow its
+/// recording from here. The world is already that episode's.
+fn begin_sequel(PartRunner { host, books, turns, .. }: &mut PartRunner, spec: &PartSpec) -> io::Result<()> {
+    let group = host.0.sandbox.sandbox_group()?;
+    for slot in books.world.late_slots(books.barrier.now_ns()) {
+        let member = &spec.episode.members[usize::from(books.world.members[slot].record.index)];
+        turns.slots.insert(slot, turns.launch(host, &group, books, member, slot)?);
+        books.output.members.insert(slot, MemberOutput::new(&books.output.folder, member));
+    }
+    if let Some(replay) = &spec.replay {
+        books.recorder.follow(&mut books.world, replay.clone(), books.barrier.now_ns());
+    }
+    books.recorder.submitted = spec.submitted.as_slice().into();
+    books.report.note_shared();
+    Ok(())
 }

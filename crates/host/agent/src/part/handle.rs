@@ -1,5 +1,6 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
+use super::world::Ending;
 use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, State, bell::Bell};
 use lockstep_episode::{Branch, Episode, Member};
 use rustix::event::{PollFd, Timespec, poll};
@@ -162,6 +163,11 @@ impl Mailbox {
         if !fds[0].revents().is_empty() {
             self.bell.silence();
         }
+    }
+
+    /// It blames no member, since a part is also removed when another has lost one.
+    pub(super) fn removal(&self) -> Option<Ending> {
+        self.removed.load(Ordering::Relaxed).then(|| Ending::failure("the cluster was removed"))
     }
 
     fn remove(&self) {

@@ -5,10 +5,11 @@
 //!
 //! That member may be due only for the timer that the acknowledgement cancels. Its host is then sent on an *errand*: it
 //! takes in what has already arrived, and says when it is due now. That can only be later, so the holder goes on meanwhile.
+//! It may even pass the token on, or call that host, which then drops the errand.
 
-use super::{Protocol, Role, require};
+use super::{Protocol, Role};
 use crate::{
-    Local, Packet, Violation,
+    Local, Packet,
     message::{Body, Standing, Token, Window},
 };
 use lockstep_device::NEVER;
@@ -25,32 +26,46 @@ impl Protocol {
         }
     }
 
+    /// Whether all that waits for a host is acknowledgements that have arrived, and all before it is due.
+    pub(super) fn suits_errand(&self, standing: &Standing) -> bool {
+        let has_landed = standing.lands_ns < self.at.now_ns.min(standing.local.due_ns);
+        has_landed && standing.arrival_ns == NEVER && standing.is_still() && !standing.local.paused
+    }
+
     pub(super) fn send_errands(&mut self, token: &mut Token) {
         for host in self.others() {
-            let standing = &mut token.hosts[host];
-            let has_landed = standing.has_quiet && standing.lands_ns < self.at.now_ns.min(standing.local.due_ns);
-            if has_landed && standing.local.due_may_lapse && standing.arrival_ns == NEVER && standing.is_still() {
-                standing.call();
-                standing.on_errand = true;
-                let window = Window { limit_ns: standing.lands_ns + 1, covered_ns: standing.lands_ns };
-                let news = self.news_for(token, host);
-                self.send(host, Body::Errand(news, window));
+            let standing = &token.hosts[host];
+            if standing.has_quiet && (standing.local.due_may_lapse || standing.on_errand) && self.suits_errand(standing)
+            {
+                self.send_errand(token, host);
             }
         }
     }
 
+    pub(super) fn send_errand(&mut self, token: &mut Token, host: usize) {
+        let standing = &mut token.hosts[host];
+        (standing.has_quiet, standing.on_errand) = (false, true);
+        let window = Window { limit_ns: standing.lands_ns + 1, covered_ns: standing.lands_ns };
+        let news = self.news_for(token, host);
+        self.send(host, Body::Errand(news, window));
+    }
+
     /// Answers an errand that is done. What a caller has changed meanwhile still needs a wish, and then a grant.
-    pub(super) fn end_errand(&mut self, holder: usize, vote: Local) -> Local {
+    pub(super) fn end_errand(&mut self, (holder, number): (usize, u64), vote: Local) -> Local {
         let Local { due_ns, due_may_lapse, awaiting, flight_until_ns, .. } = self.local;
         let vote = Local { due_ns, due_may_lapse, awaiting, flight_until_ns, ..vote };
-        self.send(holder, Body::Noted(vote));
+        self.send(holder, Body::Noted(number, vote));
         vote
     }
 
-    pub(super) fn take_noted(&mut self, from: usize, vote: Local) -> Result<(), Violation> {
-        let Role::Holder(token) = &mut self.role else { return Err(Violation("an answer for a host with no token")) };
-        require(std::mem::take(&mut token.hosts[from].on_errand), "an answer to no errand")?;
-        token.hosts[from].local = vote;
-        Ok(())
+    /// An answer is void if the token has left, or if its host has been written to or called since.
+    pub(super) fn take_noted(&mut self, from: usize, number: u64, vote: Local) {
+        if let Role::Holder(token) = &mut self.role
+            && let standing = &mut token.hosts[from]
+            && standing.on_errand
+            && standing.news == number
+        {
+            (standing.local, standing.on_errand) = (vote, false);
+        }
     }
 }

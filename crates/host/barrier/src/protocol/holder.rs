@@ -9,9 +9,9 @@ use lockstep_device::{NEVER, reach_without_warp};
 use std::mem;
 
 impl Standing {
-    /// It has nothing to answer.
+    /// It has no grant to answer.
     pub(super) fn is_still(&self) -> bool {
-        self.granted_ns.is_none() && !self.on_errand
+        self.granted_ns.is_none()
     }
 
     /// Until when a packet is in flight to it that may wake nobody.
@@ -21,7 +21,7 @@ impl Standing {
 
     /// Its host is about to take its packets.
     pub(super) fn call(&mut self) {
-        (self.arrival_ns, self.has_quiet) = (NEVER, false);
+        (self.arrival_ns, self.has_quiet, self.on_errand) = (NEVER, false, false);
     }
 }
 
@@ -83,26 +83,41 @@ impl Protocol {
                 self.outcome.warped |= outcome.warped;
                 self.outcome.declined = self.outcome.declined.or(outcome.declined);
                 let (window, due) = self.next_window(&token);
-                let may_leave = token.all_voted() && self.pace.is_none() && !self.local.has_input;
                 match due[..] {
-                    [only] if may_leave && only != self.me => return self.hand_over(token, only),
-                    [_, _, ..] if may_leave && token.hosts.len() <= self.tuning.round_hosts => {
-                        return self.share(token);
-                    }
+                    [only] if only != self.me && self.may_leave(&token) => return self.hand_over(token, only),
+                    [_, _, ..] if self.may_share(&token) => return self.share(token, Vec::new()),
                     _ => self.open_windows(&mut token, window, due),
                 }
             }
-            self.reach_stops(&mut token);
+            let stops = self.reach_stops(&mut token);
+            if !stops.is_empty() && self.may_share(&token) {
+                return self.share(token, stops);
+            }
+            self.call_stops(&mut token, stops);
         }
         self.role = Role::Holder(token);
     }
 
+    fn may_leave(&self, token: &Token) -> bool {
+        token.all_voted() && self.warps && self.pace.is_none() && !self.local.has_input
+    }
+
+    fn may_share(&self, token: &Token) -> bool {
+        self.may_leave(token) && (2..=self.tuning.round_hosts).contains(&token.hosts.len())
+    }
+
     /// Sends the token to the one host that is due, where it is of more use.
     fn hand_over(&mut self, mut token: Token, host: usize) {
-        token.hosts[self.me].seq = self.at.seq;
+        self.leave(&mut token);
         token.hosts[host].call();
         let news = self.news_for(&mut token, host);
         self.send(host, Body::Token(news, token));
+    }
+
+    /// An errand's answer will not find the token here, so the next holder must ask again.
+    pub(super) fn leave(&self, token: &mut Token) {
+        token.hosts[self.me].seq = self.at.seq;
+        token.hosts.iter_mut().for_each(|host| host.has_quiet |= host.on_errand);
     }
 
     /// Takes in this host's own vote, and the packets and stops that have come.
@@ -132,10 +147,13 @@ impl Protocol {
     fn serve_wishes(&mut self, token: &mut Token) {
         for host in self.others() {
             let standing = &token.hosts[host];
-            let is_behind = self.at.seq - standing.seq >= self.tuning.batch_warps
-                || standing.packet_bytes >= self.tuning.batch_bytes;
-            if standing.is_still() && (self.wishes[host] > standing.wishes || is_behind) {
-                self.grant(token, host, Grant { window: Window::default(), stops: Vec::new() });
+            let must_vote =
+                self.wishes[host] > standing.wishes || self.at.seq - standing.seq >= self.tuning.batch_warps;
+            let has_backlog = standing.packet_bytes >= self.tuning.batch_bytes;
+            if has_backlog && !must_vote && !standing.on_errand && self.suits_errand(standing) {
+                self.send_errand(token, host);
+            } else if standing.is_still() && (must_vote || has_backlog) {
+                self.grant(token, host, Grant::default());
             }
         }
     }
@@ -235,17 +253,26 @@ impl Protocol {
         }
     }
 
-    /// Calls the stops that every host has come to.
-    fn reach_stops(&mut self, token: &mut Token) {
+    /// Takes the stops that every host has come to.
+    fn reach_stops(&mut self, token: &mut Token) -> Vec<Stop> {
         let now_ns = self.at.now_ns;
         // All that a paused cluster can have left from before its reading is an acknowledgement to note.
         let is_behind = || self.earliest_ns(token) < now_ns && !token.is_paused();
         if token.next_stop_ns() > now_ns || !token.all_voted() || is_behind() {
-            return;
+            return Vec::new();
         }
-        let due = token.schedule.partition_point(|stop| stop.at_ns <= now_ns);
-        let stops: Vec<_> = token.schedule.drain(..due).collect();
+        // No member runs during a stop, even on an errand. A vote does for an answer that has gone astray.
         for host in self.others() {
+            if token.hosts[host].on_errand && token.hosts[host].has_quiet {
+                self.grant(token, host, Grant::default());
+            }
+        }
+        let is_quiet = token.hosts.iter().all(|host| host.is_still() && !host.on_errand);
+        token.schedule.extract_if(.., |stop| is_quiet && stop.at_ns <= now_ns).collect()
+    }
+
+    fn call_stops(&mut self, token: &mut Token, stops: Vec<Stop>) {
+        for host in self.others().filter(|_| !stops.is_empty()) {
             self.grant(token, host, Grant { window: Window::default(), stops: stops.clone() });
             token.hosts[host].local.paused = true;
         }
@@ -265,11 +292,11 @@ impl Protocol {
         let standing = &mut token.hosts[host];
         let known_seq = mem::replace(&mut standing.seq, self.at.seq);
         let warps = self.history.range(self.history.partition_point(|warp| warp.seq <= known_seq)..).copied().collect();
-        standing.packet_bytes = 0;
-        let packets = mem::take(&mut standing.packets);
+        (standing.packet_bytes, standing.news) = (0, standing.news.saturating_add(1));
+        let (number, packets) = (standing.news, mem::take(&mut standing.packets));
         let common_seq = self.others().map(|host| token.hosts[host].seq).fold(self.at.seq, u64::min);
         self.forget_warps(common_seq);
-        News { warps, now_ns: self.at.now_ns, common_seq, packets }
+        News { number, warps, now_ns: self.at.now_ns, common_seq, packets }
     }
 
     /// This host has the token, and some peer has not been sent every warp.
@@ -277,7 +304,7 @@ impl Protocol {
         matches!(&self.role, Role::Holder(token) if self.others().any(|host| token.hosts[host].seq < self.at.seq))
     }
 
-    /// Has the next step call the peers that lack a warp.
+    /// Has the next step write to the peers that lack a warp.
     pub fn share_warps(&mut self) {
         if let Role::Holder(token) = &mut self.role {
             let behind = token.hosts.iter_mut().filter(|standing| standing.seq < self.at.seq);

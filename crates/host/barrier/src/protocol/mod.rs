@@ -89,8 +89,8 @@ enum Role {
     Bound {
         vote: Local,
         has_wished: bool,
-        /// Whose errand it is on.
-        errand: Option<usize>,
+        /// Whose errand it is on, and the number of its news.
+        errand: Option<(usize, u64)>,
     },
 }
 
@@ -118,7 +118,9 @@ pub(crate) struct Protocol {
     round: Option<rounds::Round>,
     /// How many have ended.
     rounds: u64,
-    /// The letters that have overtaken a round, with their senders.
+    /// The number of the last news that it has taken.
+    news: u64,
+    /// The letters that have overtaken a round or an errand, with their senders.
     early: VecDeque<(usize, Letter)>,
     /// This host's packets, until it is called.
     kept: Vec<Packet>,
@@ -157,6 +159,7 @@ impl Protocol {
             local,
             granted_ns: (host != 0).then_some(start.now_ns),
             seq: start.seq,
+            news: 0,
             wishes: 0,
             packets: Vec::new(),
             packet_bytes: 0,
@@ -183,6 +186,7 @@ impl Protocol {
             history: VecDeque::new(),
             round: None,
             rounds: 0,
+            news: 0,
             early: VecDeque::new(),
             kept: Vec::new(),
             outcome: Outcome::default(),
@@ -230,7 +234,7 @@ impl Protocol {
                 }
             }
             Role::Bound { vote, has_wished, errand } => {
-                let vote = errand.map_or(vote, |holder| self.end_errand(holder, vote));
+                let vote = errand.map_or(vote, |errand| self.end_errand(errand, vote));
                 let wishes = !has_wished && (local != vote || local.has_input || !self.asks.is_empty());
                 self.role = Role::Bound { vote, has_wished: has_wished || wishes, errand: None };
                 if wishes {
@@ -338,10 +342,11 @@ impl Protocol {
 
     pub fn receive(&mut self, from: usize, letter: Letter) -> Result<(), Violation> {
         require(from < self.wishes.len() && from != self.me, "no such host")?;
-        if let Body::Wish(_) = letter.body {
+        if let Body::Wish(_) | Body::Noted(..) = letter.body {
             return self.obey(from, letter.body);
         }
         require(letter.rounds >= self.rounds, "a message from a past round")?;
+        require(letter.body.news().is_none_or(|news| news.number > self.news), "old news")?;
         self.early.push_back((from, letter));
         while let Some(place) = self.early.iter().position(|(_, letter)| self.is_timely(letter))
             && let Some((from, letter)) = self.early.remove(place)
@@ -352,7 +357,9 @@ impl Protocol {
     }
 
     fn is_timely(&self, letter: &Letter) -> bool {
-        letter.rounds == self.rounds && matches!(letter.body, Body::Ballot { .. }) == self.round.is_some()
+        letter.rounds == self.rounds
+            && matches!(letter.body, Body::Ballot { .. }) == self.round.is_some()
+            && letter.body.news().is_none_or(|news| news.number == self.news + 1)
     }
 
     fn obey(&mut self, from: usize, body: Body) -> Result<(), Violation> {
@@ -360,10 +367,10 @@ impl Protocol {
             Body::Wish(count) => self.wishes[from] = self.wishes[from].max(count),
             Body::Vote(vote) => self.count_vote(from, vote)?,
             Body::Ballot { vote, needs_holder } => self.count_ballot(from, vote, needs_holder)?,
-            Body::Noted(vote) => self.take_noted(from, vote)?,
+            Body::Noted(number, vote) => self.take_noted(from, number, vote),
             Body::Grant(news, Grant { window, stops }) => {
                 self.catch_up(news)?;
-                require(stops.iter().all(|stop| stop.at_ns == self.at.now_ns), "a stop away from the reading")?;
+                self.check_stops(&stops)?;
                 self.wake(Role::Awake { holder: from, shares: Shares::default() }, window);
                 self.events.extend(stops.into_iter().map(Event::Stopped));
             }
@@ -371,7 +378,7 @@ impl Protocol {
                 self.catch_up(news)?;
                 require(window.limit_ns <= self.at.now_ns, "an errand into the future")?;
                 if let Role::Bound { vote, has_wished, .. } = self.role {
-                    self.wake(Role::Bound { vote, has_wished, errand: Some(from) }, window);
+                    self.wake(Role::Bound { vote, has_wished, errand: Some((from, self.news)) }, window);
                 }
             }
             Body::Token(news, token) => {
@@ -379,13 +386,18 @@ impl Protocol {
                 self.check_token(&token)?;
                 self.wake(Role::Holder(token), Window::default());
             }
-            Body::Copy(news, token) => {
+            Body::Copy(news, token, stops) => {
                 self.catch_up(news)?;
                 self.check_token(&token)?;
-                self.begin_round(token);
+                self.check_stops(&stops)?;
+                self.begin_round(token, stops);
             }
         }
         Ok(())
+    }
+
+    fn check_stops(&self, stops: &[Stop]) -> Result<(), Violation> {
+        require(stops.iter().all(|stop| stop.at_ns == self.at.now_ns), "a stop away from the reading")
     }
 
     fn check_token(&self, token: &Token) -> Result<(), Violation> {
@@ -396,7 +408,8 @@ impl Protocol {
     }
 
     fn catch_up(&mut self, news: News) -> Result<(), Violation> {
-        require(!self.is_called(), "a call to a host that has not voted")?;
+        require(!self.is_awake(), "a call to a host that has not voted")?;
+        self.news = news.number;
         for warp in news.warps {
             require(self.apply(warp), "a warp out of order")?;
         }

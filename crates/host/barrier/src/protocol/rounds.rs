@@ -4,11 +4,13 @@
 //! the same, and grants itself: a window costs one message's delay, where a grant and its vote cost two. Once only one
 //! host is due, or anything needs a single decider, all copies name the same holder, and that takes no message.
 //!
+//! A stop is a round too, in which every host votes. So the cluster goes on one message after the last is ready.
+//!
 //! A packet's bytes go only to its own host, which keeps them until it is called.
 
 use super::{Outcome, Protocol, Role, Shares, require};
 use crate::{
-    Packet, Violation,
+    Event, Packet, Stop, Violation,
     message::{Body, Token, Vote, Window},
 };
 use std::mem;
@@ -25,19 +27,20 @@ pub(super) struct Round {
 
 impl Protocol {
     /// The holder gives every host a copy of the token. Those that are due get theirs first.
-    pub(super) fn share(&mut self, mut token: Token) {
+    pub(super) fn share(&mut self, mut token: Token, stops: Vec<Stop>) {
         let mut hosts = Vec::from_iter(self.others());
         hosts.sort_by_key(|host| self.due_ns(&token.hosts[*host]));
-        token.hosts[self.me].seq = self.at.seq;
+        self.leave(&mut token);
         let all_news = Vec::from_iter(hosts.iter().map(|host| self.news_for(&mut token, *host)));
         for (host, news) in hosts.into_iter().zip(all_news) {
-            self.send(host, Body::Copy(news, token.clone()));
+            self.send(host, Body::Copy(news, token.clone(), stops.clone()));
         }
-        self.begin_round(token);
+        self.begin_round(token, stops);
     }
 
-    pub(super) fn begin_round(&mut self, mut token: Token) {
-        let (window, due) = self.next_window(&token);
+    pub(super) fn begin_round(&mut self, mut token: Token, stops: Vec<Stop>) {
+        let everyone = || (Window::default(), Vec::from_iter(0..token.hosts.len()));
+        let (window, due) = if stops.is_empty() { self.next_window(&token) } else { everyone() };
         for host in due {
             token.hosts[host].call();
             token.hosts[host].granted_ns = Some(window.limit_ns.max(self.at.now_ns));
@@ -45,6 +48,7 @@ impl Protocol {
                 self.wake(Role::Awake { holder: host, shares: Shares::default() }, window);
             }
         }
+        self.events.extend(stops.into_iter().map(Event::Stopped));
         let ballots = vec![None; token.hosts.len()];
         self.round = Some(Round { token, since_ns: self.at.now_ns, ballots, needs_holder: false });
     }
@@ -102,7 +106,7 @@ impl Protocol {
             self.outcome = outcome;
         }
         if due.len() > 1 {
-            self.begin_round(token);
+            self.begin_round(token, Vec::new());
         } else if first == self.me {
             token.hosts[first].call();
             self.wake(Role::Holder(token), Window::default());

@@ -54,11 +54,11 @@ impl Batches<'_> {
         }
         // A second try at a replay could hide the difference.
         let Some(loss) = loss.filter(|_| !record.differed) else { return Some(retries) };
-        let may_be_sick = !loss.of_host || loss.is_shortage();
+        let (may_be_sick, outgrew) = (!loss.of_host || loss.is_shortage(), loss.outgrew);
         let Some(write) = queue.requeue(id, slot, loss) else { return Some(retries) };
         tracing::warn!(%cluster, batch = id, reason = record.reason, "attempt lost");
         self.leader.controller.metrics.retries.inc();
-        if let Some(source) = source.filter(|_| may_be_sick && !queue.suspects(slot).is_empty())
+        if let Some(source) = source.filter(|_| outgrew || may_be_sick && !queue.suspects(slot).is_empty())
             && let Some(replica) = queue.open_mut(slot)?.replica_mut(source)
         {
             replica.shunned = true;

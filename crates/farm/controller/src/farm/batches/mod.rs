@@ -20,7 +20,7 @@ use crate::{
     store::Write,
 };
 use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
-use lockstep_episode::derive_seed;
+use lockstep_episode::{Episode, derive_seed};
 use queue::{loss_folder, recording_folder};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -72,6 +72,8 @@ pub struct Batch {
     pub stored: searches::Stored,
     /// Why it can neither go on nor end by itself.
     damage: Option<Error>,
+    /// An upload that has gone from the object store. Nothing is started until it is back.
+    lacks: Option<String>,
     /// Told of each verdict, and of the end.
     progress: watch::Sender<()>,
     /// The writes to its folder that are under way.
@@ -86,6 +88,10 @@ fn unknown(id: &str) -> Error {
     ErrorKind::NotFound.because(format!("no batch has the id {id:?}"))
 }
 
+fn missing(digest: &str) -> Error {
+    ErrorKind::Damaged.because(format!("the file {digest} is missing from the object store"))
+}
+
 impl Batch {
     fn new(mut record: BatchRecord) -> Self {
         // Formats 1 and 2 kept a search's snapshot there.
@@ -96,6 +102,7 @@ impl Batch {
             uploads: None,
             stored: Default::default(),
             damage: None,
+            lacks: None,
             progress: watch::Sender::default(),
             storing: TaskTracker::new(),
         }
@@ -126,6 +133,10 @@ impl Batch {
         self.queue.as_ref().filter(|queue| self.record.state == BatchState::Running && !queue.is_done())
     }
 
+    pub fn may_have_work(&self) -> bool {
+        self.lacks.is_none() && self.running_queue().is_some_and(Queue::may_have_work)
+    }
+
     pub fn queued(&self) -> u64 {
         self.running_queue().map_or(0, Queue::queued)
     }
@@ -148,7 +159,8 @@ impl Batch {
 
     fn describe(&self, id: &str) -> api::Batch {
         let count = |outcome| self.record.outcomes.get(&outcome).copied().unwrap_or(0);
-        let damage = self.damage.as_ref().filter(|_| self.is_stranded());
+        let lack = self.running_queue().and(self.lacks.as_deref()).map(missing);
+        let damage = self.damage.as_ref().filter(|_| self.is_stranded()).or(lack.as_ref());
         let damage = damage.map(|error| format!("it cannot go on: {error}"));
         api::Batch {
             id: id.to_owned(),
@@ -206,7 +218,24 @@ impl<'a> Batches<'a> {
         Ok(batches)
     }
 
+    /// Has a batch wait if a file of this episode has gone, and says whether one has.
+    pub(in crate::farm) async fn wait_if_lacking(self, id: &str, episode: &Episode) -> bool {
+        let uploads = Vec::from_iter(uploads_of(&mut [episode.clone()]));
+        let Ok(Some(digest)) = self.leader.objects().missing_file(uploads).await else { return false };
+        self.leader.farm().batches.entry(id.to_owned()).and_modify(|batch| batch.lacks = Some(digest));
+        true
+    }
+
     pub(super) async fn revive_all(self) {
+        let lacking =
+            |(id, batch): (&String, &Batch)| Some((id.clone(), batch.running_queue().and(batch.lacks.clone())?));
+        let lacking: Vec<_> = self.leader.farm().batches.iter().filter_map(lacking).collect();
+        for (id, digest) in lacking {
+            if let Ok(Some(_)) = self.leader.objects().file_date_s(&digest).await {
+                self.leader.farm().batches.entry(id).and_modify(|batch| batch.lacks = None);
+                self.leader.replan.notify_one();
+            }
+        }
         let stranded = |(id, batch): (&String, &Batch)| batch.is_stranded().then(|| id.clone());
         let stranded: Vec<_> = self.leader.farm().batches.iter().filter_map(stranded).collect();
         for id in stranded {
@@ -224,9 +253,9 @@ impl<'a> Batches<'a> {
         let mut batch = Batch::new(self.leader.store().get(&key(id)).await?.ok_or_else(|| unknown(id))?);
         self.load_queue(id, &mut batch).await?;
         // Objects may come back in any order, and a missing file would use up attempts.
-        for digest in batch.uploads.iter().flatten() {
-            let missing = || ErrorKind::Damaged.because(format!("the file {digest} is missing from the object store"));
-            self.leader.objects().file_date_s(digest).await?.ok_or_else(missing)?;
+        let uploads = batch.uploads.iter().flatten().cloned().collect();
+        if let Some(digest) = self.leader.objects().missing_file(uploads).await? {
+            return Err(missing(&digest));
         }
         let mut farm = self.leader.farm();
         let is_same = |old: &&mut Batch| old.is_stranded() && old.folder(id) == batch.folder(id);

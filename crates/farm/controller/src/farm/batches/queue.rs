@@ -2,7 +2,7 @@
 
 use super::trunk::{Recording, Replica};
 use crate::{
-    farm::clusters::Loss,
+    farm::{clusters::Loss, placing::Kind},
     source::{Job, Slot, Source},
     store::Write,
 };
@@ -30,6 +30,7 @@ pub type Pending = (u64, Option<u32>);
 /// A job that is under way.
 pub struct Open {
     pub job: Job,
+    pub kind: Kind,
     pub pending: BTreeSet<Pending>,
     /// How many slots have not ended.
     unfinished: usize,
@@ -46,6 +47,7 @@ impl Open {
         let slots = job.branches.iter().copied().map(Some).chain(plain);
         let pending: BTreeSet<_> = slots.map(|branch| place_of(&job, branch)).collect();
         Self {
+            kind: Kind::of(&job.episode),
             job,
             unfinished: pending.len(),
             pending,

@@ -68,12 +68,17 @@ impl Leader {
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
-        let own_failure = || record.reason.clone().filter(|_| is_failed(&record));
-        let mut loss = cluster.loss.clone().or_else(|| own_failure().map(Loss::reported));
+        let own_failure = |record: &Record| record.reason.clone().filter(|_| is_failed(record)).map(Loss::reported);
+        // The peers of a part that ran short only saw it go.
+        let shortage = || records(cluster).filter_map(own_failure).find(Loss::is_shortage);
+        let mut loss = cluster.loss.clone().or_else(|| own_failure(&record).map(|own| shortage().unwrap_or(own)));
         match &mut loss {
-            Some(loss) if loss.is_shortage() => loss.of_host |= farm.note_shortage(id),
+            Some(loss) if loss.is_shortage() => farm.note_shortage(id, loss),
             Some(_) => {}
             None => farm.note_success(id),
+        }
+        if loss.as_ref().is_none_or(|loss| !loss.of_host) {
+            farm.warmth.arrive(id, false);
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         if let Some(loss) = &loss {

@@ -1,12 +1,8 @@
 //! Starting a cluster on its hosts, and asking things of its parts.
 
 use super::Origin;
-use crate::farm::Leader;
-use futures_util::{
-    StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
-    stream,
-};
+use crate::{farm::Leader, http::Keeper};
+use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,
     link::{Answer, Command, Keeping, LaunchSpec, PartStatus, Prefix, Request},
@@ -46,11 +42,10 @@ impl Leader {
                 }
             }
         }
-        let check = |digest: String| async move {
-            let missing = ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded"));
-            self.objects().file_date_s(&digest).await?.map(drop).ok_or(missing)
-        };
-        stream::iter(digests).map(check).buffer_unordered(16).try_collect().await
+        let missing = self.objects().missing_file(Vec::from_iter(digests)).await?;
+        missing.map_or(Ok(()), |digest| {
+            Err(ErrorKind::BadInput.because(format!("the file {digest} has not been uploaded")))
+        })
     }
 
     /// Prepares every part, and only then starts them, so that none waits for a peer's download.
@@ -88,7 +83,7 @@ impl Leader {
 
     /// Stores the recording of a cluster that is paused or has a verdict.
     pub(in crate::farm) async fn upload_recording(self: &Arc<Self>, id: ClusterId) -> Result<Source> {
-        self.keep_recording(id).await?.follow.map(|follow| follow.recording).ok_or_else(unexpected)
+        self.keep_recording(id, Keeper::Farm).await?.follow.map(|follow| follow.recording).ok_or_else(unexpected)
     }
 
     /// Sends a request to one part at once.

@@ -1,11 +1,14 @@
 //! Attempts that gave no verdict.
 
-use lockstep_api::{Error, ErrorKind, link::UNCOMMITTED};
+use lockstep_api::{
+    Error, ErrorKind,
+    link::{CROWDED_OUT, OUTGROWN, UNCOMMITTED},
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// How guests' kernels, agents and the C library say that a host has run out of something that its clusters share.
-const SHORTAGES: [&str; 9] = [
+const SHORTAGES: [&str; 7] = [
     "No space left on device",
     "Disk quota exceeded",
     "Too many open files",
@@ -13,9 +16,8 @@ const SHORTAGES: [&str; 9] = [
     "Resource temporarily unavailable",
     "could not start a process",
     "refused to start more processes",
-    "may have run out of memory",
-    "MiB are free",
 ];
+const MEMORY_SHORTAGES: [&str; 4] = ["may have run out of memory", "MiB are free", CROWDED_OUT, OUTGROWN];
 
 /// Why an attempt gave no verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub struct Loss {
     /// The real time from its placing until it was known to be lost.
     #[serde(default)]
     pub wall: Duration,
+    /// Its hosts are too small for it, and the next attempt gets more.
+    #[serde(skip)]
+    pub outgrew: bool,
 }
 
 impl Loss {
@@ -40,15 +45,19 @@ impl Loss {
 
     /// A failure that the cluster's own parts tell of. A fork is left uncommitted when its leader or a link is lost.
     pub fn reported(reason: String) -> Self {
-        Self { of_host: reason == UNCOMMITTED, ..Self::own(reason) }
+        Self { of_host: reason == UNCOMMITTED || reason.ends_with(CROWDED_OUT), ..Self::own(reason) }
     }
 
     pub fn is_shortage(&self) -> bool {
-        SHORTAGES.iter().any(|words| self.reason.contains(words))
+        self.is_of_memory() || SHORTAGES.iter().any(|words| self.reason.contains(words))
+    }
+
+    pub fn is_of_memory(&self) -> bool {
+        MEMORY_SHORTAGES.iter().any(|words| self.reason.contains(words))
     }
 
     pub fn own(reason: String) -> Self {
-        Self { reason, of_host: false, bad_input: false, hosts: Vec::new(), wall: Duration::ZERO }
+        Self { reason, of_host: false, bad_input: false, hosts: Vec::new(), wall: Duration::ZERO, outgrew: false }
     }
 }
 

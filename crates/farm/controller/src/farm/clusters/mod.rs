@@ -77,10 +77,12 @@ pub struct Cluster {
     pub episode: Arc<Episode>,
     pub kind: Kind,
     pub source: Option<ClusterId>,
+    /// It has a source, or was placed where a kept trunk can stand in for its boot.
+    pub is_copy: bool,
     /// Names the sandbox whose limit on processes it shares with all that grew from one kept trunk.
     pub kin: Option<ClusterId>,
     pub parts: Vec<Part>,
-    placed: Instant,
+    pub placed: Instant,
     /// What it is charged until it has been measured.
     pub expected: Demand,
     pub reached: Reached,
@@ -107,14 +109,15 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(origin: Origin, episode: Arc<Episode>, hosts: Vec<String>, expected: Demand) -> Self {
+    pub fn new(origin: Origin, episode: Arc<Episode>, kind: Kind, hosts: Vec<String>, expected: Demand) -> Self {
         let part = |host| Part { host, standing: Standing::Held(PartState::Preparing), load: PartLoad::default() };
         let (parts, gone) = (hosts.into_iter().map(part).collect(), CancellationToken::new());
         Self {
             origin,
-            kind: Kind::of(&episode),
+            kind,
             episode,
             source: None,
+            is_copy: false,
             kin: None,
             parts,
             placed: Instant::now(),
@@ -135,7 +138,7 @@ impl Cluster {
     }
 
     pub fn forked_from(self, source: ClusterId) -> Self {
-        Self { source: Some(source), ..self }
+        Self { source: Some(source), is_copy: true, ..self }
     }
 
     pub fn batch(&self) -> Option<&str> {
@@ -170,7 +173,8 @@ impl Cluster {
             return None;
         }
         let cores = self.parts.iter().map(|part| part.load.busy_cores).sum::<Option<f64>>()?;
-        Some(Demand { cores, ..self.size() })
+        let size = self.size();
+        Some(Demand { cores, branch_bytes: self.source.map_or(0, |_| size.memory_bytes), ..size })
     }
 
     /// Its memory and processes, as its hosts last reported them.

@@ -3,7 +3,7 @@
 use super::{Cluster, Inspector, Origin, launch::unexpected};
 use crate::farm::{
     Hosts, Leader,
-    placing::{Demand, Refusal, too_few_hosts},
+    placing::{Demand, Kind, Refusal, too_few_hosts},
 };
 use futures_util::future::join_all;
 use itertools::Itertools;
@@ -79,13 +79,15 @@ impl<'a> Steering<'a> {
             (ClusterId::random(), Origin::Caller { episode: self.leader.objects().put_value(&episode).await? });
         {
             let farm = &mut *self.leader.farm();
-            let (expected, size_bytes) = (farm.demands.expected(&episode), farm.demands.size_bytes(&episode));
-            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size_bytes, |_| true);
+            let kind = Kind::of(&episode);
+            let (expected, size) =
+                (Demand { branch_bytes: 0, ..farm.demands.seen(kind) }, farm.demands.size(kind, true));
+            let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size, |_| true);
             let hosts = hosts.map_err(|refusal| match refusal {
                 Refusal::TooFewHosts => too_few_hosts(&episode),
                 Refusal::Full => ErrorKind::NoRoom.because(format!("no host has the memory for {}", episode.name)),
             })?;
-            let cluster = Cluster::new(origin, Arc::new(episode.clone()), hosts, expected);
+            let cluster = Cluster::new(origin, Arc::new(episode.clone()), kind, hosts, expected);
             self.leader.add_cluster(farm, id, Cluster { owner, ..cluster });
         }
         drop(accepting);
@@ -138,7 +140,8 @@ impl<'a> Steering<'a> {
         let farm = &mut *self.leader.farm();
         let source = farm.cluster(id)?;
         let expected = Demand { cores: if request.paused { 0.0 } else { 1.0 }, memory_bytes: 0, ..source.expected };
-        let (origin, episode, hosts) = (source.origin.clone(), source.episode.clone(), source.hosts());
+        let (origin, episode, kind, hosts) =
+            (source.origin.clone(), source.episode.clone(), source.kind, source.hosts());
         let (most, host) = farm.plan().most_copies(&hosts, expected);
         if most < request.count.into() {
             let why =
@@ -147,7 +150,7 @@ impl<'a> Steering<'a> {
         }
         let copies: Vec<_> = (0..request.count).map(|_| ClusterId::random()).collect();
         for copy in &copies {
-            let cluster = Cluster::new(origin.clone(), episode.clone(), hosts.clone(), expected).forked_from(id);
+            let cluster = Cluster::new(origin.clone(), episode.clone(), kind, hosts.clone(), expected).forked_from(id);
             self.leader.add_cluster(farm, *copy, Cluster { owner: request.owner.clone(), ..cluster });
         }
         Ok(copies)

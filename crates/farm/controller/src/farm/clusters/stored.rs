@@ -2,7 +2,7 @@
 
 use super::{Cluster, Origin, Reached, Standing};
 use crate::{
-    farm::{Farm, Leader, Searches, placing::first_guess},
+    farm::{Farm, Leader, Searches, placing::Kind},
     store::Write,
 };
 use futures_util::FutureExt;
@@ -52,8 +52,9 @@ impl Farm {
         for host in &hosts {
             self.hosts.entry(host.clone()).and_modify(|host| host.record.lost_at_s = None);
         }
-        let (expected, recorded) = (first_guess(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
-        let cluster = Cluster::new(origin, episode, hosts, expected);
+        let (kind, recorded) = (Kind::of(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
+        let cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
+        let cluster = Cluster { is_copy: source.is_some(), ..cluster };
         self.clusters
             .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });
     }
@@ -164,6 +165,7 @@ impl Leader {
         writes.extend(farm.may_have_results(id).then(|| Write::Delete(key(id))));
         self.journal.write(writes);
         farm.stranded.remove(&id);
+        farm.warmth.forget(id);
         let Some(cluster) = farm.clusters.remove(&id) else { return };
         cluster.gone.cancel();
         if let Origin::Batch { batch, slot } = &cluster.origin

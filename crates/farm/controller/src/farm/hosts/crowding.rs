@@ -3,8 +3,11 @@
 //! Placement counts what it can measure, but a cluster may grow after it is admitted, and other programs share the host.
 //! So a shortage halves the host's work, until whoever still fails has failed alone. Its share then creeps back.
 
-use crate::farm::{Farm, clusters::Part};
-use lockstep_api::ClusterId;
+use crate::farm::{
+    Farm,
+    clusters::{Loss, Part},
+};
+use lockstep_api::{ClusterId, link::OUTGROWN};
 use std::time::Duration;
 
 /// For this long after a shortage a host starts nothing, and more failures count as the same one.
@@ -52,21 +55,35 @@ impl Crowding {
 }
 
 impl Farm {
-    /// Takes in that a cluster has failed of a shortage, and says whether something else may have caused that.
-    pub(in crate::farm) fn note_shortage(&mut self, id: ClusterId) -> bool {
-        let mut is_excused = false;
+    /// Takes in that a cluster has failed of a shortage. It is excused if something else may have caused that, or if
+    /// it can have more memory next time.
+    pub(in crate::farm) fn note_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
+        let mut hosts_bytes = 0;
         for name in self.clusters[&id].hosts() {
             let here = self.clusters.values().filter(|cluster| cluster.part_on(&name).is_some());
             let (paused, working): (Vec<_>, Vec<_>) = here.partition(|cluster| cluster.is_paused());
             if let Some(host) = self.hosts.get_mut(&name) {
-                is_excused |= host.crowding.cut(paused.len(), working.len()) || !host.has_disk();
+                loss.of_host |= host.crowding.cut(paused.len(), working.len()) || !host.has_disk();
+                hosts_bytes += host.record.agent.memory_bytes;
             }
         }
-        is_excused
+        let cluster = &self.clusters[&id];
+        // If it is small, other programs have taken the memory.
+        let is_large = loss.reason.ends_with(OUTGROWN)
+            || self.demands.seen(cluster.kind).at_least(cluster.size()).memory_bytes >= hosts_bytes / 4;
+        if !loss.of_host && loss.is_of_memory() && is_large && cluster.batch().is_some() {
+            self.demands.learn_of_shortage(cluster.kind, hosts_bytes);
+            loss.outgrew = self.plan().has_more_for(&cluster.episode, self.demands.size(cluster.kind, false));
+            loss.of_host = loss.outgrew;
+        }
     }
 
     pub(in crate::farm) fn note_success(&mut self, id: ClusterId) {
-        for Part { host, .. } in &self.clusters[&id].parts {
+        let cluster = &self.clusters[&id];
+        if cluster.batch().is_some() && cluster.cut_off.is_none() {
+            self.demands.learn_of_verdict(cluster.kind);
+        }
+        for Part { host, .. } in &cluster.parts {
             if let Some(host) = self.hosts.get_mut(host) {
                 host.crowding.most_parts = host.crowding.most_parts.saturating_add(1);
             }

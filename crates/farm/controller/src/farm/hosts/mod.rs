@@ -28,7 +28,7 @@ use std::{
 };
 
 /// A host that is silent for this long is lost. It outlasts a stall of a few seconds, which should cost only that.
-const LEASE: Duration = Duration::from_secs(10);
+pub(super) const LEASE: Duration = Duration::from_secs(10);
 /// A living agent whose link has closed is back in well under this.
 const REDIAL_GRACE: Duration = Duration::from_secs(3);
 const LEASE_TICK: Duration = Duration::from_millis(250);
@@ -241,7 +241,10 @@ impl<'a> Hosts<'a> {
 
     pub(super) async fn keep_watching_leases(self) -> Infallible {
         loop {
-            tokio::time::sleep(LEASE_TICK).await;
+            // While the store keeps the leader from answering, no agent can connect, and so none is to blame.
+            let ((), Ok(())) = tokio::join!(tokio::time::sleep(LEASE_TICK), self.leader.journal.durable()) else {
+                continue;
+            };
             let farm = &mut *self.leader.farm();
             let mut expired = Vec::new();
             for (name, host) in farm.hosts.iter_mut().filter(|(_, host)| host.record.lost_at_s.is_none()) {
@@ -320,7 +323,8 @@ impl<'a> Hosts<'a> {
         for part in farm.clusters.values().flat_map(|cluster| &cluster.parts).filter(|part| !part.is_over()) {
             let (clusters, busy_cores) = work.entry(&part.host).or_default();
             *clusters += 1;
-            *busy_cores += part.load.busy_cores.unwrap_or(0.0);
+            let is_paused = part.standing == Standing::Held(PartState::Paused);
+            *busy_cores += part.load.busy_cores.filter(|_| !is_paused).unwrap_or(0.0);
         }
         let describe = |(name, host): (&String, &Host)| {
             let (clusters, busy_cores) = work.get(name.as_str()).copied().unwrap_or_default();

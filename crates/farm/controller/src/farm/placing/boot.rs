@@ -3,7 +3,7 @@
 use super::replicas;
 use crate::{
     farm::{
-        Leader, Searches,
+        Batches, Leader, Searches,
         clusters::{Loss, Sharing},
     },
     source::Slot,
@@ -54,7 +54,14 @@ impl Boot {
                     replicas::arrive(&leader, self.cluster).await;
                 }
             }
-            Err((host, error)) => self.fail(&leader, host, error),
+            Err((host, mut error)) => {
+                let may_lack = !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::BadInput);
+                if may_lack && Batches::of(&leader).wait_if_lacking(&self.batch, &self.episode).await {
+                    // That is no fault of the episode's.
+                    error.kind = ErrorKind::Unavailable;
+                }
+                self.fail(&leader, host, error);
+            }
         }
     }
 
@@ -89,7 +96,6 @@ impl Boot {
                 Past::Head(_) => {}
             }
         }
-        farm.warmth.arrive(self.cluster, false);
         leader.fail(farm, self.cluster, loss);
     }
 }

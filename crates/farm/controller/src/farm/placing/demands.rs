@@ -9,57 +9,155 @@ use std::{
 
 /// What a member is taken to need until its episode has been measured.
 const FIRST_MEMBER_BYTES: u64 = 32 << 20;
+/// Caps are mostly generous. Until an episode has run to its end, they count in full up to this, and an eighth beyond.
+const BELIEVED_CAP_BYTES: u64 = 1 << 30;
 /// Booting costs something however idle the cluster will be, so this paces a flood of idle ones.
 const LEAST_STARTING_CORES: f64 = 0.02;
 /// Past this, all is forgotten and learnt again.
 const MAX_KINDS: usize = 100_000;
 
-/// Episodes are of one kind if they run the same members in the same way, whatever their names and faults.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Kind(u64);
+/// Episodes are of one kind if they run the same members in the same way, whatever their names and faults. Of a member
+/// that is no part of their prefix, only the cap counts.
+#[derive(Clone, Copy)]
+pub struct Kind {
+    id: u64,
+    /// A cluster keeps at most one core busy while it is on one host, and about one when it is spread.
+    pub first_guess: Demand,
+    /// The sum of the caps that it sets. The default cap asks for nothing.
+    asked_bytes: u64,
+}
 
 impl Kind {
     pub fn of(episode: &Episode) -> Self {
-        let bytes = lockstep_api::link::encode(&(&episode.members, episode.warp, episode.spread));
-        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes))
+        let caps = || episode.members.iter().map(|member| member.memory_bytes);
+        let members = episode.members.iter().map(|it| (it.memory_bytes, Some(it).filter(|it| !episode.is_late(it))));
+        let bytes = lockstep_api::link::encode(&(Vec::from_iter(members), episode.warp, episode.spread));
+        let (members, memory_bytes) = (episode.members.len(), caps().map(|cap| cap.min(FIRST_MEMBER_BYTES)).sum());
+        Self {
+            id: BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes),
+            first_guess: Demand { cores: 1.0, memory_bytes, processes: 2 * members as u64, members, branch_bytes: 0 },
+            asked_bytes: caps().filter(|cap| *cap != DEFAULT_MEMORY_BYTES).sum(),
+        }
     }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    /// Its `branch_bytes` is the largest copy, which is without the files that it shares with its trunk.
+    used: Option<Demand>,
+    /// One has run to its verdict, so the others are not likely to grow past what is known.
+    has_ended: bool,
+    /// The memory of the hosts that one had to itself, and that was too little.
+    outgrown_bytes: u64,
+}
+
+/// What decides how many hosts a cluster gets, and which.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    /// It is spread until its hosts could hold this.
+    pub wanted_bytes: u64,
+    /// Hosts with no more than this between them are the last choice.
+    pub outgrown_bytes: u64,
 }
 
 #[derive(Default)]
-pub struct Demands(HashMap<Kind, Demand>);
-
-/// A cluster keeps at most one core busy while it is on one host, and about one when it is spread.
-pub fn first_guess(episode: &Episode) -> Demand {
-    let memory_bytes = episode.members.iter().map(|member| member.memory_bytes.min(FIRST_MEMBER_BYTES)).sum();
-    Demand { cores: 1.0, memory_bytes, processes: 2 * episode.members.len() as u64, members: episode.members.len() }
-}
+pub struct Demands(HashMap<u64, Known>);
 
 impl Demands {
-    pub fn expected(&self, episode: &Episode) -> Demand {
-        self.expected_of(Kind::of(episode), episode)
+    fn known(&self, kind: Kind) -> Known {
+        self.0.get(&kind.id).copied().unwrap_or_default()
     }
 
-    /// The same, for an episode whose kind is known.
-    pub fn expected_of(&self, kind: Kind, episode: &Episode) -> Demand {
-        let demand = self.0.get(&kind).copied().unwrap_or_else(|| first_guess(episode));
-        Demand { cores: demand.cores.max(LEAST_STARTING_CORES), ..demand }
-    }
-
-    /// The most memory that an episode has been seen to use, or else what it asks for. The default cap asks for nothing.
-    pub fn size_bytes(&self, episode: &Episode) -> u64 {
-        let asked = |cap| if cap == DEFAULT_MEMORY_BYTES { FIRST_MEMBER_BYTES } else { cap };
-        let caps = || episode.members.iter().map(|member| asked(member.memory_bytes)).sum();
-        self.0.get(&Kind::of(episode)).map_or_else(caps, |known| known.memory_bytes)
-    }
-
-    pub fn learn(&mut self, kind: Kind, measured: Demand) {
+    fn known_mut(&mut self, kind: Kind) -> &mut Known {
         if self.0.len() >= MAX_KINDS {
             self.0.clear();
         }
-        let known = self.0.entry(kind).or_insert(measured);
+        self.0.entry(kind.id).or_default()
+    }
+
+    /// What has been seen so far, with no room to grow.
+    pub fn seen(&self, kind: Kind) -> Demand {
+        let seen = self.known(kind).used.unwrap_or(kind.first_guess);
+        Demand { cores: seen.cores.max(LEAST_STARTING_CORES), ..seen }
+    }
+
+    /// What a cluster that boots is to find. One that is still booting looks small, so it gets room to grow.
+    pub fn of_boot(&self, kind: Kind, is_trunk: bool) -> Demand {
+        let (Known { has_ended, outgrown_bytes, .. }, seen) = (self.known(kind), self.seen(kind));
+        let believed_bytes = kind.asked_bytes - kind.asked_bytes.saturating_sub(BELIEVED_CAP_BYTES) / 8 * 7;
+        let grown_bytes = if has_ended { seen.memory_bytes } else { believed_bytes.max(seen.memory_bytes / 2 * 3) };
+        let memory_bytes = grown_bytes.max(outgrown_bytes);
+        let branch_bytes = if seen.branch_bytes > 0 { seen.branch_bytes } else { memory_bytes / 2 };
+        Demand { memory_bytes, branch_bytes: if is_trunk { branch_bytes } else { 0 }, ..seen }
+    }
+
+    /// What a copy of a trunk is to find. It is also at least as large as that trunk.
+    pub fn of_copy(&self, kind: Kind) -> Demand {
+        let seen = self.seen(kind);
+        Demand { memory_bytes: seen.branch_bytes, branch_bytes: 0, ..seen }
+    }
+
+    /// A spread cluster is slower and shares no boot. So caps spread an episode only once it has outgrown its hosts, or
+    /// if it has never run to its end and this is its `only_attempt`.
+    pub fn size(&self, kind: Kind, only_attempt: bool) -> Size {
+        let Known { has_ended, outgrown_bytes, .. } = self.known(kind);
+        let goes_by_caps = outgrown_bytes > 0 || only_attempt && !has_ended;
+        Size { wanted_bytes: if goes_by_caps { kind.asked_bytes.max(outgrown_bytes) } else { 0 }, outgrown_bytes }
+    }
+
+    pub fn learn(&mut self, kind: Kind, measured: Demand) {
+        let known = self.known_mut(kind).used.get_or_insert(measured);
         // It rises faster than it falls, since a cluster that waits for a stalled peer looks idle.
         let weight = if measured.cores > known.cores { 0.3 } else { 0.1 };
         known.cores += (measured.cores - known.cores) * weight;
-        *known = known.at_least(measured);
+        *known = Demand { branch_bytes: known.branch_bytes.max(measured.branch_bytes), ..known.at_least(measured) };
+    }
+
+    pub fn learn_of_verdict(&mut self, kind: Kind) {
+        self.known_mut(kind).has_ended = true;
+    }
+
+    pub fn learn_of_shortage(&mut self, kind: Kind, hosts_bytes: u64) {
+        let known = self.known_mut(kind);
+        known.outgrown_bytes = known.outgrown_bytes.max(hosts_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockstep_episode::Member;
+
+    const GIB: u64 = 1 << 30;
+
+    fn kind(driver: &str) -> Kind {
+        let server = Member { memory_bytes: 17 * GIB, ..Member::new("server", ["serve"]) };
+        let members = vec![server, Member { start_ns: 10, ..Member::new("driver", [driver]) }];
+        Kind::of(&Episode { fork_at_ns: Some(10), ..Episode::new("e", members) })
+    }
+
+    #[test]
+    fn episodes_with_one_prefix_have_room_to_grow_until_one_of_them_has_ended() {
+        let (mut demands, [one, other]) = (Demands::default(), ["one", "other"].map(kind));
+        let mut after = |gib: u64| {
+            demands.learn(one, Demand { memory_bytes: gib * GIB, ..one.first_guess });
+            demands.of_boot(other, true).memory_bytes / GIB
+        };
+        assert_eq!([0, 1, 4].map(&mut after), [3, 3, 6]);
+        demands.learn_of_verdict(one);
+        assert_eq!(demands.of_boot(other, true).memory_bytes, 4 * GIB);
+    }
+
+    #[test]
+    fn caps_spread_an_episode_only_if_it_has_outgrown_a_host_or_gets_no_second_attempt() {
+        let (mut demands, kind) = (Demands::default(), kind("drive"));
+        let wanted = |demands: &Demands| [false, true].map(|only| demands.size(kind, only).wanted_bytes / GIB);
+        assert_eq!(wanted(&demands), [0, 17]);
+        demands.learn_of_verdict(kind);
+        assert_eq!(wanted(&demands), [0, 0]);
+        demands.learn_of_shortage(kind, 8 * GIB);
+        assert_eq!(wanted(&demands), [17, 17]);
+        demands.learn_of_shortage(kind, 24 * GIB);
+        assert_eq!(wanted(&demands), [24, 24]);
     }
 }

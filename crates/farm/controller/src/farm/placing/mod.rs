@@ -2,13 +2,14 @@
 
 mod boot;
 mod demands;
+mod last_wave;
 mod plan;
 mod replicas;
 mod room;
 mod round;
 mod warmth;
 
-pub use demands::{Demands, Kind, first_guess};
+pub use demands::{Demands, Kind};
 pub use plan::too_few_hosts;
 pub use replicas::take_recording;
 pub use room::{Demand, Offer, Refusal};

@@ -1,9 +1,12 @@
 //! The room that the farm's clusters leave, for one round of placing.
 
-use super::room::{Demand, Refusal, Room};
+use super::{
+    demands::Size,
+    room::{Demand, Refusal, Room, Urgency},
+};
 use crate::farm::{
     Farm,
-    clusters::{Origin, Standing},
+    clusters::{Cluster, Origin, Standing},
 };
 use lockstep_api::{ClusterId, Error, ErrorKind};
 use lockstep_episode::Episode;
@@ -12,6 +15,9 @@ use std::collections::HashMap;
 /// A cluster that is handing in its output leaves its core to the next, but not wholly, or short episodes would
 /// outrun the object store without end.
 const ENDING_CORES: f64 = 0.25;
+
+/// A cluster that waits for a timer or a peer is still at work, and will free its room in time.
+const LEAST_WORKING_CORES: f64 = 1e-6;
 
 /// The room on every host, with their names in the same order.
 pub struct Plan {
@@ -28,18 +34,23 @@ impl Plan {
         self.names.binary_search_by(|name| name.as_str().cmp(host)).ok()
     }
 
+    pub fn overbook(&mut self, clusters: usize) {
+        self.room.overbook(clusters);
+    }
+
     /// Whether a trunk and a branch of it would fit among their kin.
     pub fn has_room_among(&self, kin: ClusterId, host: &str, demand: Demand) -> bool {
         let processes = self.groups.get(&kin).unwrap_or(&0) + 2 * demand.processes;
         self.index(host).is_some_and(|host| self.room.fits_in_group(host, processes))
     }
 
-    /// Takes room beside a cluster, on its hosts, if all of them have it. `idle` says that nothing would free any.
-    pub fn take_beside(&mut self, source: ClusterId, hosts: &[String], demand: Demand, idle: bool) -> bool {
+    /// Takes room beside a cluster, on its hosts, if all of them have it.
+    pub fn take_beside(&mut self, source: ClusterId, hosts: &[String], demand: Demand, urgency: Urgency) -> bool {
         let Some(hosts) = hosts.iter().map(|host| self.index(host)).collect::<Option<Vec<_>>>() else { return false };
         let processes = self.groups.get(&source).unwrap_or(&0) + demand.processes;
         let fits = |host: &usize| self.room.fits_in_group(*host, processes / hosts.len() as u64);
-        let is_taken = (idle || hosts.iter().all(fits)) && self.room.take_on(&hosts, demand, idle);
+        let is_taken =
+            (urgency == Urgency::Always || hosts.iter().all(fits)) && self.room.take_on(&hosts, demand, urgency);
         if is_taken {
             self.groups.insert(source, processes);
         }
@@ -52,36 +63,65 @@ impl Plan {
         hosts.iter().filter_map(most).min().unwrap_or((u64::MAX, ""))
     }
 
-    /// Chooses hosts. `size_bytes` decides whether a cluster that did not ask to be spread must be.
+    fn spread(&self, episode: &Episode, size: Size) -> usize {
+        episode.spread.map_or_else(|| self.room.hosts_needed(size.wanted_bytes, episode.members.len()), usize::from)
+    }
+
+    /// Whether a cluster's next attempt can have more memory than it has outgrown.
+    pub fn has_more_for(&self, episode: &Episode, size: Size) -> bool {
+        self.room.has_larger(size, self.spread(episode, size))
+    }
+
+    /// Chooses hosts. `size` decides whether a cluster that did not ask to be spread must be.
     pub fn place(
         &mut self,
         episode: &Episode,
         demand: Demand,
-        size_bytes: u64,
+        size: Size,
         allowed: impl Fn(&str) -> bool,
     ) -> Result<Vec<String>, Refusal> {
-        let spread =
-            episode.spread.map_or_else(|| self.room.hosts_needed(size_bytes, episode.members.len()), usize::from);
-        let hosts = self.room.take(demand, spread, |host| allowed(&self.names[host]))?;
+        let hosts = self.room.take(demand, (size, self.spread(episode, size)), |host| allowed(&self.names[host]))?;
         Ok(hosts.into_iter().map(|host| self.names[host].clone()).collect())
     }
 }
 
 impl Farm {
+    /// What a cluster may yet come to, by all that is known of its kind by now.
+    fn outlook(&self, cluster: &Cluster, is_trunk: bool, is_paused: bool) -> Demand {
+        if cluster.batch().is_none() {
+            return cluster.expected;
+        }
+        let boot = self.demands.of_boot(cluster.kind, is_trunk);
+        let memory_bytes = match (cluster.is_copy, cluster.size().memory_bytes) {
+            _ if is_paused => 0,
+            (true, 0) => cluster.expected.memory_bytes,
+            (true, _) => self.demands.of_copy(cluster.kind).memory_bytes,
+            (false, _) => boot.memory_bytes,
+        };
+        Demand { memory_bytes, branch_bytes: boot.branch_bytes, ..cluster.expected }
+    }
+
     pub(in crate::farm) fn plan(&self) -> Plan {
         let room = Room::new(self.hosts.values().map(|host| host.offer()).collect());
         let (names, (groups, running)) = (self.hosts.keys().cloned().collect(), Default::default());
         let mut plan = Plan { room, names, groups, running };
         for (id, cluster) in &self.clusters {
-            // A trunk that has been told to move on is no longer paused, though its hosts have not said so yet.
-            let paused = cluster.is_paused() && self.replica(*id).is_none_or(|replica| replica.is_paused());
+            // A trunk that has been told to move on is no longer paused, though its hosts have not said so yet. A batch's
+            // other clusters pause only for a moment, as a copy does until its fork is committed.
+            let replica = self.replica(*id);
+            let paused =
+                cluster.is_paused() && replica.map_or(cluster.batch().is_none(), |replica| replica.is_paused());
             *plan.groups.entry(cluster.kin.or(cluster.source).unwrap_or(*id)).or_default() +=
                 cluster.expected.at_least(cluster.size()).processes;
-            let expected = cluster.expected.share(cluster.parts.len());
+            let expected = self.outlook(cluster, replica.is_some(), paused).share(cluster.parts.len());
             for part in cluster.parts.iter().filter(|part| part.standing != Standing::Lost) {
                 let demand = match part.has_guests() {
                     true => Demand {
-                        cores: if paused { 0.0 } else { part.load.busy_cores.unwrap_or(expected.cores) },
+                        cores: if paused {
+                            0.0
+                        } else {
+                            part.load.busy_cores.unwrap_or(expected.cores).max(LEAST_WORKING_CORES)
+                        },
                         memory_bytes: expected.memory_bytes.saturating_sub(part.load.memory_bytes),
                         processes: expected.processes.saturating_sub(part.load.processes),
                         ..expected

@@ -26,11 +26,13 @@ pub async fn arrive(leader: &Leader, id: ClusterId) {
 
 /// The same for one that has a prefix, whose host then keeps a copy of it.
 pub async fn arrive_and_keep(leader: &Leader, id: ClusterId) {
-    let is_there = leader.await_pause(id).await.is_ok();
+    if leader.await_pause(id).await.is_err() {
+        return;
+    }
     let refused = |error: &_| tracing::info!(cluster = %id, %error, "a trunk is not kept");
-    let is_kept = is_there && leader.call(id, 0, Request::KeepTrunk).await.inspect_err(refused).is_ok();
+    let is_kept = leader.call(id, 0, Request::KeepTrunk).await.inspect_err(refused).is_ok();
     leader.farm().warmth.arrive(id, is_kept);
-    if is_there { make_idle(leader, id) } else { leader.replan.notify_one() }
+    make_idle(leader, id);
 }
 
 pub fn note_kept(leader: &Leader, id: ClusterId) {

@@ -3,7 +3,8 @@
 //! A warped cluster is always busy and a cluster in real time mostly is not, so room is counted in measured cores and
 //! bytes. Cores are freed as clusters end, which is all that it takes for a slow host to get less work.
 
-use std::collections::HashMap;
+use super::demands::Size;
+use std::collections::{HashMap, HashSet};
 
 /// How far past its cores a machine may be filled, so that measuring noise does not leave a core empty.
 const SPARE_CORES: f64 = 0.3;
@@ -17,6 +18,8 @@ pub struct Demand {
     pub memory_bytes: u64,
     pub processes: u64,
     pub members: usize,
+    /// For a trunk, the memory of one branch. A machine keeps that free once, for all its trunks, so they cannot fill it.
+    pub branch_bytes: u64,
 }
 
 impl Demand {
@@ -26,6 +29,7 @@ impl Demand {
             memory_bytes: self.memory_bytes / parts as u64,
             processes: self.processes.div_ceil(parts as u64),
             members: self.members.div_ceil(parts),
+            branch_bytes: self.branch_bytes / parts as u64,
         }
     }
 
@@ -62,10 +66,28 @@ pub struct Offer {
     pub open: bool,
 }
 
+impl Offer {
+    /// The most that it would promise if it were empty.
+    fn usable_bytes(&self) -> u64 {
+        (self.memory_bytes as f64 * (1.0 - RESERVED_MEMORY)) as u64
+    }
+}
+
 #[derive(Debug, Default)]
 struct Machine {
     used: Demand,
     parts: usize,
+}
+
+/// When a branch is forked on a host that seems to have no room for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Its batch has nothing else at work.
+    Always,
+    /// Nothing is at work there, so no room would ever come.
+    IfStuck,
+    /// The same, and it takes no other room either, since another batch waits for that.
+    OnlyIfStuck,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -98,12 +120,18 @@ impl Room {
         Self { descriptors: vec![0; offers.len()], parts: vec![0; offers.len()], offers, machine_of, machines }
     }
 
+    /// Lets every host take this many busy clusters more than it has cores.
+    pub fn overbook(&mut self, clusters: usize) {
+        self.offers.iter_mut().for_each(|offer| offer.cores += clusters);
+    }
+
     /// Counts a part. Its memory and processes are only those which the host's own figures do not show yet.
     pub fn charge(&mut self, host: usize, part: Demand) {
         let machine = &mut self.machines[self.machine_of[host]];
         machine.used.cores += part.cores;
         machine.used.memory_bytes += part.memory_bytes;
         machine.used.processes += part.processes;
+        machine.used.branch_bytes = machine.used.branch_bytes.max(part.branch_bytes);
         machine.parts += 1;
         self.parts[host] += 1;
         self.descriptors[host] += part.descriptors();
@@ -116,14 +144,28 @@ impl Room {
 
     /// The fewest hosts that could hold this much, or one if the farm has too few machines to help.
     pub fn hosts_needed(&self, memory_bytes: u64, members: usize) -> usize {
-        let largest = self.offers.iter().filter(|offer| offer.open).map(|offer| offer.memory_bytes).max();
-        let needed = memory_bytes as f64 / (largest.unwrap_or(u64::MAX) as f64 * (1.0 - RESERVED_MEMORY));
-        (needed.ceil() as usize).min(members).min(self.machines.len()).max(1)
+        if memory_bytes == 0 {
+            return 1;
+        }
+        let open = || self.offers.iter().filter(|offer| offer.open);
+        let needed = memory_bytes.div_ceil(open().map(Offer::usable_bytes).max().unwrap_or(u64::MAX).max(1));
+        let machines: HashSet<_> = open().map(|offer| offer.machine).collect();
+        (needed as usize).min(members).min(machines.len()).max(1)
     }
 
-    fn has_room(&self, host: usize, part: Demand) -> bool {
+    fn is_larger(&self, host: usize, size: Size, spread: usize) -> bool {
+        self.offers[host].open && self.offers[host].usable_bytes() > size.outgrown_bytes / spread as u64
+    }
+
+    /// Whether this many hosts can have more memory than a cluster has outgrown.
+    pub fn has_larger(&self, size: Size, spread: usize) -> bool {
+        (0..self.offers.len()).filter(|host| self.is_larger(*host, size, spread)).count() >= spread
+    }
+
+    fn has_room(&self, host: usize, part: Demand, is_branch: bool) -> bool {
         let (offer, machine) = (&self.offers[host], &self.machines[self.machine_of[host]]);
-        let reserved = (offer.memory_bytes as f64 * RESERVED_MEMORY) as u64;
+        let for_a_branch = if is_branch { 0 } else { machine.used.branch_bytes.max(part.branch_bytes) };
+        let reserved = offer.memory_bytes - offer.usable_bytes() + for_a_branch;
         let has_memory = machine.used.memory_bytes + part.memory_bytes + reserved <= offer.available_bytes;
         let has_cores = machine.used.cores + part.cores <= offer.cores as f64 + SPARE_CORES;
         let has_processes = machine.used.processes + part.processes <= offer.available_processes;
@@ -140,10 +182,15 @@ impl Room {
         processes <= self.offers[host].group_processes / 4 * 3
     }
 
-    /// Takes room on these very hosts, for a fork, if all of them have it. `idle` says that nothing would free any.
-    pub fn take_on(&mut self, hosts: &[usize], demand: Demand, idle: bool) -> bool {
+    /// Takes room on these very hosts, for a fork, if all of them have it.
+    pub fn take_on(&mut self, hosts: &[usize], demand: Demand, urgency: Urgency) -> bool {
         let part = demand.share(hosts.len());
-        let fits = hosts.iter().all(|host| !self.is_resting(*host, part) && (idle || self.has_room(*host, part)));
+        let may = |host: usize| {
+            urgency == Urgency::Always
+                || self.machines[self.machine_of[host]].used.cores == 0.0
+                || urgency == Urgency::IfStuck && self.has_room(host, part, true)
+        };
+        let fits = hosts.iter().all(|host| !self.is_resting(*host, part) && may(*host));
         if fits {
             hosts.iter().for_each(|host| self.charge(*host, part));
         }
@@ -154,17 +201,20 @@ impl Room {
     pub fn take(
         &mut self,
         demand: Demand,
-        spread: usize,
+        (size, spread): (Size, usize),
         allowed: impl Fn(usize) -> bool,
     ) -> Result<Vec<usize>, Refusal> {
         let part = demand.share(spread);
         let mut hosts: Vec<_> =
             (0..self.offers.len()).filter(|host| self.offers[*host].open && allowed(*host)).collect();
+        if hosts.iter().filter(|host| self.is_larger(**host, size, spread)).count() >= spread {
+            hosts.retain(|host| self.is_larger(*host, size, spread));
+        }
         if hosts.len() < spread {
             return Err(Refusal::TooFewHosts);
         }
         hosts.retain(|host| !self.is_resting(*host, part));
-        hosts.retain(|host| self.machines[self.machine_of[*host]].parts == 0 || self.has_room(*host, part));
+        hosts.retain(|host| self.machines[self.machine_of[*host]].parts == 0 || self.has_room(*host, part, false));
         if hosts.len() < spread {
             return Err(Refusal::Full);
         }
@@ -183,10 +233,10 @@ impl Room {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::HashSet;
 
     const GIB: u64 = 1 << 30;
-    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 10, members: 1 };
+    const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 10, members: 1, branch_bytes: 0 };
+    const ANY: Size = Size { wanted_bytes: 0, outgrown_bytes: 0 };
 
     fn offer(machine: u64, cores: usize) -> Offer {
         Offer {
@@ -203,7 +253,7 @@ mod tests {
     }
 
     fn fill(room: &mut Room, demand: Demand, spread: usize) -> Vec<Vec<usize>> {
-        std::iter::from_fn(|| room.take(demand, spread, |_| true).ok()).collect()
+        std::iter::from_fn(|| room.take(demand, (ANY, spread), |_| true).ok()).collect()
     }
 
     #[test]
@@ -224,15 +274,38 @@ mod tests {
         let fitting = |offer| fill(&mut Room::new(vec![offer]), BUSY, 1).len();
         assert_eq!(fitting(Offer { available_processes: 35, ..offer(0, 8) }), 3);
         assert_eq!([0, 2].map(|most_parts| fitting(Offer { most_parts, ..offer(0, 8) })), [0, 2]);
-        assert!(!Room::new(vec![Offer { most_parts: 0, ..offer(0, 8) }]).take_on(&[0], BUSY, true));
+        assert!(!Room::new(vec![Offer { most_parts: 0, ..offer(0, 8) }]).take_on(&[0], BUSY, Urgency::Always));
     }
 
     #[test]
     fn closed_hosts_get_nothing() {
         let mut room = Room::new(vec![Offer { open: false, ..offer(0, 8) }, offer(1, 1)]);
-        assert_eq!(room.take(BUSY, 2, |_| true), Err(Refusal::TooFewHosts));
-        assert_eq!(room.take(BUSY, 1, |_| true), Ok(vec![1]));
-        assert_eq!(room.take(BUSY, 1, |_| true), Err(Refusal::Full));
+        assert_eq!(room.take(BUSY, (ANY, 2), |_| true), Err(Refusal::TooFewHosts));
+        assert_eq!(room.take(BUSY, (ANY, 1), |_| true), Ok(vec![1]));
+        assert_eq!(room.take(BUSY, (ANY, 1), |_| true), Err(Refusal::Full));
+    }
+
+    #[test]
+    fn trunks_leave_room_for_one_branch() {
+        let mut room = Room::new(vec![offer(0, 99)]);
+        assert_eq!(fill(&mut room, Demand { memory_bytes: 20 * GIB, branch_bytes: 25 * GIB, ..BUSY }, 1).len(), 3);
+        assert_eq!(fill(&mut room, BUSY, 1).len(), 5);
+        let branch = Demand { memory_bytes: 25 * GIB, ..BUSY };
+        assert_eq!([(); 2].map(|()| room.take_on(&[0], branch, Urgency::IfStuck)), [true, false]);
+    }
+
+    #[test]
+    fn a_machine_that_is_full_of_paused_trunks_forks_one_branch_at_a_time() {
+        let mut room = Room::new(vec![Offer { available_bytes: GIB, ..offer(0, 8) }]);
+        room.charge(0, Demand::default());
+        assert_eq!([(); 2].map(|()| room.take_on(&[0], BUSY, Urgency::OnlyIfStuck)), [true, false]);
+    }
+
+    #[test]
+    fn a_cluster_that_has_outgrown_a_host_waits_for_a_larger_one() {
+        let mut room = Room::new(vec![Offer { memory_bytes: 20 * GIB, ..offer(0, 8) }, offer(1, 1)]);
+        let size = Size { outgrown_bytes: 20 * GIB, ..ANY };
+        assert_eq!([(); 2].map(|()| room.take(BUSY, (size, 1), |_| true)), [Ok(vec![1]), Err(Refusal::Full)]);
     }
 
     #[test]
@@ -250,7 +323,7 @@ mod tests {
             spread in 1..=4usize,
         ) {
             let mut room = Room::new(cores.iter().zip(0..).map(|(cores, machine)| offer(machine, *cores)).collect());
-            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0, processes: 0, members: 4 }, spread);
+            let placed = fill(&mut room, Demand { cores: busy, memory_bytes: 0, processes: 0, members: 4, ..BUSY }, spread);
             assert!(!placed.is_empty());
             assert!(placed.iter().all(|hosts| hosts.iter().collect::<HashSet<_>>().len() == spread));
             for (host, cores) in cores.iter().enumerate() {

@@ -3,8 +3,11 @@
 use super::{
     Demand, Refusal,
     boot::{Boot, Past},
+    demands::Size,
     plan::Plan,
-    replicas, too_few_hosts, warmth,
+    replicas,
+    room::Urgency,
+    too_few_hosts, warmth,
 };
 use crate::{
     farm::{
@@ -53,12 +56,12 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
         tend_replicas(leader, farm, id);
         Batches::of(leader).end_if_over(farm, id);
     }
-    let waiting: Vec<_> =
-        live.into_iter().filter(|id| farm.batches[id].running_queue().is_some_and(Queue::may_have_work)).collect();
+    let waiting: Vec<_> = live.into_iter().filter(|id| farm.batches[id].may_have_work()).collect();
     if waiting.is_empty() {
         return;
     }
-    let plan = farm.plan();
+    let mut plan = farm.plan();
+    plan.overbook(farm.last_wave(&waiting));
     let turn = |id: String| {
         Reverse((plan.running.get(&id).copied().unwrap_or(0), farm.batches[&id].record.submitted_at_ns, id))
     };
@@ -68,10 +71,15 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
     while let Some(Reverse((running, age, id))) = turns.pop() {
         // The room that comes next is kept for the batch that found none, or a wide cluster would never get its turn.
         // But paused trunks may be what fills the farm, and only their own batch can use them up.
-        if running >= round.queue(&id).jobs || is_full && running > 0 {
+        if running >= round.queue(&id).jobs {
             continue;
         }
-        let started = if round.use_replica(&id, running == 0) {
+        let urgency = match (running, is_full) {
+            (0, _) => Urgency::Always,
+            (_, false) => Urgency::IfStuck,
+            (_, true) => Urgency::OnlyIfStuck,
+        };
+        let started = if round.use_replica(&id, urgency) {
             Ok(())
         } else if is_full {
             continue;
@@ -108,24 +116,31 @@ fn queue_of<'a>(farm: &'a Farm, batch: &str) -> &'a Queue {
     farm.batches[batch].queue.as_ref().expect("a round ends no batch")
 }
 
+impl Farm {
+    /// What it takes to boot a job.
+    fn needs_of(&self, open: &Open) -> (Demand, Size) {
+        (self.demands.of_boot(open.kind, open.is_trunk(open.job.root)), self.demands.size(open.kind, false))
+    }
+}
+
 impl Round<'_> {
     fn queue(&mut self, batch: &str) -> &mut Queue {
         self.farm.queue_mut(batch).expect("a round ends no batch")
     }
 
     /// Has a replica whose hosts have room fork a branch, or move on to one.
-    fn use_replica(&mut self, batch: &str, idle: bool) -> bool {
+    fn use_replica(&mut self, batch: &str, urgency: Urgency) -> bool {
         let (farm, plan, forks) = (&*self.farm, &mut self.plan, &self.forks);
         let mut take = |open: &Open, replica: &Replica| {
             let cluster = farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused())?;
             let next = open.next_for(replica).filter(|_| replica.activity == Activity::Idle)?;
-            let (hosts, demand) = (cluster.hosts(), farm.demands.expected_of(cluster.kind, &cluster.episode));
+            let (hosts, demand) = (cluster.hosts(), farm.demands.of_copy(cluster.kind));
             let (demand, is_there) = (demand.at_least(cluster.size()), next.0 == replica.at_ns);
             let needed = if is_there { demand } else { Demand { cores: demand.cores, ..Demand::default() } };
             let is_heard = |host: &String| matches!(farm.hosts[host].state(), HostState::Up | HostState::Draining);
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
             let may = (is_there || !is_needed_here) && hosts.iter().all(is_heard);
-            (may && plan.take_beside(cluster.kin.unwrap_or(replica.cluster), &hosts, needed, idle))
+            (may && plan.take_beside(cluster.kin.unwrap_or(replica.cluster), &hosts, needed, urgency))
                 .then(|| (*replica, next.0, open.slot(next), demand))
         };
         let found =
@@ -137,7 +152,8 @@ impl Round<'_> {
         }
         self.queue(batch).claim(slot);
         let (id, origin, trunk) = (ClusterId::random(), origin(batch, slot), &self.farm.clusters[&source]);
-        let mut copy = Cluster::new(origin, trunk.episode.clone(), trunk.hosts(), demand).forked_from(source);
+        let mut copy =
+            Cluster::new(origin, trunk.episode.clone(), trunk.kind, trunk.hosts(), demand).forked_from(source);
         copy.kin = trunk.kin;
         self.leader.add_cluster(self.farm, id, copy);
         self.forks.entry(source).or_default().push(id);
@@ -158,7 +174,10 @@ impl Round<'_> {
             let queue = self.queue(batch);
             let root = queue.waiting_after(last).find(|open| open.needs_boot()).map(|open| open.job.root);
             let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch) };
-            let Some(prefix) = queue.prefix(root) else { return self.boot_anywhere(batch, root) };
+            let (prefix, kind) = (queue.prefix(root), queue.open(root).expect("it is waiting").kind);
+            let Some(prefix) = prefix.filter(|_| self.farm.demands.size(kind, false).outgrown_bytes == 0) else {
+                return self.boot_anywhere(batch, root);
+            };
             if !self.spare.contains_key(&prefix.key) && self.boot_near_trunk(batch, root, prefix) {
                 return Ok(());
             }
@@ -175,15 +194,18 @@ impl Round<'_> {
     /// Places a trunk on a host that keeps its prefix, or else on one that is not booting that already.
     fn boot_near_trunk(&mut self, batch: &str, root: Slot, prefix: Prefix) -> bool {
         let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
-        let job = &queue.open(root).expect("it is waiting").job;
-        let (demand, size_bytes) = (farm.demands.expected(&job.episode), farm.demands.size_bytes(&job.episode));
+        let open = queue.open(root).expect("it is waiting");
+        let (job, (boot, size)) = (&open.job, farm.needs_of(open));
+        // A copy of a kept trunk takes only what its branch will. One along a recording may have to boot.
+        let copy = if prefix.stops_ns.is_none() { Demand { memory_bytes: boot.branch_bytes, ..boot } } else { boot };
         let booting = farm.warmth.coming(prefix).0;
         let choices: [&dyn Fn(&str) -> bool; 2] =
             [&|host| farm.warmth.is_warm(host, prefix), &|host| !booting.contains(host)];
-        let placed = choices.into_iter().find_map(|is_chosen| {
-            self.plan.place(&job.episode, demand, size_bytes, |host| queue.is_fit(job, host) && is_chosen(host)).ok()
+        let placed = [copy, boot].into_iter().zip(choices).find_map(|(demand, is_chosen)| {
+            let hosts = self.plan.place(&job.episode, demand, size, |host| queue.is_fit(job, host) && is_chosen(host));
+            Some((hosts.ok()?, demand))
         });
-        placed.map(|hosts| self.boot(batch, root, hosts, demand, false)).is_some()
+        placed.map(|(hosts, demand)| self.boot(batch, root, hosts, demand, false)).is_some()
     }
 
     fn boot_anywhere(&mut self, batch: &str, root: Slot) -> Result<(), Refusal> {
@@ -191,8 +213,8 @@ impl Round<'_> {
         let queue = queue_of(farm, batch);
         let open = queue.open(root).expect("it is waiting");
         let (job, suspects) = (&open.job, queue.suspects(root));
-        let (demand, size_bytes) = (farm.demands.expected(&job.episode), farm.demands.size_bytes(&job.episode));
-        let mut place = |allowed: &dyn Fn(&str) -> bool| plan.place(&job.episode, demand, size_bytes, allowed);
+        let (demand, size) = farm.needs_of(open);
+        let mut place = |allowed: &dyn Fn(&str) -> bool| plan.place(&job.episode, demand, size, allowed);
         let is_fit = |host: &str| queue.is_fit(job, host);
         let hosts = match place(&|host| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host)) {
             Err(Refusal::TooFewHosts) => place(&is_fit),
@@ -238,8 +260,8 @@ impl Round<'_> {
                 && !open.refused.contains(host)
                 && !taken.contains(&farm.hosts[host].record.agent.machine)
         };
-        let (demand, size_bytes) = (farm.demands.expected(episode), farm.demands.size_bytes(episode));
-        let hosts = self.plan.place(episode, demand, size_bytes, is_free).map_err(|_| Refusal::TooFewHosts)?;
+        let (demand, size) = farm.needs_of(open);
+        let hosts = self.plan.place(episode, demand, size, is_free).map_err(|_| Refusal::TooFewHosts)?;
         match step {
             Share::Follow => self.boot(batch, root, hosts, demand, false),
             Share::Scout(head, to_ns) => self.send(head.cluster, to_ns),
@@ -259,7 +281,7 @@ impl Round<'_> {
         let (queued_since, keeping) = (queue.since, queue.source.keeping());
         let open = queue.open_mut(root).expect("it is waiting");
         let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
-        let own_seed = open.job.prefix.map(|_| seed);
+        let (own_seed, kind) = (open.job.prefix.map(|_| seed), open.kind);
         let (episode, mut past) = (episode.clone(), ancestor.map_or(Past::AsSubmitted, Past::Ancestor));
         let until_ns = open.pending.first().map(|(fork_ns, _)| *fork_ns).filter(|_| open.is_trunk(root));
         if let Some(fork_ns) = until_ns {
@@ -276,8 +298,9 @@ impl Round<'_> {
         } else {
             queue.claim(root);
         }
-        let mut placed = Cluster::new(origin(batch, root), episode.clone(), hosts, demand);
+        let mut placed = Cluster::new(origin(batch, root), episode.clone(), kind, hosts, demand);
         if let Some(prefix) = prefix {
+            placed.is_copy = prefix.stops_ns.is_none() && self.farm.warmth.is_warm(&placed.parts[0].host, prefix);
             let before = self.farm.warmth.coming(prefix).1;
             self.farm.warmth.place(cluster, &placed.parts[0].host, prefix);
             self.spare.entry(prefix.key).and_modify(|spare| *spare += self.farm.warmth.coming(prefix).1 - before);

@@ -62,6 +62,11 @@ impl Warmth {
         }
     }
 
+    /// That replica is gone, through no fault of its prefix.
+    pub fn forget(&mut self, cluster: ClusterId) {
+        self.boots.remove(&cluster);
+    }
+
     /// That replica has come to its fork, or never will.
     pub fn arrive(&mut self, cluster: ClusterId, is_kept: bool) {
         let Some((_, KeptTrunk { key, .. })) = self.boots.remove(&cluster) else { return };
@@ -84,6 +89,9 @@ mod tests {
         warmth.place(ClusterId(1), "a", PREFIX);
         warmth.place(ClusterId(2), "b", PREFIX);
         assert_eq!(warmth.coming(PREFIX), (["a", "b"].into(), 40));
+        warmth.forget(ClusterId(2));
+        assert_eq!(warmth.coming(PREFIX), (["a"].into(), 20));
+        warmth.place(ClusterId(2), "b", PREFIX);
         warmth.arrive(ClusterId(1), false);
         assert_eq!(warmth.coming(PREFIX), ([].into(), 0));
     }

@@ -181,9 +181,6 @@ impl Inode {
             let made = |name: &Name| Some(describe(name, &*self.generate(generator.as_ref(), name)?));
             return Ok(generator.names().iter().filter_map(made).collect());
         }
-        if let Source::Layer(lower) = &directory.source {
-            lower.note_use();
-        }
         directory.fill();
         let entries = directory.entries.borrow();
         let line = |(name, entry): (&Name, &Entry)| match entry {

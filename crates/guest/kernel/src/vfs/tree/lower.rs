@@ -5,11 +5,27 @@ use crate::{machine, prelude::*, sched::clock};
 use alloc::ffi::CString;
 use core::ffi::CStr;
 use linux_raw_sys::general::S_IFMT;
-use lockstep_device::layout::keeps_its_time;
+use lockstep_device::{
+    Look, StandIn,
+    layout::{is_carried, keeps_its_time},
+};
 use lockstep_platform::base::{BaseFile, FileType, Layer, Stat};
 
 /// The start of 2020, which stands for the time at which a host installed a file or unpacked a folder.
 const INSTALLED_NS: i128 = 1_577_836_800_000_000_000;
+
+/// A file's contents, a folder's names, or nothing.
+type Recorded = Option<Vec<u8>>;
+/// By path, what a replay's run saw where this host has something else.
+static STAND_INS: Global<RefCell<BTreeMap<Vec<u8>, Recorded>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+pub fn add_stand_in(path: &[u8], part: StandIn) {
+    let mut all = STAND_INS.borrow_mut();
+    let whole = all.entry([b".", path.strip_suffix(b"/").unwrap_or(path)].concat()).or_default();
+    if let StandIn::Bytes(bytes) = part {
+        whole.get_or_insert_default().extend(bytes);
+    }
+}
 
 /// A path in a layer. It holds no symbolic link, except perhaps at its end.
 #[derive(Clone)]
@@ -36,7 +52,11 @@ impl Lower {
 
     /// A folder's names and their types. One that the host does not let us read is empty.
     pub fn list(&self) -> Vec<(Name, u32)> {
-        self.note_seen();
+        self.note_use();
+        if let Some(Some(names)) = self.stand_in() {
+            let names = names.split(|byte| *byte == 0).filter_map(<[u8]>::split_first);
+            return names.map(|(kind, name)| (name.into(), u32::from(*kind) << 12)).collect();
+        }
         let mut names = Vec::new();
         let _ = self.layer.read_dir(&self.path, |name, kind, _| {
             // Some file systems leave the type out.
@@ -46,26 +66,37 @@ impl Lower {
         names
     }
 
-    fn note_seen(&self) {
-        if is_hosts(self.layer) {
-            machine::base_seen(self.path.to_bytes());
-        }
+    fn stand_in(&self) -> Option<Recorded> {
+        STAND_INS.borrow().get(self.path.as_bytes()).filter(|_| is_hosts(self.layer)).cloned()
     }
 
-    pub fn note_use(&self) {
+    fn note_use(&self) {
         note_use(self.layer, &self.path);
     }
 
     /// Makes an inode of what is here.
     pub fn load(self, volume: &Rc<Volume>) -> Option<Rc<Inode>> {
-        self.note_seen();
-        let (stat, capabilities) = self.layer.describe(&self.path).ok()?;
+        let (stand_in, path) = (self.stand_in(), self.path.as_bytes());
+        let found = (stand_in != Some(None)).then(|| self.layer.describe(&self.path).ok()).flatten();
+        let contents = stand_in.flatten();
+        if is_hosts(self.layer) {
+            let look = found.as_ref().map(|(stat, _)| Look::new(path, stat.st_mode, stat.st_size, stat.st_mtime));
+            machine::base_seen(path, look);
+        }
+        let (stat, capabilities) = found?;
         let (number, modified_ns) = (self.number(), self.modified_ns(&stat));
         let body = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Body::Directory(Directory::over(self)),
             FileType::RegularFile => {
+                contents.iter().for_each(|_| self.note_use());
+                let is_carried = is_hosts(self.layer) && is_carried(path);
                 let file = BaseFile::new(self.layer, self.path, &stat, note_use);
-                Body::Regular(Regular::over(file, stat.st_size as u64, volume))
+                let regular = Regular::over(file, if contents.is_some() { 0 } else { stat.st_size as u64 }, volume);
+                if let Some(contents) = contents {
+                    regular.extent.write(0, contents.len(), &mut Reader::kernel(&contents)).expect("it is short");
+                }
+                regular.size_is_a_use.set(is_carried);
+                Body::Regular(regular)
             }
             FileType::Symlink => {
                 self.note_use();

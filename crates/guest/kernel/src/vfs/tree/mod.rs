@@ -18,7 +18,7 @@ mod unflushed;
 use super::Volume;
 pub use directory::{Directory, Listed};
 pub use inode::{Attributes, Body, Inode, Name, now_ns};
-pub use lower::Lower;
+pub use lower::{Lower, add_stand_in};
 pub use quota::{NO_CAP, Quota};
 pub use regular::Regular;
 pub use unflushed::SECTOR_BYTES;

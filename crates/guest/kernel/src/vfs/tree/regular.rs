@@ -50,6 +50,8 @@ pub struct Regular {
     pub seals: Cell<u32>,
     /// It was made with `O_TMPFILE`, and may yet be given a name.
     pub linkable: Cell<bool>,
+    /// A recording must carry it once its size has been seen.
+    pub(super) size_is_a_use: Cell<bool>,
 }
 
 impl Regular {
@@ -71,6 +73,7 @@ impl Regular {
             runners: Cell::new(0),
             seals: Cell::new(F_SEAL_SEAL),
             linkable: Cell::new(false),
+            size_is_a_use: Cell::new(false),
         }
     }
 
@@ -83,6 +86,9 @@ impl Regular {
     }
 
     pub fn size(&self) -> u64 {
+        if self.size_is_a_use.get() {
+            self.extent.note_use();
+        }
         self.extent.size()
     }
 

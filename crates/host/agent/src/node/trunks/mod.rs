@@ -3,6 +3,7 @@
 //! They are only a cache, and the farm's store knows nothing of them. A launch that finds none, or cannot copy the one that
 //! it finds, boots as usual.
 
+mod dated;
 mod replayed;
 
 use super::{
@@ -32,6 +33,8 @@ pub struct Trunk {
     key: PrefixKey,
     /// How many more branches may grow from it.
     left: u32,
+    /// As measured before its first copy, after which its files no longer count as its own.
+    memory_bytes: u64,
     expires: Instant,
     /// Set if it followed a recording to where it is.
     past: Option<Past>,
@@ -58,12 +61,6 @@ impl Drop for Paused {
     }
 }
 
-impl Trunk {
-    fn memory_bytes(&self) -> u64 {
-        self.paused.part.gauges().memory_bytes.load(Relaxed)
-    }
-}
-
 impl State {
     /// Whether no cluster shares its memory, so that dropping it would free that.
     fn is_idle(&self, trunk: &Trunk) -> bool {
@@ -74,7 +71,7 @@ impl State {
     pub(super) fn describe_trunks(&mut self) -> (Vec<KeptTrunk>, u64) {
         let is_paused = |trunk: &Trunk| matches!(*trunk.paused.part.state().borrow(), crate::State::Paused { .. });
         self.trunks.retain(|trunk| is_paused(trunk) && Instant::now() < trunk.expires);
-        let idle_bytes = self.trunks.iter().filter(|trunk| self.is_idle(trunk)).map(Trunk::memory_bytes).sum();
+        let idle_bytes = self.trunks.iter().filter(|trunk| self.is_idle(trunk)).map(|trunk| trunk.memory_bytes).sum();
         (self.trunks.iter().map(|&Trunk { key, left, .. }| KeptTrunk { key, left }).collect(), idle_bytes)
     }
 
@@ -89,8 +86,10 @@ impl State {
         self.trunks.retain(|trunk| trunk.key != key);
     }
 
-    fn take_trunk(&mut self, Prefix { key, branches, .. }: Prefix) -> Option<Arc<Paused>> {
-        let place = self.trunks.iter().position(|trunk| trunk.key == key && trunk.left >= branches)?;
+    fn take_trunk(&mut self, Prefix { key, branches, .. }: Prefix, earliest_ns: u64) -> Option<Arc<Paused>> {
+        let serves =
+            |trunk: &Trunk| trunk.key == key && trunk.left >= branches && trunk.paused.lineage.epoch_ns >= earliest_ns;
+        let place = self.trunks.iter().position(serves)?;
         let mut trunk = self.trunks.remove(place);
         trunk.left -= branches;
         let paused = trunk.paused.clone();
@@ -122,7 +121,10 @@ async fn sequel(part: &Part, spec: &PartSpec) -> std::result::Result<Part, Error
 impl Node {
     /// The part that a launch asks for, already at its fork, if a kept trunk can give it.
     pub(super) async fn copy_trunk(&self, prefix: Prefix, spec: &PartSpec) -> Option<Part> {
-        let paused = self.state.lock().take_trunk(prefix)?;
+        let booted = |trunk: &Trunk| (trunk.key == prefix.key).then_some(trunk.paused.lineage.epoch_ns);
+        let (oldest_ns, own) = (self.state.lock().trunks.iter().filter_map(booted).min()?, spec.clone());
+        let earliest_ns = tokio::task::spawn_blocking(move || dated::earliest_boot_ns(&own, oldest_ns)).await.ok()?;
+        let paused = self.state.lock().take_trunk(prefix, earliest_ns)?;
         self.copy_or_drop(&paused, spec).await
     }
 
@@ -142,25 +144,26 @@ impl Node {
         let (spec, left) = (self.take_spec(id), BRANCHES_PER_TRUNK.saturating_sub(branches));
         // One that is itself a copy has no spec left.
         let Some(spec) = spec.filter(|_| left > 0) else { return Ok(()) };
-        if !self.may_keep(&part, &lineage) {
-            return Err(Error::Refused("it is over the agent's cap on kept trunks".to_owned()).into());
-        }
+        let over_cap = || Error::Refused("it is over the agent's cap on kept trunks".to_owned());
+        let memory_bytes = self.size_to_keep(&part, &lineage).ok_or_else(over_cap)?;
         let id = ClusterId::random();
         let spec = PartSpec { cluster: id.to_string(), folder: self.folder(id), ..spec };
         let paused = Arc::new(Paused { part: sequel(&part, &spec).await?, folder: spec.folder, lineage });
-        self.keep(Trunk { key, left, expires: Instant::now() + MAX_AGE, past: None, paused });
+        self.keep(Trunk { key, left, memory_bytes, expires: Instant::now() + MAX_AGE, past: None, paused });
         Ok(())
     }
 
-    fn may_keep(&self, part: &Part, lineage: &ForkLineage) -> bool {
-        part.gauges().memory_bytes.load(Relaxed) <= self.trunk_bytes && lineage.members.len() <= MAX_MEMBERS
+    /// A part's memory, if it is within the caps on kept trunks.
+    fn size_to_keep(&self, part: &Part, lineage: &ForkLineage) -> Option<u64> {
+        let memory_bytes = part.gauges().memory_bytes.load(Relaxed);
+        (memory_bytes <= self.trunk_bytes && lineage.members.len() <= MAX_MEMBERS).then_some(memory_bytes)
     }
 
     /// A search leaves many trunks that nothing else can use, so those make room for each other first.
     fn keep(&self, new: Trunk) {
         let trunks = &mut self.state.lock().trunks;
         trunks.push(new);
-        while trunks.iter().map(Trunk::memory_bytes).sum::<u64>() > self.trunk_bytes
+        while trunks.iter().map(|trunk| trunk.memory_bytes).sum::<u64>() > self.trunk_bytes
             || trunks.iter().map(|trunk| trunk.paused.lineage.members.len()).sum::<usize>() > MAX_MEMBERS
         {
             let earlier = &trunks[..trunks.len() - 1];

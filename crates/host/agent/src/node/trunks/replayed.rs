@@ -51,12 +51,13 @@ impl Node {
         for at_ns in stops_ns.into_iter().filter(|at_ns| *at_ns < leaves_ns) {
             if at_ns >= latest.as_ref().map_or(0, |(from_ns, _)| *from_ns) + LEAST_GAP_NS {
                 let paused = self.replay_until(id, latest.map(|(_, from)| from), at_ns, spec, lineage.clone()).await?;
-                if self.may_keep(&paused.part, &lineage) {
+                if let Some(memory_bytes) = self.size_to_keep(&paused.part, &lineage) {
                     let past = Some(Past::of(&spec.episode, at_ns));
                     self.state.lock().trunks.retain(|trunk| trunk.key != key || trunk.past != past);
                     self.keep(Trunk {
                         key,
                         left: u32::MAX,
+                        memory_bytes,
                         expires: Instant::now() + MAX_IDLE,
                         past,
                         paused: paused.clone(),

@@ -8,11 +8,14 @@ use std::mem;
 /// What members did is judged after this much real time in windows.
 const PERIOD_NS: u64 = 8_000_000;
 const LEAST_TURN_NS: u64 = 60_000;
-/// Lanes may lose this much real time before they end, and at most this much more of what they have saved.
+/// Lanes may lose this much real time before they end, and at most this much more of what they have saved. Members that
+/// compute together still have spells of many milliseconds in which one runs alone.
 const TRIAL_NS: i64 = 3_000_000;
-const MOST_SAVED_NS: i64 = 10_000_000;
+const MOST_SAVED_NS: i64 = 100_000_000;
+/// Those that have saved this much were worth trying.
+const WORTHWHILE_NS: i64 = 3_000_000;
 /// After lanes that saved nothing, or when no core was free, the next try waits for twice as long as the last did.
-const WAITS_NS: (u64, u64) = (40_000_000, 2_560_000_000);
+const WAITS_NS: (u64, u64) = (20_000_000, 2_560_000_000);
 
 /// What one member did in a window.
 #[derive(Clone, Copy)]
@@ -77,7 +80,7 @@ impl Lanes {
             // A gain of less than an eighth is not worth the cores.
             let used_ns: u64 = works.iter().map(|work| work.used_ns).sum();
             self.saved_ns = MOST_SAVED_NS.min(self.saved_ns + used_ns.cast_signed() - (took_ns * 9 / 8).cast_signed());
-            if self.saved_ns == MOST_SAVED_NS {
+            if self.saved_ns >= WORTHWHILE_NS {
                 self.last_wait_ns = 0;
             } else if self.saved_ns < -TRIAL_NS {
                 self.put_off();

@@ -1,10 +1,11 @@
 //! Which cores a part's thread and its members run on.
 
 mod lanes;
+mod urgency;
 
 pub(super) use lanes::Work;
 
-use super::{Slot, real_ns};
+use super::{real_ns, turns::Slot};
 use crate::{
     Host,
     cores::{self, BorrowedCore, CoreClaim, Survey},
@@ -13,19 +14,26 @@ use crate::{
 use lanes::{Advice, Lanes};
 use lockstep_device::MAX_LANES;
 use std::{io, mem};
+use urgency::Urgency;
 
 /// A hand-off takes less than this. Hand-offs that took this much more waited for the core.
 const HANDOFF_NS: u64 = 10_000;
 const SLOW_HANDOFF_NS: u64 = 200_000;
+/// Moving more processes than this to another core would take longer than waiting for their own.
+const LIGHT_PROCESSES: u64 = 16;
 /// How often a part asks whether another wants a core that it has borrowed.
 const ASK_EVERY_NS: u64 = 2_000_000;
 
-pub(super) struct Seating {
+pub struct Seating {
     host: Host,
     /// The core of the part's thread, and of its first lane.
     pub home: usize,
+    pub urgency: Urgency,
     /// Given up while the cluster is paused.
     claim: Option<CoreClaim>,
+    /// Whether its members have few enough processes to follow the thread, and whether that may now be on any core.
+    is_light: bool,
+    is_afloat: bool,
     waited_ns: u64,
     lanes: Lanes,
     /// The cores of the other lanes.
@@ -40,7 +48,10 @@ impl Seating {
         Self {
             host: host.clone(),
             home: claim.core,
+            urgency: Urgency::default(),
             claim: Some(claim),
+            is_light: true,
+            is_afloat: false,
             waited_ns: 0,
             lanes: Lanes::default(),
             borrowed: Vec::new(),
@@ -67,13 +78,25 @@ impl Seating {
     }
 
     /// A part of a spread cluster is often idle, so its core counts as free until its members run again.
-    pub fn before_sleep(&mut self) {
+    /// The host may wake it on any core, since only the host knows what else is running on each.
+    pub fn before_sleep(&mut self) -> io::Result<()> {
         self.claim.iter_mut().for_each(CoreClaim::release);
+        if self.is_light && !mem::replace(&mut self.is_afloat, true) {
+            rustix::thread::sched_setaffinity(None, &cores::set_of(&self.host.0.cores))?;
+        }
+        self.urgency.before_sleep()
     }
 
-    pub fn before_window(&mut self, slots: &[Slot]) -> io::Result<()> {
-        self.claim.iter_mut().for_each(|claim| claim.renew(&self.host.0.cores));
-        self.follow_claim(slots)
+    pub fn before_window(&mut self, slots: &[Slot], real_ns: u64) -> io::Result<()> {
+        self.urgency.hurry(slots)?;
+        if let Some(claim) = &mut self.claim {
+            if self.is_afloat {
+                claim.drift_to(rustix::thread::sched_getcpu());
+            }
+            claim.renew(&self.host.0.cores, real_ns);
+        }
+        self.follow_claim(slots)?;
+        if mem::take(&mut self.is_afloat) { self.sit() } else { Ok(()) }
     }
 
     /// Comes once in each `period_ns` of real time.
@@ -82,6 +105,8 @@ impl Seating {
         if is_paused || real_ns() > self.asked_real_ns + period_ns {
             self.give_back(slots)?;
         }
+        self.urgency.review()?;
+        self.is_light = slots.iter().map(|slot| slot.guest.process_count()).sum::<u64>() <= LIGHT_PROCESSES;
         self.claim.take_if(|_| is_paused);
         if let Some(claim) = &mut self.claim {
             claim.rebalance(&self.host.0.cores, contended);
@@ -91,7 +116,7 @@ impl Seating {
 
     fn follow_claim(&mut self, slots: &[Slot]) -> io::Result<()> {
         let Some(claim) = self.claim.as_ref().filter(|claim| claim.core != self.home) else { return Ok(()) };
-        self.home = claim.core;
+        (self.home, self.is_afloat) = (claim.core, false);
         self.lanes.gather();
         self.borrowed.clear();
         self.pin(slots, 0..slots.len())?;
@@ -106,7 +131,7 @@ impl Seating {
             self.waited_ns += waited_ns;
         }
         match self.lanes.judge(works, took_ns, lived_ns) {
-            Advice::Gather => self.give_back(slots),
+            Advice::Gather if hooks::own_cores().is_none() => self.give_back(slots),
             _ if self.is_borrowed_core_wanted() => self.give_back(slots),
             Advice::Spread(heavy) if self.host.0.lends_cores => self.spread(slots, &heavy),
             _ => Ok(()),

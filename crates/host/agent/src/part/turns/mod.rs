@@ -1,12 +1,111 @@
-//! Turns and time: opening windows, what waits for each member, and whether a guest's account of itself can be true.
+//! A part's guests and their turns: opening windows, what waits for each member, and whether a guest's account of
+//! itself can be true.
 
 mod activity;
 mod inbox;
+mod memory_use;
 mod shortcuts;
 pub mod validate;
 mod window;
 
 pub use activity::Activity;
 pub use inbox::Inbox;
-pub(super) use shortcuts::{Shortcuts, WARPED_IN_FLIGHT};
-pub(super) use window::Turns;
+pub use shortcuts::{Shortcuts, WARPED_IN_FLIGHT};
+
+use super::{
+    Books, Flow, Mailbox,
+    seating::Seating,
+    world::{Ending, Power, World},
+};
+use crate::{
+    Host,
+    files::{self, FileTree},
+    guest::Guest,
+};
+use lockstep_device::{ClusterPage, Mapped};
+use lockstep_sandbox::SandboxGroup;
+use memory_use::MemoryUse;
+use std::{io, os::fd::AsFd, sync::Arc};
+use window::{Scratch, StallWatch};
+
+pub struct Turns {
+    /// What runs each of the world's members, at the same index.
+    pub slots: Vec<Slot>,
+    pub seating: Seating,
+    /// Guests write their warps to it, so it is a file of the log.
+    pub page: Mapped<ClusterPage>,
+    mailbox: Arc<Mailbox>,
+    shortcuts: Shortcuts,
+    opened: u64,
+    stall_watch: StallWatch,
+    scratch: Scratch,
+}
+
+/// What the host keeps for one member.
+pub struct Slot {
+    pub guest: Guest,
+    pub memory: MemoryUse,
+    /// Keeps the member's `files` on disk.
+    pub files: Option<Arc<FileTree>>,
+}
+
+impl Turns {
+    /// It has no guests yet.
+    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, books: &Books) -> io::Result<Self> {
+        Ok(Self {
+            slots: Vec::new(),
+            seating: Seating::new(host),
+            page: Mapped::new(books.log.page_file())?,
+            mailbox: mailbox.clone(),
+            shortcuts: Shortcuts::default(),
+            opened: 0,
+            stall_watch: StallWatch::default(),
+            scratch: Scratch::default(),
+        })
+    }
+
+    pub fn launch(
+        &self,
+        host: &Host,
+        group: &SandboxGroup,
+        books: &Books,
+        member: &lockstep_episode::Member,
+        slot: usize,
+    ) -> io::Result<Slot> {
+        let tree = (!member.files.is_empty()).then(|| host.0.file_trees.get(&member.files)).transpose()?;
+        let base = member.image.as_ref().map(files::local).transpose()?;
+        let (files, page) = (tree.as_ref().map(|tree| tree.root()), books.log.page_file().as_fd());
+        let guest = Guest::launch(group, page, base, files.as_deref(), self.seating.home, slot)?;
+        Ok(Slot { guest, memory: MemoryUse::default(), files: tree })
+    }
+
+    pub fn first_death(&self, world: &World) -> Option<Ending> {
+        let mut members = world.members.iter().zip(&self.slots);
+        members.find_map(|(member, slot)| Some(member.lost(slot.guest.processes.death()?)))
+    }
+
+    /// Brings each thread to a recorded place. A kernel gives the log of a long burst only then. Call it at a stop.
+    pub fn settle_bursts(&mut self, books: &mut Books) -> Flow {
+        for slot in 0..self.slots.len() {
+            if !matches!(books.world.members[slot].power, Power::Waiting { .. }) {
+                self.still_turn(books, slot)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the kernel of a member that the world has switched off see to that, and hears its last output.
+    pub fn await_power_off(&mut self, books: &mut Books, slot: usize) -> Flow {
+        books.channels.close_those_of(slot, "the member was powered off");
+        self.still_turn(books, slot)
+    }
+
+    /// A member has run for `took_ns` of real time.
+    fn check_memory(&mut self, books: &mut Books, slot: usize, took_ns: u64) -> Flow {
+        let (own, buffered_bytes) = (&mut self.slots[slot], books.world.members[slot].activity.buffered_bytes);
+        if own.memory.is_due_after(took_ns, buffered_bytes) && own.is_over_memory_cap(&books.world, slot)? {
+            books.recorder.note_out_of_memory(&mut books.world, slot, books.barrier.now_ns());
+        }
+        Ok(())
+    }
+}

@@ -73,6 +73,11 @@ impl World {
         }
     }
 
+    /// Gives each member a message that [takes no time](ToGuest::is_timeless).
+    pub fn tell_all(&mut self, message: &ToGuest) {
+        self.members.iter_mut().for_each(|member| member.inbox.push(0, message));
+    }
+
     /// A copy that starts paused, has luck of its own, and meets the branch's faults too.
     pub fn fork(&self, branch: Option<&Branch>, cluster: &str, now_ns: u64) -> Self {
         let mut copy = Self { control: Control::of_copy(), ..self.clone() };
@@ -90,6 +95,11 @@ impl World {
             Home::Here { slot } => Some(*slot),
             Home::On { .. } => None,
         }
+    }
+
+    /// What the episode says of one of this part's members.
+    pub fn spec(&self, slot: usize) -> &lockstep_episode::Member {
+        &self.plan.episode.members[usize::from(self.members[slot].record.index)]
     }
 
     /// The earliest of the agent's own timers: delayed packets and late starts. Slack never delays these.

@@ -33,6 +33,12 @@ pub struct Conditions {
     pub bits_per_second: Option<u64>,
 }
 
+impl Conditions {
+    fn are_plain(&self) -> bool {
+        *self == Self { latency_ns: BASE_LATENCY_NS, ..Self::default() }
+    }
+}
+
 /// A link that a fault has changed.
 #[derive(Clone)]
 struct Link {
@@ -204,9 +210,9 @@ impl Switch {
 
     /// Whether every packet of a link arrives once, after the base latency.
     pub fn is_plain(&self, from: u16, to: u16) -> bool {
-        let plain = Conditions { latency_ns: BASE_LATENCY_NS, ..Conditions::default() };
         let link = self.links.get(&(from, to));
-        link.map_or(self.latency_ns == BASE_LATENCY_NS, |link| link.conditions == plain) && !self.are_parted(from, to)
+        link.map_or(self.latency_ns == BASE_LATENCY_NS, |link| link.conditions.are_plain())
+            && !self.are_parted(from, to)
     }
 
     pub fn cuts_all(&self, from: u16, to: u16) -> bool {
@@ -235,6 +241,8 @@ impl Switch {
         let (mut whole, mut pieces) = (None, Vec::new());
         if !self.cut(from, to, packet) {
             match self.links.get_mut(&(from, to)) {
+                // Only some of its packets come this way, by where turns end. So none may move its dice.
+                Some(link) if link.conditions.are_plain() => whole = Some((sent_ns + BASE_LATENCY_NS, packet.into())),
                 Some(link) => pieces = link.arrivals(sent_ns, packet),
                 None => whole = Some((sent_ns + self.latency_ns, packet.into())),
             }
@@ -386,5 +394,19 @@ mod tests {
             }
             assert!(released.is_sorted() && released.len() == dues.len());
         }
+    }
+
+    #[test]
+    fn what_a_mended_link_carries_changes_no_later_loss() {
+        let [few, many] = [1, 9].map(|carried| {
+            let mut switch = Switch::new(2, 0, [1; 32]);
+            let mut arrived = |loss, packets| {
+                switch.set_link(0, 1, Conditions { loss, ..Conditions::default() });
+                Vec::from_iter((0..packets).map(|_| switch.arrivals(0, 1, 0, &[0; 40]).count()))
+            };
+            arrived(0.0, carried);
+            arrived(0.5, 64)
+        });
+        assert_eq!(few, many);
     }
 }

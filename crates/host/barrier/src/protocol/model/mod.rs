@@ -13,6 +13,7 @@ const PACKETS: &str = "no packet is late";
 const WARPS: &str = "it warps";
 const ROUNDS: &str = "it has rounds";
 const ERRANDS: &str = "it has errands";
+const OVERTAKES: &str = "a call overtakes an errand";
 
 fn is_stuck(world: &World) -> bool {
     let mut acts = Vec::new();
@@ -46,6 +47,7 @@ impl Model for Scenario {
             Property::sometimes(WARPS, |_, world: &World| !world.warps.is_empty()),
             Property::sometimes(ROUNDS, |_, world: &World| world.has_had_round()),
             Property::sometimes(ERRANDS, |_, world: &World| world.has_had_errand),
+            Property::sometimes(OVERTAKES, |_, world: &World| world.has_overtaken_errand()),
         ]
     }
 }
@@ -151,6 +153,23 @@ fn an_errand_beside_holds_input_and_stops() {
 }
 
 #[test]
+fn the_token_leaves_during_an_errand() {
+    for budget in [Budget { packets: 1, ..Budget::default() }, Budget { shares: 1, ..Budget::default() }] {
+        let scenario = scenario(&[0, 1, 9], 13, Budget { acks: 1, timers: 1, ..budget });
+        check(scenario.clone());
+        assert!(
+            scenario
+                .checker()
+                .finish_when(HasDiscoveries::AnyOf([OVERTAKES].into()))
+                .spawn_bfs()
+                .join()
+                .discovery(OVERTAKES)
+                .is_some()
+        );
+    }
+}
+
+#[test]
 fn the_stock_clock() {
     let budget = Budget { packets: 2, charges: 1, stops: 1, ..Budget::default() };
     check(Scenario { warps: false, ..scenario(&[4, 3, 5], 10, budget) });
@@ -168,7 +187,7 @@ proptest! {
         mut random: u64,
     ) {
         let budget =
-            Budget { packets: 60, acks: 40, timers: 40, charges: 20, flushes: 4, guest_stops: 4, holds: 4, inputs: 4, stops: 4, pauses: random.is_multiple_of(2), crashes: 0 };
+            Budget { packets: 60, acks: 40, timers: 40, charges: 20, flushes: 4, guest_stops: 4, holds: 4, inputs: 4, stops: 4, pauses: random.is_multiple_of(2), shares: 4, crashes: 0 };
         let mut world = World::new(&Scenario { warps, rounds, latency_ns, lookahead_ns, ..scenario(&timers_ns, 120, budget) });
         let mut acts = Vec::new();
         for _ in 0..100_000 {

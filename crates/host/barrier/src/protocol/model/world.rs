@@ -4,10 +4,11 @@
 
 use crate::{
     Config, Event, Local, Packet, Position, Stop, Warp,
-    message::Letter,
+    message::{Body, Letter},
     protocol::{Protocol, Tuning},
+    window::warp_of,
 };
-use lockstep_device::NEVER;
+use lockstep_device::{Hearing, NEVER, Rest, Terms, TurnKind, Window};
 use std::collections::VecDeque;
 
 pub const LATE_PACKET: &str = "a packet came after its time";
@@ -32,6 +33,8 @@ pub struct Budget {
     pub stops: u8,
     /// Those stops are pauses.
     pub pauses: bool,
+    /// Times that the holder finds it has kept warps to itself for long enough.
+    pub shares: u8,
     pub crashes: u8,
 }
 
@@ -80,6 +83,7 @@ pub enum Act {
     Release(usize),
     Input(usize),
     AskStop(usize),
+    Share(usize),
     /// The agent dies. What it has sent may or may not be delivered.
     Crash(usize),
     /// It dies in a step, having logged its warp and sent nothing.
@@ -216,6 +220,14 @@ impl World {
         self.hosts.iter().any(|host| host.protocol.rounds > 0)
     }
 
+    pub fn has_overtaken_errand(&self) -> bool {
+        let is_ahead = |host: &Host| {
+            let mut news = host.protocol.early.iter().filter_map(|(_, letter)| letter.body.news());
+            news.any(|news| news.number > host.protocol.news + 1)
+        };
+        self.hosts.iter().any(is_ahead)
+    }
+
     fn require(&mut self, holds: bool, otherwise: &'static str) {
         self.broken = self.broken.or((!holds).then_some(otherwise));
     }
@@ -246,6 +258,7 @@ impl World {
                 (host.held && host.protocol.hold_granted(), Act::Release(at)),
                 (budget.inputs > 0, Act::Input(at)),
                 (budget.stops > 0, Act::AskStop(at)),
+                (budget.shares > 0 && host.protocol.withholds_warps(), Act::Share(at)),
                 (budget.crashes > 0, Act::Crash(at)),
                 (budget.crashes > 0 && host.stirred, Act::CrashInStep(at)),
             ];
@@ -282,6 +295,7 @@ impl World {
             Act::Hold(at) => (budget.holds -= 1, self.hosts[at].held = true, at).2,
             Act::Release(at) => (self.hosts[at].held = false, at).1,
             Act::Input(at) => (budget.inputs -= 1, self.hosts[at].has_input = true, at).2,
+            Act::Share(at) => (budget.shares -= 1, self.hosts[at].protocol.share_warps(), at).2,
             Act::AskStop(at) => {
                 budget.stops -= 1;
                 self.hosts[at].protocol.ask_stop(Stop {
@@ -353,6 +367,21 @@ impl World {
         }
     }
 
+    /// The time that hosts have counted. The first counts the rounds', so it is given the ballots that are on their way.
+    fn counted_ns(&self) -> u64 {
+        let mut first = self.hosts[0].protocol.clone();
+        for (from, host) in self.hosts.iter().enumerate() {
+            let unsent = host.protocol.outgoing.iter().filter(|(to, _)| *to == 0).map(|(_, letter)| letter);
+            for letter in self.streams[from][0].iter().chain(unsent) {
+                if !matches!(letter.body, Body::Vote(_)) {
+                    first.receive(from, letter.clone()).expect("letters can come in any order");
+                }
+            }
+        }
+        let passed = self.hosts[1..].iter().map(|host| host.protocol.passed).chain([first.passed]);
+        passed.map(|it| it.busy_ns + it.transit_ns + it.short_gap_ns + it.paced_ns).sum()
+    }
+
     fn stop(&mut self, at: usize, stop: Stop) {
         let nth = self.hosts[at].stops_seen;
         if nth == self.stops.len() {
@@ -365,12 +394,8 @@ impl World {
         let host = &self.hosts[at];
         let agrees = host.protocol.at.now_ns == stop.at_ns && host.logged == self.warps.len();
         self.require(agrees && self.stops[nth] == stop, "hosts disagree at a stop");
-        let passed = self.hosts.iter().map(|host| host.protocol.passed);
-        let passed_ns: u64 = passed.map(|it| it.busy_ns + it.transit_ns + it.short_gap_ns + it.paced_ns).sum();
-        // The first host counts the rounds' time, and may hear of them late.
-        let is_counted = at == 0 || self.hosts[0].stops_seen > nth;
         self.require(
-            !is_counted || passed_ns + self.hosts[at].protocol.at.offset_ns == stop.at_ns,
+            self.counted_ns() + self.hosts[at].protocol.at.offset_ns == stop.at_ns,
             "time was counted wrongly",
         );
         let host = &self.hosts[at];
@@ -459,15 +484,27 @@ impl World {
                 }
             }
         }
-        // A member's warp begins when the flights on its host have ended.
-        let (from_ns, due_ns) = (host.protocol.at.now_ns.max(host.local().flight_until_ns), host.due_ns());
-        let is_far = due_ns > terms.covered_ns.max(from_ns + BASE_NS) && host.busy_until_ns <= from_ns;
-        if deed == Deed::Sleep && is_far && due_ns < loan_until_ns && terms.covered_ns <= from_ns + BASE_NS {
-            host.protocol.ran(from_ns, crate::protocol::Shares::default());
-            let applied = host.protocol.apply(Warp { seq: terms.next_seq, from_ns, to_ns: due_ns - 1 });
+        if deed == Deed::Sleep {
+            self.use_loan(at, Terms { loan_until_ns, ..terms });
+        }
+        self.require(knows, "a member ran before a warp was logged on its host");
+    }
+
+    /// A member that has gone to sleep warps to its next event, if the shipping window lets it.
+    fn use_loan(&mut self, at: usize, terms: Terms) {
+        let (host, window, mut warp) = (&mut self.hosts[at], Window::<1, BASE_NS>::default(), None);
+        let Local { due_ns, busy_until_ns, flight_until_ns, .. } = host.local();
+        let rest = Rest { due_ns, busy_until_ns, hearing: Hearing::All };
+        window.open(TurnKind::Running, terms, 0, [(rest, 0)].into_iter());
+        window.begin_turn(0, 0);
+        window.note_flight(flight_until_ns);
+        window.note_computed(host.front_ns);
+        window.pass_to(0, due_ns, |_, record| warp = Some(warp_of(record)));
+        if let Some(warp) = warp {
+            host.protocol.ran(warp.from_ns, crate::protocol::Shares::default());
+            let applied = host.protocol.apply(warp);
             self.require(applied, "a loaned warp was refused");
             self.take_events(at);
         }
-        self.require(knows, "a member ran before a warp was logged on its host");
     }
 }

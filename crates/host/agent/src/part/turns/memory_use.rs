@@ -1,9 +1,7 @@
 //! Holding a member to its memory caps.
 
-use super::{
-    Flow, Slot, real_ns,
-    world::{Member, Plan},
-};
+use super::Slot;
+use crate::part::{Flow, real_ns, world::World};
 use lockstep_device::layout::MOST_BYTES_PER_NS;
 use lockstep_episode::units::format_size;
 use std::ops::RangeInclusive;
@@ -18,11 +16,9 @@ const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
 
 /// What one member takes of the host's memory.
 #[derive(Clone, Copy, Default)]
-pub(super) struct MemoryUse {
+pub struct MemoryUse {
     /// As last measured.
     pub bytes: u64,
-    /// What its kernel last said that pipes and sockets hold.
-    pub buffered_bytes: u64,
     /// Real time that the member has run since then.
     unmeasured_ns: u64,
     /// How far it then was from its caps.
@@ -32,14 +28,15 @@ pub(super) struct MemoryUse {
 }
 
 impl MemoryUse {
+    /// Whether it has never been measured, or has run for a while since.
     pub fn is_stale(&self) -> bool {
-        self.unmeasured_ns >= *MEASURE_AFTER_NS.start()
+        self.bytes == 0 || self.unmeasured_ns >= *MEASURE_AFTER_NS.start()
     }
 
     /// The member has run for `took_ns` more. If this returns true, the caller measures it.
-    pub fn is_due_after(&mut self, took_ns: u64) -> bool {
+    pub fn is_due_after(&mut self, took_ns: u64, buffered_bytes: u64) -> bool {
         self.unmeasured_ns += took_ns;
-        let safe_ns = self.spare_bytes.saturating_sub(self.buffered_bytes) / MOST_BYTES_PER_NS;
+        let safe_ns = self.spare_bytes.saturating_sub(buffered_bytes) / MOST_BYTES_PER_NS;
         let is_due = self.unmeasured_ns >= safe_ns.clamp(*MEASURE_AFTER_NS.start(), *MEASURE_AFTER_NS.end());
         if is_due {
             self.unmeasured_ns = 0;
@@ -50,11 +47,11 @@ impl MemoryUse {
 
 impl Slot {
     /// Measures a member. One that stays or grows far past its caps is lost.
-    pub(super) fn is_over_memory_cap(&mut self, plan: &Plan, member: &Member) -> Flow<bool> {
+    pub fn is_over_memory_cap(&mut self, world: &World, slot: usize) -> Flow<bool> {
         let Self { guest, memory, .. } = self;
-        let spec = &plan.episode.members[usize::from(member.record.index)];
+        let (member, spec) = (&world.members[slot], world.spec(slot));
         let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
-        let room_bytes = spec.memory_bytes.saturating_sub(memory.buffered_bytes);
+        let room_bytes = spec.memory_bytes.saturating_sub(member.activity.buffered_bytes);
         if private_bytes > room_bytes {
             // The quick figure counts a page once for each process that shares it.
             private_bytes = guest.processes.distinct_bytes()?;

@@ -3,11 +3,14 @@
 //! The store's head names the leader and counts its commits, and every commit is a compare-and-swap on it. So a deposed
 //! leader can write nothing, a delayed or repeated request cannot land out of order, and the store always holds a prefix
 //! of what the leader decided. Clocks decide when a takeover is tried, and for how long a leader may answer from its memory,
-//! but never whether a write is safe.
+//! but never whether a write is safe. A shared store may itself forget commits, which the [`Log`] makes up for.
 
-use crate::store::{Store, Write};
+mod log;
+
+pub use log::Log;
+
+use crate::store::{Head, Logged, Store, Write};
 use lockstep_api::{Error, ErrorKind, Result};
-use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -15,7 +18,7 @@ use tokio::{
 };
 
 /// The version of every record in the store. Each format only adds to the one before, so all open as they are.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// A leader commits at least this often.
 pub const RENEWAL: Duration = Duration::from_millis(500);
 /// The others look this often.
@@ -27,20 +30,12 @@ const LEASE: Duration = Duration::from_secs(4);
 /// etcd allows 128 operations in a transaction by default.
 const MAX_WRITES: usize = 100;
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Head {
-    format: u32,
-    leader: String,
-    term: u64,
-    /// Random for each run of a controller. Its URL would not do, since two may be given the same one by mistake.
-    process: u64,
-    commits: u64,
+fn deposed() -> Error {
+    ErrorKind::Unavailable.because("another controller leads")
 }
 
-impl Head {
-    fn to_bytes(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("the head is plain data")
-    }
+fn stopped() -> Error {
+    ErrorKind::Unavailable.because("the leader has stopped")
 }
 
 /// What a controller that does not lead knows of the farm.
@@ -90,15 +85,17 @@ pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outl
             None => tell(Outlook::NoLeader),
         }
         if rival.is_none() {
-            let term = old.map_or(1, |old| old.term + 1);
-            let head = Head { format: FORMAT, leader: url.to_owned(), term, process, commits: 0 };
-            let (renewed, last_renewal) = watch::channel(Instant::now());
+            let Head { term, logged, .. } = old.unwrap_or_default();
+            let (term, leader, nonce) = (term + 1, url.to_owned(), rand::random());
+            let head = Head { format: FORMAT, leader, term, process, nonce, commits: 0, logged };
+            let (renewed, last_renewal) = watch::channel(Some(Instant::now()));
             match swap(store, seen.as_deref(), &head, &[]).await {
                 Ok(()) => {
                     let (sender, changes) = mpsc::unbounded_channel();
                     let last_renewal = store.is_shared().then_some(last_renewal);
-                    let journal = Journal { term, changes: sender, last_renewal, refusal: None };
-                    return Ok((journal, Writer { head, changes, renewed }));
+                    let (committed, head) = watch::channel(head);
+                    let journal = Journal { term, changes: sender, head: Some(head), last_renewal, refusal: None };
+                    return Ok((journal, Writer { committed, logged: None, changes, renewed }));
                 }
                 Err(error) if error.kind == ErrorKind::StoreFull => {
                     if made_room.is_none_or(|then| then.elapsed() > ROOM_GAP) {
@@ -126,7 +123,7 @@ async fn swap(store: &Store, old: Option<&[u8]>, new: &Head, writes: &[Write]) -
         let landed: Result<bool> = landed.await;
         match landed {
             Ok(true) => return Ok(()),
-            Ok(false) => return Err(ErrorKind::Unavailable.because("another controller leads")),
+            Ok(false) => return Err(deposed()),
             Err(error) if error.kind != ErrorKind::Unavailable || started.elapsed() > LEASE => return Err(error),
             Err(_) => sleep(LOOK_GAP).await,
         }
@@ -135,6 +132,8 @@ async fn swap(store: &Store, old: Option<&[u8]>, new: &Head, writes: &[Write]) -
 
 enum Change {
     Writes(Vec<Write>),
+    /// The writes so far complete an entry of the log.
+    Logged(Logged),
     Barrier(oneshot::Sender<()>),
 }
 
@@ -142,8 +141,10 @@ enum Change {
 pub struct Journal {
     term: u64,
     changes: mpsc::UnboundedSender<Change>,
+    /// As of the last commit that landed.
+    head: Option<watch::Receiver<Head>>,
     /// When the last commit that landed was begun. Without a shared store there is no rival, and no need of it.
-    last_renewal: Option<watch::Receiver<Instant>>,
+    last_renewal: Option<watch::Receiver<Option<Instant>>>,
     /// Why it takes no changes.
     refusal: Option<Error>,
 }
@@ -151,7 +152,7 @@ pub struct Journal {
 impl Journal {
     /// For reading a store that nobody can write. It drops every change.
     pub fn read_only(why: Error) -> Self {
-        Self { term: 0, changes: mpsc::unbounded_channel().0, last_renewal: None, refusal: Some(why) }
+        Self { term: 0, changes: mpsc::unbounded_channel().0, head: None, last_renewal: None, refusal: Some(why) }
     }
 
     /// Fails if the farm stands still, so that nobody waits for it.
@@ -163,10 +164,23 @@ impl Journal {
         self.term
     }
 
+    fn head(&self) -> Option<Head> {
+        self.head.as_ref().map(|head| head.borrow().clone())
+    }
+
+    /// The store for this term to read, which never shows less than the term has committed.
+    pub fn view(&self, store: &Store) -> Store {
+        store.as_of(self.head.clone())
+    }
+
+    fn note(&self, logged: Logged) {
+        let _ = self.changes.send(Change::Logged(logged));
+    }
+
     /// Returns once no rival can have taken over yet. A leader that was paused must not answer before that.
     pub async fn still_leads(&self) -> Result<()> {
         if let Some(mut last_renewal) = self.last_renewal.clone() {
-            let renewed = last_renewal.wait_for(|began| began.elapsed() < LEASE - RENEWAL).await;
+            let renewed = last_renewal.wait_for(|began| began.is_some_and(|it| it.elapsed() < LEASE - RENEWAL)).await;
             renewed.map_err(|_| ErrorKind::Unavailable.because("the controller no longer leads"))?;
         }
         Ok(())
@@ -190,9 +204,11 @@ impl Journal {
 
 /// Commits a [`Journal`]'s changes, many to a transaction.
 pub struct Writer {
-    head: Head,
+    committed: watch::Sender<Head>,
+    /// For the next commit's head.
+    logged: Option<Logged>,
     changes: mpsc::UnboundedReceiver<Change>,
-    renewed: watch::Sender<Instant>,
+    renewed: watch::Sender<Option<Instant>>,
 }
 
 impl Writer {
@@ -206,12 +222,13 @@ impl Writer {
                     next = Some(Change::Writes(Vec::new()));
                     continue;
                 };
-                next = Some(change.ok_or_else(|| ErrorKind::Unavailable.because("the leader has stopped"))?);
+                next = Some(change.ok_or_else(stopped)?);
             }
             let (mut group, mut barriers) = (Vec::<Write>::new(), Vec::new());
             while let Some(change) = next.take().or_else(|| self.changes.try_recv().ok()) {
                 match change {
                     Change::Barrier(done) => barriers.push(done),
+                    Change::Logged(logged) => self.logged = Some(logged),
                     Change::Writes(writes) if fits(&group, &writes) => {
                         group.retain(|earlier| !writes.iter().any(|write| write.replaces(earlier)));
                         group.extend(writes);
@@ -222,7 +239,7 @@ impl Writer {
                     }
                 }
             }
-            if !group.is_empty() || committed.elapsed() >= renewal {
+            if !group.is_empty() || self.logged.is_some() || committed.elapsed() >= renewal {
                 self.commit(store, &group).await?;
                 committed = Instant::now();
             }
@@ -233,10 +250,11 @@ impl Writer {
     }
 
     async fn commit(&mut self, store: &Store, writes: &[Write]) -> Result<()> {
-        let (old, began) = (self.head.to_bytes(), Instant::now());
-        self.head.commits += 1;
-        swap(store, Some(&old), &self.head, writes).await?;
-        self.renewed.send_replace(began);
+        let (old, began) = (self.committed.borrow().clone(), Instant::now());
+        let new = Head { commits: old.commits + 1, logged: self.logged.take().or(old.logged), ..old.clone() };
+        swap(store, Some(&old.to_bytes()), &new, writes).await?;
+        self.committed.send_replace(new);
+        self.renewed.send_replace(Some(began));
         Ok(())
     }
 
@@ -246,6 +264,7 @@ impl Writer {
         loop {
             match self.changes.recv().await.unwrap() {
                 Change::Barrier(done) => drop(done.send(())),
+                Change::Logged(logged) => self.logged = Some(logged),
                 Change::Writes(_) if commits == 0 => return,
                 Change::Writes(writes) => {
                     commits -= 1;

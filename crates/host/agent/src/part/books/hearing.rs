@@ -1,34 +1,46 @@
 //! Acting on what a guest says in its turn.
 
-use super::{
-    Flow, PartRunner,
-    turns::{WARPED_IN_FLIGHT, validate},
-    world::{Ending, Home, Member, Power},
+use super::{Books, Waiter, When};
+use crate::{
+    capture::crash_core_path,
+    channel::Overdrawn,
+    guest::garbled,
+    part::{
+        Flow,
+        turns::{Shortcuts, WARPED_IN_FLIGHT, validate},
+        world::{Ending, Home, Member, Power, StopReason},
+    },
 };
-use crate::{channel::Overdrawn, guest::garbled};
 use lockstep_barrier::Packet;
-use lockstep_device::{BASE_LATENCY_NS, FromGuest};
+use lockstep_device::{BASE_LATENCY_NS, FromGuest, ToGuest};
 use lockstep_episode::units::format_size;
-use lockstep_record::{MissingFile, output::Stream};
-use std::{mem, ops::RangeInclusive};
+use lockstep_record::{FaultSource, MissingFile, output::Stream};
+use std::ops::RangeInclusive;
 
-impl PartRunner {
+/// A member's core files may take this many times its `memory`.
+const MEMORIES: u64 = 3;
+/// What a message about a file takes as it waits for a member, beside the file's telltales.
+const SCAN_BYTES: usize = 128;
+
+impl Books {
     /// Acts on what a member has said between two of its readings.
-    pub(super) fn hear(&mut self, slot: usize, span_ns: RangeInclusive<u64>) -> Flow {
-        let mut outbox = mem::take(&mut self.turns.outbox);
-        self.slots[slot].guest.take_messages(&mut outbox).map_err(|why| self.world.members[slot].lost(why))?;
-        let mut rest = &outbox[..];
-        while !rest.is_empty() {
-            let message = validate::next_message(&mut rest, &span_ns);
-            self.act_on(slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?)?;
+    pub fn hear(
+        &mut self,
+        shortcuts: &Shortcuts,
+        slot: usize,
+        mut outbox: &[u8],
+        span_ns: RangeInclusive<u64>,
+    ) -> Flow {
+        while !outbox.is_empty() {
+            let message = validate::next_message(&mut outbox, &span_ns);
+            self.act_on(shortcuts, slot, message.ok_or_else(|| self.world.members[slot].lost(garbled()))?)?;
         }
-        self.upkeep.unwritten_bytes += self.slots[slot].console.take_growth();
-        self.turns.outbox = outbox;
+        self.output.count_growth(slot);
         Ok(())
     }
 
-    fn act_on(&mut self, slot: usize, message: FromGuest) -> Flow {
-        self.record_message(slot, &message)?;
+    fn act_on(&mut self, shortcuts: &Shortcuts, slot: usize, message: FromGuest) -> Flow {
+        self.recorder.record_message(&self.world, slot, &message)?;
         let member = &mut self.world.members[slot];
         let index = member.record.index;
         let output_bytes = self.world.plan.episode.members[usize::from(index)].output_bytes;
@@ -41,28 +53,25 @@ impl PartRunner {
             FromGuest::Packet { to, .. } if usize::from(to) >= self.world.plan.homes.len() => {}
             FromGuest::Packet { to, sent_ns, letter, bytes } => {
                 member.record.packets_sent += 1;
-                if let Some(pcap) = &mut self.pcap {
-                    self.upkeep.unwritten_bytes += bytes.len();
-                    if pcap.add(sent_ns, bytes) {
-                        member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
-                    }
+                if self.output.capture(sent_ns, bytes) {
+                    member.add_notice(sent_ns, "its host's packet capture is full, and ends here");
                 }
-                if !letter.map_or(Ok(false), |letter| self.check_letter(slot, to, sent_ns, letter))? {
+                if !letter.map_or(Ok(false), |letter| self.check_letter(shortcuts, slot, to, sent_ns, letter))? {
                     self.transmit(index, to, sent_ns, bytes);
                 }
             }
             FromGuest::Output { stream, at_ns, bytes } => {
-                if self.slots[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
+                if self.output.members[slot].console.print(at_ns, stream_of(stream), bytes).is_err() {
                     cut_off(member, at_ns, "output");
                 }
             }
             FromGuest::Line { at_ns, bytes } => {
-                if self.slots[slot].console.print_line(at_ns, bytes).is_err() {
+                if self.output.members[slot].console.print_line(at_ns, bytes).is_err() {
                     cut_off(member, at_ns, "output");
                 }
             }
             FromGuest::Trace { at_ns, line } => {
-                if self.slots[slot].console.trace(at_ns, line).is_err() {
+                if self.output.members[slot].console.trace(at_ns, line).is_err() {
                     cut_off(member, at_ns, "trace");
                 }
             }
@@ -77,16 +86,17 @@ impl PartRunner {
             FromGuest::Assertions { thread, at_ns, bytes } => {
                 let heard = self.world.hear_assertions(slot, thread, at_ns, bytes);
                 for event in heard.events {
-                    if self.slots[slot].console.print_line(at_ns, &[b"event: ", &event[..]].concat()).is_err() {
+                    if self.output.members[slot].console.print_line(at_ns, &[b"event: ", &event[..]].concat()).is_err()
+                    {
                         cut_off(&mut self.world.members[slot], at_ns, "output");
                     }
                 }
-                if heard.histories.iter().any(|line| self.slots[slot].console.keep_history(line).is_err()) {
+                if heard.histories.iter().any(|line| self.output.members[slot].console.keep_history(line).is_err()) {
                     self.world.complain(slot, at_ns, "its histories are over its `output`, so not all are kept");
                 }
                 heard.news.into_iter().for_each(|reason| self.ask_for_guest(slot, at_ns, reason, None));
             }
-            FromGuest::Buffers { bytes } => self.slots[slot].memory.buffered_bytes = bytes,
+            FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
             FromGuest::Signalled { any, command } => member.signals.answer = Some((any, command)),
             FromGuest::Unsupported { call, process } => validate::count_unsupported(&mut member.record, call, process),
             FromGuest::MissingFile { at_ns, path, process } => {
@@ -100,10 +110,17 @@ impl PartRunner {
                 let sums = validate::entry(&mut member.record.wakeups, owner);
                 (sums.count, sums.busy_ns) = (sums.count.saturating_add(count), sums.busy_ns.saturating_add(busy_ns));
             }
-            FromGuest::Copied(piece) => self.callers.archive.iter_mut().for_each(|archive| archive.add(piece)),
-            FromGuest::BaseSeen { path } => self.seen.add(path),
+            FromGuest::Copied(piece) => self.output.archive.iter_mut().for_each(|archive| archive.add(piece)),
+            FromGuest::Scanned { file, found, is_in_base, path } => {
+                // Without it, later runs only search again.
+                let _ = self.host.learn_telltales(self.world.spec(slot), is_in_base, path);
+                if self.recorder.has_room(self.world.members.len() * (SCAN_BYTES + size_of_val(&*found)), 0) {
+                    self.world.tell_all(&ToGuest::Telltales(vec![(file, found)]));
+                }
+            }
             FromGuest::Core { pid, offset, bytes } => self.write_core(slot, pid, offset, bytes)?,
             FromGuest::Astray { .. }
+            | FromGuest::BaseSeen { .. }
             | FromGuest::BaseUsed { .. }
             | FromGuest::Measured(_)
             | FromGuest::NotReplayable { .. } => {}
@@ -112,16 +129,50 @@ impl PartRunner {
             | FromGuest::ChannelFile { .. }
             | FromGuest::Credit { .. }
             | FromGuest::Closed { .. } => {
-                self.callers.hear(slot, message).map_err(|Overdrawn| member.lost("it ignored a channel's credit"))?;
+                self.channels.hear(slot, message).map_err(|Overdrawn| member.lost("it ignored a channel's credit"))?;
             }
         }
         Ok(())
     }
 
+    fn ask_for_guest(&mut self, slot: usize, at_ns: u64, reason: StopReason, waiter: Option<Waiter>) {
+        self.stops.ask(&mut self.barrier, When::after_guest(&self.world, slot, at_ns), reason, waiter);
+    }
+
+    fn ask_guest_fault(&mut self, slot: usize, id: u64, at_ns: u64, line: &str) {
+        let action = match &self.world.plan.episode {
+            episode if !episode.guest_faults => Err("the episode does not set guest_faults".to_owned()),
+            _ if self.stops.is_crowded() => Err("too many are waiting".to_owned()),
+            episode => episode.parse_fault(line).map_err(|error| error.to_string()),
+        };
+        match action {
+            Ok(action) => {
+                let reason = StopReason::Fault(action, FaultSource::Guest);
+                self.ask_for_guest(slot, at_ns, reason, Some(Waiter::Guest { slot, id }));
+            }
+            Err(why) => {
+                let (member, answered_ns) = (&mut self.world.members[slot], at_ns + self.world.switch.reach_ns());
+                member.add_notice(at_ns, &format!("its fault {:?} was refused: {why}", line.trim()));
+                member.inbox.push(answered_ns, &ToGuest::FaultAnswered { id, accepted: false });
+            }
+        }
+    }
+
+    fn write_core(&mut self, slot: usize, pid: u32, offset: u64, bytes: &[u8]) -> Flow {
+        let (most_bytes, member) =
+            (self.world.spec(slot).memory_bytes.saturating_mul(MEMORIES), &mut self.world.members[slot]);
+        let path = || crash_core_path(&self.output.folder, &member.record.name, pid);
+        if !self.output.members[slot].cores.write(path, offset, bytes, most_bytes)? && offset == 0 {
+            member
+                .add_notice(self.barrier.now_ns(), &format!("process {pid} left no core: earlier ones took the room"));
+        }
+        Ok(())
+    }
+
     /// Holds a packet that was posted to the terms of the post, and returns whether its receiver has it already.
-    fn check_letter(&mut self, slot: usize, to: u16, sent_ns: u64, letter: u64) -> Flow<bool> {
+    fn check_letter(&mut self, shortcuts: &Shortcuts, slot: usize, to: u16, sent_ns: u64, letter: u64) -> Flow<bool> {
         let (sender, arrival_ns) = (&self.world.members[slot], sent_ns + BASE_LATENCY_NS);
-        let is_collected = self.turns.shortcuts.is_collected(self.world.route(sender.record.index, to), letter);
+        let is_collected = shortcuts.is_collected(self.world.route(sender.record.index, to), letter);
         let is_collected = is_collected.ok_or_else(|| sender.lost("it posted a packet on a link that has no post"))?;
         if self.barrier.members_warped_in(sent_ns..arrival_ns) {
             return Err(Ending::failure(WARPED_IN_FLIGHT));

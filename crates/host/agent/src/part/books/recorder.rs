@@ -1,42 +1,41 @@
 //! Recording a run, and holding a replay to its recording.
 
-use super::{
-    Flow, PartRunner,
-    world::{Ending, Power, World},
+use super::host_files::{HostFiles, absolute, changed_while_running};
+use crate::{
+    Host,
+    base::as_path,
+    part::{
+        Flow,
+        world::{Ending, World},
+    },
+    replay::{Replay, TRAPS_CPUID, VERSION, host_register_sets, seconds},
+    stand_ins,
 };
-use crate::replay::{Replay, TRAPS_CPUID, VERSION, host_register_sets, seconds};
 use lockstep_api::word;
 use lockstep_device::{FromGuest, NEVER, Stream, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_episode::Member;
 use lockstep_record::{
     Difference, Outcome, Record,
-    recording::{self, Barred, BaseEntry, MemberRecording, Piece, Verdict},
+    recording::{self, Barred, MemberRecording, Piece, Verdict},
 };
-use std::{
-    collections::BTreeSet,
-    ffi::OsStr,
-    fs, io,
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::SystemTime,
-};
+use std::{fs, io, path::Path, sync::Arc};
 
 /// The most that one part keeps of what its guests report for the recording.
 const MAX_KEPT_BYTES: usize = 256 << 20;
+/// What a path takes of that, beside its own bytes.
+const PATH_BYTES: usize = 64;
 /// What a trail's entry is, beside a packet, whose kind is its receiver's index.
 const OUTPUT_KIND: u32 = 1 << 16;
 const EXIT_KIND: u32 = 2 << 16;
 
 #[derive(Clone)]
-pub(super) struct Recorder {
+pub struct Recorder {
+    host: Host,
     /// By slot.
     members: Vec<MemberRecording>,
     /// The episode's members before their files were fetched and their images laid in.
     pub submitted: Arc<[Member]>,
-    base: BTreeSet<PathBuf>,
-    /// The host's date, which is compared only with its own files' times.
-    pub began: SystemTime,
+    files: HostFiles,
     kept_bytes: usize,
     barred: Option<Barred>,
     following: Option<Arc<Replay>>,
@@ -44,7 +43,7 @@ pub(super) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(world: &mut World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
+    pub fn new(host: &Host, world: &mut World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
         let member = |index: u16| MemberRecording {
             index,
             cpu: world.plan.cpus[usize::from(index)],
@@ -55,10 +54,10 @@ impl Recorder {
         // Few programs use what they should not see, so a replay is still tried.
         let reason = "its host lacks `cpuid_fault`, so programs could use the CPU's own random numbers";
         let mut new = Self {
+            host: host.clone(),
             members: world.members.iter().map(|it| member(it.record.index)).collect(),
             submitted: submitted.into(),
-            base: BTreeSet::new(),
-            began: SystemTime::now(),
+            files: HostFiles::new(&host.0.sandbox),
             kept_bytes: 0,
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
             following: None,
@@ -70,11 +69,17 @@ impl Recorder {
 
     /// Whether all that it has recorded is how a replay's recording begins.
     pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
-        self.members.iter().all(|own| {
-            let whole = replay.recording.member(own.index);
-            let kills_ns = whole.memory_kills_ns.iter().filter(|at_ns| **at_ns <= now_ns);
-            whole.measured.starts_with(&own.measured) && kills_ns.eq(&own.memory_kills_ns)
-        })
+        replay.own_stand_ins.is_empty()
+            && self.members.iter().all(|own| {
+                let whole = replay.recording.member(own.index);
+                let kills_ns = whole.memory_kills_ns.iter().filter(|at_ns| **at_ns <= now_ns);
+                whole.measured.starts_with(&own.measured) && kills_ns.eq(&own.memory_kills_ns)
+            })
+    }
+
+    /// Whether a run that began now would have seen the same of the host's files.
+    pub fn check_host_files(&self, following: Option<&Replay>) -> Result<(), String> {
+        self.files.check_same(&self.host.0.base, &following.map(|replay| replay.stand_ins.clone()).unwrap_or_default())
     }
 
     /// Follows a replay that it [leads to](Self::leads_to), from now on.
@@ -85,10 +90,17 @@ impl Recorder {
             if own.register_sets != host_register_sets() {
                 member.inbox.push(now_ns, &ToGuest::RecordedOnOtherCpu);
             }
+            let all = replay.own_stand_ins.get(&own.index).unwrap_or(&replay.stand_ins).iter();
+            let new = all.filter(|(path, _)| !self.files.stand_ins.contains_key(*path));
+            new.flat_map(|(path, it)| stand_ins::messages(path, it)).for_each(|it| member.inbox.push(now_ns, &it));
             // Even an empty log tells the kernel to measure nothing.
             let pieces = replay.recording.member(own.index).measured[own.measured.len()..].chunks(MAX_CHUNK_BYTES);
             pieces.chain([&[][..]]).for_each(|piece| member.inbox.push(now_ns, &ToGuest::Recorded(piece)));
         }
+        if !replay.own_stand_ins.is_empty() {
+            self.bar(0, "it put members on one host that had run on hosts with other files".to_owned());
+        }
+        self.files.stand_ins = replay.stand_ins.clone();
         self.following = Some(replay);
     }
 
@@ -103,10 +115,14 @@ impl Recorder {
 
     /// The run cannot be replayed past this cluster time.
     pub fn bar(&mut self, from_ns: u64, reason: String) {
-        self.barred = self.barred.take().into_iter().chain([Barred { from_ns, reason }]).min();
+        self.add_bar(Some(Barred { from_ns, reason }));
     }
 
-    fn has_room(&mut self, bytes: usize, now_ns: u64) -> bool {
+    fn add_bar(&mut self, barred: Option<Barred>) {
+        self.barred = self.barred.take().into_iter().chain(barred).min();
+    }
+
+    pub fn has_room(&mut self, bytes: usize, now_ns: u64) -> bool {
         self.kept_bytes += bytes;
         if self.kept_bytes > MAX_KEPT_BYTES {
             self.bar(now_ns, "its recording grew too large".to_owned());
@@ -134,115 +150,118 @@ impl Recorder {
     /// A difference is never a verdict.
     fn differ(&mut self, how: String, culprit: Option<u16>) -> Ending {
         self.differed = true;
-        let suspects = self.following.iter().flat_map(|replay| &replay.suspects);
-        let hint: String = suspects.map(|suspect| format!("; {suspect}")).collect();
+        let suspect = self.following.as_ref().and_then(|replay| replay.suspect);
+        let hint = suspect.map(|suspect| format!("; {suspect}")).unwrap_or_default();
         Ending { culprit, ..Ending::failure(format_args!("the replay differs from its recording: {how}{hint}")) }
     }
-}
 
-impl PartRunner {
     /// Sees each message of a guest before the part acts on it.
-    pub(super) fn record_message(&mut self, slot: usize, message: &FromGuest) -> Flow {
+    pub fn record_message(&mut self, world: &World, slot: usize, message: &FromGuest) -> Flow {
         let (at_ns, kind, bytes) = match *message {
             FromGuest::Packet { to, sent_ns, bytes, .. } => (sent_ns, to.into(), bytes),
             FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
             FromGuest::Line { at_ns, bytes } => (at_ns, OUTPUT_KIND + Stream::Stderr as u32, bytes),
             FromGuest::Exited { code, at_ns } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
             FromGuest::Measured(bytes) => {
-                if self.recorder.has_room(bytes.len(), 0) {
-                    self.recorder.members[slot].measured.extend(bytes);
+                if self.has_room(bytes.len(), 0) {
+                    self.members[slot].measured.extend(bytes);
                 }
                 return Ok(());
             }
             FromGuest::NotReplayable { at_ns, why } => {
-                self.recorder.bar(at_ns, format!("in {}, {why}", self.world.members[slot].record.name));
+                self.bar(at_ns, format!("in {}, {why}", world.members[slot].record.name));
                 return Ok(());
             }
-            FromGuest::Astray { why } if self.recorder.is_following() => {
-                let member = &self.world.members[slot];
+            FromGuest::Astray { why } if self.is_following() => {
+                let member = &world.members[slot];
                 let how = format!("at {} in {}, {why}", seconds(member.activity.now_ns), member.record.name);
-                return Err(self.recorder.differ(how, Some(member.record.index)));
+                return Err(self.differ(how, Some(member.record.index)));
             }
             FromGuest::BaseUsed { path } => {
-                let path: PathBuf = Path::new("/").join(OsStr::from_bytes(path)).components().collect();
-                if !self.recorder.base.contains(&path)
-                    && self.recorder.has_room(size_of_val(&path) + path.capacity(), 0)
-                {
-                    self.host.0.base.prepare(&path);
-                    self.recorder.base.insert(path);
+                let path = absolute(path);
+                if !self.files.is_used(path) && self.has_room(PATH_BYTES + path.len(), 0) {
+                    self.host.0.base.prepare(as_path(path));
+                    self.files.add_use(path);
+                }
+                return Ok(());
+            }
+            FromGuest::BaseSeen { look, path } => {
+                let path = absolute(path);
+                match self.files.look(path) {
+                    Some(first) if first != look => self.add_bar(Some(changed_while_running(path, 0))),
+                    None if self.has_room(PATH_BYTES + path.len(), 0) => self.files.add_look(path, look),
+                    _ => {}
                 }
                 return Ok(());
             }
             _ => return Ok(()),
         };
-        let MemberRecording { index, trail, .. } = &mut self.recorder.members[slot];
+        let MemberRecording { index, trail, .. } = &mut self.members[slot];
         trail.add(at_ns, kind, bytes);
-        let replay =
-            self.recorder.following.as_ref().filter(|replay| replay.until_ns.is_none_or(|until| at_ns < until));
+        let replay = self.following.as_ref().filter(|replay| replay.until_ns.is_none_or(|until| at_ns < until));
         let checked = replay.map_or(Ok(()), |replay| replay.recording.member(*index).trail.check_latest(trail));
-        checked.map_err(|difference| self.member_differs(slot, difference))
+        checked.map_err(|difference| self.member_differs(world, slot, difference))
     }
 
     /// Has a member that is over its cap lose a process. A replay loses only those that its recording lost.
-    pub(super) fn note_out_of_memory(&mut self, slot: usize) {
-        let last_ns = self.recorder.members[slot].memory_kills_ns.last();
-        let is_pending = last_ns.is_some_and(|last_ns| *last_ns >= self.world.members[slot].activity.now_ns);
-        if !is_pending && !self.recorder.is_following() {
+    pub fn note_out_of_memory(&mut self, world: &mut World, slot: usize, now_ns: u64) {
+        let last_ns = self.members[slot].memory_kills_ns.last();
+        let is_pending = last_ns.is_some_and(|last_ns| *last_ns >= world.members[slot].activity.now_ns);
+        if !is_pending && !self.is_following() {
             // It may have done some of what is due at this reading, and a replay could not tell how much.
-            self.kill_for_memory(slot, self.barrier.now_ns() + 1);
+            self.kill_for_memory(world, slot, now_ns + 1);
         }
     }
 
-    fn kill_for_memory(&mut self, slot: usize, at_ns: u64) {
-        self.recorder.members[slot].memory_kills_ns.push(at_ns);
-        self.world.members[slot].inbox.push(at_ns, &ToGuest::OutOfMemory);
+    fn kill_for_memory(&mut self, world: &mut World, slot: usize, at_ns: u64) {
+        self.members[slot].memory_kills_ns.push(at_ns);
+        world.members[slot].inbox.push(at_ns, &ToGuest::OutOfMemory);
     }
 
-    fn member_differs(&mut self, slot: usize, Difference { from_ns, to_ns }: Difference) -> Ending {
-        let (record, [from, to]) = (&self.world.members[slot].record, [from_ns, to_ns].map(seconds));
+    fn member_differs(&mut self, world: &World, slot: usize, Difference { from_ns, to_ns }: Difference) -> Ending {
+        let (record, [from, to]) = (&world.members[slot].record, [from_ns, to_ns].map(seconds));
         let how = format!("what {} printed and sent was the same at {from}, and not at {to}", record.name);
-        self.recorder.differ(how, Some(record.index))
+        self.differ(how, Some(record.index))
     }
 
     /// Checks that a replay's members have done all that they did before this cluster time.
-    fn check_none_missing(&mut self, now_ns: u64) -> Flow {
-        let Some(replay) = &self.recorder.following else { return Ok(()) };
+    fn check_none_missing(&mut self, world: &World, now_ns: u64) -> Flow {
+        let Some(replay) = &self.following else { return Ok(()) };
         let check = |(slot, own): (usize, &MemberRecording)| {
             Some((slot, replay.recording.member(own.index).trail.check_none_missing(&own.trail, now_ns).err()?))
         };
-        let first = self.recorder.members.iter().enumerate().filter_map(check).min_by_key(|(_, found)| found.to_ns);
-        first.map_or(Ok(()), |(slot, difference)| Err(self.member_differs(slot, difference)))
+        let first = self.members.iter().enumerate().filter_map(check).min_by_key(|(_, found)| found.to_ns);
+        first.map_or(Ok(()), |(slot, difference)| Err(self.member_differs(world, slot, difference)))
     }
 
     /// Comes first at each stop.
-    pub(super) fn follow_to(&mut self, now_ns: u64) -> Flow {
-        self.check_none_missing(now_ns)?;
-        if self.recorder.following.as_ref().is_some_and(|replay| replay.until_ns.is_some_and(|until| until <= now_ns)) {
-            self.stop_following();
+    pub fn follow_to(&mut self, world: &mut World, now_ns: u64) -> Flow {
+        self.check_none_missing(world, now_ns)?;
+        if self.following.as_ref().is_some_and(|replay| replay.until_ns.is_some_and(|until| until <= now_ns)) {
+            self.stop_following(world, now_ns);
         }
-        let Some(replay) = self.recorder.following.clone() else { return Ok(()) };
-        for slot in 0..self.recorder.members.len() {
-            let own = &self.recorder.members[slot];
+        let Some(replay) = self.following.clone() else { return Ok(()) };
+        for slot in 0..self.members.len() {
+            let own = &self.members[slot];
             if replay.recording.member(own.index).memory_kills_ns.get(own.memory_kills_ns.len()) == Some(&now_ns) {
-                self.kill_for_memory(slot, now_ns);
+                self.kill_for_memory(world, slot, now_ns);
             }
         }
         Ok(())
     }
 
     /// From this stop on, the run is a new one.
-    pub(super) fn stop_following(&mut self) {
-        if self.recorder.following.take().is_some() {
-            let now_ns = self.barrier.now_ns();
-            self.world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
+    pub fn stop_following(&mut self, world: &mut World, now_ns: u64) {
+        if self.following.take().is_some() {
+            world.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::MeasureAfresh));
         }
     }
 
     /// How a run ends at this stop, given how its world would end it.
     ///
     /// The recorded run may have waited for a caller or a branch, or been cut off, and its episode no longer says so.
-    pub(super) fn ending_as_recorded(&mut self, own: Option<Ending>, now_ns: u64) -> Option<Ending> {
-        let Some(replay) = self.recorder.following.clone() else { return own };
+    pub fn ending_as_recorded(&mut self, own: Option<Ending>, now_ns: u64) -> Option<Ending> {
+        let Some(replay) = self.following.clone() else { return own };
         let end_ns = replay.recording.clock_ns();
         let Verdict { outcome, reason, culprit } = replay.recording.verdict().filter(|_| now_ns >= end_ns)?.clone();
         let how = match own.as_ref().map(|own| own.outcome) {
@@ -254,64 +273,37 @@ impl PartRunner {
             _ => return own,
         };
         let culprit = own.and_then(|own| own.culprit).or(culprit);
-        Some(self.recorder.differ(format!("at {}, {how}", seconds(end_ns)), culprit))
+        Some(self.differ(format!("at {}, {how}", seconds(end_ns)), culprit))
     }
 
     /// Takes the digest of the `results` that a member has left.
-    pub(super) fn record_results(&mut self, slot: usize, digest: [u8; 16]) -> Flow {
-        let record = &self.world.members[slot].record;
-        self.recorder.members[slot].results = digest;
-        let replay = self.recorder.following.as_ref().filter(|replay| replay.until_ns.is_none());
+    pub fn record_results(&mut self, world: &World, slot: usize, digest: [u8; 16]) -> Flow {
+        let record = &world.members[slot].record;
+        self.members[slot].results = digest;
+        let replay = self.following.as_ref().filter(|replay| replay.until_ns.is_none());
         if replay.is_some_and(|replay| replay.recording.member(record.index).results != digest) {
-            return Err(self.recorder.differ(format!("{} left other results", record.name), Some(record.index)));
+            return Err(self.differ(format!("{} left other results", record.name), Some(record.index)));
         }
         Ok(())
     }
 
     /// Comes last, once the members have had their last words.
-    pub(super) fn finish_recording(&mut self, ending: &Ending) -> Flow {
-        self.check_none_missing(NEVER)?;
+    pub fn finish(&mut self, world: &World, folder: &Path, now_ns: u64, ending: &Ending) -> Flow {
+        self.check_none_missing(world, NEVER)?;
         let Ending { outcome, reason, culprit } = ending.clone();
-        Ok(self.save_recording(Some(Verdict { outcome, reason, culprit }))?)
-    }
-
-    /// Brings each thread to a recorded place. A kernel gives the log of a long burst only then. Call it at a stop.
-    pub(super) fn settle_bursts(&mut self) -> Flow {
-        for slot in 0..self.world.members.len() {
-            if !matches!(self.world.members[slot].power, Power::Waiting { .. }) {
-                self.still_turn(slot)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Writes the recording of a paused cluster.
-    pub(super) fn save_recording_so_far(&mut self) -> Flow {
-        self.settle_bursts()?;
-        Ok(self.save_recording(None)?)
+        Ok(self.save(world, folder, now_ns, Some(Verdict { outcome, reason, culprit }))?)
     }
 
     /// Writes the recording so far to the part's folder. The cluster must be at a stop.
-    fn save_recording(&mut self, verdict: Option<Verdict>) -> io::Result<()> {
-        let (mut base, mut changed) = (Vec::new(), Vec::new());
-        for path in &self.recorder.base {
-            let Some(found) = self.host.0.base.find(path) else { continue };
-            if (self.recorder.began..=SystemTime::now()).contains(&found.changed_at) {
-                // Another name in a folder seldom changes a run, so a replay is still tried.
-                let from_ns = if found.is_folder { NEVER } else { 0 };
-                changed.push((from_ns, format!("{} changed on its host while it ran", path.display())));
-            }
-            base.push(BaseEntry { path: path.as_os_str().as_bytes().to_vec(), digest: found.digest });
-        }
-        changed.into_iter().for_each(|(from_ns, reason)| self.recorder.bar(from_ns, reason));
-
-        let (plan, Recorder { members, barred, submitted, .. }) = (&self.world.plan, &self.recorder);
-        let (parts, clock_ns) = (plan.hosts.len().max(1) as u16, self.barrier.now_ns());
-        let piece = Piece { parts, clock_ns, verdict, barred: barred.clone(), members: members.clone(), base };
-        piece.write(&self.folder.join(recording::FOLDER), plan.part, &VERSION)?;
+    pub fn save(&mut self, world: &World, folder: &Path, clock_ns: u64, verdict: Option<Verdict>) -> io::Result<()> {
+        let (plan, members) = (&world.plan, self.members.clone());
+        let mut piece = Piece { parts: plan.hosts.len().max(1) as u16, clock_ns, verdict, members, ..Piece::default() };
+        self.add_bar(self.files.fill_in(&self.host.0.base, &mut piece));
+        piece.barred = self.barred.clone();
+        piece.write(&folder.join(recording::FOLDER), plan.part, &VERSION)?;
         if plan.part == 0 {
-            let episode = serde_json::to_vec_pretty(&self.world.as_it_ran(submitted))?;
-            fs::write(self.folder.join(recording::EPISODE_FILE), episode)?;
+            let episode = serde_json::to_vec_pretty(&world.as_it_ran(&self.submitted))?;
+            fs::write(folder.join(recording::EPISODE_FILE), episode)?;
         }
         Ok(())
     }

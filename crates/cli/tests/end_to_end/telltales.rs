@@ -1,0 +1,40 @@
+//! Instructions that show the host, and that do not trap, are made harmless or named in the report.
+
+use crate::support::{Scratch, programs::program_episode};
+
+fn compiled(flags: &[&str]) -> Scratch {
+    let scratch = Scratch::new();
+    scratch.compile("programs/telltales.c", flags);
+    scratch
+}
+
+#[test]
+fn a_saved_x87_state_holds_no_addresses() {
+    let saved =
+        ["fegetenv", "feholdexcept", "getcontext", "fnsave", "fnstenv"].map(|name| format!("{name} is clear\n"));
+    for flags in [&["-lm"][..], &["-static", "-s", "-lm"]] {
+        let scratch = compiled(flags);
+        scratch.run(&program_episode("1m", &["x87"]), &[]).ok();
+        assert_eq!(scratch.stdout("episode", "guest"), (saved.concat() + "895.0 d9\n").repeat(4));
+        scratch.check_replay("episode", &[]);
+    }
+}
+
+#[test]
+fn a_loop_that_saves_the_x87_state_is_preempted_and_replays() {
+    let scratch = compiled(&["-fno-builtin", "-lm"]);
+    scratch.run(&program_episode("1m", &["loop"]), &[]).ok();
+    assert_eq!(scratch.stdout("episode", "guest"), "166666166667\n");
+    scratch.check_replay("episode", &[]);
+}
+
+#[test]
+fn a_run_that_uses_any_other_says_that_it_cannot_be_replayed() {
+    let (scratch, flags) = (compiled(&["-lm"]), std::fs::read_to_string("/proc/cpuinfo").unwrap());
+    let optional = ["rdrand", "rdseed", "rdpid"].into_iter().filter(|name| flags.contains(name));
+    for name in optional.chain(["lsl", "x87 state"]) {
+        scratch.run(&program_episode("1m", &[name]), &[]).ok();
+        let reason = scratch.report("episode")["not_replayable"].to_string();
+        assert!(reason.contains("in guest, program") && reason.contains(name), "{reason}");
+    }
+}

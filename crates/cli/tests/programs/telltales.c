@@ -1,0 +1,73 @@
+// Runs instructions that show the host and do not trap. Its argument says which.
+#include <fenv.h>
+#include <math.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+static unsigned char global[108];
+static __thread unsigned char own[28];
+
+static void compute(void) {
+    static volatile long double number = 1.5;
+    number = number * number / 1.5;
+}
+
+static void show(const char *name, const void *saved) {
+    printf("%s %s\n", name, memcmp((const char *)saved + 12, (char[12]){0}, 12) ? "has addresses" : "is clear");
+}
+
+// The table holds the bytes of `fnstenv`, right after a function.
+extern const unsigned char table[];
+__asm__(".text; .type before_table, @function; before_table: ret; table: .byte 0xd9, 0x37, 0x90, 0x90, 0x90, 0xc3");
+
+static void save_x87(void) {
+    fenv_t environment;
+    ucontext_t context;
+    compute(), fegetenv(&environment), show("fegetenv", &environment);
+    compute(), feholdexcept(&environment), fesetenv(&environment), show("feholdexcept", &environment);
+    compute(), getcontext(&context), show("getcontext", context.uc_mcontext.fpregs);
+    compute();
+    __asm__ volatile("fnsave %0; frstor %0" : "+m"(global));
+    show("fnsave", global);
+    compute();
+    __asm__ volatile("fnstenv %0; fldenv %0" : "+m"(own));
+    show("fnstenv", own);
+    printf("%.1Lf %x\n", floorl(environment.__control_word + 0.5L), *(volatile const unsigned char *)table);
+}
+
+static void __attribute__((noinline)) save_without_room(void *to) {
+    __asm__ volatile("fnstenv (%0)" : : "r"(to) : "memory");
+}
+
+int main(int count, char **arguments) {
+    uint64_t value = 0;
+    if (!strcmp(arguments[1], "x87")) {
+        setvbuf(stdout, NULL, _IONBF, 0);
+        if (fork()) wait(NULL);
+        save_x87();
+        madvise((void *)((uintptr_t)fegetenv & -4096), 4096, MADV_DONTNEED);
+        save_x87();
+    } else if (!strcmp(arguments[1], "loop")) {
+        // The two preempt each other, often just after the `fnstenv` of `floorl`.
+        volatile long double sum = 0;
+        int child = fork();
+        for (int round = 0; round < 1000000; round++) sum += floorl(round / 3.0L);
+        if (child) wait(NULL), printf("%.0Lf\n", sum);
+    } else if (!strcmp(arguments[1], "x87 state")) {
+        save_without_room(global);
+    } else if (!strcmp(arguments[1], "rdrand")) {
+        __asm__ volatile("rdrand %0" : "=r"(value));
+    } else if (!strcmp(arguments[1], "rdseed")) {
+        __asm__ volatile("rdseed %0" : "=r"(value));
+    } else if (!strcmp(arguments[1], "rdpid")) {
+        __asm__ volatile("rdpid %0" : "=r"(value));
+    } else if (!strcmp(arguments[1], "lsl")) {
+        __asm__ volatile("lsl %k1, %k0" : "+r"(value) : "r"(0x7b));
+    }
+    return 0;
+}

@@ -1,0 +1,119 @@
+//! The objects of a farm's log: numbered entries, and snapshots of the store.
+
+use super::{Objects, check_version, failed, seal, unreadable};
+use crate::store::Write;
+use futures_util::TryStreamExt;
+use lockstep_api::Result;
+use object_store::{ObjectStore, PutMode, path::Path};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const VERSION: u32 = 1;
+const ENTRY: &str = "entry";
+const SNAPSHOT: &str = "snapshot";
+/// A listing tells a claim by its size, which is neither that of another entry nor of one that a disk has emptied.
+const CLAIM: &[u8] = b"claim";
+
+/// Lists of writes, in order. Those of one list land together.
+pub type Changes = Vec<Vec<Write>>;
+
+#[derive(Serialize, Deserialize)]
+struct Stored<T> {
+    version: u32,
+    changes: T,
+}
+
+#[derive(Default)]
+pub struct Listing {
+    /// For each entry, whether it is a claim.
+    pub entries: BTreeMap<u64, bool>,
+    /// For each snapshot, the last entry that it surely has.
+    pub snapshots: BTreeSet<u64>,
+}
+
+pub struct LogObjects<'a> {
+    objects: &'a Objects,
+    folder: Path,
+}
+
+impl Objects {
+    pub(crate) fn log(&self, farm: &str, log: u64) -> LogObjects<'_> {
+        LogObjects { objects: self, folder: Path::from_iter(["log", farm, &log.to_string()]) }
+    }
+
+    /// The log that was written last by a farm of this name.
+    pub(crate) async fn latest_log(&self, farm: &str) -> Result<Option<u64>> {
+        let objects = self.list(&Path::from_iter(["log", farm])).await?;
+        let logs = objects
+            .into_iter()
+            .filter_map(|object| Some((object.last_modified, object.location.parts().nth(2)?.as_ref().parse().ok()?)));
+        Ok(logs.max().map(|(_, log)| log))
+    }
+}
+
+impl LogObjects<'_> {
+    fn path(&self, kind: &str, number: u64) -> Path {
+        self.folder.clone().join(format!("{kind}-{number}.{}", seal::EXTENSION))
+    }
+
+    pub async fn list(&self) -> Result<Listing> {
+        let mut listing = Listing::default();
+        for object in self.objects.list(&self.folder).await? {
+            let name = object.location.filename().and_then(|name| name.split('.').next()?.split_once('-'));
+            match name.map(|(kind, number)| (kind, number.parse())) {
+                Some((ENTRY, Ok(number))) => drop(listing.entries.insert(number, object.size == CLAIM.len() as u64)),
+                Some((SNAPSHOT, Ok(number))) => drop(listing.snapshots.insert(number)),
+                _ => {}
+            }
+        }
+        Ok(listing)
+    }
+
+    async fn create(&self, path: &Path, bytes: Vec<u8>) -> Result<bool> {
+        match self.objects.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            created => created.map(|_| true).map_err(failed),
+        }
+    }
+
+    /// Makes an entry with no changes, unless the number is taken.
+    pub async fn claim(&self, number: u64) -> Result<bool> {
+        self.create(&self.path(ENTRY, number), CLAIM.to_vec()).await
+    }
+
+    /// Makes an entry, unless the number is taken.
+    pub async fn append(&self, number: u64, changes: &Changes) -> Result<bool> {
+        let path = self.path(ENTRY, number);
+        self.create(&path, seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?)).await
+    }
+
+    pub async fn put_snapshot(&self, number: u64, changes: &Changes) -> Result<()> {
+        let bytes = serde_json::to_vec(&Stored { version: VERSION, changes })?;
+        self.objects.write_sealed_bytes(&self.path(SNAPSHOT, number), bytes).await
+    }
+
+    async fn read(&self, path: Path) -> Result<Changes> {
+        let bytes: Vec<u8> = self.objects.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
+        let stored: Stored<&serde_json::value::RawValue> =
+            serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))?;
+        check_version(path.as_ref(), stored.version, VERSION)?;
+        serde_json::from_str(stored.changes.get()).map_err(|error| unreadable(&path, error))
+    }
+
+    pub async fn entry(&self, number: u64) -> Result<Changes> {
+        self.read(self.path(ENTRY, number)).await
+    }
+
+    pub async fn snapshot(&self, number: u64) -> Result<Changes> {
+        self.read(self.path(SNAPSHOT, number)).await
+    }
+
+    /// Deletes what a snapshot replaces. Claims stay, since a leader that was paused may wake at any time.
+    pub async fn trim(&self, snapshot: u64) -> Result<()> {
+        let Listing { entries, snapshots } = self.list().await?;
+        let entries = entries.range(..=snapshot).filter(|(_, is_claim)| !**is_claim).map(|(number, _)| (ENTRY, number));
+        let old = entries.chain(snapshots.range(..snapshot).map(|number| (SNAPSHOT, number)));
+        let paths: Vec<_> = old.map(|(kind, number)| self.path(kind, *number)).collect();
+        self.objects.delete_all(paths).await
+    }
+}

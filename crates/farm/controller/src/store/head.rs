@@ -1,0 +1,40 @@
+//! The key that every commit compares and replaces.
+
+use serde::{Deserialize, Serialize};
+
+pub const HEAD: &str = "head";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub format: u32,
+    pub leader: String,
+    pub term: u64,
+    /// Random for each run of a controller. Its URL would not do, since two may be given the same one by mistake.
+    pub process: u64,
+    /// Random for each term, whose number a store that has gone back gives out again.
+    #[serde(default)]
+    pub nonce: u64,
+    pub commits: u64,
+    #[serde(default)]
+    pub logged: Option<Logged>,
+}
+
+/// How much of the farm's log a store holds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Logged {
+    /// Which log, since another farm's may be in the same object store.
+    pub log: u64,
+    /// The store has this entry and all before it.
+    pub entry: u64,
+}
+
+impl Head {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("the head is plain data")
+    }
+
+    /// Whether a stored head is this one, or a later one of its term.
+    pub fn is_reached_by(&self, stored: &[u8]) -> bool {
+        serde_json::from_slice::<Self>(stored).is_ok_and(|it| it.nonce == self.nonce && it.commits >= self.commits)
+    }
+}

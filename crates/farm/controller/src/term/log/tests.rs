@@ -1,0 +1,179 @@
+use super::*;
+use crate::term::campaign;
+use proptest::{collection::vec, prelude::any, sample::Index};
+use std::collections::BTreeMap;
+
+struct Stores {
+    store: Store,
+    objects: Objects,
+    folder: tempfile::TempDir,
+}
+
+/// All of a store, with its head.
+type Backup = (Option<Vec<u8>>, Vec<Write>);
+
+impl Stores {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        Self { store: Store::in_memory(), objects: Objects::in_folder(folder.path(), false).unwrap(), folder }
+    }
+
+    /// Does the work in a new term, unless that ends first.
+    async fn term<T>(&self, snapshot: bool, work: impl AsyncFnOnce(&Journal) -> Result<T>) -> Result<T> {
+        let (journal, writer) = campaign(&self.store, "leader", 1, |_| {}).await?;
+        let lead = async {
+            let log = Log::open(&self.store, &self.objects, journal).await?;
+            if snapshot {
+                log.snapshot(log.claim).await?;
+            }
+            let (journal, logging) = log.into_journal();
+            tokio::select! { Err(error) = logging => Err(error), done = work(&journal) => done }
+        };
+        tokio::select! { Err(error) = writer.run(&self.store) => Err(error), done = lead => done }
+    }
+
+    async fn backup(&self) -> Backup {
+        (self.store.head().await.unwrap(), self.store.contents().await.unwrap())
+    }
+
+    async fn restore(&self, (head, puts): &Backup) {
+        let (now, empty) = (self.store.head().await.unwrap(), crate::store::Head::default().to_bytes());
+        let writes = [&Write::delete_all()[..], puts].concat();
+        assert!(self.store.swap(now.as_deref(), head.as_ref().unwrap_or(&empty), &writes).await.unwrap());
+    }
+
+    async fn values(&self, journal: &Journal) -> Result<BTreeMap<String, usize>> {
+        Ok(journal.view(&self.store).all("k/").await?.into_iter().collect())
+    }
+}
+
+async fn put(journal: &Journal, name: &str, value: usize) -> Result<()> {
+    journal.write([Write::put(format!("k/{name}"), &value)]);
+    journal.durable().await
+}
+
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(32))]
+    #[test]
+    fn a_store_may_go_back_to_any_earlier_state_between_any_two_terms(
+        terms in vec((vec((0..4u8, any::<bool>()), 0..4), any::<bool>(), any::<Option<Index>>()), 1..7),
+    ) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(async {
+            let stores = Stores::new();
+            let (mut backups, mut model, mut last_term) = (vec![stores.backup().await], BTreeMap::new(), 0);
+            for (changes, snapshot, back) in terms {
+                if let Some(back) = back {
+                    stores.restore(back.get(&backups)).await;
+                }
+                let work = async |journal: &Journal| {
+                    assert!(journal.term() > std::mem::replace(&mut last_term, journal.term()));
+                    assert_eq!(stores.values(journal).await?, model);
+                    for (key, deletes) in changes {
+                        if deletes {
+                            model.remove(&key.to_string());
+                            journal.write([Write::Delete(format!("k/{key}"))]);
+                        } else {
+                            model.insert(key.to_string(), backups.len());
+                            journal.write([Write::put(format!("k/{key}"), &backups.len())]);
+                        }
+                        journal.durable().await?;
+                        backups.push(stores.backup().await);
+                    }
+                    Ok(())
+                };
+                stores.term(snapshot, work).await.unwrap();
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_leader_whose_successor_is_forgotten_confirms_nothing() {
+    let stores = Stores::new();
+    let (journal, writer) = campaign(&stores.store, "old", 2, |_| {}).await.unwrap();
+    let mut writing = Box::pin(writer.run(&stores.store));
+    let log = tokio::select! { Err(error) = &mut writing => Err(error), log = Log::open(&stores.store, &stores.objects, journal) => log };
+    let ((journal, logging), before) = (log.unwrap().into_journal(), stores.backup().await);
+    stores.term(false, async |journal| put(journal, "verdict", 1).await).await.unwrap();
+    stores.term(true, async |_| Ok(())).await.unwrap();
+
+    stores.restore(&before).await;
+    tokio::select! {
+        Err(error) = writing => panic!("the store alone does not stop it, but: {error}"),
+        Err(error) = logging => assert_eq!(error, deposed()),
+        Ok(()) = put(&journal, "verdict", 2) => panic!("it was confirmed"),
+    }
+    assert_eq!(stores.term(false, async |journal| stores.values(journal).await).await.unwrap()["verdict"], 1);
+}
+
+#[tokio::test]
+async fn a_leader_reads_nothing_from_a_store_that_has_gone_back() {
+    let stores = Stores::new();
+    let work = async |journal: &Journal| {
+        let before = stores.backup().await;
+        put(journal, "verdict", 1).await?;
+        stores.restore(&before).await;
+        Ok(stores.values(journal).await)
+    };
+    assert_eq!(stores.term(false, work).await.unwrap().unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn a_lost_or_emptied_object_stops_only_a_store_that_lacks_it() {
+    for name in ["entry-2", "snapshot-1"] {
+        damaged(name, true).await;
+        damaged(name, false).await;
+    }
+}
+
+async fn damaged(name: &str, is_lost: bool) {
+    let stores = Stores::new();
+    let empty = stores.backup().await;
+    let work = async |journal: &Journal| {
+        let before = stores.backup().await;
+        put(journal, "a", 1).await?;
+        put(journal, "b", 2).await.map(|()| before)
+    };
+    let (before, after) = (stores.term(false, work).await.unwrap(), stores.backup().await);
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let path = stores.folder.path().join(format!("log/embedded/{log}/{name}.sealed"));
+    if is_lost { std::fs::remove_file(path) } else { std::fs::write(path, "") }.unwrap();
+    let before = if name.starts_with("snapshot") { empty } else { before };
+    let count = async || stores.term(false, async |journal| Ok(stores.values(journal).await?.len())).await;
+    stores.restore(&before).await;
+    assert_eq!(count().await.unwrap_err().kind, ErrorKind::Damaged);
+    stores.restore(&after).await;
+    assert_eq!(count().await, Ok(2));
+    // That term has replaced what a listing shows to be lost. The next snapshot replaces the rest.
+    if !is_lost {
+        stores.term(true, async |_| Ok(())).await.unwrap();
+    }
+    stores.restore(&before).await;
+    assert_eq!(count().await, Ok(2));
+}
+
+#[tokio::test]
+async fn an_emptied_store_finds_its_log_beside_a_stray_file() {
+    let stores = Stores::new();
+    let empty = stores.backup().await;
+    stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
+    let stray = std::fs::File::create(stores.folder.path().join("log/embedded/README")).unwrap();
+    stray.set_modified(std::time::SystemTime::now() + Duration::from_secs(60)).unwrap();
+    stores.restore(&empty).await;
+    assert_eq!(stores.term(false, async |journal| stores.values(journal).await).await.unwrap()["a"], 1);
+}
+
+#[tokio::test]
+async fn a_store_of_an_earlier_format_keeps_its_own_contents_and_terms() {
+    let stores = Stores::new();
+    stores.term(false, async |journal| put(journal, "another farm's", 1).await).await.unwrap();
+    let head = br#"{"format":3,"leader":"old","term":70,"process":1,"commits":9}"#.to_vec();
+    let mark = Write::put(MARK.to_owned(), &serde_json::json!({"farm": 5}));
+    let old = (Some(head), vec![mark, Write::put("k/old".to_owned(), &1)]);
+    stores.restore(&old).await;
+    stores.term(false, async |journal| put(journal, "term", journal.term() as usize).await).await.unwrap();
+    stores.restore(&old).await;
+    let values = stores.term(false, async |journal| stores.values(journal).await).await.unwrap();
+    assert_eq!(values, [("old".to_owned(), 1), ("term".to_owned(), 71)].into());
+}

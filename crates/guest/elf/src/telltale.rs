@@ -1,0 +1,176 @@
+//! Finding a file's *telltales*: instructions that show something of the host, and that no host can be made to trap.
+
+use crate::functions::{Function, functions};
+use alloc::vec::Vec;
+use yaxpeax_arch::LengthedInstruction;
+use yaxpeax_x86::long_mode::{InstDecoder, Instruction, Opcode, Operand};
+
+/// Functions are read together, until they span this much.
+const BATCH_BYTES: u64 = 64 << 10;
+/// The compiler tests this many bytes side by side.
+const BLOCK_BYTES: usize = 32;
+/// No real file has nearly as many.
+pub const MOST: usize = 1024;
+
+/// Its offset in the file, and how many bytes from there on are reached in no other way than through it.
+pub type Telltale = (u64, u8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// It stores the address of the last x87 instruction, which AMD's CPUs forget when the host switches tasks.
+    SavesX87,
+    /// It gives the host's random numbers, core or cycles. Careful programs ask `cpuid`, and then leave it alone.
+    ReadsHost(&'static str),
+}
+
+pub fn kind_of(instruction: &Instruction) -> Option<Kind> {
+    Some(match instruction.opcode() {
+        Opcode::FNSTENV | Opcode::FNSAVE => Kind::SavesX87,
+        Opcode::RDRAND => Kind::ReadsHost("rdrand"),
+        Opcode::RDSEED => Kind::ReadsHost("rdseed"),
+        Opcode::RDPID => Kind::ReadsHost("rdpid"),
+        Opcode::RDPRU => Kind::ReadsHost("rdpru"),
+        Opcode::LSL => Kind::ReadsHost("lsl"),
+        _ => return None,
+    })
+}
+
+/// In order. `read` gives exactly this many bytes from an offset in the file, or nothing.
+pub fn find(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Vec<Telltale> {
+    let (functions, mut found, mut has_aes) = (functions(&read).unwrap_or_default(), Vec::new(), false);
+    let mut rest = &functions[..];
+    while let Some(start) = rest.first().map(|first| first.offsets.start) {
+        let batch;
+        (batch, rest) = rest.split_at(rest.partition_point(|it| it.offsets.end - start <= BATCH_BYTES).max(1));
+        let Some(code) = read(start, (batch[batch.len() - 1].offsets.end - start) as usize) else { break };
+        let mut suspects = &suspects(&code, !has_aes)[..];
+        for function in batch {
+            let [from, to] = [function.offsets.start, function.offsets.end].map(|at| (at - start) as usize);
+            let own = suspects.split_off(..suspects.partition_point(|at| *at < to)).unwrap_or_default();
+            if let Some(last) = own.last().and_then(|last| last.checked_sub(from)) {
+                let code = &code[from..to];
+                let mut near = instructions(code).take_while(|(at, _)| *at <= last).map(|(_, it)| it);
+                if near.any(|it| kind_of(&it).is_some() || it.opcode() == Opcode::AESENC && !has_aes) {
+                    has_aes |= instructions(code).any(|(_, it)| it.opcode() == Opcode::AESENC);
+                    found.extend(in_function(function, code).unwrap_or_default());
+                }
+            }
+        }
+    }
+    // Code for cryptography asks `cpuid`, and may refuse to run unless its own bytes are as they were built.
+    let kept = found.into_iter().filter(|(kind, _)| !has_aes || *kind == Kind::SavesX87);
+    kept.map(|(_, telltale)| telltale).take(MOST).collect()
+}
+
+/// The offsets of bytes that could be the opcode of a telltale, or if `with_aes`, of `aesenc`.
+fn suspects(code: &[u8], with_aes: bool) -> Vec<usize> {
+    let is_suspect = |first: u8, second: u8, third: u8| {
+        let saves_x87 = (first & 0xfb == 0xd9) & (second & 0x38 == 0x30) & (second < 0xc0);
+        let is_other = (third >= 0xc0) & (second == 0x03) | (third >= 0xf0) & (second == 0xc7);
+        let is_rare = (second == 0x01) & (third == 0xfd) | with_aes & (second == 0x38) & (third == 0xdc);
+        saves_x87 | (first == 0x0f) & (is_other | is_rare)
+    };
+    let (mut found, byte) = (Vec::new(), |at: usize| code.get(at).copied().unwrap_or(0));
+    for start in (0..code.len()).step_by(BLOCK_BYTES) {
+        let has_any = |block: &[u8; BLOCK_BYTES + 2]| {
+            (0..BLOCK_BYTES).fold(false, |any, at| any | is_suspect(block[at], block[at + 1], block[at + 2]))
+        };
+        if code[start..].first_chunk().is_none_or(has_any) {
+            found.extend((start..start + BLOCK_BYTES).filter(|&at| is_suspect(byte(at), byte(at + 1), byte(at + 2))));
+        }
+    }
+    found
+}
+
+fn length(instruction: &Instruction) -> usize {
+    instruction.len().to_const() as usize
+}
+
+/// Each with its offset, up to the first bytes that are none.
+fn instructions(code: &[u8]) -> impl Iterator<Item = (usize, Instruction)> {
+    let at = |offset: usize| Some((offset, InstDecoder::default().decode_slice(&code[offset..]).ok()?));
+    core::iter::successors(at(0), move |(offset, instruction)| at(offset + length(instruction)))
+}
+
+/// Gives nothing unless the whole function reads as code. To patch a table would change what its program computes.
+fn in_function(function: &Function, code: &[u8]) -> Option<Vec<(Kind, Telltale)>> {
+    use Opcode::*;
+    let mut all: Vec<_> = instructions(code).collect();
+    if !function.is_sized {
+        all.truncate(all.iter().position(|(_, it)| matches!(it.opcode(), RETURN | JMP))? + 1);
+    }
+    let end = all.last().filter(|(_, it)| matches!(it.opcode(), RETURN | JMP | CALL | UD2 | HLT | INT | NOP));
+    let end = end.map(|(at, it)| at + length(it)).filter(|end| *end == code.len() || !function.is_sized)?;
+    let (mut entries, mut has_unknown_entries) = (alloc::vec![end], false);
+    for (at, instruction) in all.iter().filter(|(_, it)| it.opcode().is_jcc() || it.opcode() == JMP) {
+        let distance = match instruction.operand(0) {
+            Operand::ImmediateI8 { imm } => Some(imm.into()),
+            Operand::ImmediateI32 { imm } => Some(imm as isize),
+            _ => None,
+        };
+        match distance.map(|distance| (at + length(instruction)).wrapping_add_signed(distance)) {
+            Some(target) if target < end => entries.push(all[all.binary_search_by_key(&target, |it| it.0).ok()?].0),
+            // A switch's table, or a cold part that lies elsewhere, may lead to any instruction.
+            target => has_unknown_entries |= target.is_none() || instruction.opcode() != JMP,
+        }
+    }
+    entries.sort_unstable();
+    let telltale = |(at, instruction): &(usize, Instruction)| {
+        let next_entry = entries[entries.partition_point(|entry| entry <= at)];
+        let room = if has_unknown_entries { length(instruction) } else { next_entry - at };
+        Some((kind_of(instruction)?, (function.offsets.start + *at as u64, room.try_into().unwrap_or(u8::MAX))))
+    };
+    Some(all.iter().filter_map(telltale).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    extern crate std;
+    use super::*;
+    use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
+
+    const FNSTENV: [u8; 2] = [0xd9, 0x37];
+
+    fn rooms(parts: &[&[u8]]) -> Vec<u8> {
+        let code = parts.concat();
+        let found = in_function(&Function { offsets: 0..code.len() as u64, is_sized: true }, &code);
+        found.into_iter().flatten().map(|(_, (_, room))| room).collect()
+    }
+
+    fn find_in(file: &[u8]) -> Vec<Telltale> {
+        find(|offset, len| file.get(offset as usize..)?.get(..len).map(<[u8]>::to_vec))
+    }
+
+    #[test]
+    fn room_ends_where_anything_else_could_come_in() {
+        let nops = &[0x90; 4];
+        assert_eq!(rooms(&[&FNSTENV, nops, &[0xc3]]), [7]);
+        // je to the second nop; jmp rax; je to a cold part
+        assert_eq!(rooms(&[&[0x74, 3], &FNSTENV, nops, &[0xc3]]), [3]);
+        assert_eq!(rooms(&[&FNSTENV, nops, &[0xff, 0xe0]]), [2]);
+        assert_eq!(rooms(&[&[0x74, 0x80], &FNSTENV, nops, &[0xc3]]), [2]);
+    }
+
+    #[test]
+    fn bytes_within_an_instruction_or_a_table_are_no_telltale() {
+        // mov rcx, rbx; xor eax, eax
+        assert_eq!(rooms(&[&[0x48, 0x89, 0xd9, 0x31, 0xc0, 0xc3]]), []);
+        assert_eq!(rooms(&[&[0xc3], &FNSTENV, &[0x06, 0xc3]]), []);
+        assert_eq!(rooms(&[&[0xeb, 1], &FNSTENV, &[0xc3]]), []);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 300, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn a_damaged_file_causes_no_panic(edits in prop::collection::vec((any::<Index>(), any::<bool>(), any::<u8>()), 0..200)) {
+            let mut file = std::fs::read("/lib/x86_64-linux-gnu/libgcc_s.so.1").unwrap();
+            prop_assert!(!find_in(&file).is_empty());
+            for (place, is_in_headers, byte) in edits {
+                let from = if is_in_headers && byte > 230 { file.len() - 2048 } else { 0 };
+                *place.get_mut(&mut file[from..]) = byte;
+            }
+            prop_assert!(find_in(&file).iter().all(|(offset, _)| *offset < file.len() as u64));
+        }
+    }
+}

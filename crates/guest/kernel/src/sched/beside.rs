@@ -1,0 +1,231 @@
+//! A burst beside other threads. It is timed in short *laps* if it is to be split, or with several CPUs, if it may spin or
+//! end another's spin.
+//!
+//! It pays nothing until it has ended or been stopped, so it is never half done.
+
+use super::{
+    burst::{self, End, Leg, Stop},
+    charge, cpu,
+    lap::{self, Lap},
+    measured, spinning,
+    splitting::{self, Cut, FINEST_NS, Split},
+};
+use crate::{
+    mm::AddressSpace,
+    place::{self, Program, Spin},
+    prelude::*,
+};
+use alloc::collections::BTreeSet;
+use core::result::Result;
+use lockstep_platform::{Trap, timer::USUAL_TICK_NS};
+
+/// A lap is this share of the burst so far, which bounds the error in the time of a store or a spin.
+const LAPS_PER_BURST: u64 = 4;
+/// A thread's next spin is expected within this many bursts of its last.
+const SPIN_RECURS_BURSTS: u32 = 64;
+/// About what a look takes for each instruction of a loop. For a longer loop than the second, a name is cheaper.
+const STEP_NS: u64 = 10_000;
+const LONGEST_STEPPED_SPIN: usize = 24;
+const MOST_KNOWN_INSTRUCTIONS: usize = 2048;
+/// Looking for spins where there are none gets this share of a member's CPU time, and may be this far ahead of that.
+const CPU_TIME_PER_LOOK: u64 = 100;
+const LOOK_CREDIT_NS: u64 = 2_000_000_000;
+
+/// The member's CPU time at which it will have made up for its vain looks.
+static LOOKS_PAID_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// What a thread's spins have shown. It decides only how soon the next is found, so a replay need not have the same.
+#[derive(Default)]
+pub(super) struct Spins {
+    /// The instructions of the loops in which it has waited.
+    code: RefCell<BTreeSet<usize>>,
+    bursts_left: Cell<u32>,
+    /// Its last spin, if a store ended that and it is dear to look at. It is taken on trust until a wait in it runs out.
+    trusted: RefCell<Option<Spin>>,
+    is_on_trust: Cell<bool>,
+    /// If it is still in a spin, how long to go on with that before it is stopped again.
+    next_lap_ns: Cell<u64>,
+}
+
+impl Spins {
+    fn has(&self, address: usize) -> bool {
+        self.code.borrow().contains(&address)
+    }
+
+    /// It has paid for `spare_ns` of a spin, or less if another's store `has_ended` that.
+    pub(super) fn note(&self, spin: &Spin, spare_ns: u64, has_ended: bool) {
+        let mut code = self.code.borrow_mut();
+        self.trusted
+            .replace((has_ended && (spin.counts || spin.code.len() > LONGEST_STEPPED_SPIN)).then(|| spin.clone()));
+        if has_ended || !spin.counts || !code.is_disjoint(&spin.code) {
+            if code.len() > MOST_KNOWN_INSTRUCTIONS {
+                code.clear();
+            }
+            code.extend(&spin.code);
+            self.bursts_left.set(SPIN_RECURS_BURSTS);
+            let lap_ns = (2 * spare_ns).max(STEP_NS * spin.code.len() as u64).min(USUAL_TICK_NS);
+            let goes_on = !has_ended && !self.is_on_trust.get();
+            self.next_lap_ns.set(if goes_on { charge::unthrottled(lap_ns) } else { 0 });
+        }
+    }
+}
+
+/// Runs a burst in laps, if it needs that.
+#[inline(never)]
+pub(super) fn run(program: Program) -> Option<End> {
+    let (thread, spins) = (program.thread, &program.thread.task.habits.spins);
+    let may_spin = spins.bursts_left.replace(spins.bursts_left.get().saturating_sub(1)) > 0;
+    let is_timed = may_spin || spinning::is_watched();
+    let split = splitting::plan(thread);
+    if !is_timed && split.is_none() {
+        return None;
+    }
+    if measured::is_following() && !charge::is_free() {
+        return Some(burst::run_to_end(program));
+    }
+    charge::sample();
+    let laps = Laps { program, is_timed, split, used_ns: 0, spare_ns: 0, old_debt_ns: charge::debt_ns(), own_ns: 0 };
+    Some(laps.run())
+}
+
+/// Stops a burst that the host's tick has met after `lap_ns`, if it only waits.
+pub(super) fn stop_if_spinning(program: Program, lap_ns: u64) -> Option<End> {
+    if !cpu::has_several() || !charge::is_measuring() || !program.thread.shares_memory() {
+        return None;
+    }
+    let spare_ns = charge::throttled(lap_ns).min(charge::debt_ns());
+    let mut laps = Laps { program, is_timed: true, split: None, used_ns: lap_ns, spare_ns, old_debt_ns: 0, own_ns: 0 };
+    match laps.look() {
+        Ok(found) => found.map(|(stop, spin)| laps.stop(stop, Some(spin))),
+        Err(trap) => Some(burst::end(program.thread, trap, false)),
+    }
+}
+
+struct Laps<'a> {
+    program: Program<'a>,
+    /// Whether the time of a store or a spin matters.
+    is_timed: bool,
+    split: Option<Split>,
+    used_ns: u64,
+    /// How much of the debt is for a spin, if the thread is in one now.
+    spare_ns: u64,
+    old_debt_ns: u64,
+    /// What all this has cost.
+    own_ns: u64,
+}
+
+/// How a burst's laps came to an end, unless the burst did.
+enum Outcome {
+    Stopped(Stop, Option<Spin>),
+    Long,
+}
+
+impl Laps<'_> {
+    fn run(mut self) -> End {
+        let (outcome, thread) = (self.run_laps(), self.program.thread);
+        spinning::note_stores(charge::debt_ns().saturating_sub(self.old_debt_ns));
+        if let Some(split) = self.split {
+            split.pay(self.own_ns);
+        }
+        match outcome {
+            Ok(Outcome::Stopped(stop, spin)) => self.stop(stop, spin),
+            Ok(Outcome::Long) if self.is_timed && !charge::is_free() => burst::settle_now(self.program, self.used_ns),
+            Ok(Outcome::Long) => burst::run_long(self.program),
+            Err(trap) => burst::end(thread, trap, false),
+        }
+    }
+
+    fn own<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (outcome, own_ns) = lap::own(work);
+        self.own_ns += own_ns;
+        outcome
+    }
+
+    fn run_laps(&mut self) -> Result<Outcome, Trap> {
+        let (program, longest_ns) = (self.program, charge::unthrottled(USUAL_TICK_NS));
+        let spins = &program.thread.task.habits.spins;
+        // When next to look at other code, and at that of a known spin, which an interpreter also runs when it works.
+        let (mut waiting_ns, mut looks_due_ns) = (spins.next_lap_ns.take(), [4 * FINEST_NS, 0]);
+        let split_ns = match self.split.map(|split| split.cut) {
+            Some(Cut::Steps(count)) if self.own(|| program.step_and_stand(count))? => {
+                return Ok(Outcome::Stopped(Stop::Steps(count), None));
+            }
+            Some(Cut::Early(ns)) => self.run_a_lap(ns).map(|()| 0)?,
+            Some(Cut::After(ns)) => charge::unthrottled(ns).max(1),
+            _ if self.is_timed => u64::MAX,
+            _ => return program.run_to_tick().map(|()| Outcome::Long),
+        };
+        while self.used_ns < split_ns.min(longest_ns) {
+            let timed_ns = core::mem::take(&mut waiting_ns).max(self.used_ns / LAPS_PER_BURST);
+            let most_ns = (split_ns - self.used_ns).min(if self.is_timed { timed_ns } else { u64::MAX });
+            self.run_a_lap(most_ns.max(FINEST_NS))?;
+            let is_known = spins.has(program.rip());
+            let due_ns = &mut looks_due_ns[usize::from(is_known)];
+            if self.is_timed && self.used_ns >= *due_ns {
+                if let Some((stop, spin)) = self.look()? {
+                    return Ok(Outcome::Stopped(stop, Some(spin)));
+                }
+                *due_ns = self.used_ns * 3 / 2;
+            }
+        }
+        if self.used_ns < split_ns {
+            return Ok(Outcome::Long);
+        }
+        self.own_ns += AddressSpace::current().guard_faults_ns();
+        let used_ns = self.used_ns;
+        let place = self.own(|| place::name_soon(program, used_ns))?;
+        Ok(place.map_or(Outcome::Long, |place| Outcome::Stopped(Stop::Place(place.into()), None)))
+    }
+
+    fn run_a_lap(&mut self, most_ns: u64) -> Result<(), Trap> {
+        let debt_ns = charge::debt_ns();
+        let Lap { ran, used_ns: lap_ns, own_ns } = Lap::run(self.program, most_ns);
+        self.own_ns += own_ns;
+        // What happened in a lap is put at its middle, but most that spin after one lap did so at once. A store comes last in
+        // the burst's last lap, or the spinner could run before this thread has come to wait for it in turn.
+        let lap_debt_ns = charge::debt_ns().saturating_sub(debt_ns);
+        let before_ns = if ran.is_err() { lap_debt_ns } else { lap_debt_ns / 2 * u64::from(self.used_ns > 0) };
+        spinning::note_stores((debt_ns + before_ns).saturating_sub(self.old_debt_ns));
+        (self.spare_ns, self.used_ns) = (lap_debt_ns - before_ns, self.used_ns + lap_ns.max(1));
+        ran
+    }
+
+    /// Stops the thread if it is in a spin. It looks in a loop that it does not know only as often as it can afford.
+    fn look(&mut self) -> Result<Option<(Stop, Spin)>, Trap> {
+        let (program, spins, own_ns) = (self.program, &self.program.thread.task.habits.spins, self.own_ns);
+        let is_known = spins.has(program.rip());
+        if !is_known && LOOKS_PAID_NS.get() > cpu::used_ns() + LOOK_CREDIT_NS {
+            return Ok(None);
+        }
+        let (used_ns, is_free) = (self.used_ns, charge::is_free());
+        let trusted = spins.trusted.borrow_mut().take_if(|spin| !is_free && spin.code.contains(&program.rip()));
+        spins.is_on_trust.set(trusted.is_some());
+        let named = |spin| Ok(place::name_soon(program, used_ns)?.map(|place| (Stop::Place(place.into()), spin)));
+        let found = self.own(|| match trusted {
+            Some(spin) => named(spin),
+            None => match place::find_spin(program, !is_free)? {
+                Some(spin) if spin.counts => named(spin),
+                spin => Ok(spin.map(|spin| (Stop::Spin, spin))),
+            },
+        });
+        if !is_known && !matches!(found, Ok(Some((Stop::Spin, _)))) {
+            LOOKS_PAID_NS.update(|paid_ns| paid_ns.max(cpu::used_ns()) + CPU_TIME_PER_LOOK * (self.own_ns - own_ns));
+        }
+        found
+    }
+
+    fn stop(self, stop: Stop, spin: Option<Spin>) -> End {
+        let debt_ns = charge::take_debt_ns();
+        let (charged_ns, wait) = match spin {
+            Some(spin) if charge::is_free() => return burst::end_free_spin(self.program, spin),
+            Some(spin) => {
+                let spare_ns = self.spare_ns.max(FINEST_NS);
+                (debt_ns.saturating_sub(self.spare_ns) + spare_ns, Some((spin, spare_ns)))
+            }
+            None => (debt_ns.max(self.split.map_or(0, |split| split.stall_ns)), None),
+        };
+        let leg = Leg { used_ns: self.used_ns, charged_ns, stop: Some(stop), wait };
+        measured::write_leg(&leg);
+        burst::end_leg(self.program, &leg, None, 0)
+    }
+}

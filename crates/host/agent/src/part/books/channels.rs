@@ -1,0 +1,116 @@
+//! The channels that are open into this part's members.
+
+use super::hearing::stream_of;
+use crate::{
+    ChannelInput, ChannelOutput, ChannelTarget,
+    channel::{Channel, Overdrawn},
+    part::{ChannelAct, Mailbox, world::World},
+};
+use lockstep_device::{FromGuest, ToGuest};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+pub struct Channels {
+    mailbox: Arc<Mailbox>,
+    open: BTreeMap<u64, Channel>,
+    /// The channels that a paused cluster was asked to run for. Each holds until the cluster has heard of its end.
+    pub visitors: BTreeSet<u64>,
+    /// Visitors that have ended, and have yet to say so.
+    pub leavers: Vec<(u64, Farewell)>,
+    last_id: u64,
+}
+
+/// Tells a caller how its channel ended, when this is dropped.
+pub struct Farewell(Channel, Result<i32, String>);
+
+impl Drop for Farewell {
+    fn drop(&mut self) {
+        self.0.close(self.1.clone());
+    }
+}
+
+impl Channels {
+    pub fn new(mailbox: &Arc<Mailbox>) -> Self {
+        let mailbox = mailbox.clone();
+        Self { mailbox, open: BTreeMap::new(), visitors: BTreeSet::new(), leavers: Vec::new(), last_id: 0 }
+    }
+
+    /// Callers stay with a fork's source, so to the copy they have hung up.
+    pub fn hang_up_on(&self, copy: &mut Self, its_world: &mut World) {
+        copy.last_id = self.last_id;
+        for (id, channel) in &self.open {
+            its_world.members[channel.slot].inbox.push_outside(&ToGuest::Close { channel: *id });
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn want_hold(&self) -> bool {
+        !(self.open.is_empty() && self.visitors.is_empty())
+    }
+
+    pub fn open(&mut self, world: &mut World, slot: usize, to: ChannelTarget) -> (u64, (ChannelInput, ChannelOutput)) {
+        self.last_id += 1;
+        let id = self.last_id;
+        let (channel, input, output) = Channel::new(id, slot, &self.mailbox);
+        self.open.insert(id, channel);
+        world.members[slot].inbox.push_outside(&ToGuest::Open { channel: id, to });
+        (id, (input, output))
+    }
+
+    pub fn act(&mut self, world: &mut World, id: u64, act: ChannelAct) {
+        let Some(channel) = self.open.get_mut(&id) else { return };
+        let inbox = &mut world.members[channel.slot].inbox;
+        let message = match &act {
+            ChannelAct::Input(bytes) => {
+                channel.input_bytes += bytes.len() as u32;
+                ToGuest::Input { channel: id, bytes }
+            }
+            ChannelAct::InputEnd => ToGuest::InputEnd { channel: id },
+            &ChannelAct::Taken(bytes) => {
+                channel.output_bytes -= bytes;
+                ToGuest::Credit { channel: id, bytes }
+            }
+            ChannelAct::Close => {
+                self.close(id, Err("its caller closed it".to_owned()));
+                ToGuest::Close { channel: id }
+            }
+        };
+        inbox.push_outside(&message);
+    }
+
+    /// Takes a guest's message about a channel. One for a channel that has just been closed is dropped.
+    pub fn hear(&mut self, slot: usize, message: FromGuest) -> Result<(), Overdrawn> {
+        let (FromGuest::ChannelOutput { channel: id, .. }
+        | FromGuest::ChannelFile { channel: id, .. }
+        | FromGuest::Credit { channel: id, .. }
+        | FromGuest::Closed { channel: id, .. }) = message
+        else {
+            return Ok(());
+        };
+        let Some(channel) = self.open.get_mut(&id).filter(|channel| channel.slot == slot) else { return Ok(()) };
+        match message {
+            FromGuest::ChannelOutput { stream, bytes, .. } => channel.output(stream_of(stream), bytes)?,
+            FromGuest::ChannelFile { path, .. } => channel.file(path),
+            FromGuest::Credit { bytes, .. } => channel.credit(bytes)?,
+            FromGuest::Closed { result, .. } => self.close(id, result.map_err(str::to_owned)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn close_those_of(&mut self, slot: usize, why: &str) {
+        let ids: Vec<_> = self.open.iter().filter(|(_, channel)| channel.slot == slot).map(|(id, _)| *id).collect();
+        ids.into_iter().for_each(|id| self.close(id, Err(why.to_owned())));
+    }
+
+    /// A visitor's caller hears last, so that it finds the cluster paused again.
+    fn close(&mut self, id: u64, result: Result<i32, String>) {
+        let farewell = self.open.remove(&id).map(|channel| (id, Farewell(channel, result)));
+        self.leavers.extend(farewell.filter(|_| self.visitors.contains(&id)));
+    }
+}

@@ -1,0 +1,155 @@
+//! All that a part knows of its cluster, and that a guest's words can change. It never waits for a guest.
+
+mod channels;
+mod hearing;
+mod host_files;
+mod output;
+mod recorder;
+mod report;
+mod stops;
+
+pub use channels::Channels;
+pub use output::{MemberOutput, Output};
+pub use recorder::Recorder;
+pub use report::Report;
+pub use stops::Waiter;
+
+use super::{
+    Mailbox, real_ns,
+    world::{StopReason, World},
+};
+use crate::{Host, WARPS_FOLDER, warp_log::WarpLog};
+use lockstep_barrier::{Barrier, Config, Event, Local, Position};
+use lockstep_device::QuietAcks;
+use lockstep_episode::Warp;
+use lockstep_record::Record;
+use std::{io, sync::Arc};
+use stops::{Stops, When};
+
+/// Output waits in memory until there is this much, or a caller asks.
+const WRITE_AFTER_BYTES: usize = 1 << 20;
+
+pub struct Books {
+    host: Host,
+    pub world: World,
+    pub barrier: Barrier,
+    pub log: WarpLog,
+    pub report: Report,
+    pub recorder: Recorder,
+    pub output: Output,
+    pub stops: Stops,
+    pub channels: Channels,
+}
+
+/// What a part starts from, and all that a fork's copy takes over beside its guests.
+pub struct Past {
+    pub world: World,
+    pub position: Position,
+    pub report: Report,
+    pub recorder: Recorder,
+    pub output: Output,
+}
+
+impl Books {
+    pub fn new(host: &Host, mailbox: &Arc<Mailbox>, past: Past) -> io::Result<Self> {
+        let Past { world, position, report, recorder, output } = past;
+        let log = WarpLog::create(&output.folder.join(WARPS_FOLDER), position, host.0.flush_before_resume)?;
+        let config = Config {
+            host: world.plan.part.into(),
+            hosts: world.plan.hosts.len().max(1),
+            warps: world.plan.episode.warp != Warp::Off,
+            lookahead_ns: world.switch.lookahead_ns(),
+            flush_before_resume: host.0.flush_before_resume,
+            start: position,
+        };
+        let (barrier, stops) = (Barrier::new(config, real_ns()), Stops::new(world.plan.part));
+        Ok(Self {
+            host: host.clone(),
+            world,
+            barrier,
+            log,
+            report,
+            recorder,
+            output,
+            stops,
+            channels: Channels::new(mailbox),
+        })
+    }
+
+    pub fn now_ns(&self) -> u64 {
+        self.barrier.now_ns()
+    }
+
+    pub fn crash_point(&self, step: &str) {
+        crate::hooks::crash_point(self.world.plan.part, self.barrier.position().seq, step);
+    }
+
+    /// What the barrier needs to know of this part's members.
+    pub fn local(&mut self, held: bool) -> Local {
+        let mut local = Local {
+            flight_until_ns: self.world.flight_until_ns(),
+            due_ns: self.world.own_deadline_ns(),
+            held: held || self.channels.want_hold(),
+            log_full: !self.log.has_room(),
+            paused: self.world.control.paused || self.world.control.is_stopped_for_fork(),
+            ..Local::default()
+        };
+        for member in &mut self.world.members {
+            if member.inbox.has_outside() && self.barrier.is_awake() {
+                member.inbox.stamp(self.barrier.now_ns());
+            }
+            local.has_input |= member.inbox.has_outside();
+            if member.due_ns() < local.due_ns {
+                (local.due_ns, local.due_may_lapse) = (member.due_ns(), member.due_may_lapse());
+            }
+            if member.activity.quiet_acks == QuietAcks::AWAITED {
+                local.awaiting.insert(member.record.index);
+            }
+            local.busy_until_ns = local.busy_until_ns.max(member.activity.busy_until_ns);
+            local.flushing |= member.activity.flushing;
+        }
+        local
+    }
+
+    /// The barrier's next event. A warp is in the log by then.
+    pub fn next_event(&mut self) -> io::Result<Option<Event>> {
+        let event = self.barrier.next_event();
+        if let Some(Event::Warp(warp)) = event {
+            self.report.note_warp(warp);
+            self.log.append(warp)?;
+        }
+        Ok(event)
+    }
+
+    /// Asks for a stop as soon as all parts can make one.
+    pub fn ask(&mut self, reason: StopReason, waiter: Option<Waiter>) {
+        self.stops.ask(&mut self.barrier, When::AT_ONCE, reason, waiter);
+    }
+
+    /// Part 0 keeps a stop booked for the next thing on the schedule. It books it while time stands still, so it is exact.
+    pub fn ask_next_tick(&mut self) {
+        let tick_ns = self.world.next_tick_ns().min(self.recorder.next_tick_ns(self.now_ns()));
+        self.stops.book_tick(&mut self.barrier, tick_ns);
+    }
+
+    /// Makes the part's files current. The warp log goes first, so that no file ever shows a time that a crash could undo.
+    pub fn write_out(&mut self) -> io::Result<()> {
+        self.log.flush()?;
+        self.output.write_out()
+    }
+
+    pub fn write_out_if_much(&mut self) -> io::Result<()> {
+        if self.output.unwritten_bytes >= WRITE_AFTER_BYTES { self.write_out() } else { Ok(()) }
+    }
+
+    pub fn snapshot(&self) -> Record {
+        let mut record = Record {
+            assertions: self.world.assertions.clone(),
+            events: self.world.events.clone(),
+            members: self.world.members.iter().map(|member| member.record.clone()).collect(),
+            ..self.report.so_far(&self.world, &self.barrier)
+        };
+        self.recorder.fill_in(&mut record);
+        record
+    }
+}

@@ -1,0 +1,87 @@
+//! The stops that this part has asked the whole cluster for, and who waits for each.
+
+use super::channels::Farewell;
+use crate::{
+    Answer,
+    part::{
+        handle::{ExtractRequest, OpenRequest, Responder},
+        world::{Asked, StopReason, World},
+    },
+};
+use lockstep_barrier::{Barrier, Stop};
+use std::collections::BTreeMap;
+
+/// Past this many requests on their way, guests' requests for faults are refused.
+const MAX_UNANSWERED: usize = 1024;
+
+/// A stop's time, and its rank among those at that time: the schedule's, then guests' by member, and then callers'.
+#[derive(Clone, Copy)]
+pub struct When(u64, u32);
+
+impl When {
+    pub const AT_ONCE: Self = Self(0, u32::MAX);
+
+    /// For what a member did at `at_ns`. It is the same on any placement.
+    pub fn after_guest(world: &World, slot: usize, at_ns: u64) -> Self {
+        Self(at_ns + world.switch.reach_ns(), 1 + u32::from(world.members[slot].record.index))
+    }
+}
+
+pub struct Stops {
+    part: u16,
+    /// The requests that this part has asked for and not yet seen, by ticket.
+    unanswered: BTreeMap<u64, (StopReason, When, Option<Waiter>)>,
+    last_ticket: u64,
+    asked_tick_ns: Option<u64>,
+}
+
+pub enum Waiter {
+    Caller(Responder<Answer>),
+    Forker { lease_ms: u64, answer: Responder<Answer> },
+    Opener(OpenRequest),
+    Extractor(ExtractRequest),
+    Leaver { channel: u64, farewell: Farewell },
+    Guest { slot: usize, id: u64 },
+}
+
+impl Stops {
+    pub fn new(part: u16) -> Self {
+        Self { part, unanswered: BTreeMap::new(), last_ticket: 0, asked_tick_ns: None }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.unanswered.len() >= MAX_UNANSWERED
+    }
+
+    pub fn ask(&mut self, barrier: &mut Barrier, when: When, reason: StopReason, waiter: Option<Waiter>) {
+        self.last_ticket += 1;
+        self.submit(barrier, when, self.last_ticket, reason.clone());
+        self.unanswered.insert(self.last_ticket, (reason, when, waiter));
+    }
+
+    pub fn book_tick(&mut self, barrier: &mut Barrier, tick_ns: u64) {
+        if self.part == 0 && self.asked_tick_ns.replace(tick_ns) != Some(tick_ns) {
+            self.submit(barrier, When(tick_ns, 0), 0, StopReason::Tick);
+        }
+    }
+
+    fn submit(&self, barrier: &mut Barrier, When(at_ns, rank): When, ticket: u64, reason: StopReason) {
+        let payload = postcard::to_stdvec(&Asked { part: self.part, ticket, reason });
+        barrier.ask_stop(Stop { at_ns, rank, payload: payload.expect("requests always serialize") });
+    }
+
+    /// A request has been carried out. Returns who waits for it here.
+    pub fn settle(&mut self, part: u16, ticket: u64) -> Option<Waiter> {
+        if part == self.part { self.unanswered.remove(&ticket)?.2 } else { None }
+    }
+
+    /// What guests have asked for. They wait for it in a fork's copy too, while callers wait only on the source.
+    pub fn of_guests(&self) -> impl Iterator<Item = (StopReason, When, Option<Waiter>)> {
+        self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
+            (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some(Waiter::Guest { slot, id }))),
+            (StopReason::Succeeded { .. } | StopReason::Killed { .. } | StopReason::Failed(_), _)
+            | (StopReason::CutOff(_), None) => Some((reason.clone(), *when, None)),
+            _ => None,
+        })
+    }
+}

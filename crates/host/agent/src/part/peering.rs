@@ -1,0 +1,86 @@
+//! Carrying the barrier's messages to and from the cluster's other parts, and waiting for them.
+
+use super::{
+    Flow, Mailbox, real_ns,
+    seating::Seating,
+    world::{Ending, Plan},
+};
+use crate::{
+    Host,
+    peer::{Peers, SpinWait},
+};
+use lockstep_barrier::Barrier;
+use std::{io, time::Duration};
+
+/// A shorter wait is spent going round the loop, since waking up would take longer.
+const LEAST_SLEEP: Duration = Duration::from_micros(20);
+
+pub struct Peering {
+    peers: Peers,
+    spin_wait: SpinWait,
+    is_spread: bool,
+}
+
+impl Peering {
+    pub fn connect(host: &Host, cluster: &str, plan: &Plan) -> io::Result<Self> {
+        let peers = if plan.hosts.len() <= 1 {
+            Peers::none()
+        } else {
+            let network =
+                host.0.network.as_ref().ok_or_else(|| io::Error::other("this agent has no link to others"))?;
+            Peers::connect(network, cluster, &plan.hosts, plan.part.into()).map_err(io::Error::other)?
+        };
+        Ok(Self { peers, spin_wait: SpinWait::default(), is_spread: plan.is_spread() })
+    }
+
+    pub fn receive(&mut self, barrier: &mut Barrier) -> Flow {
+        let mut obeyed = Ok(());
+        let received = self.peers.receive(|from, message| {
+            // Hosts compare their clocks by this reading, so it must be taken after the message has arrived.
+            let real_ns = real_ns();
+            self.spin_wait.rewarded(real_ns);
+            obeyed = obeyed.and_then(|()| barrier.receive(real_ns, from, message));
+        });
+        obeyed.map_err(Ending::failure)?;
+        received.map_err(Ending::failure)
+    }
+
+    pub fn send(&mut self, barrier: &mut Barrier) -> Flow {
+        while let Some((part, message)) = barrier.next_message() {
+            self.peers.send(part, &message);
+        }
+        self.peers.flush().map_err(Ending::failure)
+    }
+
+    /// The part has had something else to do.
+    pub fn note_busy(&mut self) {
+        self.spin_wait.interrupted();
+    }
+
+    /// Waits until `until_real_ns` at most, for a peer or a caller.
+    pub fn wait(
+        &mut self,
+        mailbox: &Mailbox,
+        seating: &mut Seating,
+        real_ns: u64,
+        until_real_ns: u64,
+    ) -> io::Result<()> {
+        let left = Duration::from_nanos(until_real_ns.saturating_sub(real_ns));
+        let left = left.min(self.peers.flush_due_in().unwrap_or(Duration::MAX));
+        if self.spin_wait.stay_awake(real_ns) {
+            seating.urgency.relax()?;
+            std::thread::yield_now();
+        } else if left >= LEAST_SLEEP {
+            if self.is_spread {
+                seating.before_sleep()?;
+            }
+            mailbox.sleep(self.peers.poll_fds(), Some(left));
+        }
+        Ok(())
+    }
+
+    /// Says goodbye. Dropping it without one is what tells peers of a failure.
+    pub fn close(self) {
+        self.peers.close();
+    }
+}

@@ -1,0 +1,113 @@
+//! Carrying out requests and faults at a stop of the whole cluster.
+
+use super::{
+    Books, Callers, Flow, Turns, Upkeep,
+    books::Waiter,
+    extracts,
+    handle::PartEndpoint,
+    world::{Asked, Ending, Power, PowerLoss, StopReason},
+};
+use crate::{Answer, Error, State};
+use lockstep_device::{NEVER, ToGuest};
+use lockstep_episode::Fault;
+use lockstep_record::FaultSource;
+
+pub struct Stop<'a> {
+    pub books: &'a mut Books,
+    pub turns: &'a mut Turns,
+    pub upkeep: &'a mut Upkeep,
+    pub callers: &'a mut Callers,
+    /// Every part is at this reading, and each packet is at its receiver's part.
+    pub at_ns: u64,
+}
+
+impl Stop<'_> {
+    pub fn carry_out(mut self, endpoint: &PartEndpoint, payload: &[u8]) -> Flow {
+        let at_ns = self.at_ns;
+        let members = self.books.world.plan.names.len();
+        let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
+        self.books.world.control.submit(asked.ok_or_else(|| Ending::failure("a peer sent a garbled request"))?);
+        self.books.recorder.follow_to(&mut self.books.world, at_ns)?;
+        while let Some(fault) = self.books.world.due_fault(at_ns) {
+            self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;
+        }
+        let mut done = Vec::new();
+        while let Some(Asked { part, ticket, reason }) = self.books.world.next_request(at_ns) {
+            if let StopReason::Fault(_, FaultSource::Caller) | StopReason::CutOff(_) | StopReason::StopFollowing =
+                reason
+            {
+                self.books.recorder.stop_following(&mut self.books.world, at_ns);
+            }
+            let mut miss = None;
+            match reason {
+                StopReason::Fault(actions, source) => {
+                    for action in actions {
+                        miss = miss.or(self.apply(&Fault::new(at_ns, action), source)?);
+                    }
+                }
+                StopReason::Commit { .. } => self.upkeep.commit_by_real_ns = NEVER,
+                _ => {}
+            }
+            match (self.books.stops.settle(part, ticket), miss) {
+                (Some(Waiter::Caller(answer)), Some(why)) => drop(answer.send(Err(Error::Refused(why)))),
+                (waiter, _) => done.extend(waiter),
+            }
+        }
+        self.books.ask_next_tick();
+        let ending = self.books.recorder.ending_as_recorded(self.books.world.ending(at_ns), at_ns);
+        let ending = ending.filter(|_| self.books.world.control.may_end());
+        if ending.is_none() {
+            self.publish(endpoint, at_ns)?;
+        }
+        done.into_iter().try_for_each(|waiter| self.answer(waiter, at_ns))?;
+        ending.map_or(Ok(()), Err)
+    }
+
+    fn publish(&mut self, endpoint: &PartEndpoint, clock_ns: u64) -> Flow {
+        let state = if self.books.world.control.paused { State::Paused { clock_ns } } else { State::Running };
+        if *endpoint.state.borrow() != state {
+            self.books.log.flush()?;
+            self.upkeep.set_running(self.books, self.turns, state == State::Running)?;
+            endpoint.state.send_replace(state);
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, waiter: Waiter, clock_ns: u64) -> Flow {
+        match waiter {
+            Waiter::Caller(answer) => {
+                self.books.log.flush()?;
+                let _ = answer.send(Ok(Answer::At { clock_ns }));
+            }
+            Waiter::Forker { lease_ms, answer } => {
+                self.books.log.flush()?;
+                self.callers.lease(Some(self.books.world.control.last_fork_stop()), lease_ms, clock_ns, answer);
+            }
+            Waiter::Opener(open) => self.callers.knock(self.books, open),
+            Waiter::Extractor(request) => extracts::serve(self.books, self.turns, request)?,
+            Waiter::Leaver { channel, farewell } => {
+                self.books.channels.visitors.remove(&channel);
+                drop(farewell);
+            }
+            Waiter::Guest { slot, id } => {
+                self.books.world.members[slot].inbox.push(clock_ns, &ToGuest::FaultAnswered { id, accepted: true });
+            }
+        }
+        Ok(())
+    }
+
+    /// Says what is wrong if the fault was a signal that found no process on this part.
+    fn apply(&mut self, fault @ &Fault { at_ns, ref action, .. }: &Fault, source: FaultSource) -> Flow<Option<String>> {
+        if let Some(PowerLoss { slot, reboots }) = self.books.world.apply(action, source, at_ns) {
+            self.turns.await_power_off(self.books, slot)?;
+            if reboots {
+                self.books.world.power_on(slot, at_ns);
+            }
+        }
+        let Some(slot) = self.books.world.signalled_slot(action) else { return Ok(None) };
+        if self.books.world.members[slot].power == Power::On {
+            self.turns.still_turn(self.books, slot)?;
+        }
+        Ok(self.books.world.judge_signal(slot, fault))
+    }
+}

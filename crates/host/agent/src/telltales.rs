@@ -1,0 +1,90 @@
+//! Remembers where the [telltales](lockstep_elf::telltale) of programs are, so that guests seldom have to search them.
+//!
+//! A guest only names a file. The search is made here again, since what it finds is patched into others' programs.
+
+use crate::{
+    Host,
+    base::{as_path, open_beneath},
+    files,
+};
+use lockstep_device::{FileId, ToGuest};
+use lockstep_elf::telltale::{self, Telltale};
+use lockstep_episode::Member;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use std::{
+    collections::VecDeque,
+    fs::File,
+    io,
+    os::{
+        fd::OwnedFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+};
+
+/// Each boot is told of all that are remembered, so past this many files and telltales the oldest are forgotten.
+const MOST_KEPT: usize = 2048;
+const MOST_WAITING: usize = 256;
+
+type Known = Mutex<VecDeque<(FileId, Vec<Telltale>)>>;
+
+pub struct Telltales {
+    known: Arc<Known>,
+    /// A tree's root, and a path in it.
+    wanted: mpsc::SyncSender<(Arc<OwnedFd>, PathBuf)>,
+}
+
+impl Telltales {
+    pub fn new() -> io::Result<Self> {
+        let (known, (wanted, files)) =
+            (Arc::<Known>::default(), mpsc::sync_channel::<(Arc<OwnedFd>, PathBuf)>(MOST_WAITING));
+        let filled = known.clone();
+        let fill = move || files.iter().for_each(|(root, path)| _ = search(&filled, &root, &path));
+        std::thread::Builder::new().name("telltales".to_owned()).spawn(fill)?;
+        Ok(Self { known, wanted })
+    }
+
+    pub fn message(&self) -> ToGuest<'static> {
+        ToGuest::Telltales(self.known.lock().iter().cloned().collect())
+    }
+}
+
+impl Host {
+    /// Has a file of a member's base, or else of its `files`, searched in the background.
+    pub(crate) fn learn_telltales(&self, member: &Member, is_in_base: bool, path: &[u8]) -> io::Result<()> {
+        let open = |folder: &Path| Ok::<_, io::Error>(Arc::new(File::open(folder)?.into()));
+        let root = match &member.image {
+            _ if !is_in_base => open(&self.0.file_trees.get(&member.files)?.root())?,
+            Some(image) => open(files::local(image)?)?,
+            None => self.0.sandbox.host_base()?,
+        };
+        self.0.telltales.wanted.try_send((root, as_path(path).into())).map_err(io::Error::other)
+    }
+}
+
+fn identity(file: &File) -> Option<FileId> {
+    let found = file.metadata().ok().filter(|found| found.is_file())?;
+    Some([found.dev(), found.ino(), found.ctime() as u64, found.ctime_nsec() as u64])
+}
+
+fn search(known: &Known, root: &OwnedFd, path: &Path) -> Option<()> {
+    let id = identity(&open_beneath(root, path, OFlags::PATH).ok()?)?;
+    known.lock().iter().all(|(other, _)| *other != id).then_some(())?;
+    let file = open_beneath(root, path, OFlags::RDONLY | OFlags::NONBLOCK).ok()?;
+    let failed = std::cell::Cell::new(false);
+    let found = telltale::find(|offset, len| {
+        let mut bytes = vec![0; len];
+        let read = file.read_exact_at(&mut bytes, offset);
+        failed.update(|before| before || read.is_err());
+        read.ok().map(|()| bytes)
+    });
+    (!failed.get() && identity(&file) == Some(id)).then_some(())?;
+    let mut known = known.lock();
+    known.push_back((id, found));
+    while known.iter().map(|(_, found)| 1 + found.len()).sum::<usize>() > MOST_KEPT {
+        known.pop_front();
+    }
+    Some(())
+}
