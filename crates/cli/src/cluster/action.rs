@@ -85,11 +85,11 @@ fn pairs(words: &[&str]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_episode::parse_fault;
+    use lockstep_episode::{Episode, Member};
 
     #[test]
     fn words_mean_what_the_files_syntax_does() {
-        let members = ["a", "b", "c"].map(String::from);
+        let episode = Episode::new("e", ["a", "b", "c"].map(|name| Member::new(name, ["x"])).into());
         let cases = [
             ("kill a", "kill = 'a'"),
             ("kill=a", "kill = 'a'"),
@@ -132,7 +132,7 @@ mod tests {
         ];
         for (typed, meant) in cases {
             let line = super::to_line(&typed.split(' ').map(String::from).collect::<Vec<_>>());
-            assert_eq!(parse_fault(&line, &members), Ok(parse_fault(meant, &members).unwrap()), "{line}");
+            assert_eq!(episode.parse_fault(&line), Ok(episode.parse_fault(meant).unwrap()), "{line}");
         }
     }
 }

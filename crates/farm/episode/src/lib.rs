@@ -17,10 +17,10 @@ mod upgrade;
 mod validate;
 
 pub use fault::{Action, Fault};
-pub use file::{FaultError, FileError, Programs, json_schema, load, load_with, parse, parse_fault};
+pub use file::{FaultError, FileError, Programs, json_schema, load, load_with, parse};
 pub use model::{
     Branch, Computing, DEFAULT_PATH, Episode, FORMAT_VERSION, Follow, ForkPoint, GuestFile, Member, Source, Warp,
-    member_address,
+    folder_name, member_address,
 };
 pub use prefix::PrefixKey;
 pub use seed::{branch_seed, derive_seed, repeat_seed, trunk_seed};

@@ -8,12 +8,16 @@ pub const MAX_FAULTS: usize = 10_000;
 pub const MAX_BRANCHES: usize = 10_000;
 /// The size of an episode file.
 pub const MAX_EPISODE_FILE_BYTES: u64 = 4 << 20;
+/// The size of a file that spells out a branch, with each member and each fault's members in full.
+pub const MAX_DERIVED_FILE_BYTES: u64 = 512 << 20;
 /// The size of one entry of a member's `files`, a folder's contents together.
 pub const MAX_FILES_BYTES: u64 = 4 << 30;
 /// The length of a member's name, which is also a host name.
 pub const MAX_MEMBER_NAME_BYTES: usize = 63;
 /// The length of an episode's or a branch's name. Both together must fit in a file name.
 pub const MAX_NAME_BYTES: usize = 120;
+/// The length of a name that is put together from those, which is that of a file name.
+pub const MAX_FOLDER_NAME_BYTES: usize = 255;
 /// A member's command and environment together.
 pub const MAX_COMMAND_BYTES: usize = 256 << 10;
 /// Every duration and cluster time: ten years, so that sums of a few cannot overflow.

@@ -126,6 +126,10 @@ pub enum Warp {
 pub struct Member {
     /// Also its host name.
     pub name: String,
+    /// The name of the table that made it, which is its own unless that has a `count`. Without it, members that are
+    /// numbered from 0, such as `db0` and `db1`, are one table.
+    #[serde(default)]
+    pub table: String,
     /// Empty only with an image, whose entry point then runs.
     pub command: Vec<String>,
     /// Laid over the image's environment and the default `PATH`.
@@ -221,11 +225,28 @@ pub fn member_address(index: u16) -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(10, 0, 0, 1).to_bits() + u32::from(index))
 }
 
+/// A name that fits a folder. Different names stay different.
+pub fn folder_name(name: &str) -> String {
+    shortened(name, limits::MAX_FOLDER_NAME_BYTES)
+}
+
+/// A digest takes the place of a long name's middle, since its end tells what it is.
+fn shortened(name: &str, most_bytes: usize) -> String {
+    if name.len() <= most_bytes {
+        return name.to_owned();
+    }
+    let digest = format!("~{}~", &blake3::hash(name.as_bytes()).to_hex()[..12]);
+    let kept = (most_bytes - digest.len()) / 2;
+    [&name[..name.floor_char_boundary(kept)], &digest, &name[name.ceil_char_boundary(name.len() - kept)..]].concat()
+}
+
 impl Member {
     /// A member with every default.
     pub fn new(name: impl Into<String>, command: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let name = name.into();
         Self {
-            name: name.into(),
+            table: name.clone(),
+            name,
             command: command.into_iter().map(Into::into).collect(),
             env: BTreeMap::new(),
             working_dir: None,
@@ -287,6 +308,25 @@ impl Episode {
         self.members.iter().position(|member| member.name == name).and_then(|index| index.try_into().ok())
     }
 
+    /// The table that made a member. Any other name stands for itself.
+    pub fn table_of<'a>(&'a self, member: &'a str) -> &'a str {
+        self.members.iter().find(|known| known.name == member).map_or(member, |known| &known.table)
+    }
+
+    /// Whether it spells out an earlier run or a branch. Its name and its faults are then the sums of several.
+    pub fn is_derived(&self) -> bool {
+        !self.as_branch.is_empty() || self.follow.is_some()
+    }
+
+    pub(crate) fn most_name_bytes(&self) -> usize {
+        if self.is_derived() { limits::MAX_FOLDER_NAME_BYTES } else { limits::MAX_NAME_BYTES }
+    }
+
+    /// The same under a name that Lockstep has put together, which is shortened if it must be.
+    pub fn named(self, name: &str) -> Self {
+        Self { name: shortened(name, self.most_name_bytes()), ..self }
+    }
+
     /// Whether anything but the limit can end the episode.
     pub fn has_verdict(&self) -> bool {
         self.members.iter().any(|member| member.verdict)
@@ -294,12 +334,12 @@ impl Episode {
 
     /// Reads a one-line fault such as `kill = "etcd3"`. A table's name gives an action for each of its members.
     pub fn parse_fault(&self, line: &str) -> Result<Vec<Action>, FaultError> {
-        crate::parse_fault(line, &self.member_names())
+        crate::file::parse_fault(line, &self.members)
     }
 
     /// The name of a branch's own episode.
     pub fn branch_name(&self, branch: &Branch) -> String {
-        format!("{}.{}", self.name, branch.name)
+        folder_name(&format!("{}.{}", self.name, branch.name))
     }
 
     /// When a branch is forked. Its faults at that time come after the fork.

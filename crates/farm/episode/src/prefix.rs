@@ -32,7 +32,10 @@ impl Episode {
             return None;
         }
         let member = |member: &Member| match is_late(member) {
-            true => Member { verdict: member.verdict, start_ns: fork_ns, ..Member::new(&member.name, [""; 0]) },
+            true => {
+                let (table, verdict) = (member.table.clone(), member.verdict);
+                Member { table, verdict, start_ns: fork_ns, ..Member::new(&member.name, [""; 0]) }
+            }
             false => member.clone(),
         };
         // It names what is left out, so a new setting is in the key until someone knows better.
@@ -85,7 +88,7 @@ mod tests {
             |it| it.faults.push(freeze(11, 1)),
             |it| it.branches.push(Branch { name: "b".into(), faults: vec![freeze(10, 0)], trunk: 0 }),
         ];
-        let earlier: [fn(&mut Episode); 11] = [
+        let earlier: [fn(&mut Episode); 12] = [
             |it| it.seed = Some(0),
             |it| it.date_ns = Some(0),
             |it| it.latency_ns += 1,
@@ -94,12 +97,13 @@ mod tests {
             |it| it.members[0].image = Some(file().source),
             |it| _ = it.members[0].env.insert("A".into(), "b".into()),
             |it| it.members[1].name.push('2'),
+            |it| it.members[1].table.push('2'),
             |it| it.members[1].verdict = false,
             |it| it.members[1].start_ns -= 1,
             |it| it.faults.push(freeze(10, 0)),
         ];
         assert_eq!(later.map(|change| episode(change).prefix_key(0)), [Some(key); 7]);
-        assert_eq!(earlier.map(|change| episode(change).prefix_key(0).unwrap() == key), [false; 11]);
+        assert_eq!(earlier.map(|change| episode(change).prefix_key(0).unwrap() == key), [false; 12]);
         assert_ne!(episode(|_| {}).prefix_key(1), Some(key));
     }
 

@@ -1,6 +1,6 @@
 //! Reading episodes of earlier format versions, wherever they are stored.
 
-use crate::{Episode, FORMAT_VERSION};
+use crate::{Episode, FORMAT_VERSION, Member};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 impl Serialize for Episode {
@@ -21,7 +21,25 @@ impl<'de> Deserialize<'de> for Episode {
         if episode.version == 1 {
             episode.upgrade_from_version_1();
         }
+        guess_tables(&mut episode.members);
         Ok(episode)
+    }
+}
+
+/// Gives a table to each member that was written without one. A table with a `count` shows in its members' names.
+pub fn guess_tables(members: &mut [Member]) {
+    for first in 0..members.len() {
+        let rest = &mut members[first..];
+        let stem = rest[0].name.strip_suffix('0').map(str::to_owned);
+        for (nth, member) in rest.iter_mut().enumerate().take_while(|(_, member)| member.table.is_empty()) {
+            match &stem {
+                Some(stem) if member.name == format!("{stem}{nth}") => member.table.clone_from(stem),
+                _ => break,
+            }
+        }
+        if rest[0].table.is_empty() {
+            rest[0].table = rest[0].name.clone();
+        }
     }
 }
 

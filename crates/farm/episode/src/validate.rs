@@ -28,8 +28,28 @@ macro_rules! require {
 }
 
 impl Episode {
-    /// Checks every rule and limit. After it, member indexes are in range and names are safe as file names.
+    /// Checks every rule and limit, as is done once for what is submitted.
     pub fn validate(&self) -> Result<(), Invalid> {
+        self.check_name()?;
+        self.check_fault_count(self.faults.len())?;
+        self.branches.iter().try_for_each(|branch| self.check_fault_count(branch.faults.len()))?;
+        self.check_rules()
+    }
+
+    pub(crate) fn check_name(&self) -> Result<(), Invalid> {
+        check_name(&self.name, self.most_name_bytes())
+    }
+
+    /// An earlier run's faults are its episode's, its branch's and its callers' together, and nothing limits the last.
+    pub(crate) fn check_fault_count(&self, count: usize) -> Result<(), Invalid> {
+        let fits = count <= MAX_FAULTS || self.is_derived();
+        require!(fits, "fault", "{count} faults are too many", "the most is {MAX_FAULTS}");
+        Ok(())
+    }
+
+    /// Checks what also holds of each episode that the farm makes of an accepted one. After it, member indexes are in
+    /// range and names are safe as file names.
+    pub fn check_rules(&self) -> Result<(), Invalid> {
         self.check_settings()?;
         let mut names = HashSet::new();
         for member in &self.members {
@@ -54,7 +74,7 @@ impl Episode {
             "the episode has format version {version}",
             "this build reads versions up to {FORMAT_VERSION}"
         );
-        check_name(&self.name)?;
+        check_name(&self.name, MAX_FOLDER_NAME_BYTES)?;
         require!(members > 0, "member", "the episode has no members", "add a [[member]] with a name and a command");
         check_member_count(members)?;
         require!(self.limit_ns > 0, "limit", "the limit is zero", "give the cluster time that the episode may take");
@@ -69,7 +89,7 @@ impl Episode {
             "list at most {MAX_FAULTS}, by time"
         );
         for fork in &self.as_branch {
-            check_name(&fork.name)?;
+            check_name(&fork.name, MAX_NAME_BYTES)?;
             self.check_within_limit("as_branch", fork.at_ns)?;
         }
         check_duration("latency", self.latency_ns)?;
@@ -108,6 +128,13 @@ impl Episode {
             "name",
             "{name:?} cannot be a member's host name",
             "start with a letter, and use at most {MAX_MEMBER_NAME_BYTES} ASCII letters, digits, `-` and `_`"
+        );
+        let table = &member.table;
+        require!(
+            table.len() <= MAX_MEMBER_NAME_BYTES,
+            "table",
+            "{table:?} cannot be the name of a table",
+            "use at most {MAX_MEMBER_NAME_BYTES} bytes"
         );
         // Host names are looked up without regard to case.
         require!(taken.insert(name.to_lowercase()), "name", "two members are named `{name}`", "rename one of them");
@@ -183,7 +210,6 @@ impl Episode {
     }
 
     fn check_faults(&self, faults: &[Fault], from_ns: u64) -> Result<(), Invalid> {
-        check_fault_count(faults.len())?;
         require!(faults.is_sorted_by_key(|fault| fault.at_ns), "at", "faults are out of order", "sort them by time");
         faults.iter().try_for_each(|fault| self.check_fault(fault, from_ns))
     }
@@ -216,6 +242,12 @@ impl Action {
             Self::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
                 require!(from != to, "link", "a link joins a member to itself", "name two members in `from` and `to`");
                 require!(bits_per_second != Some(0), "link", "`bandwidth` is zero", "use loss = 1 to cut the link");
+                require!(
+                    bits_per_second <= Some(MAX_CAP_BYTES),
+                    "link",
+                    "`bandwidth` is too high",
+                    "use up to 1000Gbit/s"
+                );
                 check_share("link", "loss", loss)?;
                 check_share("link", "duplicate", duplicate)?;
                 check_duration("link", latency_ns.max(jitter_ns))?;
@@ -290,26 +322,21 @@ pub(crate) fn check_branch_count(count: usize) -> Result<(), Invalid> {
     Ok(())
 }
 
-pub(crate) fn check_fault_count(count: usize) -> Result<(), Invalid> {
-    require!(count <= MAX_FAULTS, "fault", "{count} faults are too many", "the most is {MAX_FAULTS}");
-    Ok(())
-}
-
 pub(crate) fn check_branch_name(name: &str, taken: &mut HashSet<String>) -> Result<(), Invalid> {
-    check_name(name)?;
+    check_name(name, MAX_NAME_BYTES)?;
     require!(taken.insert(name.to_owned()), "name", "two branches are named `{name}`", "rename one of them");
     Ok(())
 }
 
 /// An episode's or a branch's name becomes a folder's.
-fn check_name(name: &str) -> Result<(), Invalid> {
+fn check_name(name: &str, most_bytes: usize) -> Result<(), Invalid> {
     require!(
-        (1..=MAX_NAME_BYTES).contains(&name.len())
+        (1..=most_bytes).contains(&name.len())
             && !name.starts_with('.')
             && !name.contains(|c: char| c == '/' || c.is_control()),
         "name",
         "{name:?} cannot be the name of a folder of results",
-        "set `name` to 1 to {MAX_NAME_BYTES} bytes, with no `/` and no leading `.`"
+        "set `name` to 1 to {most_bytes} bytes, with no `/` and no leading `.`"
     );
     Ok(())
 }

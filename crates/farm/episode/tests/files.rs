@@ -1,6 +1,6 @@
 //! Episode files that must be read, and ones that must be refused with a line and a fix.
 
-use lockstep_episode::{Action, Episode, FileError, Programs, Source, load, load_with, parse, parse_fault};
+use lockstep_episode::{Action, Episode, FileError, Member, Programs, Source, load, load_with, parse};
 use std::{fs, path::Path};
 
 const SECOND: u64 = 1_000_000_000;
@@ -144,8 +144,8 @@ fn a_farm_may_have_programs_that_this_machine_lacks() {
 
 #[test]
 fn one_line_faults_are_checked_like_a_files() {
-    let members = ["a".to_owned(), "b".to_owned()];
-    let read = |line| parse_fault(line, &members).map_err(|error| error.to_string());
+    let episode = Episode::new("e", ["a", "b"].map(|name| Member::new(name, ["x"])).into());
+    let read = |line| episode.parse_fault(line).map_err(|error| error.to_string());
     assert_eq!(
         read("kill = \"b\", lose_unsynced = true\n"),
         Ok(vec![Action::Kill { member: 1, lose_unsynced: Some(true) }])
@@ -161,10 +161,40 @@ fn one_line_faults_are_checked_like_a_files() {
 }
 
 #[test]
-fn a_one_line_partition_takes_a_tables_name() {
-    let members = ["client", "db0", "db1", "db7"].map(String::from);
-    let action = parse_fault("partition = [['db'], ['client']]", &members);
-    assert_eq!(action, Ok(vec![Action::Partition { sides: vec![vec![1, 2], vec![0]], one_way: false, port: None }]));
+fn a_one_line_fault_takes_a_tables_members_and_no_others() {
+    let table = |name, count| format!("[[member]]\nname = '{name}'\n{count}\ncommand = ['sh']\n");
+    let tables = [table("client", ""), table("db", "count = 2"), table("db2", ""), table("web0", "")].concat();
+    let episode = read(&format!("{tables}[[branch]]\nname = 'b'")).unwrap();
+    let alone = episode.only_branch(&episode.branches[0]);
+    let stored = serde_json::from_str(&serde_json::to_string(&episode).unwrap()).unwrap();
+    for episode in [episode, stored, read(&alone.to_toml()).unwrap()] {
+        let sides = vec![vec![1, 2], vec![3, 0]];
+        let action = episode.parse_fault("partition = [['db'], ['db2', 'client']]");
+        assert_eq!(action, Ok(vec![Action::Partition { sides, one_way: false, port: None }]));
+        assert!(episode.parse_fault("kill = 'web'").is_err());
+    }
+}
+
+#[test]
+fn tables_that_were_not_stored_are_guessed_from_their_numbers() {
+    let members =
+        ["client", "db0", "db1", "db7"].map(|name| format!("[[member]]\nname = '{name}'\ncommand = ['sh']\n"));
+    let spelled_out = read(&format!("[[as_branch]]\nat = '1s'\nname = 'b'\n{}", members.concat())).unwrap();
+    let mut stored = serde_json::to_value(&spelled_out).unwrap();
+    for member in stored["members"].as_array_mut().unwrap() {
+        member.as_object_mut().unwrap().remove("table").unwrap();
+    }
+    for episode in [spelled_out, serde_json::from_value(stored).unwrap()] {
+        assert_eq!(Vec::from_iter(episode.members.iter().map(|member| &member.table)), ["client", "db", "db", "db7"]);
+    }
+}
+
+#[test]
+fn a_variable_without_quotes_is_put_in_as_it_was_typed() {
+    for typed in ["1.10", "0o755", "1e3", "+7", "true", "2027-01-05 12:00:00Z", "60"] {
+        let text = format!("\u{feff}[vars]\r\nv = {typed} # é\r\n[[member]]\nname = 'a'\ncommand = ['sh', '{{v}}']");
+        assert_eq!(read(&text).unwrap().members[0].command[1], typed);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Seeded property tests of units, sweeps and writing episodes back.
 
-use lockstep_episode::{Action, Branch, Episode, Fault, Programs, Signal, limits, parse, parse_fault, units};
+use lockstep_episode::{Action, Branch, Episode, Fault, Programs, Signal, limits, parse, units};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::path::Path;
 
@@ -91,7 +91,7 @@ proptest! {
         prop_assert_eq!(&read(&alone.to_toml()).unwrap(), &alone);
         for fault in &alone.faults {
             let names = alone.member_names();
-            prop_assert_eq!(&parse_fault(&fault.action.to_line(&names), &names).unwrap(), std::slice::from_ref(&fault.action));
+            prop_assert_eq!(&alone.parse_fault(&fault.action.to_line(&names)).unwrap(), std::slice::from_ref(&fault.action));
         }
     }
 

@@ -72,7 +72,7 @@ impl Host {
 }
 
 fn check(spec: &PartSpec) -> Result<(), String> {
-    spec.episode.validate().map_err(|invalid| invalid.to_string())?;
+    spec.episode.check_rules().map_err(|invalid| invalid.to_string())?;
     let on_a_host = |part: &u16| usize::from(*part) < spec.hosts.len().max(1);
     if spec.placement.len() != spec.episode.members.len() || !spec.placement.iter().chain([&spec.part]).all(on_a_host) {
         return Err("the placement does not fit the members and the hosts".to_owned());

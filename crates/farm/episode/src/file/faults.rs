@@ -2,11 +2,10 @@
 
 use super::{
     error::{Locate, Problem},
-    members::Group,
     syntax::{FaultTable, LinkTable, SignalTable},
     values::{At, Duration},
 };
-use crate::{Action, Episode, Fault, Invalid, suggest, validate};
+use crate::{Action, Episode, Fault, Invalid, Member, suggest};
 use serde::Deserialize;
 
 const ACTIONS: &str =
@@ -19,14 +18,14 @@ pub struct FaultError(String);
 
 /// Reads a one-line fault such as `kill = "etcd3"` or `kill = "a", lose_unsynced = true`. A table's name gives an action
 /// for each of its members.
-pub fn parse_fault(line: &str, members: &[String]) -> Result<Vec<Action>, FaultError> {
+pub fn parse_fault(line: &str, members: &[Member]) -> Result<Vec<Action>, FaultError> {
     let read = || {
         let text = format!("{{{}}}", line.trim());
         let table = At::<FaultTable>::deserialize(toml::de::ValueDeserializer::parse(&text)?)?;
         if table.at.is_some() || table.optional {
             return Err(Problem::new(None, "this fault happens at once", "remove `at` and `optional`"));
         }
-        Names::of_members(members).actions(&table)
+        Names::of(members).actions(&table)
     };
     read().map_err(|Problem { message, help, .. }| FaultError(format!("{message}; {help}")))
 }
@@ -34,30 +33,14 @@ pub fn parse_fault(line: &str, members: &[String]) -> Result<Vec<Action>, FaultE
 /// What a name in a fault can stand for.
 pub struct Names {
     members: Vec<String>,
-    /// Tables with a `count`, and their members.
-    groups: Vec<(String, std::ops::Range<u16>)>,
+    /// Each member's.
+    tables: Vec<String>,
 }
 
 impl Names {
-    pub fn of_groups(groups: &[Group]) -> Self {
-        let mut names = Self { members: Vec::new(), groups: Vec::new() };
-        for Group { table, members } in groups {
-            let first = names.members.len() as u16;
-            names.groups.extend(table.count.map(|count| (table.name.clone(), first..first + count)));
-            names.members.extend(members.iter().map(|member| member.name.clone()));
-        }
-        names
-    }
-
-    /// The file is not at hand, but a table with a `count` shows in its members' names.
-    fn of_members(members: &[String]) -> Self {
-        let group = |(first, name): (u16, &String)| {
-            let stem = name.strip_suffix('0')?;
-            let numbered =
-                (0..).zip(&members[first.into()..]).take_while(|(nth, name)| **name == format!("{stem}{nth}"));
-            Some((stem.to_owned(), first..first + numbered.count() as u16))
-        };
-        Self { members: members.to_vec(), groups: (0..).zip(members).filter_map(group).collect() }
+    pub fn of(members: &[Member]) -> Self {
+        let (members, tables) = members.iter().map(|member| (member.name.clone(), member.table.clone())).unzip();
+        Self { members, tables }
     }
 
     /// Resolves a list of faults, none of which may come before `from_ns`, and puts it in time order.
@@ -67,7 +50,7 @@ impl Names {
             let untimed = || Invalid::new("at", "the fault has no time", "add a cluster time such as at = \"60s\"");
             let at_ns = table.at.ok_or_else(untimed).within(table)?.0;
             for action in self.actions(table)? {
-                validate::check_fault_count(faults.len() + 1).within(table)?;
+                episode.check_fault_count(faults.len() + 1).within(table)?;
                 let fault = Fault { at_ns, action, optional: table.optional };
                 episode.check_fault(&fault, from_ns).within(table)?;
                 faults.push(fault);
@@ -161,8 +144,9 @@ impl Names {
     pub fn many(&self, names: &[At<String>]) -> Result<Vec<u16>, Problem> {
         let mut members = Vec::new();
         for name in names {
-            match (self.one(name), self.groups.iter().find(|(group, _)| *group == **name)) {
-                (Err(_), Some((_, group))) => members.extend(group.clone()),
+            let in_table = (0..).zip(&self.tables).filter(|(_, table)| **table == **name).map(|(index, _)| index);
+            match (self.one(name), Vec::from_iter(in_table)) {
+                (Err(_), in_table) if !in_table.is_empty() => members.extend(in_table),
                 (member, _) => members.push(member?),
             }
         }

@@ -29,12 +29,15 @@ pub fn expand<'a>(file: &'a EpisodeFile, vars: &Vars, folder: &Path) -> Result<V
         }
         validate::check_member_count(usize::from(total) + usize::from(count)).within(table)?;
         let shared = shared_settings(table, file.image.as_ref(), vars, folder)?;
+        // Earlier releases spelled branches out with no `table`, which is then guessed.
+        let is_known = table.count.is_some() || file.as_branch.is_empty();
+        let its_table = table.table.clone().or(is_known.then(|| table.name.clone())).unwrap_or_default();
         let members = (0..count).map(|index| {
             let name = if table.count.is_some() { format!("{}{index}", table.name) } else { table.name.clone() };
             let vars = vars.of_member(&name, index, member_address(total + index));
             let command = table.command.iter().map(|word| vars.fill(word)).collect();
             let env = table.env.iter().map(|(key, value)| (key.clone(), vars.fill(value))).collect();
-            Member { name, command, env, ..shared.clone() }
+            Member { name, table: its_table.clone(), command, env, ..shared.clone() }
         });
         groups.push(Group { table, members: members.collect() });
         total += count;
@@ -57,6 +60,7 @@ fn shared_settings(
     let image = table.image.as_ref().or(default_image).map(|image| existing(image, vars, folder)).transpose()?;
     Ok(Member {
         name: String::new(),
+        table: String::new(),
         command: Vec::new(),
         env: Default::default(),
         working_dir: table.working_dir.as_ref().map(tidy),

@@ -13,10 +13,15 @@ pub use error::FileError;
 pub use faults::{FaultError, parse_fault};
 pub use members::Programs;
 
-use crate::{Branch, Episode, ForkPoint, Warp, limits, units, validate};
+use crate::{Branch, Episode, ForkPoint, Warp, limits, units, upgrade, validate};
 use error::{Locate, Problem};
 use faults::Names;
-use std::{collections::HashSet, fs::File, io::Read, path::Path};
+use std::{
+    collections::HashSet,
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 use syntax::{EpisodeFile, WarpMode};
 use vars::Vars;
 
@@ -28,12 +33,11 @@ pub fn load(path: &Path, programs: Programs) -> Result<Episode, FileError> {
 /// As [`load`], with these names and values laid over the file's `[vars]`.
 pub fn load_with(path: &Path, programs: Programs, set: &[(String, String)]) -> Result<Episode, FileError> {
     let refuse = |message: String, help: &str| Problem::new(None, message, help).in_file(path, "");
-    let mut bytes = Vec::new();
-    File::open(path).and_then(|file| file.take(limits::MAX_EPISODE_FILE_BYTES + 1).read_to_end(&mut bytes)).map_err(
-        |error| refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`"),
-    )?;
-    if bytes.len() as u64 > limits::MAX_EPISODE_FILE_BYTES {
-        let most = units::format_size(limits::MAX_EPISODE_FILE_BYTES);
+    let (bytes, most_bytes) = read(path).map_err(|error| {
+        refuse(format!("cannot read it: {error}"), "name a .toml file, or make one with `lockstep init`")
+    })?;
+    if bytes.len() as u64 > most_bytes {
+        let most = units::format_size(most_bytes);
         return Err(refuse(
             format!("it is over {most}"),
             "keep data in `files`, and draw many branches with a [[sweep]]",
@@ -42,6 +46,18 @@ pub fn load_with(path: &Path, programs: Programs, set: &[(String, String)]) -> R
     let text =
         String::from_utf8(bytes).map_err(|error| refuse(format!("it is not UTF-8: {error}"), "save it as UTF-8"))?;
     parse_with(&text, path, programs, set)
+}
+
+/// Reads a file up to just past its limit, which it gives too.
+fn read(path: &Path) -> io::Result<(Vec<u8>, u64)> {
+    let (mut file, mut bytes) = (File::open(path)?.take(limits::MAX_EPISODE_FILE_BYTES + 1), Vec::new());
+    file.read_to_end(&mut bytes)?;
+    if !bytes.starts_with(write::HEADING.as_bytes()) {
+        return Ok((bytes, limits::MAX_EPISODE_FILE_BYTES));
+    }
+    file.set_limit(limits::MAX_DERIVED_FILE_BYTES + 1 - bytes.len() as u64);
+    file.read_to_end(&mut bytes)?;
+    Ok((bytes, limits::MAX_DERIVED_FILE_BYTES))
 }
 
 /// As [`load`], for text that stands for the file at `path`.
@@ -71,6 +87,7 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
 
     let mut episode = Episode::new(file.name.as_deref().unwrap_or(&stem), Vec::new());
     episode.members = groups.iter().flat_map(|group| group.members.clone()).collect();
+    upgrade::guess_tables(&mut episode.members);
     episode.limit_ns = file.limit.map_or(limits::DEFAULT_LIMIT_NS, |limit| limit.0);
     episode.real_limit_ns = file.real_limit.map(|limit| limit.0);
     (episode.seed, episode.date_ns) = (file.seed, file.date.map(|date| date.0));
@@ -92,7 +109,7 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
     episode.guest_faults = file.guest_faults;
     episode.pcap = file.pcap;
     episode.fork_at_ns = file.fork_at.map(|at| at.0);
-    episode.check_settings().map_err(Problem::at_top)?;
+    episode.check_name().and_then(|()| episode.check_settings()).map_err(Problem::at_top)?;
 
     let mut taken = HashSet::new();
     for group in &groups {
@@ -101,7 +118,7 @@ fn resolve(file: &EpisodeFile, vars: &Vars, path: &Path, programs: Programs) -> 
             programs.check(member, Some(folder)).within(group.table)?;
         }
     }
-    let names = Names::of_groups(&groups);
+    let names = Names::of(&episode.members);
     episode.faults = names.faults(&episode, &file.fault, 0)?;
     episode.sweeps = file.sweep.iter().map(|table| sweep::rules(table, &episode, &names)).collect::<Result<_, _>>()?;
     episode.branches = branches(file, &episode, &names)?;

@@ -98,6 +98,8 @@ pub struct MemberTable {
     pub name: String,
     /// Makes this many members, named NAME0, NAME1 and so on.
     pub count: Option<u16>,
+    /// The table that it belongs to. Lockstep writes it when it spells out a table with a `count`.
+    pub table: Option<String>,
     /// The program and its arguments. {name}, {index} and {ip} are replaced. Default: the image's entry point.
     #[serde(default)]
     pub command: Vec<String>,

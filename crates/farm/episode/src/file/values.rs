@@ -93,6 +93,14 @@ impl<'de> Deserialize<'de> for Word {
     }
 }
 
+impl At<Word> {
+    /// What was typed in this file, without its quotes. The number 1.10 would print as 1.1.
+    pub fn as_typed<'a>(&'a self, file: &'a str) -> &'a str {
+        let typed = &file[self.span()];
+        if typed.starts_with(['"', '\'']) { &self.0.get_ref().0 } else { typed }
+    }
+}
+
 /// A day, a time and a zone, as in RFC 3339.
 #[derive(Clone, Copy, JsonSchema)]
 pub struct Date(#[schemars(with = "String")] pub u64);

@@ -7,6 +7,15 @@ use std::collections::BTreeMap;
 /// The names that each member fills in for itself.
 const MEMBERS_OWN: [&str; 3] = ["name", "index", "ip"];
 
+/// The variable by which a written file keeps a brace from being filled in.
+pub const BRACE: &str = "brace";
+
+/// Text that is filled in to give this, in a file whose only variable is [`BRACE`].
+pub fn escape(text: &str) -> String {
+    let spelled = |name: &str| (name.to_owned(), format!("{{{BRACE}}}{name}}}"));
+    Vars(MEMBERS_OWN.into_iter().chain([BRACE]).map(spelled).collect()).fill(text)
+}
+
 /// What names in braces stand for.
 #[derive(Clone)]
 pub struct Vars(BTreeMap<String, String>);
@@ -17,7 +26,7 @@ impl Vars {
         let mut vars = BTreeMap::new();
         for (name, value) in &file.vars {
             check_name(name).map_err(|(message, help)| Problem::new(Some(value.span()), message, help))?;
-            vars.insert(name.clone(), value.0.clone());
+            vars.insert(name.clone(), value.as_typed(text).to_owned());
         }
         for (name, value) in set {
             check_name(name).map_err(|(message, help)| Problem::new(None, message, help))?;

@@ -1,10 +1,15 @@
 //! Writes resolved episodes and faults back as text that reads to the same value.
 
+use super::vars::{BRACE, escape};
 use crate::{
     Action, Computing, Episode, Fault, Member, Source, Warp,
     units::{format_date, format_duration, format_rate, format_size},
 };
+use std::collections::BTreeMap;
 use toml::Value;
+
+/// The first line of a written file, by which that may be larger than a typed one.
+pub const HEADING: &str = "# Spelled out by Lockstep.";
 
 /// The keys of a table that differ from their defaults, in the order in which people write them.
 #[derive(Default)]
@@ -39,12 +44,24 @@ impl Keys {
         let default = Member::new("", [""]);
         self.begin("member");
         self.set("name", member.name.as_str());
-        self.set_if(!member.command.is_empty(), "command", member.command.clone());
-        self.set_if(!member.env.is_empty(), "env", member.env.clone());
+        // Without it, a reader would take numbered members for a table.
+        self.set_if(member.table != member.name || member.name.ends_with('0'), "table", member.table.as_str());
+        let command = Vec::from_iter(member.command.iter().map(|word| escape(word)));
+        self.set_if(!command.is_empty(), "command", command);
+        let env = BTreeMap::from_iter(member.env.iter().map(|(name, value)| (name.clone(), escape(value))));
+        self.set_if(!env.is_empty(), "env", env);
         self.set_some("working_dir", member.working_dir.clone());
         self.set_some("user", member.user.clone());
         self.set_some("image", member.image.as_ref().map(location));
-        let files: toml::Table = member.files.iter().map(|file| (file.path.clone(), location(&file.source))).collect();
+        let mut files = toml::Table::new();
+        for file in &member.files {
+            let mut path = escape(&file.path);
+            // Several entries may be laid at one path, and the later one wins.
+            while files.contains_key(&path) {
+                path.push('/');
+            }
+            files.insert(path, location(&file.source));
+        }
         self.set_if(!files.is_empty(), "files", files);
         self.set_if(!member.results.is_empty(), "results", member.results.clone());
         self.set_if(member.cpus != default.cpus, "cpus", i64::from(member.cpus));
@@ -120,13 +137,13 @@ impl Keys {
 
 fn location(source: &Source) -> Value {
     match source {
-        Source::Local(path) => path.to_string_lossy().as_ref().into(),
+        Source::Local(path) => escape(&path.to_string_lossy()).into(),
         Source::Stored(digest) => Source::packed_path(digest).to_string_lossy().as_ref().into(),
     }
 }
 
 impl Action {
-    /// The action as [`parse_fault`](crate::parse_fault) reads it. It must be valid for these members.
+    /// The action as [`Episode::parse_fault`] reads it. It must be valid for these members.
     pub fn to_line(&self, members: &[String]) -> String {
         let mut keys = Keys::default();
         keys.action(self, members);
@@ -138,6 +155,7 @@ impl Episode {
     /// A valid episode as a file, with every member and drawn fault spelled out.
     pub fn to_toml(&self) -> String {
         let (mut keys, names) = (Keys::default(), self.member_names());
+        keys.0.push(HEADING.to_owned());
         keys.set("name", self.name.as_str());
         keys.set("limit", format_duration(self.limit_ns));
         keys.set_some("real_limit", self.real_limit_ns.map(format_duration));
@@ -157,6 +175,11 @@ impl Episode {
         keys.set_if(self.guest_faults, "guest_faults", true);
         keys.set_if(self.pcap, "pcap", true);
         keys.set_some("fork_at", self.fork_at_ns.map(format_duration));
+        let mut members = Keys::default();
+        self.members.iter().for_each(|member| members.member(member));
+        if members.0.iter().any(|line| line.contains(&format!("{{{BRACE}}}"))) {
+            keys.set_table("vars", |vars| vars.set(BRACE, "{"));
+        }
         for fork in &self.as_branch {
             keys.begin("as_branch");
             keys.set("at", format_duration(fork.at_ns));
@@ -165,7 +188,7 @@ impl Episode {
             keys.set_if(fork.unnamed, "unnamed", true);
             keys.0.extend(fork.seed.map(|seed| format!("seed = {seed}")));
         }
-        self.members.iter().for_each(|member| keys.member(member));
+        keys.0.extend(members.0);
         keys.faults("fault", &self.faults, &names);
         for branch in &self.branches {
             keys.begin("branch");

@@ -1,0 +1,157 @@
+//! Whatever is accepted is still accepted, and means the same, once Lockstep has spelled it out.
+
+use lockstep_episode::{
+    Action, Branch, Episode, Fault, GuestFile, Member, Programs, Signal, Source, Warp, folder_name, limits, load,
+};
+use proptest::{
+    collection::{btree_map, vec},
+    option,
+    prelude::*,
+    test_runner::RngSeed,
+};
+use std::{fs, path::Path};
+
+const LIMIT_NS: u64 = limits::MAX_DURATION_NS;
+const WORD: &str = r#"(\{|\}|\$|name|index|ip|brace|\{name\}|\{ip\}|\{brace\}|é|'|"|\\|\r|\n| ){0,8}"#;
+const PATH: &str = r"(/(a|b|\{name\}|\{brace\}|é c)){1,2}";
+const NAME: &str = "[a-z{}'\" ]{1,120}|é{60}";
+
+fn read_back(episode: &Episode, folder: &Path) -> Episode {
+    fs::write(folder.join("branch.toml"), episode.to_toml()).unwrap();
+    load(&folder.join("branch.toml"), Programs::OnTheFarm).unwrap()
+}
+
+fn action() -> impl Strategy<Value = Action> {
+    let (member, ns, share) = (|| 0..3u16, || 0..LIMIT_NS, || 0.0..=1.0);
+    let link = (ns(), share(), ns(), share(), option::of(1..=limits::MAX_CAP_BYTES));
+    prop_oneof![
+        (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Kill { member, lose_unsynced }),
+        (member(), any::<Option<bool>>()).prop_map(|(member, lose_unsynced)| Action::Restart { member, lose_unsynced }),
+        (any::<bool>(), option::of(1..=u16::MAX)).prop_map(|(one_way, port)| Action::Partition {
+            sides: vec![vec![2, 0], vec![1, 0]],
+            one_way,
+            port
+        }),
+        link.prop_map(|(latency_ns, loss, jitter_ns, duplicate, bits_per_second)| {
+            Action::Link { from: 1, to: 0, latency_ns, loss, jitter_ns, duplicate, bits_per_second }
+        }),
+        (member(), ns(), any::<bool>(), share()).prop_map(|(member, flush_ns, full, fail)| Action::Disk {
+            member,
+            flush_ns,
+            full,
+            fail
+        }),
+        (member(), ns()).prop_map(|(member, ahead_ns)| Action::Clock { member, ahead_ns }),
+        (member(), 1.0..=1000.0).prop_map(|(member, by)| Action::Throttle { member, by }),
+        (member(), "[a{}\"']{1,4}").prop_map(|(member, process)| Action::Signal {
+            member,
+            process,
+            signal: Signal::STOP
+        }),
+    ]
+}
+
+fn faults() -> impl Strategy<Value = Vec<Fault>> {
+    let fault =
+        (0..LIMIT_NS, action(), any::<bool>()).prop_map(|(at_ns, action, optional)| Fault { at_ns, action, optional });
+    vec(fault, 0..4).prop_map(|mut faults| {
+        faults.sort_by_key(|fault| fault.at_ns);
+        faults
+    })
+}
+
+prop_compose! {
+    fn member(name: &'static str)(
+        table in prop_oneof![Just(name), Just("db")],
+        words in vec(WORD, 0..3),
+        env in btree_map("[a{} ]{1,3}", WORD, 0..3),
+        paths in vec(PATH, 0..4),
+        working_dir in option::of(PATH),
+        user in option::of("[a0{}]{1,3}(:1)?"),
+        [memory_bytes, disk_bytes, output_bytes] in prop::array::uniform3(limits::MIN_MEMORY_BYTES..limits::MAX_CAP_BYTES),
+        (start_ns, cpus) in (0..LIMIT_NS, 1..=limits::MAX_CPUS),
+        [verdict, may_crash, strace] in any::<[bool; 3]>(),
+    ) -> Member {
+        let file = |(nth, path): (usize, &String)| GuestFile { path: path.clone(), source: Source::Local(format!("{{brace}}{nth}").into()) };
+        let (files, table) = (paths.iter().enumerate().map(file).collect(), table.to_owned());
+        Member {
+            table, env, files, working_dir, user, memory_bytes, disk_bytes, output_bytes, start_ns, cpus, verdict, may_crash, strace,
+            results: paths.clone(),
+            follow: paths,
+            ..Member::new(name, ["program".to_owned()].into_iter().chain(words))
+        }
+    }
+}
+
+prop_compose! {
+    fn episode()(
+        (name, branch) in (NAME, NAME),
+        members in (member("db0"), member("db1"), member("db2")),
+        (faults, its_own) in (faults(), faults()),
+        (seed, date_ns) in (any::<u64>(), 0..=limits::MAX_DATE_NS),
+        (latency_ns, slack_ns, real_limit_ns) in (0..LIMIT_NS, 0..LIMIT_NS, option::of(1..LIMIT_NS)),
+    ) -> Episode {
+        Episode {
+            faults, latency_ns, real_limit_ns,
+            limit_ns: LIMIT_NS,
+            seed: Some(seed),
+            date_ns: Some(date_ns),
+            warp: Warp::Slack { slack_ns },
+            branches: vec![Branch { name: branch, faults: its_own, trunk: 1 }],
+            ..Episode::new(name, vec![members.0, members.1, members.2])
+        }
+    }
+}
+
+/// Entries are laid in by the length of their paths, so only the order of those at one path counts.
+fn with_files_in_order(mut episode: Episode) -> Episode {
+    episode.members.iter_mut().for_each(|member| member.files.sort_by_key(|file| file.path.clone()));
+    episode
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn what_is_accepted_survives_being_spelled_out(mut episode in episode()) {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = temporary.path().canonicalize().unwrap();
+        for source in episode.sources_mut() {
+            let Source::Local(path) = source else { unreachable!() };
+            *path = folder.join(&path);
+            fs::write(path, "").unwrap();
+        }
+        prop_assert_eq!(episode.validate(), Ok(()));
+        let alone = episode.only_branch(&episode.branches[0]);
+        let twice = alone.only_branch(&episode.branches[0]);
+        let replayed = twice.clone().named(&format!("{}-7.replay", twice.name));
+        let found = Episode { branches: Vec::new(), ..episode.clone() }.named(&format!("{}.failure-1", episode.name));
+        for derived in [episode, alone, twice, replayed, found] {
+            prop_assert_eq!(derived.validate(), Ok(()));
+            prop_assert_eq!(&serde_json::from_str::<Episode>(&serde_json::to_string(&derived).unwrap()).unwrap(), &derived);
+            prop_assert_eq!(with_files_in_order(read_back(&derived, &folder)), with_files_in_order(derived));
+        }
+    }
+}
+
+#[test]
+fn a_branch_has_the_room_of_its_parts_and_a_typed_episode_has_not() {
+    let faults = vec![Fault::new(1, Action::Heal); limits::MAX_FAULTS];
+    let long = Member::new("m", ["x".repeat(limits::MAX_COMMAND_BYTES - 1)]);
+    let members = (0..20).map(|nth| Member { name: format!("m{nth}"), ..long.clone() }).collect();
+    let branch = Branch { name: "b".repeat(limits::MAX_NAME_BYTES), faults: faults.clone(), trunk: 0 };
+    let episode = Episode { faults, ..Episode::new("e".repeat(limits::MAX_NAME_BYTES), members) };
+    let alone = episode.only_branch(&branch);
+    assert_eq!(alone.name, format!("{}.{}", episode.name, branch.name));
+    assert!(alone.to_toml().len() as u64 > limits::MAX_EPISODE_FILE_BYTES);
+    assert!(read_back(&alone, tempfile::tempdir().unwrap().path()) == alone);
+
+    assert_eq!(Episode { name: alone.name, ..episode.clone() }.validate().unwrap_err().key, "name");
+    assert_eq!(Episode { faults: alone.faults, ..episode }.validate().unwrap_err().key, "fault");
+}
+
+#[test]
+fn shortened_names_stay_apart_and_keep_their_ends() {
+    let [one, other] = ["a", "b"].map(|middle| folder_name(&format!("x{0}{middle}{0}.again", "é".repeat(100))));
+    assert!(one != other && one.len() <= 255 && one.starts_with("xé") && one.ends_with("é.again"));
+}
