@@ -24,7 +24,7 @@ pub use cluster::{
 };
 pub use error::{Error, ErrorKind, Result};
 pub use host::{DrainRequest, Host, HostState};
-pub use lockstep_record::{Declined, Outcome, RealTime, Record};
+pub use lockstep_record::{Cause, Declined, Outcome, RealTime, Record};
 pub use log::{LogLine, LogQuery};
 pub use report::{AppliedFault, Notice, Pauses, Report};
 pub use search::{

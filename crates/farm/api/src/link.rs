@@ -10,16 +10,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 /// An agent reports its load at least this often, and the controller answers each report.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
 pub const SILENCE: Duration = Duration::from_secs(3);
-/// Why a copy ends whose fork was not committed in time.
-pub const UNCOMMITTED: &str = "the fork that made it was not completed";
-/// Why an agent that is running out of memory ends a cluster, after the host's name: if it has others, and if not.
-pub const CROWDED_OUT: &str = "ran short of memory, and kept its other work";
-pub const OUTGROWN: &str = "has too little memory for it";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {

@@ -15,6 +15,7 @@
 //! | `episode.json` | the episode as it ran, from part 0 |
 
 mod assertion;
+mod cause;
 mod histogram;
 pub mod history;
 mod last_words;
@@ -26,6 +27,7 @@ mod timeline;
 mod trail;
 
 pub use assertion::{Assertion, AssertionKind};
+pub use cause::Cause;
 pub use histogram::Histogram;
 pub use record::{
     Declined, Event, EventKind, FaultSource, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record, Wakeups,

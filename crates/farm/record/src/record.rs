@@ -1,6 +1,6 @@
 //! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
 
-use crate::{Assertion, Histogram, Timeline, signs::Signs};
+use crate::{Assertion, Cause, Histogram, Timeline, signs::Signs};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -37,7 +37,10 @@ impl Outcome {
 pub struct Record {
     /// Set once the cluster has ended.
     pub outcome: Option<Outcome>,
-    /// Why it did not pass, in words.
+    /// Why it did not pass. Results that an earlier version stored have none, and [`Record::cause`] makes up for that.
+    #[serde(default)]
+    pub cause: Option<Cause>,
+    /// The same in words.
     pub reason: Option<String>,
     /// The member that made it fail, if one did.
     pub culprit: Option<String>,
@@ -259,10 +262,10 @@ impl Record {
     }
 
     fn join(mut self, other: Self) -> Self {
-        // A part that saw the cause names a member, while its peers only saw it go.
-        let rank = |record: &Self| (record.outcome.map(Outcome::gravity), record.differed, record.culprit.is_some());
+        let rank = |record: &Self| (record.outcome.map(Outcome::gravity), record.cause, record.culprit.is_some());
         if rank(&other) > rank(&self) {
-            (self.outcome, self.reason, self.culprit) = (other.outcome, other.reason, other.culprit);
+            (self.outcome, self.cause) = (other.outcome, other.cause);
+            (self.reason, self.culprit) = (other.reason, other.culprit);
         }
         // A part that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));

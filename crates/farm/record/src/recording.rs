@@ -3,7 +3,7 @@
 //! A recording is a folder with one file for each part of the cluster, named by the part's number. A file is a line of
 //! text with the format and the version of Lockstep, a [`Piece`] in postcard's encoding, and a BLAKE3 hash of both.
 
-use crate::{Outcome, Trail};
+use crate::{Cause, Outcome, Trail};
 use lockstep_device::{Cpu, Look};
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::Path};
@@ -33,6 +33,7 @@ pub struct Piece {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     pub outcome: Outcome,
+    pub cause: Option<Cause>,
     pub reason: Option<String>,
     pub culprit: Option<u16>,
 }

@@ -29,6 +29,9 @@ pub const FORK_FDS: [i32; 4] = [MEMORY_FD, STORE_FD, WARP_PAGE_FD, CONTROL_FD];
 pub const NEW_MEMORY_FD: i32 = STORE_FD + 1;
 pub const NEW_STORE_FD: i32 = STORE_FD + 2;
 
+/// A kernel that has gone wrong exits with this. Any other code is the errno of something that its host refused.
+pub const BROKEN_EXIT_CODE: i32 = 255;
+
 /// The length of the memory file. The [`Device`](crate::Device) is at offset 0.
 pub const MEMORY_FILE_BYTES: u64 = 1 << 62;
 /// Where the guest kernel's statics and heap start.

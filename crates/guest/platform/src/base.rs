@@ -152,7 +152,7 @@ impl BaseFile {
     }
 
     fn lost(&self) -> ! {
-        host_failed(format_args!("read {:?} as it was when the guest first saw it", self.path))
+        host_failed(host::HostError::STALE, format_args!("read {:?} as it was when the guest first saw it", self.path))
     }
 
     /// A descriptor that is good until the next call of this function.

@@ -37,7 +37,9 @@ pub(crate) fn clone_process() -> Result<Side> {
     host::private().fine_timer.take();
     host::private().copied_pages.end();
     // Neither is inherited, and without dispatch a program's calls would reach the host.
-    signals::arm_dispatch().and_then(|()| timer::create()).unwrap_or_else(|_| host::exit(1));
+    signals::arm_dispatch()
+        .and_then(|()| timer::create())
+        .unwrap_or_else(|error| host::exit(error.raw_os_error() as usize));
     Ok(Side::Child)
 }
 
@@ -49,7 +51,7 @@ pub(crate) fn join_new_member() -> Result<Side> {
     let side = clone_process()?;
     host::private().copied_pages.begin();
     if let Side::Child = side {
-        adopt(&descriptors).unwrap_or_else(|_| host::exit(1));
+        adopt(&descriptors).unwrap_or_else(|error| host::exit(error.raw_os_error() as usize));
     }
     Ok(side)
 }

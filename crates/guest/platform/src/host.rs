@@ -35,17 +35,18 @@ pub(crate) fn exit(code: usize) -> ! {
 }
 
 /// Fails the cluster, for a fault of the host. A program that heard of one would make it the episode's verdict.
+/// The exit code tells the agent what kind of fault it was.
 #[cold]
-pub fn host_failed(what: Arguments) -> ! {
+pub fn host_failed(error: HostError, what: Arguments) -> ! {
     let _ = rustix::io::write(fixed_fd(2), alloc::format!("the host could not {what}").as_bytes());
-    exit(1)
+    exit(error.raw_os_error() as usize)
 }
 
 /// Passes on only the errors that any host would give. Another is this host's own, and fails the cluster.
 #[inline]
 pub(crate) fn only_errors<T>(result: Result<T>, usual: &[HostError], what: Arguments) -> Result<T> {
     match result {
-        Err(error) if !usual.contains(&error) => host_failed(format_args!("{what}: {error}")),
+        Err(error) if !usual.contains(&error) => host_failed(error, format_args!("{what}: {error}")),
         result => result,
     }
 }

@@ -140,7 +140,7 @@ fn fork_current() -> Result<Space> {
                 wait_for_baton();
             }
             Ok(copy::Side::Parent) => {}
-            Err(error) => host::host_failed(format_args!("start a process: {error}")),
+            Err(error) => host::host_failed(error, format_args!("start a process: {error}")),
         }
     }
 

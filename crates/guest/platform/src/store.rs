@@ -100,7 +100,7 @@ pub fn freeze(next: Layer, unused: &[Layer]) {
     };
     space::in_each_process(|| {
         if let Err(error) = switch() {
-            host_failed(format_args!("freeze its disk: {error}"));
+            host_failed(error, format_args!("freeze its disk: {error}"));
         }
     });
 }

@@ -83,7 +83,7 @@ pub fn abandon() -> ! {
     while device().phase() == Ok(Phase::Usual) {
         device().wait(Phase::Usual, None);
     }
-    host::exit(1)
+    host::exit(lockstep_device::layout::BROKEN_EXIT_CODE as usize)
 }
 
 fn wait_for_turn() {
@@ -97,7 +97,7 @@ fn wait_for_turn() {
             Ok(Phase::Freeze) => return,
             Ok(Phase::Fork) => copy_member(),
             Ok(_) => door.bell.wait(rings, None),
-            Err(_) => host::exit(1),
+            Err(_) => host::exit(lockstep_device::layout::BROKEN_EXIT_CODE as usize),
         }
     }
 }

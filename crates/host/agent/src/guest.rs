@@ -1,7 +1,8 @@
 //! One member's host processes and device. Nothing that they write is trusted.
 
 use lockstep_device::{ClusterPage, Device, Mapped, Phase, Yield};
-use lockstep_sandbox::{Launch, Member as Processes, MemoryFile, SandboxGroup};
+use lockstep_record::Cause;
+use lockstep_sandbox::{Death, Demise, Launch, Member as Processes, MemoryFile, SandboxGroup};
 use std::{
     io,
     os::fd::BorrowedFd,
@@ -17,6 +18,35 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// stopped too, and no turn on even a very loaded host comes near it.
 const MAX_CHECKS: u32 = 2400;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why a guest is lost. Words alone say what its kernel did wrong.
+pub struct Trouble {
+    pub cause: Cause,
+    pub why: String,
+}
+
+impl From<String> for Trouble {
+    fn from(why: String) -> Self {
+        Self { cause: Cause::Broken, why }
+    }
+}
+
+impl From<&str> for Trouble {
+    fn from(why: &str) -> Self {
+        why.to_owned().into()
+    }
+}
+
+impl From<Death> for Trouble {
+    fn from(Death { demise, reason: why }: Death) -> Self {
+        let cause = match demise {
+            Demise::Killed => Cause::OutOfMemory,
+            Demise::Refused { errno } => Cause::of_host(&io::Error::from_raw_os_error(errno)),
+            Demise::Crashed => Cause::Broken,
+        };
+        Self { cause, why }
+    }
+}
 
 pub struct Guest {
     pub processes: Processes,
@@ -76,7 +106,7 @@ impl Guest {
     }
 
     /// Hands a parked guest a phase, and waits for the one that it answers with.
-    fn enter(&self, phase: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<Phase, String> {
+    fn enter(&self, phase: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<Phase, Trouble> {
         self.device.pass(phase);
         page.doors[self.slot].bell.ring();
         let answered = || {
@@ -84,7 +114,7 @@ impl Guest {
             self.device.phase() != Ok(phase)
         };
         let ended = wait_until(answered, || self.processes.death().is_some() || cancelled.load(Ordering::Relaxed));
-        ended.map_err(|why| self.processes.death().unwrap_or(why))?;
+        ended.map_err(|why| self.processes.death().map_or(why, Trouble::from))?;
         let answer = self.device.phase().map_err(|_| garbled())?;
         self.device.pass(Phase::Usual);
         Ok(answer)
@@ -97,7 +127,7 @@ impl Guest {
 
     /// Lets a parked guest that has had a turn freeze its files' contents, so that copies share them.
     /// The outer error means that the guest is lost.
-    pub fn offer_freeze(&mut self, page: &ClusterPage, cancelled: &AtomicBool) -> Result<io::Result<()>, String> {
+    pub fn offer_freeze(&mut self, page: &ClusterPage, cancelled: &AtomicBool) -> Result<io::Result<()>, Trouble> {
         let store = match MemoryFile::new().and_then(|store| self.processes.offer_store(&store).map(|()| store)) {
             Ok(store) => store,
             Err(error) => return Ok(Err(error)),
@@ -105,7 +135,7 @@ impl Guest {
         match self.enter(Phase::Freeze, page, cancelled)? {
             Phase::Usual => Ok(Ok(())),
             Phase::Frozen => Ok(std::mem::replace(&mut self.store, store).seal()),
-            _ => Err(garbled()),
+            _ => Err(garbled().into()),
         }
     }
 
@@ -116,7 +146,7 @@ impl Guest {
         core: usize,
         page: &ClusterPage,
         cancelled: &AtomicBool,
-    ) -> Result<io::Result<Self>, String> {
+    ) -> Result<io::Result<Self>, Trouble> {
         let prepare = || {
             let (memory, store) = (self.memory.copy()?, self.store.copy()?);
             let device = Mapped::new(&memory)?;
@@ -130,13 +160,13 @@ impl Guest {
         match self.enter(Phase::Fork, page, cancelled)? {
             Phase::Usual => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
             Phase::ForkFailed => Ok(Err(io::Error::other("the host refused to start more processes"))),
-            _ => Err(garbled()),
+            _ => Err(garbled().into()),
         }
     }
 }
 
 /// Gives a member the turn, and waits until that comes back from any. `woken` is told how often the agent's bell had rung.
-pub fn run(page: &ClusterPage, slot: usize, woken: impl Fn(u32), cancelled: impl Fn() -> bool) -> Result<(), String> {
+pub fn run(page: &ClusterPage, slot: usize, woken: impl Fn(u32), cancelled: impl Fn() -> bool) -> Result<(), Trouble> {
     let rings = page.agent.rings();
     page.doors[slot].wake();
     woken(rings);
@@ -147,15 +177,15 @@ pub fn run(page: &ClusterPage, slot: usize, woken: impl Fn(u32), cancelled: impl
     wait_until(has_rung, cancelled)
 }
 
-fn wait_until(answered: impl Fn() -> bool, cancelled: impl Fn() -> bool) -> Result<(), String> {
+fn wait_until(answered: impl Fn() -> bool, cancelled: impl Fn() -> bool) -> Result<(), Trouble> {
     for _ in 0..MAX_CHECKS {
         if answered() {
             return Ok(());
         } else if cancelled() {
-            return Err("it was removed".to_owned());
+            return Err(Trouble { cause: Cause::Aborted, why: "it was removed".to_owned() });
         }
     }
-    Err("its kernel stopped answering".to_owned())
+    Err("its kernel stopped answering".into())
 }
 
 pub fn garbled() -> String {

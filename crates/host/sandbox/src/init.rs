@@ -4,7 +4,7 @@
 //! some member's. When this process ends, the host kills everything in the namespace.
 
 use crate::{
-    confine, raw,
+    Death, confine, raw,
     wire::{self, Answer, Enclosed, News, ToInit},
 };
 use lockstep_device::layout::MAX_PROCESSES;
@@ -18,7 +18,7 @@ use rustix::{
     io::retry_on_intr,
     net::{RecvFlags, SendFlags},
     pipe::{self, PipeFlags},
-    process::{self, Pid, PidfdFlags, Signal, WaitOptions, WaitStatus},
+    process::{self, Pid, PidfdFlags, Signal, WaitOptions},
     thread::UnshareFlags,
 };
 use seccompiler::BpfProgram;
@@ -120,7 +120,7 @@ impl Init<'_> {
             }),
         };
         if let Err(error) = started {
-            member.die(format!("its host process could not start: {error}"));
+            member.die(Death::refused("its host process could not start", &error));
         }
         self.members.insert(number, member);
         Ok(())
@@ -167,7 +167,7 @@ impl Init<'_> {
                 Ok((_, Enclosed { sender: Some(pid), .. })) if (member.joined as usize) < MAX_PROCESSES => {
                     if let Err(error) = self.join(&mut member, pid) {
                         let _ = process::kill_process(pid, Signal::KILL);
-                        member.die(format!("a process of its copy could not be taken over: {error}"));
+                        member.die(Death::refused("a process of its copy could not be taken over", &error));
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
@@ -206,7 +206,10 @@ impl Init<'_> {
                 }
                 let is_its_own =
                     |(at, _): &&(Instant, String)| !words.is_empty() || status.exited() && at.elapsed() < ECHO;
-                member.die(describe(status, self.heard.as_ref().filter(is_its_own).map_or("", |(_, words)| words)));
+                member.die(Death::of_process(
+                    status,
+                    self.heard.as_ref().filter(is_its_own).map_or("", |(_, words)| words),
+                ));
             }
         }
         Ok(())
@@ -225,9 +228,9 @@ impl Member {
     }
 
     /// The rest would wait for ever for the process that is missing, so they go too.
-    fn die(&mut self, reason: String) {
+    fn die(&mut self, death: Death) {
         if !std::mem::replace(&mut self.dead, true) {
-            self.tell(&News::Died(reason), &[]);
+            self.tell(&News::Died(death), &[]);
         }
         self.kill();
     }
@@ -237,18 +240,4 @@ impl Member {
             let _ = process::kill_process_group(group, Signal::KILL);
         }
     }
-}
-
-fn describe(status: WaitStatus, last_words: &str) -> String {
-    let how = match status.terminating_signal() {
-        Some(libc::SIGSYS) => "made a host call that the sandbox forbids".to_owned(),
-        Some(libc::SIGKILL) => "was killed on the host, which may have run out of memory".to_owned(),
-        Some(number) => match signal::Signal::try_from(number) {
-            Ok(name) => format!("died of {name}"),
-            Err(_) => format!("died of signal {number}"),
-        },
-        None => format!("exited with status {}", status.exit_status().unwrap_or_default()),
-    };
-    let colon = if last_words.is_empty() { "" } else { ": " };
-    format!("one of its host processes {how}{colon}{last_words}")
 }

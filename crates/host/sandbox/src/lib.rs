@@ -9,6 +9,7 @@
 //! Each level ends when its socket to the agent closes, so nothing outlives the agent.
 
 mod confine;
+mod death;
 mod filter;
 mod handles;
 mod init;
@@ -21,6 +22,7 @@ mod warden;
 mod wire;
 
 pub use confine::MAX_GROUP_PROCESSES;
+pub use death::{Death, Demise};
 pub use handles::{Launch, Sandbox, SandboxGroup};
 pub use member::Member;
 pub use memory::MemoryFile;

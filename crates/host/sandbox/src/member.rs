@@ -1,7 +1,7 @@
 //! The agent's handle on one member's host processes.
 
 use crate::{
-    Doing, MemoryFile, SandboxGroup, confine,
+    Death, Demise, Doing, MemoryFile, SandboxGroup, confine,
     wire::{self, News, ToInit},
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -34,7 +34,7 @@ pub struct Member {
 struct Known {
     group: Option<Pid>,
     joined: u32,
-    death: Option<String>,
+    death: Option<Death>,
 }
 
 impl Member {
@@ -43,7 +43,7 @@ impl Member {
     }
 
     /// Why the member is dead, if a process of its ended abnormally. It does not block.
-    pub fn death(&self) -> Option<String> {
+    pub fn death(&self) -> Option<Death> {
         self.known().death.clone()
     }
 
@@ -80,7 +80,7 @@ impl Member {
         let deadline = Instant::now() + timeout;
         loop {
             match &*self.known() {
-                Known { death: Some(reason), .. } => return Err(io::Error::other(reason.clone())),
+                Known { death: Some(death), .. } => return Err(io::Error::other(death.reason.clone())),
                 Known { joined, .. } if *joined >= count => return Ok(()),
                 _ => {}
             }
@@ -159,9 +159,12 @@ impl Member {
                     known.joined = count;
                     known.group = known.group.or_else(|| host_pid(enclosed.descriptors.first()?));
                 }
-                Ok((News::Died(reason), _)) => known.death = Some(reason),
+                Ok((News::Died(death), _)) => known.death = Some(death),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Err(_) => known.death = Some("its sandbox was killed on the host".to_owned()),
+                Err(_) => {
+                    known.death =
+                        Some(Death { demise: Demise::Killed, reason: "its sandbox was killed on the host".to_owned() })
+                }
             }
         }
         known

@@ -52,7 +52,7 @@ pub enum News {
     /// The member has this many processes in its group. The first such message carries the leader's pidfd, and a
     /// copy gets one more when it is whole. The agent may not be reading, and a full line would drop what matters.
     Joined(u32),
-    Died(String),
+    Died(crate::Death),
 }
 
 /// What came with a message.

@@ -86,7 +86,7 @@ impl Stores {
 fn lose(leader: &Arc<Leader>, id: ClusterId) {
     let farm = &mut *leader.farm();
     farm.clusters.get_mut(&id).unwrap().parts[0].standing = Standing::Lost;
-    leader.fail(farm, id, Loss::of_host("its host was lost".to_owned()));
+    leader.fail(farm, id, Loss::new(lockstep_api::Cause::LostHost, "its host was lost".to_owned()));
 }
 
 /// Adds a cluster, which hands in its output.

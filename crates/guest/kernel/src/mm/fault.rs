@@ -3,7 +3,7 @@
 use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view};
 use core::ops::Range;
 use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SIGBUS, SIGSEGV};
-use lockstep_platform::{Fault, host_failed};
+use lockstep_platform::{Fault, HostError, host_failed};
 
 const PAGE_FAULT: u64 = 14;
 /// Bits of a page fault's error code.
@@ -102,6 +102,6 @@ pub fn note_missing_page(address: usize) {
         Some(ref region @ Region { backing: Backing::File(ref extent), .. }) if extent.is_from_base() => {
             extent.base.iter().for_each(|file| file.note_unreadable_page(region.offset_of(address)));
         }
-        _ => host_failed(format_args!("find memory for a page")),
+        _ => host_failed(HostError::NOMEM, format_args!("find memory for a page")),
     }
 }

@@ -1,9 +1,9 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
-use super::{Node, State, cache::Entry, load::Meter, rota::Turn, streams};
+use super::{Node, State, cache::Entry, load::Meter, rota::Turn, shedding, streams};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
 use lockstep_api::{
-    ClusterId, Error, ErrorKind, Outcome, Record, Result,
+    Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
@@ -51,7 +51,7 @@ pub struct Held {
     pub is_copy: bool,
     pub since: Instant,
     /// Why it was ended to free memory.
-    pub shed: Option<&'static str>,
+    pub shed: Option<Cause>,
     /// Set if it may be paused to let another have its core.
     pub turn: Option<Turn>,
     pub meter: Meter,
@@ -71,10 +71,6 @@ impl Held {
     pub fn is_live(&self) -> bool {
         matches!(self.state, PartState::Running | PartState::Paused)
     }
-}
-
-fn failed(reason: &str) -> Box<Record> {
-    Box::new(Record { outcome: Some(Outcome::ClusterFailed), reason: Some(reason.to_owned()), ..Record::default() })
 }
 
 pub fn ended() -> Error {
@@ -313,13 +309,16 @@ impl Node {
                 self.state.lock().report(id, now);
             }
             if states.changed().await.is_err() {
-                break failed(&format!("its thread on host {} ended without a word", self.agent.name));
+                let reason = format!("its thread on host {} ended without a word", self.agent.name);
+                break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
         let shed = self.state.lock().parts.get(&id).and_then(|held| held.shed);
         match (shed, lineage.prefix) {
-            (Some(why), _) if has_failed => record.reason = Some(format!("host {} {why}", self.agent.name)),
+            (Some(cause), _) if has_failed => {
+                record.end(cause, format_args!("host {} {}", self.agent.name, shedding::why(cause)))
+            }
             (None, Some(prefix)) if has_failed => self.state.lock().distrust(prefix.key),
             _ => {}
         }
@@ -333,8 +332,10 @@ impl Node {
             if let Err(error) = self.hand_in(id, lineage.part, kind).await
                 && !has_failed
             {
-                record.outcome = Some(Outcome::ClusterFailed);
-                record.reason = Some(format!("host {} could not hand in the output: {error}", self.agent.name));
+                record.end(
+                    Cause::HostFault,
+                    format_args!("host {} could not hand in the output: {error}", self.agent.name),
+                );
             }
         }
         if record.outcome == Some(Outcome::ClusterFailed) {
@@ -372,7 +373,10 @@ impl Node {
         let mut state = self.state.lock();
         match state.parts.get(&id).and_then(|held| held.part.clone()) {
             Some(part) => drop(tokio::spawn(async move { part.remove().await })),
-            None => state.report(id, PartState::Ended(failed("it was given up before it started"))),
+            None => {
+                let record = Record::failed(Cause::Aborted, "it was given up before it started");
+                state.report(id, PartState::Ended(Box::new(record)));
+            }
         }
     }
 

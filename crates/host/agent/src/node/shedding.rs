@@ -4,10 +4,7 @@
 
 use super::{Node, State, parts::Held, shortage::CHECK_EVERY};
 use crate::{Part, memory};
-use lockstep_api::{
-    ClusterId,
-    link::{CROWDED_OUT, OUTGROWN, PartState},
-};
+use lockstep_api::{Cause, ClusterId, link::PartState};
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -16,6 +13,15 @@ use std::{
 
 /// The host takes a while to free the memory of processes that have ended.
 const FREEING: Duration = Duration::from_millis(300);
+
+/// Why a cluster was ended, in words that follow its host's name.
+pub(super) fn why(cause: Cause) -> &'static str {
+    if cause == Cause::Outgrown {
+        "has too little memory for it"
+    } else {
+        "ran short of memory, and kept its other work"
+    }
+}
 
 impl State {
     fn live_parts(&self) -> impl Iterator<Item = (ClusterId, &Held)> {
@@ -38,10 +44,10 @@ impl State {
         self.sheddable(&PartState::Paused).into_iter().rfind(|id| !is_kin(id))
     }
 
-    fn shed(&mut self, id: ClusterId, why: &'static str) -> Option<Part> {
-        tracing::warn!(cluster = %id, "this host {why}");
+    fn shed(&mut self, id: ClusterId, cause: Cause) -> Option<Part> {
+        tracing::warn!(cluster = %id, "this host {}", why(cause));
         let held = self.parts.get_mut(&id)?;
-        held.shed = Some(why);
+        held.shed = Some(cause);
         held.part.clone()
     }
 
@@ -56,14 +62,14 @@ impl State {
         let running = self.sheddable(&PartState::Running);
         let oldest = running.first().copied();
         if let Some(id) = running.into_iter().skip(1).last().or_else(|| self.trunk_beside(oldest)) {
-            return self.shed(id, CROWDED_OUT);
+            return self.shed(id, Cause::CrowdedOut);
         }
         if !std::mem::take(&mut self.trunks).is_empty() || memory.free_bytes >= memory.reserve_bytes() / 4 {
             return None;
         }
         let has_company =
             held_bytes < memory.total_bytes / 4 || self.live_parts().any(|(_, held)| held.lineage.steered);
-        self.shed(oldest?, if has_company { CROWDED_OUT } else { OUTGROWN })
+        self.shed(oldest?, if has_company { Cause::CrowdedOut } else { Cause::Outgrown })
     }
 }
 
@@ -95,7 +101,10 @@ impl Node {
             let state = &mut *self.state.lock();
             let is_stuck = state.parts.get(&source).is_some_and(|held| !held.lineage.steered && held.shed.is_none())
                 && state.sheddable(&PartState::Running).is_empty();
-            is_stuck.then(|| state.trunk_beside(Some(source))).flatten().and_then(|id| state.shed(id, CROWDED_OUT))
+            is_stuck
+                .then(|| state.trunk_beside(Some(source)))
+                .flatten()
+                .and_then(|id| state.shed(id, Cause::CrowdedOut))
         };
         remove(part).await
     }

@@ -11,7 +11,7 @@ use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, 
 use lockstep_api::link::{PartMember, PartStatus};
 use lockstep_device::NEVER;
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
-use lockstep_record::FaultSource;
+use lockstep_record::{Cause, FaultSource};
 use std::{collections::BTreeMap, mem};
 
 /// Leases and channels together, in one part.
@@ -109,7 +109,9 @@ impl Callers {
             Command::Commit { resume } => {
                 return stop_for(books, StopReason::Commit { resume }, Waiter::Caller(answer));
             }
-            Command::CutOff { reason } => return stop_for(books, StopReason::CutOff(reason), Waiter::Caller(answer)),
+            Command::CutOff { reason } => {
+                return stop_for(books, StopReason::CutOff(Cause::Cancelled, reason), Waiter::Caller(answer));
+            }
             Command::ForkStop { lease_ms } => {
                 return stop_for(books, StopReason::ForkStop, Waiter::Forker { lease_ms, answer });
             }

@@ -38,7 +38,7 @@ impl PartRunner {
             signs::read_all(&books.output.folder, &mut record);
         }
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
-        (record.outcome, record.reason) = (Some(ending.outcome), ending.reason);
+        (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);
 
         let peering = Some(self.into_peering()).filter(|_| ending.outcome != Outcome::ClusterFailed);
         endpoint.mailbox.gauges.memory_bytes.store(0, Ordering::Relaxed);

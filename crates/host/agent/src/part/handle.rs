@@ -3,6 +3,7 @@
 use super::world::Ending;
 use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, State, bell::Bell};
 use lockstep_episode::{Branch, Episode, Member};
+use lockstep_record::Cause;
 use rustix::event::{PollFd, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -167,7 +168,7 @@ impl Mailbox {
 
     /// It blames no member, since a part is also removed when another has lost one.
     pub(super) fn removal(&self) -> Option<Ending> {
-        self.removed.load(Ordering::Relaxed).then(|| Ending::failure("the cluster was removed"))
+        self.removed.load(Ordering::Relaxed).then(|| Ending::failure(Cause::Aborted, "the cluster was removed"))
     }
 
     fn remove(&self) {

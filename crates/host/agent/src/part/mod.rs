@@ -34,6 +34,7 @@ pub(crate) use start::spawn;
 use crate::Host;
 use books::Books;
 use callers::Callers;
+use lockstep_record::Cause;
 use peering::Peering;
 use std::io;
 use turns::Turns;
@@ -59,6 +60,7 @@ type Flow<T = ()> = Result<T, Ending>;
 
 impl From<io::Error> for Ending {
     fn from(error: io::Error) -> Self {
-        Self::failure(error)
+        let lost = error.get_ref().and_then(|inner| inner.downcast_ref::<crate::peer::Lost>());
+        Self::failure(lost.map_or_else(|| Cause::of_host(&error), |_| Cause::LostPeer), error)
     }
 }

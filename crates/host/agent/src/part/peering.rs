@@ -10,6 +10,7 @@ use crate::{
     peer::{Peers, SpinWait},
 };
 use lockstep_barrier::Barrier;
+use lockstep_record::Cause;
 use std::{io, time::Duration};
 
 /// A shorter wait is spent going round the loop, since waking up would take longer.
@@ -41,15 +42,15 @@ impl Peering {
             self.spin_wait.rewarded(real_ns);
             obeyed = obeyed.and_then(|()| barrier.receive(real_ns, from, message));
         });
-        obeyed.map_err(Ending::failure)?;
-        received.map_err(Ending::failure)
+        obeyed.map_err(|why| Ending::failure(Cause::Broken, why))?;
+        received.map_err(|lost| Ending::failure(Cause::LostPeer, lost))
     }
 
     pub fn send(&mut self, barrier: &mut Barrier) -> Flow {
         while let Some((part, message)) = barrier.next_message() {
             self.peers.send(part, &message);
         }
-        self.peers.flush().map_err(Ending::failure)
+        self.peers.flush().map_err(|lost| Ending::failure(Cause::LostPeer, lost))
     }
 
     /// The part has had something else to do.

@@ -21,9 +21,10 @@ pub(crate) fn spawn(
             let Err(ending) = runner.run(&endpoint);
             runner.end(ending, &endpoint);
         }
-        Err(Ending { outcome, reason, .. }) => {
+        Err(Ending { outcome, cause, reason, .. }) => {
             endpoint.state.send_replace(State::Ended(Box::new(Record {
                 outcome: Some(outcome),
+                cause,
                 reason,
                 ..Record::default()
             })));

@@ -10,7 +10,7 @@ use super::{
 use crate::{Answer, Error, State};
 use lockstep_device::{NEVER, ToGuest};
 use lockstep_episode::Fault;
-use lockstep_record::FaultSource;
+use lockstep_record::{Cause, FaultSource};
 
 pub struct Stop<'a> {
     pub books: &'a mut Books,
@@ -26,14 +26,17 @@ impl Stop<'_> {
         let at_ns = self.at_ns;
         let members = self.books.world.plan.names.len();
         let asked = postcard::from_bytes::<Asked>(payload).ok().filter(|asked| asked.reason.is_valid(members));
-        self.books.world.control.submit(asked.ok_or_else(|| Ending::failure("a peer sent a garbled request"))?);
+        self.books
+            .world
+            .control
+            .submit(asked.ok_or_else(|| Ending::failure(Cause::Broken, "a peer sent a garbled request"))?);
         self.books.recorder.follow_to(&mut self.books.world, at_ns)?;
         while let Some(fault) = self.books.world.due_fault(at_ns) {
             self.apply(&Fault { at_ns, ..fault }, FaultSource::Episode)?;
         }
         let mut done = Vec::new();
         while let Some(Asked { part, ticket, reason }) = self.books.world.next_request(at_ns) {
-            if let StopReason::Fault(_, FaultSource::Caller) | StopReason::CutOff(_) | StopReason::StopFollowing =
+            if let StopReason::Fault(_, FaultSource::Caller) | StopReason::CutOff(..) | StopReason::StopFollowing =
                 reason
             {
                 self.books.recorder.stop_following(&mut self.books.world, at_ns);

@@ -6,6 +6,7 @@ use super::{
 };
 use lockstep_device::NEVER;
 use lockstep_episode::units::format_duration;
+use lockstep_record::Cause;
 use std::{
     io,
     sync::{Arc, atomic::Ordering},
@@ -39,7 +40,7 @@ impl Upkeep {
     pub fn keep_up(&mut self, books: &mut Books, turns: &mut Turns, real_ns: u64) -> Flow {
         self.due_real_ns = real_ns + PERIOD_NS;
         if real_ns >= self.commit_by_real_ns {
-            return Err(Ending::failure(lockstep_api::link::UNCOMMITTED));
+            return Err(Ending::failure(Cause::Uncommitted, "the fork that made it was not completed"));
         }
         if let Some(ending) = turns.first_death(&books.world) {
             return Err(ending);
@@ -60,7 +61,7 @@ impl Upkeep {
         if let Some(limit_ns) = reached.filter(|_| books.world.plan.part == 0 && !self.asked_cut_off) {
             self.asked_cut_off = true;
             let reason = format!("it reached its limit of {} of real time", format_duration(limit_ns));
-            books.ask(StopReason::CutOff(reason), None);
+            books.ask(StopReason::CutOff(Cause::RealLimit, reason), None);
         }
     }
 

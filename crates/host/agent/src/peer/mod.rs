@@ -16,5 +16,5 @@ mod stream;
 mod tests;
 
 pub use network::{Network, Settings};
-pub use peers::Peers;
+pub use peers::{Lost, Peers};
 pub use spin_wait::SpinWait;

@@ -62,7 +62,7 @@ impl Probe {
         });
         let mut result = [0; 8];
         rustix::io::pread(&self.memory, &mut result, RESULT).unwrap();
-        self.member.death().map_or(Ok(i64::from_ne_bytes(result)), Err)
+        self.member.death().map_or(Ok(i64::from_ne_bytes(result)), |death| Err(death.reason))
     }
 
     pub fn call(&self, number: c_long, arguments: &[i32]) -> Result<i64, String> {

@@ -7,7 +7,7 @@ use crate::{
     source::{Keep, Slot},
     store::Write,
 };
-use lockstep_api::{BatchState, ClusterId, Outcome, Record};
+use lockstep_api::{BatchState, Cause, ClusterId, Outcome, Record};
 
 #[derive(Default)]
 struct Heard {
@@ -38,7 +38,7 @@ impl Batches<'_> {
         };
         let retries = queue.retries(slot);
         if queue.open(slot)?.is_trunk(slot) && record.outcome == Some(Outcome::Pass) {
-            (record.outcome, record.reason) = (Some(Outcome::Incomplete), Some("it ended before its fork".to_owned()));
+            record.end(Cause::Early, "it ended before its fork");
         }
         if queue.open_mut(slot)?.can_spare(cluster, loss.as_ref()) {
             tracing::info!(%cluster, batch = id, reason = record.reason, "a trunk's replica was lost");
@@ -47,8 +47,7 @@ impl Batches<'_> {
         }
         if let Some(why) = cut_off {
             if let Some(loss) = loss {
-                (record.outcome, record.reason) =
-                    (Some(Outcome::Incomplete), Some(format!("{why}, and {}", loss.reason)));
+                record.end(Cause::Cancelled, format_args!("{why}, and {}", loss.reason));
             }
             return Some(retries);
         }

@@ -245,8 +245,11 @@ mod tests {
         assert!(!open.can_spare(ClusterId(0), None));
         for host in ["a", "b", "c"] {
             assert_eq!(open.recording, Recording::None);
-            assert!(open.can_spare(ClusterId(1), Some(&Loss::of_host(String::new()))));
-            assert!(open.can_spare(ClusterId(1), Some(&Loss { hosts: vec![host.into()], ..Loss::own(String::new()) })));
+            assert!(open.can_spare(ClusterId(1), Some(&Loss::new(lockstep_api::Cause::LostHost, String::new()))));
+            assert!(open.can_spare(
+                ClusterId(1),
+                Some(&Loss { hosts: vec![host.into()], ..Loss::new(lockstep_api::Cause::Broken, String::new()) })
+            ));
         }
         assert_eq!(open.recording, Recording::Impossible);
     }

@@ -68,10 +68,8 @@ impl Leader {
     fn end(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
-        let own_failure = |record: &Record| record.reason.clone().filter(|_| is_failed(record)).map(Loss::reported);
-        // The peers of a part that ran short only saw it go.
-        let shortage = || records(cluster).filter_map(own_failure).find(Loss::is_shortage);
-        let mut loss = cluster.loss.clone().or_else(|| own_failure(&record).map(|own| shortage().unwrap_or(own)));
+        let reported = record.outcome.filter(|_| is_failed(&record)).map(|_| Loss::reported(&record));
+        let mut loss = cluster.loss.clone().or(reported);
         match &mut loss {
             Some(loss) if loss.is_shortage() => farm.note_shortage(id, loss),
             Some(_) => {}
@@ -82,7 +80,7 @@ impl Leader {
         }
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         if let Some(loss) = &loss {
-            (record.outcome, record.reason) = (Some(Outcome::ClusterFailed), Some(loss.reason.clone()));
+            record.end(loss.cause, &loss.reason);
             cluster.reached.raise((&record).into());
             let Reached { clock_ns, warps, offset_ns } = cluster.reached;
             (record.clock_ns, record.warps, record.skipped_ns) = (clock_ns, warps, offset_ns);

@@ -1,27 +1,15 @@
 //! Attempts that gave no verdict.
 
-use lockstep_api::{
-    Error, ErrorKind,
-    link::{CROWDED_OUT, OUTGROWN, UNCOMMITTED},
-};
+use lockstep_api::{Cause, Error, ErrorKind, Record};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-
-/// How guests' kernels, agents and the C library say that a host has run out of something that its clusters share.
-const SHORTAGES: [&str; 7] = [
-    "No space left on device",
-    "Disk quota exceeded",
-    "Too many open files",
-    "too many files are open",
-    "Resource temporarily unavailable",
-    "could not start a process",
-    "refused to start more processes",
-];
-const MEMORY_SHORTAGES: [&str; 4] = ["may have run out of memory", "MiB are free", CROWDED_OUT, OUTGROWN];
 
 /// Why an attempt gave no verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loss {
+    /// Earlier versions stored none.
+    #[serde(default = "unknown")]
+    pub cause: Cause,
     pub reason: String,
     /// It was the farm's doing, so another attempt should fare better.
     pub of_host: bool,
@@ -38,32 +26,41 @@ pub struct Loss {
     pub outgrew: bool,
 }
 
+fn unknown() -> Cause {
+    Cause::Broken
+}
+
 impl Loss {
-    pub fn of_host(reason: String) -> Self {
-        Self { of_host: true, ..Self::own(reason) }
+    pub fn new(cause: Cause, reason: String) -> Self {
+        let (of_host, bad_input) = (cause.is_farms(), cause == Cause::Unfit);
+        Self { cause, reason, of_host, bad_input, hosts: Vec::new(), wall: Duration::ZERO, outgrew: false }
     }
 
-    /// A failure that the cluster's own parts tell of. A fork is left uncommitted when its leader or a link is lost.
-    pub fn reported(reason: String) -> Self {
-        Self { of_host: reason == UNCOMMITTED || reason.ends_with(CROWDED_OUT), ..Self::own(reason) }
+    /// A failure that the cluster's own parts tell of.
+    pub fn reported(record: &Record) -> Self {
+        Self::new(record.cause.unwrap_or_else(unknown), record.reason.clone().unwrap_or_default())
     }
 
+    /// Whether its hosts may do better with less work.
     pub fn is_shortage(&self) -> bool {
-        self.is_of_memory() || SHORTAGES.iter().any(|words| self.reason.contains(words))
+        self.is_of_memory() || matches!(self.cause, Cause::Shortage | Cause::HostFault)
     }
 
     pub fn is_of_memory(&self) -> bool {
-        MEMORY_SHORTAGES.iter().any(|words| self.reason.contains(words))
-    }
-
-    pub fn own(reason: String) -> Self {
-        Self { reason, of_host: false, bad_input: false, hosts: Vec::new(), wall: Duration::ZERO, outgrew: false }
+        matches!(self.cause, Cause::OutOfMemory | Cause::CrowdedOut | Cause::Outgrown)
     }
 }
 
+/// A host's answer to a request to start or to copy a cluster.
 impl From<Error> for Loss {
-    fn from(error: Error) -> Self {
-        let Error { kind, message: reason } = error;
-        Self { of_host: kind == ErrorKind::Unavailable, bad_input: kind == ErrorKind::BadInput, ..Self::own(reason) }
+    fn from(Error { kind, message }: Error) -> Self {
+        let cause = match kind {
+            ErrorKind::BadInput => Cause::Unfit,
+            ErrorKind::Unavailable | ErrorKind::StoreFull => Cause::Outage,
+            ErrorKind::NoRoom => Cause::OutOfMemory,
+            ErrorKind::Internal | ErrorKind::Unauthorized => Cause::HostFault,
+            ErrorKind::NotFound | ErrorKind::Conflict | ErrorKind::Damaged => Cause::Broken,
+        };
+        Self::new(cause, message)
     }
 }

@@ -7,7 +7,7 @@ use crate::farm::{
     Farm,
     clusters::{Loss, Part},
 };
-use lockstep_api::{ClusterId, link::OUTGROWN};
+use lockstep_api::{Cause, ClusterId};
 use std::time::Duration;
 
 /// For this long after a shortage a host starts nothing, and more failures count as the same one.
@@ -69,7 +69,7 @@ impl Farm {
         }
         let cluster = &self.clusters[&id];
         // If it is small, other programs have taken the memory.
-        let is_large = loss.reason.ends_with(OUTGROWN)
+        let is_large = loss.cause == Cause::Outgrown
             || self.demands.seen(cluster.kind).at_least(cluster.size()).memory_bytes >= hosts_bytes / 4;
         if !loss.of_host && loss.is_of_memory() && is_large && cluster.batch().is_some() {
             self.demands.learn_of_shortage(cluster.kind, hosts_bytes);

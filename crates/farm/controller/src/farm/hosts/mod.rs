@@ -14,7 +14,7 @@ use crate::store::Write;
 use crowding::Crowding;
 use link::out_of_reach;
 use lockstep_api::{
-    self as api, ClusterId, ErrorKind, HostState, Result,
+    self as api, Cause, ClusterId, ErrorKind, HostState, Result,
     link::{Agent, HEARTBEAT, Load, PartState, SILENCE, ToAgent, ToController},
 };
 use serde::{Deserialize, Serialize};
@@ -274,7 +274,7 @@ impl<'a> Hosts<'a> {
         // A part that has ended has nothing more to give.
         if !part.is_over() {
             part.standing = Standing::Lost;
-            self.leader.fail(farm, id, Loss::of_host(format!("host {host} was lost: {why}")));
+            self.leader.fail(farm, id, Loss::new(Cause::LostHost, format!("host {host} was lost: {why}")));
         }
     }
 

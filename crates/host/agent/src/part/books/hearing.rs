@@ -14,7 +14,7 @@ use crate::{
 use lockstep_barrier::Packet;
 use lockstep_device::{BASE_LATENCY_NS, FromGuest, ToGuest};
 use lockstep_episode::units::format_size;
-use lockstep_record::{FaultSource, MissingFile, output::Stream};
+use lockstep_record::{Cause, FaultSource, MissingFile, output::Stream};
 use std::ops::RangeInclusive;
 
 /// A member's core files may take this many times its `memory`.
@@ -124,7 +124,7 @@ impl Books {
             | FromGuest::BaseUsed { .. }
             | FromGuest::Measured(_)
             | FromGuest::NotReplayable { .. } => {}
-            FromGuest::Panic { text } => return Err(member.lost(format_args!("its kernel hit a bug: {text}"))),
+            FromGuest::Panic { text } => return Err(member.lost(format!("its kernel hit a bug: {text}"))),
             FromGuest::ChannelOutput { .. }
             | FromGuest::ChannelFile { .. }
             | FromGuest::Credit { .. }
@@ -175,7 +175,7 @@ impl Books {
         let is_collected = shortcuts.is_collected(self.world.route(sender.record.index, to), letter);
         let is_collected = is_collected.ok_or_else(|| sender.lost("it posted a packet on a link that has no post"))?;
         if self.barrier.members_warped_in(sent_ns..arrival_ns) {
-            return Err(Ending::failure(WARPED_IN_FLIGHT));
+            return Err(Ending::failure(Cause::Broken, WARPED_IN_FLIGHT));
         }
         if is_collected && arrival_ns > self.barrier.now_ns() {
             self.world.note_flight(to, arrival_ns);

@@ -15,7 +15,7 @@ use lockstep_api::word;
 use lockstep_device::{FromGuest, NEVER, Stream, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_episode::Member;
 use lockstep_record::{
-    Difference, Outcome, Record,
+    Cause, Difference, Outcome, Record,
     recording::{self, Barred, MemberRecording, Piece, Verdict},
 };
 use std::{fs, io, path::Path, sync::Arc};
@@ -152,7 +152,10 @@ impl Recorder {
         self.differed = true;
         let suspect = self.following.as_ref().and_then(|replay| replay.suspect);
         let hint = suspect.map(|suspect| format!("; {suspect}")).unwrap_or_default();
-        Ending { culprit, ..Ending::failure(format_args!("the replay differs from its recording: {how}{hint}")) }
+        Ending {
+            culprit,
+            ..Ending::failure(Cause::Differed, format_args!("the replay differs from its recording: {how}{hint}"))
+        }
     }
 
     /// Sees each message of a guest before the part acts on it.
@@ -263,11 +266,12 @@ impl Recorder {
     pub fn ending_as_recorded(&mut self, own: Option<Ending>, now_ns: u64) -> Option<Ending> {
         let Some(replay) = self.following.clone() else { return own };
         let end_ns = replay.recording.clock_ns();
-        let Verdict { outcome, reason, culprit } = replay.recording.verdict().filter(|_| now_ns >= end_ns)?.clone();
+        let Verdict { outcome, cause, reason, culprit } =
+            replay.recording.verdict().filter(|_| now_ns >= end_ns)?.clone();
         let how = match own.as_ref().map(|own| own.outcome) {
             _ if now_ns > end_ns => "it did not end".to_owned(),
             None | Some(Outcome::Pass | Outcome::Incomplete) if outcome == Outcome::Incomplete => {
-                return Some(Ending { outcome, reason, culprit });
+                return Some(Ending { outcome, cause, reason, culprit });
             }
             Some(own) if own != outcome => format!("its outcome was {} and not {}", word(own), word(outcome)),
             _ => return own,
@@ -290,8 +294,8 @@ impl Recorder {
     /// Comes last, once the members have had their last words.
     pub fn finish(&mut self, world: &World, folder: &Path, now_ns: u64, ending: &Ending) -> Flow {
         self.check_none_missing(world, NEVER)?;
-        let Ending { outcome, reason, culprit } = ending.clone();
-        Ok(self.save(world, folder, now_ns, Some(Verdict { outcome, reason, culprit }))?)
+        let Ending { outcome, cause, reason, culprit } = ending.clone();
+        Ok(self.save(world, folder, now_ns, Some(Verdict { outcome, cause, reason, culprit }))?)
     }
 
     /// Writes the recording so far to the part's folder. The cluster must be at a stop.

@@ -80,7 +80,7 @@ impl Stops {
         self.unanswered.values().filter_map(|(reason, when, waiter)| match (reason, waiter) {
             (_, &Some(Waiter::Guest { slot, id })) => Some((reason.clone(), *when, Some(Waiter::Guest { slot, id }))),
             (StopReason::Succeeded { .. } | StopReason::Killed { .. } | StopReason::Failed(_), _)
-            | (StopReason::CutOff(_), None) => Some((reason.clone(), *when, None)),
+            | (StopReason::CutOff(..), None) => Some((reason.clone(), *when, None)),
             _ => None,
         })
     }

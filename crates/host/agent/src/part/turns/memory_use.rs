@@ -67,7 +67,7 @@ impl Slot {
         memory.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
         let has_grown = memory.bytes > before_bytes + KERNEL_ALLOWANCE_BYTES;
         if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
-            return Err(member.lost(format_args!("it took {}, far past its caps", format_size(memory.bytes))));
+            return Err(member.lost(format!("it took {}, far past its caps", format_size(memory.bytes))));
         }
         Ok(private_bytes > room_bytes || memory.bytes > whole_cap_bytes)
     }

@@ -11,6 +11,7 @@ use crate::{
     },
 };
 use lockstep_device::{NEVER, Tally, Terms, TurnKind, Yield};
+use lockstep_record::Cause;
 use std::{fmt::Display, mem, ops::RangeInclusive};
 
 /// A kernel that ends this many windows in a row at once, with the clock all but still, is lying, and its episode would never end.
@@ -237,10 +238,10 @@ impl Turns {
 fn live_to(books: &mut Books, terms: &Terms, to_ns: u64, host_ns: u64) -> Flow<bool> {
     let tally = Tally { began_host_ns: host_ns, ended_host_ns: host_ns, ..Tally::default() };
     let ended = books.barrier.end_window(terms, terms.now_ns.max(to_ns), &tally, |_| None);
-    ended.map(|()| true).map_err(Ending::failure)
+    ended.map(|()| true).map_err(|why| Ending::failure(Cause::Broken, why))
 }
 
 /// Any member that ran could have written the window, so one is named only if it ran alone.
 fn blame(world: &World, ran: &[(usize, Yield)], why: impl Display) -> Ending {
-    if let [(slot, _)] = ran { world.members[*slot].lost(why) } else { Ending::failure(why) }
+    if let [(slot, _)] = ran { world.members[*slot].lost(why.to_string()) } else { Ending::failure(Cause::Broken, why) }
 }

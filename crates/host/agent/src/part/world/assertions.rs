@@ -5,7 +5,7 @@ use super::{
     history::{Finding, History},
     verdict::Failure,
 };
-use lockstep_record::{Assertion, AssertionKind};
+use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{
     json,
@@ -160,7 +160,9 @@ impl World {
                 Err(error) if let Some(what) = check_in(&line) => {
                     let (name, why) = (&self.members[slot].record.name, error.to_string());
                     let why = if line.len() > MAX_UNFINISHED_BYTES { "it is over 16 MiB" } else { clipped(&why) };
-                    heard.news.push(StopReason::CutOff(format!("{what} of {name} cannot be read: {why}")));
+                    heard
+                        .news
+                        .push(StopReason::CutOff(Cause::Unchecked, format!("{what} of {name} cannot be read: {why}")));
                 }
                 Ok(Line { antithesis_sdk: None, antithesis_guidance: None, .. }) => heard.events.push(line),
                 Ok(_) => {}
@@ -184,7 +186,10 @@ impl World {
                 to_raw_value(&json!({ "key": key, "impossible": misfit })).expect("it is plain data").into()
             }
             Finding::Unchecked(why) => {
-                return Some(StopReason::CutOff(format!("{name} cannot be checked: on {key:?}, {why}")));
+                return Some(StopReason::CutOff(
+                    Cause::Unchecked,
+                    format!("{name} cannot be checked: on {key:?}, {why}"),
+                ));
             }
         };
         let report = Report {
@@ -213,6 +218,7 @@ impl World {
                 at_ns,
                 member: member.record.index,
                 reason: format!("{} {verb} {:?}", member.record.name, assertion.message),
+                cause: Cause::Assertion,
             }
         });
         let news = failure.and_then(|failure| self.fail(failure));
@@ -289,7 +295,7 @@ mod tests {
                 news.extend(world.hear_assertions(1, 7, 5, piece).news);
                 news.extend(world.hear_assertions(1, 8, 5, &noise).news);
             }
-            let failure = Failure { at_ns: 5, member: 1, reason: "server broke the assertion \"m\"".to_owned() };
+            let failure = Failure { at_ns: 5, member: 1, reason: "server broke the assertion \"m\"".to_owned(), cause: Cause::Assertion };
             assert_eq!((news, world.assertions.len()), (vec![StopReason::Failed(failure)], 1));
             assert!(world.members[1].record.notices.len() <= 2);
         }

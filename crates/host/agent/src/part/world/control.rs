@@ -2,7 +2,7 @@
 
 use super::verdict::Failure;
 use lockstep_episode::Action;
-use lockstep_record::FaultSource;
+use lockstep_record::{Cause, FaultSource};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -32,7 +32,7 @@ pub enum StopReason {
     },
     Failed(Failure),
     /// Ends the episode for this reason, with no verdict unless it has one.
-    CutOff(String),
+    CutOff(Cause, String),
     /// A caller is about to reach into a replay, which is a new run from here.
     StopFollowing,
     /// Keeps everything as it is, for a fork. Other requests wait until each `ForkStop` has had its `EndForkStop`.
@@ -165,7 +165,7 @@ impl Control {
             | StopReason::Killed { .. }
             | StopReason::Failed(_)
             | StopReason::StopFollowing
-            | StopReason::CutOff(_) => {}
+            | StopReason::CutOff(..) => {}
             StopReason::Visit { channel } => {
                 if self.runs_only_for_visitors() {
                     self.visitors.insert((asked.part, channel));

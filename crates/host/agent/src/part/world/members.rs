@@ -1,13 +1,14 @@
 //! This part's members: their power, and what waits for them.
 
 use super::{Ending, StopReason, World, assertions::AssertionLines, signals::Signals, verdict::Failure};
+use crate::guest::Trouble;
 use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
 };
 use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, Route, ToGuest};
 use lockstep_episode::{Computing, DEFAULT_PATH, Warp};
-use lockstep_record::{EventKind, MemberRecord, Notice};
+use lockstep_record::{Cause, EventKind, MemberRecord, Notice};
 
 const MAX_NOTICES: usize = 100;
 /// A command starts up to this long after its member boots.
@@ -94,8 +95,9 @@ impl Member {
     }
 
     /// The cluster's failure, for something that this member's kernel did or that befell it.
-    pub fn lost(&self, why: impl std::fmt::Display) -> Ending {
-        let failure = Ending::failure(format_args!("{} was lost: {why}", self.record.name));
+    pub fn lost(&self, trouble: impl Into<Trouble>) -> Ending {
+        let Trouble { cause, why } = trouble.into();
+        let failure = Ending::failure(cause, format_args!("{} was lost: {why}", self.record.name));
         Ending { culprit: Some(self.record.index), ..failure }
     }
 }
@@ -176,7 +178,7 @@ impl World {
             self.members[slot].add_notice(at_ns, &format!("its command exited with {code}"));
             return None;
         }
-        self.fail(Failure { at_ns, member, reason: text })
+        self.fail(Failure { at_ns, member, reason: text, cause: Cause::Exited })
     }
 
     /// One of this part's members has failed the episode.

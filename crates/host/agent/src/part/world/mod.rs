@@ -131,7 +131,9 @@ impl World {
             StopReason::Succeeded { member, restarts, at_ns } => self.findings.succeeded(member, restarts, at_ns),
             StopReason::Killed { member, restarts } => self.findings.killed(member, restarts),
             StopReason::Failed(ref failure) => self.findings.failed(failure),
-            StopReason::CutOff(ref reason) => _ = self.findings.cut_off.get_or_insert_with(|| reason.clone()),
+            StopReason::CutOff(cause, ref reason) => {
+                _ = self.findings.cut_off.get_or_insert_with(|| (cause, reason.clone()))
+            }
             _ => {}
         }
         Some(asked)

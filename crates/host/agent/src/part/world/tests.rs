@@ -1,6 +1,6 @@
 use super::{control::FORK_STOPS_FROM, *};
 use lockstep_episode::{Action, Episode, ForkPoint, Member};
-use lockstep_record::{FaultSource, Outcome};
+use lockstep_record::{Cause, FaultSource, Outcome};
 
 const KILL: Action = Action::Kill { member: 0, lose_unsynced: None };
 const RESTART: Action = Action::Restart { member: 0, lose_unsynced: None };
@@ -79,7 +79,10 @@ fn a_member_that_fails_by_itself_fails_the_episode_unless_it_may_crash() {
     assert_eq!(exit(&mut world.clone(), 6, 0, 0), Some(Outcome::Pass));
     exit(&mut world, 6, 1, 2);
     let reason = Some("server exited with 2".to_owned());
-    assert_eq!(world.ending(6), Some(Ending { outcome: Outcome::Fail, reason, culprit: Some(1) }));
+    assert_eq!(
+        world.ending(6),
+        Some(Ending { outcome: Outcome::Fail, cause: Some(Cause::Exited), reason, culprit: Some(1) })
+    );
 }
 
 #[test]
@@ -125,7 +128,7 @@ fn a_cut_off_is_incomplete_and_hides_no_failure() {
     for (code, expected) in [(0, Outcome::Incomplete), (1, Outcome::Fail)] {
         let mut world = world_with_faults(&[]);
         world.exited(1, code, 4);
-        stop(&mut world, 5, StopReason::CutOff("it was cancelled".to_owned()));
+        stop(&mut world, 5, StopReason::CutOff(Cause::Cancelled, "it was cancelled".to_owned()));
         assert_eq!(world.settle(world.ending(5).unwrap()).outcome, expected);
     }
 }

@@ -2,26 +2,27 @@
 
 use super::{Member, World};
 use lockstep_episode::{Action, units::format_duration};
-use lockstep_record::Outcome;
+use lockstep_record::{Cause, Outcome};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ending {
     pub outcome: Outcome,
+    pub cause: Option<Cause>,
     pub reason: Option<String>,
     pub culprit: Option<u16>,
 }
 
 impl Ending {
-    const PASS: Self = Self { outcome: Outcome::Pass, reason: None, culprit: None };
+    const PASS: Self = Self { outcome: Outcome::Pass, cause: None, reason: None, culprit: None };
 
-    fn new(outcome: Outcome, reason: String, culprit: Option<u16>) -> Self {
-        Self { outcome, reason: Some(reason), culprit }
+    fn new(cause: Cause, reason: String, culprit: Option<u16>) -> Self {
+        Self { outcome: cause.outcome(), cause: Some(cause), reason: Some(reason), culprit }
     }
 
     /// The cluster failed, and gave no verdict.
-    pub fn failure(reason: impl ToString) -> Self {
-        Self::new(Outcome::ClusterFailed, reason.to_string(), None)
+    pub fn failure(cause: Cause, reason: impl ToString) -> Self {
+        Self::new(cause, reason.to_string(), None)
     }
 }
 
@@ -31,11 +32,12 @@ pub struct Failure {
     pub at_ns: u64,
     pub member: u16,
     pub reason: String,
+    pub cause: Cause,
 }
 
 impl From<Failure> for Ending {
-    fn from(Failure { member, reason, .. }: Failure) -> Self {
-        Self::new(Outcome::Fail, reason, Some(member))
+    fn from(Failure { member, reason, cause, .. }: Failure) -> Self {
+        Self::new(cause, reason, Some(member))
     }
 }
 
@@ -49,7 +51,7 @@ pub(super) struct Findings {
     /// The earliest of this part's members. The episode may end before the others hear of it.
     own_failure: Option<Failure>,
     /// Why the episode ends with no verdict, as when a caller cancels it.
-    pub cut_off: Option<String>,
+    pub cut_off: Option<(Cause, String)>,
 }
 
 /// What all parts agree has become of a member.
@@ -179,17 +181,17 @@ impl World {
             return Some(failure.clone().into());
         }
         if cut_off.is_some() || (!decided && !at_limit) {
-            return cut_off.clone().map(|reason| Ending::new(Outcome::Incomplete, reason, None));
+            return cut_off.clone().map(|(cause, reason)| Ending::new(cause, reason, None));
         }
         Some(if let Some((index, _)) = self.judges().find(|(_, command)| *command == Command::Killed) {
-            Ending::new(Outcome::Fail, format!("{} was killed and not restarted", name(index)), Some(index))
+            Ending::new(Cause::Killed, format!("{} was killed and not restarted", name(index)), Some(index))
         } else if !decided {
             let who = open.map_or("the cluster", |index| name(index));
             let reason = format!("{who} was still running at the limit of {}", format_duration(episode.limit_ns));
-            Ending::new(Outcome::Timeout, reason, open)
+            Ending::new(Cause::Limit, reason, open)
         } else {
             self.first_missed().map_or(Ending::PASS, |missed| {
-                Ending::new(Outcome::Incomplete, format!("the verdict came before {missed}"), None)
+                Ending::new(Cause::Early, format!("the verdict came before {missed}"), None)
             })
         })
     }
@@ -214,11 +216,12 @@ impl World {
         let overtaken = self.findings.own_failure.clone().filter(|failure| !stands && failure.at_ns <= decided_ns);
         let flaw = |member: &Member| {
             let lost = || format!("a history of {} was not checked, since its line never ended", member.record.name);
-            member.assertion_lines.lost_history.then(lost).or_else(|| member.signals.missed.clone())
+            let unchecked = member.assertion_lines.lost_history.then(|| (Cause::Unchecked, lost()));
+            unchecked.or_else(|| Some((Cause::MissedFault, member.signals.missed.clone()?)))
         };
         match self.members.iter().find_map(flaw) {
-            Some(reason) if overtaken.is_none() && ending.outcome == Outcome::Pass => {
-                Ending::new(Outcome::Incomplete, reason, None)
+            Some((cause, reason)) if overtaken.is_none() && ending.outcome == Outcome::Pass => {
+                Ending::new(cause, reason, None)
             }
             _ => overtaken.map_or(ending, Ending::from),
         }

@@ -1,0 +1,160 @@
+//! Why a cluster did not pass, for programs. A record's `reason` says the same to people, and nothing is decided by it.
+
+use crate::{Outcome, Record};
+use serde::{Deserialize, Serialize};
+use std::io;
+
+/// Where a cluster's parts have the same outcome and different causes, the one that is listed later counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "kebab-case")]
+pub enum Cause {
+    /// Its checks passed before a planned fault or fork was due.
+    Early,
+    /// A fault came due, and found nothing to act on.
+    MissedFault,
+    /// An assertion or a history could not be read or checked.
+    Unchecked,
+    /// It reached its limit of real time.
+    RealLimit,
+    /// A caller or a search cut it off.
+    Cancelled,
+
+    /// It reached its limit of cluster time.
+    Limit,
+
+    /// A verdict member was killed and not restarted.
+    Killed,
+    /// A command exited with a code that is not zero.
+    Exited,
+    /// An assertion was broken, or a history was not linearizable.
+    Assertion,
+
+    /// The farm told this part to stop, for a cause that lies elsewhere.
+    Aborted,
+    /// The stream to another part broke. A part that fails breaks its own.
+    LostPeer,
+    /// The fork that made it was not completed.
+    Uncommitted,
+    /// A controller or the object store was out of reach.
+    Outage,
+    /// A host cannot start the episode as it is written.
+    Unfit,
+    /// A guest's kernel, or Lockstep itself, went wrong.
+    Broken,
+    /// A host failed at something that is its own to do, as with a disk that takes no writes.
+    HostFault,
+    /// A host ran out of disk, processes or descriptors.
+    Shortage,
+    /// A host ran out of memory.
+    OutOfMemory,
+    /// An agent ended it to keep its memory for other work.
+    CrowdedOut,
+    /// An agent ended it, since it alone took too much of the memory.
+    Outgrown,
+    /// An agent died, or was not heard from.
+    LostHost,
+    /// It followed a recording, and did something else.
+    Differed,
+}
+
+impl Cause {
+    pub fn outcome(self) -> Outcome {
+        use Cause::*;
+        match self {
+            Early | MissedFault | Unchecked | RealLimit | Cancelled => Outcome::Incomplete,
+            Limit => Outcome::Timeout,
+            Killed | Exited | Assertion => Outcome::Fail,
+            Aborted | LostPeer | Uncommitted | Outage | Unfit | Broken | HostFault | Shortage | OutOfMemory
+            | CrowdedOut | Outgrown | LostHost | Differed => Outcome::ClusterFailed,
+        }
+    }
+
+    /// Whether a host, a link or a store is to blame, whatever the episode is.
+    pub fn is_farms(self) -> bool {
+        use Cause::*;
+        matches!(self, Aborted | LostPeer | Uncommitted | Outage | HostFault | CrowdedOut | LostHost)
+    }
+
+    /// For an error that a host met in its own work.
+    pub fn of_host(error: &io::Error) -> Self {
+        use io::ErrorKind::*;
+        /// `ENFILE` and `EMFILE`, which have no kind.
+        const NO_DESCRIPTORS: [Option<i32>; 2] = [Some(23), Some(24)];
+        match error.kind() {
+            OutOfMemory => Self::OutOfMemory,
+            StorageFull | QuotaExceeded | WouldBlock => Self::Shortage,
+            _ if NO_DESCRIPTORS.contains(&error.raw_os_error()) => Self::Shortage,
+            _ => Self::HostFault,
+        }
+    }
+}
+
+impl Record {
+    /// The record of a part that ended with nothing else to show.
+    pub fn failed(cause: Cause, reason: impl ToString) -> Self {
+        let mut record = Self::default();
+        record.end(cause, reason);
+        record
+    }
+
+    /// Replaces how it ended.
+    pub fn end(&mut self, cause: Cause, reason: impl ToString) {
+        (self.outcome, self.cause, self.reason) = (Some(cause.outcome()), Some(cause), Some(reason.to_string()));
+    }
+
+    /// Why it did not pass. This also reads results that were stored with only a `reason`.
+    pub fn cause(&self) -> Option<Cause> {
+        self.cause.or_else(|| self.cause_in_words())
+    }
+
+    fn cause_in_words(&self) -> Option<Cause> {
+        let says = |words| self.reason.as_deref().is_some_and(|reason| reason.contains(words));
+        Some(match self.outcome? {
+            Outcome::Pass => return None,
+            Outcome::Timeout => Cause::Limit,
+            Outcome::Fail if says(" broke the assertion ") || says(" reached the unreachable ") => Cause::Assertion,
+            Outcome::Fail if says(" was killed and not restarted") => Cause::Killed,
+            Outcome::Fail => Cause::Exited,
+            Outcome::Incomplete if says("the verdict came before ") || says("it ended before its fork") => Cause::Early,
+            Outcome::Incomplete if says(" of real time") => Cause::RealLimit,
+            Outcome::Incomplete if says(" cannot be ") || says(" was not checked") => Cause::Unchecked,
+            Outcome::Incomplete if says("cancelled") || says("it was removed") => Cause::Cancelled,
+            Outcome::Incomplete => Cause::MissedFault,
+            Outcome::ClusterFailed if self.differed => Cause::Differed,
+            Outcome::ClusterFailed => Cause::Broken,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parts_own_cause_beats_what_its_peers_saw_in_any_order() {
+        let full = Cause::of_host(&io::ErrorKind::StorageFull.into());
+        for own in [full, Cause::HostFault, Cause::Broken, Cause::Uncommitted, Cause::CrowdedOut] {
+            let mut causes = [Cause::Aborted, Cause::LostPeer, own];
+            for _ in 0..causes.len() {
+                causes.rotate_left(1);
+                let whole = Record::merge(causes.map(|cause| Record::failed(cause, format_args!("{cause:?}"))));
+                assert_eq!((whole.cause, whole.reason), (Some(own), Some(format!("{own:?}"))));
+            }
+        }
+    }
+
+    #[test]
+    fn a_record_that_was_stored_without_a_cause_still_gives_one() {
+        for (cause, reason) in [
+            (Cause::Early, "the verdict came before the fault `kill a` at 3s"),
+            (Cause::RealLimit, "it reached its limit of 5s of real time"),
+            (Cause::Assertion, "a broke the assertion \"b exited with 1\""),
+            (Cause::Exited, "a exited with 1"),
+        ] {
+            let mut stored = serde_json::json!(Record::failed(cause, reason));
+            stored.as_object_mut().unwrap().remove("cause").unwrap();
+            assert_eq!(serde_json::from_value::<Record>(stored).unwrap().cause(), Some(cause));
+        }
+    }
+}
