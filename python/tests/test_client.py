@@ -49,6 +49,26 @@ def test_a_real_client_talks_under_a_hold(cluster: Cluster) -> None:
     assert cluster.exec("redis", ["redis-cli", "exists", "brief"]).stdout == "0\n"
 
 
+def test_a_hold_outlasts_its_lease(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("lockstep.cluster.HOLD_LEASE_S", 4)
+    warps = cluster.status().warps
+    with cluster.hold():
+        time.sleep(5)
+        assert cluster.status().warps == warps
+
+
+def test_a_refusal_has_the_apis_kind(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.kill("redis")
+    for refused in (
+        lambda: cluster.exec("redis", ["true"]),
+        lambda: cluster.cp("redis", "/missing", tmp_path),
+        lambda: cluster.core("redis", 2, tmp_path / "core"),
+    ):
+        with pytest.raises(LockstepError) as raised:
+            refused()
+        assert raised.value.kind == "conflict"
+
+
 def test_faults_show_in_the_logs(cluster: Cluster) -> None:
     def counter_is(value: str) -> None:
         line = cluster.wait_for_log(f"counter: {value}", "watcher", within=30)

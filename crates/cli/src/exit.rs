@@ -19,7 +19,7 @@ impl Exit {
     const BROKEN_PIPE: Self = Self(141);
 
     pub fn because(self, message: impl Display) -> Failure {
-        Failure { exit: self, message: message.to_string() }
+        Failure { exit: self, message: message.to_string(), kind: None }
     }
 }
 
@@ -44,6 +44,8 @@ impl From<Exit> for ExitCode {
 pub struct Failure {
     pub exit: Exit,
     pub message: String,
+    /// Set if the farm refused, or was out of reach.
+    pub kind: Option<ErrorKind>,
 }
 
 impl Failure {
@@ -61,7 +63,9 @@ impl Failure {
         match self.exit {
             // The reader, such as `head`, has all that it wants.
             Exit::BROKEN_PIPE => {}
-            Exit(code) if printer.json => eprintln!("{}", serde_json::json!({ "error": self.message, "code": code })),
+            Exit(code) if printer.json => {
+                eprintln!("{}", serde_json::json!({ "error": self.message, "code": code, "kind": self.kind }));
+            }
             _ => eprintln!("error: {}", self.message),
         }
         self.exit
@@ -70,7 +74,7 @@ impl Failure {
 
 impl From<lockstep_api::Error> for Failure {
     fn from(error: lockstep_api::Error) -> Self {
-        match error.kind {
+        let exit = match error.kind {
             ErrorKind::BadInput | ErrorKind::Unauthorized | ErrorKind::NotFound => Exit::BAD_INPUT,
             ErrorKind::Conflict
             | ErrorKind::NoRoom
@@ -78,8 +82,8 @@ impl From<lockstep_api::Error> for Failure {
             | ErrorKind::StoreFull
             | ErrorKind::Damaged
             | ErrorKind::Internal => Exit::SERVICE,
-        }
-        .because(error)
+        };
+        Self { exit, message: error.message, kind: Some(error.kind) }
     }
 }
 

@@ -226,13 +226,19 @@ class Cluster:
         It raises at the end if the hold was lost, since a warp may then have cut across a request.
         """
         paused = _still_going(self.status()).state == "paused"
-        path = f"/holds/{self._call('POST', '/holds', {'lease_ms': HOLD_LEASE_S * 1000})['id']}"
+        lease = {"lease_ms": round(HOLD_LEASE_S * 1000)}
+        path = f"/holds/{self._call('POST', '/holds', lease)['id']}"
         done = threading.Event()
+        refusals: list[LockstepError] = []
 
         def renew() -> None:
             while not done.wait(HOLD_LEASE_S / 4):
-                with contextlib.suppress(LockstepError):  # The release finds out whether the hold lasted.
-                    self._call("PUT", path)
+                try:
+                    self._call("PUT", path, lease)
+                except LockstepError as error:
+                    if error.kind != "unavailable":  # After an outage, the release finds out whether the hold lasted.
+                        refusals.append(error)
+                        return
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
         try:
@@ -240,9 +246,14 @@ class Cluster:
                 self.resume()
             yield
         finally:
-            done.set()
-            _still_going(self.pause() if paused else self.status())
+            refusal = next(iter(refusals), None)
+            try:
+                _still_going(self.pause() if paused else self.status())
+            finally:
+                done.set()
             self._call("DELETE", path)
+            if refusal:
+                raise refusal
 
     @contextlib.contextmanager
     def forward(self, member: str, port: int) -> Iterator[Address]:
@@ -254,11 +265,11 @@ class Cluster:
 
     def cp(self, member: str, path: str, to: str | os.PathLike[str]) -> None:
         """Copies a member's file or folder to this machine. The cluster does not run, and stays replayable."""
-        self._connection.run("cp", "--", f"{self.id}:{member}:{path}", os.fspath(to))
+        self._connection.run("cp", "--json", "--", f"{self.id}:{member}:{path}", os.fspath(to))
 
     def core(self, member: str, pid: int, path: str | os.PathLike[str]) -> None:
         """Saves a process as a core file, which gdb opens. A member's own command is process 2."""
-        self._connection.run("core", f"--out={os.fspath(path)}", "--", self.id, member, str(pid))
+        self._connection.run("core", "--json", f"--out={os.fspath(path)}", "--", self.id, member, str(pid))
 
     def exec(
         self, member: str, command: Sequence[str], *, input: str = "", check: bool = True

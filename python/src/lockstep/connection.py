@@ -86,9 +86,11 @@ class Connection:
         done = subprocess.run([program(), *args], env=self.env, input=input, capture_output=True)
         if not done.stdout or (strict and b'"error":' in done.stderr):
             message = done.stderr.decode(errors="replace").strip()
+            said = {"error": message}
             with contextlib.suppress(ValueError):
-                message = json.loads(message)["error"]
-            raise LockstepError(message, "bad_input" if done.returncode == 2 else "unavailable")
+                said = json.loads(message.rpartition("\n")[2])
+            kind = said.get("kind") or ("bad_input" if done.returncode == 2 else "internal")
+            raise LockstepError(said["error"], kind)
         return done.stdout
 
     def call(self, method: str, path: str, body: object = None) -> Any:
@@ -101,7 +103,7 @@ class Connection:
             rest = b""
             for chunk in chunks:
                 *whole, rest = (rest + chunk).split(b"\n")
-                yield from whole
+                yield from filter(None, whole)
 
     @contextlib.contextmanager
     def _send(self, method: str, path: str, **options: Any) -> Iterator[Iterator[bytes]]:

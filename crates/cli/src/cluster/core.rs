@@ -3,10 +3,16 @@
 use super::Target;
 use crate::{
     exit::{Failure, Result},
+    interrupt::Interrupt,
     print::Printer,
 };
 use futures_util::TryStreamExt;
-use std::{fs::File, io::Write, path::PathBuf};
+use std::{
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+};
+use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
 pub struct Core {
@@ -27,9 +33,27 @@ impl Core {
         let Self { target, member, pid, out } = self;
         let mut bytes = target.client()?.core(target.id, &member, pid).await?;
         let path = out.unwrap_or_else(|| format!("{member}.{pid}.core").into());
-        let mut file = File::create(&path).map_err(Failure::bad_path(&path))?;
-        while let Some(chunk) = bytes.try_next().await? {
-            file.write_all(&chunk).map_err(Failure::writing(&path))?;
+        // Only a whole core takes a file's place. A pipe or a device has nothing to lose.
+        let (mut file, draft) = if path.metadata().is_ok_and(|old| !old.is_file()) {
+            (File::create(&path).map_err(Failure::bad_path(&path))?, None)
+        } else {
+            let place = path.canonicalize().unwrap_or_else(|_| Path::new(".").join(&path));
+            let draft = NamedTempFile::new_in(place.parent().unwrap_or(&place));
+            let (file, draft) = draft.map_err(Failure::bad_path(&path))?.into_parts();
+            (file, Some((draft, place)))
+        };
+        let copy = async {
+            while let Some(chunk) = bytes.try_next().await? {
+                file.write_all(&chunk).map_err(Failure::writing(&path))?;
+            }
+            Ok(())
+        };
+        match draft {
+            Some((draft, place)) => {
+                Interrupt::catch()?.or(copy).await?;
+                draft.persist(place).map_err(Failure::writing(&path))?;
+            }
+            None => copy.await?,
         }
         printer.value(&serde_json::json!({ "path": path }), || path.display())
     }

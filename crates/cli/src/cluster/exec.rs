@@ -7,7 +7,10 @@ use crate::{
     print::Printer,
 };
 use futures_util::{SinkExt, StreamExt, TryStreamExt};
-use lockstep_api::socket::{Frame, FrameSink, FrameStream};
+use lockstep_api::{
+    ErrorKind,
+    socket::{Frame, FrameSink, FrameStream},
+};
 use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
 
@@ -53,7 +56,7 @@ pub async fn relay(
         while let Some(bytes) = input.next().await.transpose()? {
             // The member may stop reading at any time. What it said is still to come on the other half.
             if sink.send(Frame::Input(bytes)).await.is_err() {
-                break;
+                return std::future::pending().await;
             }
         }
         sink.send(Frame::InputEnd).await.ok();
@@ -64,12 +67,13 @@ pub async fn relay(
             match frame {
                 Frame::Output(bytes) => write_now(&mut output, &bytes).await?,
                 Frame::Errors(bytes) => write_now(&mut errors, &bytes).await?,
+                Frame::OutputEnd => output.shutdown().await?,
                 Frame::Exit(code) => return Ok(Exit(code as u8)),
                 Frame::Failed(error) => return Err(error.into()),
                 Frame::Input(_) | Frame::InputEnd => {}
             }
         }
-        Err(Exit::SERVICE.because("the connection to the farm was cut"))
+        Err(ErrorKind::Unavailable.because("the connection to the farm was cut").into())
     };
     tokio::select! {
         result = send => result,
@@ -80,4 +84,23 @@ pub async fn relay(
 async fn write_now(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
     to.write_all(bytes).await?;
     to.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::{sink, stream};
+
+    #[tokio::test]
+    async fn nothing_is_sent_after_a_failure_and_the_output_has_the_last_word() {
+        let (failed, failure) = tokio::sync::oneshot::channel();
+        // Like the real one, this sink panics if it is used after its error.
+        let sink = sink::unfold(Some(failed), async |failed: Option<tokio::sync::oneshot::Sender<()>>, _| {
+            failed.map(|failed| failed.send(()));
+            Err(ErrorKind::Unavailable.because("it broke"))
+        });
+        let frames = stream::once(async { failure.await.map(|()| Frame::Exit(7)).map_err(|_| unreachable!()) });
+        let exit = relay((Box::pin(sink), Box::pin(frames)), io::repeat(0), io::sink(), io::sink()).await;
+        assert_eq!(exit.unwrap(), Exit(7));
+    }
 }

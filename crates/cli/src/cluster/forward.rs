@@ -8,11 +8,16 @@ use crate::{
 };
 use itertools::Itertools;
 use lockstep_api::{Client, ClusterId};
-use std::{io, net::SocketAddr};
+use rustix::net::sockopt;
+use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
 use tokio::{
+    io::Interest,
     net::{TcpListener, TcpStream},
     task::JoinSet,
 };
+
+/// A client that has vanished is noticed after a few of these, and stops holding the cluster.
+const PROBE_GAP: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Forward {
@@ -89,9 +94,29 @@ async fn serve(
         return Err(Exit::BAD_INPUT.because("it was refused, since no program of yours has it open"));
     }
     local.set_nodelay(true)?;
+    // However else it ends, the client gets a reset, so that it takes no cut reply for a whole one.
+    sockopt::set_socket_linger(&local, Some(Duration::ZERO)).map_err(io::Error::from)?;
+    sockopt::set_socket_keepalive(&local, true).map_err(io::Error::from)?;
+    sockopt::set_tcp_keepidle(&local, PROBE_GAP).map_err(io::Error::from)?;
+    sockopt::set_tcp_keepintvl(&local, PROBE_GAP).map_err(io::Error::from)?;
     let channel = client.connect(id, &member, port).await?;
+    let twin = TcpStream::from_std(local.as_fd().try_clone_to_owned()?.into())?;
     let (input, output) = local.split();
-    relay(channel, input, output, tokio::io::sink()).await.map(drop)
+    tokio::select! {
+        relayed = relay(channel, input, output, tokio::io::sink()) => drop(relayed?),
+        error = broken(&twin) => return Err(error.into()),
+    }
+    Ok(sockopt::set_socket_linger(&local, None).map_err(io::Error::from)?)
+}
+
+/// Returns if a client is cut off, which a read cannot show while the member takes no input. What a client sent before
+/// it closed in order is still to be delivered.
+async fn broken(local: &TcpStream) -> io::Error {
+    let _ = local.ready(Interest::ERROR).await;
+    match sockopt::socket_error(local) {
+        Ok(Err(errno)) if errno != rustix::io::Errno::PIPE => errno.into(),
+        _ => std::future::pending().await,
+    }
 }
 
 #[cfg(test)]

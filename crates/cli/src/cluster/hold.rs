@@ -7,7 +7,9 @@ use crate::{
     print::Printer,
 };
 use lockstep_api::{Client, ClusterId};
-use std::{ffi::OsString, ops::Range, os::unix::process::ExitStatusExt, path::Path};
+use procfs::process::{Stat, all_processes};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, waitpid};
+use std::{ffi::OsString, io, ops::Range, os::unix::process::ExitStatusExt, path::Path};
 use tokio::process::Command;
 
 /// A caller that dies stops warps for at most this long.
@@ -33,12 +35,35 @@ impl Hold {
         Ok(exit)
     }
 
-    /// Dropping this kills the command.
+    /// Dropping this kills the command, and all that it has started.
     async fn run_command(&self) -> Result<Exit> {
         let program = Path::new(&self.command[0]);
-        let child = Command::new(program).args(&self.command[1..]).kill_on_drop(true).spawn();
-        let status = child.map_err(Failure::bad_path(program))?.wait().await?;
+        // A process group of its own would take the command off the terminal, and a child may leave it.
+        set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
+        let mut child = Command::new(program).args(&self.command[1..]).spawn().map_err(Failure::bad_path(program))?;
+        let killer = KillDescendants;
+        let status = child.wait().await?;
+        std::mem::forget(killer);
         Ok(Exit(status.code().unwrap_or(128 + status.signal().unwrap_or(0)) as u8))
+    }
+}
+
+struct KillDescendants;
+
+impl Drop for KillDescendants {
+    /// The children of each one that dies become this process's own.
+    fn drop(&mut self) {
+        let kill = |child: Stat| Pid::from_raw(child.pid).filter(|pid| kill_process(*pid, Signal::KILL).is_ok());
+        loop {
+            let all = all_processes().into_iter().flatten().filter_map(|process| process.ok()?.stat().ok());
+            let killed: Vec<_> = all.filter(|process| process.ppid == getpid().as_raw_pid()).filter_map(kill).collect();
+            if killed.is_empty() {
+                return;
+            }
+            for pid in killed {
+                let _ = waitpid(Some(pid), WaitOptions::empty());
+            }
+        }
     }
 }
 

@@ -102,7 +102,8 @@ impl Results {
                 }
             }
             Self::Farm(client, id) => {
-                let mut lines = client.logs(*id, &LogQuery { since_ns: range_ns.start, ..query.clone() }).await?;
+                let query = LogQuery { since_ns: range_ns.start, ..query.clone() };
+                let mut lines = client.logs_until(*id, &query, range_ns.end).await?;
                 loop {
                     let next = match lines.try_next().now_or_never() {
                         Some(ready) => ready,
@@ -111,7 +112,7 @@ impl Results {
                             lines.try_next().await
                         }
                     };
-                    let Some(line) = next?.filter(|line| line.at_ns < range_ns.end) else { break };
+                    let Some(line) = next? else { break };
                     sink.line(Line { at_ns: line.at_ns, member: &line.member, stream: line.stream, text: &line.text })?;
                 }
             }

@@ -49,6 +49,7 @@ mod search;
 mod short_work;
 mod signal_faults;
 mod stored;
+mod streams;
 mod telltales;
 mod time;
 mod timers;

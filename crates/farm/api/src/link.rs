@@ -38,6 +38,10 @@ pub enum ToController {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToAgent {
+    /// The first message. It names the controller's process, so that an agent can leave what it began with another.
+    Welcome {
+        controller: u64,
+    },
     /// Answers `Hello` and each `Load`. An agent with no link tries these others, to learn whether it is cut off.
     Heard {
         witnesses: Vec<SocketAddr>,

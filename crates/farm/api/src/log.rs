@@ -3,7 +3,8 @@
 use lockstep_record::output::{self, Line, Lines, Stream};
 use serde::{Deserialize, Serialize};
 use std::{
-    io::{self, Write},
+    fs::File,
+    io::{self, BufReader, Write},
     path::Path,
 };
 use utoipa::{IntoParams, ToSchema};
@@ -49,20 +50,23 @@ impl LogQuery {
 
     /// Writes what these members have printed so far, merged in cluster time, as a [`LogLine`] a line.
     pub fn write_log(&self, folder: &Path, members: &[String], into: &mut impl Write) -> io::Result<()> {
-        let lines = members.iter().map(|member| Lines::open(folder, member)).collect::<io::Result<_>>()?;
-        self.write_lines(members, lines, into)
+        self.write_lines(members, self.open(folder, members)?, into)
     }
 
-    /// The same, from readers that are already open.
+    pub fn open(&self, folder: &Path, members: &[String]) -> io::Result<Vec<Lines<BufReader<File>>>> {
+        members.iter().map(|member| Ok(Lines::open(folder, member)?.since(self.since_ns))).collect()
+    }
+
+    /// The same, from the readers that [`Self::open`] gave.
     pub fn write_lines(
         &self,
         members: &[String],
         lines: Vec<impl Iterator<Item = io::Result<Line>>>,
         into: &mut impl Write,
     ) -> io::Result<()> {
-        output::merge(lines).try_for_each(|next| match next? {
-            (_, line) if line.at_ns < self.since_ns => Ok(()),
-            (member, line) => crate::pipe::write_json_line(into, &LogLine::new(&members[member], &line)),
+        output::merge(lines).try_for_each(|next| {
+            let (member, line) = next?;
+            crate::pipe::write_json_line(into, &LogLine::new(&members[member], &line))
         })
     }
 }

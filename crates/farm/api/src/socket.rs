@@ -1,14 +1,21 @@
 //! The WebSocket that carries a command's input and output, or a forwarded connection.
 //!
-//! Every message is binary, and its first byte says what the rest is.
+//! Every message is binary, and its first byte says what the rest is. Data may wait for ever, so life is judged apart
+//! from it: a node that has nothing to say pings. A peer that has closed its socket answers that with a reset, which
+//! shows even while its last words are still unread. A peer that has stalled shows by its silence.
 
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, link::HEARTBEAT};
 use bytes::Bytes;
-use futures_util::{Sink, SinkExt, Stream, StreamExt, future};
+use futures_util::{Sink, SinkExt, Stream, StreamExt, future, stream};
 use std::pin::Pin;
+use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
 
 pub use tokio_tungstenite::tungstenite::Message;
+
+/// A node that is silent for this many heartbeats is dead. They are counted, so that a reader that was itself stalled
+/// blames nobody.
+const MOST_MISSED_BEATS: u32 = 10;
 
 /// An open WebSocket to a controller.
 pub type Socket = WebSocketStream<reqwest::Upgraded>;
@@ -29,6 +36,8 @@ pub enum Frame {
     Exit(i32),
     /// 5, last: an [`Error`] in JSON.
     Failed(Error),
+    /// 6: no more will come from a port, which may still take input. Only a caller that asks for it gets it.
+    OutputEnd,
 }
 
 impl Frame {
@@ -41,6 +50,7 @@ impl Frame {
             Self::InputEnd => tagged(3, &[]),
             Self::Exit(code) => tagged(4, code.to_string().as_bytes()),
             Self::Failed(error) => tagged(5, &serde_json::to_vec(error).expect("an error is plain data")),
+            Self::OutputEnd => tagged(6, &[]),
         }
     }
 
@@ -52,8 +62,13 @@ impl Frame {
             Some(3) => Self::InputEnd,
             Some(4) => Self::Exit(serde_json::from_slice(&message[1..])?),
             Some(5) => Self::Failed(serde_json::from_slice(&message[1..])?),
-            _ => return Err(ErrorKind::BadInput.because("a message must start with a byte from 0 to 5")),
+            Some(6) => Self::OutputEnd,
+            _ => return Err(ErrorKind::BadInput.because("a message must start with a byte from 0 to 6")),
         })
+    }
+
+    pub fn is_last(&self) -> bool {
+        matches!(self, Self::Exit(_) | Self::Failed(_))
     }
 }
 
@@ -69,6 +84,27 @@ pub fn frames(socket: Socket) -> (FrameSink, FrameStream) {
         })
     });
     (Box::pin(sink), Box::pin(stream))
+}
+
+/// The same items, with a `None` for each heartbeat that passes without one.
+pub fn with_beats<T>(items: impl Stream<Item = T> + Unpin) -> impl Stream<Item = Option<T>> {
+    stream::unfold(items, async |mut items| match timeout(HEARTBEAT, items.next()).await {
+        Ok(item) => item.map(|item| (Some(item), items)),
+        Err(_) => Some((None, items)),
+    })
+}
+
+/// The next message from a node that pings. Only the time that is spent waiting here counts as its silence.
+pub async fn unless_silent<T, E: std::fmt::Display>(
+    messages: &mut (impl Stream<Item = Result<T, E>> + Unpin),
+    node: &str,
+) -> Result<T> {
+    for _ in 0..MOST_MISSED_BEATS {
+        if let Ok(message) = timeout(HEARTBEAT, messages.next()).await {
+            return message.ok_or_else(|| broken(format!("{node} has gone")))?.map_err(broken);
+        }
+    }
+    Err(broken(format!("{node} has been silent for {:?}", HEARTBEAT * MOST_MISSED_BEATS)))
 }
 
 pub fn broken(error: impl std::fmt::Display) -> Error {

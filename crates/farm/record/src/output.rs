@@ -36,7 +36,8 @@ pub fn index_file_name(member: &str) -> String {
     format!("{member}.index")
 }
 
-/// The next `len` bytes of a stream were written at this cluster time.
+/// The next `len` bytes of a stream were written at this cluster time. With none, the member's programs were killed,
+/// which ends their lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Chunk {
     pub at_ns: u64,
@@ -89,6 +90,10 @@ pub struct Lines<R> {
     entry: Vec<u8>,
     chunk: Chunk,
     unfinished: [Vec<u8>; 2],
+    /// When each stream was last written.
+    written_ns: [u64; 2],
+    is_killed: bool,
+    since_ns: u64,
 }
 
 impl Lines<BufReader<File>> {
@@ -105,7 +110,14 @@ impl<R: BufRead> Lines<R> {
             return Err(io::Error::new(ErrorKind::InvalidData, "the output index has an unknown format or version"));
         }
         let chunk = Chunk { at_ns: 0, stream: Stream::Stdout, len: 0 };
-        Ok(Self { index, streams: [stdout, stderr], entry: Vec::new(), chunk, unfinished: Default::default() })
+        let (entry, unfinished, written_ns, is_killed, since_ns) = Default::default();
+        Ok(Self { index, streams: [stdout, stderr], entry, chunk, unfinished, written_ns, is_killed, since_ns })
+    }
+
+    /// Leaves out the lines that were last written to before this time. One with no newline may be stamped later than
+    /// that, since it comes after what the other stream wrote meanwhile.
+    pub fn since(self, since_ns: u64) -> Self {
+        Self { since_ns, ..self }
     }
 
     /// The lines that have been finished so far. It can be called again once the files have grown.
@@ -115,23 +127,39 @@ impl<R: BufRead> Lines<R> {
 
     fn read_line(&mut self) -> io::Result<Option<Line>> {
         loop {
-            if self.chunk.len == 0 {
+            while self.chunk.len == 0 {
+                if self.is_killed
+                    && let Some(line) = self.finish_any()
+                {
+                    return Ok(Some(line));
+                }
                 let Some(bytes) = read_whole(&mut self.index, &mut self.entry)? else { return Ok(None) };
-                self.chunk = Chunk::from_bytes(bytes);
+                let chunk = Chunk::from_bytes(bytes);
+                self.is_killed = chunk.len == 0;
+                if !self.is_killed {
+                    (self.chunk, self.written_ns[chunk.stream as usize]) = (chunk, chunk.at_ns);
+                }
             }
             let stream = self.chunk.stream;
             let text = &mut self.unfinished[stream as usize];
             let room = usize::from(self.chunk.len).min(MAX_LINE_BYTES - text.len());
             let read = self.streams[stream as usize].by_ref().take(room as u64).read_until(b'\n', text)?;
             self.chunk.len = if read == 0 { 0 } else { self.chunk.len - read as u16 };
-            if text.pop_if(|last| *last == b'\n').is_some() || text.len() == MAX_LINE_BYTES {
-                return Ok(Some(self.finish(stream)));
+            if (text.pop_if(|last| *last == b'\n').is_some() || text.len() == MAX_LINE_BYTES)
+                && let Some(line) = self.finish(stream)
+            {
+                return Ok(Some(line));
             }
         }
     }
 
-    fn finish(&mut self, stream: Stream) -> Line {
-        Line { at_ns: self.chunk.at_ns, stream, text: std::mem::take(&mut self.unfinished[stream as usize]) }
+    fn finish(&mut self, stream: Stream) -> Option<Line> {
+        let text = std::mem::take(&mut self.unfinished[stream as usize]);
+        (self.written_ns[stream as usize] >= self.since_ns).then_some(Line { at_ns: self.chunk.at_ns, stream, text })
+    }
+
+    fn finish_any(&mut self) -> Option<Line> {
+        Stream::BOTH.into_iter().find_map(|stream| self.finish(stream).filter(|line| !line.text.is_empty()))
     }
 }
 
@@ -139,10 +167,7 @@ impl<R: BufRead> Iterator for Lines<R> {
     type Item = io::Result<Line>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_line().transpose().or_else(|| {
-            let left = Stream::BOTH.into_iter().find(|stream| !self.unfinished[*stream as usize].is_empty());
-            left.map(|stream| Ok(self.finish(stream)))
-        })
+        self.read_line().transpose().or_else(|| self.finish_any().map(Ok))
     }
 }
 
@@ -195,6 +220,19 @@ mod tests {
         let merged: Vec<_> =
             merged.map(|(member, line)| format!("{member}@{}:{}", line.at_ns, line.text.escape_ascii())).collect();
         assert_eq!(merged, ["0@2:b", "0@2:", "1@3:e", "0@5:ac", "0@5:d"]);
+    }
+
+    #[test]
+    fn text_with_no_newline_is_not_taken_for_later_output() {
+        let said = |writes: &[_], since_ns| -> Vec<_> {
+            let lines = lines(writes).since(since_ns).map(Result::unwrap);
+            lines.map(|line| format!("{}:{}", line.at_ns, line.text.escape_ascii())).collect()
+        };
+        let killed = [(1, Stdout, "ready"), (5, Stdout, ""), (6, Stdout, "again\n")];
+        assert_eq!(said(&killed, 0), ["1:ready", "6:again"]);
+        let overtaken = [(1, Stdout, "ready"), (6, Stderr, "late\n")];
+        assert_eq!(said(&overtaken, 0), ["6:late", "6:ready"]);
+        assert_eq!([said(&killed, 5), said(&overtaken, 5)], [["6:again"], ["6:late"]]);
     }
 
     #[test]

@@ -21,6 +21,7 @@ pub(crate) struct Channel {
     /// Input that the guest has not yet given credit for, and output that the caller has not yet taken.
     pub input_bytes: u32,
     pub output_bytes: u32,
+    has_output_ended: bool,
     files: u32,
 }
 
@@ -33,7 +34,8 @@ impl Channel {
         let input_room = Arc::new(Semaphore::new(CHANNEL_WINDOW_BYTES as usize));
         let line = Line { id, mailbox: mailbox.clone() };
         let input = ChannelInput { line: line.clone(), room: input_room.clone() };
-        let channel = Self { slot, events, input_room, input_bytes: 0, output_bytes: 0, files: 0 };
+        let channel =
+            Self { slot, events, input_room, input_bytes: 0, output_bytes: 0, has_output_ended: false, files: 0 };
         (channel, input, ChannelOutput { line, events: received })
     }
 
@@ -42,7 +44,7 @@ impl Channel {
         if self.output_bytes > CHANNEL_WINDOW_BYTES {
             return Err(Overdrawn);
         }
-        if !bytes.is_empty() {
+        if !bytes.is_empty() || !std::mem::replace(&mut self.has_output_ended, true) {
             self.tell(ChannelEvent::Output { stream, bytes: bytes.to_vec() });
         }
         Ok(())

@@ -39,14 +39,10 @@ pub enum State {
 /// What comes out of a channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChannelEvent {
-    Output {
-        stream: Stream,
-        bytes: Vec<u8>,
-    },
+    /// No bytes mean that a port has ended its direction of the connection.
+    Output { stream: Stream, bytes: Vec<u8> },
     /// When reading files, the output that follows belongs to this one.
-    File {
-        path: String,
-    },
+    File { path: String },
     /// The last event: a command's exit code, zero for other channels, or why it failed.
     Closed(Result<i32, String>),
 }

@@ -1,6 +1,6 @@
 //! Choosing among a farm's controllers. One that is stalled still accepts connections, so only a question shows it.
 
-use super::Client;
+use super::{CONNECT_TIMEOUT, Client, DEAD_PEER_TIMEOUT};
 use crate::{ErrorKind, Result};
 use futures_util::{StreamExt, future::select_ok, stream::FuturesUnordered};
 use reqwest::{StatusCode, Url};
@@ -8,7 +8,10 @@ use std::{
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 /// A controller that answered this lately is used without a question.
 const TRUST: Duration = Duration::from_secs(1);
@@ -19,7 +22,7 @@ const CHOICE_PATIENCE: Duration = Duration::from_secs(6);
 const CHOICE_GAP: Duration = Duration::from_millis(100);
 /// A controller that keeps a request waiting is asked this often whether it is alive, and must say so in time.
 const WATCH_GAP: Duration = Duration::from_secs(1);
-const STALL: Duration = Duration::from_secs(3);
+pub(super) const STALL: Duration = Duration::from_secs(3);
 
 /// When the controller in use was found to work.
 #[derive(Clone, Copy)]
@@ -80,24 +83,34 @@ impl Client {
         self.failures.load(Relaxed)
     }
 
-    /// Waits for something from the controller that this count picks, unless that stalls while another does not.
+    /// Whether the leader answers through the controller that this count picks.
+    pub(super) async fn gets_through(&self, failures: usize) -> bool {
+        let url = self.servers[failures % self.servers.len()].join("/v1/ping").expect("an HTTP URL has a path");
+        let answer = self.http.get(url).bearer_auth(&self.token).timeout(STALL).send().await;
+        answer.is_ok_and(|answer| answer.status().is_success())
+    }
+
+    /// Waits for something from the controller that this count picks, unless that stalls while another does not, or
+    /// takes no connections any more.
     pub(super) async fn unless_stalled<T>(&self, failures: usize, answer: impl Future<Output = T>) -> Result<T> {
         let count = self.servers.len();
-        if count == 1 {
-            return Ok(answer.await);
-        }
         let is_alive = async |choice: usize| {
             let url = self.servers[choice % count].join("/healthz").expect("an HTTP URL has a path");
             self.http.get(url).timeout(STALL).send().await
         };
         let stall = async {
-            loop {
+            let mut unreachable_since = None;
+            while unreachable_since.is_none_or(|since: Instant| since.elapsed() < DEAD_PEER_TIMEOUT) {
                 sleep(WATCH_GAP).await;
+                let failure = is_alive(failures).await.err();
                 let others = (failures + 1..failures + count).map(|other| Box::pin(is_alive(other)));
-                if is_alive(failures).await.is_err() && select_ok(others).await.is_ok() {
-                    return self.fail_over_from(failures);
+                if failure.is_some() && count > 1 && select_ok(others).await.is_ok() {
+                    break;
                 }
+                let is_unreachable = failure.is_some() && !takes_connections(&self.servers[failures % count]).await;
+                unreachable_since = is_unreachable.then(|| unreachable_since.unwrap_or_else(Instant::now));
             }
+            self.fail_over_from(failures);
         };
         tokio::select! {
             biased;
@@ -105,4 +118,10 @@ impl Client {
             () = stall => Err(ErrorKind::Unavailable.because(format!("{} has stalled", self.servers[failures % count]))),
         }
     }
+}
+
+/// The machine of a controller that is only stalled still does.
+async fn takes_connections(server: &Url) -> bool {
+    let address = format!("{}:{}", server.host_str().unwrap_or_default(), server.port_or_known_default().unwrap_or(0));
+    timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.is_ok_and(|connected| connected.is_ok())
 }

@@ -186,7 +186,7 @@ impl Client {
         let noted = unreadable.clone();
         let body = body.inspect_err(move |error| drop(noted.set(ErrorKind::Internal.because(error))));
         let failures = self.choose().await;
-        let sending = self.request(Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send();
+        let sending = self.request_by(&self.streaming, Method::PUT, path).body(reqwest::Body::wrap_stream(body)).send();
         let sent = self.unless_stalled(failures, sending).await?;
         unreadable.get().cloned().map_or(Ok(()), Err)?;
         json(self.check(sent?).await?).await

@@ -3,6 +3,7 @@
 mod controllers;
 mod files;
 mod operations;
+mod verdicts;
 
 use crate::{
     Error, ErrorKind, Result,
@@ -42,14 +43,18 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request that is safe to repeat waits for another controller to take over.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(60);
-/// How long a request that is safe to repeat waits for one controller.
+/// How long a request that is safe to repeat waits for a farm that answers nothing else either,
 const ANSWER_PATIENCE: Duration = Duration::from_secs(20);
+/// and for one that does, and may be reading a slow store.
+const SLOW_ANSWER_PATIENCE: Duration = Duration::from_secs(600);
+const KEEP_ALIVE_GAP: Duration = Duration::from_secs(2);
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
 /// A connection to a farm. Clones share it.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    streaming: reqwest::Client,
     servers: Arc<[Url]>,
     /// Counts the controllers that have failed, and so picks the one to use.
     failures: Arc<AtomicUsize>,
@@ -66,17 +71,20 @@ impl Client {
     /// `servers` is one controller's URL, or several with commas between them. Nothing is sent yet.
     pub fn new(servers: &str, token: &str) -> Result<Self> {
         let servers = servers.split(',').map(parse_server).collect::<Result<_>>()?;
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls::client_config(token)))
-            .no_proxy()
-            .pool_idle_timeout(Duration::from_secs(10))
-            .connect_timeout(CONNECT_TIMEOUT)
-            .tcp_keepalive(Duration::from_secs(2))
-            .tcp_keepalive_interval(Duration::from_secs(2))
-            .tcp_user_timeout(DEAD_PEER_TIMEOUT)
-            .build()?;
+        let tls = tls::client_config(token);
+        let builder = || {
+            reqwest::Client::builder()
+                .tls_backend_preconfigured(rustls::ClientConfig::clone(&tls))
+                .no_proxy()
+                .pool_idle_timeout(Duration::from_secs(10))
+                .connect_timeout(CONNECT_TIMEOUT)
+                .tcp_keepalive(KEEP_ALIVE_GAP)
+                .tcp_keepalive_interval(KEEP_ALIVE_GAP)
+                .tcp_keepalive_retries(4)
+        };
         Ok(Self {
-            http,
+            http: builder().tcp_user_timeout(DEAD_PEER_TIMEOUT).build()?,
+            streaming: builder().tcp_user_timeout(None).build()?,
             servers,
             failures: Arc::default(),
             chosen: Arc::default(),
@@ -111,11 +119,21 @@ impl Client {
         &self.http
     }
 
+    /// The same, for sending to a reader that may be slow. Linux counts a living peer's full buffer against the other
+    /// pool's time-out.
+    pub fn streaming_http(&self) -> &reqwest::Client {
+        &self.streaming
+    }
+
     /// Starts a request for `/v1/` and these path segments, which are escaped.
     pub fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
+        self.request_by(&self.http, method, path)
+    }
+
+    fn request_by(&self, pool: &reqwest::Client, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.server().clone();
         url.path_segments_mut().expect("an HTTP URL has a path").clear().push("v1").extend(path);
-        self.http.request(method, url).bearer_auth(&self.token)
+        pool.request(method, url).bearer_auth(&self.token)
     }
 
     /// Sends a request that must not happen twice. It goes to another controller only if it never left.
@@ -180,7 +198,14 @@ impl Client {
 
     /// Sends a request that is safe to repeat, and reads its JSON answer.
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T> {
-        self.patiently(|| self.promptly(async { json(self.send(&request).await?).await })).await
+        self.patiently(|| async {
+            let (mut response, mut body) = (self.promptly(self.send(&request)).await?, Vec::new());
+            while let Some(chunk) = self.promptly(async { Ok(response.chunk().await?) }).await? {
+                body.extend_from_slice(&chunk);
+            }
+            parse(&body)
+        })
+        .await
     }
 
     /// The same, for a request that may take any time.
@@ -191,10 +216,22 @@ impl Client {
     /// Gives up on a farm that is stalled as a whole, though its machines keep the connection open.
     async fn promptly<T>(&self, answer: impl Future<Output = Result<T>>) -> Result<T> {
         let failures = self.failures.load(Ordering::Relaxed);
-        tokio::time::timeout(ANSWER_PATIENCE, answer).await.unwrap_or_else(|_| {
-            self.fail_over_from(failures);
-            Err(ErrorKind::Unavailable.because(format!("the farm did not answer within {ANSWER_PATIENCE:?}")))
-        })
+        let began = Instant::now();
+        let stall = async {
+            tokio::time::sleep(ANSWER_PATIENCE - controllers::STALL).await;
+            while began.elapsed() < SLOW_ANSWER_PATIENCE && self.gets_through(failures).await {
+                tokio::time::sleep(controllers::STALL).await;
+            }
+            tokio::time::sleep_until((began + ANSWER_PATIENCE).into()).await;
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = stall => {
+                self.fail_over_from(failures);
+                Err(ErrorKind::Unavailable.because(format!("the farm did not answer within {}s", began.elapsed().as_secs())))
+            }
+        }
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
@@ -230,7 +267,7 @@ impl Client {
     }
 
     /// Opens a WebSocket that speaks frames, and is cut if its controller stalls.
-    pub async fn frames(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(FrameSink, FrameStream)> {
+    async fn frames(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(FrameSink, FrameStream)> {
         let (socket, from) = self.open_socket(path, query).await?;
         let (sink, frames) = socket::frames(socket);
         Ok((sink, self.watched(&from, frames)))
@@ -243,7 +280,7 @@ impl Client {
 
     async fn open_socket(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(Socket, Url)> {
         let request = || {
-            self.request(Method::GET, path)
+            self.request_by(&self.streaming, Method::GET, path)
                 .query(query)
                 .header(header::CONNECTION, "upgrade")
                 .header(header::UPGRADE, "websocket")
@@ -272,8 +309,11 @@ fn parse_server(text: &str) -> Result<Url> {
 }
 
 async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
-    let body = response.bytes().await?;
-    Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { &body })?)
+    parse(&response.bytes().await?)
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    Ok(serde_json::from_slice(if body.is_empty() { b"null" } else { body })?)
 }
 
 /// Reads a JSON value from each line that is not empty.

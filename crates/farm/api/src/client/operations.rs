@@ -1,20 +1,26 @@
 //! One method for each operation of the API.
 
-use super::{ByteStream, Client, json, json_lines};
+use super::{ByteStream, Client, RETRY_GAP, json, json_lines};
 use crate::{
     socket::{FrameSink, FrameStream},
     *,
 };
 use futures_util::{
-    StreamExt, TryStreamExt,
+    StreamExt, TryStreamExt, future,
     stream::{self, BoxStream},
 };
 use lockstep_episode::Episode;
+use parking_lot::Mutex;
 use reqwest::Method;
 use std::{
+    collections::HashMap,
     path::Path,
+    sync::Arc,
     time::{Duration, Instant},
 };
+
+/// The HTTP libraries take none that is longer.
+const MAX_URL_BYTES: usize = 65_534;
 
 /// Batches.
 impl Client {
@@ -46,40 +52,6 @@ impl Client {
     /// Cancels a batch, and deletes its results.
     pub async fn remove_batch(&self, id: &str) -> Result<()> {
         json(self.send(|| self.request(Method::DELETE, &["batches", id])).await?).await
-    }
-
-    /// Every verdict from number `from` on, each once, whichever controllers die meanwhile.
-    /// With `follow` the stream ends when the batch does, and without it at the last verdict so far.
-    /// An error of the kind [`ErrorKind::Damaged`] stands for one verdict, and the stream goes on after it.
-    pub fn verdicts(&self, id: &str, from: u64, follow: bool) -> BoxStream<'static, Result<Verdict>> {
-        let start = (self.clone(), id.to_owned(), from, None::<BoxStream<'static, Result<VerdictLine>>>);
-        let verdicts = stream::try_unfold(start, move |(client, id, next, mut open)| async move {
-            loop {
-                let mut lines = match open.take() {
-                    Some(lines) => lines,
-                    None => {
-                        let query = [("from", next.to_string()), ("follow", follow.to_string())];
-                        let bytes = client.download(&["batches", &id, "verdicts"], &query).await?;
-                        // The controller sends an empty line each second, so silence means that it has stalled.
-                        let watched = stream::try_unfold((client.clone(), bytes), async |(client, mut bytes)| {
-                            let chunk = client.promptly(async { Ok(bytes.try_next().await?) }).await?;
-                            Ok(chunk.map(|chunk| (chunk, (client, bytes))))
-                        });
-                        json_lines(watched.boxed())
-                    }
-                };
-                match lines.try_next().await {
-                    Ok(line) => return Ok(line.map(|line| (line, (client, id, next + 1, Some(lines))))),
-                    Err(error) if error.kind == ErrorKind::Unavailable => tokio::time::sleep(super::RETRY_GAP).await,
-                    Err(error) => return Err(error),
-                }
-            }
-        });
-        let verdicts = verdicts.map(|line| match line? {
-            VerdictLine::Intact(verdict) => Ok(*verdict),
-            VerdictLine::Lost(lost) => Err(lost.error),
-        });
-        verdicts.boxed()
     }
 }
 
@@ -167,13 +139,20 @@ impl Client {
     /// Runs a command in a member, under a hold. Dropping both halves kills it.
     pub async fn exec(&self, id: ClusterId, member: &str, command: &[String]) -> Result<(FrameSink, FrameStream)> {
         let query: Vec<_> = command.iter().map(|word| ("arg", word.as_str())).collect();
-        self.frames(&["clusters", &id.to_string(), "members", member, "exec"], &query).await
+        let path = ["clusters", &id.to_string(), "members", member, "exec"];
+        let url_bytes = self.request(Method::GET, &path).query(&query).build()?.url().as_str().len();
+        if url_bytes > MAX_URL_BYTES {
+            return Err(ErrorKind::BadInput.because(format!(
+                "the command takes {url_bytes} bytes in a URL, which may have {MAX_URL_BYTES}; give it its data as input"
+            )));
+        }
+        self.frames(&path, &query).await
     }
 
-    /// Connects to a member's TCP port, under a hold.
+    /// Connects to a member's TCP port, under a hold. Each direction ends by itself, and `Exit` comes after both.
     pub async fn connect(&self, id: ClusterId, member: &str, port: u16) -> Result<(FrameSink, FrameStream)> {
         let path = ["clusters", &id.to_string(), "members", member, "ports", &port.to_string()];
-        self.frames(&path, &[]).await
+        self.frames(&path, &[("half_close", "true")]).await
     }
 }
 
@@ -182,6 +161,35 @@ impl Client {
     /// What members printed, merged in cluster time.
     pub async fn logs(&self, id: ClusterId, query: &LogQuery) -> Result<BoxStream<'static, Result<LogLine>>> {
         Ok(json_lines(self.download(&["clusters", &id.to_string(), "logs"], query).await?))
+    }
+
+    /// The same, without the lines from `until_ns` on. It ends once no earlier one can come.
+    pub async fn logs_until(
+        &self,
+        id: ClusterId,
+        query: &LogQuery,
+        until_ns: u64,
+    ) -> Result<BoxStream<'static, Result<LogLine>>> {
+        let is_early = move |line: &LogLine| future::ok(line.at_ns < until_ns);
+        let lines = self.logs(id, query).await?;
+        if !query.follow || until_ns == u64::MAX {
+            return Ok(lines.try_take_while(is_early).boxed());
+        }
+        // Only each member's own lines are followed in order, so after the first late one the others' are read afresh.
+        let given = Arc::new(Mutex::new(HashMap::<String, u64>::new()));
+        let (client, query, counts) = (self.clone(), LogQuery { follow: false, ..query.clone() }, given.clone());
+        let count = move |line: &LogLine| *counts.lock().entry(line.member.clone()).or_default() += 1;
+        let rest = async move {
+            while client.status(id).await.map(|cluster| cluster.report.is_none() && cluster.clock_ns < until_ns)? {
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+            let mut given = std::mem::take(&mut *given.lock());
+            let is_new = move |line: &LogLine| {
+                future::ready(given.get_mut(&line.member).filter(|left| **left > 0).map(|left| *left -= 1).is_none())
+            };
+            Result::<_>::Ok(client.logs(id, &query).await?.try_take_while(is_early).try_filter(is_new))
+        };
+        Ok(lines.try_take_while(is_early).inspect_ok(count).chain(stream::once(rest).try_flatten()).boxed())
     }
 
     pub async fn warps(&self, id: ClusterId) -> Result<BoxStream<'static, Result<WarpRecord>>> {

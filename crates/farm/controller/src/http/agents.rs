@@ -20,7 +20,7 @@ use lockstep_api::{
     swarm::{self, Progress, Transfer},
 };
 use std::{
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::Poll,
     time::{Duration, Instant},
 };
@@ -29,6 +29,8 @@ use std::{
 const LEAST_SWARM: usize = 3;
 /// How often an agent that waits for a source looks again.
 const SWARM_GAP: Duration = Duration::from_millis(15);
+
+static INCARNATION: LazyLock<u64> = LazyLock::new(rand::random);
 
 pub fn routes() -> Router {
     Router::new()
@@ -59,7 +61,9 @@ async fn connect(Extension(leader): Leading, Path(version): Path<u32>, upgrade: 
 async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     let (mut sink, mut stream) = socket.split();
     let mut next = async || loop {
-        if let Message::Binary(bytes) = stream.next().await?.ok()? {
+        if let Message::Binary(bytes) =
+            stream.next().await?.inspect_err(|error| tracing::warn!(%error, "link broke")).ok()?
+        {
             return link::decode::<ToController>(&bytes)
                 .inspect_err(|error| tracing::warn!(%error, "link closed"))
                 .ok();
@@ -70,6 +74,7 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     };
     let name = agent.name.clone();
     let (link, mut outbox) = Link::new(name.clone(), leader.deposed.child_token());
+    link.send(ToAgent::Welcome { controller: *INCARNATION });
     if let Err(error) = Hosts::of(&leader).admit(&link, agent, load, parts) {
         let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
         return;

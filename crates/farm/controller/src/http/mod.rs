@@ -2,6 +2,7 @@
 
 mod agents;
 mod batches;
+mod channels;
 mod clusters;
 mod files;
 mod hosts;
@@ -9,6 +10,7 @@ mod listener;
 mod output;
 mod proxy;
 mod replay;
+mod strictness;
 
 pub use replay::Keeper;
 
@@ -16,7 +18,7 @@ use crate::{Controller, Role, farm::Leader, metrics::Gauges, term::Journal};
 use axum::{
     Extension, Json, Router,
     body::Body,
-    extract::{DefaultBodyLimit, Request, State},
+    extract::{ConnectInfo, DefaultBodyLimit, Request, State},
     http::{Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -25,7 +27,7 @@ use axum::{
 };
 use futures_util::{StreamExt, TryStreamExt};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use utoipa::{
     IntoResponses, OpenApi,
@@ -37,6 +39,7 @@ use utoipa_axum::router::OpenApiRouter;
 const MAX_JSON_BYTES: usize = 256 << 20;
 /// How long a request waits for a leader to be chosen.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
+const FLUSH_PATIENCE: Duration = Duration::from_millis(50);
 const JSON_LINES: &str = "application/x-ndjson";
 
 type Leading = Extension<Arc<Leader>>;
@@ -94,6 +97,7 @@ fn api() -> OpenApiRouter {
         .merge(hosts::routes())
         .merge(clusters::routes())
         .merge(output::routes())
+        .merge(channels::routes())
         .merge(replay::routes())
 }
 
@@ -105,6 +109,7 @@ pub fn openapi() -> String {
 pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result<()> {
     let router = Router::from(api())
         .route_layer(middleware::from_fn(once_durable))
+        .route_layer(middleware::from_fn(strictness::refuse_undescribed))
         .merge(agents::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .route("/metrics", get(metrics).with_state(controller.clone()))
@@ -113,12 +118,14 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route("/readyz", get(ready).with_state(controller.clone()))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], openapi())))
         .layer(middleware::map_response(explain_rejection))
-        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES));
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .into_make_service_with_connect_info::<SocketAddr>();
     let is_loopback = listener.local_addr()?.ip().is_loopback();
     let listener = listener.tap_io(listener::tune);
     match is_loopback {
         true => Ok(axum::serve(listener, router).await?),
-        false => Ok(axum::serve(listener::Tls::new(listener, &controller.config.token), router).await?),
+        // Only a tapped listener tells handlers its peers' addresses.
+        false => Ok(axum::serve(listener::Tls::new(listener, &controller.config.token).tap_io(|_| ()), router).await?),
     }
 }
 
@@ -139,6 +146,7 @@ fn leader_changed() -> Error {
 
 async fn lead_or_follow(
     State(controller): State<Arc<Controller>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
     mut request: Request,
     next: Next,
 ) -> Reply<Response> {
@@ -147,7 +155,7 @@ async fn lead_or_follow(
     let role = roles.borrow_and_update().clone();
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
-        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, request, roles).await?),
+        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?),
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
         Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
         Role::Reading { why, farm } => {
@@ -201,6 +209,11 @@ async fn metrics(State(controller): State<Arc<Controller>>) -> impl IntoResponse
 
 /// A failure part way ends the response without its last chunk, which a client sees as an error.
 fn streamed(kind: &'static str, bytes: ByteStream) -> Response {
+    // The server drops what it has buffered when a body fails, and sends that while the body waits.
+    let bytes = bytes.or_else(async |error| {
+        tokio::time::sleep(FLUSH_PATIENCE).await;
+        Err(error)
+    });
     ([(header::CONTENT_TYPE, kind)], Body::from_stream(bytes)).into_response()
 }
 

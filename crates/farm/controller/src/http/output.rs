@@ -1,45 +1,38 @@
 //! Streams into and out of a cluster. A live part's come from its agent, and an ended cluster's from the object store.
 
-use super::{Failure, JSON_LINES, Leading, Reply, agents::lean, clusters::Id, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, clusters::Id, streamed};
 use crate::farm::{Inspector, Leader};
 use axum::{
     Extension,
     extract::{
-        Path, Query, WebSocketUpgrade,
+        Query,
         ws::{Message, WebSocket},
     },
     response::Response,
 };
 use bytes::Bytes;
 use futures_util::{
-    StreamExt, TryStreamExt,
+    Stream, StreamExt, TryStreamExt,
     future::try_join_all,
     stream::{self, BoxStream},
 };
 use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, LogLine, LogQuery, Result, WarpRecord, json_lines,
-    link::{Request, SILENCE, Target, part_of},
+    link::{HEARTBEAT, Request, SILENCE, Target, part_of},
     pipe,
-    socket::{Frame, broken},
+    socket::{Frame, broken, unless_silent},
     upload,
 };
-use serde::Deserialize;
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, io, sync::Arc};
 use tokio::sync::oneshot;
-use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
-    OpenApiRouter::new()
-        .routes(routes!(get_logs))
-        .routes(routes!(get_warps))
-        .routes(routes!(get_output))
-        .routes(routes!(exec_command))
-        .routes(routes!(connect_to_port))
+    OpenApiRouter::new().routes(routes!(get_logs)).routes(routes!(get_warps)).routes(routes!(get_output))
 }
 
 /// Has a part's agent open a stream to this controller. Each has its own connection, so TCP does the flow control.
-pub(super) async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
+async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, target: Target) -> Result<WebSocket> {
     let (stream, (sender, socket)) = (rand::random(), oneshot::channel());
     leader.streams.lock().insert(stream, sender);
     scopeguard::defer!(drop(leader.streams.lock().remove(&stream)));
@@ -47,17 +40,33 @@ pub(super) async fn open(leader: &Arc<Leader>, id: ClusterId, part: usize, targe
     tokio::time::timeout(SILENCE, socket).await.map_err(broken)?.map_err(broken)
 }
 
-pub(super) fn bytes_of(socket: WebSocket) -> ByteStream {
-    let chunks = stream::try_unfold(socket, async |mut socket| {
-        loop {
-            let message = socket.recv().await.ok_or_else(|| broken("the agent has gone"))?.map_err(broken)?;
-            let Message::Binary(bytes) = message else { continue };
-            return match Frame::decode(&bytes)? {
-                Frame::Output(bytes) => Ok(Some((bytes, socket))),
-                Frame::Failed(error) => Err(error.into()),
-                _ => Ok(None),
-            };
+/// The same, for the part that has this member.
+pub(super) async fn open_in_member(
+    leader: &Arc<Leader>,
+    id: ClusterId,
+    name: &str,
+    target: impl FnOnce(u16) -> Target,
+) -> Result<WebSocket> {
+    let (episode, parts) = Inspector::of(leader).live(id).await?;
+    let member = episode.member_index(name).ok_or_else(|| unknown_member(name, &episode.member_names()))?;
+    open(leader, id, part_of(member.into(), parts), target(member)).await
+}
+
+pub(super) async fn next_frame(
+    from_agent: &mut (impl Stream<Item = Result<Message, axum::Error>> + Unpin),
+) -> Result<Frame> {
+    loop {
+        if let Message::Binary(bytes) = unless_silent(from_agent, "the cluster's host").await? {
+            return Frame::decode(&bytes);
         }
+    }
+}
+
+pub(super) fn bytes_of(socket: WebSocket) -> ByteStream {
+    let chunks = stream::try_unfold(socket, async |mut socket| match next_frame(&mut socket).await? {
+        Frame::Output(bytes) => Ok(Some((bytes, socket))),
+        Frame::Failed(error) => Err(error.into()),
+        _ => Ok(None),
     });
     chunks.fuse().boxed()
 }
@@ -77,7 +86,7 @@ pub(super) async fn from_agents(
     }
 }
 
-pub(super) fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
+fn unknown_member(name: &str, members: &[String]) -> lockstep_api::Error {
     ErrorKind::NotFound.because(format!("no member is named {name:?}; the members are {}", members.join(", ")))
 }
 
@@ -102,9 +111,19 @@ async fn get_logs(Extension(leader): Leading, Id(id): Id, Query(query): Query<Lo
             lines.ready_chunks(512).map(encode).boxed()
         }
         None => {
-            let folder = tempfile::tempdir()?;
-            upload::unpack_output(leader.objects().output(id).await?, folder.path().to_owned()).await?;
-            pipe::pipe(move |into| query.write_log(folder.path(), &query.members_in(folder.path(), members), into))
+            let (folder, archives) = (tempfile::tempdir()?, leader.objects().output(id).await?);
+            // A task of its own deletes the folder only once nothing writes to it.
+            let mut unpacking = tokio::spawn(async move {
+                upload::unpack_output(archives, folder.path().to_owned()).await?;
+                Result::<_>::Ok(pipe::pipe(move |into| {
+                    query.write_log(folder.path(), &query.members_in(folder.path(), members), into)
+                }))
+            });
+            // Only a reply that has not begun can say why it fails, but a slow store may outlast its caller's patience.
+            match tokio::time::timeout(10 * HEARTBEAT, &mut unpacking).await {
+                Ok(lines) => lines??,
+                Err(_) => stream::once(async { io::Result::Ok(unpacking.await??) }).try_flatten().boxed(),
+            }
         }
     };
     Ok(streamed(JSON_LINES, lines))
@@ -160,83 +179,6 @@ async fn get_output(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
         None => leader.objects().output(id).await?,
     };
     Ok(streamed("application/x-tar", archives))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-struct MemberPath {
-    member: String,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-struct PortPath {
-    member: String,
-    #[param(maximum = 65535)]
-    port: u16,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-struct Command {
-    /// The program and its arguments.
-    #[param(min_items = 1)]
-    arg: Vec<String>,
-}
-
-/// Run a command in a member, under a hold
-#[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/exec", params(Id, MemberPath, Command),
-    responses((status = 101, description = "A WebSocket of input, output and the exit code"), Failure))]
-async fn exec_command(
-    Extension(leader): Leading,
-    Id(id): Id,
-    Path(path): Path<MemberPath>,
-    axum_extra::extract::Query(command): axum_extra::extract::Query<Command>,
-    upgrade: WebSocketUpgrade,
-) -> Reply<Response> {
-    splice(&leader, id, &path.member, upgrade, |member| Target::Exec { member, command: command.arg }).await
-}
-
-/// Connect to a member's TCP port, under a hold
-#[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/ports/{port}", params(Id, PortPath),
-    responses((status = 101, description = "A WebSocket of the connection's bytes"), Failure))]
-async fn connect_to_port(
-    Extension(leader): Leading,
-    Id(id): Id,
-    Path(path): Path<PortPath>,
-    upgrade: WebSocketUpgrade,
-) -> Reply<Response> {
-    splice(&leader, id, &path.member, upgrade, |member| Target::Port { member, port: path.port }).await
-}
-
-/// Joins a caller's WebSocket to a member's, until either closes.
-async fn splice(
-    leader: &Arc<Leader>,
-    id: ClusterId,
-    member: &str,
-    upgrade: WebSocketUpgrade,
-    target: impl FnOnce(u16) -> Target,
-) -> Reply<Response> {
-    let (episode, parts) = Inspector::of(leader).live(id).await?;
-    let index = episode.member_index(member).ok_or_else(|| unknown_member(member, &episode.member_names()))?;
-    let (to_agent, from_agent) = open(leader, id, part_of(index.into(), parts), target(index)).await?.split();
-    Ok(lean(upgrade).on_upgrade(async |caller| {
-        let (to_caller, from_caller) = caller.split();
-        let is_data = |message: &Message| std::future::ready(matches!(message, Message::Binary(_)));
-        let output = from_agent.try_filter(is_data).forward(to_caller);
-        // Input that the agent no longer takes must not cut off the output that it has sent.
-        let input = async {
-            let (mut from_caller, mut to_agent) = (from_caller.try_filter(is_data), to_agent);
-            while let Some(Ok(message)) = from_caller.next().await {
-                let _ = futures_util::SinkExt::send(&mut to_agent, message).await;
-            }
-        };
-        tokio::select! {
-            _ = output => {}
-            () = input => {}
-        }
-    }))
 }
 
 #[cfg(test)]

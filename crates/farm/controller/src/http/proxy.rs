@@ -1,6 +1,6 @@
 //! Passes a request on to the leader, WebSockets included.
 
-use super::leader_changed;
+use super::{leader_changed, listener::vanished};
 use crate::Role;
 use axum::{
     body::Body,
@@ -11,27 +11,35 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use lockstep_api::{Client, Error, Result};
+use std::net::SocketAddr;
 use tokio::sync::watch;
 
 /// Marks a request that has been passed on, so that two controllers that each take the other for the leader stop.
 pub const FORWARDED: &str = "x-lockstep-forwarded";
+/// A body of this size never waits for its reader.
+const SHORT_BODY_BYTES: u64 = 16 << 10;
 
 /// All that was passed on is cut when the role changes, since a leader that hangs would keep it open for ever.
 pub async fn forward(
     peers: &Client,
     url: &str,
+    peer: SocketAddr,
     mut request: Request,
     mut roles: watch::Receiver<Role>,
 ) -> Result<Response> {
     if request.headers_mut().insert(FORWARDED, HeaderValue::from_static("1")).is_some() {
         return Err(leader_changed());
     }
+    let is_agents = super::agents::is_theirs(request.uri());
     let caller = hyper::upgrade::on(&mut request);
     let (mut head, body) = request.into_parts();
     head.headers.remove(header::HOST);
     let url = format!("{}{}", url.trim_end_matches('/'), head.uri.path_and_query().map_or("/", |path| path.as_str()));
     let has_body = !axum::body::HttpBody::is_end_stream(&body);
-    let mut request = peers.http().request(head.method, url).headers(head.headers);
+    let is_short = axum::body::HttpBody::size_hint(&body).upper().is_some_and(|bytes| bytes <= SHORT_BODY_BYTES);
+    let pool =
+        if is_short && !head.headers.contains_key(header::UPGRADE) { peers.http() } else { peers.streaming_http() };
+    let mut request = pool.request(head.method, url).headers(head.headers);
     if has_body {
         request = request.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }
@@ -48,6 +56,7 @@ pub async fn forward(
             tokio::select! {
                 _ = tokio::io::copy_bidirectional(&mut caller, &mut leader) => {}
                 _ = roles.changed() => {}
+                () = vanished(peer), if !is_agents => {}
             }
         });
     } else {

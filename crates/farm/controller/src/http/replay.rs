@@ -3,21 +3,17 @@
 use super::{
     Failure, Leading, Reply,
     clusters::Id,
-    output::{bytes_of, from_agents, open, unknown_member},
+    output::{bytes_of, from_agents, open_in_member},
     streamed,
 };
-use crate::farm::{Inspector, Leader};
+use crate::farm::Leader;
 use axum::{
     Extension, Json,
     extract::{Path, Query},
     response::Response,
 };
 use futures_util::{StreamExt, stream};
-use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, Result,
-    link::{Target, part_of},
-    results, upload,
-};
+use lockstep_api::{ClusterId, ErrorKind, Result, link::Target, results, upload};
 use lockstep_episode::{Episode, Follow, Source};
 use lockstep_record::recording::FOLDER;
 use serde::Deserialize;
@@ -83,8 +79,8 @@ struct ProcessPath {
 #[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/cores/{pid}", params(Id, ProcessPath),
     responses((status = 200, content_type = "application/x-coredump"), Failure))]
 async fn get_core(Extension(leader): Leading, Id(id): Id, Path(path): Path<ProcessPath>) -> Reply<Response> {
-    let core = extract(&leader, id, &path.member, |member| Target::Core { member, pid: path.pid }).await?;
-    Ok(streamed("application/x-coredump", core))
+    let core = open_in_member(&leader, id, &path.member, |member| Target::Core { member, pid: path.pid }).await?;
+    Ok(streamed("application/x-coredump", bytes_of(core)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -116,16 +112,6 @@ async fn get_files(
     if path.len() > 4095 || path.contains('\0') {
         return Err(ErrorKind::BadInput.because("a path has at most 4,095 bytes, and no NUL").into());
     }
-    Ok(streamed("application/x-tar", extract(&leader, id, &member, |member| Target::Files { member, path }).await?))
-}
-
-async fn extract(
-    leader: &Arc<Leader>,
-    id: ClusterId,
-    name: &str,
-    target: impl FnOnce(u16) -> Target,
-) -> Result<ByteStream> {
-    let (episode, parts) = Inspector::of(leader).live(id).await?;
-    let member = episode.member_index(name).ok_or_else(|| unknown_member(name, &episode.member_names()))?;
-    Ok(bytes_of(open(leader, id, part_of(member.into(), parts), target(member)).await?))
+    let files = open_in_member(&leader, id, &member, |member| Target::Files { member, path }).await?;
+    Ok(streamed("application/x-tar", bytes_of(files)))
 }

@@ -115,16 +115,29 @@ impl Channel {
         });
     }
 
+    /// It ends once both directions have. The server gets a reset unless all of the input reaches it.
     fn forward(self: &Rc<Self>, port: u16) -> Result<()> {
-        let connection = net::connect_local(port)?;
-        let (input, upstream) = (self.end(None), connection.clone());
+        let (connection, sent) = (net::connect_local(port)?, Rc::new(Cell::new(None)));
+        net::reset_on_close(&connection, true);
+        let (channel, upstream, outcome) = (self.clone(), connection.clone(), sent.clone());
         self.spawn(move || {
-            // If the server stops reading, the other direction reports what became of it.
-            if pump(&input, &upstream).is_ok() {
+            let pumped = pump(&channel.end(None), &upstream);
+            if pumped.is_ok() && channel.input_ended.get() {
+                net::reset_on_close(&upstream, false);
                 net::shut_down_writing(&upstream);
             }
+            outcome.set(Some(pumped));
+            channel.changes.notify(Events::HUP);
         });
-        pump(&connection, &self.end(Some(Stream::Stdout)))
+        pump(&connection, &self.end(Some(Stream::Stdout)))?;
+        // A socket tells only one call of a reset, and a read that comes after that finds an end.
+        if let Some(Err(error)) = sent.get().filter(|sent| *sent != Err(Errno::EPIPE)) {
+            return Err(error);
+        }
+        if !self.closed.get() {
+            outbox::send(&FromGuest::ChannelOutput { channel: self.id, stream: Stream::Stdout, bytes: &[] });
+        }
+        self.changes.retry(Events::HUP, lockstep_device::NEVER, || sent.get().unwrap_or(Err(Errno::EAGAIN)))
     }
 
     fn send_files(self: &Rc<Self>, path: &str) -> Result<()> {

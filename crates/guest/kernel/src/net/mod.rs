@@ -54,3 +54,10 @@ pub fn shut_down_writing(connection: &OpenFile) {
         let _ = socket.family.shutdown(false, true);
     }
 }
+
+/// Says whether the last close of such a connection resets it.
+pub fn reset_on_close(connection: &OpenFile, resets: bool) {
+    if let Some(socket) = connection.downcast::<SocketFile>() {
+        socket.family.set_option((net::SOL_SOCKET, net::SO_LINGER), [u32::from(resets), 0].as_bytes());
+    }
+}

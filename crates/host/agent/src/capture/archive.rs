@@ -64,7 +64,7 @@ impl Archive {
         let below = Path::new(OsStr::from_bytes(name));
         let path: PathBuf = self.top.join(below.strip_prefix("/").unwrap_or(below)).components().collect();
         let mut header = Header::new_gnu();
-        header.set_mode(mode & 0o777);
+        header.set_mode(mode & 0o1777);
         header.set_mtime(modified_s);
         header.set_size(0);
         match FileType::from_raw_mode(mode) {
@@ -75,11 +75,14 @@ impl Archive {
             FileType::Directory => {
                 header.set_entry_type(EntryType::Directory);
                 // Only root could move or delete a folder that its owner may not write.
-                header.set_mode(mode & 0o777 | 0o700);
+                header.set_mode(mode & 0o1777 | 0o700);
             }
             FileType::Symlink => {
                 header.set_entry_type(EntryType::Symlink);
-                return self.builder.append_link(&mut header, path, OsStr::from_bytes(target));
+                // The library would tidy a short target, as `a//b/.` to `a/b`.
+                if header.set_link_name_literal(target).is_err() {
+                    return self.builder.append_link(&mut header, path, OsStr::from_bytes(target));
+                }
             }
             _ => return Ok(()),
         }

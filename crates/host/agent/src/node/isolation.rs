@@ -26,7 +26,7 @@ impl Node {
         let mut stops: HashMap<ClusterId, (Part, u64)> = HashMap::new();
         loop {
             if stops.is_empty() && self.state.lock().outbox.is_some() {
-                self.relinking.notified().await;
+                self.unlinked.notified().await;
             }
             tokio::time::sleep(HEARTBEAT).await;
             if !self.is_cut_off().await {

@@ -45,7 +45,7 @@ impl Node {
                 return Err(error);
             }
             if was_linked {
-                self.relinking.notify_waiters();
+                self.unlinked.notify_waiters();
                 self.client.fail_over();
             }
             if last_error.as_ref() != Some(&error) {
@@ -70,7 +70,6 @@ impl Node {
             let _ = outbox.send(ToController::Hello { agent: self.agent.clone(), load, parts });
             state.outbox = Some(outbox.clone());
         }
-        self.relinking.notify_waiters();
         let outgoing = stream::poll_fn(|context| outgoing.poll_recv(context));
         let send =
             outgoing.map(|message| Ok(Message::Binary(link::encode(&message)))).forward(sink.sink_map_err(broken));
@@ -113,6 +112,12 @@ impl Node {
 
     fn obey(self: &Arc<Self>, message: ToAgent, outbox: &mpsc::UnboundedSender<ToController>) -> Result<()> {
         match message {
+            ToAgent::Welcome { controller } => {
+                let (known, takeover) = &mut self.state.lock().controller;
+                if known.replace(controller) != Some(controller) {
+                    std::mem::take(takeover).cancel();
+                }
+            }
             ToAgent::Heard { witnesses, draining } => {
                 let mut state = self.state.lock();
                 state.witnesses = witnesses;

@@ -16,6 +16,7 @@ mod shortage;
 mod streams;
 mod swarm;
 mod trunks;
+mod uploads;
 
 use crate::{
     Host, HostConfig,
@@ -38,6 +39,7 @@ use std::{
 };
 use swarm::Swarm;
 use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
 
 /// Each takes a thread and a connection.
 const UPLOADS_AT_ONCE: usize = 16;
@@ -72,8 +74,8 @@ pub struct Node {
     state: Mutex<State>,
     /// Told when a part starts, so that it is measured soon.
     started: Notify,
-    /// Told when a link is lost or made.
-    relinking: Notify,
+    /// Told when a link is lost.
+    unlinked: Notify,
     uploads: Semaphore,
 }
 
@@ -85,6 +87,8 @@ struct State {
     trunks: Vec<trunks::Trunk>,
     /// It cannot grow for long: a link that the controller does not read is dropped.
     outbox: Option<mpsc::UnboundedSender<ToController>>,
+    /// The controller that it last linked to, and what ends its streams and uploads when another takes over.
+    controller: (Option<u64>, CancellationToken),
     /// Some agents on other machines, as the controller last named them.
     witnesses: Vec<SocketAddr>,
     /// Copies take turns, so they look idler than they are.
@@ -135,9 +139,14 @@ impl Node {
             cache,
             state: Mutex::default(),
             started: Notify::new(),
-            relinking: Notify::new(),
+            unlinked: Notify::new(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
         }))
+    }
+
+    /// Cancelled once another controller leads. The old one may have stalled, and would then keep its streams for ever.
+    fn takeover(&self) -> CancellationToken {
+        self.state.lock().controller.1.clone()
     }
 
     fn folder(&self, id: ClusterId) -> PathBuf {

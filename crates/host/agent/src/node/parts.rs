@@ -1,25 +1,17 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
-use super::{Node, State, cache::Entry, load::Meter, rota::Turn, shedding, streams};
+use super::{Node, State, cache::Entry, load::Meter, rota::Turn, shedding};
 use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
-use std::{
-    io,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, path::Path, sync::Arc, time::Instant};
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
     task::{TaskTracker, task_tracker::TaskTrackerToken},
 };
-
-const FIRST_UPLOAD_PATIENCE: Duration = Duration::from_secs(60);
-const UPLOAD_RETRY_GAP: Duration = Duration::from_millis(500);
 
 /// What a part has in common with its forks.
 #[derive(Default)]
@@ -343,30 +335,6 @@ impl Node {
             self.report_load();
         }
         self.state.lock().report(id, PartState::Ended(record));
-    }
-
-    /// Keeps trying while the farm is out of reach.
-    pub(super) async fn hand_in(&self, id: ClusterId, part: u16, kind: Upload) -> Result<()> {
-        let path = ["link", "results", &id.to_string(), &part.to_string(), kind.as_str()];
-        let _turn = self.uploads.acquire().await;
-        let mut patience = FIRST_UPLOAD_PATIENCE;
-        loop {
-            let body = match kind {
-                Upload::Output => streams::output(self.folder(id)),
-                Upload::Warps => streams::warps(&self.folder(id)),
-            };
-            let relinking = self.relinking.notified();
-            tokio::select! {
-                sent = self.client.put_stream(&path, body) => match sent {
-                    Err(error) if error.kind == ErrorKind::Unavailable => tracing::debug!(%error, "cannot hand in yet"),
-                    sent => return sent,
-                },
-                // A controller that has stalled would keep the upload waiting for ever.
-                () = relinking => {}
-                () = tokio::time::sleep(patience) => patience *= 2,
-            }
-            tokio::time::sleep(UPLOAD_RETRY_GAP).await;
-        }
     }
 
     pub(super) fn abort(&self, id: ClusterId) {

@@ -13,7 +13,7 @@ use lockstep_api::{
     ByteStream, ClusterId, ErrorKind, LogQuery, Result, WarpRecord,
     link::Target,
     pipe::{pipe, write_json_line},
-    socket::{Frame, FrameStream},
+    socket::{Frame, Message, Socket, unless_silent, with_beats},
     upload,
 };
 use lockstep_record::{
@@ -23,14 +23,13 @@ use lockstep_record::{
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
+    pin::pin,
     time::Duration,
 };
 
 /// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
 /// of the warp log too.
 const FOLLOW_GAP: Duration = Duration::from_millis(20);
-/// A caller that has seen the end closes the socket. Closing it first could reset what is still on its way.
-const CLOSE_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
@@ -70,18 +69,37 @@ impl Node {
                 (None, frames.chain(end).boxed())
             }
         };
-        let (mut sink, from_caller) = self.client.frames(&["link", "streams", &stream.to_string()], &[]).await?;
-        tokio::spawn(async move {
-            let send = async {
-                let _ = sink.send_all(&mut frames.map(Ok)).await;
-                tokio::time::sleep(CLOSE_PATIENCE).await;
-            };
-            tokio::select! {
-                () = send => {}
-                () = take_input(from_caller, input) => {}
-            }
-        });
+        let takeover = self.takeover();
+        let socket = self.client.socket(&["link", "streams", &stream.to_string()], &[]).await?;
+        tokio::spawn(takeover.run_until_cancelled_owned(carry(socket, input, frames)));
         Ok(())
+    }
+}
+
+/// Returns when the controller has gone. Closing the socket first could reset what is still on its way.
+async fn carry(socket: Socket, mut input: Option<ChannelInput>, frames: BoxStream<'static, Frame>) {
+    let ((mut sink, mut messages), holds) = (socket.split(), input.is_some());
+    let message =
+        |frame: Option<Frame>| Ok(frame.map_or(Message::Ping(<_>::default()), |it| Message::Binary(it.encode())));
+    // It is dropped before the input is, so that the member does not take a cut for the end of its input.
+    let mut frames = pin!(with_beats(frames).map(message));
+    let receive = async {
+        // A reader of files may take its time, and the controller says nothing meanwhile.
+        loop {
+            let message = match holds {
+                true => unless_silent(&mut messages, "the controller").await.ok()?,
+                false => messages.try_next().await.ok()??,
+            };
+            let Message::Binary(bytes) = message else { continue };
+            match (Frame::decode(&bytes).ok()?, &mut input) {
+                (Frame::Input(bytes), Some(input)) => drop(input.send(&bytes).await),
+                _ => input = None,
+            }
+        }
+    };
+    tokio::select! {
+        Err(_) = sink.send_all(&mut frames) => {}
+        Option::<()>::None = receive => {}
     }
 }
 
@@ -89,6 +107,7 @@ fn channel((input, output): (ChannelInput, ChannelOutput)) -> (Option<ChannelInp
     let frames = stream::unfold(Some(output), async |output| {
         let mut output = output?;
         Some(match output.recv().await {
+            ChannelEvent::Output { bytes, .. } if bytes.is_empty() => (Frame::OutputEnd, Some(output)),
             ChannelEvent::Output { stream: Stream::Stdout, bytes } => (Frame::Output(bytes.into()), Some(output)),
             ChannelEvent::Output { stream: Stream::Stderr, bytes } => (Frame::Errors(bytes.into()), Some(output)),
             ChannelEvent::Closed(Ok(code)) => (Frame::Exit(code), None),
@@ -97,16 +116,6 @@ fn channel((input, output): (ChannelInput, ChannelOutput)) -> (Option<ChannelInp
         })
     });
     (Some(input), frames.boxed())
-}
-
-/// Returns when the caller has gone.
-async fn take_input(mut frames: FrameStream, mut input: Option<ChannelInput>) {
-    while let Ok(Some(frame)) = frames.try_next().await {
-        match (frame, &mut input) {
-            (Frame::Input(bytes), Some(input)) => drop(input.send(&bytes).await),
-            _ => input = None,
-        }
-    }
 }
 
 /// A part's folder as a tar archive, without the warp log.
@@ -133,7 +142,7 @@ pub fn warps(folder: &Path) -> ByteStream {
 }
 
 fn follow_log(part: Part, folder: &Path, members: Vec<String>, query: LogQuery) -> io::Result<ByteStream> {
-    let mut logs = members.iter().map(|member| Lines::open(folder, member)).collect::<io::Result<Vec<_>>>()?;
+    let mut logs = query.open(folder, &members)?;
     let runtime = tokio::runtime::Handle::current();
     Ok(pipe(move |into| {
         while !into.get_ref().is_closed() {

@@ -1,0 +1,228 @@
+//! Streams into and out of a cluster: a slow end is waited for, a dead one is not, and a cut one never looks whole.
+
+use crate::support::{
+    Farm, Running, Scratch, eventually,
+    members::*,
+    nodes::{Nodes, spawn},
+};
+use rustix::process::Signal;
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, ErrorKind, Read, Write},
+    net::{Shutdown, TcpStream},
+    os::unix::fs::MetadataExt,
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+/// Starts a command, and gives the first line that it prints. It reads no further.
+fn begun(mut command: Command) -> (Running, String) {
+    let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut line = String::new();
+    BufReader::with_capacity(1, running.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    (running, line.trim().to_owned())
+}
+
+fn exit_code(command: &mut Running) -> Option<i32> {
+    eventually("the command ends", || command.0.try_wait().unwrap()).code()
+}
+
+fn await_pause(farm: &Scratch, id: &str) {
+    eventually("it is paused again", || (farm.status(id)["state"] == "paused").then_some(()));
+}
+
+/// A member that does this with each connection `c` to its port 80.
+fn server(first: &str, each: &str) -> String {
+    let head = "import socket, struct, time\ns = socket.create_server(('', 80))";
+    let script = format!("{head}\n{first}\nwhile True:\n    c = s.accept()[0]\n    {}", each.replace('\n', "\n    "));
+    member("m", &["python3", "-u", "-c", &script])
+}
+
+/// Sends until nothing more is taken.
+fn fill(client: &mut TcpStream) {
+    client.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(0), client).unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+fn readers_and_members_may_stop_reading_for_longer_than_a_dead_peer_is_waited_for() {
+    const BYTES: u64 = 40_000_000;
+    let farm = Farm::up(1);
+    let episode = server("for _ in range(1000): print('x' * 39999)", &format!("c.sendall(bytes({BYTES})); c.close()"));
+    let id = farm.start(&episode, &["--until", "30s"]);
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(address).unwrap();
+    let exec = |script: &str| farm.command(&["exec", &id, "m", "--", "sh", "-c", script]);
+    let (mut printer, _) = begun(exec(&format!("echo; head -c {BYTES} /dev/zero")));
+    let (mut logs, _) = begun(farm.command(&["logs", &id, "m"]));
+    let mut late = exec(&format!("echo; until [ -e /go ]; do sleep 0.1; done; head -c {BYTES} | wc -c"));
+    late.stdin(File::open("/dev/zero").unwrap());
+    let (mut late, _) = begun(late);
+
+    std::thread::sleep(Duration::from_secs(13));
+    farm.lockstep(&["exec", &id, "m", "--", "touch", "/go"]).ok();
+    let count = |from: &mut dyn Read| io::copy(from, &mut io::sink()).unwrap();
+    assert_eq!(count(&mut client), BYTES);
+    assert_eq!(count(printer.0.stdout.as_mut().unwrap()), BYTES);
+    assert_eq!(count(logs.0.stdout.as_mut().unwrap()), BYTES - 40_000);
+    assert_eq!(io::read_to_string(late.0.stdout.as_mut().unwrap()).unwrap(), format!("{BYTES}\n"));
+    assert_eq!([&mut printer, &mut logs, &mut late].map(exit_code), [Some(0); 3]);
+}
+
+#[test]
+fn a_forwarded_connection_ends_one_direction_at_a_time() {
+    let farm = Farm::up(1);
+    let each = "c.sendall(b'hello'); c.shutdown(socket.SHUT_WR)\nprint(len(c.makefile('rb').read()))";
+    let id = farm.start(&server("", each), &["--until", "10s"]);
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(address).unwrap();
+    assert_eq!(io::read_to_string(&client).unwrap(), "hello");
+    client.write_all(&vec![0; 3_000_000]).unwrap();
+    drop(client);
+    await_pause(&farm, &id);
+    farm.lockstep(&["resume", &id, "--until", "10m"]).ok();
+    assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "3000000");
+}
+
+#[test]
+fn a_reset_at_either_end_of_a_forwarded_connection_reaches_the_other() {
+    let farm = Farm::up(1);
+    let each = "c.sendall(b'half')\ntry: asked = c.recv(1)\nexcept ConnectionResetError: print('reset')\n\
+                c.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0)); c.close()";
+    let id = farm.start(&server("", each), &["--until", "10s"]);
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(&address).unwrap();
+    client.read_exact(&mut [0; 4]).unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+
+    // Closing a socket with unread data resets it.
+    TcpStream::connect(&address).unwrap().peek(&mut [0]).unwrap();
+    await_pause(&farm, &id);
+    farm.lockstep(&["resume", &id, "--until", "10m"]).ok();
+    assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "reset");
+}
+
+#[test]
+fn a_caller_that_dies_with_its_input_backed_up_holds_nothing() {
+    let farm = Farm::up(1);
+    let id = farm.start(&server("", "c.sendall(b'hello'); time.sleep(9999)"), &["--until", "10s"]);
+    let mut exec = farm.command(&["exec", &id, "m", "--", "sh", "-c", "echo; sleep 9999"]);
+    exec.stdin(File::open("/dev/zero").unwrap());
+    let (exec, _) = begun(exec);
+    let (_forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(address).unwrap();
+    fill(&mut client);
+    exec.signal(Signal::KILL);
+    drop(client);
+    await_pause(&farm, &id);
+}
+
+#[test]
+fn streams_from_a_paused_host_end_in_errors() {
+    let nodes = Nodes::new(1);
+    let (_controller, agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
+    nodes.write("e.toml", server("print('up')", "c.sendall(b'hello'); time.sleep(9999)"));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
+    let (mut exec, _) = begun(nodes.command(&["exec", &id, "m", "--", "sh", "-c", "echo; sleep 9999"]));
+    let (mut logs, _) = begun(nodes.command(&["logs", &id, "m", "--follow"]));
+    let (mut forward, address) = begun(nodes.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(address).unwrap();
+    client.read_exact(&mut [0; 5]).unwrap();
+    agent.signal(Signal::STOP);
+    assert_eq!([&mut exec, &mut logs].map(exit_code), [Some(3); 2]);
+    assert_eq!(client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    exit_code(&mut forward);
+}
+
+#[test]
+fn a_command_under_a_stalled_leader_is_cut_and_holds_nothing() {
+    let nodes = Nodes::new(2);
+    let _etcd = [0, 1, 2].map(|index| nodes.etcd(index));
+    let endpoints = [0, 1, 2].map(|index| nodes.etcd_url(index)).join(",");
+    let controllers = [0, 1].map(|index| nodes.controller(index, &["--etcd", &endpoints, "--objects", "objects"]));
+    let _agent = nodes.agent("a", 2);
+    nodes.write("e.toml", member("m", &["sleep", "9999"]));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    // With its input backed up, the agent cannot hear the leader's silence.
+    let mut exec = nodes.command(&["exec", &id, "m", "--", "sh", "-c", "sleep 1; echo; sleep 9999"]);
+    exec.stdin(File::open("/dev/zero").unwrap());
+    let (mut exec, _) = begun(exec);
+    controllers[nodes.leader(&[0, 1])].signal(Signal::STOP);
+    assert_eq!(exit_code(&mut exec), Some(3));
+    await_pause(&nodes, &id);
+}
+
+#[test]
+fn following_up_to_a_time_gives_every_hosts_lines_once() {
+    let farm = Farm::up(2);
+    let episode = member("late", &["sh", "-c", "echo first; sleep 40; echo late; sleep 1000"])
+        + &member("early", &["sh", "-c", "seq 20000; sleep 1000"]);
+    let id = farm.start(&episode, &["--spread", "2", "--until", "60s"]);
+    let lines = farm.lockstep(&["logs", &id, "--follow", "--until", "30s", "--json"]).json_lines();
+    let said =
+        |name| lines.iter().filter(move |line| line["member"] == name).map(|line| line["text"].as_str().unwrap());
+    assert!(said("early").eq((1..=20000).map(|number| number.to_string())) && said("late").eq(["first"]));
+}
+
+#[test]
+fn a_lost_hold_kills_all_that_its_command_started() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let script = "(setsid sh -c 'sleep 9999 & echo $!; wait' &); sleep 9999";
+    let (mut hold, grandchild) = begun(farm.command(&["hold", &id, "--", "sh", "-c", script]));
+    farm.lockstep(&["rm", &id]).ok();
+    assert_eq!(exit_code(&mut hold), Some(3));
+    assert!(!std::path::Path::new("/proc").join(grandchild).exists());
+}
+
+#[test]
+fn a_copy_keeps_times_modes_and_link_targets_but_no_set_id_bit() {
+    let farm = Farm::up(1);
+    let script =
+        "mkdir -p /d/tmp; cd /d; echo > old; echo > tmp/zero; chmod 1777 tmp; chmod 6755 old; ln -s a//b/. link
+                  touch -d @0 tmp/zero; touch -h -d @1000000000 old link tmp .; sleep 9999";
+    let id = farm.start(&member("m", &["sh", "-c", script]), &["--until", "10s"]);
+    farm.lockstep(&["cp", &format!("{id}:m:/d"), "d"]).ok();
+    let look = |name| farm.path(name).symlink_metadata().map(|it| (it.mode() & 0o7777, it.mtime())).unwrap();
+    let old = 1_000_000_000;
+    assert_eq!(
+        ["d", "d/old", "d/tmp", "d/tmp/zero", "d/link"].map(look),
+        [(0o755, old), (0o755, old), (0o1777, old), (0o644, 0), (0o777, old)]
+    );
+    assert_eq!(farm.path("d/link").read_link().unwrap().as_os_str(), "a//b/.");
+}
+
+#[test]
+fn a_core_that_breaks_off_leaves_the_old_one() {
+    let nodes = Nodes::new(1);
+    let listener = std::net::TcpListener::bind(nodes.controller_address(0)).unwrap();
+    nodes.write("m.2.core", "old");
+    let mut core = spawn(nodes.command(&["core", "0000000000000001", "m", "2"]));
+    let (mut caller, _) = listener.accept().unwrap();
+    BufReader::new(&caller).lines().find(|line| line.as_ref().unwrap().is_empty());
+    caller.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nhalf").unwrap();
+    drop(caller);
+    assert_eq!((exit_code(&mut core), &*nodes.read("m.2.core")), (Some(3), "old"));
+}
+
+#[test]
+fn what_a_request_cannot_carry_or_should_not_have_is_refused_as_bad_input() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
+    nodes.write("e.toml", member("m", &["sleep", "9999"]));
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "1s"]).ok();
+    let exec = |bytes| nodes.lockstep(&["exec", &id, "m", "--", "true", &"x".repeat(bytes)]);
+    exec(65_000).ok();
+    assert!(exec(66_000).exits(2).stderr.contains("give it its data as input"));
+
+    let refusal = nodes.ask(0, "DELETE", &format!("/v1/clusters/{id}?keep=true")).unwrap();
+    assert!(refusal.contains("400 Bad") && refusal.contains("`keep`"), "{refusal}");
+    let pause = |body: &str| {
+        let mut stream = TcpStream::connect(nodes.controller_address(0)).unwrap();
+        let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", crate::support::nodes::TOKEN, body.len());
+        write!(stream, "POST /v1/clusters/{id}/pause HTTP/1.0\r\n{head}\r\n\r\n{body}").unwrap();
+        io::read_to_string(stream).unwrap()
+    };
+    assert!(pause(r#"{"until_ns": 5}"#).contains("unknown field `until_ns`") && pause("{}").contains("200 OK"));
+}

@@ -1,0 +1,153 @@
+//! A caller's WebSocket to a command or a port in a member. While it is open, it holds the cluster.
+
+use super::{
+    Failure, Leading, Reply,
+    agents::lean,
+    clusters::Id,
+    listener::vanished,
+    output::{next_frame, open_in_member},
+};
+use axum::{
+    Extension,
+    extract::{
+        ConnectInfo, Path, Query, WebSocketUpgrade,
+        ws::{Message, WebSocket},
+    },
+    response::Response,
+};
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt, stream};
+use lockstep_api::{
+    link::Target,
+    socket::{Frame, with_beats},
+};
+use serde::Deserialize;
+use std::{
+    net::SocketAddr,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(exec_command)).routes(routes!(connect_to_port))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct MemberPath {
+    member: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct PortPath {
+    member: String,
+    #[param(maximum = 65535)]
+    port: u16,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Command {
+    /// The program and its arguments.
+    #[param(min_items = 1)]
+    arg: Vec<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct PortQuery {
+    /// When the server ends its direction, say so and go on taking input. Otherwise that ends the connection.
+    #[serde(default)]
+    half_close: bool,
+}
+
+/// Run a command in a member, under a hold
+#[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/exec", params(Id, MemberPath, Command),
+    responses((status = 101, description = "A WebSocket of input, output and the exit code"), Failure))]
+async fn exec_command(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Path(path): Path<MemberPath>,
+    axum_extra::extract::Query(command): axum_extra::extract::Query<Command>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    upgrade: WebSocketUpgrade,
+) -> Reply<Response> {
+    let agent =
+        open_in_member(&leader, id, &path.member, |member| Target::Exec { member, command: command.arg }).await?;
+    Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, None)))
+}
+
+/// Connect to a member's TCP port, under a hold
+#[utoipa::path(get, path = "/v1/clusters/{id}/members/{member}/ports/{port}", params(Id, PortPath, PortQuery),
+    responses((status = 101, description = "A WebSocket of the connection's bytes"), Failure))]
+async fn connect_to_port(
+    Extension(leader): Leading,
+    Id(id): Id,
+    Path(path): Path<PortPath>,
+    Query(query): Query<PortQuery>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    upgrade: WebSocketUpgrade,
+) -> Reply<Response> {
+    let agent = open_in_member(&leader, id, &path.member, |member| Target::Port { member, port: path.port }).await?;
+    Ok(lean(upgrade).on_upgrade(move |caller| splice(caller, peer, agent, Some(query))))
+}
+
+/// Joins a caller's WebSocket to a member's, until the caller has gone.
+async fn splice(caller: WebSocket, peer: SocketAddr, agent: WebSocket, port: Option<PortQuery>) {
+    let ((mut to_caller, mut from_caller), (mut to_agent, from_agent)) = (caller.split(), agent.split());
+    let (is_backed_up, half_close) = (AtomicBool::new(false), port.as_ref().is_some_and(|port| port.half_close));
+    let output = async {
+        let frames = stream::unfold(Some(from_agent), async |from_agent| {
+            let mut from_agent = from_agent?;
+            let frame = match next_frame(&mut from_agent).await {
+                Ok(Frame::OutputEnd) if !half_close => Frame::Exit(0),
+                frame => frame.unwrap_or_else(Frame::Failed),
+            };
+            let rest = (!frame.is_last()).then_some(from_agent);
+            Some((frame, rest))
+        });
+        let mut frames = pin!(with_beats(frames.boxed()));
+        while let Some(frame) = frames.next().await {
+            match frame {
+                Some(frame) => to_caller.send(Message::Binary(frame.encode())).await?,
+                // The caller's going waits behind its input, and so only a write can show it.
+                None if is_backed_up.load(Relaxed) => to_caller.send(Message::Ping(Bytes::new())).await?,
+                None => {}
+            }
+        }
+        to_caller.close().await
+    };
+    // Input that the agent no longer takes must not cut off the output that it has sent.
+    let input = async {
+        let mut messages = pin!(with_beats(&mut from_caller));
+        loop {
+            let message = match messages.next().await {
+                Some(Some(Ok(message @ Message::Binary(_)))) => message,
+                // A connection that is closed in order ends, and one whose caller is cut off is reset.
+                Some(Some(Ok(Message::Close(_)))) if port.is_some() => Message::Binary(Frame::InputEnd.encode()),
+                Some(None | Some(Ok(_))) => Message::Ping(Bytes::new()),
+                None | Some(Some(Err(_))) => return,
+            };
+            is_backed_up.store(true, Relaxed);
+            let _ = to_agent.send(message).await;
+            is_backed_up.store(false, Relaxed);
+        }
+    };
+    let mut vanished = pin!(vanished(peer));
+    tokio::select! {
+        sent = output => if sent.is_err() { return },
+        () = input => return,
+        () = &mut vanished => return,
+    }
+    drop(to_agent);
+    // Closing while the caller still sends would reset the connection, and lose the output that it has yet to read.
+    tokio::select! {
+        () = async { while let Some(Ok(_)) = from_caller.next().await {} } => {}
+        () = vanished => {}
+    }
+}
