@@ -59,6 +59,15 @@ impl Failure {
         move |error| Exit::SERVICE.because(format!("cannot write {}: {error}", path.display()))
     }
 
+    /// This one, and then another that came of dealing with it.
+    pub fn and(self, later: Self) -> Self {
+        if later.message == self.message || later.exit == Exit::BROKEN_PIPE {
+            return self;
+        }
+        let exit = if self.exit == Exit::BROKEN_PIPE { later.exit } else { self.exit };
+        exit.because(format!("{}, and then: {}", self.message, later.message))
+    }
+
     pub fn report(self, printer: Printer) -> Exit {
         match self.exit {
             // The reader, such as `head`, has all that it wants.

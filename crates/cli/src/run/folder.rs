@@ -1,16 +1,14 @@
 //! One episode's folder of results. [`lockstep_record`] lists the files that come from the cluster itself.
 
-use crate::exit::{Exit, Failure, Result};
+use super::{
+    draft::is_draft,
+    listing::{Listed, Listing},
+};
+use crate::exit::{Failure, Result};
 use itertools::Itertools;
-use lockstep_api::{
-    Record, Report,
-    results::{self, UPLOADS_FOLDER},
-};
+use lockstep_api::{Record, Report, results};
 use lockstep_episode::Episode;
-use lockstep_record::{
-    output::{Chunk, INDEX_HEADER, Line, Lines, Stream, index_file_name},
-    recording::{self, EPISODE_FILE},
-};
+use lockstep_record::output::{Chunk, INDEX_HEADER, Line, Lines, Stream, index_file_name};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::VecDeque,
@@ -19,9 +17,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-const REPORT: &str = "report.json";
-const RECORD: &str = "record.json";
-const BRANCH: &str = "branch.toml";
+pub const REPORT: &str = "report.json";
+pub const RECORD: &str = "record.json";
+pub const BRANCH: &str = "branch.toml";
+pub const WARPS: &str = "warps.jsonl";
 /// Marks what a search, a shrink or a retry found. It may have taken hours, so nothing is written over it.
 const FINDING: &str = "finding.json";
 const RECORD_VERSION: u32 = 1;
@@ -32,26 +31,16 @@ struct RecordFile {
     version: u32,
     name: String,
     record: Record,
+    /// All else that the run wrote, but for its report.
+    #[serde(default)]
+    files: Vec<Listed>,
 }
 
 pub struct ResultFolder(PathBuf);
 
 impl ResultFolder {
-    /// Makes the folder, or takes an earlier run's results out of it. Other files stay: the folder may be the user's.
-    pub fn make(out: &Path, name: &str) -> Result<Self> {
-        if name.contains('/') || name.starts_with('.') {
-            return Err(Exit::SERVICE.because(format!("the farm sent a verdict with the unsafe name {name:?}")));
-        }
-        if out.join(name).join(FINDING).exists() {
-            return Self::make(out, &format!("{name}.again"));
-        }
-        let folder = Self(out.join(name));
-        match fs::create_dir(&folder.0) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => folder.clear(folder.0.join(RECORD).exists()),
-            made => made,
-        }
-        .map_err(Failure::writing(&folder.0))?;
-        Ok(folder)
+    pub(super) fn new(path: PathBuf) -> Self {
+        Self(path)
     }
 
     /// The folder, if it holds an episode's results.
@@ -62,31 +51,11 @@ impl ResultFolder {
     /// Says what was found, and keeps later commands from writing over it.
     pub fn mark_as_finding(&self, finding: &impl Serialize) -> Result<()> {
         let file = serde_json::json!({ "version": RECORD_VERSION, "finding": finding });
-        self.write(FINDING, serde_json::to_string_pretty(&file)? + "\n").map(drop)
+        self.write(FINDING, serde_json::to_string_pretty(&file)? + "\n")
     }
 
-    /// Takes out a download that turned out not to be what the cluster wrote.
-    pub fn abandon(self) -> Result<()> {
-        self.clear(true).map_err(Failure::writing(&self.0))?;
-        // It stays if the user has files in it.
-        let _ = fs::remove_dir(&self.0);
-        Ok(())
-    }
-
-    fn clear(&self, ours: bool) -> io::Result<()> {
-        for entry in fs::read_dir(&self.0)? {
-            let path = entry?.path();
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let output = [".stdout", ".stderr", ".index", ".strace", ".histories", ".pcap", ".core"]
-                .iter()
-                .any(|end| name.ends_with(end));
-            if name == REPORT || ours && (output || [RECORD, BRANCH, EPISODE_FILE, "warps.jsonl"].contains(&&*name)) {
-                fs::remove_file(&path)?;
-            } else if ours && ["results", recording::FOLDER, UPLOADS_FOLDER].contains(&&*name) {
-                fs::remove_dir_all(&path)?;
-            }
-        }
-        Ok(())
+    pub fn is_finding(&self) -> bool {
+        self.0.join(FINDING).exists()
     }
 
     /// The folder itself if it holds one episode's results, and otherwise those in it that do.
@@ -95,8 +64,11 @@ impl ResultFolder {
             return Ok(vec![Self(path.to_owned())]);
         }
         let entries = fs::read_dir(path).map_err(Failure::bad_path(path))?;
-        let mut found: Vec<_> =
-            entries.flatten().map(|entry| entry.path()).filter(|sub| sub.join(RECORD).exists()).collect();
+        let mut found: Vec<_> = entries
+            .flatten()
+            .map(|entry| entry.path())
+            .filter(|sub| sub.join(RECORD).exists() && !is_draft(sub))
+            .collect();
         if found.is_empty() {
             return Err(Failure::bad_path(path)("it holds no results; name a folder that `lockstep run` wrote"));
         }
@@ -112,32 +84,24 @@ impl ResultFolder {
         &self.0
     }
 
-    fn write(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<PathBuf> {
+    fn write(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {
         let path = self.0.join(name);
-        fs::write(&path, contents).map_err(Failure::writing(&path))?;
-        Ok(path)
+        fs::write(&path, contents).map_err(Failure::writing(&path))
     }
 
     pub fn write_report(&self, report: &Report) -> Result<()> {
-        self.write(REPORT, serde_json::to_string_pretty(report)? + "\n").map(drop)
+        self.write(REPORT, serde_json::to_string_pretty(report)? + "\n")
     }
 
-    pub fn write_record(&self, name: &str, record: Record) -> Result<()> {
-        let file = RecordFile { version: RECORD_VERSION, name: name.to_owned(), record };
-        self.write(RECORD, serde_json::to_vec(&file)?).map(drop)
+    pub fn write_record(&self, name: &str, record: Record, files: Listing) -> Result<()> {
+        let files = files.into_iter().map(Listed::from).collect();
+        let file = RecordFile { version: RECORD_VERSION, name: name.to_owned(), record, files };
+        self.write(RECORD, serde_json::to_vec(&file)?)
     }
 
     /// Writes a failing branch as an episode file of its own.
-    pub fn write_episode(&self, episode: &Episode) -> Result<PathBuf> {
+    pub fn write_episode(&self, episode: &Episode) -> Result<()> {
         self.write(BRANCH, episode.to_toml())
-    }
-
-    /// Lengthens a name if results that are written under it in `out` would take the place of these.
-    pub fn spare(&self, out: &Path, name: &mut String, ending: &str) -> Result<()> {
-        if out.join(&name).canonicalize().ok() == Some(self.0.canonicalize()?) {
-            *name = format!("{name}.{ending}");
-        }
-        Ok(())
     }
 
     /// A folder that is not whole has none.
@@ -145,12 +109,18 @@ impl ResultFolder {
         serde_json::from_slice(&fs::read(self.0.join(REPORT)).ok()?).ok()
     }
 
+    /// Whether it is a copy of the run that has this report.
+    pub fn holds(&self, report: &Report) -> bool {
+        let identity = |report: &Report| (report.digest.clone(), report.seed, report.reason.clone(), report.warps);
+        self.report().is_some_and(|own| identity(&own) == identity(report))
+    }
+
     /// The episode's name and record.
     pub fn record(&self) -> Result<(String, Record)> {
         let path = self.0.join(RECORD);
         let bytes = fs::read(&path).map_err(Failure::bad_path(&path))?;
         match serde_json::from_slice(&bytes).map_err(Failure::bad_path(&path))? {
-            RecordFile { version: RECORD_VERSION, name, record } => Ok((name, record)),
+            RecordFile { version: RECORD_VERSION, name, record, .. } => Ok((name, record)),
             RecordFile { version, .. } => {
                 Err(Failure::bad_path(&path)(format!("this build cannot read version {version}")))
             }
@@ -159,7 +129,8 @@ impl ResultFolder {
 
     /// The episode that replays these results exactly. [`lockstep_api::Client::upload_replay`] readies a farm for it.
     pub fn replay(&self) -> Result<Episode> {
-        Ok(Episode { name: self.record()?.0, ..results::read_replay(&self.0)? })
+        let name = self.record()?.0;
+        Ok(results::read_replay(&self.0)?.named(&name))
     }
 
     /// The core files that crashes left.

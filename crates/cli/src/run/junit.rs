@@ -1,27 +1,88 @@
 //! The JUnit XML report that CI systems read.
 
 use super::summary::Finished;
+use crate::exit::{Exit, Failure, Result};
 use lockstep_api::{Outcome, word};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestRerun, TestSuite};
 use std::{
     error::Error,
-    fs::File,
-    io::{BufWriter, Write},
-    path::Path,
+    fs,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
+/// The name of a case that stands for the whole command.
+const COMMAND: &str = "lockstep";
+
+#[derive(clap::Args)]
+pub struct Junit {
+    /// Also write a JUnit XML report
+    #[arg(long = "junit", value_name = "FILE")]
+    path: Option<PathBuf>,
+}
+
+impl Junit {
+    /// Runs a command, and leaves a report that tells how it ended, however that is.
+    pub async fn around(&self, command: impl AsyncFnOnce(&mut Cases) -> Result<Exit>) -> Result<Exit> {
+        let Some(path) = &self.path else { return command(&mut Cases::default()).await };
+        // This stays if the command is killed. A pipe, or a link such as /dev/stdout, must get only one report.
+        if !path.symlink_metadata().is_ok_and(|found| !found.is_file() && !found.is_dir()) {
+            write_error(path, "the command was killed, or is still running").map_err(Failure::bad_path(path))?;
+        }
+        let mut cases = Cases { is_wanted: true, ..Cases::default() };
+        let ended = command(&mut cases).await;
+        let why = ended.as_ref().err().map_or("the batch was left running", |failure| &failure.message);
+        for name in std::mem::take(&mut cases.awaited) {
+            cases.add_error(&name, &format!("it has no verdict: {why}"));
+        }
+        if ended.is_err() && !cases.has_errors {
+            cases.add_error(COMMAND, why);
+        }
+        match cases.write(path).map_err(Failure::writing(path)) {
+            Ok(()) => ended,
+            Err(unwritten) => Err(match ended {
+                Err(failure) => failure.and(unwritten),
+                Ok(_) => unwritten,
+            }),
+        }
+    }
+}
+
+/// Writes the report of a command that has no results.
+pub fn write_error(path: &Path, why: &str) -> Result<(), Box<dyn Error>> {
+    let mut cases = Cases { is_wanted: true, ..Cases::default() };
+    cases.add_error(COMMAND, why);
+    cases.write(path)
+}
+
+/// By default it keeps nothing.
 #[derive(Default)]
-pub struct Cases(Vec<TestCase>);
+pub struct Cases {
+    is_wanted: bool,
+    all: Vec<TestCase>,
+    has_errors: bool,
+    awaited: Vec<String>,
+}
 
 impl Cases {
+    /// Names the episodes that are errors if the command ends now.
+    pub fn await_only(&mut self, names: impl IntoIterator<Item = String>) {
+        if self.is_wanted {
+            self.awaited = names.into_iter().collect();
+        }
+    }
+
     pub fn add(&mut self, finished: &Finished) {
+        if !self.is_wanted {
+            return;
+        }
         let report = &finished.report;
         let mut status = match report.outcome {
             Outcome::Pass => TestCaseStatus::success(),
             Outcome::Fail | Outcome::Timeout => TestCaseStatus::non_success(NonSuccessKind::Failure),
             Outcome::Incomplete | Outcome::ClusterFailed => TestCaseStatus::non_success(NonSuccessKind::Error),
         };
+        self.has_errors |= matches!(report.outcome, Outcome::Incomplete | Outcome::ClusterFailed);
         if report.outcome != Outcome::Pass {
             status.set_type(word(report.outcome));
             status.set_message(report.reason.clone().unwrap_or_default()).set_description(finished.details(usize::MAX));
@@ -38,31 +99,36 @@ impl Cases {
         if report.outcome == Outcome::Pass {
             case.system_out = Some(finished.details(usize::MAX)).filter(|text| !text.is_empty()).map(Into::into);
         }
-        self.0.push(case);
+        self.all.push(case);
     }
 
     /// A case that stands for many runs, none of which failed.
     pub fn add_pass(&mut self, name: &str, summary: &str) {
         let mut case = TestCase::new(name, TestCaseStatus::success());
         case.set_classname("lockstep").set_system_out(summary);
-        self.0.push(case);
+        self.all.push(case);
     }
 
     /// A case with no run behind it.
     pub fn add_error(&mut self, name: &str, why: &str) {
+        self.has_errors = true;
         let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
         status.set_type("no-verdict").set_message(why);
         let mut case = TestCase::new(name, status);
         case.set_classname("lockstep");
-        self.0.push(case);
+        self.all.push(case);
     }
 
-    pub fn write(mut self, path: &Path) -> Result<(), Box<dyn Error>> {
-        self.0.sort_by(|one, other| one.name.cmp(&other.name));
+    fn write(mut self, path: &Path) -> Result<(), Box<dyn Error>> {
+        self.all.sort_by(|one, other| one.name.cmp(&other.name));
         let mut suite = TestSuite::new("lockstep");
-        suite.set_time(self.0.iter().filter_map(|case| case.time).sum()).add_test_cases(self.0);
-        let mut file = BufWriter::new(File::create(path)?);
-        Report::new("lockstep").add_test_suite(suite).serialize(&mut file)?;
-        Ok(file.flush()?)
+        suite.set_time(self.all.iter().filter_map(|case| case.time).sum()).add_test_cases(self.all);
+        let mut text = Report::new("lockstep").add_test_suite(suite).to_string()?;
+        // Beside the control characters, which are gone, XML forbids only these.
+        for forbidden in ['\u{fffe}', '\u{ffff}'] {
+            text = text.replace(forbidden, &forbidden.escape_default().to_string());
+        }
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        Ok(fs::write(path, text)?)
     }
 }

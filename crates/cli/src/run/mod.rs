@@ -3,13 +3,17 @@
 mod bench;
 mod capture;
 mod collect;
+mod destination;
+mod draft;
 mod folder;
 mod gaps;
 mod junit;
+mod listing;
 mod place;
 mod plan;
 mod progress;
 mod replay;
+mod save;
 mod search;
 mod summary;
 mod uploads;
@@ -24,11 +28,16 @@ use crate::{
     print::Printer,
 };
 use clap::value_parser;
-use collect::{Collection, Destination};
+use collect::Collection;
+use destination::Destination;
 use futures_util::TryFutureExt;
+use junit::{Cases, Junit};
 use lockstep_api::Submission;
 use place::{Place, submit, with_help};
 use std::path::PathBuf;
+
+/// The most episodes that JUnit names before a farm has accepted them. There may be more than any farm takes.
+const UNSENT_LISTED: usize = 100_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,7 +64,7 @@ pub enum Command {
         #[arg(long)]
         no_wait: bool,
         #[command(flatten)]
-        destination: Destination,
+        results: Results,
         #[command(flatten)]
         farm: Connection,
     },
@@ -84,40 +93,33 @@ pub struct Run {
     #[command(flatten)]
     place: Place,
     #[command(flatten)]
-    destination: Destination,
+    results: Results,
     #[command(flatten)]
     overrides: Overrides,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Results")]
+pub struct Results {
+    /// Write each episode's results to a folder in here
+    #[arg(long, short, value_name = "DIR", default_value = "out")]
+    out: PathBuf,
+    #[command(flatten)]
+    junit: Junit,
+    /// For episodes that pass, write only report.json
+    #[arg(long)]
+    brief: bool,
 }
 
 impl Command {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         match self {
-            Self::Run(run) => run.run(printer).await,
+            Self::Run(run) => run.results.junit.around(async |cases| run.run(printer, cases).await).await,
             Self::Search(search) => search.run(printer).await,
             Self::Shrink(shrink) => shrink.run(printer).await,
             Self::Retry(retry) => retry.run(printer).await,
-            Self::Collect { batch, no_wait, destination, farm } => {
-                let client = farm.client()?;
-                let batch = client.batch(&batch).await?;
-                destination.prepare()?;
-                let (numbered, follow) = (batch.repeat > 1, !no_wait);
-                let (destination, episodes) = (&destination, &[]);
-                if batch.search.is_some() {
-                    let findings =
-                        search::Findings { client: &client, id: &batch.id, destination, follow, cancels: false };
-                    return findings.run(printer, &mut Interrupt::catch()?).await;
-                }
-                let collection = Collection {
-                    client: &client,
-                    batch,
-                    destination,
-                    episodes,
-                    numbered,
-                    follow,
-                    warps: false,
-                    cancels: false,
-                };
-                collection.run(printer, &mut Interrupt::catch()?).await
+            Self::Collect { batch, no_wait, results, farm } => {
+                results.junit.around(async |cases| results.collect(&farm, &batch, !no_wait, printer, cases).await).await
             }
             Self::Replay(replay) => replay.run(printer).await,
             Self::Bench(bench) => bench.run(printer).await,
@@ -125,18 +127,48 @@ impl Command {
     }
 }
 
+impl Results {
+    async fn collect(
+        &self,
+        farm: &Connection,
+        id: &str,
+        follow: bool,
+        printer: Printer,
+        cases: &mut Cases,
+    ) -> Result<Exit> {
+        let (client, interrupt) = (&farm.client()?, &mut Interrupt::catch()?);
+        let batch = interrupt.or(client.batch(id).err_into()).await?;
+        let destination = &Destination::at(self.out.clone());
+        destination.prepare()?;
+        if batch.search.is_some() {
+            return search::Findings { client, id, destination, follow, cancels: false }
+                .run(printer, cases, interrupt)
+                .await;
+        }
+        let (numbered, brief, warps) = (batch.repeat > 1, self.brief, false);
+        Collection { client, batch, destination, episodes: &[], numbered, follow, brief, warps, cancels: false }
+            .run(printer, cases, interrupt)
+            .await
+    }
+}
+
 impl Run {
-    async fn run(mut self, printer: Printer) -> Result<Exit> {
+    async fn run(&self, printer: Printer, cases: &mut Cases) -> Result<Exit> {
         // A temporary farm ends before a lone file's trunk could serve again.
         let fresh = self.fresh || self.repeat.is_some() || (self.files.len() == 1 && !self.place.stays_up());
-        self.overrides.keeps_fork = !fresh;
-        let episodes = &plan::load_all(&self.files, &self.overrides, self.place.programs())?;
+        let overrides = self.overrides.keeping_fork(!fresh);
+        let destination = &Destination::at(self.results.out.clone());
+        let episodes = self.files.iter().zip(plan::load_all(&self.files, &overrides, self.place.programs())?);
+        let episodes =
+            &episodes.map(|(file, episode)| destination.spare_file(file, episode)).collect::<Result<Vec<_>>>()?;
+        let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
+        cases.await_only(collect::titles(episodes, repeat, numbered).map(|(_, title)| title).take(UNSENT_LISTED));
         if !self.place.detach {
-            self.destination.prepare()?;
+            destination.prepare()?;
         }
         let interrupt = &mut Interrupt::catch()?;
         let (client, temporary) = &self.place.connect(episodes, interrupt).await?;
-        let (repeat, jobs, keep_warps) = (self.repeat.unwrap_or(1), self.place.jobs, self.keep_warps);
+        let (jobs, keep_warps) = (self.place.jobs, self.keep_warps);
         let mut submission =
             Submission { episodes: episodes.clone(), repeat, jobs, fresh, keep_warps, search: None, retry: None };
         interrupt.or(client.upload(&mut submission.episodes).err_into()).await?;
@@ -144,11 +176,19 @@ impl Run {
         if self.place.detach {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
-        let (destination, numbered, cancels) = (&self.destination, self.repeat.is_some(), self.place.batch.is_none());
-        let id = batch.id.clone();
-        let collection =
-            Collection { client, batch, destination, episodes, numbered, follow: true, warps: keep_warps, cancels };
-        let collected = collection.run(printer, interrupt).await;
+        let (id, brief, cancels) = (batch.id.clone(), self.results.brief, self.place.batch.is_none());
+        let collection = Collection {
+            client,
+            batch,
+            destination,
+            episodes,
+            numbered,
+            follow: true,
+            brief,
+            warps: keep_warps,
+            cancels,
+        };
+        let collected = collection.run(printer, cases, interrupt).await;
         if temporary.is_none() { collected.map_err(|failure| with_help(failure, &id)) } else { collected }
     }
 }

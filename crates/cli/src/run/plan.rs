@@ -9,7 +9,7 @@ use std::{
 };
 
 /// Flags that change what an episode file says.
-#[derive(Default, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Changes to the episode")]
 pub struct Overrides {
     /// The seed of all chance. Each repeat and branch derives its own
@@ -41,13 +41,13 @@ pub struct Overrides {
     branch: Option<String>,
     /// That branch is still forked at an explicit `fork_at`, so that a kept trunk can serve it.
     #[arg(skip)]
-    pub keeps_fork: bool,
+    keeps_fork: bool,
     #[command(flatten)]
     tracing: Tracing,
 }
 
 /// Flags that show more of a run, and never change it.
-#[derive(Default, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Tracing {
     /// Capture the packets between members, as capture.pcap
     #[arg(long)]
@@ -80,6 +80,10 @@ fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
 }
 
 impl Overrides {
+    pub fn keeping_fork(&self, keeps_fork: bool) -> Self {
+        Self { keeps_fork, ..self.clone() }
+    }
+
     pub fn load(&self, path: &Path, programs: Programs) -> Result<Episode> {
         self.apply(lockstep_episode::load_with(path, programs, &self.set)?).map_err(Failure::bad_path(path))
     }

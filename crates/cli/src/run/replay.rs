@@ -2,7 +2,9 @@
 
 use super::{
     ResultFolder,
-    collect::{Collection, Destination},
+    collect::Collection,
+    destination::Destination,
+    junit::Cases,
     place::{submit, temporary_farm},
     plan::Tracing,
 };
@@ -51,26 +53,27 @@ pub struct Replay {
 impl Replay {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let folders = ResultFolder::find(&self.folder)?;
-        let mut taken = HashSet::new();
-        let episodes = folders.iter().map(|folder| self.load(folder, &mut taken)).collect::<Result<Vec<_>>>()?;
+        let (destination, mut taken) = (&Destination::at(self.out.clone()), HashSet::new());
+        let episodes =
+            folders.iter().map(|folder| self.load(folder, destination, &mut taken)).collect::<Result<Vec<_>>>()?;
         let mut interrupt = Interrupt::catch()?;
         if let Some(until_ns) = self.until {
             return interrupt.or(self.start(&folders, episodes, until_ns, printer)).await;
         }
         if self.farm.is_given() {
-            return self.replay(&self.farm.client()?, &folders, episodes, printer, &mut interrupt).await;
+            return self.replay(&self.farm.client()?, &folders, episodes, destination, printer, &mut interrupt).await;
         }
         let farm = temporary_farm(self.hosts.or(self.spread), &episodes, &mut interrupt).await?;
-        self.replay(farm.client(), &folders, episodes, printer, &mut interrupt).await
+        self.replay(farm.client(), &folders, episodes, destination, printer, &mut interrupt).await
     }
 
-    fn load(&self, folder: &ResultFolder, taken: &mut HashSet<String>) -> Result<Episode> {
-        let mut episode = folder.replay()?;
+    fn load(&self, folder: &ResultFolder, destination: &Destination, taken: &mut HashSet<String>) -> Result<Episode> {
+        let mut episode = destination.spare(folder.path(), folder.replay()?, "replay")?;
         episode.spread = self.spread;
-        folder.spare(&self.out, &mut episode.name, "replay")?;
         // Copies of one folder, or results of separate runs, may have one name.
         let mut names = std::iter::once(episode.name.clone()).chain((2..).map(|nth| format!("{}.{nth}", episode.name)));
-        episode.name = names.find(|name| taken.insert(name.clone())).expect("the names never end");
+        let name = names.find(|name| taken.insert(name.clone())).expect("the names never end");
+        let mut episode = episode.named(&name);
         self.tracing.apply(&mut episode).map_err(Failure::bad_path(folder.path()))?;
         Ok(episode)
     }
@@ -80,10 +83,10 @@ impl Replay {
         client: &Client,
         folders: &[ResultFolder],
         mut episodes: Vec<Episode>,
+        destination: &Destination,
         printer: Printer,
         interrupt: &mut Interrupt,
     ) -> Result<Exit> {
-        let destination = &Destination::at(self.out.clone(), None);
         destination.prepare()?;
         let mut uploads =
             folders.iter().zip(&mut episodes).map(|(folder, episode)| client.upload_replay(folder.path(), episode));
@@ -96,9 +99,19 @@ impl Replay {
         let submission =
             Submission { episodes, repeat: 1, jobs: None, fresh: false, keep_warps: false, search: None, retry: None };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
-        Collection { client, batch, destination, episodes, numbered: false, follow: true, warps: false, cancels: true }
-            .run(printer, interrupt)
-            .await
+        Collection {
+            client,
+            batch,
+            destination,
+            episodes,
+            numbered: false,
+            follow: true,
+            brief: false,
+            warps: false,
+            cancels: true,
+        }
+        .run(printer, &mut Cases::default(), interrupt)
+        .await
     }
 
     async fn start(

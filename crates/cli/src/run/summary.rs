@@ -1,6 +1,6 @@
 //! What `run` says about each episode, and at the end.
 
-use super::ResultFolder;
+use super::{ResultFolder, folder::BRANCH};
 use crate::{
     exit::{Exit, Result},
     print::{Printer, counted, happenings, harmless, retries, seconds, shell_word, stamp},
@@ -13,7 +13,7 @@ use lockstep_record::KILLED_CODE;
 use std::{
     collections::BTreeMap,
     io::{self, Write},
-    path::{Path, PathBuf},
+    path::Path,
     time::Instant,
 };
 
@@ -41,9 +41,9 @@ pub struct Finished {
     /// The members whose last lines may say why it did not pass.
     #[serde(skip)]
     suspects: Vec<String>,
-    /// A failing branch as a plain episode file.
+    /// For a failing branch, whether it has an episode file of its own, or why not.
     #[serde(skip)]
-    replay: Option<PathBuf>,
+    alone: Option<Result<(), &'static str>>,
 }
 
 fn path_of<S: serde::Serializer>(folder: &ResultFolder, serializer: S) -> Result<S::Ok, S::Error> {
@@ -57,13 +57,13 @@ impl Finished {
         cluster: ClusterId,
         folder: ResultFolder,
         episode: Option<&Episode>,
-        replay: Option<PathBuf>,
+        alone: Option<Result<(), &'static str>>,
     ) -> Self {
         let members = episode.iter().flat_map(|episode| &episode.members);
         let unfinished = members.filter(|member| member.verdict && report.exit_codes.get(&member.name) != Some(&0));
         let suspects = report.culprit.iter().chain(unfinished.map(|member| &member.name));
         let suspects = suspects.unique().take(SUSPECTS_SHOWN).cloned().collect();
-        Self { report, cluster, folder, title, suspects, replay }
+        Self { report, cluster, folder, title, suspects, alone }
     }
 
     pub fn headline(&self) -> String {
@@ -96,6 +96,9 @@ impl Finished {
         if report.bad_input {
             // It never started, so there is no more to tell.
             return lines.iter().map(|line| harmless(line)).join("\n");
+        }
+        if !self.folder.path().ends_with(&self.title) {
+            lines.push(format!("its results are in {}", self.folder.path().display()));
         }
         lines.extend(retries(report));
         let mut happened =
@@ -131,7 +134,10 @@ impl Finished {
             None => format!("the same run again: lockstep replay {}", typed(self.folder.path())),
             Some(reason) => format!("it cannot be replayed: {reason}"),
         });
-        lines.extend(self.replay.iter().map(|path| format!("this branch alone: lockstep run {}", typed(path))));
+        lines.extend(self.alone.map(|alone| match alone {
+            Ok(()) => format!("this branch alone: lockstep run {}", typed(&self.folder.path().join(BRANCH))),
+            Err(why) => format!("it has no {BRANCH}: {why}"),
+        }));
         lines
     }
 

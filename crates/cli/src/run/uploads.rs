@@ -1,73 +1,118 @@
 //! Gives each folder of results its own copy of the files and images that its episode names.
 
-use super::ResultFolder;
+use super::draft::Draft;
 use crate::exit::{Failure, Result};
-use lockstep_api::{Client, ErrorKind, results};
+use lockstep_api::{Client, ErrorKind, results, upload::Archive};
 use lockstep_episode::Source;
 use lockstep_record::recording::EPISODE_FILE;
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::HashMap,
     fs::{self, File},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     rc::Rc,
 };
-use tempfile::TempPath;
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, task::spawn_blocking};
 
-/// An upload and its digest. It is absent if the farm or this machine no longer has it.
-type Archive = Option<(TempPath, String)>;
+/// Once a command has copied this much, its further folders share a copy, or a sweep's thousands would fill the disk.
+const COPIED_BYTES: u64 = 256 << 20;
 
-/// Each is brought to this file system once, and the folders get hard links to it, so a thousand take the room of one.
+struct Upload {
+    /// This command's own copy, to which folders may have hard links.
+    shared: OnceCell<Draft>,
+    archive: Archive,
+}
+
+/// An upload, or why the farm and this machine no longer have it.
+type Fetched = Result<Upload, String>;
+
 pub struct Uploads<'a> {
     client: &'a Client,
     out: &'a Path,
-    archives: RefCell<HashMap<Source, Rc<OnceCell<Archive>>>>,
+    fetched: RefCell<HashMap<Source, Rc<OnceCell<Fetched>>>>,
+    copied_bytes: Cell<u64>,
 }
 
 impl<'a> Uploads<'a> {
     pub fn new(client: &'a Client, out: &'a Path) -> Self {
-        Self { client, out, archives: RefCell::default() }
+        Self { client, out, fetched: RefCell::default(), copied_bytes: Cell::new(0) }
     }
 
-    pub async fn copy_into(&self, folder: &ResultFolder) -> Result<()> {
-        let episode_path = folder.path().join(EPISODE_FILE);
+    /// Says what is lost, if it could not copy all.
+    pub async fn copy_into(&self, folder: &Path) -> Result<Option<String>> {
+        let episode_path = folder.join(EPISODE_FILE);
         if !episode_path.exists() {
-            return Ok(());
+            return Ok(None);
         }
-        let (mut episode, mut renamed) = (results::read_episode(folder.path())?, false);
+        let (mut episode, mut renamed, mut lost) = (results::read_episode(folder)?, false, None);
         for source in episode.sources_mut() {
-            let archive = self.archives.borrow_mut().entry(source.clone()).or_default().clone();
-            let Some((file, digest)) = archive.get_or_try_init(|| self.fetch(source)).await? else { continue };
-            let path = results::upload_path(folder.path(), digest);
+            let fetched = self.fetched.borrow_mut().entry(source.clone()).or_default().clone();
+            let upload = match fetched.get_or_try_init(|| self.fetch(source)).await? {
+                Ok(upload) => upload,
+                Err(why) => {
+                    lost = Some(format!("the results lack a file that a replay needs: {why}"));
+                    continue;
+                }
+            };
+            let path = results::upload_path(folder, &upload.archive.digest);
             if !path.exists() {
-                fs::create_dir_all(folder.path().join(results::UPLOADS_FOLDER))
-                    .and_then(|()| link_or_copy(file, &path))
-                    .map_err(Failure::writing(&path))?;
+                fs::create_dir_all(folder.join(results::UPLOADS_FOLDER)).map_err(Failure::writing(&path))?;
+                self.give(upload, &path).await?;
             }
-            renamed |= matches!(std::mem::replace(source, Source::Stored(digest.clone())), Source::Local(_));
+            let stored = Source::Stored(upload.archive.digest.clone());
+            renamed |= matches!(std::mem::replace(source, stored), Source::Local(_));
         }
         if renamed {
             fs::write(&episode_path, serde_json::to_vec_pretty(&episode)?).map_err(Failure::writing(&episode_path))?;
         }
-        Ok(())
+        Ok(lost)
     }
 
-    async fn fetch(&self, source: &Source) -> Result<Archive> {
-        let archive = match self.client.archive(source).await {
-            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::BadInput) => {
-                eprintln!("note: the results lack a file that a replay needs: {error}");
-                None
+    async fn fetch(&self, source: &Source) -> Result<Fetched> {
+        match self.client.archive(source).await {
+            Ok(Some(archive)) => Ok(Ok(Upload { shared: OnceCell::new(), archive })),
+            Ok(None) => Ok(Err("it was never uploaded".to_owned())),
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::BadInput | ErrorKind::Damaged) => {
+                Ok(Err(error.message))
             }
-            archive => archive?,
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn give(&self, Upload { shared, archive }: &Upload, to: &Path) -> Result<()> {
+        if clone(&archive.path, to).is_ok() {
+            return Ok(());
+        }
+        let copied_bytes = self.copied_bytes.get().saturating_add(archive.path.metadata()?.len());
+        if copied_bytes <= COPIED_BYTES {
+            self.copied_bytes.set(copied_bytes);
+            return copy(&archive.path, to).await;
+        }
+        let path_in = |draft: &Draft| draft.path().join("shared.tar");
+        let share = async || -> Result<Draft> {
+            let draft = Draft::new(self.out)?;
+            copy(&archive.path, &path_in(&draft)).await?;
+            let mut permissions = path_in(&draft).metadata()?.permissions();
+            permissions.set_readonly(true);
+            fs::set_permissions(path_in(&draft), permissions)?;
+            Ok(draft)
         };
-        let Some(archive) = archive else { return Ok(None) };
-        let here = tempfile::Builder::new().make_in(self.out, |path| link_or_copy(&archive.path, path));
-        Ok(Some((here.map_err(Failure::writing(self.out))?.into_temp_path(), archive.digest)))
+        match fs::hard_link(path_in(shared.get_or_try_init(share).await?), to) {
+            Ok(()) => Ok(()),
+            Err(_) => copy(&archive.path, to).await,
+        }
     }
 }
 
-fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
-    fs::hard_link(from, to).or_else(|_| io::copy(&mut File::open(from)?, &mut File::create_new(to)?).map(drop))
+/// A copy that takes no room until it is edited, on the file systems that can make one.
+fn clone(from: &Path, to: &Path) -> io::Result<()> {
+    let (from, file) = (File::open(from)?, File::create_new(to)?);
+    rustix::fs::ioctl_ficlone(file, from).or_else(|error| fs::remove_file(to).and(Err(error.into())))
+}
+
+async fn copy(from: &Path, to: &Path) -> Result<()> {
+    let paths = [from, to].map(PathBuf::from);
+    let copying = spawn_blocking(move || io::copy(&mut File::open(&paths[0])?, &mut File::create_new(&paths[1])?));
+    copying.await.map_err(Failure::writing(to))?.map(drop).map_err(Failure::writing(to))
 }

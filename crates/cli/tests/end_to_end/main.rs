@@ -44,6 +44,7 @@ mod preemption;
 mod programs;
 mod replay;
 mod reports;
+mod result_folders;
 mod run;
 mod search;
 mod short_work;

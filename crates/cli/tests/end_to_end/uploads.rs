@@ -2,7 +2,13 @@
 
 use crate::support::{Farm, Scratch, files_in, members::verdict_member, nodes::Nodes};
 use rustix::process::Signal;
-use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 const LARGE_BYTES: usize = 9 << 20;
 
@@ -17,13 +23,18 @@ fn large(word: &str) -> Vec<u8> {
     word.bytes().chain(filler).collect()
 }
 
-/// Runs the episode, and gives the inodes of the large uploads in its results.
+/// Runs the episode, and gives the inodes that the large uploads in its results have on the shelf.
 #[track_caller]
 fn run(scratch: &Scratch, out: &str, printed: &str) -> BTreeSet<u64> {
     scratch.write("e.toml", episode()).lockstep(&["run", "e.toml", "--out", out]).ok();
     assert_eq!(scratch.read(&format!("{out}/e/m.stdout")), printed);
-    let uploads = files_in(scratch.path(out).join("e/uploads")).into_iter().map(|path| path.metadata().unwrap());
-    uploads.filter(|found| found.len() > LARGE_BYTES as u64).map(|found| found.ino()).collect()
+    let uploads = files_in(scratch.path(out).join("e/uploads")).into_iter();
+    let on_shelf = |path: PathBuf| {
+        let shelved = files_in(scratch.path(".cache")).into_iter();
+        shelved.filter(move |shelved| shelved.ends_with(Path::new(path.file_stem().unwrap()).join("archive.tar")))
+    };
+    let large = uploads.filter(|path| path.metadata().unwrap().len() > LARGE_BYTES as u64);
+    large.flat_map(on_shelf).map(|path| path.metadata().unwrap().ino()).collect()
 }
 
 fn edit_and_run_again(scratch: &Scratch) {

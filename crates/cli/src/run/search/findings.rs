@@ -8,16 +8,17 @@ use crate::{
     print::{Printer, harmless},
     run::{
         ResultFolder,
-        collect::{Destination, download},
+        destination::Destination,
+        folder::BRANCH,
         junit::Cases,
+        save::Saver,
         summary::{Finished, HAPPENINGS_SHOWN},
-        uploads::Uploads,
     },
 };
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use lockstep_api::{Client, ClusterId, ErrorKind, Goal, Report, SearchStatus, results};
-use lockstep_episode::Episode;
+use lockstep_episode::folder_name;
 use serde_json::{Value, json};
 use std::fs;
 
@@ -50,9 +51,11 @@ fn prefixes(status: &SearchStatus) -> [String; 2] {
     kinds.map(|kind| format!("{}.{kind}-", status.name))
 }
 
-/// What tells one run from another, and reads back from a file as it was written.
-fn identity(report: Report) -> impl PartialEq {
-    (report.digest, report.seed, report.reason, report.warps)
+/// Whether an earlier `collect` has saved all of this very run there.
+fn is_saved(folder: &ResultFolder, report: &Report) -> bool {
+    folder.is_finding()
+        && folder.holds(report)
+        && folder.report().is_some_and(|own| own.not_replayable == report.not_replayable)
 }
 
 pub struct Findings<'a> {
@@ -66,28 +69,26 @@ pub struct Findings<'a> {
 }
 
 impl Findings<'_> {
-    pub async fn run(self, printer: Printer, interrupt: &mut Interrupt) -> Result<Exit> {
+    pub async fn run(self, printer: Printer, cases: &mut Cases, interrupt: &mut Interrupt) -> Result<Exit> {
         let waited = interrupt.or(self.wait(printer)).await;
         let interrupted = waited.as_ref().is_err_and(|failure| failure.exit == Exit::INTERRUPTED);
         if interrupted {
             printer.waiting("saving what has been found so far; interrupt again to leave at once");
         }
-        let mut cases = Cases::default();
         let save = async {
             if !interrupted && waited.is_err() {
-                return Ok(Exit::SERVICE);
+                return Ok(Ok(Exit::SERVICE));
             }
             if interrupted && self.cancels {
                 self.client.cancel(self.id).await?;
             }
-            self.save(printer, &mut cases).await
+            self.save(printer, cases).await
         };
         let saved = interrupt.or(save).await;
-        let ended = waited.and(saved);
-        if let Err(failure) = &ended {
-            cases.add_error("search", &failure.message);
+        match (waited, saved) {
+            (Ok(()), saved) => saved.and_then(|concluded| concluded),
+            (Err(failure), saved) => Err(saved.err().into_iter().fold(failure, Failure::and)),
         }
-        self.destination.write_junit(cases).and(ended)
     }
 
     /// A search has no verdicts, so their stream only tells when it ends.
@@ -99,26 +100,31 @@ impl Findings<'_> {
         }
     }
 
-    async fn save(&self, printer: Printer, cases: &mut Cases) -> Result<Exit> {
+    /// Saves what was found. The inner result is what the search comes to.
+    async fn save(&self, printer: Printer, cases: &mut Cases) -> Result<Result<Exit>> {
         let (state, status) = (self.client.batch(self.id).await?.state, self.client.search(self.id).await?);
         let (out, is_search) = (&self.destination.out, matches!(status.goal, Goal::All | Goal::First));
         let (runs, files) = (self.kept_runs(&status).await?, ["search.html", "search.json"]);
-        let is_earlier = |name: &str, folder: &ResultFolder| match runs.iter().find(|run| run.name == name) {
-            Some(run) => folder.report().map(identity) != run.report.clone().map(identity),
-            None => prefixes(&status).iter().any(|prefix| {
-                status.goal != Goal::Shrink && name.strip_prefix(prefix).is_some_and(|nth| nth.parse::<u32>().is_ok())
-            }),
-        };
+        let is_earlier =
+            |name: &str, folder: &ResultFolder| match runs.iter().find(|run| folder_name(&run.name) == name) {
+                Some(run) => !run.report.as_ref().is_some_and(|report| is_saved(folder, report)),
+                None => prefixes(&status).iter().any(|prefix| {
+                    status.goal != Goal::Shrink
+                        && name.strip_prefix(prefix).is_some_and(|nth| nth.parse::<u32>().is_ok())
+                }),
+            };
         let moved = earlier::set_aside(out, if is_search { &files } else { &[] }, is_earlier)?;
 
-        let (uploads, mut drawn, mut folders) = (Uploads::new(self.client, out), Vec::new(), Vec::new());
+        let saver = Saver::new(self.client, self.destination, false);
+        let (mut drawn, mut folders, mut losses) = (Vec::new(), Vec::new(), Vec::new());
         for run in runs {
             let Some(report) = run.report.clone() else {
                 cases.add_error(&run.name, &run.notes[1]);
                 folders.push(None);
                 continue;
             };
-            let finished = self.save_one(&run, report, &uploads).await?;
+            let (finished, lack) = self.save_one(&run, report, &saver).await?;
+            losses.extend(lack.map(|lack| format!("{}: {lack}", run.name)));
             if !printer.json {
                 let details =
                     format!("{}\n{}\n{}", finished.headline(), run.notes[1], finished.details(HAPPENINGS_SHOWN));
@@ -148,8 +154,11 @@ impl Findings<'_> {
         let text =
             [summary::coverage(&status), remarks, vec![last]].concat().iter().map(|line| harmless(line)).join("\n");
         printer.value(&saved, || &text)?;
-        let exit = summary::conclude(&status, state)?;
-        if exit == Exit::PASSED && status.goal != Goal::Shrink {
+        if !losses.is_empty() {
+            return Err(Exit::SERVICE.because(losses.join("\n")));
+        }
+        let exit = summary::conclude(&status, state);
+        if matches!(exit, Ok(Exit::PASSED)) && status.goal != Goal::Shrink {
             cases.add_pass(&status.name, &text);
         }
         Ok(exit)
@@ -187,20 +196,26 @@ impl Findings<'_> {
         Ok(runs)
     }
 
-    async fn save_one(&self, run: &Kept, report: Report, uploads: &Uploads<'_>) -> Result<Finished> {
-        let (Kept { name, cluster, .. }, out) = (run, &self.destination.out);
-        // One that is still there is this very run, from an earlier `collect`.
-        let folder = ResultFolder::at(out.join(name)).map_or_else(|| ResultFolder::make(out, name), Ok)?;
-        if folder.report().is_none() {
-            folder.write_record(name, download(self.client, *cluster, &folder).await?)?;
-            uploads.copy_into(&folder).await?;
-        }
-        let file = match results::read_episode(folder.path()) {
-            Err(_) if !run.is_failure => None,
-            episode => Some(folder.write_episode(&Episode { name: name.clone(), ..episode? })?),
+    /// Also says what the farm has lost of the run.
+    async fn save_one(&self, run: &Kept, mut report: Report, saver: &Saver<'_>) -> Result<(Finished, Option<String>)> {
+        let Kept { name, cluster, .. } = run;
+        let saved = self.destination.earlier(name)?.find(|folder| is_saved(folder, &report));
+        let (folder, lack) = match saved {
+            // The user may have edited its files since.
+            Some(folder) => folder.mark_as_finding(&run.finding).map(|()| (folder, None))?,
+            None => {
+                let fetched = saver.fetch(*cluster, &mut report).await?;
+                let fetched = fetched.map_err(|error| Exit::SERVICE.because(format!("{name}: {error}")))?;
+                match results::read_episode(fetched.draft.path()) {
+                    Err(_) if !run.is_failure => {}
+                    episode => fetched.draft.folder.write_episode(&episode?.named(name))?,
+                }
+                fetched.draft.folder.mark_as_finding(&run.finding)?;
+                let lack = fetched.lack.clone();
+                (saver.place(name, fetched, &report)?, lack)
+            }
         };
-        folder.mark_as_finding(&run.finding)?;
-        folder.write_report(&report)?;
-        Ok(Finished::new(name.clone(), report, *cluster, folder, None, file))
+        let alone = folder.path().join(BRANCH).exists().then_some(Ok(()));
+        Ok((Finished::new(name.clone(), report, *cluster, folder, None, alone), lack))
     }
 }

@@ -9,7 +9,8 @@ pub use findings::Findings;
 
 use super::{
     ResultFolder,
-    collect::Destination,
+    destination::Destination,
+    junit::{Cases, Junit},
     place::{Place, submit},
     plan::{self, Overrides},
 };
@@ -83,46 +84,65 @@ pub struct Retry {
 /// The flags that these commands share.
 #[derive(clap::Args)]
 struct Shared {
-    /// Also write a JUnit XML report
-    #[arg(long, value_name = "FILE")]
-    junit: Option<PathBuf>,
+    #[command(flatten)]
+    junit: Junit,
     #[command(flatten)]
     place: Place,
 }
 
 impl Search {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let mut episode = plan::load_all(&[self.file], &self.overrides, self.shared.place.programs())?.remove(0);
-        episode.branches.retain(|_| episode.sweeps.is_empty());
-        let settings = SearchSettings { goal: if self.first { Goal::First } else { Goal::All }, for_ns: self.for_ns };
-        self.shared.run(vec![episode], None, (settings, None), self.out, printer).await
+        let Self { file, for_ns, first, out, shared, overrides } = self;
+        let plan = |_: &Destination| {
+            let mut episode = plan::load_all(&[file], &overrides, shared.place.programs())?.remove(0);
+            episode.branches.retain(|_| episode.sweeps.is_empty());
+            let search = SearchSettings { goal: if first { Goal::First } else { Goal::All }, for_ns };
+            Ok(Plan { episodes: vec![episode], results: None, search, retry: None })
+        };
+        shared.run(plan, out, printer).await
     }
 }
 
 impl Shrink {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let (folder, record) = failed_run(&self.folder)?;
-        let mut episode = Episode { spread: None, ..folder.replay()? };
-        episode.follow.take_if(|_| record.not_replayable.is_some());
-        folder.spare(&self.out, &mut episode.name, "shrunk")?;
-        let settings = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
-        self.shared.run(vec![episode], Some(folder.path()), (settings, None), self.out, printer).await
+        let plan = |destination: &Destination| {
+            let (folder, record) = failed_run(&self.folder)?;
+            let mut episode = Episode { spread: None, ..folder.replay()? };
+            episode.follow.take_if(|_| record.not_replayable.is_some());
+            let episodes = vec![destination.spare(folder.path(), episode, "shrunk")?];
+            let search = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
+            Ok(Plan { episodes, results: Some(folder), search, retry: None })
+        };
+        self.shared.run(plan, self.out, printer).await
     }
 }
 
 impl Retry {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let (folder, mut record) = failed_run(&self.folder)?;
-        if record.members.iter().any(|member| member.signs.is_none()) {
-            signs::read_all(folder.path(), &mut record);
-        }
-        let old = Episode { spread: None, follow: None, ..folder.replay()? };
-        let mut new = plan::load_all(&[self.file], &self.overrides, self.shared.place.programs())?.remove(0);
-        new.branches.retain(|_| new.sweeps.is_empty());
-        let settings = SearchSettings { goal: Goal::Retry, for_ns: self.for_ns };
-        let settings = (settings, Some(RetrySettings { record, runs: self.runs }));
-        self.shared.run(vec![old, new], Some(folder.path()), settings, self.out, printer).await
+        let Self { folder, file, runs, for_ns, out, shared, overrides } = self;
+        let plan = |_: &Destination| {
+            let (folder, mut record) = failed_run(&folder)?;
+            if record.members.iter().any(|member| member.signs.is_none()) {
+                signs::read_all(folder.path(), &mut record);
+            }
+            let old = folder.replay()?;
+            let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
+            let mut new = plan::load_all(&[file], &overrides, shared.place.programs())?.remove(0);
+            new.branches.retain(|_| new.sweeps.is_empty());
+            let (search, retry) = (SearchSettings { goal: Goal::Retry, for_ns }, Some(RetrySettings { record, runs }));
+            Ok(Plan { episodes: vec![old, new], results: Some(folder), search, retry })
+        };
+        shared.run(plan, out, printer).await
     }
+}
+
+/// What one of these commands submits.
+struct Plan {
+    episodes: Vec<Episode>,
+    /// The folder that the first episode came from, if it has run before.
+    results: Option<ResultFolder>,
+    search: SearchSettings,
+    retry: Option<RetrySettings>,
 }
 
 /// The results of one run that failed.
@@ -139,23 +159,31 @@ fn failed_run(path: &Path) -> Result<(ResultFolder, Record)> {
 }
 
 impl Shared {
-    /// `results` is the folder that the first episode came from, if it has run before.
     async fn run(
-        self,
-        mut episodes: Vec<Episode>,
-        results: Option<&Path>,
-        (settings, retry): (SearchSettings, Option<RetrySettings>),
+        &self,
+        plan: impl FnOnce(&Destination) -> Result<Plan>,
         out: PathBuf,
         printer: Printer,
     ) -> Result<Exit> {
-        let destination = &Destination::at(out, self.junit);
+        let destination = &Destination::at(out);
+        self.junit.around(async |cases| self.carry_out(plan(destination)?, destination, printer, cases).await).await
+    }
+
+    async fn carry_out(
+        &self,
+        plan: Plan,
+        destination: &Destination,
+        printer: Printer,
+        cases: &mut Cases,
+    ) -> Result<Exit> {
+        let Plan { mut episodes, results, search, retry } = plan;
         if !self.place.detach {
             destination.prepare()?;
         }
         let interrupt = &mut Interrupt::catch()?;
         let (client, _temporary) = &self.place.connect(&episodes, interrupt).await?;
         if let Some(folder) = results {
-            interrupt.or(client.upload_replay(folder, &mut episodes[0]).err_into()).await?;
+            interrupt.or(client.upload_replay(folder.path(), &mut episodes[0]).err_into()).await?;
         }
         interrupt.or(client.upload(&mut episodes).err_into()).await?;
         let submission = Submission {
@@ -164,15 +192,16 @@ impl Shared {
             jobs: self.place.jobs,
             fresh: false,
             keep_warps: false,
-            search: Some(settings),
+            search: Some(search),
             retry,
         };
         let batch = submit(client, self.place.batch.as_deref(), &submission, interrupt).await?;
         if self.place.detach {
+            cases.await_only([batch.id.clone()]);
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
         Findings { client, id: &batch.id, destination, follow: true, cancels: self.place.batch.is_none() }
-            .run(printer, interrupt)
+            .run(printer, cases, interrupt)
             .await
     }
 }

@@ -1,0 +1,93 @@
+//! Fetches all that one run left, and gives it a folder.
+
+use super::{ResultFolder, capture, destination::Destination, draft::Draft, folder::WARPS, uploads::Uploads};
+use crate::exit::{Failure, Result};
+use futures_util::TryStreamExt;
+use lockstep_api::{Client, ClusterId, ErrorKind, Outcome, Record, Report, pipe::write_json_line};
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::Path,
+};
+
+pub struct Saver<'a> {
+    client: &'a Client,
+    destination: &'a Destination,
+    uploads: Uploads<'a>,
+    /// Save warp logs too.
+    warps: bool,
+}
+
+/// What the farm has of a run.
+pub struct Fetched {
+    pub draft: Draft,
+    record: Record,
+    /// What it has lost, though the output is intact.
+    pub lack: Option<String>,
+}
+
+fn is_loss(error: &lockstep_api::Error) -> bool {
+    matches!(error.kind, ErrorKind::Damaged | ErrorKind::NotFound)
+}
+
+impl<'a> Saver<'a> {
+    pub fn new(client: &'a Client, destination: &'a Destination, warps: bool) -> Self {
+        Self { client, destination, uploads: Uploads::new(client, &destination.out), warps }
+    }
+
+    /// The inner error says that the farm has lost the output. The report learns of a loss that bars a replay.
+    pub async fn fetch(&self, cluster: ClusterId, report: &mut Report) -> Result<Result<Fetched, lockstep_api::Error>> {
+        let (draft, out) = (Draft::new(&self.destination.out)?, &self.destination.out);
+        let (record, output) =
+            tokio::join!(self.client.record(cluster), self.client.save_output(cluster, draft.path()));
+        let record = match output.and(record) {
+            Err(error) if is_loss(&error) => return Ok(Err(error)),
+            record => record.map_err(Failure::writing(out))?,
+        };
+        capture::join_parts(draft.path()).map_err(Failure::writing(out))?;
+        let mut lack = self.uploads.copy_into(draft.path()).await?;
+        report.not_replayable = report.not_replayable.take().or(lack.clone());
+        if self.warps {
+            match self.fetch_warps(cluster, draft.path()).await {
+                // Its log went with its host, or it never started.
+                Err(error) if error.kind == ErrorKind::NotFound && report.outcome == Outcome::ClusterFailed => {}
+                Err(error) if is_loss(&error) => {
+                    lack = lack.or(Some(format!("the results lack their warp log: {error}")))
+                }
+                saved => saved.map_err(Failure::writing(out))?,
+            }
+        }
+        Ok(Ok(Fetched { draft, record, lack }))
+    }
+
+    async fn fetch_warps(&self, cluster: ClusterId, folder: &Path) -> lockstep_api::Result<()> {
+        let path = folder.join(WARPS);
+        let download = || async {
+            let mut warps = self.client.warps(cluster).await?;
+            let mut file = BufWriter::new(File::create(&path)?);
+            while let Some(warp) = warps.try_next().await? {
+                write_json_line(&mut file, &warp)?;
+            }
+            Ok(file.flush()?)
+        };
+        self.client.patiently(download).await.inspect_err(|_| _ = std::fs::remove_file(&path))
+    }
+
+    /// A copy that lacks something does not replace an earlier one of the same run, which may be the only good one.
+    pub fn place(&self, name: &str, fetched: Fetched, report: &Report) -> Result<ResultFolder> {
+        let Fetched { draft, record, lack } = fetched;
+        if lack.is_some()
+            && let Some(earlier) = self.destination.earlier(name)?.find(|folder| folder.holds(report))
+        {
+            return self.destination.keep(earlier);
+        }
+        draft.complete(name, Some(record), report)?;
+        self.destination.place(draft, name)
+    }
+
+    pub fn place_report_alone(&self, name: &str, report: &Report) -> Result<ResultFolder> {
+        let draft = Draft::new(&self.destination.out)?;
+        draft.complete(name, None, report)?;
+        self.destination.place(draft, name)
+    }
+}

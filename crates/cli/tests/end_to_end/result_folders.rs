@@ -1,0 +1,171 @@
+//! A folder of results is replaced only by a whole one, and nothing that Lockstep did not write is ever removed.
+
+use crate::support::{Farm, Running, Scratch, eventually, files_in, members::verdict_member};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::{fs, io::Read, os::unix::fs::MetadataExt, process::Stdio};
+
+fn script(text: &str) -> String {
+    verdict_member("m", &["sh", "-c", text])
+}
+
+fn names_in(scratch: &Scratch, folder: &str) -> String {
+    scratch.shell(&format!("cd '{folder}'; find . -mindepth 1 -maxdepth 1 -printf '%P\\n' | LC_ALL=C sort | xargs"))
+}
+
+/// Deletes the objects of the farm's store whose paths hold this text.
+#[track_caller]
+fn lose(farm: &Farm, text: &str) {
+    let objects = files_in(farm.path("farm")).into_iter().filter(|path| path.to_string_lossy().contains(text));
+    assert!(objects.map(|path| fs::remove_file(path).unwrap()).count() > 0);
+}
+
+#[test]
+fn later_runs_remove_what_the_earlier_one_wrote_and_nothing_else() {
+    let scratch = Scratch::new();
+    let leaving = |name: &str| script(&format!("mkdir -p /r/{name}; echo > /r/{name}/file")) + "results = ['/r']";
+    let own = ["uploads/photo", "results/table.csv", "raft.pcap", "capture-mine.pcap", "old.stdout", "hung.core"];
+    own.iter().for_each(|name| _ = scratch.write(&format!("out/episode/{name}"), "mine"));
+    scratch.run(&leaving("first"), &["--keep-warps"]).ok();
+    scratch.write("out/episode/results/m/r/notes", "mine").run(&leaving("second"), &["--pcap"]).ok();
+    assert_eq!(names_in(&scratch, "out/episode/results/m/r"), "notes second\n");
+    assert!(!scratch.path("out/episode/warps.jsonl").exists());
+
+    // Earlier releases kept no list.
+    let mut record: Value = serde_json::from_str(&scratch.read("out/episode/record.json")).unwrap();
+    record.as_object_mut().unwrap().remove("files").unwrap();
+    scratch.write("out/episode/record.json", record.to_string()).run(&script("true"), &["--brief"]).ok();
+    let left = "capture-mine.pcap hung.core old.stdout raft.pcap report.json results uploads\n";
+    assert_eq!([names_in(&scratch, "out"), names_in(&scratch, "out/episode")], ["episode\n", left]);
+    assert!(own.iter().all(|name| scratch.read(&format!("out/episode/{name}")) == "mine"));
+}
+
+#[test]
+fn results_go_beside_a_file_of_the_users_that_is_in_their_way() {
+    for name in ["report.json", "m.stdout", "recording"] {
+        let scratch = Scratch::new();
+        let printed = scratch.write(&format!("out/episode/{name}"), "{}").run(&script("echo hello"), &[]).ok();
+        assert!(printed.contains("its results are in out/episode.again"), "{printed}");
+        assert_eq!(names_in(&scratch, "out/episode"), format!("{name}\n"));
+        assert_eq!(
+            [scratch.read(&format!("out/episode/{name}")), scratch.stdout("episode.again", "m")],
+            ["{}", "hello\n"]
+        );
+    }
+}
+
+#[test]
+fn a_branch_with_long_names_runs_again_in_every_way_and_keeps_its_folder() {
+    let (scratch, name, branch) = (Scratch::new(), "e".repeat(120), "b".repeat(120));
+    let episode = format!(
+        "name = '{name}'\n[vars]\nurl = '/{{name}}'\n{}[[branch]]\nname = '{branch}'\n\
+         fault = [{{ at = '1s', clock = {{ member = 'm', ahead = '1s' }} }}]",
+        script("sleep 2; echo {url}; exit 1")
+    );
+    scratch.run(&episode, &["--repeat", "1"]).exits(1);
+    let folder = format!("out/{name}.{branch}-0");
+    let (file, report) = (format!("{folder}/branch.toml"), scratch.read(&format!("{folder}/report.json")));
+    scratch.write(&file, scratch.read(&file).replace("exit 1", "exit 0"));
+    let again = scratch.lockstep(&["run", &file, "--repeat", "1", "--json"]).json();
+    assert_eq!(scratch.read(&format!("{}/m.stdout", again["folder"].as_str().unwrap())), "/{name}\n");
+    scratch.lockstep(&["replay", &folder, "--out", "out"]).exits(1);
+    scratch.lockstep(&["shrink", &folder, "--out", "out"]).ok();
+    scratch.lockstep(&["run", "episode.toml", "--branch", &branch]).exits(1);
+    assert!(scratch.read(&file).contains("exit 0") && scratch.read(&format!("{folder}/report.json")) == report);
+}
+
+#[test]
+fn a_detached_run_of_a_branchs_file_is_collected_beside_it() {
+    let farm = Farm::up(1);
+    farm.run(&(script("sleep 1; exit 1") + "[[branch]]\nname = 'b'"), &[]).exits(1);
+    let report = farm.report("episode.b");
+    farm.lockstep(&["run", "out/episode.b/branch.toml", "--batch", "alone", "--detach"]).ok();
+    farm.lockstep(&["collect", "alone"]).exits(1);
+    assert_eq!((names_in(&farm, "out"), farm.report("episode.b")), ("episode.b episode.b.again\n".into(), report));
+}
+
+#[test]
+fn what_the_farm_has_lost_is_told_and_costs_no_copy() {
+    let farm = Farm::up(1);
+    let episode = script("cat /app") + "files = { '/app' = 'app' }";
+    farm.write("app", "the clue").run(&episode, &["--batch", "night", "--keep-warps"]).ok();
+    let saved =
+        || files_in(farm.path("out")).into_iter().map(|path| fs::read(&path).map(|bytes| (path, bytes)).unwrap());
+    let whole = Vec::from_iter(saved());
+
+    lose(&farm, "v1/files/");
+    let told = farm.lockstep(&["collect", "night", "--out", "new", "--junit", "junit.xml"]).exits(3).stderr;
+    assert!(told.contains("a file that a replay needs") && farm.read("junit.xml").contains("<error"), "{told}");
+    assert!(farm.read("new/episode/report.json").contains("a file that a replay needs"));
+    assert_eq!(farm.read("new/episode/m.stdout"), "the clue");
+    farm.lockstep(&["collect", "night"]).exits(3);
+    assert!(saved().eq(whole.clone()));
+
+    lose(&farm, "output-0");
+    farm.lockstep(&["collect", "night"]).exits(3);
+    assert!(saved().eq(whole));
+}
+
+#[test]
+fn the_draft_of_a_command_that_was_killed_is_never_taken_for_results() {
+    let scratch = Scratch::new();
+    scratch.run(&script("echo old"), &[]).ok();
+    fs::rename(scratch.path("out/episode"), scratch.path("out/.lockstep-draft-left")).unwrap();
+    scratch.lockstep(&["logs", "out"]).exits(2);
+    scratch.run(&script("true"), &[]).ok();
+    assert_eq!(names_in(&scratch, "out"), "episode\n");
+}
+
+#[test]
+fn an_interrupt_tells_why_nothing_was_saved() {
+    let farm = Farm::up(1);
+    farm.write("quick.toml", script("true")).write("slow.toml", format!("warp = 'off'\n{}", script("sleep 1000")));
+    let mut run = Running(farm.command(&["run", "quick.toml", "slow.toml"]).stderr(Stdio::piped()).spawn().unwrap());
+    eventually("one is saved and the other runs", || {
+        let clusters = farm.lockstep(&["status", "--json"]).json_lines();
+        let runs = clusters.iter().any(|cluster| cluster["name"] == "slow" && cluster["clock_ns"].as_u64() > Some(0));
+        (runs && farm.path("out/quick/report.json").exists()).then_some(())
+    });
+    fs::rename(farm.path("out"), farm.path("moved")).unwrap();
+    run.signal(Signal::INT);
+    let mut told = String::new();
+    run.0.stderr.take().unwrap().read_to_string(&mut told).unwrap();
+    assert!(run.0.wait().unwrap().code() == Some(130) && told.contains("cannot write out"), "{told}");
+}
+
+#[test]
+fn folders_share_no_upload_until_the_copies_would_be_large() {
+    let scratch = Scratch::new();
+    let episode = script("true") + "files = { '/data' = 'data' }";
+    scratch.write("data", vec![7; 2 << 20]).run(&episode, &["--repeat", "2"]).ok();
+    let uploads = [0, 1].map(|nth| files_in(scratch.path(&format!("out/episode-{nth}/uploads"))).remove(0));
+    assert_eq!(uploads.each_ref().map(|path| path.metadata().unwrap().nlink()), [1, 1]);
+    fs::write(&uploads[0], "edited").unwrap();
+    fs::remove_dir_all(scratch.path(".cache")).unwrap();
+    scratch.lockstep(&["replay", "out/episode-1"]).ok();
+}
+
+#[test]
+fn junit_tells_how_each_command_ended() {
+    let scratch = Scratch::new();
+    scratch.write("good.toml", script("true")).write("typo.toml", "verdit = true");
+    scratch.write("odd.toml", script(r"printf '\357\277\277\357\277\276\n'; false"));
+    scratch.lockstep(&["run", "good.toml", "--junit", "green.xml"]).ok();
+    let reader = "import xml.etree.ElementTree as tree
+for case in tree.parse('junit.xml').iter('testcase'): print(case.get('name'), *(c.tag for c in case if c.get('type')))";
+    for (command, code, cases) in [
+        ("run odd.toml", 1, "odd failure\n"),
+        ("run typo.toml", 2, "lockstep error\n"),
+        ("run good.toml --repeat 2 --detach", 2, "good-0 error\ngood-1 error\n"),
+        ("collect night", 2, "lockstep error\n"),
+        ("search typo.toml", 2, "lockstep error\n"),
+        ("shrink out/good", 2, "lockstep error\n"),
+        ("retry out/odd typo.toml", 2, "lockstep error\n"),
+    ] {
+        scratch.write("junit.xml", scratch.read("green.xml"));
+        scratch.lockstep(&Vec::from_iter(command.split(' ').chain(["--junit", "junit.xml"]))).exits(code);
+        assert_eq!(scratch.write("read.py", reader).shell("python3 read.py"), cases, "{command}");
+    }
+    scratch.lockstep(&["run", "--junit", "good.toml"]).exits(2);
+    assert_eq!(scratch.read("good.toml"), script("true"));
+}
