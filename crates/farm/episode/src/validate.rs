@@ -138,74 +138,7 @@ impl Episode {
         );
         // Host names are looked up without regard to case.
         require!(taken.insert(name.to_lowercase()), "name", "two members are named `{name}`", "rename one of them");
-        require!(
-            member.command.first().map_or(member.image.is_some(), |program| !program.is_empty()),
-            "command",
-            "`{name}` has no command",
-            "give the program and its arguments, such as command = [\"sleep\", \"60\"]"
-        );
-        for key in member.env.keys() {
-            require!(
-                !key.is_empty() && !key.contains('='),
-                "env",
-                "{key:?} cannot be the name of a variable",
-                "write env = {{ NAME = \"value\" }}"
-            );
-        }
-        let words = || member.command.iter().chain(member.env.keys()).chain(member.env.values());
-        require!(
-            words().all(|word| !word.contains('\0')),
-            "command",
-            "the command or environment of `{name}` holds a NUL character",
-            "remove it: Linux cannot pass one to a program"
-        );
-        require!(
-            words().map(|word| word.len() + 1).sum::<usize>() <= MAX_COMMAND_BYTES,
-            "command",
-            "the command and environment of `{name}` are over {MAX_COMMAND_BYTES} bytes",
-            "pass the data in `files`"
-        );
-        if let Some(user) = &member.user {
-            let plain = |part: &str| (1..=255).contains(&part.len()) && !part.contains(|c: char| c <= ' ' || c == ':');
-            require!(
-                user.splitn(2, ':').all(plain),
-                "user",
-                "{user:?} is not a user",
-                "write a name or a number, such as \"nobody\" or \"1000:1000\""
-            );
-        }
-        member.working_dir.iter().filter(|path| *path != "/").try_for_each(|path| check_path("working_dir", path))?;
-        member.results.iter().try_for_each(|path| check_path("results", path))?;
-        member.follow.iter().try_for_each(|path| check_path("follow", path))?;
-        let count = member.follow.len();
-        require!(
-            count <= MAX_FOLLOWED_PATHS,
-            "follow",
-            "`follow` has {count} paths",
-            "use at most {MAX_FOLLOWED_PATHS}, with `*`"
-        );
-        member.files.iter().try_for_each(|file| check_path("files", &file.path))?;
-        let cpus = member.cpus;
-        require!(
-            (1..=MAX_CPUS).contains(&cpus),
-            "cpus",
-            "`cpus` cannot be {cpus}",
-            "use a number from 1 to {MAX_CPUS}"
-        );
-        let caps = [
-            ("memory", member.memory_bytes, MIN_MEMORY_BYTES),
-            ("disk", member.disk_bytes, 0),
-            ("output", member.output_bytes, 0),
-        ];
-        for (key, bytes, least) in caps {
-            let (given, from) = (units::format_size(bytes), units::format_size(least));
-            require!(
-                (least..=MAX_CAP_BYTES).contains(&bytes),
-                key,
-                "`{key}` cannot be {given}",
-                "use a size from {from} to 1TiB"
-            );
-        }
+        member.check_rules()?;
         self.check_within_limit("start", member.start_ns)
     }
 
@@ -227,6 +160,82 @@ impl Episode {
     fn check_within_limit(&self, key: &'static str, at_ns: u64) -> Result<(), Invalid> {
         let (at, limit) = (units::format_duration(at_ns), units::format_duration(self.limit_ns));
         require!(at_ns < self.limit_ns, key, "{at} is not before the episode's limit of {limit}", "raise `limit`");
+        Ok(())
+    }
+}
+
+impl Member {
+    /// Checks what does not depend on its episode. An image's settings must keep these rules too.
+    pub fn check_rules(&self) -> Result<(), Invalid> {
+        let name = &self.name;
+        require!(
+            self.command.first().map_or(self.image.is_some(), |program| !program.is_empty()),
+            "command",
+            "`{name}` has no command",
+            "give the program and its arguments, such as command = [\"sleep\", \"60\"]"
+        );
+        for key in self.env.keys() {
+            require!(
+                !key.is_empty() && !key.contains('='),
+                "env",
+                "{key:?} cannot be the name of a variable",
+                "write env = {{ NAME = \"value\" }}"
+            );
+        }
+        let words = || self.command.iter().chain(self.env.keys()).chain(self.env.values());
+        require!(
+            words().all(|word| !word.contains('\0')),
+            "command",
+            "the command or environment of `{name}` holds a NUL character",
+            "remove it: Linux cannot pass one to a program"
+        );
+        require!(
+            words().map(|word| word.len() + 1).sum::<usize>() <= MAX_COMMAND_BYTES,
+            "command",
+            "the command and environment of `{name}` are over {MAX_COMMAND_BYTES} bytes",
+            "pass the data in `files`"
+        );
+        if let Some(user) = &self.user {
+            let plain = |part: &str| (1..=255).contains(&part.len()) && !part.contains(|c: char| c <= ' ' || c == ':');
+            require!(
+                user.splitn(2, ':').all(plain),
+                "user",
+                "{user:?} is not a user",
+                "write a name or a number, such as \"nobody\" or \"1000:1000\""
+            );
+        }
+        self.working_dir.iter().filter(|path| *path != "/").try_for_each(|path| check_path("working_dir", path))?;
+        self.results.iter().try_for_each(|path| check_path("results", path))?;
+        self.follow.iter().try_for_each(|path| check_path("follow", path))?;
+        let count = self.follow.len();
+        require!(
+            count <= MAX_FOLLOWED_PATHS,
+            "follow",
+            "`follow` has {count} paths",
+            "use at most {MAX_FOLLOWED_PATHS}, with `*`"
+        );
+        self.files.iter().try_for_each(|file| check_path("files", &file.path))?;
+        let cpus = self.cpus;
+        require!(
+            (1..=MAX_CPUS).contains(&cpus),
+            "cpus",
+            "`cpus` cannot be {cpus}",
+            "use a number from 1 to {MAX_CPUS}"
+        );
+        let caps = [
+            ("memory", self.memory_bytes, MIN_MEMORY_BYTES),
+            ("disk", self.disk_bytes, 0),
+            ("output", self.output_bytes, 0),
+        ];
+        for (key, bytes, least) in caps {
+            let (given, from) = (units::format_size(bytes), units::format_size(least));
+            require!(
+                (least..=MAX_CAP_BYTES).contains(&bytes),
+                key,
+                "`{key}` cannot be {given}",
+                "use a size from {from} to 1TiB"
+            );
+        }
         Ok(())
     }
 }

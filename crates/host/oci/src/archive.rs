@@ -1,6 +1,6 @@
 //! Finds an image's configuration and layers in an archive, and checks them against their digests.
 
-use crate::{about, invalid, tree::Tree};
+use crate::{about, blame, invalid, plain_path, tree::Tree};
 use oci_spec::image::{
     ANNOTATION_REF_NAME, Arch, Config, Descriptor, ImageConfiguration, ImageIndex, ImageManifest, MediaType, Os,
     Platform,
@@ -53,9 +53,12 @@ pub fn unpack(contents: &Tree, root: &Path) -> io::Result<Config> {
         lay_checked(&mut image, contents, path, digest).map_err(about(format_args!("layer {number}")))?;
     }
     let settings = config.config().clone().unwrap_or_default();
-    // Container runtimes make these, so builders need not. One that cannot be made matters only to a program that uses it.
+    // Container runtimes make these, so builders need not. One that the image has no place for matters only to a program that uses it.
     for folder in settings.volumes().iter().flatten().chain(settings.working_dir()) {
-        let _ = image.make_folders(folder.as_ref());
+        match image.make_folders(plain_path(folder).as_ref()) {
+            Err(error) if blame(&error) != io::ErrorKind::InvalidData => return Err(about(folder)(error)),
+            _ => {}
+        }
     }
     Ok(settings)
 }
@@ -160,7 +163,10 @@ fn decompressed(file: File) -> io::Result<Box<dyn Read>> {
     let mut reader = BufReader::with_capacity(1 << 16, file);
     Ok(match reader.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(reader)),
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::with_buffer(reader)?),
+        // A frame of data, or one that is to be skipped.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Box::new(zstd::Decoder::with_buffer(reader)?)
+        }
         _ => Box::new(reader),
     })
 }

@@ -2,7 +2,7 @@
 
 mod archive;
 mod cache;
-mod headers;
+mod layer;
 mod tree;
 
 use lockstep_episode::{DEFAULT_PATH, Member, Source};
@@ -31,13 +31,38 @@ pub fn prepare(member: &mut Member, cache: &Path) -> io::Result<()> {
         for (name, value) in settings.env().iter().flatten().rev().filter_map(|entry| entry.split_once('=')) {
             member.env.entry(name.to_owned()).or_insert_with(|| value.to_owned());
         }
-        let working_dir = settings.working_dir().clone().filter(|folder| !folder.is_empty());
+        let working_dir = settings.working_dir().as_deref().filter(|folder| !folder.is_empty()).map(plain_path);
         member.working_dir = member.working_dir.take().or(working_dir);
-        member.user = member.user.take().or(settings.user().clone().filter(|user| !user.is_empty()));
+        member.user = member.user.take().or(settings.user().as_deref().and_then(plain_user));
+        let unfit = |rule| invalid(format!("the settings of the image of {} cannot be used: {rule}", member.name));
+        member.check_rules().map_err(unfit)?;
     }
     check_program(member, &Tree::new(&root))?;
     member.image = Some(Source::Local(root));
     Ok(())
+}
+
+/// A path of an image's settings as container runtimes read it: from the root, and with no look at its links.
+fn plain_path(path: &str) -> String {
+    let mut parts = Vec::new();
+    for part in path.split('/') {
+        match part {
+            "" | "." => {}
+            ".." => drop(parts.pop()),
+            name => parts.push(name),
+        }
+    }
+    format!("/{}", parts.join("/"))
+}
+
+/// Either half of an image's `USER:GROUP` may be left out.
+fn plain_user(user: &str) -> Option<String> {
+    match user.split_once(':').unwrap_or((user, "")) {
+        ("", "") => None,
+        ("", group) => Some(format!("0:{group}")),
+        (user, "") => Some(user.to_owned()),
+        _ => Some(user.to_owned()),
+    }
 }
 
 /// An error is the image's unless it says that the host ran out of something, or failed.

@@ -3,7 +3,10 @@
 //! Symlinks in an image mean paths in the image, so they are followed here and never by the host.
 //! Nobody else can write to the folder meanwhile.
 
-use crate::{MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, headers::Headers, invalid};
+use crate::{
+    MAX_IMAGE_BYTES, MAX_IMAGE_ENTRIES, about, invalid,
+    layer::{Entry, Layer},
+};
 use lockstep_modes::{Owners, ROOT};
 use std::{
     collections::HashSet,
@@ -14,7 +17,7 @@ use std::{
     path::{Component, Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
-use tar::{Entry, EntryType};
+use tar_core::EntryType;
 
 /// As on Linux.
 const MAX_LINKS: u32 = 40;
@@ -22,8 +25,6 @@ const MAX_LINKS: u32 = 40;
 const NOBODY: u32 = 65_534;
 const WHITEOUT: &[u8] = b".wh.";
 const OPAQUE: &[u8] = b".wh..wh..opq";
-/// The tar crate has no other way to tell this error from the rest.
-const MISSING_PADDING: &str = "unexpected EOF during skip";
 
 pub struct Tree {
     root: PathBuf,
@@ -31,11 +32,13 @@ pub struct Tree {
     entries: u64,
     /// What the present layer has added, with the folders above it. Its whiteouts spare these.
     fresh: HashSet<PathBuf>,
+    /// The folders in whose place the present layer has put something else.
+    replaced: HashSet<PathBuf>,
 }
 
 impl Tree {
     pub fn new(root: &Path) -> Self {
-        Self { root: root.to_owned(), bytes: 0, entries: 0, fresh: HashSet::new() }
+        Self { root: root.to_owned(), bytes: 0, entries: 0, fresh: HashSet::new(), replaced: HashSet::new() }
     }
 
     /// The host's path, free of links, of something that exists in the tree.
@@ -91,55 +94,41 @@ impl Tree {
     /// Lays a tar archive over what is there.
     pub fn lay(&mut self, layer: impl Read) -> io::Result<()> {
         self.fresh.clear();
-        let headers = Headers::default();
-        for entry in tar::Archive::new(headers.watch(layer)).entries()? {
-            let mut entry = match entry {
-                // `umoci insert` does not pad its last file, and container runtimes accept that.
-                Err(error) if error.to_string() == MISSING_PADDING => break,
-                entry => entry?,
-            };
+        self.replaced.clear();
+        let mut layer = Layer::new(layer);
+        while let Some(entry) = layer.next()? {
             self.entries += 1;
-            self.bytes = self.bytes.saturating_add(entry.size());
+            self.bytes = self.bytes.saturating_add(entry.len);
             if self.entries > MAX_IMAGE_ENTRIES || self.bytes > MAX_IMAGE_BYTES {
                 let gibibytes = MAX_IMAGE_BYTES >> 30;
                 return Err(invalid(format!("it unpacks to over {gibibytes} GiB or {MAX_IMAGE_ENTRIES} files")));
             }
-            let path = entry.path()?.into_owned();
-            headers
-                .with_capabilities(|capabilities| self.add(&path, &mut entry, capabilities))
-                .map_err(about(format_args!("{path:?}")))?;
+            self.add(&entry, &mut layer).map_err(about(format_args!("{:?}", entry.path)))?;
         }
         Ok(())
     }
 
-    fn add(&mut self, path: &Path, entry: &mut Entry<impl Read>, capabilities: &[u8]) -> io::Result<()> {
-        let Some(place) = self.place(path)? else { return Ok(()) };
-        let name = place.file_name().unwrap_or_default().as_bytes();
-        match name.strip_prefix(WHITEOUT) {
-            Some(_) if name == OPAQUE => return self.hide_inside(place.parent().unwrap_or(&self.root)),
-            Some(b"" | b"." | b"..") => return Err(leads_outside()),
-            Some(hidden) => return self.hide(&place.with_file_name(OsStr::from_bytes(hidden))),
-            None => {}
+    fn add(&mut self, entry: &Entry, layer: &mut Layer<impl Read>) -> io::Result<()> {
+        let Entry { kind, path, target, mode, .. } = entry;
+        if let Some(name) = path.file_name().map(OsStr::as_bytes).filter(|name| name.starts_with(WHITEOUT)) {
+            return self.white_out(path.parent().unwrap_or(path), name);
         }
-        let (kind, mode) = (entry.header().entry_type(), entry.header().mode()?);
-        // Some writers leave these fields blank.
-        let [uid, gid] = [entry.header().uid(), entry.header().gid()].map(|id| u32::try_from(id.unwrap_or(0)));
-        let owners = [uid, gid].map(|id| id.unwrap_or(NOBODY));
-        let target = entry.link_name()?.unwrap_or_default().into_owned();
-        if !(kind.is_dir() && is_folder(&place)) {
-            remove(&place)?;
+        let Some(place) = self.place(path)? else { return Ok(()) };
+        let owners = entry.owners.map(|id| u32::try_from(id).unwrap_or(NOBODY));
+        match (is_folder(&place), kind.is_dir()) {
+            (true, true) => {}
+            (true, false) => remove(&place).map(|()| _ = self.replaced.insert(place.clone()))?,
+            (false, _) => remove(&place)?,
         }
         match kind {
-            EntryType::Directory => make_folder(&place, mode, owners)?,
+            EntryType::Directory => make_folder(&place, *mode, owners)?,
             EntryType::Symlink => symlink(target, &place)?,
-            EntryType::Link => fs::hard_link(self.place(&target)?.ok_or_else(leads_outside)?, &place)?,
-            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+            EntryType::Link => fs::hard_link(self.place(target)?.ok_or_else(leads_outside)?, &place)?,
+            EntryType::Regular | EntryType::Continuous | EntryType::GnuSparse => {
                 let mut file = File::create_new(&place)?;
-                if io::copy(entry, &mut file)? != entry.size() {
-                    return Err(invalid("it is cut short".to_owned()));
-                }
-                lockstep_modes::set_owned(&place, mode, owners, capabilities)?;
-                let age = Duration::from_secs(entry.header().mtime()?);
+                layer.write(entry, &mut file)?;
+                lockstep_modes::set_owned(&place, *mode, owners, &entry.capabilities)?;
+                let age = Duration::from_secs(entry.modified_s);
                 file.set_modified(UNIX_EPOCH.checked_add(age).unwrap_or(UNIX_EPOCH))?;
             }
             // The guest kernel has its own devices.
@@ -147,6 +136,26 @@ impl Tree {
         }
         let _ = place.ancestors().all(|path| self.fresh.insert(path.to_owned()));
         Ok(())
+    }
+
+    /// A whiteout of what is not there is done. Builders write those for all that was in a folder that they replaced.
+    fn white_out(&self, folder: &Path, name: &[u8]) -> io::Result<()> {
+        let hidden = &name[WHITEOUT.len()..];
+        if matches!(hidden, b"" | b"." | b"..") || folder.components().any(|part| part == Component::ParentDir) {
+            return Err(leads_outside());
+        }
+        let mut at = self.root.clone();
+        for part in folder.components().filter(|part| matches!(part, Component::Normal(_))) {
+            if self.replaced.contains(&at.join(part)) {
+                return Ok(());
+            }
+            at = match self.walk(at, part.as_ref(), false, &mut 0) {
+                Ok(next) if is_folder(&next) => next,
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => return Ok(()),
+            };
+        }
+        if name == OPAQUE { self.hide_inside(&at) } else { self.hide(&at.join(OsStr::from_bytes(hidden))) }
     }
 
     /// Removes what lower layers put at a path.

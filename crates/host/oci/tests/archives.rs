@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
 };
 use tar::EntryType::{self, Directory, Link, Regular, Symlink};
@@ -54,10 +54,14 @@ fn tar_of_files(files: &[(String, Vec<u8>)]) -> Vec<u8> {
 }
 
 fn docker_save(layers: &[Vec<u8>]) -> Vec<u8> {
+    docker_save_with(layers, config(layers))
+}
+
+fn docker_save_with(layers: &[Vec<u8>], config: Vec<u8>) -> Vec<u8> {
     let mut files: Vec<_> = (0..).zip(layers).map(|(n, layer)| (format!("{n}/layer.tar"), layer.clone())).collect();
-    let config_name = format!("{}.json", hex(&config(layers)));
+    let config_name = format!("{}.json", hex(&config));
     let manifest = json!([{"Config": config_name, "Layers": files.iter().map(|file| &file.0).collect::<Vec<_>>()}]);
-    files.extend([(config_name, config(layers)), ("manifest.json".to_owned(), manifest.to_string().into())]);
+    files.extend([(config_name, config), ("manifest.json".to_owned(), manifest.to_string().into())]);
     tar_of_files(&files)
 }
 
@@ -270,4 +274,79 @@ fn a_rebuilt_archive_of_the_same_size_and_date_is_unpacked_again() {
         file.set_modified(std::time::UNIX_EPOCH).unwrap();
         assert_eq!(fs::read_to_string(host.prepare(&[]).unwrap().1.join("bin/serve")).unwrap(), version);
     }
+}
+
+#[test]
+fn whiteouts_in_a_folder_that_was_replaced_or_never_there_are_done() {
+    let lower =
+        ["bin/serve", "file/deep/old", "link/kept", "dangling/old", "target/kept"].map(|path| (Regular, path, ""));
+    let upper = tar_of(&[
+        (Regular, "file", "a file"),
+        (Regular, "file/.wh.deep", ""),
+        (Regular, "file/deep/.wh.old", ""),
+        (Symlink, "link", "target"),
+        (Regular, "link/.wh.kept", ""),
+        (Symlink, "dangling", "/dev/stdout"),
+        (Regular, "dangling/.wh.old", ""),
+        (Regular, "absent/.wh.old", ""),
+    ]);
+    let host = Host::with(&docker_save(&[tar_of(&lower), upper]));
+    let root = host.prepare(&[]).unwrap().1;
+    assert_eq!(fs::read_to_string(root.join("file")).unwrap(), "a file");
+    assert!(root.join("target/kept").exists() && !root.join("absent").exists());
+}
+
+#[test]
+fn an_archive_in_zstd_may_start_with_a_frame_that_is_skipped() {
+    let frames = [b"\x5e\x2a\x4d\x18\x02\0\0\0hi".to_vec(), zstd::encode_all(&oci(&layers())[..], 1).unwrap()];
+    assert_eq!(Host::with(&frames.concat()).prepare(&[]).unwrap().0.command, ["serve", "--fast"]);
+}
+
+#[test]
+fn sparse_files_are_read_in_each_form_that_gnu_tar_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (name, file) = ("long".repeat(40), fs::File::create(folder.path().join("serve")).unwrap());
+    (1..80).for_each(|nth| file.write_all_at(format!("part {nth}").as_bytes(), nth << 15).unwrap());
+    file.set_len(3 << 20).unwrap();
+    fs::rename(folder.path().join("serve"), folder.path().join(&name)).unwrap();
+    fs::write(folder.path().join("after"), "after").unwrap();
+    for form in ["--format=gnu", "--sparse-version=0.0", "--sparse-version=0.1", "--sparse-version=1.0"] {
+        let mut tar = std::process::Command::new("tar");
+        let layer = tar.args(["-cS", "--format=posix", form, &name, "after"]).current_dir(&folder).output().unwrap();
+        assert!(layer.status.success() && layer.stdout.len() < 1 << 20, "{form}");
+        let host = Host::with(&docker_save(&[layer.stdout]));
+        let root = host.prepare(&["/after"]).unwrap().1;
+        assert!(fs::read(root.join(&name)).unwrap() == fs::read(folder.path().join(&name)).unwrap(), "{form}");
+        assert_eq!(fs::read_to_string(root.join("after")).unwrap(), "after");
+    }
+}
+
+#[test]
+fn a_line_feed_in_an_extended_header_hides_none_of_its_records() {
+    let target = "far/".repeat(40) + "away";
+    let mut layer = tar::Builder::new(Vec::new());
+    let records =
+        [("SCHILY.xattr.user.note", "a\nb"), ("path", "two\nlines"), ("linkpath", &target), ("mtime", "-1.5")];
+    layer.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes()))).unwrap();
+    let layer = [std::mem::take(layer.get_mut()), tar_of(&[(Symlink, "cut", "short")])].concat();
+    let host = Host::with(&docker_save(&[tar_of(&[(Regular, "bin/serve", "")]), layer]));
+    assert_eq!(fs::read_link(host.prepare(&[]).unwrap().1.join("two\nlines")).unwrap(), PathBuf::from(target));
+}
+
+#[test]
+fn settings_are_read_as_runtimes_read_them_or_are_the_images_fault() {
+    let with = |key: &str, value: Value| {
+        let mut edited: Value = serde_json::from_slice(&config(&layers())).unwrap();
+        edited["config"][key] = value;
+        Host::with(&docker_save_with(&layers(), edited.to_string().into()))
+    };
+    for (written, meant) in [("/app/", "/app"), ("app", "/app"), ("/a//./b/../c", "/a/c"), ("/..", "/")] {
+        let host = with("WorkingDir", json!(written));
+        let (member, root) = host.prepare(&[]).unwrap();
+        assert!(member.working_dir.as_deref() == Some(meant) && root.join(&meant[1..]).is_dir(), "{written}");
+    }
+    for (written, meant) in [("5:", Some("5")), (":5", Some("0:5")), ("5:6", Some("5:6")), (":", None)] {
+        assert_eq!(with("User", json!(written)).prepare(&[]).unwrap().0.user.as_deref(), meant);
+    }
+    assert!(with("Env", json!([format!("LONG={}", "x".repeat(1 << 20))])).refusal(&[]).contains("are over"));
 }
