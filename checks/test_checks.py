@@ -9,6 +9,7 @@ from pathlib import Path
 
 import history
 import pytest
+from caller_rules import held_spells
 from check import Checker
 from guest_rules import Trace, acknowledgements
 from history import Batch, Cluster, EditedRun, Entry, Evidence, Json, Replay, Resources, Results, Retry, Search
@@ -179,9 +180,16 @@ def unlogged_warp(record: Record) -> None:
 
 
 def warp_in_a_hold(record: Record) -> None:
-    cluster, hold = record.call("keep")
+    """Only a hold of some length has room for one."""
+    cluster, end_ns = next(
+        (cluster, end_ns)
+        for cluster in record.clusters()
+        if cluster["evidence"]
+        for what, begin_ns, end_ns, _ in held_spells(cluster, Trace(cluster["setup"], cluster["evidence"]))
+        if what == "hold" and end_ns > begin_ns + 2
+    )
     assert cluster["evidence"] is not None
-    cluster["evidence"]["warps"].append((0, hold["clock_ns"] - 2, hold["clock_ns"] - 1))
+    cluster["evidence"]["warps"].append((0, end_ns - 2, end_ns - 1))
     cluster["evidence"]["warps"].sort(key=lambda warp: warp[1])
 
 
