@@ -51,7 +51,7 @@ struct Explanation<'a> {
     warps: u64,
     pause_us: Pauses,
     declined: Declined,
-    /// The busiest first.
+    /// The costliest first.
     members: Vec<MemberCost<'a>>,
     /// The most frequent first.
     timers: Vec<TimerCost<'a>>,
@@ -62,6 +62,8 @@ struct Explanation<'a> {
 struct MemberCost<'a> {
     name: &'a str,
     busy_ns: u64,
+    /// Its threads' host CPU time, if that is more. Short wake-ups cost real time, and are hardly charged.
+    cost_ns: u64,
     turns: u64,
     warps: u64,
     packets_sent: u64,
@@ -148,6 +150,7 @@ impl<'a> Explanation<'a> {
         let members = record.members.iter().map(|member| MemberCost {
             name: &member.name,
             busy_ns: member.busy_ns,
+            cost_ns: member.busy_ns.max(member.wakeups.values().map(|owner| owner.busy_ns).sum()),
             turns: member.turns,
             warps: member.warps,
             packets_sent: member.packets_sent,
@@ -178,7 +181,7 @@ impl<'a> Explanation<'a> {
             warps: record.warps,
             pause_us: (&record.pauses).into(),
             declined: record.declined,
-            members: members.sorted_by_key(|member| Reverse(member.busy_ns)).collect(),
+            members: members.sorted_by_key(|member| Reverse(member.cost_ns)).collect(),
             timers: timers.sorted_by_key(|timer| Reverse((timer.wakeups, timer.busy_ns))).collect(),
             slack: SLACKS_NS.map(|slack_ns| SlackGain::estimate(record, slack_ns)).into(),
         }
@@ -231,16 +234,17 @@ impl<'a> Explanation<'a> {
     }
 
     fn write_costs(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let all_busy_ns: u64 = self.members.iter().map(|member| member.busy_ns).sum();
+        let all_ns: u64 = self.members.iter().map(|member| member.cost_ns).sum();
         let members = self.members.iter().map(|member| {
-            let (busy, share) = (nanoseconds(member.busy_ns), percent(member.busy_ns, all_busy_ns));
+            let [busy, cost] = [member.busy_ns, member.cost_ns].map(nanoseconds);
+            let share = percent(member.cost_ns, all_ns);
             let counts = [member.turns, member.warps, member.packets_sent, member.flushes].map(HumanCount);
-            format!("{}\t{busy}\t{share:.0}%\t{}", member.name, counts.iter().format("\t"))
+            format!("{}\t{busy}\t{cost}\t{share:.0}%\t{}", member.name, counts.iter().format("\t"))
         });
         section(
             out,
             "Members that kept it awake",
-            "MEMBER\tBUSY\tSHARE\tTURNS\tWARPS ENDED\tPACKETS\tFLUSHES",
+            "MEMBER\tBUSY\tCOST\tSHARE\tTURNS\tWARPS ENDED\tPACKETS\tFLUSHES",
             members,
         )?;
         let timers = self.timers.iter().map(|timer| {

@@ -37,11 +37,13 @@ fn explain_names_what_kept_the_cluster_awake_and_slack_does_as_it_says() {
         [[member]]
         name = 'restless'
         command = ['perl', '-e', 'select undef, undef, undef, 0.005 while 1']";
-    scratch.run(episode, &[]).ok();
+    // The calm one is charged more, and the other's wake-ups cost the host far more.
+    let calm = "'perl', '-e', '$x++ for 1 .. 1_000_000; sleep 3000'";
+    scratch.run(&episode.replace("'sleep', '60'", calm), &[]).ok();
     let explained = scratch.lockstep(&["explain", "out/episode", "--json"]).json();
     let (member, timer) = (&explained["members"][0], &explained["timers"][0]);
     assert!(member["name"] == "restless" && timer["member"] == "restless", "{explained}");
-    assert!(timer["owner"].as_str().unwrap().contains("perl") && timer["wakeups"].as_u64() > Some(5000), "{timer}");
+    assert!(timer["owner"].as_str().unwrap().contains("perl") && timer["wakeups"].as_u64() > Some(500_000), "{timer}");
     assert!(scratch.lockstep(&["explain", "out/episode"]).ok().contains("restless  perl"));
 
     // Slack does nothing for a lone timer, and much for several.
