@@ -105,7 +105,8 @@ impl WarpLog {
         };
         let tail = Mapped::new(create_page(TAIL_FILE, size_of::<WarpPage>())?)?;
         let loans = create_page(LOANS_FILE, size_of::<ClusterPage>())?;
-        let segments = Mutex::new(Segments::create(folder, start, limits)?);
+        let mut segments = Segments::create(folder, start, limits)?;
+        let (full_since, segments) = ((!segments.reserve()).then(Instant::now), Mutex::new(segments));
         Ok(Self {
             flusher: Flusher(Arc::new(Shared { tail, segments, flushing: Mutex::default() })),
             loans,
@@ -113,7 +114,7 @@ impl WarpLog {
             seq: start.seq,
             drained_seq: start.seq,
             committed_seq: start.seq,
-            full_since: None,
+            full_since,
         })
     }
 
@@ -126,9 +127,11 @@ impl WarpLog {
         self.flusher.clone()
     }
 
-    /// Logs the next warp. After an error the cluster must fail.
+    /// Logs the next warp. After an error the cluster must fail, and no later warp is taken.
     pub fn append(&mut self, Warp { seq, from_ns, to_ns }: Warp) -> io::Result<()> {
-        assert_eq!(seq, self.seq + 1, "warps are logged in order");
+        if seq != self.seq + 1 {
+            return Err(io::Error::other("an earlier warp could not be logged"));
+        }
         if self.seq - self.drained_seq == WarpPage::SLOTS as u64 {
             let has_room = self.flusher.0.drain()?.reserve();
             self.full_since = (!has_room).then(Instant::now);

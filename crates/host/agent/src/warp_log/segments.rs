@@ -41,18 +41,21 @@ pub struct Segments {
 }
 
 /// Creates a segment under its final name only once it has its first block, so that no reader sees it without.
-fn begin(folder: &Path, number: u64, position: Position) -> io::Result<(Arc<File>, u64)> {
+fn begin(folder: &Path, number: u64, position: Position, claim_bytes: u64) -> io::Result<(Arc<File>, u64)> {
     let draft = folder.join("draft");
     let bytes = [format::MAGIC, &Entry::Start { boot_id: format::boot_id()?, position }.to_block()].concat();
     let file = File::create(&draft)?;
     file.write_all_at(&bytes, 0)?;
+    if claim_bytes > 0 {
+        fallocate(&file, FallocateFlags::KEEP_SIZE, bytes.len() as u64, claim_bytes)?;
+    }
     fs::rename(draft, folder.join(format::segment_name(number)))?;
     Ok((Arc::new(file), bytes.len() as u64))
 }
 
 impl Segments {
     pub fn create(folder: &Path, start: Position, limits: Limits) -> io::Result<Self> {
-        let (file, len) = begin(folder, 0, start)?;
+        let (file, len) = begin(folder, 0, start, 0)?;
         Ok(Self {
             folder: folder.to_owned(),
             limits,
@@ -112,9 +115,11 @@ impl Segments {
 
     fn rotate(&mut self) -> io::Result<()> {
         self.unsynced_folder = Some(File::open(&self.folder)?);
-        (self.file, self.len) = begin(&self.folder, self.number + 1, self.end)?;
+        // Warps that are under way must still fit, so the old reserve is left only for a new one.
+        let claim_bytes = 2 * self.limits.reserve_bytes;
+        (self.file, self.len) = begin(&self.folder, self.number + 1, self.end, claim_bytes)?;
         self.number += 1;
-        self.reserved_len = self.len;
+        self.reserved_len = self.len + claim_bytes;
         if let Some(oldest) = self.number.checked_sub(self.limits.segments) {
             self.unsynced.retain(|(number, _)| *number > oldest);
             fs::remove_file(self.folder.join(format::segment_name(oldest)))?;

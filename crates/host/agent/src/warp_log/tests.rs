@@ -110,6 +110,15 @@ fn a_log_that_cannot_claim_disk_has_no_room_but_keeps_its_warps() {
 }
 
 #[test]
+fn a_new_log_claims_its_disk_before_the_first_warp_and_takes_none_after_a_gap() {
+    assert!(!log_of(0, Limits { reserve_bytes: 1 << 62, ..Limits::default() }).1.has_room());
+    let (folder, mut log) = log_of(0, Limits::default());
+    let blocks = std::os::unix::fs::MetadataExt::blocks(&folder.path().join(segment_name(0)).metadata().unwrap());
+    assert!(log.has_room() && blocks * 512 >= Limits::default().reserve_bytes);
+    assert!(log.append(warp(2)).is_err());
+}
+
+#[test]
 fn readers_and_flushers_beside_the_writer_see_a_whole_prefix() {
     let (folder, mut log) = log_of(0, Limits::default());
     let flusher = log.flusher();
