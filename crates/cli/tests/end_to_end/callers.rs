@@ -62,6 +62,17 @@ fn no_warp_falls_inside_a_hold() {
 }
 
 #[test]
+fn a_holds_readings_cover_what_its_caller_saw_even_if_the_first_host_is_idle() {
+    let farm = Farm::up(2);
+    let ticker = member("ticker", &["python3", "-uc", "import time\nwhile True: time.sleep(.1); print('tick')"]);
+    let id = farm.start(&(member("idle", &["sleep", "1d"]) + &ticker), &["--spread", "2", "--until", "5s"]);
+    let script = r#""$0" resume $1; until [ $("$0" logs $1 ticker | wc -l) -gt 54 ]; do sleep 0.05; done"#;
+    let held = farm.lockstep(&["hold", &id, "--json", "--", "sh", "-c", script, crate::support::BINARY, &id]).ok();
+    let held: serde_json::Value = serde_json::from_str(held.lines().last().unwrap()).unwrap();
+    assert!(held["to_ns"].as_u64() > Some(5_400_000_000), "{held}");
+}
+
+#[test]
 fn a_stalled_caller_loses_its_hold_and_is_told() {
     let farm = Farm::up(1);
     let id = farm.start(&tickers(1), &[]);

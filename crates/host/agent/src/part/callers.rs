@@ -28,7 +28,17 @@ pub struct Callers {
     forks: Vec<ForkRequest>,
     /// Those that wait for it to reach a stop, to have its status there.
     early: Vec<(u64, Responder<Answer>)>,
+    /// Those that wait to be told the cluster's reading, with their holds. A part that is bound by its vote may be far behind.
+    unread: Vec<(u64, AtReading, Responder<Answer>)>,
     last_id: u64,
+}
+
+/// What becomes of a hold once its caller has been told the reading.
+enum AtReading {
+    /// It ends at once if nobody hears of it.
+    Begins,
+    GoesOn,
+    Ends,
 }
 
 struct Lease {
@@ -63,13 +73,40 @@ impl Callers {
         self.leases.values().map(|lease| lease.expiry_real_ns).fold(NEVER, u64::min)
     }
 
-    /// Grants a lease on this fork stop, or else on a hold.
-    pub fn lease(&mut self, fork_stop: Option<u64>, lease_ms: u64, clock_ns: u64, answer: Responder<Answer>) {
-        self.last_id += 1;
-        let (lease, is_fork_stop) = (fork_stop.unwrap_or(self.last_id), fork_stop.is_some());
+    pub fn lease_fork_stop(&mut self, lease: u64, lease_ms: u64, clock_ns: u64, answer: Responder<Answer>) {
         let heard = answer.send(Ok(Answer::Lease { lease, clock_ns })).is_ok();
-        self.leases
-            .insert(lease, Lease { is_fork_stop, expiry_real_ns: if heard { expiry_after(lease_ms) } else { 0 } });
+        let expiry_real_ns = if heard { expiry_after(lease_ms) } else { 0 };
+        self.leases.insert(lease, Lease { is_fork_stop: true, expiry_real_ns });
+    }
+
+    fn begin_hold(&mut self, lease_ms: u64, answer: Responder<Answer>) {
+        self.last_id += 1;
+        self.leases.insert(self.last_id, Lease { is_fork_stop: false, expiry_real_ns: expiry_after(lease_ms) });
+        self.unread.push((self.last_id, AtReading::Begins, answer));
+    }
+
+    fn is_hold(&self, lease: u64) -> bool {
+        self.leases.get(&lease).is_some_and(|lease| !lease.is_fork_stop)
+    }
+
+    /// Answers about holds if this part has the present reading, and returns whether any caller still waits for that.
+    pub fn tell_reading(&mut self, books: &mut Books) -> bool {
+        let clock_ns = books.now_ns();
+        if !books.barrier.is_awake() {
+            self.unread.retain(|(_, then, answer)| !matches!(then, AtReading::GoesOn) || !answer.is_closed());
+            return !self.unread.is_empty();
+        }
+        for (lease, then, answer) in mem::take(&mut self.unread) {
+            let reply = match then {
+                AtReading::Ends => self.release(books, lease).map(|()| Answer::At { clock_ns }),
+                _ if self.is_hold(lease) => Ok(Answer::Lease { lease, clock_ns }),
+                _ => Err(Error::LeaseLost),
+            };
+            if answer.send(reply).is_err() && matches!(then, AtReading::Begins) {
+                self.leases.remove(&lease);
+            }
+        }
+        false
     }
 
     fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
@@ -126,8 +163,16 @@ impl Callers {
                 self.entering.push(Entering::Hold { lease_ms, answer });
                 return Ok(());
             }
-            Command::Renew { lease, lease_ms } => {
-                self.renew(lease, lease_ms).map(|()| Answer::Lease { lease, clock_ns })
+            Command::Renew { lease, lease_ms } => match self.renew(lease, lease_ms) {
+                Ok(()) if self.is_hold(lease) => {
+                    self.unread.push((lease, AtReading::GoesOn, answer));
+                    return Ok(());
+                }
+                renewed => renewed.map(|()| Answer::Lease { lease, clock_ns }),
+            },
+            Command::Release { lease } if self.is_hold(lease) => {
+                self.unread.push((lease, AtReading::Ends, answer));
+                return Ok(());
             }
             Command::Release { lease } => self.release(books, lease).map(|()| Answer::At { clock_ns }),
             Command::StatusAt { lease } if lease > books.world.control.last_fork_stop() => {
@@ -212,7 +257,7 @@ impl Callers {
             books.log.flush()?;
             for entering in mem::take(&mut self.entering) {
                 match entering {
-                    Entering::Hold { lease_ms, answer } => self.lease(None, lease_ms, books.barrier.now_ns(), answer),
+                    Entering::Hold { lease_ms, answer } => self.begin_hold(lease_ms, answer),
                     Entering::Channel { slot, to, answer } => {
                         let (channel, ends) = books.channels.open(&mut books.world, slot, to);
                         if books.world.plan.steered && books.world.control.runs_only_for_visitors() {

@@ -30,7 +30,9 @@ impl PartRunner {
         self.books.crash_point("receive");
         let real_ns = real_ns();
         self.turns.page.window.note_flight(self.books.world.flight_until_ns());
-        let local = self.books.local(self.callers.want_hold());
+        let awaits_reading = self.callers.tell_reading(&mut self.books);
+        let mut local = self.books.local(self.callers.want_hold());
+        local.has_input |= awaits_reading;
         self.books.barrier.step(real_ns, local);
         self.books.crash_point("decide");
         let moved = self.take_events(endpoint)?;

@@ -84,7 +84,7 @@ impl Stop<'_> {
             }
             Waiter::Forker { lease_ms, answer } => {
                 self.books.log.flush()?;
-                self.callers.lease(Some(self.books.world.control.last_fork_stop()), lease_ms, clock_ns, answer);
+                self.callers.lease_fork_stop(self.books.world.control.last_fork_stop(), lease_ms, clock_ns, answer);
             }
             Waiter::Opener(open) => self.callers.knock(self.books, open),
             Waiter::Extractor(request) => extracts::serve(self.books, self.turns, request)?,

@@ -9,7 +9,7 @@ use crate::{
     },
 };
 use lockstep_barrier::{Barrier, Stop};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Past this many requests on their way, guests' requests for faults are refused.
 const MAX_UNANSWERED: usize = 1024;
@@ -32,7 +32,21 @@ pub struct Stops {
     /// The requests that this part has asked for and not yet seen, by ticket.
     unanswered: BTreeMap<u64, (StopReason, When, Option<Waiter>)>,
     last_ticket: u64,
-    asked_tick_ns: Option<u64>,
+    ticks: Ticks,
+}
+
+/// The ticks that are on the cluster's schedule. Nothing takes one off before its time, so none may be booked twice.
+#[derive(Default)]
+struct Ticks {
+    last_ns: Option<u64>,
+    to_come_ns: BTreeSet<u64>,
+}
+
+impl Ticks {
+    fn is_new(&mut self, tick_ns: u64, now_ns: u64) -> bool {
+        self.to_come_ns.retain(|at_ns| *at_ns > now_ns);
+        self.last_ns.replace(tick_ns) != Some(tick_ns) && self.to_come_ns.insert(tick_ns)
+    }
 }
 
 pub enum Waiter {
@@ -46,7 +60,7 @@ pub enum Waiter {
 
 impl Stops {
     pub fn new(part: u16) -> Self {
-        Self { part, unanswered: BTreeMap::new(), last_ticket: 0, asked_tick_ns: None }
+        Self { part, unanswered: BTreeMap::new(), last_ticket: 0, ticks: Ticks::default() }
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -60,7 +74,7 @@ impl Stops {
     }
 
     pub fn book_tick(&mut self, barrier: &mut Barrier, tick_ns: u64) {
-        if self.part == 0 && self.asked_tick_ns.replace(tick_ns) != Some(tick_ns) {
+        if self.part == 0 && self.ticks.is_new(tick_ns, barrier.now_ns()) {
             self.submit(barrier, When(tick_ns, 0), 0, StopReason::Tick);
         }
     }
@@ -83,5 +97,20 @@ impl Stops {
             | (StopReason::CutOff(..), None) => Some((reason.clone(), *when, None)),
             _ => None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stepping_books_each_step_and_the_limit_only_once() {
+        let (mut ticks, limit_ns) = (Ticks::default(), 1000);
+        for now_ns in 0..100 {
+            assert_eq!(ticks.is_new(limit_ns, now_ns), now_ns == 0);
+            assert!(ticks.is_new(now_ns + 1, now_ns) && !ticks.is_new(now_ns + 1, now_ns));
+        }
+        assert_eq!(ticks.to_come_ns.len(), 2);
     }
 }
