@@ -4,7 +4,7 @@ use super::frame::{self, Frame};
 use rustix::{
     event::{PollFd, PollFlags},
     io::Errno,
-    net::{self, AddressFamily, SocketFlags, SocketType},
+    net::{self, AddressFamily, SocketFlags, SocketType, sockopt},
 };
 use std::{
     io::{self, ErrorKind, Read, Write},
@@ -15,6 +15,9 @@ use std::{
 /// The most that one call to [`Stream::fill`] reads, so that a fast peer cannot keep the thread to itself.
 const FILL_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 16 << 10;
+const PROBE_GAP: Duration = Duration::from_secs(3);
+/// A cut that lasts longer breaks the stream. A part may itself be stuck for two minutes before it gives up on a guest.
+const MOST_SILENCE_MS: u32 = 150_000;
 
 pub struct Stream {
     socket: TcpStream,
@@ -43,6 +46,11 @@ impl Stream {
     pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
+        // A part that is bound by its vote sends nothing, and would never learn that its peer has closed.
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, PROBE_GAP)?;
+        sockopt::set_tcp_keepintvl(&socket, PROBE_GAP)?;
+        sockopt::set_tcp_user_timeout(&socket, MOST_SILENCE_MS)?;
         Ok(Self { socket, tls: tls.map(Box::new), input: Vec::new(), taken: 0, filled: 0, blocked: false })
     }
 
