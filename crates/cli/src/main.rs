@@ -71,13 +71,23 @@ impl ClientCommand {
     }
 }
 
+fn keep_releasing_memory() {
+    loop {
+        std::thread::sleep(std::time::Duration::from_secs(10));
+        lockstep_sandbox::release_freed_memory();
+    }
+}
+
 fn main() -> ExitCode {
-    lockstep_sandbox::limit_allocator_arenas();
+    lockstep_sandbox::limit_allocator();
     let Cli { json, command } = Cli::parse();
     let printer = Printer { json };
     let result = match command {
         Command::Client(command) => command.run(printer),
-        Command::Node(node) => node.run(printer),
+        Command::Node(node) => {
+            std::thread::spawn(keep_releasing_memory);
+            node.run(printer)
+        }
     };
     result.unwrap_or_else(|failure| failure.report(printer)).into()
 }

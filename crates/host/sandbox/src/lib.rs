@@ -26,7 +26,9 @@ pub use death::{Death, Demise};
 pub use handles::{Launch, Sandbox, SandboxGroup};
 pub use member::Member;
 pub use memory::MemoryFile;
-pub use raw::{limit_allocator_arenas, monotonic_ns, set_preempting, shorten_time_slice, trap_like_guests};
+pub use raw::{
+    limit_allocator, monotonic_ns, release_freed_memory, set_preempting, shorten_time_slice, trap_like_guests,
+};
 
 use std::io;
 

@@ -74,10 +74,21 @@ pub fn ended_child() -> Option<Pid> {
     }
 }
 
-/// Caps glibc's arenas. By default it makes eight a core, and each keeps a few megabytes that its threads have freed.
-pub fn limit_allocator_arenas() {
-    // SAFETY: it sets one number inside the allocator, under the allocator's own lock.
-    unsafe { libc::mallopt(libc::M_ARENA_MAX, 4) };
+/// Keeps glibc from holding on to freed memory. By default it makes eight arenas a core, and once a large block has been freed,
+/// each keeps up to twice that size for good.
+pub fn limit_allocator() {
+    for (setting, value) in
+        [(libc::M_ARENA_MAX, 4), (libc::M_MMAP_THRESHOLD, 256 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
+    {
+        // SAFETY: it sets one number inside the allocator, under the allocator's own lock.
+        unsafe { libc::mallopt(setting, value) };
+    }
+}
+
+/// Gives the host back the freed pages that lie between blocks in use, which glibc never does by itself.
+pub fn release_freed_memory() {
+    // SAFETY: it touches only free chunks, under each arena's own lock.
+    unsafe { libc::malloc_trim(0) };
 }
 
 /// Says whether this thread, on being woken, may take its core from the thread that has it.
