@@ -1,14 +1,15 @@
 //! Episodes with the same prefix share a boot, and never a stale one.
 
+use crate::host_files::farm_with_own_host_files;
 use crate::support::nodes::{Nodes, kill, spawn};
-use crate::support::{BINARY, Farm, Scratch, eventually};
+use crate::support::{Farm, Scratch, eventually};
 use serde_json::Value;
 use std::collections::BTreeSet;
 
 /// The server names its boot, and later draws again. The driver prints its own file, and what the server says.
 fn episode(name: &str, top: &str, server: &str, driver: &str) -> String {
     format!(
-        "name = '{name}'\nfork_at = '10s'\n{top}\n[[member]]\nname = 'server'\nfiles = {{ '/app' = 'app' }}\n{server}\n\
+        "name = '{name}'\ndate = '2027-01-05T12:00:00Z'\nfork_at = '10s'\n{top}\n[[member]]\nname = 'server'\nfiles = {{ '/app' = 'app' }}\n{server}\n\
          command = ['sh', '-c', 'draw() {{ od -An -N8 -tx8 /dev/urandom; }}; draw; cat /app/*; cat /usr/src/* /usr/src/.in/*; \
          test -x /usr/src/.tool && echo runs; sleep 12; draw; while :; do echo hello | busybox nc -l -p 7; done']\n\
          [[member]]\nname = 'driver'\nverdict = true\nfiles = {{ '/driver' = '{name}.sh' }}\n{driver}\n\
@@ -100,13 +101,8 @@ fn sixty_files_boot_twice_and_each_has_its_own_driver_and_chance() {
 #[test]
 fn a_host_file_that_changes_comes_or_goes_retires_the_trunk() {
     let nodes = Nodes::new(1);
-    let _controller = nodes.controller(0, &["--data", "data"]);
     nodes.shell("mkdir -p src/.in next; echo a > src/library; touch src/.tool src/.in/part; echo d > next/part");
-    nodes.shell("chmod -R a+rX src next");
-    let script =
-        "mount --bind src /usr/src && exec unshare --map-user=1000 --map-group=1000 \"$0\" agent --name h --data h";
-    let _agent = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", script, BINARY]));
-    nodes.await_host("h", "state", "up");
+    let _farm = farm_with_own_host_files(&nodes);
     let mut boots = BTreeSet::from([boot_of(&nodes, "e", &plain("e"), &[])]);
     for (change, is_stale, seen) in [
         ("ln src/library link", false, "a\n"),
@@ -158,20 +154,19 @@ fn a_warm_host_is_chosen_and_its_death_costs_only_a_boot() {
 }
 
 #[test]
-fn a_certificate_that_is_newer_than_the_trunk_boots_again_but_an_edit_beside_it_does_not() {
+fn a_late_members_file_that_is_newer_than_the_fork_boots_again_unless_the_date_is_set() {
     let farm = Farm::up(1);
     let episode = "name = 'e'\nfork_at = '100ms'\n[[member]]\nname = 'server'\ncommand = ['sleep', '1d']\n\
                    [[member]]\nname = 'driver'\nverdict = true\nstart = '100ms'\nfiles = { '/app' = 'app' }\n\
-                   command = ['openssl', 'verify', '-CAfile', '/app/pem', '/app/pem']\n[[branch]]\nname = 'b'\n";
-    farm.write("e.toml", episode);
-    let date_after = |edit: &str| {
-        farm.shell(edit);
-        farm.lockstep(&["run", "e.toml"]).exits(0);
-        farm.report("e.b")["date"].clone()
+                   command = ['stat', '-c', '%Y', '/app/file']\n[[branch]]\nname = 'b'\n";
+    farm.write("e.toml", episode).shell("mkdir app");
+    let is_shared_after = |time: &str, flags: &[&str]| {
+        let written = farm.shell(&format!("touch -d '{time}' app/file; stat -c %Y app/file"));
+        farm.lockstep(&[&["run", "e.toml"], flags].concat()).exits(0);
+        assert_eq!(farm.stdout("e.b", "driver"), written);
+        farm.report("e.b")["shared_seconds"].as_f64() > Some(0.0)
     };
-    let issue = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=a -keyout key -out app/pem";
-    let first = date_after(&format!("mkdir app; {issue}"));
-    let second = date_after(&format!("sleep 2; {issue}"));
-    assert_ne!(first, second);
-    assert_eq!(date_after("sleep 1; echo edited > app/script"), second);
+    assert_eq!(["2 hours ago", "1 hour ago", "1 hour"].map(|time| is_shared_after(time, &[])), [false, true, false]);
+    let dated = ["--date", "2025-01-01T00:00:00Z"];
+    assert_eq!(["now", "1 hour"].map(|time| is_shared_after(time, &dated)), [false, true]);
 }

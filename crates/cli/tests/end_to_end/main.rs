@@ -27,6 +27,7 @@ mod faults;
 mod follow;
 mod fork;
 mod host_faults;
+mod host_files;
 mod host_signals;
 mod hostile;
 mod images;

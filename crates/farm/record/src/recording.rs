@@ -95,6 +95,8 @@ pub enum Unreadable {
     Damaged(String),
     #[error("it was recorded by Lockstep {recorded}, and only that version can replay it; this is {own}")]
     OtherVersion { recorded: String, own: String },
+    #[error("the recording cannot be read: {0}")]
+    Io(#[from] io::Error),
 }
 
 impl Piece {
@@ -113,10 +115,13 @@ impl Piece {
         let damaged = |why: &dyn std::fmt::Display| Unreadable::Damaged(format!("{FOLDER}/{part}: {why}"));
         let path = folder.join(part.to_string());
         // An upload may hold links, which would lead to the host's own files.
-        if !path.symlink_metadata().is_ok_and(|found| found.is_file()) {
-            return Err(damaged(&"it is missing"));
-        }
-        let bytes = fs::read(path).map_err(|error| damaged(&error))?;
+        let bytes = match path.symlink_metadata() {
+            Ok(found) if found.is_file() => fs::read(path)?,
+            Err(error) if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                return Err(error.into());
+            }
+            _ => return Err(damaged(&"it is missing")),
+        };
         let header = bytes.split_inclusive(|byte| *byte == b'\n').next().filter(|line| line.len() < 100);
         let words = header.and_then(|line| str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' '));
         let is_header = |(format, _): &(&str, &str)| format.starts_with("lockstep-recording-");

@@ -222,6 +222,8 @@ pub enum FromGuest<'a> {
     /// The kernel looked this path up there, and remembers what it found.
     BaseSeen {
         look: Option<Look>,
+        /// The host's number for what it found, which no program sees.
+        inode: u64,
         #[serde(serialize_with = "whole")]
         path: &'a [u8],
     },
@@ -274,6 +276,10 @@ impl Look {
         let shows_size = is_regular && !crate::layout::is_carried(path);
         let shows_time = is_regular && crate::layout::keeps_its_time(path);
         Self { mode, size: if shows_size { size } else { 0 }, modified_s: if shows_time { modified_s } else { 0 } }
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.mode >> 12 == 0o04
     }
 }
 

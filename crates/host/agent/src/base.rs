@@ -8,7 +8,10 @@ use lockstep_device::{
 use lockstep_record::recording::Carried;
 use lockstep_sandbox::Sandbox;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, openat2, readlinkat, statat};
+use rustix::{
+    fs::{AtFlags, Dir, FileType, Mode, OFlags, fstat, openat, readlinkat, statat},
+    io::Errno,
+};
 use std::{
     collections::HashMap,
     ffi::OsStr,
@@ -18,14 +21,14 @@ use std::{
         fd::OwnedFd,
         unix::{ffi::OsStrExt, fs::MetadataExt},
     },
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
     sync::{Arc, mpsc},
     time::{Duration, SystemTime},
 };
 
 /// Past this many paths, the cache starts afresh.
 const MAX_CACHED: usize = 200_000;
-const MAX_WAITING: usize = 4096;
+const UNREADABLE: Digest = [0; 16];
 
 pub type Digest = [u8; 16];
 
@@ -35,56 +38,79 @@ pub struct Found {
     pub digest: Digest,
     pub carried: Option<Arc<Carried>>,
     pub is_folder: bool,
-    /// When it got these contents. A new link, owner or date is no change.
+    pub inode: u64,
+    /// When that inode got these contents. A new link, owner or date is no change.
     pub changed_at: SystemTime,
+    touched_at: SystemTime,
     /// When it was last touched in a way that a change in its count of links does not explain.
     disturbed_at: SystemTime,
     links: u64,
 }
 
-/// A path's inode and that inode's time of change when it was last read, with what it held.
-type Cached = Arc<Mutex<Option<((u64, SystemTime), Found)>>>;
+/// What a path, device and inode held when they were last read.
+type Cached = Arc<Mutex<Option<Found>>>;
 
 #[derive(Default)]
-struct Cache(Mutex<HashMap<PathBuf, Cached>>);
+struct Cache(Mutex<HashMap<(PathBuf, u64, u64), Cached>>);
 
+/// The digests of this host's files, for all its runs.
+pub struct Digests {
+    sandbox: Sandbox,
+    cache: Arc<Cache>,
+    wanted: mpsc::Sender<(Tree, PathBuf)>,
+}
+
+/// The host's folders as the guests that were launched at one time see them. The sandbox makes a new tree when a file of
+/// `/etc` is replaced.
+///
+/// What is at a path is present, absent or, with an error, unknown. What is unknown must count as changed.
+#[derive(Clone)]
 pub struct BaseView {
     tree: Tree,
     cache: Arc<Cache>,
-    wanted: mpsc::SyncSender<PathBuf>,
+    wanted: mpsc::Sender<(Tree, PathBuf)>,
 }
 
 #[derive(Clone)]
-struct Tree(Sandbox);
+struct Tree(Arc<OwnedFd>);
 
 pub fn as_path(bytes: &[u8]) -> &Path {
     Path::new(OsStr::from_bytes(bytes))
 }
 
-impl BaseView {
+impl Digests {
     pub fn new(sandbox: Sandbox) -> io::Result<Self> {
-        let (cache, (wanted, paths)) = (Arc::<Cache>::default(), mpsc::sync_channel::<PathBuf>(MAX_WAITING));
-        let tree = Tree(sandbox);
-        let (filled, read) = (cache.clone(), tree.clone());
-        let fill = move || paths.iter().for_each(|path| _ = filled.find(&read, &path));
+        let (cache, (wanted, paths)) = (Arc::<Cache>::default(), mpsc::channel::<(Tree, PathBuf)>());
+        let filled = cache.clone();
+        let fill = move || paths.iter().for_each(|(tree, path)| _ = filled.find(&tree, &path));
         std::thread::Builder::new().name("digests".to_owned()).spawn(fill)?;
-        Ok(Self { tree, cache, wanted })
+        Ok(Self { sandbox, cache, wanted })
+    }
+
+    pub fn view(&self) -> io::Result<BaseView> {
+        let tree = Tree(Arc::new(self.sandbox.host_base()?));
+        Ok(BaseView { tree, cache: self.cache.clone(), wanted: self.wanted.clone() })
+    }
+}
+
+impl BaseView {
+    pub fn is_same_tree(&self, other: &Self) -> io::Result<bool> {
+        Ok(fstat(&*self.tree.0)?.st_dev == fstat(&*other.tree.0)?.st_dev)
     }
 
     /// Has a file read in the background, so that a run need not wait for that at its end.
     pub fn prepare(&self, path: &Path) {
-        let _ = self.wanted.try_send(path.to_owned());
+        let _ = self.wanted.send((self.tree.clone(), path.to_owned()));
     }
 
-    /// Gives nothing for a path that guests cannot read, since paths come from guests and from recordings.
     /// It reads a file only if its inode has changed since the last time.
-    pub fn find(&self, path: &Path) -> Option<Found> {
+    pub fn find(&self, path: &Path) -> io::Result<Option<Found>> {
         self.cache.find(&self.tree, path)
     }
 
-    pub fn look(&self, path: &Path) -> Option<Look> {
-        let found = self.tree.status(path)?;
-        Some(Look::new(path.as_os_str().as_bytes(), found.mode(), found.size() as i64, found.mtime()))
+    pub fn look(&self, path: &Path) -> io::Result<Option<Look>> {
+        let look = |it: Metadata| Look::new(path.as_os_str().as_bytes(), it.mode(), it.size() as i64, it.mtime());
+        Ok(self.tree.status(path)?.map(look))
     }
 
     pub fn read_carried(&self, path: &Path) -> Option<Vec<u8>> {
@@ -94,21 +120,19 @@ impl BaseView {
     /// Whether a guest might see anything else at a path than it did at some time since `since`.
     pub fn has_changed(&self, path: &Path, since: SystemTime) -> bool {
         // A name that is missing came or went with the nearest folder that is there.
-        let nearest = path.ancestors().find_map(|path| Some((path, self.tree.status(path)?)));
-        nearest.is_some_and(|(path, metadata)| {
-            // A file may only have gained a link. Otherwise the same contents show nothing: there may have been others
-            // meanwhile, and a folder may hold other things under the same names.
-            let is_unwritten = metadata.is_file() && metadata.modified().is_ok_and(|at| at < since);
-            let is_same = || is_unwritten && self.find(path).is_some_and(|found| found.disturbed_at < since);
-            touched_at(&metadata) >= since && !is_same()
-        })
+        let nearest = path.ancestors().find_map(|path| Some((path, self.tree.status(path).transpose()?)));
+        let Some((path, Ok(metadata))) = nearest else { return true };
+        // A file may only have gained a link. Otherwise the same contents show nothing: there may have been others
+        // meanwhile, and a folder may hold other things under the same names.
+        let is_unwritten = metadata.is_file() && metadata.modified().is_ok_and(|at| at < since);
+        let is_same = || is_unwritten && matches!(self.find(path), Ok(Some(found)) if found.disturbed_at < since);
+        touched_at(&metadata) >= since && !is_same()
     }
 }
 
 impl Cache {
-    fn find(&self, tree: &Tree, path: &Path) -> Option<Found> {
-        let metadata = tree.status(path)?;
-        self.look(path, &metadata, || tree.read(path, &metadata))
+    fn find(&self, tree: &Tree, path: &Path) -> io::Result<Option<Found>> {
+        tree.status(path)?.map(|metadata| self.look(path, &metadata, || tree.read(path, &metadata))).transpose()
     }
 
     fn look(
@@ -116,31 +140,29 @@ impl Cache {
         path: &Path,
         metadata: &Metadata,
         read: impl FnOnce() -> io::Result<(Digest, Option<Carried>)>,
-    ) -> Option<Found> {
-        let touched_at = touched_at(metadata);
-        let (identity, mut entries) = ((metadata.ino(), touched_at), self.0.lock());
+    ) -> io::Result<Found> {
+        let (touched_at, inode, mut entries) = (touched_at(metadata), metadata.ino(), self.0.lock());
         if entries.len() >= MAX_CACHED {
             entries.clear();
         }
-        let entry = entries.entry(path.to_owned()).or_default().clone();
+        let entry = entries.entry((path.to_owned(), metadata.dev(), inode)).or_default().clone();
         drop(entries);
         let mut known = entry.lock();
-        if known.as_ref().is_some_and(|(known, _)| *known == identity) {
-            return known.clone().map(|(_, found)| found);
+        if let Some(found) = known.as_ref().filter(|found| found.touched_at == touched_at) {
+            return Ok(found.clone());
         }
-        let (digest, carried) = read().ok()?;
-        let changed_at = match &*known {
-            Some((_, before)) if before.digest == digest => before.changed_at,
-            Some(_) => touched_at,
+        let (digest, carried) = read()?;
+        let same = known.as_ref().filter(|before| before.digest == digest);
+        let changed_at = match same {
+            Some(before) => before.changed_at,
+            None if known.is_some() => touched_at,
             // With nothing to compare with, only a write or a new inode shows a change.
-            None => [metadata.modified(), metadata.created()].into_iter().flatten().max()?.min(touched_at),
+            None => metadata.modified()?.max(metadata.created().unwrap_or(SystemTime::UNIX_EPOCH)).min(touched_at),
         };
-        let (is_folder, links) = (metadata.is_dir(), metadata.nlink());
-        let same = known.as_ref().filter(|((inode, _), before)| (*inode, before.digest) == (identity.0, digest));
-        let linked = same.filter(|(_, before)| before.links != links);
-        let disturbed_at = linked.map_or(touched_at, |(_, before)| before.disturbed_at);
-        let found = Found { digest, carried: carried.map(Arc::new), is_folder, changed_at, disturbed_at, links };
-        Some(known.insert((identity, found)).1.clone())
+        let (is_folder, links, carried) = (metadata.is_dir(), metadata.nlink(), carried.map(Arc::new));
+        let disturbed_at = same.filter(|before| before.links != links).map_or(touched_at, |before| before.disturbed_at);
+        let found = Found { digest, carried, is_folder, inode, changed_at, touched_at, disturbed_at, links };
+        Ok(known.insert(found).clone())
     }
 }
 
@@ -148,20 +170,35 @@ fn touched_at(metadata: &Metadata) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
 }
 
-/// Opens a path that a guest has named, and follows no link.
+/// Opens a path that a guest has named, and follows no link. It goes a name at a time, since systemd's `DynamicUser` denies `openat2`.
 pub fn open_beneath(root: &OwnedFd, path: &Path, flags: OFlags) -> io::Result<File> {
-    let within = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
-    Ok(openat2(root, path, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty(), within)?.into())
+    let mut names = path.components().filter(|name| *name != Component::CurDir).map(|name| match name {
+        Component::Normal(name) => Ok(name),
+        _ => Err(Errno::XDEV),
+    });
+    let last = names.next_back().unwrap_or(Ok(".".as_ref()))?;
+    let open = |folder: &Option<OwnedFd>, name: &OsStr, flags| {
+        openat(folder.as_ref().unwrap_or(root), name, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+    };
+    let folder =
+        names.try_fold(None, |folder, name| open(&folder, name?, OFlags::PATH | OFlags::DIRECTORY).map(Some))?;
+    Ok(open(&folder, last, flags)?.into())
 }
 
 impl Tree {
     fn open(&self, path: &Path, flags: OFlags) -> io::Result<File> {
-        let inside = path.strip_prefix("/").map_err(io::Error::other)?;
-        open_beneath(&*self.0.host_base()?, if inside.as_os_str().is_empty() { ".".as_ref() } else { inside }, flags)
+        open_beneath(&self.0, path.strip_prefix("/").map_err(io::Error::other)?, flags)
     }
 
-    fn status(&self, path: &Path) -> Option<Metadata> {
-        self.open(path, OFlags::PATH).ok()?.metadata().ok()
+    /// Gives nothing where a guest finds nothing.
+    fn status(&self, path: &Path) -> io::Result<Option<Metadata>> {
+        use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+        match self.open(path, OFlags::PATH) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied | InvalidFilename) => {
+                Ok(None)
+            }
+            file => file?.metadata().map(Some),
+        }
     }
 
     /// Gives nothing for a file that no recording carries.
@@ -191,7 +228,15 @@ impl Tree {
         Ok(names.concat())
     }
 
+    /// That guests cannot read a file is all that they see of it, so no digest gives its contents away.
     fn read(&self, path: &Path, metadata: &Metadata) -> io::Result<(Digest, Option<Carried>)> {
+        match self.read_as_guest(path, metadata) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok((UNREADABLE, None)),
+            read => read,
+        }
+    }
+
+    fn read_as_guest(&self, path: &Path, metadata: &Metadata) -> io::Result<(Digest, Option<Carried>)> {
         // The guests of an agent that is root run as nobody.
         if rustix::process::geteuid().is_root() && metadata.mode() & Mode::ROTH.bits() == 0 {
             return Err(io::ErrorKind::PermissionDenied.into());
@@ -223,7 +268,7 @@ mod tests {
     #[test]
     fn a_file_has_changed_only_if_its_contents_have() {
         let folder = tempfile::tempdir().unwrap();
-        let [path, link, other] = ["file", "link", "other"].map(|name| folder.path().join(name));
+        let [path, link] = ["file", "link"].map(|name| folder.path().join(name));
         let read = || Ok((fs::read(&path)?.try_into().unwrap(), None));
         let changed_at = |cache: &Cache| cache.look(&path, &path.metadata().unwrap(), read).unwrap().changed_at;
         // Files' times move in ticks of up to 10 ms.
@@ -235,7 +280,7 @@ mod tests {
         tick();
         fs::hard_link(&path, link).unwrap();
         assert_eq!([changed_at(&cache), changed_at(&Cache::default())], [first; 2]);
-        fs::write(&other, [1; 16]).and_then(|()| fs::rename(&other, &path)).unwrap();
+        fs::write(&path, [1; 16]).unwrap();
         assert_eq!(changed_at(&cache), first);
 
         tick();
@@ -248,12 +293,24 @@ mod tests {
         let (folder, outside) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
         fs::write(folder.path().join("file"), "").unwrap();
         std::os::unix::fs::symlink(outside.path(), folder.path().join("link")).unwrap();
+        std::os::unix::fs::symlink(".", folder.path().join("here")).unwrap();
         let root = File::open(folder.path()).unwrap().into();
         let opens = |path: &Path| open_beneath(&root, path, OFlags::RDONLY).is_ok();
         let sideways = Path::new("..").join(outside.path().file_name().unwrap());
         assert_eq!(
-            ["file".as_ref(), "link".as_ref(), outside.path(), &sideways].map(opens),
-            [true, false, false, false]
+            ["./file".as_ref(), "link".as_ref(), "here/file".as_ref(), outside.path(), &sideways].map(opens),
+            [true, false, false, false, false]
         );
+    }
+
+    #[test]
+    fn a_path_that_cannot_be_looked_at_has_changed() {
+        let folder = tempfile::tempdir().unwrap();
+        let tree = Tree(Arc::new(File::open(folder.path()).unwrap().into()));
+        let view = BaseView { tree, cache: Arc::default(), wanted: mpsc::channel().0 };
+        let (later, missing) = (SystemTime::now() + Duration::from_secs(60), Path::new("/missing"));
+        assert!(!view.has_changed(missing, later) && matches!(view.look(missing), Ok(None)));
+        let refused = Path::new("/../elsewhere");
+        assert!(view.has_changed(refused, later) && view.look(refused).is_err() && view.find(refused).is_err());
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Part, PartSpec, State,
-    base::BaseView,
+    base::Digests,
     cores,
     files::FileTrees,
     part::{self, PartRunner},
@@ -29,7 +29,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub sandbox: Sandbox,
     pub file_trees: FileTrees,
-    pub base: BaseView,
+    pub digests: Digests,
     pub telltales: Telltales,
     pub cores: Vec<usize>,
     /// Under a quota of CPU time or of cores, a core that is idle is not free.
@@ -51,7 +51,7 @@ impl Host {
         let sandbox = Sandbox::start(kernel)?;
         Ok(Self(Arc::new(Shared {
             file_trees: FileTrees::new(config.scratch),
-            base: BaseView::new(sandbox.clone())?,
+            digests: Digests::new(sandbox.clone())?,
             sandbox,
             telltales: Telltales::new()?,
             lends_cores: cores.len() > 1 && quota >= cores.len(),

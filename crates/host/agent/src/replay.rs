@@ -6,9 +6,10 @@ use crate::{
 };
 use lockstep_device::Cpu;
 use lockstep_episode::Episode;
-use lockstep_record::recording::{MemberRecording, Piece, Recording};
+use lockstep_record::recording::{MemberRecording, Piece, Recording, Unreadable};
 use std::{
     collections::BTreeMap,
+    io,
     ops::Range,
     path::Path,
     sync::{Arc, LazyLock},
@@ -42,35 +43,65 @@ pub struct Replay {
     pub suspect: Option<&'static str>,
 }
 
+/// Why a recording cannot be followed here.
+#[derive(Debug)]
+pub enum Unfit {
+    /// The cause lies in the recording, or in what this host has.
+    Refused(String),
+    /// The host could not find out.
+    Unknown(io::Error),
+}
+
+impl From<String> for Unfit {
+    fn from(why: String) -> Self {
+        Self::Refused(why)
+    }
+}
+
+impl From<io::Error> for Unfit {
+    fn from(error: io::Error) -> Self {
+        Self::Unknown(error)
+    }
+}
+
+impl From<Unreadable> for Unfit {
+    fn from(why: Unreadable) -> Self {
+        match why {
+            Unreadable::Io(error) => Self::Unknown(error),
+            _ => Self::Refused(why.to_string()),
+        }
+    }
+}
+
 impl Replay {
-    /// `members` are those on this host, and `pause_ns` is where the cluster is to pause. An error says why not.
+    /// `members` are those on this host, and `pause_ns` is where the cluster is to pause.
     pub fn prepare(
         folder: &Path,
         episode: &Episode,
         members: &[u16],
         pause_ns: Option<u64>,
         base: &BaseView,
-    ) -> Result<Self, String> {
-        let recording = Recording::read(folder, &VERSION).map_err(|error| error.to_string())?;
+    ) -> Result<Self, Unfit> {
+        let recording = Recording::read(folder, &VERSION)?;
         if recording.member_count() != episode.members.len() {
-            return Err("the recording is of another episode".to_owned());
+            return Err("the recording is of another episode".to_owned().into());
         }
         let asked_ns = episode.follow.as_ref().and_then(|follow| follow.until_ns);
         let mut until_ns = asked_ns.or(recording.verdict().is_none().then_some(u64::MAX));
         until_ns = until_ns.map(|until_ns| until_ns.min(recording.clock_ns()).min(episode.limit_ns));
         if let Some(barred) = recording.barred().filter(|barred| barred.from_ns < until_ns.unwrap_or(u64::MAX)) {
             if pause_ns.is_none_or(|pause_ns| pause_ns > barred.from_ns) {
-                return Err(format!("it cannot be replayed past {}: {}", seconds(barred.from_ns), barred.reason));
+                return Err(format!("it cannot be replayed past {}: {}", seconds(barred.from_ns), barred.reason).into());
             }
             until_ns = Some(barred.from_ns);
         }
         members.iter().try_for_each(|index| check_cpu(recording.member(*index)))?;
 
         let mut changed = Vec::new();
-        let pieces = recording.pieces_of(members).map(|piece| (piece, stand_ins_for(piece, base, &mut changed)));
-        let pieces: Vec<_> = pieces.collect();
+        let pieces = recording.pieces_of(members).map(|piece| Ok((piece, stand_ins_for(piece, base, &mut changed)?)));
+        let pieces = pieces.collect::<io::Result<Vec<_>>>()?;
         if let Some(changed) = name_some(changed) {
-            return Err(format!("the run used files that are now changed or missing: {changed}"));
+            return Err(format!("the run used files that are now changed or missing: {changed}").into());
         }
         let (stand_ins, own_stand_ins) = merge(pieces);
         let is_alike = members.iter().all(|index| recording.member(*index).register_sets == host_register_sets());

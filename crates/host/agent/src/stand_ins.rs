@@ -3,7 +3,7 @@
 use crate::base::{BaseView, as_path};
 use lockstep_device::{StandIn, ToGuest, layout::MAX_CHUNK_BYTES};
 use lockstep_record::recording::{AccountLine, BaseEntry, Carried, Piece};
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 /// The other files that are carried list accounts.
 const LIBRARY_INDEX: &str = "/etc/ld.so.cache";
@@ -70,10 +70,10 @@ fn unpack(carried: &Carried, own_contents: impl FnOnce() -> Option<Vec<u8>>) -> 
 }
 
 /// Compares what one host's members saw with this host. It adds to `changed` the paths that nothing can stand in for.
-pub fn stand_ins_for<'a>(piece: &'a Piece, base: &BaseView, changed: &mut Vec<&'a Path>) -> StandIns {
+pub fn stand_ins_for<'a>(piece: &'a Piece, base: &BaseView, changed: &mut Vec<&'a Path>) -> io::Result<StandIns> {
     let mut stand_ins = StandIns::new();
     for entry @ BaseEntry { path, digest, carried } in &piece.base {
-        if base.find(as_path(path)).is_none_or(|found| found.digest != *digest) {
+        if base.find(as_path(path))?.is_none_or(|found| found.digest != *digest) {
             match carried.as_ref().and_then(|carried| unpack(carried, || base.read_carried(as_path(path)))) {
                 Some(bytes) => {
                     stand_ins.insert(path.clone(), Some(Arc::new(Replacement { entry: entry.clone(), bytes })));
@@ -84,12 +84,12 @@ pub fn stand_ins_for<'a>(piece: &'a Piece, base: &BaseView, changed: &mut Vec<&'
     }
     for (path, then) in &piece.looks {
         match then {
-            _ if base.look(as_path(path)) == *then => {}
+            _ if base.look(as_path(path))? == *then => {}
             None => drop(stand_ins.insert(path.clone(), None)),
             Some(_) => changed.push(as_path(path)),
         }
     }
-    stand_ins
+    Ok(stand_ins)
 }
 
 /// The messages that put one in place.

@@ -58,7 +58,7 @@ impl Host {
         let root = match &member.image {
             _ if !is_in_base => open(&self.0.file_trees.get(&member.files)?.root())?,
             Some(image) => open(files::local(image)?)?,
-            None => self.0.sandbox.host_base()?,
+            None => Arc::new(self.0.sandbox.host_base()?),
         };
         self.0.telltales.wanted.try_send((root, as_path(path).into())).map_err(io::Error::other)
     }

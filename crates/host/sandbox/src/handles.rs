@@ -29,8 +29,6 @@ use std::{
 pub struct Sandbox {
     kernel: Arc<File>,
     warden: Arc<Mutex<Warden>>,
-    /// The present warden's, once it has been asked for.
-    host_base: Arc<Mutex<Option<Arc<OwnedFd>>>>,
 }
 
 struct Warden {
@@ -79,14 +77,12 @@ impl Sandbox {
         let mut image = File::from(fs::memfd_create("guest", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         image.write_all(kernel)?;
         fs::fcntl_add_seals(&image, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
-        Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)), host_base: Arc::default() })
+        Ok(Self { kernel: Arc::new(image), warden: Arc::new(Mutex::new(warden)) })
     }
 
-    /// The root of the host's system folders as guests see them, which keeps a file of `/etc` that has since been replaced.
-    pub fn host_base(&self) -> io::Result<Arc<OwnedFd>> {
-        let known = self.host_base.lock().clone();
-        let ask = || Ok(Arc::new(self.ask(&ToWarden::Tree(Tree::HostBase), &[])?));
-        known.map_or_else(|| ask().inspect(|root| *self.host_base.lock() = Some(root.clone())), Ok)
+    /// The root of the host's system folders, as a member that is launched now sees them.
+    pub fn host_base(&self) -> io::Result<OwnedFd> {
+        self.ask(&ToWarden::Tree(Tree::HostBase), &[])
     }
 
     /// Makes the namespaces for a new cluster.
@@ -103,7 +99,6 @@ impl Sandbox {
         let mut warden = self.warden.lock();
         if warden.process.try_wait()?.is_some() {
             *warden = Warden::start()?;
-            self.host_base.lock().take();
         }
         wire::send(&warden.socket, request, fds, SendFlags::empty()).doing("reaching the sandbox")?;
         let (answer, enclosed) =

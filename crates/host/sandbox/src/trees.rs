@@ -6,7 +6,7 @@
 use crate::{Doing, confine::NOBODY, raw, wire::Tree};
 use rustix::{
     fs::CWD,
-    mount::{self, MountFlags, MountPropagationFlags, OpenTreeFlags},
+    mount::{self, MountFlags, MountPropagationFlags, OpenTreeFlags, UnmountFlags},
     process::{self, Signal, WaitOptions},
     thread::UnshareFlags,
 };
@@ -15,9 +15,9 @@ use std::{
     io,
     os::{
         fd::{AsFd, OwnedFd},
-        unix::fs::symlink,
+        unix::fs::{MetadataExt, symlink},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 /// What the default base takes from the host's `/`. A final `*` matches any ending.
@@ -36,9 +36,21 @@ const WORKSHOP: &str = "/sys";
 
 pub struct Trees {
     pub empty: OwnedFd,
-    host_base: OwnedFd,
+    /// With what it was made of.
+    host_base: Option<(Vec<Borrowed>, OwnedFd)>,
     /// For an agent that is root: a user namespace through which its files belong to the guests' user.
     owners: Option<OwnedFd>,
+}
+
+/// One of the host's entries that the default base has.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Borrowed {
+    /// From the root.
+    path: PathBuf,
+    link: Option<PathBuf>,
+    is_folder: bool,
+    /// Its device and inode. A bind mount keeps showing these after another file has taken its name.
+    identity: (u64, u64),
 }
 
 impl Trees {
@@ -47,20 +59,28 @@ impl Trees {
         mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
         mount::mount("lockstep", WORKSHOP, "tmpfs", MountFlags::empty(), c"mode=755")?;
         process::umask(0o022.into());
-        let (empty, base) = (Path::new(WORKSHOP).join("empty"), Path::new(WORKSHOP).join("base"));
+        let empty = Path::new(WORKSHOP).join("empty");
         fs::create_dir(&empty)?;
-        for (folder, names) in BORROWED {
-            let from = Path::new("/").join(folder);
-            borrow(&from, names, &base.join(folder)).doing(from.display())?;
-        }
         let owners = as_root.then(root_as_nobody).transpose().doing("mapping root's files to the guests' user")?;
-        Ok(Self { empty: detach(&empty)?, host_base: detach(&base)?, owners })
+        let mut trees = Self { empty: detach(&empty)?, host_base: None, owners };
+        trees.host_base()?;
+        Ok(trees)
     }
 
-    pub fn open(&self, tree: &Tree) -> io::Result<OwnedFd> {
+    /// It is made anew if the host has replaced, added or removed one of its entries. Those who have the old one keep that.
+    fn host_base(&mut self) -> io::Result<OwnedFd> {
+        let entries = borrowed_entries()?;
+        let base = match self.host_base.take().filter(|(made_of, _)| *made_of == entries) {
+            Some((_, base)) => base,
+            None => assemble(&entries)?,
+        };
+        self.host_base.insert((entries, base)).1.try_clone()
+    }
+
+    pub fn open(&mut self, tree: &Tree) -> io::Result<OwnedFd> {
         match tree {
             Tree::Empty => self.empty.try_clone(),
-            Tree::HostBase => self.host_base.try_clone(),
+            Tree::HostBase => self.host_base(),
             Tree::Folder(path) => {
                 let tree = detach(&Path::new(path).join(".")).doing(path.display())?;
                 if let Some(owners) = &self.owners {
@@ -79,27 +99,58 @@ fn is_among(name: &str, names: &str) -> bool {
         .any(|wanted| wanted.strip_suffix('*').map_or(name == wanted, |start| name.starts_with(start)))
 }
 
-/// Makes the entries of `from` that match `names` appear in the new folder `into`.
-fn borrow(from: &Path, names: &str, into: &Path) -> io::Result<()> {
-    fs::create_dir(into)?;
-    if !from.exists() {
-        return Ok(());
-    }
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if !is_among(&name, names) {
+fn borrowed_entries() -> io::Result<Vec<Borrowed>> {
+    let mut entries = Vec::new();
+    for (folder, names) in BORROWED {
+        let from = Path::new("/").join(folder);
+        if !from.try_exists()? {
             continue;
         }
-        let (kind, target) = (entry.file_type()?, into.join(&name));
-        if kind.is_symlink() {
-            symlink(fs::read_link(entry.path())?, target)?;
-            continue;
+        for entry in fs::read_dir(&from).doing(from.display())? {
+            let entry = entry?;
+            if is_among(&entry.file_name().to_string_lossy(), names) {
+                let found = match entry.metadata() {
+                    // A package's temporary file has just gone.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    found => found?,
+                };
+                entries.push(Borrowed {
+                    path: Path::new(folder).join(entry.file_name()),
+                    link: found.is_symlink().then(|| fs::read_link(entry.path())).transpose()?,
+                    is_folder: found.is_dir(),
+                    identity: (found.dev(), found.ino()),
+                });
+            }
         }
-        if kind.is_dir() { fs::create_dir(&target) } else { fs::write(&target, "") }?;
-        mount::mount_bind_recursive(entry.path(), target)?;
     }
-    Ok(())
+    entries.sort();
+    Ok(entries)
+}
+
+/// Puts the entries together on a file system of their own.
+fn assemble(entries: &[Borrowed]) -> io::Result<OwnedFd> {
+    let base = Path::new(WORKSHOP).join("base");
+    fs::create_dir_all(&base)?;
+    mount::mount("lockstep", &base, "tmpfs", MountFlags::empty(), c"mode=755")?;
+    let fill = || {
+        BORROWED.iter().try_for_each(|(folder, _)| fs::create_dir_all(base.join(folder)))?;
+        entries.iter().try_for_each(|entry| entry.lay_in(&base).doing(format_args!("/{}", entry.path.display())))?;
+        detach(&base)
+    };
+    let tree = fill();
+    mount::unmount(&base, UnmountFlags::DETACH)?;
+    tree
+}
+
+impl Borrowed {
+    fn lay_in(&self, base: &Path) -> io::Result<()> {
+        let target = base.join(&self.path);
+        if let Some(link) = &self.link {
+            return symlink(link, target);
+        }
+        if self.is_folder { fs::create_dir(&target) } else { fs::write(&target, "") }?;
+        Ok(mount::mount_bind_recursive(Path::new("/").join(&self.path), target)?)
+    }
 }
 
 fn detach(folder: &Path) -> io::Result<OwnedFd> {

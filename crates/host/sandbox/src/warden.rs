@@ -19,12 +19,12 @@ pub fn run() -> io::Result<()> {
     let agent = rustix::stdio::stdin();
     let as_root = confine::is_root();
     let _ = rustix::thread::set_name(c"lockstep-warden");
-    let trees = confine::warden(as_root).and_then(|()| Trees::new(as_root).doing("mounting the base system"));
+    let mut trees = confine::warden(as_root).and_then(|()| Trees::new(as_root).doing("mounting the base system"));
     let filter = filter::allowlist().map_err(io::Error::other)?;
     raw::reap_automatically(true);
     loop {
         let (request, enclosed) = wire::receive(agent, RecvFlags::empty())?;
-        let result = match (&trees, request) {
+        let result = match (&mut trees, request) {
             (Err(error), _) => Err(io::Error::other(error.to_string())),
             (Ok(trees), ToWarden::Tree(tree)) => trees.open(&tree),
             (Ok(trees), ToWarden::SandboxGroup) => enclosed.exactly().and_then(|[kernel]| {

@@ -141,8 +141,8 @@ pub fn base_used(path: &[u8]) {
 }
 
 /// Says what the kernel found at this path there.
-pub fn base_seen(path: &[u8], look: Option<Look>) {
-    send(&FromGuest::BaseSeen { look, path });
+pub fn base_seen(path: &[u8], look: Option<Look>, inode: u64) {
+    send(&FromGuest::BaseSeen { look, inode, path });
 }
 
 /// Says which telltales the kernel found in a file, and ends the turn, so that the agent can spare others the search.

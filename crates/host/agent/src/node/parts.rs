@@ -1,7 +1,7 @@
 //! The life of a part on this host: prepared, launched or forked, ended, handed in and removed.
 
 use super::{Node, State, cache::Entry, load::Meter, rota::Turn, shedding};
-use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files};
+use crate::{CopySpec, Part, PartSpec, PeerHost, Replay, files, replay::Unfit};
 use lockstep_api::{
     Cause, ClusterId, Error, ErrorKind, Outcome, Record, Result,
     link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
@@ -186,8 +186,11 @@ impl Node {
         let _kept = self.localize(&mut follow.recording).await?;
         let (folder, episode, host) = (files::local(&follow.recording)?.to_owned(), episode.clone(), self.host.clone());
         let members: Vec<_> = members.iter().map(|member| *member as u16).collect();
-        let prepare = move || Replay::prepare(&folder, &episode, &members, pause_ns, &host.0.base);
-        let replay = tokio::task::spawn_blocking(prepare).await?.map_err(|why| ErrorKind::BadInput.because(why))?;
+        let prepare = move || Replay::prepare(&folder, &episode, &members, pause_ns, &host.0.digests.view()?);
+        let replay = tokio::task::spawn_blocking(prepare).await?.map_err(|unfit| match unfit {
+            Unfit::Refused(why) => ErrorKind::BadInput.because(why),
+            Unfit::Unknown(error) => error.into(),
+        })?;
         Ok(Some(Arc::new(replay)))
     }
 

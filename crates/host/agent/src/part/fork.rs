@@ -224,7 +224,7 @@ fn begin_sequel(PartRunner { host, books, turns, .. }: &mut PartRunner, spec: &P
     if let Some(replay) = &spec.replay {
         books.recorder.follow(&mut books.world, replay.clone(), books.barrier.now_ns());
     }
-    books.recorder.submitted = spec.submitted.as_slice().into();
+    books.recorder.begin_sequel(&spec.submitted);
     books.report.note_shared();
     Ok(())
 }

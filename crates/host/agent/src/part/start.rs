@@ -59,7 +59,7 @@ impl PartRunner {
         let past = Past {
             position: Position::default(),
             report: Report::new(Record { epoch_ns, seed: world.plan.episode.seed, ..Record::default() }),
-            recorder: Recorder::new(&host, &mut world, submitted, replay),
+            recorder: Recorder::new(&host, &mut world, submitted, replay)?,
             output: Output::new(folder, &world),
             world,
         };

@@ -81,7 +81,7 @@ impl Lower {
         let contents = stand_in.flatten();
         if is_hosts(self.layer) {
             let look = found.as_ref().map(|(stat, _)| Look::new(path, stat.st_mode, stat.st_size, stat.st_mtime));
-            machine::base_seen(path, look);
+            machine::base_seen(path, look, found.as_ref().map_or(0, |(stat, _)| stat.st_ino));
         }
         let (stat, capabilities) = found?;
         let (number, modified_ns) = (self.number(), self.modified_ns(&stat));
@@ -119,8 +119,7 @@ impl Lower {
     fn modified_ns(&self, stat: &Stat) -> i128 {
         let (own_ns, epoch_ns) = (i128::from(stat.st_mtime.max(1)) * 1_000_000_000, clock::epoch_ns().into());
         match FileType::from_raw_mode(stat.st_mode) {
-            FileType::RegularFile if keeps_its_time(self.path.as_bytes()) => own_ns,
-            FileType::RegularFile if !is_hosts(self.layer) => own_ns.min(epoch_ns),
+            FileType::RegularFile if keeps_its_time(self.path.as_bytes()) || !is_hosts(self.layer) => own_ns,
             _ => INSTALLED_NS.min(epoch_ns),
         }
     }

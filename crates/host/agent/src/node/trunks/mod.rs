@@ -121,9 +121,8 @@ async fn sequel(part: &Part, spec: &PartSpec) -> std::result::Result<Part, Error
 impl Node {
     /// The part that a launch asks for, already at its fork, if a kept trunk can give it.
     pub(super) async fn copy_trunk(&self, prefix: Prefix, spec: &PartSpec) -> Option<Part> {
-        let booted = |trunk: &Trunk| (trunk.key == prefix.key).then_some(trunk.paused.lineage.epoch_ns);
-        let (oldest_ns, own) = (self.state.lock().trunks.iter().filter_map(booted).min()?, spec.clone());
-        let earliest_ns = tokio::task::spawn_blocking(move || dated::earliest_boot_ns(&own, oldest_ns)).await.ok()?;
+        let own = self.state.lock().trunks.iter().any(|trunk| trunk.key == prefix.key).then(|| spec.clone())?;
+        let earliest_ns = tokio::task::spawn_blocking(move || dated::earliest_boot_ns(&own)).await.ok()?;
         let paused = self.state.lock().take_trunk(prefix, earliest_ns)?;
         self.copy_or_drop(&paused, spec).await
     }

@@ -6,22 +6,26 @@ use crate::{
 };
 use lockstep_device::{Look, NEVER};
 use lockstep_record::recording::{Barred, BaseEntry, Piece};
-use lockstep_sandbox::Sandbox;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::SystemTime,
-};
+use std::{collections::BTreeMap, io, sync::Arc, time::SystemTime};
 
-/// Paths are absolute. Forks share them until one sees more.
 #[derive(Clone)]
 pub struct HostFiles {
-    /// Those that were read, followed or listed.
-    used: Arc<BTreeSet<Vec<u8>>>,
-    looks: Arc<BTreeMap<Vec<u8>, Option<Look>>>,
+    base: BaseView,
+    /// By absolute path. Forks share them until one sees more.
+    seen: Arc<BTreeMap<Vec<u8>, Seen>>,
     pub stand_ins: Arc<StandIns>,
-    /// The host's date, which is compared only with its own files' times.
+    /// The host's date when the run began, or was taken up as a sequel. It is compared only with its own files' times.
     began: SystemTime,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    /// How it looked to the first member that looked it up, with its inode.
+    first: Option<(Option<Look>, u64)>,
+    /// It was read, followed or listed.
+    is_used: bool,
+    /// No guest had seen it before this.
+    since: SystemTime,
 }
 
 /// A kernel's paths start with a dot.
@@ -29,64 +33,87 @@ pub fn absolute(path: &[u8]) -> &[u8] {
     path.get(1..).filter(|rest| !rest.is_empty()).unwrap_or(b"/")
 }
 
-pub fn changed_while_running(path: &[u8], from_ns: u64) -> Barred {
+fn changed_while_running(path: &[u8], from_ns: u64) -> Barred {
     Barred { from_ns, reason: format!("{} changed on its host while it ran", as_path(path).display()) }
 }
 
 impl HostFiles {
-    pub fn new(sandbox: &Sandbox) -> Self {
-        // A new agent may still be making the folders at the top, which is no change. A failure shows at the launch.
-        let _ = sandbox.host_base();
-        Self { used: Arc::default(), looks: Arc::default(), stand_ins: Arc::default(), began: SystemTime::now() }
+    pub fn new(base: BaseView) -> Self {
+        Self { base, seen: Arc::default(), stand_ins: Arc::default(), began: SystemTime::now() }
     }
 
-    pub fn is_used(&self, path: &[u8]) -> bool {
-        self.used.contains(path)
+    /// What was edited while a trunk was kept, and that it has not seen, is no change to its sequel.
+    pub fn begin_sequel(&mut self) {
+        self.began = SystemTime::now();
+    }
+
+    pub fn has_seen(&self, path: &[u8]) -> bool {
+        self.seen.contains_key(path)
+    }
+
+    fn entry(&mut self, path: &[u8]) -> &mut Seen {
+        let new = Seen { first: None, is_used: false, since: self.began };
+        Arc::make_mut(&mut self.seen).entry(path.to_vec()).or_insert(new)
     }
 
     pub fn add_use(&mut self, path: &[u8]) {
-        Arc::make_mut(&mut self.used).insert(path.to_vec());
+        if self.seen.get(path).is_none_or(|seen| !seen.is_used) {
+            self.base.prepare(as_path(path));
+            self.entry(path).is_used = true;
+        }
     }
 
-    /// How a path looked to the first member that looked it up, if any has.
-    pub fn look(&self, path: &[u8]) -> Option<Option<Look>> {
-        self.looks.get(path).copied()
+    /// Says so if another member found something else there.
+    pub fn add_look(&mut self, path: &[u8], look: Option<Look>, inode: u64) -> Option<Barred> {
+        let Some((first, first_inode)) = self.seen.get(path).and_then(|seen| seen.first) else {
+            self.entry(path).first = Some((look, inode));
+            return None;
+        };
+        let is_replaced = look.is_some_and(|look| !look.is_folder()) && inode != first_inode;
+        (first != look || is_replaced).then(|| changed_while_running(path, 0))
     }
 
-    pub fn add_look(&mut self, path: &[u8], look: Option<Look>) {
-        Arc::make_mut(&mut self.looks).insert(path.to_vec(), look);
-    }
-
-    /// Whether a run that began now, with these stand-ins, would have seen the same.
-    pub fn check_same(&self, base: &BaseView, stand_ins: &StandIns) -> Result<(), String> {
-        let is_seen = |path: &&Vec<u8>| self.is_used(path) || self.looks.contains_key(*path);
-        let mut replaced = self.stand_ins.keys().chain(stand_ins.keys().filter(is_seen));
+    /// Whether a run that began now, on `present` and with these stand-ins, would have seen the same.
+    pub fn check_same(&self, present: &BaseView, stand_ins: &StandIns) -> Result<(), String> {
+        if !self.seen.is_empty() && !self.base.is_same_tree(present).is_ok_and(|same| same) {
+            return Err("a file of /etc has been replaced on its host".to_owned());
+        }
+        let mut replaced = self.stand_ins.keys().chain(stand_ins.keys().filter(|path| self.has_seen(path)));
         let other = replaced.find(|path| self.stand_ins.get(*path) != stand_ins.get(*path));
-        let mut seen = self.looks.keys().chain(self.used.iter().filter(|path| !self.looks.contains_key(*path)));
-        let changed = other.or_else(|| seen.find(|path| base.has_changed(as_path(path), self.began)));
+        let has_changed = |(path, seen): &(&Vec<u8>, &Seen)| self.base.has_changed(as_path(path), seen.since);
+        let changed = other.or_else(|| self.seen.iter().find(has_changed).map(|(path, _)| path));
         changed.map_or(Ok(()), |path| Err(format!("{} has changed on its host", as_path(path).display())))
     }
 
     /// Puts them in a recording, and says what keeps that from being followed.
-    pub fn fill_in(&self, base: &BaseView, piece: &mut Piece) -> Option<Barred> {
-        let (mut changes, mut looks) = (Vec::new(), BTreeMap::clone(&self.looks));
-        for path in self.used.iter() {
-            if let Some(stand_in) = self.stand_ins.get(path) {
-                piece.base.extend(stand_in.iter().map(|it| it.entry.clone()));
-            } else if let Some(found) = base.find(as_path(path)) {
-                if (self.began..=SystemTime::now()).contains(&found.changed_at) {
-                    // Another name in a folder seldom changes a run, so a replay is still tried.
-                    changes.push(changed_while_running(path, if found.is_folder { NEVER } else { 0 }));
-                }
-                // Its digest says more.
-                if found.carried.is_none() {
-                    looks.remove(path);
-                }
-                let carried = found.carried.as_deref().cloned();
-                piece.base.push(BaseEntry { path: path.clone(), digest: found.digest, carried });
+    pub fn fill_in(&self, piece: &mut Piece) -> Option<Barred> {
+        let bars = self.seen.iter().filter_map(|(path, seen)| {
+            self.fill_in_path(piece, path, seen).unwrap_or_else(|error| {
+                let reason = format!("{} could not be read on its host: {error}", as_path(path).display());
+                Some(Barred { from_ns: 0, reason })
+            })
+        });
+        bars.min()
+    }
+
+    fn fill_in_path(&self, piece: &mut Piece, path: &[u8], seen: &Seen) -> io::Result<Option<Barred>> {
+        let (mut look, mut barred) = (seen.first.map(|(look, _)| look), None);
+        if let Some(stand_in) = self.stand_ins.get(path).filter(|_| seen.is_used) {
+            piece.base.extend(stand_in.iter().map(|it| it.entry.clone()));
+        } else if seen.is_used {
+            let Some(found) = self.base.find(as_path(path))? else { return Ok(Some(changed_while_running(path, 0))) };
+            // A file that came with a renamed folder has old times. Folders' inodes need not last on an overlay.
+            let is_replaced = !found.is_folder && seen.first.is_some_and(|(_, inode)| inode != found.inode);
+            if is_replaced || (seen.since..=SystemTime::now()).contains(&found.changed_at) {
+                // Another name in a folder seldom changes a run, so a replay is still tried.
+                barred = Some(changed_while_running(path, if found.is_folder { NEVER } else { 0 }));
             }
+            // Its digest says more.
+            look = look.filter(|_| found.carried.is_some());
+            let carried = found.carried.as_deref().cloned();
+            piece.base.push(BaseEntry { path: path.to_vec(), digest: found.digest, carried });
         }
-        piece.looks = looks.into_iter().collect();
-        changes.into_iter().min()
+        piece.looks.extend(look.map(|look| (path.to_vec(), look)));
+        Ok(barred)
     }
 }

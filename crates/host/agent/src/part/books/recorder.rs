@@ -1,9 +1,8 @@
 //! Recording a run, and holding a replay to its recording.
 
-use super::host_files::{HostFiles, absolute, changed_while_running};
+use super::host_files::{HostFiles, absolute};
 use crate::{
     Host,
-    base::as_path,
     part::{
         Flow,
         world::{Ending, World},
@@ -23,7 +22,7 @@ use std::{fs, io, path::Path, sync::Arc};
 /// The most that one part keeps of what its guests report for the recording.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 /// What a path takes of that, beside its own bytes.
-const PATH_BYTES: usize = 64;
+const PATH_BYTES: usize = 128;
 /// What a trail's entry is, beside a packet, whose kind is its receiver's index.
 const OUTPUT_KIND: u32 = 1 << 16;
 const EXIT_KIND: u32 = 2 << 16;
@@ -43,7 +42,12 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(host: &Host, world: &mut World, submitted: Vec<Member>, following: Option<Arc<Replay>>) -> Self {
+    pub fn new(
+        host: &Host,
+        world: &mut World,
+        submitted: Vec<Member>,
+        following: Option<Arc<Replay>>,
+    ) -> io::Result<Self> {
         let member = |index: u16| MemberRecording {
             index,
             cpu: world.plan.cpus[usize::from(index)],
@@ -57,14 +61,14 @@ impl Recorder {
             host: host.clone(),
             members: world.members.iter().map(|it| member(it.record.index)).collect(),
             submitted: submitted.into(),
-            files: HostFiles::new(&host.0.sandbox),
+            files: HostFiles::new(host.0.digests.view()?),
             kept_bytes: 0,
             barred: (!*TRAPS_CPUID).then(|| Barred { from_ns: NEVER, reason: reason.to_owned() }),
             following: None,
             differed: false,
         };
         following.into_iter().for_each(|replay| new.follow(world, replay, 0));
-        new
+        Ok(new)
     }
 
     /// Whether all that it has recorded is how a replay's recording begins.
@@ -79,7 +83,14 @@ impl Recorder {
 
     /// Whether a run that began now would have seen the same of the host's files.
     pub fn check_host_files(&self, following: Option<&Replay>) -> Result<(), String> {
-        self.files.check_same(&self.host.0.base, &following.map(|replay| replay.stand_ins.clone()).unwrap_or_default())
+        let present = self.host.0.digests.view().map_err(|error| error.to_string())?;
+        self.files.check_same(&present, &following.map(|replay| replay.stand_ins.clone()).unwrap_or_default())
+    }
+
+    /// Goes on as the run of an episode with these members.
+    pub fn begin_sequel(&mut self, submitted: &[Member]) {
+        self.submitted = submitted.into();
+        self.files.begin_sequel();
     }
 
     /// Follows a replay that it [leads to](Self::leads_to), from now on.
@@ -128,6 +139,10 @@ impl Recorder {
             self.bar(now_ns, "its recording grew too large".to_owned());
         }
         self.kept_bytes <= MAX_KEPT_BYTES
+    }
+
+    fn has_room_for(&mut self, path: &[u8]) -> bool {
+        self.files.has_seen(path) || self.has_room(PATH_BYTES + path.len(), 0)
     }
 
     /// Where a replay needs its next stop: at a memory kill, where it stops following, or where it should end and then
@@ -180,21 +195,13 @@ impl Recorder {
                 let how = format!("at {} in {}, {why}", seconds(member.activity.now_ns), member.record.name);
                 return Err(self.differ(how, Some(member.record.index)));
             }
-            FromGuest::BaseUsed { path } => {
-                let path = absolute(path);
-                if !self.files.is_used(path) && self.has_room(PATH_BYTES + path.len(), 0) {
-                    self.host.0.base.prepare(as_path(path));
-                    self.files.add_use(path);
-                }
+            FromGuest::BaseUsed { path } if self.has_room_for(absolute(path)) => {
+                self.files.add_use(absolute(path));
                 return Ok(());
             }
-            FromGuest::BaseSeen { look, path } => {
-                let path = absolute(path);
-                match self.files.look(path) {
-                    Some(first) if first != look => self.add_bar(Some(changed_while_running(path, 0))),
-                    None if self.has_room(PATH_BYTES + path.len(), 0) => self.files.add_look(path, look),
-                    _ => {}
-                }
+            FromGuest::BaseSeen { look, inode, path } if self.has_room_for(absolute(path)) => {
+                let barred = self.files.add_look(absolute(path), look, inode);
+                self.add_bar(barred);
                 return Ok(());
             }
             _ => return Ok(()),
@@ -302,7 +309,7 @@ impl Recorder {
     pub fn save(&mut self, world: &World, folder: &Path, clock_ns: u64, verdict: Option<Verdict>) -> io::Result<()> {
         let (plan, members) = (&world.plan, self.members.clone());
         let mut piece = Piece { parts: plan.hosts.len().max(1) as u16, clock_ns, verdict, members, ..Piece::default() };
-        self.add_bar(self.files.fill_in(&self.host.0.base, &mut piece));
+        self.add_bar(self.files.fill_in(&mut piece));
         piece.barred = self.barred.clone();
         piece.write(&folder.join(recording::FOLDER), plan.part, &VERSION)?;
         if plan.part == 0 {
