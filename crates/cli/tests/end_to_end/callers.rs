@@ -64,12 +64,15 @@ fn no_warp_falls_inside_a_hold() {
 #[test]
 fn a_holds_readings_cover_what_its_caller_saw_even_if_the_first_host_is_idle() {
     let farm = Farm::up(2);
-    let ticker = member("ticker", &["python3", "-uc", "import time\nwhile True: time.sleep(.1); print('tick')"]);
-    let id = farm.start(&(member("idle", &["sleep", "1d"]) + &ticker), &["--spread", "2", "--until", "5s"]);
-    let script = r#""$0" resume $1; until [ $("$0" logs $1 ticker | wc -l) -gt 54 ]; do sleep 0.05; done"#;
-    let held = farm.lockstep(&["hold", &id, "--json", "--", "sh", "-c", script, crate::support::BINARY, &id]).ok();
-    let held: serde_json::Value = serde_json::from_str(held.lines().last().unwrap()).unwrap();
-    assert!(held["to_ns"].as_u64() > Some(5_400_000_000), "{held}");
+    let ticker = member("ticker", &["python3", "-uc", "import time\nwhile True: time.sleep(.2); print('tick')"]);
+    let episode = format!("limit = '3650d'\n{}{ticker}", member("idle", &["sleep", "infinity"]));
+    let id = farm.start(&episode, &["--spread", "2"]);
+    await_more_warps(&farm, &id);
+    let script = r#"last() { "$0" logs $id ticker --json | tail -n 1; }
+                    id=$1; for _ in 1 2; do seen=$(last); while [ "$(last)" = "$seen" ]; do :; done; done; last"#;
+    let said = farm.lockstep(&["hold", &id, "--json", "--", "sh", "-c", script, crate::support::BINARY, &id]);
+    let [line, held] = &said.json_lines()[..] else { panic!("the last line, and the hold") };
+    assert!(held["to_ns"].as_u64().unwrap() >= line["at_ns"].as_u64().unwrap(), "{held} {line}");
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn explain_names_what_kept_the_cluster_awake_and_slack_does_as_it_says() {
         name = 'restless'
         command = ['perl', '-e', 'select undef, undef, undef, 0.005 while 1']";
     // The calm one is charged more, and the other's wake-ups cost the host far more.
-    let calm = "'perl', '-e', '$x++ for 1 .. 1_000_000; sleep 3000'";
+    let calm = "'perl', '-e', '$x++ for 1 .. 7_000_000; sleep 3000'";
     scratch.run(&episode.replace("'sleep', '60'", calm), &[]).ok();
     let explained = scratch.lockstep(&["explain", "out/episode", "--json"]).json();
     let (member, timer) = (&explained["members"][0], &explained["timers"][0]);
