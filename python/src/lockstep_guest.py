@@ -6,6 +6,7 @@ It needs only the standard library. Every member has it in ``/run/lockstep``, so
 from __future__ import annotations
 
 import json
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
@@ -91,11 +92,13 @@ class History:
     def __init__(self, name: str = "the history") -> None:
         self._name = name
         self._operations: list[tuple[str, dict[str, Any]]] = []
+        # A check must see the history as it was at one moment, though other threads go on.
+        self._lock = threading.RLock()
 
     def write(self, key: str, value: object, do: Callable[[], T]) -> T:
         operation = self._begin(key, {"write": value})
         result = do()
-        operation["return_ns"] = time.monotonic_ns()
+        self._end(operation, operation["action"])
         return result
 
     def compare_and_set(self, key: str, old: object, new: object, do: Callable[[], bool]) -> bool:
@@ -103,7 +106,7 @@ class History:
         operation = self._begin(key, {"compare_and_set": [old, new]})
         replaced = do()
         kind = "compare_and_set" if replaced else "refused_compare_and_set"
-        operation.update(action={kind: operation["action"]["compare_and_set"]}, return_ns=time.monotonic_ns())
+        self._end(operation, {kind: operation["action"]["compare_and_set"]})
         return replaced
 
     def read(self, key: str, do: Callable[[], T]) -> T:
@@ -121,23 +124,30 @@ class History:
     def check(self) -> None:
         """Hands the history to Lockstep, which fails the episode if it is not linearizable."""
         by_key = defaultdict(list)
-        for key, operation in self._operations.copy():
-            by_key[key].append(operation.copy())
+        with self._lock:
+            for key, operation in self._operations.copy():
+                by_key[key].append(operation.copy())
         with open(_FOLDER / "assertions", "w") as file:
             for key, operations in by_key.items():
                 line = json.dumps({"lockstep_history": {"name": self._name, "key": key, "operations": operations}})
-                if len(line) >= 16 << 20:
-                    raise ValueError(f"the operations on {key!r} take over 16 MiB; spread them over more keys")
                 file.write(line + "\n")
 
     def _begin(self, key: str, action: dict[str, object]) -> dict[str, Any]:
         operation = {"action": _frozen(action), "call_ns": time.monotonic_ns(), "return_ns": None}
-        self._operations.append((str(key), operation))
+        with self._lock:
+            self._operations.append((str(key), operation))
         return operation
+
+    def _end(self, operation: dict[str, Any], action: dict[str, object]) -> None:
+        return_ns = time.monotonic_ns()
+        with self._lock:
+            operation.update(action=action, return_ns=return_ns)
 
     def _note_reads(self, call_ns: int, values: Mapping[str, object]) -> None:
         times = {"call_ns": call_ns, "return_ns": time.monotonic_ns()}
-        self._operations.extend([(str(key), {"action": _frozen({"read": v}), **times}) for key, v in values.items()])
+        reads = [(str(key), {"action": _frozen({"read": value}), **times}) for key, value in values.items()]
+        with self._lock:
+            self._operations.extend(reads)
 
 
 def _frozen(value: object) -> Any:

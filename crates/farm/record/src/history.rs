@@ -1,27 +1,6 @@
-//! Operations on a key, as a driver records them.
+//! What is kept of drivers' histories.
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Operation {
-    pub action: Action,
-    pub call_ns: i64,
-    /// Without it, the operation may take effect at any time after its call, or never.
-    pub return_ns: Option<i64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    Read(Value),
-    Write(Value),
-    /// From the first value to the second.
-    CompareAndSet(Value, Value),
-    /// The key did not hold the first value.
-    RefusedCompareAndSet(Value, Value),
-}
 
 /// The part of a history that shows why it is not linearizable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{
     json,
-    value::{RawValue, to_raw_value},
+    value::RawValue,
 };
 use std::{collections::BTreeMap, mem};
 
@@ -183,7 +183,8 @@ impl World {
             Finding::Linearizable => None,
             Finding::NotLinearizable(misfit) => {
                 self.members[slot].record.broken_history.get_or_insert_with(|| history.excerpt(misfit));
-                to_raw_value(&json!({ "key": key, "impossible": misfit })).expect("it is plain data").into()
+                let misfit = serde_json::to_string(misfit).expect("it is plain data");
+                RawValue::from_string(format!(r#"{{"impossible":{misfit},"key":{}}}"#, json!(key))).ok()
             }
             Finding::Unchecked(why) => {
                 return Some(StopReason::CutOff(

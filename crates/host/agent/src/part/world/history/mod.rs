@@ -1,13 +1,15 @@
 //! Checks one key's history of operations for linearizability, and finds what conflicts in one that is not.
 
+mod operation;
+mod order;
 mod register;
 #[cfg(test)]
 mod tests;
 
-use lockstep_record::history::{Action, BrokenHistory, Operation, Role, ShownOperation};
-use register::is_linearizable;
+use lockstep_record::history::{BrokenHistory, Role, ShownOperation};
+use operation::{Action, Operation, Value};
+use order::is_linearizable;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 const MAX_SHOWN: usize = 24;
 const MAX_VALUE_BYTES: usize = 60;

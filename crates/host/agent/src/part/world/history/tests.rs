@@ -1,8 +1,15 @@
 use super::*;
 use proptest::prelude::*;
+use register::{Register, Rigour};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 type Timed = (Action, i64, Option<i64>);
+
+impl From<i64> for Value {
+    fn from(number: i64) -> Self {
+        serde_json::from_str(&number.to_string()).unwrap()
+    }
+}
 
 fn read(value: i64) -> Action {
     Action::Read(value.into())
@@ -97,6 +104,48 @@ fn dozens_of_timeouts_hide_neither_a_pass_nor_a_failure() {
     }
 }
 
+/// Clients that each do one operation after another on a real register. So many in a hundred changes time out, and half of
+/// those take effect up to twenty operations late.
+fn clients(seed: u64, clients: i64, count: i64, values: i64, timeouts: u32) -> Vec<Timed> {
+    let (mut random, mut planned) = (StdRng::seed_from_u64(seed), Vec::new());
+    for _ in 0..clients {
+        let mut now_ns = 0;
+        for _ in 0..count / clients {
+            let (call_ns, acts_ns) = (now_ns, now_ns + random.random_range(100..1000));
+            now_ns = acts_ns + random.random_range(100..1000);
+            let kind = random.random_range(0..3);
+            let is_answered = kind == 0 || !random.random_ratio(timeouts, 100);
+            let late_ns = random.random::<bool>().then(|| acts_ns + random.random_range(0..20_000));
+            planned.push((if is_answered { Some(acts_ns) } else { late_ns }, kind, call_ns, is_answered.then_some(now_ns)));
+        }
+    }
+    planned.sort();
+    let mut held = 0;
+    let operations = planned.into_iter().map(|(acts_ns, kind, call_ns, return_ns)| {
+        let [old, new] = [(); 2].map(|()| random.random_range(0..values));
+        let (action, next) = match kind {
+            0 => (read(held), held),
+            1 => (write(new), new),
+            _ if old == held => (replace(old, new), new),
+            _ if return_ns.is_some() => (refuse(old, new), held),
+            _ => (replace(old, new), held),
+        };
+        held = if acts_ns.is_some() { next } else { held };
+        (action, call_ns, return_ns)
+    });
+    [(write(0), -9, Some(-9))].into_iter().chain(operations).collect()
+}
+
+#[test]
+fn histories_of_the_stated_size_are_decided_either_way_whatever_timed_out() {
+    for (threads, count, values, timeouts) in [(5, 10_000, 1 << 40, 0), (5, 10_000, 5, 10), (1, 2000, 50, 30)] {
+        let mut history = history(clients(1, threads, count, values, timeouts));
+        assert_eq!(is_linearizable(&history.operations, i64::MAX), Some(true), "{values} values");
+        history.operations.push(Operation { action: read(-1), call_ns: 1 << 40, return_ns: Some(1 << 40) });
+        assert_eq!(is_linearizable(&history.operations, i64::MAX), Some(false), "{values} values");
+    }
+}
+
 /// Tries every order.
 fn fits(held: &Value, left: &[&Operation]) -> bool {
     let Some(first_return_ns) = left.iter().filter_map(|operation| operation.return_ns).min() else { return true };
@@ -122,7 +171,11 @@ proptest! {
             (action, call_ns, (lasting_ns >= 0).then_some(call_ns + lasting_ns))
         });
         let history = history([(write(0), -9, Some(-9))].into_iter().chain(operations));
-        let expected = fits(&Value::Null, &history.operations.iter().collect::<Vec<_>>());
+        let expected = fits(&Value::null(), &history.operations.iter().collect::<Vec<_>>());
         assert_eq!(is_linearizable(&history.operations, i64::MAX), Some(expected));
+        for rigour in [Rigour::Exact, Rigour::Generous, Rigour::Frugal(1)] {
+            let swept = order::sweep_with(&Register::new(&history.operations, i64::MAX), rigour);
+            assert!(swept == Some(expected) || swept.is_none() && rigour != Rigour::Exact, "{rigour:?}");
+        }
     }
 }
