@@ -63,7 +63,7 @@ fn bad_lines_are_harmless_and_a_failure_just_before_the_verdict_counts() {
         r#"{"antithesis_assert":{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}"#;
     // Some SDKs empty their file, or set its mode.
     let noise = "exec 3> $ANTITHESIS_SDK_LOCAL_OUTPUT; truncate -s 0 /dev/fd/3; chmod 644 /dev/fd/3; \
-                 head -c 1M /dev/urandom >&3; echo '{\"antithesis_assert\": 1}' >&3";
+                 head -c 1M /dev/urandom >&3; echo '{\"antithesis_sdk\" 1}' >&3";
     for (last, code) in [("{}", 0), (good, 1)] {
         let scratch = Scratch::new();
         scratch.run(&verdict_member("m", &["sh", "-ec", &format!("{noise}; echo '{last}' >&3")]), &[]).exits(code);
@@ -140,6 +140,8 @@ fn a_history_or_an_assertion_that_cannot_be_read_is_no_pass() {
         (history("\"k\"", r#""returnNs":6}]}}"#), "\\n", "incomplete"),
         (history("\"k\"", r#""return_ns":6"#), "", "incomplete"),
         (r#"{"antithesis_assert":{"assert_type":"always","condition":false}}"#.to_owned(), "\\n", "incomplete"),
+        (r#"{"antithesis_assert":{"condition":false}}"#.to_owned(), "\\n", "incomplete"),
+        (r#"{"antithesis_assert":{"condition":false"#.to_owned(), "", "incomplete"),
     ] {
         let scratch = Scratch::new();
         scratch.run(
@@ -185,4 +187,75 @@ fn a_fault_that_can_do_nothing_says_so() {
     scratch.run(&format!("computing = 'free'\n{}{}{faults}", judge(5), member("s", &["sleep", "99"])), &[]).exits(0);
     let notices = scratch.report("episode")["notices"].to_string();
     assert_eq!(notices.matches("did nothing").count(), 2, "{notices}");
+}
+
+fn python_driver(code: &str) -> String {
+    verdict_member("m", &["python3", "-c", code]) + "env = { PYTHONPATH = '/run/lockstep' }\n"
+}
+
+#[test]
+fn a_false_assertion_counts_however_it_is_laid_out_and_whichever_threads_write_it() {
+    let prelude = "import json, os, threading; file = os.open('/run/lockstep/assertions', os.O_WRONLY); \
+                   line = dict(antithesis_assert=dict(details='x' * 20000, assert_type='always', message='m', \
+                   hit=True, must_hit=True, condition=False))";
+    for write in [
+        "os.write(file, json.dumps(line).encode())",
+        "os.write(file, json.dumps(line, indent=2).encode())",
+        "text = json.dumps(line).encode()\nfor piece in text[:9], text[9:]: \
+         t = threading.Thread(target=os.write, args=(file, piece)); t.start(); t.join()",
+    ] {
+        let scratch = Scratch::new();
+        scratch.run(&python_driver(&format!("{prelude}; {write}")), &[]).exits(1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"m\"", "{write}");
+    }
+}
+
+#[test]
+fn a_members_own_library_does_not_keep_its_assertions() {
+    let scratch = Scratch::new();
+    scratch.write("stub.c", "void fuzz_json_data() {} void __sanitizer_cov_trace_pc_guard() {}");
+    scratch.shell("cc -shared -fPIC stub.c -o stub.so");
+    let driver = r#"import ctypes; library = ctypes.CDLL("/usr/lib/libvoidstar.so"); library.__sanitizer_cov_trace_pc_guard(0)
+line = b'{"antithesis_assert":{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}'
+library.fuzz_json_data(line, ctypes.c_size_t(len(line)))"#;
+    scratch.run(&(python_driver(driver) + "files = { '/usr/lib/libvoidstar.so' = 'stub.so' }\n"), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"m\"");
+}
+
+#[test]
+fn a_history_is_checked_exactly_and_as_it_was_at_one_moment() {
+    let write = |value| format!("h.write('x', {value}, lambda: None)");
+    // The swap is refused for a later write, both as soon as the check has begun to copy the operations.
+    let overtaken = "import sys, threading; go = threading.Event(); h.write('x', 1, lambda: None)
+def refuse(): go.wait(); h.write('x', 2, lambda: None); return False
+other = threading.Thread(target=h.compare_and_set, args=('x', 1, 3, refuse)); other.start(); other.join(1)
+def interrupt(frame, event, function):
+    if event == 'c_call' and function.__qualname__ == 'dict.copy': go.set(); other.join(1)
+sys.setprofile(interrupt)";
+    for (operations, outcome) in [
+        (format!("{}; {}; h.read('x', lambda: 2**70)", write("2**70"), write("2**70 + 1")), "fail"),
+        (format!("{}; h.read('x', lambda: 1)", write("1.0")), "pass"),
+        (write("'x' * (17 << 20)"), "incomplete"),
+        (overtaken.to_owned(), "pass"),
+    ] {
+        let scratch = Scratch::new();
+        scratch.run(
+            &python_driver(&format!("from lockstep_guest import History; h = History()\n{operations}\nh.check()")),
+            &[],
+        );
+        assert_eq!(scratch.report("episode")["outcome"], outcome, "{operations}");
+    }
+}
+
+#[test]
+fn what_a_member_asserts_is_in_its_runs_digest() {
+    let digests = ["a", "b"].map(|message| {
+        let line = format!(
+            r#"{{"antithesis_assert":{{"assert_type":"always","message":"{message}","hit":true,"must_hit":true,"condition":false}}}}"#
+        );
+        let (scratch, command) = (Scratch::new(), format!("echo '{line}' > /run/lockstep/assertions"));
+        scratch.run(&format!("seed = 1\ncomputing = 'free'\n{}", verdict_member("m", &["sh", "-c", &command])), &[]).exits(1);
+        scratch.report("episode")["digest"].take()
+    });
+    assert_ne!(digests[0], digests[1]);
 }

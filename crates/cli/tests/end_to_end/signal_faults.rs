@@ -36,6 +36,12 @@ fn a_command_that_a_signal_ends_has_not_crashed_but_one_that_gives_up_has() {
     assert_eq!(outcome("exec sleep 5", "sleep", ""), "pass ");
     assert_eq!(outcome("sleep 5; exit", "sleep", ""), "pass ");
     assert_eq!(outcome("sleep 5; sleep 3; exit 143", "sleep", ""), "fail m exited with 143");
+    assert_eq!(outcome("trap 'sleep 3; trap - TERM; kill $$' TERM; sleep 5 & wait", "sh", ""), "pass ");
+    assert_eq!(
+        outcome("trap 'trap - TERM' TERM; sleep 3; sh -c 'kill $PPID'; sleep 1", "sh", ""),
+        "fail m exited with 143"
+    );
+    assert_eq!(outcome("trap '' TERM; sleep 2.5; exit 143", "sleep", ""), "fail m exited with 143");
     assert_eq!(outcome("trap 'exit 1' TERM; sleep 5", "sh", ""), "fail m exited with 1");
     assert_eq!(outcome("exec sleep 5", "sleep", "verdict = true\n"), "fail m was killed and not restarted");
     let relaunched = "verdict = true\n".to_owned() + &faults(&[(3, "relaunch = 'm'")]);
@@ -73,4 +79,20 @@ fn a_caller_is_told_whether_its_signal_found_a_process_on_any_host() {
     farm.lockstep(&["fault", &id, "signal", "m", "sleep", "SIGUSR1"]).exits(0);
     farm.lockstep(&["resume", &id, "--until", "2s"]).exits(0);
     assert_eq!(farm.lockstep(&["logs", &id]).ok().matches("ended 138").count(), 2);
+}
+
+#[test]
+fn a_kill_for_memory_or_a_much_later_exit_is_not_the_signals_doing() {
+    let hog =
+        "python3 -c 'import time; held = bytes(range(256)) * (200 << 10); more = held + held[1:9]; time.sleep(9)'";
+    for (script, process, name, code) in [
+        (format!("sleep 5; exec {hog}"), "sleep", "KILL", 137),
+        (format!("sleep 5; {hog}; exit"), "sleep", "KILL", 137),
+        ("trap : TERM; sleep 100; exit 143".to_owned(), "sh", "TERM", 143),
+    ] {
+        let (scratch, hit) = (Scratch::new(), signal("m", process, name));
+        let server = member("m", &["sh", "-c", &script]) + "memory = '64MiB'\n";
+        scratch.run(&(judge(200) + &server + &faults(&[(2, &hit)])), &[]).exits(1);
+        assert_eq!(scratch.report("episode")["reason"], format!("m exited with {code}"), "{script}");
+    }
 }

@@ -30,7 +30,8 @@ pub use assertion::{Assertion, AssertionKind};
 pub use cause::Cause;
 pub use histogram::Histogram;
 pub use record::{
-    Declined, Event, EventKind, FaultSource, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record, Wakeups,
+    Declined, Event, EventKind, FaultSource, IdleFault, MemberRecord, MissingFile, Notice, Outcome, RealTime, Record,
+    Wakeups,
 };
 pub use timeline::Timeline;
 pub use trail::{Difference, Trail};

@@ -155,6 +155,9 @@ pub struct MemberRecord {
     pub digest: Option<String>,
     /// Crashes, limits reached and the like. Past a limit, later ones are left out.
     pub notices: Vec<Notice>,
+    /// The faults on it that did nothing, in time order. The first member also has those that name none.
+    #[serde(default)]
+    pub idle_faults: Vec<IdleFault>,
     /// How often it made each call that guests do not support.
     pub unsupported: BTreeMap<String, u64>,
     /// The names of the first few processes that made each.
@@ -178,6 +181,14 @@ pub struct MemberRecord {
 pub struct Notice {
     pub at_ns: u64,
     pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct IdleFault {
+    pub at_ns: u64,
+    /// Its key, such as `signal`.
+    pub action: String,
 }
 
 /// A file of `/proc` or `/sys` that guests lack, and a process's last look for it.
@@ -253,7 +264,7 @@ impl Record {
         whole
     }
 
-    /// Of all output and packets with their cluster times, the verdict and the final clock.
+    /// Of all output, packets and assertions with their cluster times, the verdict and the final clock.
     pub fn digest(&self) -> Option<String> {
         let outcome = self.outcome.filter(|outcome| *outcome != Outcome::ClusterFailed)?;
         let members: Vec<_> = self.members.iter().map(|member| member.digest.as_deref()).collect::<Option<_>>()?;
@@ -262,7 +273,11 @@ impl Record {
     }
 
     fn join(mut self, other: Self) -> Self {
-        let rank = |record: &Self| (record.outcome.map(Outcome::gravity), record.cause, record.culprit.is_some());
+        let rank = |record: &Self| {
+            let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
+            let earliness = culprit.map(|member| std::cmp::Reverse(member.index));
+            (record.outcome.map(Outcome::gravity), record.cause, record.culprit.is_some(), earliness)
+        };
         if rank(&other) > rank(&self) {
             (self.outcome, self.cause) = (other.outcome, other.cause);
             (self.reason, self.culprit) = (other.reason, other.culprit);

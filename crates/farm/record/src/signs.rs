@@ -9,7 +9,9 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
+    cell::Cell,
     collections::{HashMap, HashSet},
+    io,
     path::Path,
 };
 
@@ -48,15 +50,24 @@ pub struct Sign {
     pub numbers: Vec<u8>,
 }
 
-/// Gives each of a record's members its signs, from the output in a folder.
-pub fn read_all(folder: &Path, record: &mut Record) {
+/// Gives each of a record's members its signs, from the output in a folder. One with no files there printed nothing.
+pub fn read_all(folder: &Path, record: &mut Record) -> io::Result<()> {
     let faults = record.events.iter().filter(|event| event.kind == EventKind::Fault);
     let faults_ns: Vec<_> = faults.map(|event| event.at_ns).collect();
     for member in &mut record.members {
-        let lines =
-            || Lines::open(folder, &member.name).into_iter().flatten().map_while(Result::ok).map(Line::untagged);
-        member.signs = Some(Signs::read(lines, &faults_ns, record.clock_ns));
+        let trouble = &Cell::new(None::<io::Error>);
+        let lines = || {
+            let opened = Lines::open(folder, &member.name).map_err(|error| trouble.set(Some(error)));
+            let lines = opened.into_iter().flatten().map_while(|line| line.map_err(|it| trouble.set(Some(it))).ok());
+            lines.map(Line::untagged)
+        };
+        let signs = Signs::read(lines, &faults_ns, record.clock_ns);
+        if let Some(error) = trouble.take().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+            return Err(io::Error::new(error.kind(), format!("the output of {} cannot be read: {error}", member.name)));
+        }
+        member.signs = Some(signs);
     }
+    Ok(())
 }
 
 /// FNV-1a. Stored searches hold such hashes, so it must not change with the compiler.
@@ -204,6 +215,18 @@ mod tests {
         for (lines, words) in cases {
             assert_eq!(read(lines.iter().copied(), &[]).last_words, words);
         }
+    }
+
+    #[test]
+    fn output_that_cannot_be_read_is_not_taken_for_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let member = crate::MemberRecord { name: "m".to_owned(), ..Default::default() };
+        let mut record = Record { members: vec![member], ..Record::default() };
+        read_all(folder.path(), &mut record).unwrap();
+        for name in Stream::BOTH.map(|it| it.file_name("m")).into_iter().chain([crate::output::index_file_name("m")]) {
+            std::fs::write(folder.path().join(name), "not what any of these files begins with").unwrap();
+        }
+        read_all(folder.path(), &mut record).unwrap_err();
     }
 
     #[test]

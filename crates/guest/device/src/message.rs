@@ -147,9 +147,12 @@ pub enum FromGuest<'a> {
     Exited {
         code: i32,
         at_ns: u64,
+        /// It was the doing of a [`ToGuest::Signal`].
+        by_fault: bool,
     },
     /// The next piece of what a thread wrote to `/run/lockstep/assertions`.
     Assertions {
+        process: u32,
         thread: u32,
         at_ns: u64,
         #[serde(serialize_with = "whole")]
@@ -159,10 +162,9 @@ pub enum FromGuest<'a> {
     Buffers {
         bytes: u64,
     },
-    /// Whether a [`ToGuest::Signal`] found any process, and whether the member's command was one.
+    /// Whether a [`ToGuest::Signal`] found any process.
     Signalled {
         any: bool,
-        command: bool,
     },
     /// A process of this name made a call that the kernel lacks.
     Unsupported {

@@ -53,6 +53,9 @@ mod exports {
     }
 
     give_zero!(fuzz_flush init_coverage_module notify_coverage);
+    // Programs that are linked against a placeholder of the library call these.
+    give_zero!(__sanitizer_cov_trace_pc_guard_init __sanitizer_cov_trace_pc_guard);
+    give_zero!(fuzz_set_source_name fuzz_info_message fuzz_error_message);
 }
 
 #[cfg(shared)]

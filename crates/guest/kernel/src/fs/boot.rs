@@ -68,6 +68,7 @@ pub fn power_on() {
     if is_first {
         disk::format(&boot);
         graft(&root(), &Lower::root(Layer::Files));
+        lockstep::install_voidstar(&boot);
     } else {
         for (path, name, source) in VOLATILE_FILES.take() {
             graft_entry(&make_folders(&path, 0o755), name, source);

@@ -94,7 +94,6 @@ pub fn format(boot: &Boot) {
     write_file(&etc, "machine-id", format!("{:032x}\n", entropy::random::<u128>()));
     write_file(&etc, "nsswitch.conf", NAME_SERVICES);
     write_file(&etc, "resolv.conf", format!("nameserver {NAME_SERVER}\n"));
-    super::lockstep::install_voidstar(boot);
 }
 
 fn hosts(boot: &Boot) -> String {

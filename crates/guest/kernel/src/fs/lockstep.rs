@@ -21,14 +21,20 @@ const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_gu
 
 const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
 
-/// Puts the SDKs' library on a new disk, unless the member has its own or sends their lines elsewhere.
+/// Puts the SDKs' library on a new disk, unless the member sends their lines elsewhere. It takes the place of the
+/// member's own, which would keep them from the agent.
 ///
 /// They find it through a link that only a program with a dynamic linker can follow, since one that sees the library and
 /// cannot load it gives up.
 pub fn install_voidstar(boot: &Boot) {
     let is_wanted = boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions");
     let libraries = make_folders(b"usr/lib", 0o755);
-    if is_wanted && disk::lacks(&libraries, "libvoidstar.so") {
+    if is_wanted {
+        if !disk::lacks(&libraries, "libvoidstar.so") {
+            machine::notice(
+                "Lockstep's /usr/lib/libvoidstar.so took the place of its own, so that its assertions count",
+            );
+        }
         disk::write_file(&make_folders(b"usr/lib/lockstep", 0o755), "libvoidstar.so", VOIDSTAR);
         let (mode, body) = link("/run/lockstep/.voidstar");
         place(&libraries, b"libvoidstar.so", mode, body);

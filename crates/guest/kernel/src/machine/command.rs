@@ -1,14 +1,13 @@
 //! The member's command. When it ends, so do the processes that it started, and the machine stays on.
 
-use super::{channel, console, outbox, power};
+use super::{channel, console, outbox, power, signal_faults};
 use crate::{
     entropy,
     prelude::*,
-    process::{self, Launch, Process, Status},
+    process::{self, Launch, Status},
     sched::{self, Task, TaskKind, clock},
-    signal::{self, Info},
 };
-use linux_raw_sys::general::{SI_USER, SIGKILL};
+use linux_raw_sys::general::SIGKILL;
 use lockstep_device::{FromGuest, Stream};
 
 /// Counts the command's starts and kills. An exit is the command's own only if this has not moved since its start.
@@ -19,9 +18,14 @@ static STARTING: Global<RefCell<Option<Rc<Task>>>> = Global::new(RefCell::new(No
 
 pub(super) fn start() {
     let run = next_run();
+    signal_faults::forget();
     let on_exit = Box::new(move |code| {
         if RUN.get() == run {
-            outbox::send_in_flight(&FromGuest::Exited { code, at_ns: clock::now() });
+            outbox::send_in_flight(&FromGuest::Exited {
+                code,
+                at_ns: clock::now(),
+                by_fault: signal_faults::explain(code),
+            });
             // A caller's commands are not its children.
             let leftovers = process::all().into_iter().filter(|process| !channel::runs_session(process.session()));
             leftovers.for_each(|process| process::kill(&process, Status::Killed(SIGKILL)));
@@ -65,18 +69,6 @@ pub(super) fn crash(relaunch: bool) {
             }
         });
     }
-}
-
-/// Signals each process of a name, as root would from outside all namespaces.
-pub(super) fn signal(name: &str, signal: u32) {
-    let mut targets = process::all();
-    targets.retain(|process| process.is_alive() && process.is_named(name.as_bytes()));
-    let is_command = |process: &Rc<Process>| process.was_launched() && !channel::runs_session(process.session());
-    outbox::send(&FromGuest::Signalled { any: !targets.is_empty(), command: targets.iter().any(is_command) });
-    let mut info = Info::of_kernel(signal);
-    info.code = SI_USER as i32;
-    // Only a real-time signal can be refused.
-    targets.iter().for_each(|process| _ = signal::send(process, None, info));
 }
 
 pub(super) fn power_off() {

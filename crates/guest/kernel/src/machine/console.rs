@@ -27,8 +27,11 @@ pub fn print_line(line: &[u8]) {
 
 /// The agent makes lines of them, and may end the episode for one.
 pub fn report_assertions(from: &mut Reader) -> Result {
-    let thread = crate::process::current().tid();
-    send_in_pieces(from, |bytes| outbox::send_in_flight(&FromGuest::Assertions { thread, at_ns: clock::now(), bytes }))
+    let writer = crate::process::current();
+    let (process, thread) = (writer.process.pid, writer.tid());
+    send_in_pieces(from, |bytes| {
+        outbox::send_in_flight(&FromGuest::Assertions { process, thread, at_ns: clock::now(), bytes })
+    })
 }
 
 fn send_in_pieces(from: &mut Reader, send: impl Fn(&[u8])) -> Result {

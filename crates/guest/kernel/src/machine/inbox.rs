@@ -173,9 +173,12 @@ fn obey(message: ToGuest) {
         ToGuest::Freeze(is_frozen) => {
             sched::end_slices();
             INBOX.is_frozen.set(is_frozen);
+            if !is_frozen {
+                super::signal_faults::thaw();
+            }
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
-        ToGuest::Signal { process, signal } => command::signal(process, signal.into()),
+        ToGuest::Signal { process, signal } => super::signal_faults::send(process, signal.into()),
         ToGuest::StepDate { ahead_ns } => time::step_date(ahead_ns),
         ToGuest::Throttle { percent } => sched::throttle(percent),
         ToGuest::SlowDisk { flush_ns } => requests::set_flush_ns(flush_ns),

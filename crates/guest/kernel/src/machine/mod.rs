@@ -9,6 +9,7 @@ mod jitter;
 mod outbox;
 mod power;
 mod requests;
+mod signal_faults;
 mod turn;
 
 pub use console::{open as open_console, print_line, report_assertions};
@@ -18,4 +19,5 @@ pub use outbox::{
 };
 pub use power::{boot, branch, is_on};
 pub use requests::{await_disk, read_disk, request_fault, start_flush};
+pub use signal_faults::{Sender, note_end};
 pub use turn::run;

@@ -34,6 +34,14 @@ pub fn kill(process: &Process, status: Status) {
     }
 }
 
+/// The same, for a signal.
+pub fn kill_by(process: &Process, status: Status, info: &Info) {
+    if process.is_alive() {
+        process.killer.set(Some(crate::machine::Sender::of(info, process)));
+    }
+    kill(process, status);
+}
+
 impl Thread {
     /// Whether its end would be its process's.
     pub fn is_last(&self) -> bool {
@@ -146,11 +154,11 @@ fn release_init(namespace: &PidNamespace) {
 
 fn become_zombie(process: &Process, status: Status) {
     process.state.set(State::Zombie);
+    crate::machine::note_end(process, status, process.killer.get());
     notify_parent(process, status);
     process.endings.notify(Events::IN);
     if let Some(on_exit) = process.on_exit.take() {
-        let (_, value) = status.code_and_value();
-        on_exit(value as i32 + if matches!(status, Status::Exited(_)) { 0 } else { 128 });
+        on_exit(status.shell_code());
     }
 }
 

@@ -30,7 +30,7 @@ mod wait;
 pub use crate::ns::INIT_PID;
 pub use core_dump::dump_core;
 pub use credentials::{Credentials, Ids, SecureBits};
-pub use exit::{kill, notify_parent};
+pub use exit::{kill, kill_by, notify_parent};
 pub use groups::{in_group, is_orphaned};
 pub use inspect::{offer_to_tracer, open_files};
 pub use launch::{Launch, kill_all, kill_session, launch};

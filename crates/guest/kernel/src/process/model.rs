@@ -33,6 +33,11 @@ pub enum Status {
 }
 
 impl Status {
+    /// As a shell gives it, for a process that has ended.
+    pub fn shell_code(self) -> i32 {
+        self.code_and_value().1 as i32 + if matches!(self, Self::Exited(_)) { 0 } else { 128 }
+    }
+
     /// As `wait4` gives it.
     pub fn word(self) -> u32 {
         match self {
@@ -105,6 +110,8 @@ pub struct Process {
     pub(super) endings: WaitQueue,
     /// Announces each child's [`Status`].
     pub(super) child_changes: WaitQueue,
+    /// Who sent the signal that killed it, if one did.
+    pub(super) killer: Cell<Option<crate::machine::Sender>>,
     pub(super) on_exit: RefCell<Option<ExitHook>>,
 }
 

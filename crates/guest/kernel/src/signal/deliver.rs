@@ -34,7 +34,7 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
                     process::report_crash(thread, &info);
                 }
                 let dumps = is_crash && process.limit(RLIMIT_CORE).soft > 0 && !process.options.is_undumpable.get();
-                process::kill(process, if dumps { Status::Dumped } else { Status::Killed }(info.signal));
+                process::kill_by(process, if dumps { Status::Dumped } else { Status::Killed }(info.signal), &info);
             }
             Effect::Handle => {
                 let action = process.signals.action(info.signal);

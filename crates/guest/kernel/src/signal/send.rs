@@ -14,7 +14,7 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
     match signal {
         _ if !process.is_alive() => return Ok(()),
         SIGKILL => {
-            process::kill(process, Status::Killed(SIGKILL));
+            process::kill_by(process, Status::Killed(SIGKILL), &info);
             return Ok(());
         }
         SIGCONT => {
@@ -36,7 +36,7 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
         Effect::Nothing if !is_held() => return Ok(()),
         // A frozen process would not get to take it.
         Effect::Kill if !is_held() && !SignalSet::CRASHES.has(signal) && process.cgroup().is_frozen() => {
-            process::kill(process, Status::Killed(signal));
+            process::kill_by(process, Status::Killed(signal), &info);
             return Ok(());
         }
         Effect::Stop if !is_held() => {

@@ -34,8 +34,11 @@ impl PartRunner {
         }
         let _ = upkeep.set_running(books, turns, false);
         let mut record = Box::new(books.snapshot());
-        if books.world.plan.episode.signs {
-            signs::read_all(&books.output.folder, &mut record);
+        if books.world.plan.episode.signs
+            && let Err(error) = signs::read_all(&books.output.folder, &mut record)
+            && ending.outcome != Outcome::ClusterFailed
+        {
+            ending = error.into();
         }
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);

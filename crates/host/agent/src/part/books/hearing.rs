@@ -8,7 +8,7 @@ use crate::{
     part::{
         Flow,
         turns::{Shortcuts, WARPED_IN_FLIGHT, validate},
-        world::{Ending, Home, Member, Power, StopReason},
+        world::{Ending, Home, Member, Power, StopReason, Writer},
     },
 };
 use lockstep_barrier::Packet;
@@ -78,13 +78,13 @@ impl Books {
             // Whoever asked is gone.
             FromGuest::Fault { .. } if member.power == Power::Off => {}
             FromGuest::Fault { id, at_ns, line } => self.ask_guest_fault(slot, id, at_ns, line),
-            FromGuest::Exited { code, at_ns } => {
-                if let Some(reason) = self.world.exited(slot, code, at_ns) {
+            FromGuest::Exited { code, at_ns, by_fault } => {
+                if let Some(reason) = self.world.exited(slot, code, at_ns, by_fault) {
                     self.ask_for_guest(slot, at_ns, reason, None);
                 }
             }
-            FromGuest::Assertions { thread, at_ns, bytes } => {
-                let heard = self.world.hear_assertions(slot, thread, at_ns, bytes);
+            FromGuest::Assertions { process, thread, at_ns, bytes } => {
+                let heard = self.world.hear_assertions(slot, Writer { process, thread }, at_ns, bytes);
                 for event in heard.events {
                     if self.output.members[slot].console.print_line(at_ns, &[b"event: ", &event[..]].concat()).is_err()
                     {
@@ -97,7 +97,7 @@ impl Books {
                 heard.news.into_iter().for_each(|reason| self.ask_for_guest(slot, at_ns, reason, None));
             }
             FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
-            FromGuest::Signalled { any, command } => member.signals.answer = Some((any, command)),
+            FromGuest::Signalled { any } => member.signals.found_process = any,
             FromGuest::Unsupported { call, process } => validate::count_unsupported(&mut member.record, call, process),
             FromGuest::MissingFile { at_ns, path, process } => {
                 validate::note_missing(

@@ -26,6 +26,7 @@ const PATH_BYTES: usize = 128;
 /// What a trail's entry is, beside a packet, whose kind is its receiver's index.
 const OUTPUT_KIND: u32 = 1 << 16;
 const EXIT_KIND: u32 = 2 << 16;
+const ASSERTIONS_KIND: u32 = 3 << 16;
 
 #[derive(Clone)]
 pub struct Recorder {
@@ -179,7 +180,8 @@ impl Recorder {
             FromGuest::Packet { to, sent_ns, bytes, .. } => (sent_ns, to.into(), bytes),
             FromGuest::Output { stream, at_ns, bytes } => (at_ns, OUTPUT_KIND + stream as u32, bytes),
             FromGuest::Line { at_ns, bytes } => (at_ns, OUTPUT_KIND + Stream::Stderr as u32, bytes),
-            FromGuest::Exited { code, at_ns } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
+            FromGuest::Exited { code, at_ns, .. } => (at_ns, EXIT_KIND, &code.to_le_bytes()[..]),
+            FromGuest::Assertions { at_ns, bytes, .. } => (at_ns, ASSERTIONS_KIND, bytes),
             FromGuest::Measured(bytes) => {
                 if self.has_room(bytes.len(), 0) {
                     self.members[slot].measured.extend(bytes);

@@ -1,34 +1,31 @@
 //! Reads the JSON lines in which Antithesis's SDKs report assertions and events, and those that hand over a history.
 
 use super::{
-    StopReason, World,
+    Member, StopReason, World,
     history::{Finding, History},
+    lines::{Lines, MAX_UNFINISHED_BYTES, Writer},
     verdict::Failure,
 };
 use lockstep_record::{Assertion, AssertionKind, Cause};
 use serde::{Deserialize, de::IgnoredAny};
-use serde_json::{
-    json,
-    value::RawValue,
-};
-use std::{collections::BTreeMap, mem};
+use serde_json::{json, value::RawValue};
+use std::mem;
 
 const MAX_ASSERTIONS: usize = 10_000;
 const MAX_TEXT_BYTES: usize = 1000;
-/// The most that one member's unfinished lines may take, and how many there may be.
-const MAX_UNFINISHED_BYTES: usize = 16 << 20;
-const MAX_UNFINISHED_LINES: usize = 4096;
-/// A line up to this long counts as soon as it is whole, in case no newline follows.
-const MAX_UNTERMINATED_BYTES: usize = 16 << 10;
+/// The keys of the lines that can fail an episode, and what each line is.
+const CHECKS: [(&str, &str); 2] = [("lockstep_history", "a history"), ("antithesis_assert", "an assertion")];
 
-/// One member's lines that are still being written, by thread.
+/// What has become of one member's lines.
 #[derive(Clone, Default)]
 pub struct AssertionLines {
-    unfinished: BTreeMap<u32, Vec<u8>>,
+    lines: Lines,
     /// One notice is enough.
     has_complained: bool,
-    /// A history was still being written when its writer went.
-    pub(super) lost_history: bool,
+    /// When the first check could not be made, and why.
+    unchecked: Option<(u64, String)>,
+    /// A check that was still being written when its writer went.
+    unended: Option<&'static str>,
 }
 
 /// What some lines of a member call for.
@@ -76,11 +73,15 @@ struct Location {
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<Line> {
-    let line = String::from_utf8_lossy(line);
-    // Python writes these for floats, though JSON has no such words.
-    let mended =
-        || ["NaN", "-Infinity", "Infinity"].iter().fold(line.to_string(), |line, word| line.replace(word, "null"));
-    serde_json::from_str(&line).or_else(|_| serde_json::from_str(&mended()))
+    serde_json::from_slice(line).or_else(|error| {
+        let line = String::from_utf8_lossy(line);
+        // Python writes these for floats, though JSON has no such words.
+        let mended =
+            || ["NaN", "-Infinity", "Infinity"].iter().fold(line.to_string(), |line, word| line.replace(word, "null"));
+        let mended: Line = serde_json::from_str(&line).or_else(|_| serde_json::from_str(&mended()))?;
+        // Mending could make two of a history's values one.
+        if mended.lockstep_history.is_some() { Err(error) } else { Ok(mended) }
+    })
 }
 
 fn clipped(text: &str) -> &str {
@@ -109,63 +110,57 @@ impl Report {
     }
 }
 
-fn has_key(line: &[u8], key: &str) -> bool {
-    String::from_utf8_lossy(line).contains(&format!("\"{key}\""))
-}
-
 /// What a line that cannot be read was meant to be, if that could have failed the episode.
 fn check_in(line: &[u8]) -> Option<&'static str> {
-    let is_assertion = has_key(line, "antithesis_assert") && has_key(line, "assert_type");
-    has_key(line, "lockstep_history").then_some("a history").or(is_assertion.then_some("an assertion"))
+    let line = String::from_utf8_lossy(line);
+    CHECKS.into_iter().find(|(key, _)| line.contains(key)).map(|(_, what)| what)
 }
 
 impl AssertionLines {
-    /// Takes a thread's next bytes, and returns the lines that they finish. One that finds no room is cut short.
-    fn add(&mut self, thread: u32, bytes: &[u8]) -> Vec<Vec<u8>> {
-        let (mut line, mut lines) = (self.unfinished.remove(&thread).unwrap_or_default(), Vec::new());
-        for piece in bytes.split_inclusive(|byte| *byte == b'\n') {
-            line.extend_from_slice(piece);
-            if piece.ends_with(b"\n") {
-                let line = mem::take(&mut line);
-                lines.extend((!line.trim_ascii().is_empty()).then(|| line.trim_ascii().to_vec()));
-            }
-        }
-        let room = MAX_UNFINISHED_BYTES.saturating_sub(self.unfinished.values().map(Vec::len).sum());
-        let is_whole = line.ends_with(b"}") && line.len() <= MAX_UNTERMINATED_BYTES && parse(&line).is_ok();
-        if is_whole || line.len() > room || (!line.is_empty() && self.unfinished.len() >= MAX_UNFINISHED_LINES) {
-            lines.push(line);
-        } else if !line.is_empty() {
-            self.unfinished.insert(thread, line);
-        }
-        lines
+    fn first_unended(&self) -> Option<&'static str> {
+        self.unended.or_else(|| self.lines.unfinished().find_map(check_in))
     }
 
     /// The threads are gone, and others will get their numbers.
     pub(super) fn forget_unfinished(&mut self) {
-        self.lost_history |= mem::take(&mut self.unfinished).values().any(|line| has_key(line, "lockstep_history"));
+        (self.unended, self.lines) = (self.first_unended(), Lines::default());
+    }
+}
+
+impl Member {
+    /// Why not all that it had checked by this time was checked, if it was not.
+    pub(super) fn unchecked_by(&self, until_ns: u64) -> Option<String> {
+        let unchecked = self.assertion_lines.unchecked.clone().filter(|(at_ns, _)| *at_ns <= until_ns);
+        let unended = |what| format!("{what} of {} was not checked, since its line never ended", self.record.name);
+        unchecked.map(|(_, why)| why).or_else(|| self.assertion_lines.first_unended().map(unended))
     }
 }
 
 impl World {
     /// Takes a piece of what a thread wrote to the file of assertions.
-    pub fn hear_assertions(&mut self, slot: usize, thread: u32, at_ns: u64, bytes: &[u8]) -> Heard {
+    pub fn hear_assertions(&mut self, slot: usize, writer: Writer, at_ns: u64, bytes: &[u8]) -> Heard {
         let mut heard = Heard::default();
-        for line in self.members[slot].assertion_lines.add(thread, bytes) {
+        for line in self.members[slot].assertion_lines.lines.add(writer, bytes) {
+            // Outside its strings, JSON's line ends are only space.
+            let flat = || Vec::from_iter(line.trim_ascii().iter().copied().filter(|byte| !b"\r\n".contains(byte)));
             match parse(&line) {
-                Ok(Line { antithesis_assert: Some(report), .. }) => heard.news.extend(self.note(slot, at_ns, &report)),
-                Ok(Line { lockstep_history: Some(history), .. }) => {
-                    heard.news.extend(self.check(slot, at_ns, &history));
-                    heard.histories.push(line);
+                Ok(Line { antithesis_assert: None, lockstep_history: None, antithesis_sdk, antithesis_guidance }) => {
+                    heard.events.extend(antithesis_sdk.or(antithesis_guidance).is_none().then(flat));
+                }
+                Ok(Line { antithesis_assert: report, lockstep_history: history, .. }) => {
+                    heard.news.extend(report.and_then(|report| self.note(slot, at_ns, &report)));
+                    heard.histories.extend(history.is_some().then(flat));
+                    heard.news.extend(history.and_then(|history| self.check(slot, at_ns, &history)));
                 }
                 Err(error) if let Some(what) = check_in(&line) => {
                     let (name, why) = (&self.members[slot].record.name, error.to_string());
                     let why = if line.len() > MAX_UNFINISHED_BYTES { "it is over 16 MiB" } else { clipped(&why) };
-                    heard
-                        .news
-                        .push(StopReason::CutOff(Cause::Unchecked, format!("{what} of {name} cannot be read: {why}")));
+                    heard.news.extend(self.leave_unchecked(
+                        slot,
+                        at_ns,
+                        format!("{what} of {name} cannot be read: {why}"),
+                    ));
                 }
-                Ok(Line { antithesis_sdk: None, antithesis_guidance: None, .. }) => heard.events.push(line),
-                Ok(_) => {}
                 Err(_) => self.complain(
                     slot,
                     at_ns,
@@ -174,6 +169,12 @@ impl World {
             }
         }
         heard
+    }
+
+    /// The first such check ends the episode.
+    fn leave_unchecked(&mut self, slot: usize, at_ns: u64, why: String) -> Option<StopReason> {
+        let first = &mut self.members[slot].assertion_lines.unchecked;
+        first.is_none().then(|| StopReason::CutOff(Cause::Unchecked, first.insert((at_ns, why)).1.clone()))
     }
 
     /// A history counts as an `always`.
@@ -187,10 +188,7 @@ impl World {
                 RawValue::from_string(format!(r#"{{"impossible":{misfit},"key":{}}}"#, json!(key))).ok()
             }
             Finding::Unchecked(why) => {
-                return Some(StopReason::CutOff(
-                    Cause::Unchecked,
-                    format!("{name} cannot be checked: on {key:?}, {why}"),
-                ));
+                return self.leave_unchecked(slot, at_ns, format!("{name} cannot be checked: on {key:?}, {why}"));
             }
         };
         let report = Report {
@@ -250,13 +248,16 @@ mod tests {
     use super::{super::tests::world_with_faults, *};
     use proptest::prelude::*;
 
+    const ONE: Writer = Writer { process: 7, thread: 7 };
+    const OTHER: Writer = Writer { process: 8, thread: 8 };
+
     fn line(assert_type: &str, [must_hit, hit, condition]: [bool; 3], details: &str) -> String {
         let fields = format!(r#""must_hit":{must_hit},"hit":{hit},"condition":{condition},"details":{details}"#);
         format!(r#"{{"antithesis_assert":{{"assert_type":"{assert_type}","message":"m",{fields}}}}}"#)
     }
 
     fn fails(text: &str) -> bool {
-        world_with_faults(&[]).hear_assertions(1, 7, 5, text.as_bytes()).news.len() == 1
+        world_with_faults(&[]).hear_assertions(1, ONE, 5, text.as_bytes()).news.len() == 1
     }
 
     #[test]
@@ -278,23 +279,27 @@ mod tests {
     #[test]
     fn an_endless_line_and_endless_assertions_take_bounded_room_and_hide_no_failure() {
         let mut world = world_with_faults(&[]);
-        (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, 7, 5, &[b'x'; 32 << 10]).news, []));
-        assert!(world.members[1].assertion_lines.unfinished[&7].len() <= MAX_UNFINISHED_BYTES);
+        (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, ONE, 5, &[b'x'; 32 << 10]).news, []));
+        assert!(
+            world.members[1].assertion_lines.lines.unfinished().map(<[u8]>::len).sum::<usize>() <= MAX_UNFINISHED_BYTES
+        );
         for nth in 0..MAX_ASSERTIONS + 10 {
             let line = line("sometimes", [true; 3], "null").replace("\"m\"", &format!("\"{nth:05}\""));
-            world.hear_assertions(1, 8, 5, line.as_bytes());
+            world.hear_assertions(1, OTHER, 5, line.as_bytes());
         }
-        assert!(world.hear_assertions(1, 8, 6, line("always", [true, true, false], "null").as_bytes()).news.len() == 1);
+        assert!(
+            world.hear_assertions(1, OTHER, 6, line("always", [true, true, false], "null").as_bytes()).news.len() == 1
+        );
         assert_eq!(world.assertions.len(), MAX_ASSERTIONS + 1);
     }
 
     proptest! {
         #[test]
-        fn a_line_counts_once_however_it_is_cut_and_whatever_other_threads_write(cut in 1..200usize, noise: Vec<u8>) {
+        fn a_line_counts_once_however_it_is_cut_and_whatever_other_processes_write(cut in 1..200usize, noise: Vec<u8>) {
             let (mut world, mut news) = (world_with_faults(&[]), Vec::new());
             for piece in (line("always", [true, true, false], r#"{"a":{"b":"é"}}"#) + "\n").as_bytes().chunks(cut) {
-                news.extend(world.hear_assertions(1, 7, 5, piece).news);
-                news.extend(world.hear_assertions(1, 8, 5, &noise).news);
+                news.extend(world.hear_assertions(1, ONE, 5, piece).news);
+                news.extend(world.hear_assertions(1, OTHER, 5, &noise).news);
             }
             let failure = Failure { at_ns: 5, member: 1, reason: "server broke the assertion \"m\"".to_owned(), cause: Cause::Assertion };
             assert_eq!((news, world.assertions.len()), (vec![StopReason::Failed(failure)], 1));

@@ -38,8 +38,15 @@ impl World {
             self.record(Event { at_ns, kind: EventKind::Fault, member, text, source: Some(source) });
         }
         match *action {
-            Action::Partition { ref sides, one_way, port } => self.switch.partition(sides, one_way, port),
-            Action::Heal => self.switch.partition(&[], false, None),
+            Action::Partition { ref sides, one_way, port } => {
+                self.is_partitioned = true;
+                self.switch.partition(sides, one_way, port);
+            }
+            Action::Heal if std::mem::take(&mut self.is_partitioned) => self.switch.partition(&[], false, None),
+            Action::Heal => {
+                let slot = self.slot_of(0)?;
+                self.members[slot].note_idle_fault(at_ns, action, &self.plan.names, "there was no partition");
+            }
             Action::Link { from, to, latency_ns, loss, jitter_ns, duplicate, bits_per_second } => {
                 self.switch.set_link(from, to, Conditions { latency_ns, loss, jitter_ns, duplicate, bits_per_second });
             }
@@ -53,10 +60,12 @@ impl World {
             self.boot_if_due(slot, at_ns);
         }
         let member = &mut self.members[slot];
-        let did_nothing = |member: &mut Member, why: &str| {
-            member.add_notice(at_ns, &format!("`{}` did nothing, since {why}", action.to_line(&self.plan.names)));
-        };
+        let did_nothing = |member: &mut Member, why: &str| member.note_idle_fault(at_ns, action, &self.plan.names, why);
+        if matches!((action, member.power), (Action::Kill { .. }, Power::Waiting { start_ns }) if start_ns >= at_ns) {
+            member.add_notice(at_ns, "it was killed before its `start`, so only a `restart` boots it");
+        }
         match *action {
+            Action::Kill { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
             Action::Kill { lose_unsynced, .. } | Action::Restart { lose_unsynced, .. } => {
                 member.record.exit_code.get_or_insert(KILLED_CODE);
                 member.power_off(lose_unsynced, at_ns);
@@ -66,6 +75,8 @@ impl World {
                 did_nothing(member, "the member was off");
             }
             Action::Freeze { .. } if member.power == Power::Off => did_nothing(member, "the member was off"),
+            Action::Freeze { .. } if member.frozen => did_nothing(member, "the member was frozen"),
+            Action::Thaw { .. } if !member.frozen => did_nothing(member, "the member was not frozen"),
             Action::Throttle { by, .. } if by > 1.0 && self.plan.episode.computing == Computing::Free => {
                 did_nothing(member, "computing is free");
             }
@@ -75,11 +86,10 @@ impl World {
             }
             Action::Relaunch { .. } => {
                 member.record.exit_code = None;
-                member.signals.causes.clear();
                 member.inbox.push(at_ns, &ToGuest::Crash { relaunch: true });
             }
             Action::Signal { ref process, signal, .. } => {
-                member.signals.answer = None;
+                member.signals.found_process = false;
                 if member.power == Power::On {
                     member.inbox.push(at_ns, &ToGuest::Signal { process, signal: signal.number() });
                 }

@@ -37,6 +37,14 @@ impl Lineage {
         self.forks_to_come.front().map(|fork| fork.at_ns)
     }
 
+    pub fn has_branched_after(&self, at_ns: u64) -> bool {
+        self.forks.iter().any(|fork| fork.at_ns > at_ns && !fork.unnamed)
+    }
+
+    pub fn faults_after(&self, at_ns: u64) -> &[Fault] {
+        &self.faults[self.faults.partition_point(|fault| fault.at_ns <= at_ns)..]
+    }
+
     pub fn note_fault(&mut self, fault: Fault) {
         self.faults.push(fault);
     }

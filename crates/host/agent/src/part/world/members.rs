@@ -1,14 +1,14 @@
 //! This part's members: their power, and what waits for them.
 
-use super::{Ending, StopReason, World, assertions::AssertionLines, signals::Signals, verdict::Failure};
+use super::{Ending, MAX_EVENTS, StopReason, World, assertions::AssertionLines, signals::Signals, verdict::Failure};
 use crate::guest::Trouble;
 use crate::{
     MemberState,
     part::turns::{Activity, Inbox},
 };
 use lockstep_device::{BASE_LATENCY_NS, Boot, NEVER, Route, ToGuest};
-use lockstep_episode::{Computing, DEFAULT_PATH, Warp};
-use lockstep_record::{Cause, EventKind, MemberRecord, Notice};
+use lockstep_episode::{Action, Computing, DEFAULT_PATH, Warp};
+use lockstep_record::{Cause, EventKind, IdleFault, MemberRecord, Notice};
 
 const MAX_NOTICES: usize = 100;
 /// A command starts up to this long after its member boots.
@@ -94,6 +94,13 @@ impl Member {
         }
     }
 
+    pub(super) fn note_idle_fault(&mut self, at_ns: u64, action: &Action, names: &[String], why: &str) {
+        self.add_notice(at_ns, &format!("`{}` did nothing, since {why}", action.to_line(names)));
+        if self.record.idle_faults.len() < MAX_EVENTS {
+            self.record.idle_faults.push(IdleFault { at_ns, action: action.name().to_owned() });
+        }
+    }
+
     /// The cluster's failure, for something that this member's kernel did or that befell it.
     pub fn lost(&self, trouble: impl Into<Trouble>) -> Ending {
         let Trouble { cause, why } = trouble.into();
@@ -154,7 +161,7 @@ impl World {
     }
 
     /// A member's command has ended by itself. Returns what the whole cluster must stop to hear of, if anything.
-    pub fn exited(&mut self, slot: usize, code: i32, at_ns: u64) -> Option<StopReason> {
+    pub fn exited(&mut self, slot: usize, code: i32, at_ns: u64, by_fault: bool) -> Option<StopReason> {
         let record = &mut self.members[slot].record;
         if record.exit_code.is_some() {
             return None;
@@ -164,13 +171,9 @@ impl World {
         self.add_event(at_ns, EventKind::Exit, Some(member), text.clone());
         let spec = &self.plan.episode.members[usize::from(member)];
         if code == 0 {
-            return spec.verdict.then(|| StopReason::Succeeded {
-                member,
-                restarts: self.findings.restarts(member),
-                at_ns,
-            });
+            return spec.verdict.then(|| self.findings.succeeded_here(member, at_ns));
         }
-        if self.members[slot].signals.explain(code, at_ns) {
+        if by_fault {
             self.members[slot].add_notice(at_ns, &format!("a fault's signal ended its command, with {code}"));
             return spec.verdict.then(|| StopReason::Killed { member, restarts: self.findings.restarts(member) });
         }
@@ -231,7 +234,6 @@ impl World {
         };
         member.inbox.push(at_ns, &ToGuest::PowerOn(Box::new(boot)));
         (member.power, member.has_booted, member.record.exit_code) = (Power::On, true, None);
-        member.signals.causes.clear();
         let text = format!("{} booted", spec.name);
         self.add_event(at_ns, EventKind::Boot, Some(index), text);
     }

@@ -9,6 +9,7 @@ mod control;
 mod faults;
 mod history;
 mod lineage;
+mod lines;
 mod members;
 mod plan;
 mod sequel;
@@ -20,6 +21,7 @@ mod verdict;
 
 pub use control::{Asked, StopReason};
 pub use faults::PowerLoss;
+pub use lines::Writer;
 pub use members::{Member, Power};
 pub use plan::{Home, Plan};
 pub use verdict::Ending;
@@ -40,6 +42,8 @@ pub struct World {
     pub plan: Arc<Plan>,
     /// The branch that this copy runs.
     pub branch: Option<String>,
+    /// It is a copy for one of its episode's branches. A trunk may have a branch's name too, from an earlier run.
+    is_branch: bool,
     /// Only this part's. An index into it is a slot.
     pub members: Vec<Member>,
     pub switch: Switch,
@@ -49,6 +53,7 @@ pub struct World {
     pub assertions: Vec<Assertion>,
     /// Those still to come, in order.
     faults: VecDeque<Fault>,
+    is_partitioned: bool,
     findings: Findings,
     lineage: Lineage,
 }
@@ -61,12 +66,14 @@ impl World {
         let here = members.filter(|(_, home)| matches!(home, Home::Here { .. }));
         Self {
             branch: None,
+            is_branch: false,
             members: here.map(|((index, spec), _)| Member::new(index, spec)).collect(),
             switch: Switch::new(episode.members.len(), episode.latency_ns, lineage.entropy("links")),
             control: Control::new(until_ns),
             events: Vec::new(),
             assertions: Vec::new(),
             faults: episode.faults.iter().cloned().collect(),
+            is_partitioned: false,
             findings: Findings::new(episode.members.len()),
             lineage,
             plan: Arc::new(plan),
@@ -84,6 +91,7 @@ impl World {
         copy.become_copy(branch, cluster, now_ns);
         copy.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::Forked));
         if let Some(branch) = branch {
+            copy.is_branch = true;
             copy.faults.extend(branch.faults.iter().cloned());
             copy.faults.make_contiguous().sort_by_key(|fault| fault.at_ns);
         }

@@ -39,7 +39,7 @@ impl World {
     pub fn sequel(&self, episode: &Episode, own_seed: Option<u64>, now_ns: u64) -> Self {
         let Episode { seed, date_ns, .. } = self.plan.episode;
         let episode = Episode { seed, date_ns, ..episode.clone() };
-        let mut copy = Self { control: Control::of_copy(), ..self.clone() };
+        let mut copy = Self { control: Control::of_copy(), is_branch: false, ..self.clone() };
         copy.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::Forked));
         for slot in self.late_slots(now_ns) {
             let index = self.members[slot].record.index;

@@ -1,6 +1,6 @@
 use super::{control::FORK_STOPS_FROM, *};
 use lockstep_episode::{Action, Episode, ForkPoint, Member};
-use lockstep_record::{Cause, FaultSource, Outcome};
+use lockstep_record::{Cause, FaultSource, Outcome, Record};
 
 const KILL: Action = Action::Kill { member: 0, lose_unsynced: None };
 const RESTART: Action = Action::Restart { member: 0, lose_unsynced: None };
@@ -41,7 +41,7 @@ fn stop(world: &mut World, now_ns: u64, reason: StopReason) -> Vec<StopReason> {
 /// A member's command ends, and the cluster hears of it at once.
 fn exit(world: &mut World, now_ns: u64, slot: usize, code: i32) -> Option<Outcome> {
     stop(world, now_ns, StopReason::Tick);
-    let news = world.exited(slot, code, now_ns);
+    let news = world.exited(slot, code, now_ns, false);
     stop(world, now_ns, news.unwrap_or(StopReason::Tick));
     outcome(world, now_ns)
 }
@@ -63,7 +63,7 @@ fn outcome(world: &World, now_ns: u64) -> Option<Outcome> {
 fn a_restart_that_overtakes_an_exit_undoes_a_success_and_never_a_failure() {
     for (again, code, expected) in [(RESTART, 0, None), (RELAUNCH, 0, None), (RESTART, 1, Some(Outcome::Fail))] {
         let mut world = world_with_faults(&[(10, again)]);
-        let news = world.exited(0, code, 9).unwrap();
+        let news = world.exited(0, code, 9, false).unwrap();
         stop(&mut world, 10, news);
         assert_eq!(outcome(&world, 10), expected);
         assert_eq!(outcome(&world, 100), expected.or(Some(Outcome::Timeout)));
@@ -96,8 +96,8 @@ fn a_cluster_with_no_verdict_member_runs_on_after_a_failure_and_ends_with_it() {
 fn a_failure_that_the_end_overtook_counts_unless_it_came_after_the_verdict() {
     for (failed_ns, expected) in [(9, Outcome::Fail), (11, Outcome::Pass)] {
         let mut world = world_with_faults(&[]);
-        let news = world.exited(0, 0, 10).unwrap();
-        world.exited(1, 1, failed_ns);
+        let news = world.exited(0, 0, 10, false).unwrap();
+        world.exited(1, 1, failed_ns, false);
         stop(&mut world, 12, news);
         assert_eq!(world.settle(world.ending(12).unwrap()).outcome, expected);
     }
@@ -127,7 +127,7 @@ fn a_pass_needs_the_fork_whether_or_not_it_makes_a_copy() {
 fn a_cut_off_is_incomplete_and_hides_no_failure() {
     for (code, expected) in [(0, Outcome::Incomplete), (1, Outcome::Fail)] {
         let mut world = world_with_faults(&[]);
-        world.exited(1, code, 4);
+        world.exited(1, code, 4, false);
         stop(&mut world, 5, StopReason::CutOff(Cause::Cancelled, "it was cancelled".to_owned()));
         assert_eq!(world.settle(world.ending(5).unwrap()).outcome, expected);
     }
@@ -218,4 +218,82 @@ fn nothing_changes_while_any_fork_is_under_way() {
         stop(&mut world, 5, second.clone()),
         [second, StopReason::Fault(vec![KILL], FaultSource::Caller), StopReason::Pause]
     );
+}
+
+/// How a cluster ends whose members are on these parts, if some exit with 0 and the stop comes before that is heard of.
+fn overtaken(
+    episode: &Episode,
+    placement: [u16; 3],
+    exits: &[u16],
+    exit_ns: u64,
+    stop_ns: u64,
+) -> (Outcome, Option<u16>) {
+    let part = |part| {
+        let mut world = World::new(Plan::new(episode.clone(), Vec::new(), part, &placement, 0, false), None);
+        for slot in Vec::from_iter(exits.iter().filter_map(|member| world.slot_of(*member))) {
+            world.exited(slot, 0, exit_ns, false);
+        }
+        stop(&mut world, stop_ns, StopReason::Tick);
+        let Ending { outcome, cause, culprit, .. } = world.settle(world.ending(stop_ns).unwrap());
+        let culprit = culprit.map(|index| world.plan.names[usize::from(index)].clone());
+        let members = world.members.into_iter().map(|member| member.record).collect();
+        Record { outcome: Some(outcome), cause, culprit, members, ..Record::default() }
+    };
+    let Record { outcome, culprit, members, .. } = Record::merge((0..=*placement.iter().max().unwrap()).map(part));
+    (outcome.unwrap(), members.iter().find(|member| Some(&member.name) == culprit.as_ref()).map(|member| member.index))
+}
+
+#[test]
+fn an_exit_just_before_the_limit_or_a_kill_counts_on_any_placement() {
+    let (mut two_judges, mut optional_kill) = (episode(&[]), episode(&[(50, KILL)]));
+    (two_judges.members[1].verdict, optional_kill.faults[0].optional) = (true, true);
+    for placement in [[0, 0, 0], [0, 1, 2], [2, 1, 0]] {
+        let ends =
+            |episode: &Episode, exits: &[u16], stop_ns| overtaken(episode, placement, exits, stop_ns - 1, stop_ns);
+        assert_eq!(ends(&two_judges, &[0, 1], 100), (Outcome::Pass, None));
+        assert_eq!(ends(&two_judges, &[0], 100), (Outcome::Timeout, Some(1)));
+        assert_eq!(ends(&two_judges, &[], 100), (Outcome::Timeout, Some(0)));
+        assert_eq!(ends(&optional_kill, &[0], 50), (Outcome::Pass, None));
+        assert_eq!(ends(&optional_kill, &[], 50), (Outcome::Fail, Some(0)));
+        assert_eq!(ends(&episode(&[(50, KILL)]), &[0], 50), (Outcome::Incomplete, None));
+    }
+}
+
+#[test]
+fn a_fault_that_came_after_the_last_exit_has_not_happened() {
+    let mut world = world_with_faults(&[(10, Action::Freeze { member: 1 })]);
+    let news = world.exited(0, 0, 9, false).unwrap();
+    stop(&mut world, 11, news);
+    assert_eq!(world.ending(11).unwrap().cause, Some(Cause::Early));
+}
+
+#[test]
+fn a_check_that_was_never_read_is_worse_than_an_early_verdict() {
+    let mut world = world_with_faults(&[(50, Action::Heal)]);
+    world.hear_assertions(1, Writer { process: 1, thread: 1 }, 4, b"{\"antithesis_assert\": {");
+    exit(&mut world, 5, 0, 0);
+    assert_eq!(world.settle(world.ending(5).unwrap()).cause, Some(Cause::Unchecked));
+}
+
+#[test]
+fn a_trunk_with_an_earlier_branchs_name_waits_for_its_own_branches_restarts() {
+    let branch = |name: &str, faults| Branch { name: name.to_owned(), faults, trunk: 0 };
+    let earlier = Episode { fork_at_ns: Some(5), ..episode(&[(10, KILL)]) }.only_branch(&branch("old", Vec::new()));
+    let mut world =
+        world_of(&Episode { branches: vec![branch("new", vec![Fault::new(30, RESTART)])], ..earlier }, None);
+    stop(&mut world, 10, StopReason::Tick);
+    assert_eq!((world.branch.as_deref(), outcome(&world, 10)), (Some("old"), None));
+}
+
+#[test]
+fn every_fault_that_does_nothing_is_recorded_as_such() {
+    let (freeze, thaw) = (Action::Freeze { member: 0 }, Action::Thaw { member: 0 });
+    let partition = Action::Partition { sides: vec![vec![0], vec![1]], one_way: false, port: None };
+    let actions = [Action::Heal, partition, Action::Heal, thaw.clone(), freeze.clone(), freeze, thaw, KILL, KILL];
+    let mut world = world_with_faults(&[]);
+    world.serve_timers(0);
+    (0..).zip(&actions).for_each(|(at_ns, action)| apply(&mut world, action, FaultSource::Episode, at_ns));
+    let record = &world.members[0].record;
+    let idle = Vec::from_iter(record.idle_faults.iter().map(|fault| (fault.at_ns, &*fault.action)));
+    assert_eq!((idle, record.notices.len()), (vec![(0, "heal"), (3, "thaw"), (5, "freeze"), (8, "kill")], 4));
 }

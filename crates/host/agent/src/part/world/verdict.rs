@@ -1,7 +1,7 @@
 //! When the episode ends, and how. `docs/episodes.md` has the rules as a table.
 
-use super::{Member, World};
-use lockstep_episode::{Action, units::format_duration};
+use super::{Member, StopReason, World};
+use lockstep_episode::{Action, Fault, units::format_duration};
 use lockstep_record::{Cause, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,8 @@ struct Fate {
     killed_on_request: bool,
     /// How many times a fault has started its command again.
     restarts: u32,
+    /// When its present command exited with 0. Only its own part knows, and the episode may end before the others hear.
+    own_success_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,6 +93,13 @@ impl Findings {
         if fate.restarts == restarts {
             fate.command = Command::Succeeded { at_ns };
         }
+    }
+
+    /// Returns what the other parts must hear.
+    pub fn succeeded_here(&mut self, member: u16, at_ns: u64) -> StopReason {
+        let fate = &mut self.fates[usize::from(member)];
+        fate.own_success_ns = Some(at_ns);
+        StopReason::Succeeded { member, restarts: fate.restarts, at_ns }
     }
 
     pub fn killed(&mut self, member: u16, restarts: u32) {
@@ -139,7 +148,7 @@ impl World {
         let fate = &mut self.findings.fates[usize::from(member)];
         (fate.powered, fate.killed_on_request) = (Some(powered), requested);
         if starts {
-            (fate.command, fate.restarts) = (Command::Open, fate.restarts.wrapping_add(1));
+            (fate.command, fate.restarts, fate.own_success_ns) = (Command::Open, fate.restarts.wrapping_add(1), None);
         } else if fate.command == Command::Open {
             fate.command = Command::Killed;
         }
@@ -148,7 +157,7 @@ impl World {
     fn may_restart(&self, index: u16) -> bool {
         let episode = &self.plan.episode;
         // Until the fork, any branch may still restart it.
-        let branches = episode.branches.iter().filter(|_| self.branch.is_none()).flat_map(|branch| &branch.faults);
+        let branches = episode.branches.iter().filter(|_| !self.is_branch).flat_map(|branch| &branch.faults);
         let mut actions = self.faults.iter().chain(branches).map(|fault| &fault.action);
         let may_ask = episode.guest_faults || self.control.awaits_caller();
         (may_ask && self.findings.fates[usize::from(index)].killed_on_request)
@@ -170,7 +179,6 @@ impl World {
     /// How the episode ends at this stop, if it does. All parts agree on that.
     pub fn ending(&self, now_ns: u64) -> Option<Ending> {
         let (episode, Findings { failure, cut_off, .. }) = (&self.plan.episode, &self.findings);
-        let name = |index: u16| &self.plan.names[usize::from(index)];
         let open = self.judges().find_map(|(index, command)| {
             (command == Command::Open || (command == Command::Killed && self.may_restart(index))).then_some(index)
         });
@@ -183,47 +191,85 @@ impl World {
         if cut_off.is_some() || (!decided && !at_limit) {
             return cut_off.clone().map(|(cause, reason)| Ending::new(cause, reason, None));
         }
-        Some(if let Some((index, _)) = self.judges().find(|(_, command)| *command == Command::Killed) {
-            Ending::new(Cause::Killed, format!("{} was killed and not restarted", name(index)), Some(index))
-        } else if !decided {
-            let who = open.map_or("the cluster", |index| name(index));
-            let reason = format!("{who} was still running at the limit of {}", format_duration(episode.limit_ns));
-            Ending::new(Cause::Limit, reason, open)
-        } else {
-            self.first_missed().map_or(Ending::PASS, |missed| {
-                Ending::new(Cause::Early, format!("the verdict came before {missed}"), None)
-            })
+        Some(match self.judges().find(|(_, command)| *command == Command::Killed) {
+            Some((index, _)) => self.killed(index),
+            None if !decided => self.timed_out(open),
+            None => self.passed(last_success_ns(self.judges()).unwrap_or(now_ns)),
         })
     }
 
-    /// The first fork or fault that a pass needs, and that has not happened.
-    fn first_missed(&self) -> Option<String> {
-        let episode = &self.plan.episode;
-        // A caller that starts a cluster forks it itself.
-        let is_trunk = !episode.branches.is_empty() && self.branch.is_none() && !self.plan.steered;
-        if is_trunk || self.lineage.next_fork_ns().is_some() {
-            return Some("the fork, so none of the branch's faults happened".to_owned());
-        }
-        let fault = self.faults.iter().find(|fault| !fault.optional)?;
-        Some(format!("the fault `{}` at {}", fault.action.to_line(&self.plan.names), format_duration(fault.at_ns)))
+    fn killed(&self, judge: u16) -> Ending {
+        let reason = format!("{} was killed and not restarted", self.plan.names[usize::from(judge)]);
+        Ending::new(Cause::Killed, reason, Some(judge))
     }
 
-    /// This part's last word. A failure that the end overtook counts, unless the last verdict member was done by then.
-    pub fn settle(&self, ending: Ending) -> Ending {
-        let end_ns = |(_, command)| if let Command::Succeeded { at_ns } = command { at_ns } else { u64::MAX };
-        let decided_ns = self.judges().map(end_ns).max().unwrap_or(u64::MAX);
-        let stands = ending.outcome == Outcome::ClusterFailed || self.findings.failure.is_some();
-        let overtaken = self.findings.own_failure.clone().filter(|failure| !stands && failure.at_ns <= decided_ns);
-        let flaw = |member: &Member| {
-            let lost = || format!("a history of {} was not checked, since its line never ended", member.record.name);
-            let unchecked = member.assertion_lines.lost_history.then(|| (Cause::Unchecked, lost()));
-            unchecked.or_else(|| Some((Cause::MissedFault, member.signals.missed.clone()?)))
+    fn timed_out(&self, judge: Option<u16>) -> Ending {
+        let who = judge.map_or("the cluster", |index| &self.plan.names[usize::from(index)]);
+        let reason = format!("{who} was still running at the limit of {}", format_duration(self.plan.episode.limit_ns));
+        Ending::new(Cause::Limit, reason, judge)
+    }
+
+    /// The last verdict member was done at this time, and a pass needs the forks and faults to have happened by then.
+    fn passed(&self, done_ns: u64) -> Ending {
+        let early = |missed: &str| Ending::new(Cause::Early, format!("the verdict came before {missed}"), None);
+        // A caller that starts a cluster forks it itself.
+        let is_trunk = !self.plan.episode.branches.is_empty() && !self.is_branch && !self.plan.steered;
+        if is_trunk || self.lineage.next_fork_ns().is_some() || self.lineage.has_branched_after(done_ns) {
+            return early("the fork, so none of the branch's faults happened");
+        }
+        let missed = self.lineage.faults_after(done_ns).iter().chain(&self.faults).find(|fault| !fault.optional);
+        missed.map_or(Ending::PASS, |Fault { action, at_ns, .. }| {
+            early(&format!("the fault `{}` at {}", action.to_line(&self.plan.names), format_duration(*at_ns)))
+        })
+    }
+
+    /// The verdict members as this part knows them, with the exits that the limit or a kill overtook.
+    fn own_judges(&self) -> impl Iterator<Item = (u16, Command)> {
+        self.judges().map(|(index, heard)| {
+            let own_ns = self.findings.fates[usize::from(index)].own_success_ns;
+            let in_time_ns = own_ns.filter(|at_ns| *at_ns < self.plan.episode.limit_ns);
+            (index, in_time_ns.map_or(heard, |at_ns| Command::Succeeded { at_ns }))
+        })
+    }
+
+    /// How an episode ends that the limit or a kill has stopped. Any other part's verdict members may have been done just
+    /// before, so each part speaks for its own, and the gravest word counts.
+    fn second_thoughts(&self) -> Ending {
+        let first_here = |wanted| {
+            let mut here = self.own_judges().filter(|(index, _)| self.slot_of(*index).is_some());
+            here.find(|(_, command)| *command == wanted).map(|(index, _)| index)
         };
-        match self.members.iter().find_map(flaw) {
-            Some((cause, reason)) if overtaken.is_none() && ending.outcome == Outcome::Pass => {
-                Ending::new(cause, reason, None)
-            }
-            _ => overtaken.map_or(ending, Ending::from),
+        let knows_more = !self.own_judges().eq(self.judges());
+        let done = self.own_judges().filter(|(_, command)| matches!(command, Command::Succeeded { .. }));
+        match (first_here(Command::Killed), first_here(Command::Open)) {
+            (Some(index), _) => self.killed(index),
+            (_, Some(index)) => self.timed_out(Some(index)),
+            _ => self.passed(last_success_ns(done).filter(|_| knows_more).unwrap_or(u64::MAX)),
         }
     }
+
+    /// This part's last word. A failure that the end overtook counts, unless the last verdict member was done by then. And
+    /// whatever could not be checked, or did not happen, is no pass.
+    pub fn settle(&self, mut ending: Ending) -> Ending {
+        if ending.outcome == Outcome::ClusterFailed || self.findings.failure.is_some() {
+            return ending;
+        }
+        if matches!(ending.cause, Some(Cause::Killed | Cause::Limit)) && self.plan.episode.has_verdict() {
+            ending = self.second_thoughts();
+        }
+        let done_ns = last_success_ns(self.own_judges()).unwrap_or(u64::MAX);
+        if let Some(overtaken) = self.findings.own_failure.clone().filter(|failure| failure.at_ns <= done_ns) {
+            return overtaken.into();
+        }
+        let unchecked = |member: &Member| Some(Ending::new(Cause::Unchecked, member.unchecked_by(done_ns)?, None));
+        let missed = |member: &Member| Some(Ending::new(Cause::MissedFault, member.signals.missed.clone()?, None));
+        let flaw = self.members.iter().find_map(unchecked).or_else(|| self.members.iter().find_map(missed));
+        flaw.filter(|_| matches!(ending.cause, None | Some(Cause::Early))).unwrap_or(ending)
+    }
+}
+
+/// When the last of some verdict members exited with 0, if all have.
+fn last_success_ns(judges: impl Iterator<Item = (u16, Command)>) -> Option<u64> {
+    let success_ns = |(_, command)| if let Command::Succeeded { at_ns } = command { Some(at_ns) } else { None };
+    judges.map(success_ns).reduce(|one, other| Some(one?.max(other?)))?
 }

@@ -1,7 +1,7 @@
 use super::*;
 use proptest::prelude::*;
-use register::{Register, Rigour};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use register::{Register, Rigour};
 
 type Timed = (Action, i64, Option<i64>);
 
@@ -116,7 +116,12 @@ fn clients(seed: u64, clients: i64, count: i64, values: i64, timeouts: u32) -> V
             let kind = random.random_range(0..3);
             let is_answered = kind == 0 || !random.random_ratio(timeouts, 100);
             let late_ns = random.random::<bool>().then(|| acts_ns + random.random_range(0..20_000));
-            planned.push((if is_answered { Some(acts_ns) } else { late_ns }, kind, call_ns, is_answered.then_some(now_ns)));
+            planned.push((
+                if is_answered { Some(acts_ns) } else { late_ns },
+                kind,
+                call_ns,
+                is_answered.then_some(now_ns),
+            ));
         }
     }
     planned.sort();
