@@ -163,6 +163,7 @@ class Outcomes(BaseModel, frozen=True):
     """What became of a search's branches."""
 
     passed: int
+    untried: int = 0
     failed: int
     muted: int
     incomplete: int

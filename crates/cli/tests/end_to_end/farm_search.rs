@@ -96,3 +96,24 @@ fn a_search_that_ends_deletes_no_recording_that_a_caller_has_stored() {
     let digest = replay["follow"]["recording"]["stored"].as_str().unwrap();
     assert_eq!(ask(&nodes, "GET", &format!("/v1/files/{digest}/present")), true);
 }
+
+#[test]
+fn a_search_runs_again_what_a_lost_host_or_leader_had_begun() {
+    let nodes = Nodes::new(1);
+    let (mut controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    // The failure comes after a recovery that outlasts the time to look.
+    let episode = EPISODE.replace("echo booted twice", "timeout 5 sh -c \"while :; do :; done\"; echo booted twice");
+    nodes.write("e.toml", episode.replace("'restart', 'freeze'", "'restart'") + "faults = 1\n");
+    nodes.lockstep(&["search", "e.toml", "--for", "3s", "--first", "--detach", "--batch", "hunt"]).ok();
+    let await_seconds = |least: f64| {
+        let is_over = || nodes.batch("hunt")["state"] == "finished";
+        eventually("time has passed", || (status(&nodes)["seconds"].as_f64() > Some(least) || is_over()).then_some(()));
+    };
+    await_seconds(3.0);
+    kill(&mut agent);
+    let _agent = nodes.agent("a", 2);
+    await_seconds(status(&nodes)["seconds"].as_f64().unwrap() + 1.0);
+    kill(&mut controller);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    assert!(nodes.lockstep(&["collect", "hunt"]).exits(1).stdout.contains("booted twice"));
+}

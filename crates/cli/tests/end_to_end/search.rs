@@ -163,6 +163,15 @@ fn branches_that_never_end_are_a_finding_and_no_pass() {
 }
 
 #[test]
+fn a_boot_that_hangs_as_the_time_runs_out_is_no_pass() {
+    let scratch = Scratch::new();
+    let episode = after_a_restart("true", "faults = 1").replace("sleep 1h", "while :; do :; done");
+    scratch.write("e.toml", format!("fork_at = '5m'\nreal_limit = '4s'\n{episode}"));
+    let search = scratch.lockstep(&["search", "e.toml", "--for", "3s", "--jobs", "1"]).exits(3);
+    assert!(search.stdout.contains("branches: 8 cut off"), "{}", search.stdout);
+}
+
+#[test]
 fn a_muted_failure_is_counted_and_passes() {
     let scratch = Scratch::new();
     scratch.write("e.toml", after_a_restart("echo lost block $$; exit 1", r"mute = ['lost block \d+']"));

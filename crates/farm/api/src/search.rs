@@ -15,7 +15,7 @@ pub struct SearchSettings {
     pub for_ns: u64,
 }
 
-/// The failure that a retry is about.
+/// The failure that a retry is about. A shrink that is given one accepts no other.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RetrySettings {
@@ -67,6 +67,8 @@ pub struct SearchStatus {
     pub findings: Vec<Finding>,
     /// Branches that failed in yet other ways, once there was no room for more findings.
     pub other_failures: u64,
+    /// Runs of a shrink that failed in a way that is no finding.
+    pub other_failed_tries: u64,
     /// The kinds of branch that got no verdict, any of which could hide a failure.
     pub no_verdict: Vec<NoVerdict>,
     /// How many branches each pattern of `mute` matched.
@@ -92,6 +94,9 @@ impl SearchStatus {
 pub struct Outcomes {
     /// Its checks passed, even if that was before the last fault that was drawn for it.
     pub passed: u64,
+    /// Its checks passed, but before any of the faults that were drawn for it had acted.
+    #[serde(default)]
+    pub untried: u64,
     pub failed: u64,
     /// It failed or got no verdict, in a way that `mute` names.
     pub muted: u64,
@@ -103,7 +108,7 @@ pub struct Outcomes {
     pub cut_off: u64,
     /// It has not ended, and is not among `branches`.
     pub running: u64,
-    /// Its state could not be reached again, or the leader changed. That hides no failure, and it is not among `branches`.
+    /// An earlier version gave it up, and it is not among `branches`. Such branches are now run again.
     pub dropped: u64,
 }
 
@@ -221,7 +226,7 @@ pub struct Finding {
     /// The smallest run so far that fails this way. Its results are kept.
     pub cluster: ClusterId,
     pub failure: FailureKind,
-    /// How many branches failed this way.
+    /// How many branches failed this way. It is 0 if only the shrinking of another failure did.
     pub count: u64,
     /// The real time, and the branches, that it took to find.
     pub found_after_seconds: f64,

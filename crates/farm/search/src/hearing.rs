@@ -1,12 +1,14 @@
 //! Taking in how a run ended.
 
 use crate::{
-    Found, Overrun, Purpose, Search, UnderWay, failure,
+    Found, Overrun, Purpose, Search, failure,
+    ledger::{Entry, Orphan},
     run::{self, Run},
-    shrink::{Failed, Shrinker},
+    shrink::{Bounds, Failed, Shrinker, Ticket},
 };
 use lockstep_api::{ClusterId, Finding, Goal, NoVerdictKind, SignCount};
-use lockstep_record::Record;
+use lockstep_episode::Span;
+use lockstep_record::{Outcome, Record};
 use std::time::Duration;
 
 const MAX_FINDINGS: usize = 50;
@@ -23,14 +25,9 @@ impl Search {
         cluster: ClusterId,
         record: &Record,
     ) -> bool {
-        let Some(under_way) = self.under_way.get_mut(&job) else { return false };
-        let Some(plan) = under_way.plans.remove(&branch.unwrap_or(0)) else { return false };
-        let UnderWay { purpose, ancestor, boot, .. } = *under_way;
-        if under_way.plans.is_empty() {
-            self.under_way.remove(&job);
-        }
+        let Some(Entry { purpose, ancestor, boot, plan }) = self.under_way.remove(job, branch) else { return false };
         let (run, watched) = (Run::new(cluster, boot, plan.clone(), record), self.watch.forget(cluster));
-        let lack = run::lack_of_verdict(record, &self.base.faults);
+        let lack = run::lack_of_verdict(&self.base, record);
         if lack.is_none() {
             self.watch.hear_of_verdict(watched.age.max(Duration::from_nanos(record.wall_ns)));
         } else if lack == Some(NoVerdictKind::Lost) {
@@ -38,27 +35,31 @@ impl Search {
             self.status.last_loss.clone_from(&record.reason);
             ancestor.into_iter().for_each(|ancestor| self.explorer.distrust(ancestor, record.differed));
         }
+        let could_not_follow = ancestor.is_some() && run::could_not_follow(record);
         if let Some(overrun) = self.overruns.extract_if(.., |overrun| overrun.job == Some(job)).next() {
+            if could_not_follow {
+                return self.kept.contains(&cluster);
+            }
             self.tally.take_back(overrun.kind);
             self.status.branches -= 1;
         }
         let keep = match (purpose, lack) {
-            (Purpose::Shrink { finding, ticket }, _) => {
-                self.status.shrink_runs += 1;
-                self.found[finding].shrinker.hear(&self.base, ticket, run, record)
-            }
+            (Purpose::Shrink { finding, ticket }, _) => self.hear_of_try(elapsed, finding, ticket, run, record),
             (Purpose::Retry { trial }, _) => self.retry.as_mut().is_some_and(|retry| {
-                retry.hear(trial, run, record, |failure| self.tally.mute(&failure::messages(failure)));
+                retry.hear(trial, run, record, || self.tally.sift(record));
                 retry.runs().any(|run| run == cluster)
             }),
-            _ if ancestor.is_some() && run::could_not_follow(record) => {
-                self.tally.outcomes.dropped += 1;
+            (Purpose::Explore { sweep }, _) if could_not_follow => {
+                self.orphans.push_back(Orphan { sweep, plan, follow: None });
                 false
             }
             (Purpose::Confirm, _) => {
                 self.status.branches += 1;
                 self.tally.outcomes.lost += u64::from(lack == Some(NoVerdictKind::Lost));
-                Failed::of(run, record).is_some_and(|failed| self.add_failure(failed, elapsed))
+                let is_wanted = |own: &_| self.wanted.as_ref().is_none_or(|it| failure::same(&self.base, it, own));
+                let (failure, bounds) = (failure::all(record).into_iter().find(is_wanted), Bounds::of(&run.plan));
+                self.status.other_failures += u64::from(failure.is_none() && !failure::all(record).is_empty());
+                failure.is_some_and(|failure| self.add_failure(Failed::new(run, failure, record), bounds, elapsed))
             }
             (Purpose::Explore { sweep }, None) => self.hear_of_verdict(elapsed, sweep, run, record),
             (Purpose::Explore { sweep }, Some(lack)) => {
@@ -71,8 +72,9 @@ impl Search {
                 }
                 let kind = self.tally.add(&self.base, lack, &run, record);
                 let had = self.watch.patience().filter(|_| watched.is_cut_off && self.overruns.len() < MAX_OVERRUNS);
-                self.overruns.extend(had.map(|had| Overrun { sweep, plan, had, kind, job: None }));
-                self.tally.runs().any(|run| run == cluster)
+                let follow = had.and(run.follow_until(run.end_ns));
+                self.overruns.extend(had.map(|had| Overrun { sweep, plan, follow, had, kind, job: None }));
+                follow.is_some() || self.tally.runs().any(|run| run == cluster)
             }
         };
         if keep {
@@ -81,26 +83,46 @@ impl Search {
         self.kept.contains(&cluster)
     }
 
-    fn count_branch(&mut self, run: &Run, record: &Record) {
+    /// A try that fails in a new way is a finding of its own, unless it lacks faults that the episode always has.
+    fn hear_of_try(&mut self, elapsed: Duration, finding: usize, ticket: Ticket, run: Run, record: &Record) -> bool {
+        self.status.shrink_runs += 1;
+        let is_known = |own: &_| self.found.iter().any(|it| failure::alike(&self.base, &it.finding.failure, own));
+        let new = self.tally.first_unmuted(record).filter(|failure| !is_known(failure));
+        let (shrinker, faults) = (&mut self.found[finding].shrinker, Span::flatten(&run.plan.spans));
+        let (bounds, is_best) = (shrinker.bounds().clone(), shrinker.hear(&self.base, ticket, run.clone(), record));
+        let Some(failure) = new else { return is_best };
+        if self.has_room() && self.base.faults.iter().all(|own| faults.contains(own)) {
+            self.add_finding(Failed::new(run, failure, record), bounds, elapsed, 0);
+            return true;
+        }
+        self.status.other_failed_tries += 1;
+        is_best
+    }
+
+    /// Says whether any of its drawn faults acted.
+    fn count_branch(&mut self, run: &Run, record: &Record) -> bool {
+        let met_fault = run.faults_that_acted(&self.base, record).next().is_some();
         self.status.branches += 1;
-        self.status.branches_without_faults += u64::from(run.faults_that_acted(record).next().is_none());
+        self.status.branches_without_faults += u64::from(!met_fault);
         for assertion in &record.assertions {
             assertion.clone().add_to(&mut self.assertions);
             self.assertions.truncate(MAX_ASSERTIONS);
         }
+        met_fault
     }
 
     /// Hears of a branch that passed or failed, and says whether to keep it.
     fn hear_of_verdict(&mut self, elapsed: Duration, sweep: usize, run: Run, record: &Record) -> bool {
-        self.count_branch(&run, record);
+        let is_tried = self.count_branch(&run, record) || run.plan.spans.is_empty();
         self.tally.cover(&self.base, &run, record);
-        if let Some(failed) = Failed::of(run.clone().with_faults_of(&self.base), record) {
-            let is_muted = self.tally.mute(&failure::messages(&failed.failure));
-            self.tally.outcomes.failed += u64::from(!is_muted);
-            return !is_muted && self.add_failure(failed, elapsed);
+        if matches!(record.outcome, Some(Outcome::Fail | Outcome::Timeout)) {
+            let Some(failure) = self.tally.sift(record) else { return false };
+            self.tally.outcomes.failed += 1;
+            let failed = Failed::new(run.with_faults_of(&self.base), failure, record);
+            return self.add_failure(failed, self.explorer.bounds(sweep), elapsed);
         }
-        self.tally.outcomes.passed += 1;
-        let is_state = self.explorer.hear(sweep, run, record);
+        *if is_tried { &mut self.tally.outcomes.passed } else { &mut self.tally.outcomes.untried } += 1;
+        let is_state = self.explorer.hear(&self.base, sweep, run, record);
         if is_state {
             let (seconds, branches, signs) = (elapsed.as_secs_f64(), self.status.branches, self.explorer.signs());
             self.tally.note_signs(SignCount { seconds, branches, signs: signs as u64 });
@@ -108,19 +130,31 @@ impl Search {
         is_state
     }
 
-    fn add_failure(&mut self, failed: Failed, elapsed: Duration) -> bool {
-        let Failed { run, failure, .. } = &failed;
-        if let Some(found) = self.found.iter_mut().find(|found| failure::alike(&found.finding.failure, failure)) {
+    fn add_failure(&mut self, failed: Failed, bounds: Bounds, elapsed: Duration) -> bool {
+        let failure = &failed.failure;
+        if let Some(found) =
+            self.found.iter_mut().find(|found| failure::alike(&self.base, &found.finding.failure, failure))
+        {
             found.finding.count += 1;
             return found.shrinker.offer(&self.base, failed);
         }
-        if self.found.len() >= if self.settings.goal == Goal::All { MAX_FINDINGS } else { 1 } {
-            self.status.other_failures += 1;
-            return false;
+        let has_room = self.has_room();
+        match has_room {
+            true => self.add_finding(failed, bounds, elapsed, 1),
+            false => self.status.other_failures += 1,
         }
+        has_room
+    }
+
+    fn has_room(&self) -> bool {
+        self.found.len() < if self.settings.goal == Goal::All { MAX_FINDINGS } else { 1 }
+    }
+
+    /// `count` is how many branches have failed that way.
+    fn add_finding(&mut self, failed: Failed, bounds: Bounds, elapsed: Duration, count: u64) {
         let (found_after_seconds, found_after_branches) = (elapsed.as_secs_f64(), self.status.branches);
-        let finding = Finding { found_after_seconds, found_after_branches, ..run.finding(failure.clone()) };
-        self.found.push(Found { finding, shrinker: Shrinker::new(&self.base, failed) });
-        true
+        let first = failed.run.finding(failed.failure.clone());
+        let finding = Finding { found_after_seconds, found_after_branches, count, ..first };
+        self.found.push(Found { finding, shrinker: Shrinker::new(&self.base, failed, bounds) });
     }
 }

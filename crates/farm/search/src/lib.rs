@@ -6,6 +6,7 @@
 mod explore;
 mod failure;
 mod hearing;
+mod ledger;
 mod pace;
 mod retry;
 mod run;
@@ -17,7 +18,8 @@ pub use run::{Ancestor, Job};
 pub use watch::Running;
 
 use explore::Explorer;
-use lockstep_api::{ClusterId, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus};
+use ledger::{Ledger, Orphan};
+use lockstep_api::{ClusterId, FailureKind, Finding, Goal, Outcomes, RetrySettings, SearchSettings, SearchStatus};
 use lockstep_episode::Episode;
 use lockstep_record::{Assertion, AssertionKind};
 use oorandom::Rand64;
@@ -26,7 +28,7 @@ use run::Plan;
 use serde::{Deserialize, Serialize};
 use shrink::{Shrinker, Ticket};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 use tally::Tally;
@@ -38,7 +40,9 @@ pub struct Search {
     settings: SearchSettings,
     seed: u64,
     jobs_given: u32,
-    under_way: BTreeMap<u32, UnderWay>,
+    under_way: Ledger,
+    #[serde(default)]
+    orphans: VecDeque<Orphan>,
     explorer: Explorer,
     found: Vec<Found>,
     /// Over all branches, in the order of their keys.
@@ -54,6 +58,9 @@ pub struct Search {
     #[serde(default)]
     overruns: Vec<Overrun>,
     retry: Option<Retry>,
+    /// The failure that it is to shrink, if it was told.
+    #[serde(default)]
+    wanted: Option<FailureKind>,
 }
 
 /// A branch that was cut off. It is run again if others turn out to need as long.
@@ -61,22 +68,15 @@ pub struct Search {
 struct Overrun {
     sweep: usize,
     plan: Plan,
+    /// Its run, since another with the same faults might not hang.
+    #[serde(default)]
+    follow: Option<Ancestor>,
     /// The patience that it was given.
     had: Duration,
     /// Its place in the tally.
     kind: Option<usize>,
     /// The job that runs it again.
     job: Option<u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct UnderWay {
-    purpose: Purpose,
-    ancestor: Option<ClusterId>,
-    #[serde(default)]
-    boot: u32,
-    /// The runs still to be heard of, by branch. A job with no branches has one.
-    plans: BTreeMap<u32, Plan>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -114,7 +114,8 @@ impl Search {
             settings,
             seed,
             jobs_given: 0,
-            under_way: BTreeMap::new(),
+            under_way: Ledger::default(),
+            orphans: VecDeque::new(),
             explorer,
             found: Vec::new(),
             assertions: Vec::new(),
@@ -123,19 +124,27 @@ impl Search {
             watch: Watch::default(),
             overruns: Vec::new(),
             retry: None,
+            wanted: None,
         }
     }
 
-    /// Makes it a retry of the failure that this run of other programs had.
+    /// Makes it about the failure that a run of `old` had: a retry with the programs of `new`, or else a shrink.
     pub fn retrying(mut self, old: &Episode, new: &Episode, settings: &RetrySettings) -> Self {
         self.watch.hear_of_verdict(Duration::from_nanos(settings.record.wall_ns));
-        Self { retry: Retry::new(old, new, settings), ..self }
+        let failure =
+            self.tally.first_unmuted(&settings.record).or_else(|| failure::all(&settings.record).into_iter().next());
+        match self.settings.goal {
+            Goal::Retry => Self { retry: failure.map(|failure| Retry::new(old, new, settings, failure)), ..self },
+            _ => Self { wanted: failure, ..self },
+        }
     }
 
     /// Why a submission's episodes cannot be searched, if they cannot.
     pub fn refusal(episodes: &[Episode], settings: SearchSettings, retry: Option<&RetrySettings>) -> Option<String> {
         let why = match (settings.goal, episodes, retry) {
             (Goal::Retry, [old, new], Some(retry)) => return Retry::refusal(old, new, retry),
+            (Goal::Shrink, [_], Some(RetrySettings { record, .. })) if !failure::all(record).is_empty() => return None,
+            (Goal::Shrink, [_], Some(_)) => "the record is not of a failed run",
             (Goal::Retry, ..) | (.., Some(_)) => "a retry takes two episodes, the goal `retry`, and `retry` itself",
             (Goal::All | Goal::First, [episode], _) if explore::sweeps(episode).is_empty() => {
                 "there is no member to draw faults for; add a [[sweep]] that lists its `members` and `actions`"
@@ -154,13 +163,24 @@ impl Search {
         let looks = self.is_looking(elapsed);
         // Shrinking comes first, but while the search goes on it gets only half of the runs.
         let shrinks = !looks || self.status.shrink_runs <= self.status.branches;
-        let first = self.next_overrun().or_else(|| shrinks.then(|| self.next_shrink())?);
+        let again = self.next_orphan().or_else(|| self.next_overrun());
+        let is_again = again.is_some();
+        let first = again.or_else(|| shrinks.then(|| self.next_shrink())?);
         let (purpose, job, plans) = first.or_else(|| looks.then(|| self.next_look())?)?;
-        let (number, ancestor) = (self.jobs_given, job.follow.map(|ancestor| ancestor.cluster));
-        self.under_way
-            .insert(number, UnderWay { purpose, ancestor, boot: job.boot(number), plans: (0..).zip(plans).collect() });
+        let number = self.jobs_given;
+        self.under_way.add(number, purpose, &job, plans, is_again);
         self.jobs_given += 1;
         Some((number, job))
+    }
+
+    /// Takes in that a run has begun, or that a trunk was lost on its way to a fork.
+    pub fn begin(&mut self, job: u32, branch: Option<u32>) {
+        self.under_way.owe(job, branch);
+    }
+
+    fn next_orphan(&mut self) -> Option<(Purpose, Job, Vec<Plan>)> {
+        let Orphan { sweep, plan, follow } = self.wants_verdicts().then(|| self.orphans.pop_front())??;
+        Some((Purpose::Explore { sweep }, Job { episode: plan.episode(&self.base, u64::MAX), follow }, vec![plan]))
     }
 
     fn next_shrink(&mut self) -> Option<(Purpose, Job, Vec<Plan>)> {
@@ -178,9 +198,9 @@ impl Search {
 
     fn next_overrun(&mut self) -> Option<(Purpose, Job, Vec<Plan>)> {
         let place = self.due_overrun()?;
-        let Overrun { sweep, plan, job, .. } = &mut self.overruns[place];
+        let Overrun { sweep, plan, follow, job, .. } = &mut self.overruns[place];
         *job = Some(self.jobs_given);
-        let again = Job { episode: plan.episode(&self.base, u64::MAX), follow: None };
+        let again = Job { episode: plan.episode(&self.base, u64::MAX), follow: *follow };
         Some((Purpose::Explore { sweep: *sweep }, again, vec![plan.clone()]))
     }
 
@@ -204,20 +224,28 @@ impl Search {
 
     /// The runs that were to be kept, and are no longer needed. A state that was stored earlier may still need them.
     pub fn take_released(&mut self) -> Vec<ClusterId> {
-        let ancestors = self.under_way.values().filter_map(|job| job.ancestor);
+        let again = self.orphans.iter().map(|it| it.follow).chain(self.overruns.iter().map(|it| it.follow));
+        let ancestors = self.under_way.ancestors().chain(again.flatten().map(|ancestor| ancestor.cluster));
         let smallest = self.found.iter().map(|found| found.shrinker.best().run.cluster);
         let others = self.explorer.runs().chain(self.tally.runs()).chain(self.retry.iter().flat_map(Retry::runs));
         let needed: BTreeSet<_> = ancestors.chain(smallest).chain(others).collect();
         self.kept.extract_if(.., |cluster| !needed.contains(cluster)).collect()
     }
 
-    /// Forgets the jobs that are under way, since they will never be heard of.
+    /// The jobs that are under way will never be heard of, so their runs are to be given out again.
     pub fn restart(&mut self) {
-        self.under_way.clear();
-        self.found.iter_mut().for_each(|found| found.shrinker.restart());
-        self.overruns.iter_mut().for_each(|overrun| overrun.job = None);
+        let overruns = BTreeSet::from_iter(self.overruns.iter_mut().filter_map(|overrun| overrun.job.take()));
+        self.orphans.extend(std::mem::take(&mut self.under_way).into_orphans(&overruns));
+        self.found.iter_mut().for_each(|found| found.shrinker.restart(&self.base));
         self.retry.iter_mut().for_each(Retry::restart);
-        self.tally.outcomes.dropped += self.watch.restart();
+        self.watch.restart();
+    }
+
+    /// The branches that have begun and are in no other count. Once it has all that it wants, it has given them up.
+    fn unheard(&self, elapsed: Duration) -> u64 {
+        let overruns = self.overruns.iter().filter_map(|overrun| overrun.job).collect();
+        let unheard = self.under_way.unheard(&overruns) + self.orphans.len();
+        if self.wants_verdicts() || !self.is_done(elapsed) { unheard as u64 } else { 0 }
     }
 
     pub fn status(&self, elapsed: Duration) -> SearchStatus {
@@ -244,7 +272,7 @@ impl Search {
             states: self.explorer.states() as u64,
             findings: self.found.iter().map(finding).chain(retried.cloned()).collect(),
             seconds: elapsed.as_secs_f64(),
-            outcomes: Outcomes { running: self.watch.branches(), ..self.tally.outcomes },
+            outcomes: Outcomes { running: self.unheard(elapsed), ..self.tally.outcomes },
             no_verdict: self.tally.kinds().cloned().collect(),
             muted: self.tally.muted.clone(),
             coverage: self.tally.coverage.clone(),

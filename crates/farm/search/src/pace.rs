@@ -17,9 +17,10 @@ const HOPELESS_AFTER: u64 = 16;
 impl Search {
     /// Takes in which of its clusters run, a few times a second. It gives those that are to be cut off, and why.
     pub fn watch(&mut self, elapsed: Duration, running: &[Running]) -> Vec<(ClusterId, String)> {
-        let purposes = running.iter().filter_map(|run| Some((*run, self.under_way.get(&run.job)?.purpose)));
-        let is_branch = |run: Running, purpose| !run.is_trunk && matches!(purpose, Purpose::Explore { .. });
-        let passed = self.watch.look(elapsed, purposes.clone().map(|(run, purpose)| (run, is_branch(run, purpose))));
+        let purposes = Vec::from_iter(running.iter().filter_map(|run| Some((*run, self.under_way.purpose(run.job)?))));
+        let passed = self.watch.look(elapsed, purposes.iter().map(|(run, _)| *run));
+        let trunks = running.iter().filter(|run| run.is_trunk);
+        self.under_way.note_running_trunks(&trunks.clone().map(|run| run.job).collect());
         let time = &mut self.tally.coverage.core_seconds;
         let mut needless = Vec::new();
         for (run, purpose) in purposes {
@@ -43,7 +44,10 @@ impl Search {
         let why = |age: Duration| {
             format!("it had not ended after {} of real time", format_duration(age.as_secs() * 1_000_000_000))
         };
-        self.watch.overdue(leeway).into_iter().map(|(cluster, age)| (cluster, why(age))).chain(needless).collect()
+        let overdue = self.watch.overdue(leeway);
+        let stopped = trunks.filter(|run| overdue.iter().any(|(cluster, _)| *cluster == run.cluster));
+        stopped.for_each(|run| self.under_way.owe(run.job, None));
+        overdue.into_iter().map(|(cluster, age)| (cluster, why(age))).chain(needless).collect()
     }
 
     pub(crate) fn is_looking(&self, elapsed: Duration) -> bool {
@@ -81,13 +85,19 @@ impl Search {
     pub fn is_done(&self, elapsed: Duration) -> bool {
         let shrinking = self.found.iter().any(|found| !found.shrinker.is_done());
         let runs_again = self.due_overrun().is_some() || self.overruns.iter().any(|overrun| overrun.job.is_some());
+        let runs_again = runs_again || !self.orphans.is_empty() && self.wants_verdicts();
         !self.is_looking(elapsed) && (!(shrinking || runs_again) || elapsed >= self.deadline())
     }
 
     /// Whether a run of this job that has begun must be heard of, even once the search is done. Those that are still
     /// running then are the likeliest to hang.
     pub fn awaits(&self, elapsed: Duration, job: u32) -> bool {
-        let explores = self.under_way.get(&job).is_some_and(|job| matches!(job.purpose, Purpose::Explore { .. }));
+        let explores = matches!(self.under_way.purpose(job), Some(Purpose::Explore { .. }));
         explores && self.wants_verdicts() && elapsed < self.deadline() + GRACE
+    }
+
+    /// Whether a run that waits for a cluster must get one, even once the search is done, since it has begun before.
+    pub fn is_owed(&self, elapsed: Duration, job: u32, branch: Option<u32>) -> bool {
+        self.awaits(elapsed, job) && self.under_way.is_owed(job, branch) && elapsed < self.deadline()
     }
 }

@@ -2,8 +2,11 @@
 
 use lockstep_api::{ClusterId, FailureKind, Finding, NoVerdictKind};
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
-use lockstep_record::{Outcome, Record, signs::Sign};
+use lockstep_record::{Cause, EventKind, Notice, Outcome, Record, signs::Sign};
 use serde::{Deserialize, Serialize};
+
+/// More than it takes a cluster to stop once its verdict is in.
+const MOST_LAG_NS: u64 = 1_000_000_000;
 
 /// An episode to run, with all its branches if it has any.
 pub struct Job {
@@ -87,13 +90,9 @@ impl Run {
         self.faults_by(self.end_ns)
     }
 
-    /// Those that happened, but for any that found nothing to act on, such as no process to signal.
-    pub fn faults_that_acted(&self, record: &Record) -> impl Iterator<Item = &Span> {
-        self.plan.spans[..self.faults_that_happened()].iter().filter(|Span { start, .. }| {
-            let member = start.action.member().and_then(|member| record.members.get(usize::from(member)));
-            let mut notices = member.into_iter().flat_map(|member| &member.notices);
-            !notices.any(|notice| notice.at_ns == start.at_ns && notice.text.contains("` did nothing"))
-        })
+    pub fn faults_that_acted(&self, episode: &Episode, record: &Record) -> impl Iterator<Item = &Span> {
+        let met = met(episode, record);
+        self.plan.spans.iter().filter(move |span| met(&span.start))
     }
 
     pub fn faults_by(&self, at_ns: u64) -> usize {
@@ -148,9 +147,35 @@ pub fn lines(record: &Record, member: u16) -> &[Sign] {
     member.and_then(|member| member.signs.as_ref()).map_or(&[], |signs| &signs.lines)
 }
 
+/// Tells whether a run met a fault: it came while the checks were still open, and found something to act on.
+pub fn met<'a>(episode: &Episode, record: &'a Record) -> impl Fn(&Fault) -> bool + use<'a> {
+    let end_ns = checked_until_ns(episode, record);
+    move |fault| fault.at_ns <= end_ns && !did_nothing(fault, record)
+}
+
+fn did_nothing(Fault { at_ns, action, .. }: &Fault, record: &Record) -> bool {
+    let Some(member) = record.members.get(usize::from(action.member().unwrap_or(0))) else { return false };
+    let since = &member.idle_faults[member.idle_faults.partition_point(|idle| idle.at_ns < *at_ns)..];
+    // Results that an earlier version stored have only the notice.
+    let is_its_notice = |notice: &Notice| notice.at_ns == *at_ns && notice.text.contains("` did nothing");
+    since.iter().take_while(|idle| idle.at_ns == *at_ns).any(|idle| idle.action == action.name())
+        || member.idle_faults.is_empty() && member.notices.iter().any(is_its_notice)
+}
+
+/// A cluster runs on for a moment after its last verdict member is done, and what happens then is never checked.
+fn checked_until_ns(episode: &Episode, record: &Record) -> u64 {
+    let is_judge = |member: u16| episode.members.get(usize::from(member)).is_some_and(|member| member.verdict);
+    let mut exits = record.events.iter().filter(|event| event.kind == EventKind::Exit);
+    let last = exits.rfind(|exit| exit.member.is_some_and(is_judge));
+    let is_done = matches!(record.cause(), None | Some(Cause::Early));
+    // A record that is full lacks the last exits.
+    let last = last.filter(|exit| is_done && exit.at_ns + MOST_LAG_NS >= record.clock_ns);
+    last.map_or(record.clock_ns, |exit| exit.at_ns)
+}
+
 /// Whether a run that was to follow a recording could not. It then did nothing new.
 pub fn could_not_follow(record: &Record) -> bool {
-    is_lost(record) && (record.differed || record.clock_ns == 0)
+    record.differed || record.cause() == Some(Cause::Unfit)
 }
 
 /// The farm gave the run no verdict.
@@ -158,17 +183,16 @@ pub fn is_lost(record: &Record) -> bool {
     record.outcome.is_none_or(|outcome| outcome == Outcome::ClusterFailed)
 }
 
-/// Why a run has no verdict, if it has none. `faults` are those that it must reach.
+/// Why a run has no verdict, if it has none. It must reach the faults of `base`.
 ///
 /// A run whose checks passed before a fault or a fork that was only drawn for it has a verdict, though it is incomplete.
-pub fn lack_of_verdict(record: &Record, faults: &[Fault]) -> Option<NoVerdictKind> {
-    let reason = record.reason.as_deref().unwrap_or_default();
-    let is_early = reason.starts_with("the verdict came before ") || reason == "it ended before its fork";
-    let missed = faults.iter().any(|fault| !fault.optional && fault.at_ns > record.clock_ns);
-    match record.outcome {
+pub fn lack_of_verdict(base: &Episode, record: &Record) -> Option<NoVerdictKind> {
+    let end_ns = checked_until_ns(base, record);
+    let is_missed = |fault: &Fault| !fault.optional && fault.at_ns > end_ns;
+    match record.cause() {
         _ if is_lost(record) => Some(NoVerdictKind::Lost),
-        Some(Outcome::Incomplete) if reason.contains(" of real time") => Some(NoVerdictKind::CutOff),
-        Some(Outcome::Incomplete) if missed || !is_early => Some(NoVerdictKind::Incomplete),
-        _ => None,
+        Some(Cause::RealLimit | Cause::Cancelled) => Some(NoVerdictKind::CutOff),
+        Some(Cause::Early) if !base.faults.iter().any(is_missed) => None,
+        _ => (record.outcome == Some(Outcome::Incomplete)).then_some(NoVerdictKind::Incomplete),
     }
 }

@@ -1,7 +1,7 @@
 //! Accounts for every branch: how it ended, and what it covered.
 
-use crate::{failure::table, run::Run};
-use lockstep_api::{ClusterId, Coverage, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
+use crate::{failure, run::Run};
+use lockstep_api::{ClusterId, Coverage, FailureKind, NoVerdict, NoVerdictKind, Outcomes, SignCount, word};
 use lockstep_episode::{Episode, Span, Sweep, SweepAction, mutes};
 use lockstep_record::{Record, signs::shape};
 use serde::{Deserialize, Serialize};
@@ -32,20 +32,36 @@ impl Tally {
         new
     }
 
+    fn pattern(&self, messages: &[&str]) -> Option<&String> {
+        let whole = Vec::from_iter(messages.iter().copied().filter(|message| !message.is_empty())).join(": ");
+        self.muted.keys().find(|pattern| messages.iter().chain([&&*whole]).any(|message| mutes(pattern, message)))
+    }
+
     /// Counts a branch under the first pattern that one of its messages matches, and says whether there was one.
     pub fn mute(&mut self, messages: &[&str]) -> bool {
-        let whole = Vec::from_iter(messages.iter().copied().filter(|message| !message.is_empty())).join(": ");
-        let matches = |pattern: &str| messages.iter().chain([&&*whole]).any(|message| mutes(pattern, message));
-        let Some((_, count)) = self.muted.iter_mut().find(|(pattern, _)| matches(pattern)) else { return false };
-        *count += 1;
+        let Some(pattern) = self.pattern(messages).cloned() else { return false };
+        *self.muted.entry(pattern).or_default() += 1;
         self.outcomes.muted += 1;
         true
+    }
+
+    pub fn first_unmuted(&self, record: &Record) -> Option<FailureKind> {
+        failure::all(record).into_iter().find(|failure| self.pattern(&failure::messages(failure)).is_none())
+    }
+
+    /// The same, but a run that failed only in muted ways is counted as muted.
+    pub fn sift(&mut self, record: &Record) -> Option<FailureKind> {
+        let unmuted = self.first_unmuted(record);
+        if let Some(muted) = failure::all(record).first().filter(|_| unmuted.is_none()) {
+            self.mute(&failure::messages(muted));
+        }
+        unmuted
     }
 
     /// Counts the drawn faults that a run had after its last fork.
     pub fn cover(&mut self, episode: &Episode, run: &Run, record: &Record) {
         let fork_ns = run.plan.forks.last().map_or(0, |fork| fork.at_ns);
-        let own = run.faults_that_acted(record).filter(|span| span.start.at_ns >= fork_ns);
+        let own = run.faults_that_acted(episode, record).filter(|span| span.start.at_ns >= fork_ns);
         for (action, member) in own.flat_map(|span| hits(episode, span)) {
             *self.coverage.faults.entry(action).or_default().entry(member.to_owned()).or_default() += 1;
         }
@@ -74,7 +90,8 @@ impl Tally {
         let busiest = record.members.iter().max_by_key(|member| member.busy_ns);
         let happened = &run.plan.spans[..run.faults_that_happened()];
         let after = happened.iter().flat_map(|span| hits(episode, span));
-        let after: BTreeSet<_> = after.map(|(action, member)| format!("{action} of {}", table(member))).collect();
+        let after: BTreeSet<_> =
+            after.map(|(action, member)| format!("{action} of {}", episode.table_of(member))).collect();
         let new = NoVerdict {
             cluster: run.cluster,
             kind,
@@ -84,7 +101,9 @@ impl Tally {
             faults: happened.len() as u32,
             count: 1,
         };
-        let key = |of: &NoVerdict| (of.kind, shape(&of.reason), of.busiest.as_deref().map(table).map(str::to_owned));
+        let key = |of: &NoVerdict| {
+            (of.kind, shape(&of.reason), of.busiest.as_deref().map(|member| episode.table_of(member).to_owned()))
+        };
         let Some(place) = self.kinds.iter().position(|known| key(known) == key(&new)) else {
             let place = Some(self.kinds.len()).filter(|place| *place < MAX_KINDS);
             self.kinds.extend(place.map(|_| new));

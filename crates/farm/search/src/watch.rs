@@ -36,8 +36,6 @@ pub struct Watch {
 pub struct Watched {
     /// The real time that it has run for.
     pub age: Duration,
-    /// It is one of the branches that the search counts.
-    pub is_branch: bool,
     pub is_cut_off: bool,
 }
 
@@ -60,16 +58,13 @@ impl Watch {
         self.slowest = self.slowest.max(Some(took));
     }
 
-    /// Takes in which runs there are now, and whether each is a branch. It gives the time since it last did.
-    pub fn look(&mut self, elapsed: Duration, running: impl Iterator<Item = (Running, bool)>) -> Duration {
+    /// Takes in which runs there are now. It gives the time since it last did.
+    pub fn look(&mut self, elapsed: Duration, running: impl Iterator<Item = Running>) -> Duration {
         let passed = elapsed.saturating_sub(std::mem::replace(&mut self.last_look, elapsed));
         let earlier = std::mem::take(&mut self.runs);
-        self.runs.extend(running.map(|(run, is_branch)| {
+        self.runs.extend(running.map(|run| {
             let known = earlier.get(&run.cluster).copied().unwrap_or_default();
-            (
-                run.cluster,
-                Watched { age: if run.has_begun { known.age + passed } else { known.age }, is_branch, ..known },
-            )
+            (run.cluster, Watched { age: if run.has_begun { known.age + passed } else { known.age }, ..known })
         }));
         passed
     }
@@ -102,14 +97,8 @@ impl Watch {
         self.runs.remove(&cluster).unwrap_or_default()
     }
 
-    pub fn branches(&self) -> u64 {
-        self.runs.values().filter(|run| run.is_branch).count() as u64
-    }
-
-    /// Forgets all runs, and gives how many were branches.
-    pub fn restart(&mut self) -> u64 {
-        let branches = self.branches();
+    /// Forgets all runs.
+    pub fn restart(&mut self) {
         self.runs.clear();
-        branches
     }
 }

@@ -109,9 +109,16 @@ impl Shrink {
             let (folder, record) = failed_run(&self.folder)?;
             let mut episode = Episode { spread: None, ..folder.replay()? };
             episode.follow.take_if(|_| record.not_replayable.is_some());
+            // With no recording to hold it to, a run may fail in some other way.
+            let failed = episode.follow.is_none().then(|| with_signs(&folder, record)).transpose()?;
             let episodes = vec![destination.spare(folder.path(), episode, "shrunk")?];
             let search = SearchSettings { goal: Goal::Shrink, for_ns: self.for_ns };
-            Ok(Plan { episodes, results: Some(folder), search, retry: None })
+            Ok(Plan {
+                episodes,
+                results: Some(folder),
+                search,
+                retry: failed.map(|record| RetrySettings { record, runs: None }),
+            })
         };
         self.shared.run(plan, self.out, printer).await
     }
@@ -121,10 +128,8 @@ impl Retry {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
         let Self { folder, file, runs, for_ns, out, shared, overrides } = self;
         let plan = |_: &Destination| {
-            let (folder, mut record) = failed_run(&folder)?;
-            if record.members.iter().any(|member| member.signs.is_none()) {
-                signs::read_all(folder.path(), &mut record);
-            }
+            let (folder, record) = failed_run(&folder)?;
+            let record = with_signs(&folder, record)?;
             let old = folder.replay()?;
             let old = Episode { spread: None, follow: None, ..old.clone() }.named(&old.name);
             let mut new = plan::load_all(&[file], &overrides, shared.place.programs())?.remove(0);
@@ -143,6 +148,13 @@ struct Plan {
     results: Option<ResultFolder>,
     search: SearchSettings,
     retry: Option<RetrySettings>,
+}
+
+fn with_signs(folder: &ResultFolder, mut record: Record) -> Result<Record> {
+    if record.members.iter().any(|member| member.signs.is_none()) {
+        signs::read_all(folder.path(), &mut record).map_err(Failure::bad_path(folder.path()))?;
+    }
+    Ok(record)
 }
 
 /// The results of one run that failed.

@@ -18,7 +18,8 @@ const FEW_BRANCHES: u64 = 100;
 /// A search passes only if it really looked, and every branch that began got a verdict.
 pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
     let (found, is_search) = (!status.findings.is_empty(), matches!(status.goal, Goal::All | Goal::First));
-    let (hidden, judged) = (status.outcomes.without_verdict(), status.outcomes.passed + status.outcomes.muted);
+    let (hidden, judged) =
+        (status.outcomes.without_verdict(), status.outcomes.passed + status.outcomes.untried + status.outcomes.muted);
     let unsure = |why: &dyn std::fmt::Display| Err(Exit::SERVICE.because(harmless(&why.to_string())));
     match (&status.retry, &status.last_loss) {
         _ if found && is_search => Ok(Exit::FAILED),
@@ -28,6 +29,7 @@ pub fn conclude(status: &SearchStatus, state: BatchState) -> Result<Exit> {
         (Some(retried), _) => unsure(&conclusion(retried)),
         _ if found => Ok(Exit::PASSED),
         (_, Some(why)) if judged == 0 && (is_search || status.branches <= status.lost_runs) => unsure(why),
+        _ if !is_search && status.other_failures > 0 => unsure(&"it failed again, but only in other ways"),
         _ if !is_search => unsure(&"it did not fail again"),
         _ if hidden > 0 => {
             unsure(&format_args!("{} got no verdict, which could hide a failure", counted(hidden, "branch")))
@@ -73,6 +75,7 @@ pub fn outcomes(status: &SearchStatus) -> Option<String> {
     let of = status.outcomes;
     let counts = [
         (of.passed, "passed"),
+        (of.untried, "met no fault"),
         (of.failed, "failed"),
         (of.muted, "muted"),
         (of.incomplete, "incomplete"),
@@ -97,6 +100,7 @@ pub fn note(finding: &Finding, status: &SearchStatus) -> String {
     match status.goal {
         Goal::Shrink => shrunk,
         Goal::Retry => format!("seen in {} of the new programs", counted(finding.count, "run")),
+        _ if finding.count == 0 => format!("found after {took} while another failure was shrunk, {shrunk}"),
         _ => format!("found after {took} and {branches}, seen in {}, {shrunk}", counted(finding.count, "branch")),
     }
 }
@@ -124,6 +128,8 @@ pub fn remarks(status: &SearchStatus) -> Vec<String> {
     lines.extend(status.last_loss.as_ref().map(lost));
     let others = format!("{} failed in yet other ways", counted(status.other_failures, "branch"));
     lines.extend((status.other_failures > 0).then_some(others));
+    let tries = format!("{} to shrink failed in other ways", counted(status.other_failed_tries, "run"));
+    lines.extend((status.other_failed_tries > 0).then_some(tries));
     lines.extend(status.muted.iter().map(|(pattern, count)| format!("muted in {}: {pattern}", counted(*count, "run"))));
     if let Some(retried) = &status.retry {
         lines.push(format!("the failure: {}", headline(&retried.failure)));

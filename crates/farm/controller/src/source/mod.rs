@@ -135,6 +135,14 @@ pub trait Source: Send {
         false
     }
 
+    /// Takes in that a slot has been given a cluster, or has lost one.
+    fn begin(&mut self, _: Slot) {}
+
+    /// Whether a slot that waits must still run, though it [is done](Source::is_done).
+    fn is_owed(&self, _: Slot) -> bool {
+        false
+    }
+
     /// Takes in which of its clusters run, and gives those that are to be cut off, and why.
     fn watch(&mut self, _: &[Running]) -> Vec<(ClusterId, String)> {
         Vec::new()

@@ -95,7 +95,7 @@ impl Source for Searching {
         })
     }
 
-    /// It draws other jobs, and gives their numbers out again.
+    /// It gives their runs out again as other jobs, whose numbers may be these.
     fn resumes(&self) -> bool {
         false
     }
@@ -123,6 +123,14 @@ impl Source for Searching {
 
     fn awaits(&self, slot: Slot) -> bool {
         self.search.awaits(self.elapsed(), slot.job)
+    }
+
+    fn begin(&mut self, slot: Slot) {
+        self.search.begin(slot.job, slot.branch);
+    }
+
+    fn is_owed(&self, slot: Slot) -> bool {
+        self.search.is_owed(self.elapsed(), slot.job, slot.branch)
     }
 
     fn watch(&mut self, running: &[Running]) -> Vec<(ClusterId, String)> {

@@ -5,7 +5,10 @@ use super::{
     moments::{Key, Moment},
     pick,
 };
-use crate::run::{Job, Plan, Run};
+use crate::{
+    run::{Job, Plan, Run},
+    shrink::Bounds,
+};
 use lockstep_episode::{Branch, Episode, Fault, Span, Sweep, time_within};
 use oorandom::Rand64;
 use serde::{Deserialize, Serialize};
@@ -41,6 +44,10 @@ impl Rules {
 
     pub fn start_ns(&self) -> u64 {
         self.fork_at_ns.unwrap_or(0)
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        Bounds { from_ns: self.start_ns(), until_ns: Some(self.until_ns), members: Some(self.sweep.members.clone()) }
     }
 
     /// Whether another fault may follow this many, at this time or later.

@@ -7,7 +7,10 @@
 mod aim;
 mod moments;
 
-use crate::run::{Job, Plan, Run};
+use crate::{
+    run::{Job, Plan, Run},
+    shrink::Bounds,
+};
 use aim::{Aim, Rules};
 use lockstep_api::ClusterId;
 use lockstep_episode::{Episode, Sweep, derive_seed, limits::BRANCHES_PER_TRUNK};
@@ -148,6 +151,10 @@ impl Explorer {
         self.states.len()
     }
 
+    pub fn bounds(&self, sweep: usize) -> Bounds {
+        self.rules[sweep].bounds()
+    }
+
     /// The runs that jobs may follow.
     pub fn runs(&self) -> impl Iterator<Item = ClusterId> {
         let boots = self.last_boots.values().filter_map(|boot| Some(boot.run.as_ref()?.cluster));
@@ -224,7 +231,7 @@ impl Explorer {
     }
 
     /// Hears of a run that did not fail, and says whether jobs may follow it.
-    pub fn hear(&mut self, sweep: usize, run: Run, record: &Record) -> bool {
+    pub fn hear(&mut self, base: &Episode, sweep: usize, run: Run, record: &Record) -> bool {
         if self.states.contains_key(&run.cluster) {
             return true;
         }
@@ -235,7 +242,7 @@ impl Explorer {
         if run.plan.spans.is_empty() {
             self.rules.iter_mut().for_each(|rules| rules.hear_of_calm_run(run.end_ns));
         }
-        let shown = Shown::of(&run, record);
+        let shown = Shown::of(base, &run, record);
         let forgot = self.forget_counters(&shown.counters);
         let (mut seen, mut first_ns) = (HashSet::new(), None);
         for &(kind, moment) in &shown.moments {

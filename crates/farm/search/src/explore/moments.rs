@@ -1,6 +1,7 @@
 //! The moments of a run at which it showed something, each with the key of what it showed.
 
-use crate::{failure::table, run::Run};
+use crate::run::Run;
+use lockstep_episode::Episode;
 use lockstep_record::{
     Assertion, EventKind, MemberRecord, Record,
     signs::{FIRST_LINES, MAX_SMALL_NUMBER, hash, shape},
@@ -53,11 +54,12 @@ fn key(parts: &[u32]) -> Key {
 }
 
 impl Shown {
-    pub fn of(run: &Run, record: &Record) -> Self {
+    pub fn of(episode: &Episode, run: &Run, record: &Record) -> Self {
         let mut shown = Self::default();
         for member in &record.members {
-            shown.add_lines(member, run);
-            shown.add_events(member, record);
+            let table = hash(episode.table_of(&member.name).bytes());
+            shown.add_lines(member, table, run);
+            shown.add_events(member, table, record);
         }
         record.assertions.iter().for_each(|assertion| shown.add_assertion(assertion));
         shown.moments.sort_by_key(|(_, moment)| moment.at_ns);
@@ -74,9 +76,8 @@ impl Shown {
         shown
     }
 
-    fn add_lines(&mut self, member: &MemberRecord, run: &Run) {
-        let (table, lines) =
-            (hash(table(&member.name).bytes()), member.signs.as_ref().map_or(&[][..], |signs| &signs.lines));
+    fn add_lines(&mut self, member: &MemberRecord, table: u32, run: &Run) {
+        let lines = member.signs.as_ref().map_or(&[][..], |signs| &signs.lines);
         for line in lines {
             let (at_ns, quiet_ns) = (line.at_ns, line.quiet_ns);
             let moment = Moment { key: key(&[table, line.shape]), member: Some(member.index), at_ns, quiet_ns };
@@ -102,8 +103,7 @@ impl Shown {
         }
     }
 
-    fn add_events(&mut self, member: &MemberRecord, record: &Record) {
-        let table = hash(table(&member.name).bytes());
+    fn add_events(&mut self, member: &MemberRecord, table: u32, record: &Record) {
         let mut add = |what: u32, at_ns| {
             self.moments.push((
                 Kind::Event,

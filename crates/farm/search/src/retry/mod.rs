@@ -10,7 +10,7 @@ use crate::{
     run::{Ancestor, Job, Plan, Run, could_not_follow, lack_of_verdict},
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
-use lockstep_episode::{Computing, Episode, derive_seed};
+use lockstep_episode::{Computing, Episode, derive_seed, units::format_duration};
 use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -46,6 +46,9 @@ struct Side {
     rate: Rate,
     /// One for each way in which it failed.
     failures: Vec<Finding>,
+    /// For each fault that has a cue, how often it was placed, and how often on that cue.
+    #[serde(default)]
+    aims: BTreeMap<usize, [u64; 2]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +65,7 @@ impl Retry {
         let last_ns = old.faults.iter().map(|fault| fault.at_ns).chain(old.as_branch.iter().map(|fork| fork.at_ns));
         Some(if settings.runs.is_some_and(|runs| !(1..=MAX_RUNS).contains(&runs)) {
             format!("a retry takes 1 to {MAX_RUNS} runs")
-        } else if failure::of(&settings.record).is_none() || !recorded.eq(&names) {
+        } else if failure::all(&settings.record).is_empty() || !recorded.eq(&names) {
             "the record is not of a failed run of the first episode".to_owned()
         } else if !new.member_names().starts_with(&names) {
             format!("the faults are for {}, so the new episode must begin with those members", names.join(", "))
@@ -74,23 +77,23 @@ impl Retry {
     }
 
     /// [`Retry::refusal`] must have nothing against them.
-    pub fn new(old: &Episode, new: &Episode, settings: &RetrySettings) -> Option<Self> {
+    pub fn new(old: &Episode, new: &Episode, settings: &RetrySettings, failure: FailureKind) -> Self {
         let side = |episode: &Episode| {
             let (faults, branches, sweeps) = Default::default();
             let (name, date_ns, follow, fork_at_ns) = (new.name.clone(), old.date_ns, None, None);
             let episode =
                 Episode { name, date_ns, faults, branches, sweeps, follow, fork_at_ns, signs: true, ..episode.clone() };
-            Side { episode, rate: Rate::default(), failures: Vec::new() }
+            Side { episode, rate: Rate::default(), failures: Vec::new(), aims: BTreeMap::new() }
         };
-        Some(Self {
+        Self {
             target: Target::new(old, new, &settings.record),
-            failure: failure::of(&settings.record)?,
+            failure,
             sides: [old, new].map(side),
             runs: settings.runs.map_or(DEFAULT_RUNS, |runs| [runs; 2]),
             trials_begun: 0,
             trials: BTreeMap::new(),
             ready: VecDeque::new(),
-        })
+        }
     }
 
     /// A trial's number, and its next run.
@@ -123,32 +126,40 @@ impl Retry {
         Some(number)
     }
 
-    /// Hears how a trial's run ended. `is_muted` says whether a failure is one that the user knows of.
-    pub fn hear(&mut self, number: u32, run: Run, record: &Record, is_muted: impl FnOnce(&FailureKind) -> bool) {
+    /// Hears how a trial's run ended. `unmuted` gives a failure of it that the user does not know of.
+    pub fn hear(&mut self, number: u32, run: Run, record: &Record, unmuted: impl FnOnce() -> Option<FailureKind>) {
         let Some(mut trial) = self.trials.remove(&number) else { return };
-        let Side { rate, failures, .. } = &mut self.sides[number as usize % 2];
-        if let Some(failure) = failure::of(record) {
-            let is_it = failure::alike(&failure, &self.failure);
+        let Side { episode, rate, failures, aims } = &mut self.sides[number as usize % 2];
+        let all = failure::all(record);
+        if !all.is_empty() {
+            let it = all.into_iter().find(|failure| failure::alike(episode, failure, &self.failure));
+            let is_it = it.is_some();
             *if is_it { &mut rate.failed } else { &mut rate.failed_otherwise } += 1;
-            if let Some(known) = failures.iter_mut().find(|known| failure::alike(&known.failure, &failure)) {
+            let Some(failure) = it.or_else(unmuted) else { return };
+            if let Some(known) = failures.iter_mut().find(|known| failure::alike(episode, &known.failure, &failure)) {
                 known.count += 1;
-            } else if is_it || failures.len() < MAX_OTHER_FAILURES && !is_muted(&failure) {
+            } else if is_it || failures.len() < MAX_OTHER_FAILURES {
                 failures.push(run.finding(failure));
             }
         } else if trial.follow.take().is_some() && could_not_follow(record) {
             self.go_on(number, trial);
-        } else if lack_of_verdict(record, &[]).is_some() {
+        } else if lack_of_verdict(episode, record).is_some() {
             rate.no_verdict += 1;
             rate.no_verdict_reason.clone_from(&record.reason);
         } else if let Some(step) = self.target.place_next(&mut trial.aimed, record) {
             rate.cued_faults += u32::from(step.found_cue.is_some());
             rate.cues_found += u32::from(step.found_cue == Some(true));
+            if step.found_cue.is_some() {
+                let [placed, on_cue] = aims.entry(step.nth).or_default();
+                (*placed, *on_cue) = (*placed + 1, *on_cue + u64::from(step.is_on_cue));
+            }
             self.target.place_plain_ones(&mut trial.aimed);
             trial.follow = run.follow_until(step.at_ns.min(run.end_ns));
             self.go_on(number, trial);
-        } else if run.faults_that_happened() < self.target.faults() {
+        } else if let Some(missed) = self.target.first_missed(&trial.aimed, episode, record) {
+            let (line, at) = (missed.action.to_line(&episode.member_names()), format_duration(missed.at_ns));
             rate.no_verdict += 1;
-            rate.no_verdict_reason = Some("it ended before its last fault".to_owned());
+            rate.no_verdict_reason = Some(format!("the fault `{line}` at {at} came after the verdict, or did nothing"));
         } else {
             rate.passed += 1;
         }
@@ -179,11 +190,22 @@ impl Retry {
         followed.chain(self.findings().iter().map(|finding| finding.cluster))
     }
 
+    /// The first fault that came on its cue less than half as often with the new programs. They were not put to that test.
+    fn first_off_cue(&self) -> Option<usize> {
+        let [old, new] = &self.sides;
+        let is_off = |(nth, [placed, on_cue]): &(&usize, &[u64; 2])| {
+            old.aims.get(nth).is_some_and(|[old_placed, old_on_cue]| 2 * on_cue * old_placed < old_on_cue * placed)
+        };
+        new.aims.iter().find(is_off).map(|(nth, _)| *nth)
+    }
+
     pub fn status(&self) -> Retried {
         let [old, new] = &self.sides;
-        let (before, after) = (old.rate.clone(), new.rate.clone());
+        let (before, mut after) = (old.rate.clone(), new.rate.clone());
         let chance = chance_of_so_few(&before, &after);
-        let is_new = |own: &Finding| !old.failures.iter().any(|known| failure::alike(&known.failure, &own.failure));
+        let is_new = |own: &Finding| {
+            !old.failures.iter().any(|known| failure::alike(&new.episode, &known.failure, &own.failure))
+        };
         let conclusion = if after.failed > 0 {
             Conclusion::StillFails
         } else if new.failures.iter().any(is_new) {
@@ -192,6 +214,10 @@ impl Retry {
             Conclusion::NoVerdict
         } else if chance > SIGNIFICANCE + ROUNDING {
             Conclusion::TooSeldom
+        } else if let Some(nth) = self.first_off_cue() {
+            let why = format!("fault {} seldom found the line that it followed; keep that line's words", nth + 1);
+            after.no_verdict_reason = Some(why);
+            Conclusion::NoVerdict
         } else if self.trials.keys().any(|number| number % 2 == 1) {
             // Those that are left when time is up may be the ones that hang.
             Conclusion::NoVerdict

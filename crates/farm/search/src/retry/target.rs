@@ -3,10 +3,7 @@
 //! A moment is a delay after a line, its *cue*. Members of one table may have other roles in the other run, such as who
 //! leads. They are matched by the shapes of line that they have printed so far.
 
-use crate::{
-    failure::table,
-    run::{Plan, lines},
-};
+use crate::run::{Plan, lines, met};
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Record, signs::Sign};
 use serde::{Deserialize, Serialize};
@@ -41,6 +38,9 @@ struct Step {
     cues: Vec<(u16, Sign)>,
     /// The shapes that each member had printed by then.
     printed: Vec<BTreeSet<u32>>,
+    /// Whether the failure came about without its start, and without its undoing.
+    #[serde(default)]
+    was_spared: [bool; 2],
 }
 
 /// The faults that a trial has placed.
@@ -54,8 +54,12 @@ pub struct Aimed {
 
 pub struct Placed {
     pub at_ns: u64,
+    /// Its place among the faults.
+    pub nth: usize,
     /// Unless it had none.
     pub found_cue: Option<bool>,
+    /// It came after the very line that it followed in the failure, and not by way of another.
+    pub is_on_cue: bool,
 }
 
 fn printed(record: &Record, members: usize, before_ns: u64) -> Vec<BTreeSet<u32>> {
@@ -82,19 +86,28 @@ impl Target {
         let reach_ns = new.sweeps.iter().map(|sweep| start_ns + sweep.reach_ns());
         let last_ns = spans.iter().map(|span| span.end_ns() + MAX_DELAY_NS).chain(reach_ns).max().unwrap_or(0);
         let window_ns = [spans.first().map_or(0, |first| first.start.at_ns.min(start_ns)), last_ns];
+        let met = met(old, record);
         let step = |span: Span| Step {
+            was_spared: [!met(&span.start), !span.end.as_ref().is_some_and(&met)],
             forks: forks.extract_if(.., |fork| fork.at_ns == span.start.at_ns).collect(),
             cues: cues(&span.start, record),
             printed: printed(record, old.members.len(), span.start.at_ns),
             span,
         };
         let steps = spans.into_iter().map(step).collect();
-        let tables = old.members.iter().map(|member| table(&member.name).to_owned()).collect();
+        let tables = old.members.iter().map(|member| member.table.clone()).collect();
         Self { steps, forks, tables, window_ns, limit_ns }
     }
 
-    pub fn faults(&self) -> usize {
-        self.steps.len()
+    /// The first of a trial's faults and undoings that the failure met, and that a run of it did not.
+    pub fn first_missed<'a>(&self, aimed: &'a Aimed, episode: &Episode, record: &Record) -> Option<&'a Fault> {
+        let faults = self
+            .steps
+            .iter()
+            .zip(&aimed.spans)
+            .flat_map(|(step, span)| [Some(&span.start), span.end.as_ref()].into_iter().zip(step.was_spared));
+        let met = met(episode, record);
+        faults.filter_map(|(fault, was_spared)| fault.filter(|_| !was_spared)).find(|fault| !met(fault))
     }
 
     pub fn start(&self, seed: Option<u64>) -> Aimed {
@@ -136,7 +149,7 @@ impl Target {
         let until_ns = after.iter().map(|(_, new_ns)| *new_ns).fold(latest_ns, u64::min);
 
         self.recast(aimed, step, record, usual_ns.max(from_ns));
-        let cued = step.cues.iter().find_map(|(member, cue)| {
+        let cued = step.cues.iter().enumerate().find_map(|(rank, (member, cue))| {
             let (expected, delay_ns) = (aimed.cast[usize::from(*member)], old_ns - cue.at_ns);
             let peers = self.peers(expected).flat_map(|peer| lines(record, peer).iter().map(move |line| (peer, line)));
             let distance_ns = |(peer, line): &(u16, &Sign)| {
@@ -145,9 +158,9 @@ impl Target {
             };
             let fits = |line: &Sign| line.shape == cue.shape && (from_ns..=until_ns).contains(&(line.at_ns + delay_ns));
             let (peer, line) = peers.filter(|(_, line)| fits(line)).min_by_key(distance_ns)?;
-            Some((*member, peer, line.at_ns + delay_ns))
+            Some((rank, *member, peer, line.at_ns + delay_ns))
         });
-        if let Some((member, peer, _)) = cued {
+        if let Some((_, member, peer, _)) = cued {
             aimed.give(member, peer);
         }
         let at_ns = cued.map_or(usual_ns.max(from_ns), |(.., at_ns)| at_ns).min(self.limit_ns - 1);
@@ -156,7 +169,8 @@ impl Target {
             aimed.with_cast(Fault { at_ns, action: fault.action.clone(), optional: true })
         };
         aimed.spans.push(Span { start: moved(&step.span.start), end: step.span.end.as_ref().map(moved) });
-        Some(Placed { at_ns, found_cue: (!step.cues.is_empty()).then_some(cued.is_some()) })
+        let (nth, is_on_cue) = (aimed.spans.len() - 1, matches!(cued, Some((0, ..))));
+        Some(Placed { at_ns, nth, is_on_cue, found_cue: (!step.cues.is_empty()).then_some(cued.is_some()) })
     }
 
     /// The members of a member's table.

@@ -3,8 +3,9 @@
 //! A fault that is not needed may still delay all that follows, so that without it the other faults miss their moments.
 //! A fault's *cue* is the line that came just before it. When a try shows that a cue has moved, the faults move with it.
 
-use crate::{failure::table, run::lines};
-use lockstep_episode::Span;
+use super::Bounds;
+use crate::run::lines;
+use lockstep_episode::{Episode, Span};
 use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,13 @@ impl Cue {
 /// member of the table printed it, as when another leads, the two change places in those faults.
 ///
 /// It forgets the cues up to that one, so that doing this again and again ends.
-pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> Option<()> {
+pub fn follow(
+    base: &Episode,
+    bounds: &Bounds,
+    spans: &mut [Span],
+    cues: &mut [Option<Cue>],
+    record: &Record,
+) -> Option<()> {
     let (missed, cue) = spans.iter().zip(cues.iter()).enumerate().find_map(|(nth, (span, &cue))| {
         let seen = Cue::before(span.start.at_ns, cue?.member, record);
         seen.is_none_or(|seen| Some(seen.shape) != cue.map(|cue| cue.shape)).then_some((nth, cue?))
@@ -48,12 +55,13 @@ pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> 
     // Faults that did not overlap must not come to.
     let earliest_ns =
         earlier.iter().map(|span| if span.end_ns() <= old_ns { span.end_ns() } else { span.start.at_ns }).max();
-    let table = table(&record.members.get(usize::from(cue.member))?.name);
-    let peers = record.members.iter().filter(|peer| self::table(&peer.name) == table);
-    let printed = peers.flat_map(|peer| lines(record, peer.index).iter().map(|line| (peer.index, line)));
+    let table = &base.members.get(usize::from(cue.member))?.table;
+    let peers = (0..).zip(&base.members).filter(|(_, peer)| peer.table == *table).map(|(peer, _)| peer);
+    let peers = peers.filter(|peer| bounds.has_member(*peer) == bounds.has_member(cue.member));
+    let printed = peers.flat_map(|peer| lines(record, peer).iter().map(move |line| (peer, line)));
     let cued =
         printed.filter(|(_, line)| line.shape == cue.shape).map(|(peer, line)| (peer, line.at_ns + cue.delay_ns));
-    let cued = cued.filter(|(_, at_ns)| Some(*at_ns) > earliest_ns);
+    let cued = cued.filter(|(_, at_ns)| Some(*at_ns) > earliest_ns && *at_ns >= bounds.from_ns);
     // Like members print alike a moment apart, and a change of places also changes which of them fails.
     let handicap_ns = |peer| if peer == cue.member { 0 } else { MAX_DELAY_NS };
     let (peer, new_ns) = cued.min_by_key(|&(peer, at_ns)| at_ns.abs_diff(old_ns) + handicap_ns(peer))?;
@@ -71,7 +79,7 @@ pub fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lockstep_episode::{Action, Fault};
+    use lockstep_episode::{Action, Fault, Member};
     use lockstep_record::{
         MemberRecord,
         signs::{Sign, Signs},
@@ -86,6 +94,15 @@ mod tests {
             MemberRecord { index, name: format!("node{index}"), signs, ..MemberRecord::default() }
         };
         Record { members: (0..2).map(member).collect(), ..Record::default() }
+    }
+
+    fn follow_within(bounds: &Bounds, spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> Option<()> {
+        let node = |name| Member { table: "node".to_owned(), ..Member::new(name, ["node"]) };
+        super::follow(&Episode::new("e", vec![node("node0"), node("node1")]), bounds, spans, cues, record)
+    }
+
+    fn follow(spans: &mut [Span], cues: &mut [Option<Cue>], record: &Record) -> Option<()> {
+        follow_within(&Bounds::default(), spans, cues, record)
     }
 
     fn freeze(member: u16, at_ns: u64) -> Span {
@@ -103,6 +120,16 @@ mod tests {
         assert_eq!(follow(&mut spans, &mut cues, &record(1, 40)), Some(()));
         assert_eq!(spans, [freeze(1, 45), freeze(0, 140)]);
         assert_eq!(follow(&mut spans, &mut cues, &record(0, 900)), None);
+    }
+
+    #[test]
+    fn no_fault_follows_its_cue_before_the_fork_or_to_a_member_that_is_spared() {
+        let bounds = Bounds { from_ns: 60, until_ns: None, members: Some(vec![0]) };
+        for (printer, at_ns, moves) in [(0, 40, false), (1, 70, false), (0, 300, true)] {
+            let mut spans = [freeze(0, 3 * MAX_DELAY_NS)];
+            let mut cues = [Cue::of(&spans[0], &record(0, 3 * MAX_DELAY_NS - 5))];
+            assert_eq!(follow_within(&bounds, &mut spans, &mut cues, &record(printer, at_ns)).is_some(), moves);
+        }
     }
 
     #[test]

@@ -3,7 +3,10 @@
 //! It goes in rounds. A round tries some edits of the best run so far, a few times each, and ends as soon as one of them
 //! fails the same way. Each try follows the best run's recording up to its first edit.
 
+mod bounds;
 mod cues;
+
+pub use bounds::Bounds;
 
 use crate::{
     failure,
@@ -14,6 +17,7 @@ use lockstep_api::FailureKind;
 use lockstep_episode::{Computing, Episode, Span};
 use lockstep_record::Record;
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
 
 const MILLISECOND_NS: u64 = 1_000_000;
 /// No fault is made shorter than this.
@@ -30,10 +34,14 @@ pub struct Shrinker {
     best: Failed,
     step: Step,
     round: u32,
-    /// This round's tries, and how many have been given out and heard of.
-    tries: Vec<Try>,
+    #[serde(default)]
+    bounds: Bounds,
+    /// This round's tries that are yet to be given out. A restart begins the round again, so no try is stored.
+    #[serde(skip)]
+    waiting: VecDeque<Edit>,
+    #[serde(skip)]
+    under_way: BTreeMap<usize, Try>,
     given: usize,
-    heard: usize,
     /// A fault has been shortened since all drops were last tried.
     shortened: bool,
 }
@@ -48,12 +56,17 @@ pub struct Failed {
 }
 
 /// The faults to try. If it has cues for them and they miss one, it is tried again.
-#[derive(Clone, Serialize, Deserialize)]
 struct Try {
     spans: Vec<Span>,
     cues: Vec<Option<Cue>>,
     /// How often the farm has lost it. That says nothing of the faults, so it is tried again.
     losses: usize,
+}
+
+/// A try that waits. A round may have three drops for each fault, so those are spelled out only when their turn comes.
+enum Edit {
+    Drop { first: usize, count: usize, follows_cues: bool },
+    Whole(Try),
 }
 
 /// Names a try: its round, and its place in that.
@@ -75,18 +88,21 @@ enum Step {
 }
 
 impl Failed {
-    pub fn of(run: Run, record: &Record) -> Option<Self> {
-        let failure = failure::of(record)?;
-        Some(Self { cues: run.plan.spans.iter().map(|span| Cue::of(span, record)).collect(), run, failure })
+    pub fn new(run: Run, failure: FailureKind, record: &Record) -> Self {
+        Self { cues: run.plan.spans.iter().map(|span| Cue::of(span, record)).collect(), run, failure }
     }
 }
 
 impl Shrinker {
-    pub fn new(base: &Episode, best: Failed) -> Self {
-        let mut new =
-            Self { best, step: Step::Done, round: 0, tries: Vec::new(), given: 0, heard: 0, shortened: false };
+    pub fn new(base: &Episode, best: Failed, bounds: Bounds) -> Self {
+        let (round, waiting, under_way, given, shortened) = Default::default();
+        let mut new = Self { best, step: Step::Done, round, bounds, waiting, under_way, given, shortened };
         new.begin(base, Step::Drop { count: usize::MAX });
         new
+    }
+
+    pub fn bounds(&self) -> &Bounds {
+        &self.bounds
     }
 
     pub fn best(&self) -> &Failed {
@@ -99,8 +115,10 @@ impl Shrinker {
 
     /// A try, unless all of this round's are under way.
     pub fn next(&mut self, base: &Episode) -> Option<(Ticket, Job, Plan)> {
+        let next = self.waiting.pop_front().map(|edit| self.spell_out(edit))?;
         let (best, ticket) = (&self.best.run, Ticket(self.round, self.given));
-        let plan = Plan { spans: self.tries.get(self.given)?.spans.clone(), ..best.plan.clone() };
+        let plan = Plan { spans: next.spans.clone(), seed: best.plan.seed, forks: best.plan.forks.clone() };
+        self.under_way.insert(self.given, next);
         self.given += 1;
         let (before, faults) = (Span::flatten(&best.plan.spans), Span::flatten(&plan.spans));
         let same = before.iter().zip(&faults).take_while(|(one, other)| one == other).count();
@@ -116,36 +134,31 @@ impl Shrinker {
 
     /// Hears how a try ended, and says whether it is now the best.
     pub fn hear(&mut self, base: &Episode, Ticket(round, nth): Ticket, run: Run, record: &Record) -> bool {
-        let will_do = |failed: &Failed| {
-            failure::same(&failed.failure, &self.best.failure) && (failed.run.replayable || !self.best.run.replayable)
-        };
-        match Failed::of(run, record).filter(will_do) {
-            Some(failed) if round == self.round => {
+        let tried = (round == self.round).then(|| self.under_way.remove(&nth)).flatten();
+        let failure = failure::all(record).into_iter().find(|own| failure::same(base, own, &self.best.failure));
+        let failure = failure.filter(|_| run.replayable || !self.best.run.replayable);
+        match (failure.map(|failure| Failed::new(run, failure, record)), tried) {
+            (Some(failed), Some(_)) => {
                 self.shortened |= matches!(self.step, Step::Shorten { .. });
                 self.best = failed;
                 self.begin(base, self.step);
                 return true;
             }
-            Some(failed) => return self.offer(base, failed),
-            None if round != self.round => {}
-            None if record.differed && self.best.run.replayable => {
+            (Some(failed), None) => return self.offer(base, failed),
+            (None, None) => {}
+            (None, Some(_)) if record.differed && self.best.run.replayable => {
                 self.best.run.replayable = false;
                 self.begin(base, self.step);
             }
-            None if is_lost(record) && self.tries[nth].losses < TRIES => {
-                let again = Try { losses: self.tries[nth].losses + 1, ..self.tries[nth].clone() };
-                self.tries.insert(self.given, again);
-                self.heard += 1;
+            (None, Some(tried)) if is_lost(record) && tried.losses < TRIES => {
+                self.waiting.push_front(Edit::Whole(Try { losses: tried.losses + 1, ..tried }));
             }
-            None => {
-                let cues = std::mem::take(&mut self.tries[nth].cues);
-                let mut again = Try { cues, ..self.tries[nth].clone() };
-                let moved = cues::follow(&mut again.spans, &mut again.cues, record).is_some();
-                if moved && again.spans.iter().all(|span| span.end_ns() < base.limit_ns) {
-                    self.tries.insert(self.given, again);
+            (None, Some(mut again)) => {
+                let moved = cues::follow(base, &self.bounds, &mut again.spans, &mut again.cues, record).is_some();
+                if moved && self.bounds.allow(base, &self.best.run.plan.spans, &again.spans) {
+                    self.waiting.push_front(Edit::Whole(again));
                 }
-                self.heard += 1;
-                if self.heard == self.tries.len() {
+                if self.waiting.is_empty() && self.under_way.is_empty() {
                     self.begin(base, self.step_after());
                 }
             }
@@ -167,8 +180,8 @@ impl Shrinker {
     }
 
     /// The tries that are under way will never be heard of.
-    pub fn restart(&mut self) {
-        (self.given, self.heard) = (0, 0);
+    pub fn restart(&mut self, base: &Episode) {
+        self.begin(base, self.step);
     }
 
     /// Starts a round at this step, or at the first after it that has anything to try.
@@ -178,15 +191,15 @@ impl Shrinker {
             Step::Drop { count } => Step::Drop { count: if faults > FEW_FAULTS { count.min(faults / 2) } else { 1 } },
             step => step,
         };
-        (self.round, self.given, self.heard) = (self.round + 1, 0, 0);
+        (self.round, self.given, self.under_way) = (self.round + 1, 0, BTreeMap::new());
         let repeats = base.computing == Computing::Free && self.best.run.replayable;
         loop {
-            self.tries = match self.step {
+            self.waiting = match self.step {
                 Step::Drop { count } => self.drops(count, if count == 1 && !repeats { TRIES } else { 1 }),
-                Step::Shorten { span, too_short_ns } => self.shortenings(span, too_short_ns),
-                Step::Done => Vec::new(),
+                Step::Shorten { span, too_short_ns } => self.shortenings(base, span, too_short_ns),
+                Step::Done => VecDeque::new(),
             };
-            if !self.tries.is_empty() || self.is_done() {
+            if !self.waiting.is_empty() || self.is_done() {
                 return;
             }
             self.step = self.step_after();
@@ -210,21 +223,28 @@ impl Shrinker {
     }
 
     /// Faults that came after the end go first. Then later ones go before earlier ones, since less changes.
-    fn drops(&self, count: usize, times: usize) -> Vec<Try> {
+    fn drops(&self, count: usize, times: usize) -> VecDeque<Edit> {
         let (all, happened) = (&self.best.run.plan.spans, self.best.run.faults_that_happened());
         let trimmed = (happened < all.len()).then_some(happened);
         let firsts = trimmed.into_iter().chain((0..happened).step_by(count).rev());
-        let without = |(first, follows_cues): (usize, bool)| {
-            let kept = (0..first).chain(first + count..happened);
-            let cues = kept.clone().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
-            Try { spans: kept.map(|nth| all[nth].clone()).collect(), cues, losses: 0 }
-        };
-        (0..times).flat_map(|time| firsts.clone().map(move |first| (first, time == 0))).map(without).collect()
+        let drops = |time| firsts.clone().map(move |first| Edit::Drop { first, count, follows_cues: time == 0 });
+        (0..times).flat_map(drops).collect()
+    }
+
+    fn spell_out(&self, edit: Edit) -> Try {
+        match edit {
+            Edit::Whole(whole) => whole,
+            Edit::Drop { first, count, follows_cues } => {
+                let kept = (0..first).chain(first + count..self.best.run.faults_that_happened());
+                let cues = kept.clone().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
+                Try { spans: kept.map(|nth| self.best.run.plan.spans[nth].clone()).collect(), cues, losses: 0 }
+            }
+        }
     }
 
     /// Later faults may depend on the time, or on what the undoing sets off. So they stay, or move up with it.
-    fn shortenings(&self, span: usize, too_short_ns: u64) -> Vec<Try> {
-        let Some(length_ns) = self.length_to_try(span, too_short_ns) else { return Vec::new() };
+    fn shortenings(&self, base: &Episode, span: usize, too_short_ns: u64) -> VecDeque<Edit> {
+        let Some(length_ns) = self.length_to_try(span, too_short_ns) else { return VecDeque::new() };
         let mut alone = self.best.run.plan.spans.clone();
         let (old_ns, new_ns) = (alone[span].end_ns(), alone[span].start.at_ns + length_ns);
         alone[span].end.iter_mut().for_each(|end| end.at_ns = new_ns);
@@ -233,7 +253,8 @@ impl Shrinker {
         together.sort_by_key(|span| span.start.at_ns);
         let mut edits = vec![together, alone];
         edits.dedup();
-        edits.into_iter().map(|spans| Try { spans, cues: Vec::new(), losses: 0 }).collect()
+        edits.retain(|spans| self.bounds.allow(base, &self.best.run.plan.spans, spans));
+        edits.into_iter().map(|spans| Edit::Whole(Try { spans, cues: Vec::new(), losses: 0 })).collect()
     }
 
     /// The next length to try for a fault, unless it is short enough.

@@ -3,6 +3,7 @@
 use super::*;
 use lockstep_api::{NoVerdictKind, Outcomes};
 use lockstep_episode::derive_seed;
+use lockstep_record::{Assertion, AssertionKind, IdleFault};
 use lockstep_search::Running;
 
 const SOUND: Ladder = Ladder { depth: 7, ..PLAIN };
@@ -57,13 +58,17 @@ fn a_kind_of_branch_with_no_verdict_is_named_by_its_faults_and_is_no_coverage() 
 fn search_in_real_time(mut seconds_of: impl FnMut(u64, &Episode) -> u64) -> (SearchStatus, u64) {
     let mut farm = Farm::new(episode("faults = 1"), Goal::All, 200, 1);
     let (mut running, mut clusters) = (Vec::<(Running, Option<u32>, Episode, u64)>::new(), (0..).map(ClusterId));
+    let mut cut_off = Vec::new();
     for now in 0.. {
         let (elapsed, search) = (Duration::from_secs(now), &mut farm.search);
         let overdue = search.watch(elapsed, &Vec::from_iter(running.iter().map(|(run, ..)| *run)));
         running.retain(|(run, branch, episode, end)| {
             let record = match overdue.iter().find(|(cluster, _)| *cluster == run.cluster) {
                 _ if *end <= now => SOUND.run(episode),
-                Some((_, why)) => ended(Outcome::Incomplete, why),
+                Some((cluster, why)) => {
+                    cut_off.push(*cluster);
+                    ended(Outcome::Incomplete, why)
+                }
                 None => return true,
             };
             if search.hear(elapsed, run.job, *branch, run.cluster, &record) {
@@ -80,6 +85,10 @@ fn search_in_real_time(mut seconds_of: impl FnMut(u64, &Episode) -> u64) -> (Sea
                 let end = seconds_of(now, &episode).saturating_add(now);
                 running.push((run, branch, episode, end));
             } else if let Some((number, job)) = farm.search.next(elapsed) {
+                let is_again =
+                    |cluster: &ClusterId| farm.kept.get(cluster).is_some_and(|it| it.faults == job.episode.faults);
+                let was_cut_off = job.episode.branches.is_empty() && cut_off.iter().any(is_again);
+                assert!(!was_cut_off || job.follow.is_some(), "another run with the same faults might not hang");
                 farm.accept(number, job);
             } else {
                 break;
@@ -114,4 +123,98 @@ fn branches_that_were_only_slow_are_run_again_once_that_shows() {
     assert!(status.coverage.core_seconds.no_verdict > 0.0, "none was cut off");
     assert_eq!((status.outcomes.passed, status.outcomes.without_verdict()), (status.branches, 0));
     assert!(status.no_verdict.is_empty());
+}
+
+#[test]
+fn the_branches_that_a_leader_had_under_way_are_run_again_though_the_time_to_look_is_over() {
+    let mut farm = Farm::new(episode(SWEEP), Goal::All, 100, 1);
+    while farm.runs < 100 {
+        farm.step(|episode| SOUND.run(episode));
+    }
+    let faults = |episode: &Episode| format!("{:?}", (episode.seed, &episode.as_branch, &episode.faults));
+    let mut owed = Vec::from_iter(farm.waiting.iter().map(|(.., episode)| faults(episode)));
+    farm.change_leader();
+    assert!(!owed.is_empty() && farm.status().outcomes.running == owed.len() as u64);
+    let status = farm.finish(|episode| {
+        owed.retain(|own| *own != faults(episode));
+        SOUND.run(episode)
+    });
+    assert_eq!((owed.len(), status.outcomes.without_verdict(), status.outcomes.dropped), (0, 0, 0));
+}
+
+#[test]
+fn a_branch_or_a_boot_that_has_begun_is_owed_and_counts_until_it_is_heard_of() {
+    let (over, long_over) = (Duration::from_secs(11), Duration::from_secs(999));
+    for lost in [Some(3), None] {
+        let search = &mut Farm::new(episode(SWEEP), Goal::All, 10, 1).search;
+        let (job, _) = search.next(Duration::ZERO).unwrap();
+        assert!(search.is_done(over) && !search.is_owed(over, job, Some(3)));
+        search.begin(job, lost);
+        search.watch(over, &[]);
+        assert!(search.is_owed(over, job, Some(3)) && !search.is_owed(long_over, job, Some(3)));
+        assert_eq!(search.status(long_over).outcomes.without_verdict(), 1);
+        search.begin(job, Some(3));
+        search.hear(over, job, Some(3), ClusterId(1), &SOUND.run(&episode("")));
+        assert_eq!(search.status(long_over).outcomes.without_verdict(), 0);
+    }
+}
+
+#[test]
+fn a_run_that_was_lost_before_its_clock_moved_is_not_dropped() {
+    let mut farm = Farm::new(episode(SWEEP), Goal::All, 200, 1);
+    while farm.runs < 100 {
+        farm.step(|episode| SOUND.run(episode));
+    }
+    let status = farm.finish(|_| Record::failed(Cause::LostHost, "its host died"));
+    assert_eq!((status.outcomes.lost, status.outcomes.dropped), (farm.runs - 100, 0));
+}
+
+#[test]
+fn a_branch_whose_state_cannot_be_reached_again_is_run_from_its_seed() {
+    let mut farm = Farm::new(episode(SWEEP), Goal::All, 1000, 1);
+    while farm.step(|episode| SOUND.run(episode)) && farm.runs < 50 {}
+    let (elapsed, differed) = (Duration::ZERO, Record { differed: true, ..Record::failed(Cause::Differed, "it did") });
+    let mut jobs = std::iter::from_fn(|| farm.search.next(elapsed));
+    let (number, job) = jobs.find(|(_, job)| job.follow.is_some() && !job.episode.branches.is_empty()).unwrap();
+    farm.search.hear(elapsed, number, Some(0), ClusterId(999), &differed);
+    let (_, again) = farm.search.next(elapsed).unwrap();
+    assert!(again.follow.is_none() && again.episode.faults == job.episode.only_branch(&job.episode.branches[0]).faults);
+}
+
+#[test]
+fn a_branch_that_met_none_of_its_faults_has_not_passed() {
+    let early = |episode: &Episode| Record { clock_ns: 1, cause: Some(Cause::Early), ..SOUND.run(episode) };
+    let idle = |episode: &Episode| {
+        let mut record = SOUND.run(episode);
+        for Fault { at_ns, action, .. } in &episode.faults {
+            let idle = IdleFault { at_ns: *at_ns, action: action.name().to_owned() };
+            record.members[usize::from(action.member().unwrap_or(0))].idle_faults.push(idle);
+        }
+        record
+    };
+    for run in [&early as &dyn Fn(&Episode) -> Record, &idle] {
+        let mut calm = 0;
+        let status = Farm::new(episode(SWEEP), Goal::All, 50, 1).finish(|episode| {
+            calm += u64::from(episode.faults.is_empty());
+            run(episode)
+        });
+        assert_eq!((status.outcomes.passed, status.outcomes.untried), (calm, 50 - calm));
+    }
+}
+
+#[test]
+fn a_branch_is_muted_only_if_all_that_broke_in_it_is() {
+    let broke = |first: &str, second: &str| {
+        let mut record = Record::failed(Cause::Assertion, format_args!("driver broke the assertion {first:?}"));
+        for message in [first, second].map(str::to_owned) {
+            let (kind, first_reached_ns) = (AssertionKind::Always, Some(0));
+            let assertion =
+                Assertion { kind, message, location: None, first_reached_ns, first_true_ns: None, broken: true };
+            assertion.add_to(&mut record.assertions);
+        }
+        let status = Farm::new(episode("mute = ['known']"), Goal::All, 20, 1).finish(|_| record.clone());
+        Vec::from_iter(status.findings.into_iter().filter_map(|finding| finding.failure.assertion))
+    };
+    assert_eq!([broke("new", "known"), broke("known", "new")], [["new"]; 2]);
+    assert!(broke("known one", "known other").is_empty());
 }

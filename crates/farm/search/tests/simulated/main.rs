@@ -5,9 +5,9 @@ mod ladder;
 mod retries;
 
 use ladder::{Ladder, Log, MILLISECOND, SECOND, episode};
-use lockstep_api::{ClusterId, Goal, SearchSettings, SearchStatus};
+use lockstep_api::{ClusterId, Goal, RetrySettings, SearchSettings, SearchStatus};
 use lockstep_episode::{Action, Episode, Fault};
-use lockstep_record::{Outcome, Record};
+use lockstep_record::{Cause, Outcome, Record};
 use lockstep_search::{Job, Search};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -40,7 +40,10 @@ impl Farm {
             self.accept(number, job);
         }
         if self.search.is_done(elapsed) {
-            return false;
+            self.waiting.retain(|(job, branch, _)| self.search.is_owed(elapsed, *job, *branch));
+            if self.waiting.is_empty() {
+                return false;
+            }
         }
         let (job, branch, episode) = self.waiting.pop_front().expect("a search that is not done has a job");
         self.runs += 1;
@@ -69,6 +72,12 @@ impl Farm {
         if episode.branches.is_empty() {
             self.waiting.push_back((number, None, episode));
         }
+    }
+
+    fn change_leader(&mut self) {
+        self.search = serde_json::from_slice(&serde_json::to_vec(&self.search).unwrap()).unwrap();
+        self.search.restart();
+        self.waiting.clear();
     }
 
     fn finish(&mut self, mut run: impl FnMut(&Episode) -> Record) -> SearchStatus {
@@ -134,9 +143,7 @@ fn a_search_goes_on_from_its_stored_state() {
     let mut farm = Farm::new(episode(SWEEP), Goal::First, 20_000, 1);
     while farm.step(|episode| PLAIN.run(episode)) {
         if farm.runs.is_multiple_of(101) {
-            farm.search = serde_json::from_slice(&serde_json::to_vec(&farm.search).unwrap()).unwrap();
-            farm.search.restart();
-            farm.waiting.clear();
+            farm.change_leader();
         }
     }
     assert!(matches!(&farm.status().findings[..], [finding] if finding.faults == 4 && finding.shrunk));
@@ -222,4 +229,59 @@ fn shrinking_never_gives_up_a_run_that_replays() {
         Record { not_replayable: (!is_partitioned).then(|| "it spun".to_owned()), ..needs_two_faults(episode) }
     });
     assert_eq!(status.findings[0].faults, 3);
+}
+
+#[test]
+fn a_shrink_accepts_only_the_failure_that_it_was_given() {
+    let failed = many_faults();
+    for (reason, findings) in [("lost a write", 1), ("bad settings", 0)] {
+        let mut farm = Farm::new(failed.clone(), Goal::Shrink, 1000, 1);
+        let settings = RetrySettings { record: Record::failed(Cause::Exited, "lost a write"), runs: None };
+        farm.search = farm.search.retrying(&failed, &failed, &settings);
+        assert_eq!(farm.finish(|_| Record::failed(Cause::Exited, reason)).findings.len(), findings);
+    }
+}
+
+#[test]
+fn a_failure_that_only_a_try_shows_is_a_finding() {
+    let status = Farm::new(episode("faults = 1\nactions = ['freeze']"), Goal::All, 100, 1).finish(|episode| {
+        let ends = |reason| Record { clock_ns: 900 * SECOND, ..Record::failed(Cause::Exited, reason) };
+        match &episode.faults[..] {
+            [freeze, thaw] if thaw.at_ns - freeze.at_ns < SECOND => ends("it woke too soon"),
+            [_, _] => ends("it slept"),
+            _ => needs_two_faults(episode),
+        }
+    });
+    let found = Vec::from_iter(status.findings.iter().map(|finding| (&*finding.failure.reason, finding.count > 0)));
+    assert_eq!(found, [("it slept", true), ("it woke too soon", false)]);
+}
+
+#[test]
+fn the_state_of_a_shrink_grows_only_in_proportion_to_its_faults() {
+    let step = |nth| Fault::new(nth * SECOND, Action::Clock { member: 0, ahead_ns: 1 });
+    let episode = Episode { faults: (1..=200).map(step).collect(), ..episode("") };
+    let (mut farm, mut most_bytes) = (Farm::new(episode, Goal::Shrink, 500, 1), 0);
+    while farm.step(|episode| {
+        let outcome = Some(if episode.faults.len() == 200 { Outcome::Fail } else { Outcome::Pass });
+        Record { outcome, clock_ns: 900 * SECOND, ..Record::default() }
+    }) {
+        most_bytes = most_bytes.max(serde_json::to_vec(&farm.search).unwrap().len());
+    }
+    assert!(most_bytes < 200 * 1000, "{most_bytes}");
+}
+
+#[test]
+fn no_try_has_a_fault_before_the_fork() {
+    // The second fault matters only in that it follows a line, which the boot prints too.
+    let base =
+        Episode { fork_at_ns: Some(60 * SECOND), ..episode("faults = 2\nactions = ['freeze']\nmembers = ['node0']") };
+    let status = Farm::new(base, Goal::First, 100, 1).finish(|episode| {
+        assert!(episode.faults.iter().all(|fault| fault.at_ns >= 60 * SECOND), "{:?}", episode.faults);
+        let mut record = Ladder { depth: 7, ..PLAIN }.run(episode);
+        let cue_ns = episode.faults.get(2).map_or(SECOND, |second| second.at_ns - 1);
+        let line = lockstep_record::signs::Sign { at_ns: cue_ns, quiet_ns: 0, shape: 1, numbers: Vec::new() };
+        record.members[0].signs.as_mut().unwrap().lines = vec![line];
+        Record { outcome: Some(if episode.faults.len() == 4 { Outcome::Fail } else { Outcome::Pass }), ..record }
+    });
+    assert!(status.findings[0].shrunk);
 }

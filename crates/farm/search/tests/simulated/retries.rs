@@ -1,7 +1,8 @@
 //! Retries of a failure that needs three faults, each within 200 ms of a line whose time and member the seed chooses.
 
 use super::*;
-use lockstep_api::{Conclusion, Retried, RetrySettings};
+use lockstep_api::{Conclusion, Retried};
+use lockstep_record::IdleFault;
 
 const BROKEN: Ladder = Ladder { depth: 3, distractions: 0, ..PLAIN };
 const MENDED: Ladder = Ladder { depth: 7, ..BROKEN };
@@ -23,9 +24,7 @@ fn retry_for(runs: Option<u32>, old: impl Fn(&Episode) -> Record, new: impl Fn(&
     farm.search = farm.search.retrying(failed, &mended, &settings);
     while farm.step(|episode| if episode.limit_ns == mended.limit_ns { new(episode) } else { old(episode) }) {
         if farm.runs.is_multiple_of(17) {
-            farm.search = serde_json::from_slice(&serde_json::to_vec(&farm.search).unwrap()).unwrap();
-            farm.search.restart();
-            farm.waiting.clear();
+            farm.change_leader();
         }
     }
     farm.status().retry.unwrap()
@@ -60,4 +59,37 @@ fn with_no_count_of_runs_it_goes_on_until_a_rare_failure_can_tell() {
     let seldom = |episode: &Episode| if episode.seed.unwrap().is_multiple_of(7) { BROKEN } else { MENDED }.run(episode);
     let Retried { before, conclusion, .. } = retry_for(None, seldom, |episode| MENDED.run(episode));
     assert!(conclusion == Conclusion::Fixed && before.failed == 5 && (31..300).contains(&before.runs()), "{before:?}");
+}
+
+#[test]
+fn no_fix_is_shown_by_runs_that_missed_a_fault_or_its_line() {
+    let with = |change: fn(&Episode, &mut Record)| {
+        let changed = |episode: &Episode| {
+            let mut record = MENDED.run(episode);
+            change(episode, &mut record);
+            record
+        };
+        retry(|episode| BROKEN.run(episode), changed).conclusion
+    };
+    let ends_before_the_last_undoing = with(|episode, record| {
+        if let [_, _, _, _, last, _] = &episode.faults[..] {
+            record.clock_ns = last.at_ns;
+        }
+    });
+    let finds_nothing_to_hit = with(|episode, record| {
+        for Fault { at_ns, action, .. } in episode.faults.iter().take(1) {
+            let idle = IdleFault { at_ns: *at_ns, action: action.name().to_owned() };
+            record.members[usize::from(action.member().unwrap())].idle_faults.push(idle);
+        }
+    });
+    let words_one_line_otherwise = with(|_, record| {
+        let lines = record.members.iter_mut().flat_map(|member| &mut member.signs.as_mut().unwrap().lines);
+        lines
+            .filter(|line| line.shape == lockstep_record::signs::shape("began copying"))
+            .for_each(|line| line.shape = 1);
+    });
+    assert_eq!(
+        [ends_before_the_last_undoing, finds_nothing_to_hit, words_one_line_otherwise],
+        [Conclusion::NoVerdict; 3]
+    );
 }

@@ -123,10 +123,10 @@ impl Queue {
         Self { source, jobs, since, open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns }
     }
 
-    /// Whether nothing more is to start. A run that its source awaits gets all its attempts, or its failure would go unheard.
+    /// Whether nothing more is to start. A run that has begun gets all its attempts, or its failure would go unheard.
     pub fn is_done(&self) -> bool {
-        let is_owed = |(slot, losses): (&Slot, &Vec<Loss>)| own_failures(losses) > 0 && self.source.awaits(*slot);
-        self.source.is_done() && !self.losses.iter().any(is_owed)
+        let is_owed = |open: &Open| open.pending.iter().any(|pending| self.source.is_owed(open.slot(*pending)));
+        self.source.is_done() && !self.waiting().any(is_owed)
     }
 
     pub fn may_have_work(&self) -> bool {
@@ -203,6 +203,7 @@ impl Queue {
 
     /// Takes a slot out of the queue, for a cluster.
     pub fn claim(&mut self, slot: Slot) {
+        self.source.begin(slot);
         let Some(open) = self.open_mut(slot) else { return };
         open.pending.remove(&place_of(&open.job, slot.branch));
         if open.pending.is_empty() {
@@ -247,6 +248,7 @@ impl Queue {
     pub fn requeue(&mut self, id: &str, slot: Slot, mut loss: Loss) -> Option<Write> {
         loss.reason.truncate(loss.reason.floor_char_boundary(400));
         self.open(slot)?;
+        self.source.begin(slot);
         let losses = self.losses.entry(slot).or_default();
         losses.push(loss);
         if losses.len() >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {

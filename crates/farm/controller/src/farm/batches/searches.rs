@@ -69,13 +69,13 @@ fn digest_of(recording: &OnceCell<Source>) -> Option<&String> {
 }
 
 impl Farm {
-    /// Whether a search must wait for a branch that runs, or for results that are on their way. It hears of a pass at
+    /// Whether a search must wait for a branch or a trunk that runs, or for results that are on their way. It hears of a pass at
     /// once, and of a failure once it is stored. If it ended in between, a slow store would leave it with only the passes.
     pub(super) fn awaits_runs(&self, id: &str) -> bool {
         let running = self.batches.get(id).filter(|batch| batch.record.state == BatchState::Running);
         let Some(queue) = running.and_then(|batch| batch.queue.as_ref()) else { return false };
         self.runs_of(id).any(|(_, run, slot, is_trunk)| {
-            run.is_handing_in || run.is_wanted || !is_trunk && queue.source.awaits(slot)
+            run.is_handing_in || run.is_wanted || !(is_trunk && run.is_paused()) && queue.source.awaits(slot)
         })
     }
 

@@ -1,0 +1,138 @@
+//! The runs that have been given out. A branch that has begun leaves the ledger only by being heard of.
+
+use crate::{
+    Purpose,
+    run::{Ancestor, Job, Plan},
+};
+use lockstep_api::ClusterId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// By job.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ledger(BTreeMap<u32, UnderWay>);
+
+#[derive(Serialize, Deserialize)]
+struct UnderWay {
+    purpose: Purpose,
+    ancestor: Option<ClusterId>,
+    #[serde(default)]
+    follows_until_ns: u64,
+    #[serde(default)]
+    boot: u32,
+    /// The runs still to be heard of, by branch. A job with no branches has one.
+    plans: BTreeMap<u32, Plan>,
+    /// Not stored, since more may begin before the next snapshot.
+    #[serde(skip)]
+    progress: Progress,
+}
+
+#[derive(Default)]
+struct Progress {
+    has_trunk: bool,
+    begun: BTreeSet<u32>,
+    trunk_runs: bool,
+    /// Its trunk was stopped on its way, and may have been about to hang or fail.
+    owes_trunk: bool,
+}
+
+/// A branch that is to be given out again, since its driver has gone or it could not follow its recording.
+#[derive(Serialize, Deserialize)]
+pub struct Orphan {
+    pub sweep: usize,
+    pub plan: Plan,
+    pub follow: Option<Ancestor>,
+}
+
+/// A run that has left the ledger.
+pub struct Entry {
+    pub purpose: Purpose,
+    pub ancestor: Option<ClusterId>,
+    pub boot: u32,
+    pub plan: Plan,
+}
+
+impl UnderWay {
+    fn sweep(&self) -> Option<usize> {
+        if let Purpose::Explore { sweep } = self.purpose { Some(sweep) } else { None }
+    }
+}
+
+impl Ledger {
+    /// A run that is given `again` has begun before.
+    pub fn add(&mut self, number: u32, purpose: Purpose, job: &Job, plans: Vec<Plan>, again: bool) {
+        let has_trunk = !job.episode.branches.is_empty();
+        let under_way = UnderWay {
+            purpose,
+            ancestor: job.follow.map(|ancestor| ancestor.cluster),
+            follows_until_ns: job.follow.map_or(0, |ancestor| ancestor.until_ns),
+            boot: job.boot(number),
+            plans: (0..).zip(plans).collect(),
+            progress: Progress { has_trunk, begun: again.then_some(0).into_iter().collect(), ..Progress::default() },
+        };
+        self.0.insert(number, under_way);
+    }
+
+    pub fn purpose(&self, job: u32) -> Option<Purpose> {
+        Some(self.0.get(&job)?.purpose)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A run must be heard of from now on. For a trunk, one of its branches will do.
+    pub fn owe(&mut self, job: u32, branch: Option<u32>) {
+        let Some(UnderWay { progress, .. }) = self.0.get_mut(&job) else { return };
+        progress.owes_trunk = progress.has_trunk && branch.is_none();
+        progress.begun.extend(branch.or((!progress.has_trunk).then_some(0)));
+    }
+
+    pub fn is_owed(&self, job: u32, branch: Option<u32>) -> bool {
+        let is_owed = |progress: &Progress| progress.owes_trunk || progress.begun.contains(&branch.unwrap_or(0));
+        self.0.get(&job).is_some_and(|job| is_owed(&job.progress))
+    }
+
+    pub fn note_running_trunks(&mut self, jobs: &BTreeSet<u32>) {
+        self.0.iter_mut().for_each(|(number, job)| job.progress.trunk_runs = jobs.contains(number));
+    }
+
+    /// Takes out a run that has been heard of.
+    pub fn remove(&mut self, job: u32, branch: Option<u32>) -> Option<Entry> {
+        let (under_way, branch) = (self.0.get_mut(&job)?, branch.unwrap_or(0));
+        let UnderWay { purpose, ancestor, boot, .. } = *under_way;
+        let entry = Entry { purpose, ancestor, boot, plan: under_way.plans.remove(&branch)? };
+        under_way.progress.begun.remove(&branch);
+        if under_way.plans.is_empty() {
+            self.0.remove(&job);
+        }
+        Some(entry)
+    }
+
+    /// How many branches have begun and not been heard of, but for some jobs'. A trunk on its way counts as one.
+    pub fn unheard(&self, left_out: &BTreeSet<u32>) -> usize {
+        let jobs = self.0.iter().filter(|(number, job)| job.sweep().is_some() && !left_out.contains(number));
+        let count =
+            |progress: &Progress| progress.begun.len() + usize::from(progress.trunk_runs || progress.owes_trunk);
+        jobs.map(|(_, job)| count(&job.progress)).sum()
+    }
+
+    /// The runs that jobs follow.
+    pub fn ancestors(&self) -> impl Iterator<Item = ClusterId> {
+        self.0.values().filter_map(|job| job.ancestor)
+    }
+
+    /// All its branches, but for some jobs'. Any of them may have begun since it was stored.
+    pub fn into_orphans(self, left_out: &BTreeSet<u32>) -> Vec<Orphan> {
+        let mut orphans = Vec::new();
+        for (_, job) in self.0.into_iter().filter(|(number, _)| !left_out.contains(number)) {
+            let Some(sweep) = job.sweep() else { continue };
+            for plan in job.plans.into_values() {
+                let until_ns = plan.forks.last().map_or(u64::MAX, |fork| fork.at_ns).min(job.follows_until_ns);
+                let follow = job.ancestor.map(|cluster| Ancestor { cluster, until_ns, boot: job.boot });
+                orphans.push(Orphan { sweep, plan, follow: follow.filter(|_| until_ns > 0) });
+            }
+        }
+        orphans
+    }
+}

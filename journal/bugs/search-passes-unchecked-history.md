@@ -1,0 +1,11 @@
+# A search counted unchecked branches as passed
+
+**Found by** a model that tested trunks. Branches whose history never ended were "passed" if they also ended before a drawn fault.
+
+**Cause.** `settle` put a flaw only in place of a pass, and the search takes an early verdict for a pass.
+
+**Fix.** A flaw also replaces an early verdict, and the search goes by the typed cause.
+
+**Test.** `a_check_that_was_never_read_is_worse_than_an_early_verdict`.
+
+**Cost.** None.
