@@ -3,6 +3,7 @@
 //! A controller keeps nothing of its own. Of those that share a store, one leads for a term: it loads the farm's state,
 //! holds the agents' links and writes every change back. The others pass requests on to it, and take over if it stops.
 
+mod candidate;
 mod farm;
 mod http;
 mod metrics;
@@ -19,8 +20,11 @@ use farm::Leader;
 use lockstep_api::{Client, Error, ErrorKind, Result};
 use metrics::Metrics;
 use std::{convert::Infallible, net::TcpListener, sync::Arc, time::Duration};
-use term::{Journal, Log, Outlook};
-use tokio::sync::{OnceCell, watch};
+use term::{Journal, Log};
+use tokio::{
+    sync::{OnceCell, watch},
+    time::Instant,
+};
 
 /// Each try at leading leaves a claim in the log, and damage waits for a person.
 const DAMAGE_GAP: Duration = Duration::from_secs(30);
@@ -45,7 +49,7 @@ enum Role {
         url: String,
     },
     Leading(Arc<Leader>),
-    /// Nobody can write to the store, so each controller may read it. The farm is loaded when a caller first asks.
+    /// Nobody leads and it cannot write, so it may read the store. The farm is loaded when a caller first asks.
     Reading {
         why: Error,
         farm: Arc<OnceCell<Arc<Leader>>>,
@@ -58,25 +62,14 @@ struct Controller {
     metrics: Metrics,
     /// For passing requests on to the leader.
     peers: Client,
+    /// When it was last asked to.
+    last_dial: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Controller {
     fn new(config: Config) -> Result<Arc<Self>> {
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
-        Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers }))
-    }
-
-    fn take_role(&self, outlook: Outlook) {
-        self.role.send_if_modified(|role| {
-            *role = match (outlook, &*role) {
-                (Outlook::NoLeader, Role::Waiting) => return false,
-                (Outlook::Leader { url }, Role::Following { url: known }) if url == known => return false,
-                (Outlook::NoLeader, _) => Role::Waiting,
-                (Outlook::Leader { url }, _) => Role::Following { url: url.to_owned() },
-                (Outlook::StoreFull(why), _) => Role::Reading { why: why.clone(), farm: Arc::default() },
-            };
-            true
-        });
+        Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers, last_dial: Default::default() }))
     }
 }
 
@@ -94,16 +87,20 @@ pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
 /// Leads whenever nobody else does. It returns only if this build cannot use the stores at all.
 async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
     let Config { store, objects, url, .. } = &controller.config;
-    let process = rand::random();
+    let (process, mut lease_ends) = (rand::random(), Instant::now());
     loop {
-        let (journal, writer) = term::campaign(store, url, process, |outlook| controller.take_role(outlook)).await?;
+        let (journal, writer) = term::stand(store, url, process, &**controller, &mut lease_ends).await?;
         controller.role.send_replace(Role::Waiting);
         let lead = async {
             if !store.is_shared() {
                 return lead(controller, journal).await;
             }
             let (journal, logging) = Log::open(store, objects, journal).await?.into_journal();
-            tokio::select! { ended = logging => ended, ended = lead(controller, journal) => ended }
+            let lead = async {
+                tokio::time::sleep_until(lease_ends).await;
+                lead(controller, journal).await
+            };
+            tokio::select! { ended = logging => ended, ended = lead => ended }
         };
         let Err(error) = tokio::select! { ended = writer.run(store) => ended, ended = lead => ended };
         if error.kind == ErrorKind::BadInput {

@@ -152,6 +152,15 @@ impl Nodes {
         spawn(command)
     }
 
+    /// Starts an etcd that has only the member 0.
+    pub fn lone_etcd(&self) -> Running {
+        let (url, peer) = (self.etcd_url(0), format!("http://{}:2480", self.address));
+        let urls = ["--listen-client-urls", &url, "--advertise-client-urls", &url, "--listen-peer-urls", &peer];
+        let mut command = self.other_command("etcd", &urls);
+        command.stderr(Stdio::null());
+        spawn(command)
+    }
+
     pub fn etcd_url(&self, index: usize) -> String {
         format!("http://{}:{}", self.address, 2379 + index)
     }

@@ -14,32 +14,40 @@
 //! | callers' own clusters | [`Steering`] |
 //! | reading a cluster | [`Inspector`] |
 //! | spreading uploads among agents | [`swarms`] |
+//! | telling whose the objects are | [`mark`] |
 //! | deleting what is old | [`Sweeper`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
 mod batches;
 mod clusters;
 mod hosts;
+mod mark;
 mod placing;
+mod solitude;
 mod swarms;
 mod sweeper;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
 pub use batches::{Batches, Searches, Verdicts};
 pub use clusters::{Inspector, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
+pub use mark::expect_mount;
+pub use solitude::hears_no_host;
 
 use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
 use axum::extract::ws::WebSocket;
 use batches::Batch;
 use clusters::Cluster;
+use futures_util::FutureExt;
 use hosts::Host;
-use lockstep_api::{ClusterId, Error, Result};
+use lockstep_api::{ClusterId, Error, ErrorKind, Result};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
+    panic::AssertUnwindSafe,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -56,6 +64,7 @@ struct Farm {
     clusters: HashMap<ClusterId, Cluster>,
     /// Callers' clusters that have ended, with the date, until they are removed.
     ended: HashMap<ClusterId, u64>,
+    ended_uploads: HashMap<ClusterId, HashSet<String>>,
     /// Callers' clusters whose episodes cannot be read from the object store. Their hosts keep them meanwhile.
     stranded: HashMap<ClusterId, (clusters::ClusterRecord, Error)>,
     /// Callers' clusters that have an owner.
@@ -86,6 +95,7 @@ pub struct Leader {
     discarding: Notify,
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
     accepting: RwLock<()>,
+    last_raise: mark::LastRaise,
     /// Told when an agent connects.
     joined: Notify,
     /// Callers that wait for an agent to open a stream, by its number.
@@ -115,14 +125,17 @@ impl Leader {
             search_over,
             discarding,
             accepting,
+            last_raise: Default::default(),
             joined,
             streams,
             swarms: Mutex::default(),
             deposed,
         });
+        expect_mount(leader.store(), leader.objects()).await?;
         let (hosts, batches) = (Hosts::of(&leader).load().await?, Batches::of(&leader).load().await?);
         let mut farm = Farm { hosts, batches, ..Farm::default() };
         leader.load_discarded(&mut farm).await?;
+        leader.load_uploads(&mut farm).await?;
         leader.load_clusters(&mut farm).await?;
         *leader.farm() = farm;
         Ok(leader)
@@ -138,10 +151,13 @@ impl Leader {
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,
+            never = self.keep_telling_if_alone() => never,
+            never = self.keep_marking() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,
             never = self.keep_deleting_discarded() => never,
             never = self.store().keep_compacting() => never,
+            () = self.deposed.cancelled() => return Err(ErrorKind::Internal.because("a task has panicked")),
         };
         Ok(never)
     }
@@ -167,9 +183,14 @@ impl Leader {
         &self.controller.config.objects
     }
 
-    /// Runs a task until it or the term ends.
+    /// Runs a task until it or the term ends. A panic ends the term, so that the next one takes up the task's work.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.deposed.clone().run_until_cancelled_owned(task));
+        let deposed = self.deposed.clone();
+        tokio::spawn(async move {
+            if let Some(Err(_)) = deposed.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await {
+                deposed.cancel();
+            }
+        });
     }
 
     pub fn gauges(&self) -> Gauges {

@@ -6,16 +6,11 @@ use super::{
     clusters::Origin,
     hosts,
 };
-use crate::{
-    objects::check_version,
-    store::{MARK, Write},
-};
+use crate::store::Write;
 use futures_util::future::try_join_all;
 use lockstep_api::{ErrorKind, Result, Submission};
 use lockstep_episode::{Episode, Source};
-use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
-use tokio::sync::Mutex;
 
 const SWEEP_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 /// A file must outlive the time between its upload and its submission, even if dates differ by hours.
@@ -23,21 +18,9 @@ const LEAST_FILE_AGE: Duration = Duration::from_secs(86_400);
 const MAX_STRAY_GAP: Duration = Duration::from_secs(86_400);
 const RETRY_GAP: Duration = Duration::from_secs(10);
 const FILES_AT_ONCE: usize = 64;
-const MARK_VERSION: u32 = 1;
 
 fn ago(age: Duration) -> u64 {
     super::date().saturating_sub(age).as_secs()
-}
-
-/// Kept in both stores, and raised in the store first. An object that no key names is garbage only if they agree: to an
-/// empty store, an older copy or another farm's, every result looks like that.
-#[derive(Serialize, Deserialize)]
-struct Mark {
-    version: u32,
-    farm: u64,
-    sweeps: u64,
-    /// The date from which on this store has known of every object.
-    sure_since_s: u64,
 }
 
 impl Leader {
@@ -47,7 +30,7 @@ impl Leader {
 
     /// Whether a file is stored, and will still be when its caller submits. An old one is uploaded again.
     pub async fn has_lasting_file(&self, digest: &str) -> Result<bool> {
-        let date_s = self.objects().file_date_s(digest).await?;
+        let date_s = self.objects().intact_file_date_s(digest).await?;
         Ok(date_s.is_some_and(|date_s| date_s >= ago(self.file_life() / 2)))
     }
 }
@@ -55,12 +38,11 @@ impl Leader {
 pub struct Sweeper<'a> {
     leader: &'a Arc<Leader>,
     retention: Duration,
-    marking: Mutex<()>,
 }
 
 impl<'a> Sweeper<'a> {
     pub fn of(leader: &'a Arc<Leader>) -> Self {
-        Self { leader, retention: leader.controller.config.retention, marking: Mutex::new(()) }
+        Self { leader, retention: leader.controller.config.retention }
     }
 
     pub async fn keep_sweeping(&self) -> Infallible {
@@ -85,31 +67,30 @@ impl<'a> Sweeper<'a> {
         }
     }
 
-    /// Raises the mark, and gives the dates before this one in which an object that no key names is surely garbage.
+    /// The dates before this one in which an object that no key names is surely garbage.
     async fn sure_dates(&self, before_s: u64) -> Result<Range<u64>> {
-        let (leader, _alone, now_s) = (self.leader, self.marking.lock().await, ago(Duration::ZERO));
-        // A store from before there were marks has had terms already.
-        let sure_since_s = if leader.journal.term() == 1 { now_s } else { 0 };
-        let new = || Mark { version: MARK_VERSION, farm: rand::random(), sweeps: 0, sure_since_s };
-        let mut mark = leader.store().get(MARK).await?.unwrap_or_else(new);
-        check_version("the store's mark", mark.version, MARK_VERSION)?;
-        let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == MARK_VERSION);
-        let found = leader.objects().mark().await?.map(read);
-        if let Some(found) = found
-            && found.as_ref().is_none_or(|found| found.farm != mark.farm || found.sweeps > mark.sweeps)
-        {
-            tracing::warn!("another store, or a later copy of this one, has used the object store; what it left stays");
-            (mark.sweeps, mark.sure_since_s) = (found.map_or(0, |found| found.sweeps).max(mark.sweeps), now_s + 1);
-        }
-        mark.sweeps += 1;
-        leader.journal.write([Write::put(MARK.to_owned(), &mark)]);
-        leader.journal.durable().await?;
-        leader.objects().put_mark(serde_json::to_vec(&mark)?).await?;
-        Ok(mark.sure_since_s..before_s)
+        Ok(self.leader.raise_mark().await?..before_s)
     }
 
     pub async fn delete_strays(&self, before_s: u64) -> Result<()> {
-        let mut strays = self.leader.objects().results_from(&self.sure_dates(before_s).await?).await?;
+        let dates_s = self.sure_dates(before_s).await?;
+        self.delete_stray_folders(&dates_s).await?;
+        self.delete_stray_results(&dates_s).await
+    }
+
+    async fn delete_stray_folders(&self, dates_s: &Range<u64>) -> Result<()> {
+        let mut strays = self.leader.objects().batches_from(dates_s).await?;
+        let named: HashSet<_> = self.leader.farm().batches.iter().map(|(id, batch)| batch.folder(id)).collect();
+        strays.retain(|folder| !named.contains(folder));
+        for folder in strays {
+            self.prove_lead().await?;
+            self.leader.objects().delete_batch(&folder).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_stray_results(&self, dates_s: &Range<u64>) -> Result<()> {
+        let mut strays = self.leader.objects().results_from(dates_s).await?;
         let batches: Vec<_> = {
             let farm = self.leader.farm();
             strays.retain(|id| !farm.stranded.contains_key(id));
@@ -143,8 +124,9 @@ impl<'a> Sweeper<'a> {
         self.leader.journal.durable().await
     }
 
-    async fn sweep_once(&self) -> Result<()> {
-        let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())).await?);
+    /// What a key names goes whatever else fails, since that may be for want of room.
+    pub async fn sweep_once(&self) -> Result<()> {
+        let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())).await);
         let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(self.retention));
         let (batches, clusters): (Vec<_>, Vec<_>) = {
             let farm = &mut *leader.farm();
@@ -163,11 +145,13 @@ impl<'a> Sweeper<'a> {
         for id in clusters {
             leader.discard(&mut leader.farm(), id, Vec::new());
         }
+        let mut deleted = Ok(());
         for id in batches {
-            self.delete_batch(&id).await?;
+            deleted = deleted.and(self.delete_batch(&id).await);
         }
+        let file_dates_s = file_dates_s?;
         leader.objects().delete_unfinished_files(file_dates_s.end).await?;
-        self.delete_files(&file_dates_s).await
+        deleted.and(self.delete_files(&file_dates_s).await)
     }
 
     async fn look_up_uploads(&self) -> Result<()> {
@@ -253,12 +237,14 @@ pub fn uploads_of(episodes: &mut [Episode]) -> HashSet<String> {
 impl Farm {
     /// What a batch or a cluster uses is not known while its own objects are away, and they may come back.
     fn knows_files_in_use(&self) -> bool {
-        self.stranded.is_empty() && self.batches.values().all(|batch| batch.uploads.is_some() && !batch.is_stranded())
+        self.stranded.is_empty()
+            && self.knows_ended_uploads()
+            && self.batches.values().all(|batch| batch.uploads.is_some() && !batch.is_stranded())
     }
 
     /// A batch's files stay as long as its results, since a folder of results has a copy of them.
     pub(super) fn files_in_use(&self) -> HashSet<String> {
-        let mut digests = HashSet::new();
+        let mut digests: HashSet<_> = self.ended_uploads.values().flatten().cloned().collect();
         for batch in self.batches.values() {
             digests.extend(batch.uploads.iter().flatten().chain([&batch.record.submission]).cloned());
             digests.extend(batch.stored.uploads().chain(batch.queue.iter().flat_map(Queue::uploads)).cloned());

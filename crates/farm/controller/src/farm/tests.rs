@@ -1,5 +1,7 @@
 //! Stops a leader after each of its writes in turn, and has its successor finish.
 
+mod storage;
+
 use super::{
     Batches, Inspector, Leader, Searches, Steering, Sweeper, Verdicts,
     batches::{Recording, Replica},

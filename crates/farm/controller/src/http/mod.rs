@@ -155,7 +155,10 @@ async fn lead_or_follow(
     let role = roles.borrow_and_update().clone();
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
-        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?),
+        Role::Following { url } => {
+            controller.note_dial();
+            Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?)
+        }
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
         Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
         Role::Reading { why, farm } => {

@@ -1,15 +1,30 @@
 //! Objects that are named by their digests.
 
-use super::{Objects, altered, date_s, failed, found, missing, unless_gone, unreadable};
+use super::{
+    Objects, altered,
+    damage::{is_failure, is_refusal},
+    date_s, found, missing, unless_gone, unreadable,
+};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use lockstep_api::{ByteStream, Result, upload};
-use object_store::{ObjectStoreExt, path::Path};
+use lockstep_api::{ByteStream, ErrorKind, Result, upload};
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{ops::Range, os::unix::fs::MetadataExt};
+use std::{ops::Range, os::unix::fs::MetadataExt, time::Duration};
+use tokio::time::Instant;
 
 const FILES: &str = "v1/files";
 const BATCHES: &str = "v1/batches";
 const LOOKS_AT_ONCE: usize = 16;
+/// A larger file is checked only as it is fetched, since a caller that asks for it would wait too long.
+const MOST_BYTES_CHECKED: u64 = 16 << 20;
+/// A damaged file may be mended in place, or its disk recover.
+const RECHECK_GAP: Duration = Duration::from_secs(60);
+
+/// What came of reading a file to its end.
+pub struct Check {
+    object: ObjectMeta,
+    damaged_at: Option<Instant>,
+}
 
 fn file(digest: &str) -> Path {
     Path::from(format!("{FILES}/{digest}"))
@@ -26,9 +41,14 @@ impl Objects {
         Ok(digest)
     }
 
-    async fn read_by_digest<T: DeserializeOwned>(&self, folder: &Path, digest: &str) -> Result<T> {
+    async fn read_by_digest<T: DeserializeOwned>(
+        &self,
+        folder: &Path,
+        digest: &str,
+        may_be_own: fn(&object_store::Error) -> bool,
+    ) -> Result<T> {
         let path = Path::from(format!("{folder}/{digest}"));
-        let bytes = found(self.read_bytes(&path).await)?.ok_or_else(|| missing(&path))?;
+        let bytes = found(self.read_bytes(&path, may_be_own).await)?.ok_or_else(|| missing(&path))?;
         if blake3::hash(&bytes).to_hex().as_str() != digest {
             return Err(altered(&path));
         }
@@ -38,33 +58,101 @@ impl Objects {
 
 /// Files, which any batch or cluster may share.
 impl Objects {
-    /// The date at which a file was stored, if it is there.
-    pub(crate) async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
-        let file = found(self.store.head(&file(digest)).await.map_err(failed))?;
-        Ok(file.as_ref().map(date_s))
+    /// A file that cannot be opened is as good as none, and an upload replaces it.
+    async fn look(&self, digest: &str) -> Result<Option<ObjectMeta>> {
+        let path = file(digest);
+        match self.reading(&path, is_refusal, || self.store.head(&path)).await {
+            Err(error) if error.kind == ErrorKind::Damaged => Ok(None),
+            object => found(object),
+        }
     }
 
-    /// One of these files that is not there, if any is not.
+    /// The date at which a file was stored, if it is there.
+    pub(crate) async fn file_date_s(&self, digest: &str) -> Result<Option<u64>> {
+        Ok(self.look(digest).await?.as_ref().map(date_s))
+    }
+
+    /// If this very object has been read, when it was found damaged.
+    fn damage_of(&self, digest: &str, object: &ObjectMeta) -> Option<Option<Instant>> {
+        self.checked_files.lock().get(digest).filter(|check| check.object == *object).map(|check| check.damaged_at)
+    }
+
+    /// The same, but only for a file that is not known to be damaged. A small one is read to see, once.
+    pub(crate) async fn intact_file_date_s(&self, digest: &str) -> Result<Option<u64>> {
+        let Some(object) = self.look(digest).await? else { return Ok(None) };
+        if self.damage_of(digest, &object).is_none() && object.size <= MOST_BYTES_CHECKED {
+            self.check_file(digest).await?;
+        }
+        Ok(self.damage_of(digest, &object).flatten().is_none().then(|| date_s(&object)))
+    }
+
+    /// Whether a file that was missing or damaged is worth fetching again.
+    pub(crate) async fn is_file_back(&self, digest: &str) -> Result<bool> {
+        let Some(object) = self.look(digest).await? else { return Ok(false) };
+        if self.damage_of(digest, &object).flatten().is_some_and(|found| found.elapsed() > RECHECK_GAP) {
+            self.check_file(digest).await?;
+        }
+        Ok(self.intact_file_date_s(digest).await?.is_some())
+    }
+
+    async fn check_file(&self, digest: &str) -> Result<()> {
+        let read = async { Ok(self.file(digest).await?.try_for_each(|_| future::ok(())).await?) };
+        read.await
+            .or_else(|error: lockstep_api::Error| if error.kind == ErrorKind::Damaged { Ok(()) } else { Err(error) })
+    }
+
+    /// One of these files that is not there or is known to be damaged, if any is.
     pub(crate) async fn missing_file(&self, digests: Vec<String>) -> Result<Option<String>> {
-        let look = |digest: String| async move { Ok(self.file_date_s(&digest).await?.is_none().then_some(digest)) };
+        let look = |digest: String| async move {
+            let is_there = self.look(&digest).await?.is_some_and(|it| self.damage_of(&digest, &it).flatten().is_none());
+            Ok((!is_there).then_some(digest))
+        };
         stream::iter(digests).map(look).buffer_unordered(LOOKS_AT_ONCE).try_filter_map(future::ok).try_next().await
     }
 
-    /// The agent that fetches it checks it.
+    /// Whoever fetches it checks it too. One that is damaged counts as missing from then on, so that callers send it again.
     pub(crate) async fn file(&self, digest: &str) -> Result<ByteStream> {
-        self.read(&file(digest)).await
+        let (path, objects, digest) = (file(digest), self.clone(), digest.to_owned());
+        let object = self.get(&path).await?;
+        let (meta, mut hasher) = (object.meta.clone(), blake3::Hasher::new());
+        if self.damage_of(&digest, &meta).flatten().is_some_and(|found| found.elapsed() <= RECHECK_GAP) {
+            return Err(altered(&path));
+        }
+        let chunks = self.body(&path, object).map(Some).chain(stream::iter([None]));
+        let check = move |chunk: Option<std::io::Result<bytes::Bytes>>| {
+            let is_intact = match &chunk {
+                Some(Ok(bytes)) => {
+                    hasher.update(bytes);
+                    None
+                }
+                Some(Err(_)) => objects.check_not_damaged(&path).is_err().then_some(false),
+                None => Some(hasher.finalize().to_hex().as_str() == digest).filter(|_| hasher.count() == meta.size),
+            };
+            if let Some(is_intact) = is_intact {
+                let damaged_at = (!is_intact).then(Instant::now);
+                damaged_at.inspect(|_| tracing::error!(digest, "a file is damaged, and must be uploaded again"));
+                objects.checked_files.lock().insert(digest.clone(), Check { object: meta.clone(), damaged_at });
+            }
+            future::ready(chunk)
+        };
+        Ok(chunks.filter_map(check).boxed())
     }
 
     pub(crate) async fn file_bytes(&self, digest: &str) -> Result<u64> {
-        Ok(self.store.head(&file(digest)).await.map_err(failed)?.size)
+        let path = file(digest);
+        Ok(self.reading(&path, is_refusal, || self.store.head(&path)).await?.size)
     }
 
     pub(crate) async fn part_of_file(&self, digest: &str, bytes: Range<u64>) -> Result<bytes::Bytes> {
-        self.store.get_range(&file(digest), bytes).await.map_err(failed)
+        let path = file(digest);
+        self.reading(&path, is_refusal, || self.store.get_range(&path, bytes.clone())).await
     }
 
     pub(crate) async fn put_file(&self, digest: &str, body: ByteStream) -> Result<()> {
-        self.write(file(digest), upload::checked(digest, body)).await
+        self.write(file(digest), upload::checked(digest, body)).await?;
+        // S3 dates objects to the second.
+        self.checked_files.lock().remove(digest);
+        Ok(())
     }
 
     /// Stores a value as a file, and gives its digest.
@@ -72,8 +160,9 @@ impl Objects {
         self.put_by_digest(&FILES.into(), serde_json::to_vec(value)?).await
     }
 
+    /// Its owner waits for one that is damaged and nothing is given up, so any failure may count as that.
     pub(crate) async fn value<T: DeserializeOwned>(&self, digest: &str) -> Result<T> {
-        self.read_by_digest(&FILES.into(), digest).await
+        self.read_by_digest(&FILES.into(), digest, is_failure).await
     }
 
     /// The digests of the files that were stored between two dates.
@@ -85,7 +174,7 @@ impl Objects {
 
     /// Deletes what a controller was still writing when it was killed, before a date. The library names it `<digest>#<n>`.
     pub(crate) async fn delete_unfinished_files(&self, before_s: u64) -> Result<()> {
-        let Some(folder) = self.folder.as_ref().map(|folder| folder.join(FILES)) else { return Ok(()) };
+        let Some(folder) = self.folder.as_ref().map(|folder| folder.path.join(FILES)) else { return Ok(()) };
         let is_unfinished = |name: &str| name.split_once('#').is_some_and(|(digest, _)| upload::is_digest(digest));
         let delete = async {
             let mut files = tokio::fs::read_dir(folder).await?;
@@ -102,6 +191,7 @@ impl Objects {
     }
 
     pub(crate) async fn delete_file(&self, digest: &str) -> Result<()> {
+        self.checked_files.lock().remove(digest);
         self.delete(&file(digest)).await
     }
 }
@@ -114,13 +204,17 @@ impl Objects {
     }
 
     pub(crate) async fn in_batch<T: DeserializeOwned>(&self, batch: &str, digest: &str) -> Result<T> {
-        self.read_by_digest(&folder_of(batch), digest).await
+        self.read_by_digest(&folder_of(batch), digest, is_refusal).await
     }
 
-    /// The digest of what was stored last.
-    pub(crate) async fn latest_in_batch(&self, batch: &str) -> Result<Option<String>> {
-        let latest = self.list(&folder_of(batch)).await?.into_iter().max_by_key(|object| object.last_modified);
-        Ok(latest.and_then(|object| object.location.filename().map(str::to_owned)))
+    pub(crate) async fn digests_in_batch(&self, batch: &str) -> Result<Vec<String>> {
+        let objects = self.list(&folder_of(batch)).await?;
+        Ok(objects.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
+    }
+
+    /// The batches' folders whose objects are all from between two dates.
+    pub(crate) async fn batches_from(&self, dates_s: &Range<u64>) -> Result<Vec<String>> {
+        Ok(self.names_from(BATCHES, dates_s).await?.collect())
     }
 
     pub(crate) async fn delete_in_batch(&self, batch: &str, digest: &str) -> Result<()> {

@@ -1,10 +1,12 @@
 //! The objects of a farm's log: numbered entries, and snapshots of the store.
 
-use super::{Objects, check_version, failed, seal, unreadable};
+use super::{Objects, check_version, damage::errno, not_stored, seal, unreadable};
 use crate::store::Write;
+use bytes::Bytes;
 use futures_util::TryStreamExt;
-use lockstep_api::Result;
-use object_store::{ObjectStore, PutMode, path::Path};
+use lockstep_api::{ErrorKind, Result};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +40,7 @@ pub struct LogObjects<'a> {
 
 impl Objects {
     pub(crate) fn log(&self, farm: &str, log: u64) -> LogObjects<'_> {
+        self.folder.iter().for_each(|folder| folder.want_reserve());
         LogObjects { objects: self, folder: Path::from_iter(["log", farm, &log.to_string()]) }
     }
 
@@ -60,19 +63,44 @@ impl LogObjects<'_> {
         let mut listing = Listing::default();
         for object in self.objects.list(&self.folder).await? {
             let name = object.location.filename().and_then(|name| name.split('.').next()?.split_once('-'));
-            match name.map(|(kind, number)| (kind, number.parse())) {
-                Some((ENTRY, Ok(number))) => drop(listing.entries.insert(number, object.size == CLAIM.len() as u64)),
-                Some((SNAPSHOT, Ok(number))) => drop(listing.snapshots.insert(number)),
+            let name = name.and_then(|(kind, number)| Some((kind, number.parse().ok()?)));
+            match name.filter(|(kind, number)| self.path(kind, *number) == object.location) {
+                Some((ENTRY, number)) => drop(listing.entries.insert(number, object.size == CLAIM.len() as u64)),
+                Some((SNAPSHOT, number)) => drop(listing.snapshots.insert(number)),
                 _ => {}
             }
         }
         Ok(listing)
     }
 
+    /// The same, without the snapshots that are not this log's. Its own follow an entry that stays as long as they do.
+    pub async fn list_own(&self) -> Result<Listing> {
+        let mut listing = self.list().await?;
+        let doubtful = listing.snapshots.iter().copied().filter(|number| !listing.entries.contains_key(number));
+        for number in Vec::from_iter(doubtful) {
+            match super::found(self.snapshot(number).await) {
+                Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
+                Ok(Some(_)) => {}
+                _ => drop(listing.snapshots.remove(&number)),
+            }
+        }
+        Ok(listing)
+    }
+
     async fn create(&self, path: &Path, bytes: Vec<u8>) -> Result<bool> {
-        match self.objects.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            created => created.map(|_| true).map_err(failed),
+        self.objects.check_mounted().await?;
+        let bytes = Bytes::from(bytes);
+        loop {
+            let error = match self.objects.store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+                Ok(_) => return Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+                Err(error) => error,
+            };
+            let is_full = matches!(errno(&error), Some(Errno::NOSPC | Errno::DQUOT));
+            match &self.objects.folder {
+                Some(folder) if is_full && folder.spend_reserve().await => {}
+                _ => return Err(not_stored(error)),
+            }
         }
     }
 
@@ -88,8 +116,10 @@ impl LogObjects<'_> {
     }
 
     pub async fn put_snapshot(&self, number: u64, changes: &Changes) -> Result<()> {
-        let bytes = serde_json::to_vec(&Stored { version: VERSION, changes })?;
-        self.objects.write_sealed_bytes(&self.path(SNAPSHOT, number), bytes).await
+        let path = self.path(SNAPSHOT, number);
+        let bytes = seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?);
+        self.objects.check_mounted().await?;
+        self.objects.store.put(&path, bytes.into()).await.map(drop).map_err(not_stored)
     }
 
     async fn read(&self, path: Path) -> Result<Changes> {
@@ -111,7 +141,7 @@ impl LogObjects<'_> {
     /// Deletes what a snapshot replaces. Claims stay, since a leader that was paused may wake at any time.
     pub async fn trim(&self, snapshot: u64) -> Result<()> {
         let Listing { entries, snapshots } = self.list().await?;
-        let entries = entries.range(..=snapshot).filter(|(_, is_claim)| !**is_claim).map(|(number, _)| (ENTRY, number));
+        let entries = entries.range(..snapshot).filter(|(_, is_claim)| !**is_claim).map(|(number, _)| (ENTRY, number));
         let old = entries.chain(snapshots.range(..snapshot).map(|number| (SNAPSHOT, number)));
         let paths: Vec<_> = old.map(|(kind, number)| self.path(kind, *number)).collect();
         self.objects.delete_all(paths).await

@@ -9,31 +9,39 @@
 //! | `mark` | which store the objects belong to |
 //!
 //! Beside `v1/`, `log/<etcd prefix>/<log>/{entry,snapshot}-<number>.sealed` is the second copy of a store in etcd.
+//! In a folder, `log/reserve/` holds room for it.
 //!
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
 
+mod damage;
 mod files;
+mod folder;
 mod log;
 mod results;
+mod s3;
 mod seal;
 
 pub(crate) use log::{Changes, Listing, LogObjects};
 pub(crate) use results::Ending;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use damage::is_refusal;
+use folder::Folder;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Error, ErrorKind, Result};
 use object_store::{
-    ClientConfigKey, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    buffered::BufWriter,
-    local::LocalFileSystem,
+    GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufWriter, local::LocalFileSystem,
     path::Path,
-    prefix::PrefixStore,
 };
 use parking_lot::Mutex;
-use std::{collections::HashMap, io, path::PathBuf, sync::Arc, time::Duration};
-use tokio::time::Instant;
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{sync::Notify, time::Instant};
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 
 const MARK: &str = "v1/mark";
@@ -44,10 +52,11 @@ const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Objects {
     store: Arc<dyn ObjectStore>,
     /// In a folder, a write that was cut short leaves a file that the library does not list.
-    folder: Option<PathBuf>,
-    flush: bool,
-    /// Objects that were lately found altered, and when.
-    altered: Arc<Mutex<HashMap<Path, Instant>>>,
+    folder: Option<Arc<Folder>>,
+    /// Objects that were lately found damaged, and when.
+    damaged: Arc<Mutex<HashMap<Path, (Error, Instant)>>>,
+    checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
+    written: Arc<Notify>,
     writes: TaskTracker,
     stopping: CancellationToken,
 }
@@ -58,6 +67,11 @@ fn failed(error: object_store::Error) -> Error {
     kind.because(format!("the object store failed: {error}"))
 }
 
+/// No failure of a write is final. Even "not found" only means that S3 has forgotten an unfinished upload.
+fn not_stored(error: impl std::fmt::Display) -> Error {
+    ErrorKind::Unavailable.because(format!("the object store failed: {error}"))
+}
+
 fn date_s(object: &ObjectMeta) -> u64 {
     object.last_modified.timestamp().try_into().unwrap_or(0)
 }
@@ -65,30 +79,47 @@ fn date_s(object: &ObjectMeta) -> u64 {
 impl Objects {
     /// A folder, made if need be. Without `flush`, a power loss may take objects with it.
     pub fn in_folder(folder: &std::path::Path, flush: bool) -> Result<Self> {
-        std::fs::create_dir_all(folder)?;
-        let store = LocalFileSystem::new_with_prefix(folder).map_err(failed)?;
-        Ok(Self::new(store.with_fsync(flush), Some(folder.to_owned()), flush))
+        let folder = Folder::make(folder, flush)?;
+        let store = LocalFileSystem::new_with_prefix(&folder.path).map_err(failed)?;
+        Ok(Self::new(store.with_fsync(flush), Some(folder)))
     }
 
     /// `bucket` or `bucket/prefix`, with the endpoint and credentials from the usual `AWS_*` variables.
     pub fn in_s3(location: &str) -> Result<Self> {
-        let _ = lockstep_api::tls::provider().install_default();
-        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-        let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
-        // By default a whole request has 30 s, which a large download or a slow reader cannot keep to.
-        let timeouts = [(ClientConfigKey::Timeout, "1day"), (ClientConfigKey::ReadTimeout, "30s")];
-        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-        let store = timeouts
-            .into_iter()
-            .fold(builder, |builder, (key, time)| builder.with_config(AmazonS3ConfigKey::Client(key), time))
-            .build();
-        let store = store.map_err(|error| ErrorKind::BadInput.because(error))?;
-        Ok(Self::new(PrefixStore::new(store, prefix), None, false))
+        Ok(Self::new(s3::open(location)?, None))
     }
 
-    fn new(store: impl ObjectStore, folder: Option<PathBuf>, flush: bool) -> Self {
-        let (altered, writes, stopping) = Default::default();
-        Self { store: Arc::new(store), folder, flush, altered, writes, stopping }
+    fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
+        let (damaged, checked_files, written, writes, stopping) = Default::default();
+        Self { store: Arc::new(store), folder: folder.map(Arc::new), damaged, checked_files, written, writes, stopping }
+    }
+
+    /// Its folder, if it is one, and where that is in its file system.
+    pub(crate) fn origin(&self) -> Option<(String, String)> {
+        let folder = self.folder.as_ref()?;
+        Some((folder.path.display().to_string(), folder.origin()?))
+    }
+
+    /// Takes what [`Self::origin`] has given before, to this controller and to others.
+    pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>) {
+        self.folder.iter().for_each(|folder| folder.expect(origins.get(&folder.path.display().to_string()).cloned()));
+    }
+
+    /// Nothing is written or deleted while this fails.
+    pub(crate) async fn check_mounted(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        folder.check_mounted(MARK).await
+    }
+
+    async fn check_writable(&self) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        folder.check_mounted(MARK).await?;
+        folder.fill_reserve().await.map_err(not_stored)
+    }
+
+    /// Returns once a file or a result has been stored since it last did.
+    pub(crate) async fn written(&self) {
+        self.written.notified().await;
     }
 
     /// Ends the writes that are under way. S3 would keep their parts, and charge for them, for ever.
@@ -98,61 +129,84 @@ impl Objects {
         let _ = tokio::time::timeout(ABORT_PATIENCE, self.writes.wait()).await;
     }
 
-    async fn read(&self, path: &Path) -> Result<ByteStream> {
-        let object = self.store.get(path).await.map_err(failed)?;
-        Ok(match object.payload {
-            // The library's own stream hands each 8 KiB of a file to another thread, and manages only 120 MB/s.
-            GetResultPayload::File(file, _) => {
-                ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10).boxed()
-            }
-            GetResultPayload::Stream(stream) => stream.map_err(|error| failed(error).into()).boxed(),
-        })
+    async fn get(&self, path: &Path) -> Result<GetResult> {
+        self.reading(path, is_refusal, || self.store.get(path)).await
     }
 
-    async fn read_bytes(&self, path: &Path) -> Result<Vec<u8>> {
-        Ok(self.store.get(path).await.map_err(failed)?.bytes().await.map_err(failed)?.into())
+    fn body(&self, path: &Path, object: GetResult) -> ByteStream {
+        let (objects, path) = (self.clone(), path.clone());
+        let explain = move |error| objects.clone().explain(path.clone(), error).map(Err);
+        match object.payload {
+            // The library's own stream hands each 8 KiB of a file to another thread, and manages only 120 MB/s.
+            GetResultPayload::File(file, _) => {
+                ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10).or_else(explain).boxed()
+            }
+            GetResultPayload::Stream(stream) => stream.map_err(|error| failed(error).into()).boxed(),
+        }
+    }
+
+    async fn read_bytes(&self, path: &Path, may_be_own: fn(&object_store::Error) -> bool) -> Result<Vec<u8>> {
+        Ok(self.reading(path, may_be_own, || async { self.store.get(path).await?.bytes().await }).await?.into())
     }
 
     async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
-        self.store.put(path, bytes.into()).await.map(drop).map_err(failed)
+        self.check_writable().await?;
+        self.store.put(path, bytes.into()).await.map_err(not_stored)?;
+        self.written.notify_one();
+        Ok(())
     }
 
     /// The object appears only if the whole body arrives. It cleans up after itself even if its caller has gone.
     async fn write(&self, path: Path, mut body: ByteStream) -> Result<()> {
         use tokio::io::AsyncWriteExt;
+        self.check_writable().await?;
         let mut writer = BufWriter::new(self.store.clone(), path).with_max_concurrency(4);
-        let stopping = self.stopping.clone();
+        let (stopping, written) = (self.stopping.clone(), self.written.clone());
         let write = async move {
             let next = async |body: &mut ByteStream| {
                 let stopped = || ErrorKind::Unavailable.because("the controller is stopping");
                 Ok::<_, Error>(stopping.run_until_cancelled(body.try_next()).await.ok_or_else(stopped)??)
             };
-            let copied = async {
+            let store = async {
                 while let Some(chunk) = next(&mut body).await? {
-                    writer.put(chunk).await.map_err(failed)?;
+                    writer.put(chunk).await.map_err(not_stored)?;
                 }
-                Ok(())
+                writer.shutdown().await.map_err(not_stored)
             };
-            if let Err(error) = copied.await {
-                let _ = writer.abort().await;
-                return Err(error);
+            let stored = store.await;
+            match stored {
+                Ok(()) => written.notify_one(),
+                Err(_) => drop(writer.abort().await),
             }
-            writer.shutdown().await.map_err(|error| ErrorKind::Unavailable.because(format!("cannot store it: {error}")))
+            stored
         };
         self.writes.spawn(write).await?
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        self.store.list(Some(folder)).try_collect().await.map_err(failed)
+        self.reading(folder, is_refusal, || self.store.list(Some(folder)).try_collect()).await
+    }
+
+    /// The names in a folder under `v1/` whose objects are all from between two dates.
+    async fn names_from(&self, folder: &str, dates_s: &Range<u64>) -> Result<impl Iterator<Item = String>> {
+        let (mut objects, mut names) = (self.store.list(Some(&folder.into())), HashMap::new());
+        while let Some(object) = objects.try_next().await.map_err(failed)? {
+            if let Some(name) = object.location.parts().nth(2).filter(|_| object.location.parts().nth(3).is_some()) {
+                *names.entry(name.as_ref().to_owned()).or_insert(true) &= dates_s.contains(&date_s(&object));
+            }
+        }
+        Ok(names.into_iter().filter_map(|(name, is_between)| is_between.then_some(name)))
     }
 
     async fn delete(&self, path: &Path) -> Result<()> {
+        self.check_mounted().await?;
         found(self.store.delete(path).await.map_err(failed)).map(drop)
     }
 
     async fn delete_folder(&self, path: &Path) -> Result<()> {
         if let Some(folder) = &self.folder {
-            return unless_gone(tokio::fs::remove_dir_all(folder.join(path.as_ref())).await);
+            self.check_mounted().await?;
+            return unless_gone(tokio::fs::remove_dir_all(folder.path.join(path.as_ref())).await);
         }
         self.delete_all(self.list(path).await?.into_iter().map(|object| object.location).collect()).await
     }
@@ -167,16 +221,17 @@ impl Objects {
 
     /// Makes deletions in a folder last through a power loss, so that the keys that named the objects can go next.
     async fn flush_deletions(&self, path: &str) -> Result<()> {
-        let Some(folder) = self.folder.as_ref().filter(|_| self.flush) else { return Ok(()) };
-        unless_gone(async { tokio::fs::File::open(folder.join(path)).await?.sync_all().await }.await)
+        let Some(folder) = self.folder.as_ref().filter(|folder| folder.flush) else { return Ok(()) };
+        unless_gone(async { tokio::fs::File::open(folder.path.join(path)).await?.sync_all().await }.await)
     }
 
     pub(crate) async fn mark(&self) -> Result<Option<Vec<u8>>> {
-        found(self.read_bytes(&MARK.into()).await)
+        found(self.read_bytes(&MARK.into(), |_| false).await)
     }
 
     pub(crate) async fn put_mark(&self, mark: Vec<u8>) -> Result<()> {
-        self.write_bytes(&MARK.into(), mark).await
+        self.check_mounted().await?;
+        self.store.put(&MARK.into(), mark.into()).await.map(drop).map_err(not_stored)
     }
 }
 

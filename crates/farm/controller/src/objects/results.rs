@@ -1,6 +1,6 @@
 //! What clusters leave behind.
 
-use super::{Objects, date_s, failed, found, missing, seal, unreadable};
+use super::{Objects, found, missing, seal, unreadable};
 use crate::farm::unknown_cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result, link::Upload};
@@ -60,7 +60,7 @@ impl Objects {
     }
 
     fn read_in_turn(&self, paths: Vec<Path>) -> Result<ByteStream> {
-        paths.iter().try_for_each(|path| self.check_not_altered(path))?;
+        paths.iter().try_for_each(|path| self.check_not_damaged(path))?;
         let objects = self.clone();
         let bodies = stream::iter(paths).then(move |path| {
             let objects = objects.clone();
@@ -78,7 +78,11 @@ impl Objects {
 
     /// The last ending that a leader stored whole.
     pub(crate) async fn ending(&self, cluster: ClusterId) -> Result<Option<Ending>> {
-        let objects = self.list(&folder_of(cluster)).await?;
+        self.check_mounted().await?;
+        let objects = match self.list(&folder_of(cluster)).await {
+            Err(error) if error.kind == ErrorKind::Damaged => return Ok(None),
+            objects => objects?,
+        };
         let Some((term, _)) = numbered(&objects, STATUS).pop_last() else { return Ok(None) };
         let Some(path) = numbered(&objects, RECORD).remove(&term) else { return Ok(None) };
         match self.read_json(path).await {
@@ -119,13 +123,9 @@ impl Objects {
         serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))
     }
 
-    /// The clusters that have a result from between two dates.
+    /// The clusters whose results are all from between two dates.
     pub(crate) async fn results_from(&self, dates_s: &Range<u64>) -> Result<HashSet<ClusterId>> {
-        let cluster_of = |object: ObjectMeta| {
-            let id = object.location.parts().nth(2).and_then(|id| id.as_ref().parse::<ClusterId>().ok());
-            std::future::ready(Ok(id.filter(|_| dates_s.contains(&date_s(&object)))))
-        };
-        self.store.list(Some(&RESULTS.into())).try_filter_map(cluster_of).try_collect().await.map_err(failed)
+        Ok(self.names_from(RESULTS, dates_s).await?.filter_map(|id| id.parse().ok()).collect())
     }
 
     pub(crate) async fn delete_results(&self, clusters: Vec<ClusterId>) -> Result<()> {
@@ -133,7 +133,9 @@ impl Objects {
             return Ok(());
         }
         let delete = async |cluster| self.delete_folder(&folder_of(cluster)).await;
-        stream::iter(clusters).map(delete).buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await?;
+        // One that cannot be deleted must not keep the rest.
+        let deleted: Vec<_> = stream::iter(clusters).map(delete).buffer_unordered(DELETIONS_AT_ONCE).collect().await;
+        deleted.into_iter().collect::<Result<()>>()?;
         self.flush_deletions(RESULTS).await
     }
 }

@@ -6,14 +6,10 @@ use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ByteStream, Result};
 use object_store::path::Path;
-use std::time::Duration;
-use tokio::time::Instant;
 
 /// An object with no such ending is from before there were seals, and is read as it is.
 pub const EXTENSION: &str = "sealed";
 const SEAL_BYTES: usize = 2 * blake3::OUT_LEN;
-/// A stream that has begun can only be cut off. For this long, a reader that tries again is told why at once.
-const ALTERED_MEMORY: Duration = Duration::from_secs(5);
 
 fn hasher(path: &Path) -> Hasher {
     Hasher::new().update(path.as_ref().as_bytes()).clone()
@@ -45,7 +41,7 @@ impl Objects {
 
     /// An object's contents. The stream ends in an error if they are not as they were written.
     pub(super) async fn read_checked(&self, path: Path) -> Result<ByteStream> {
-        let body = self.read(&path).await?;
+        let body = self.body(&path, self.get(&path).await?);
         if path.extension() != Some(EXTENSION) {
             return Ok(body);
         }
@@ -55,9 +51,7 @@ impl Objects {
                 if tail == seal_of(&hasher) {
                     return Ok(None);
                 }
-                tracing::error!(%path, "an object has been altered");
-                objects.altered.lock().insert(path.clone(), Instant::now());
-                return Err(altered(&path).into());
+                return Err(objects.note_damage(&path, altered(&path)).into());
             };
             tail.extend_from_slice(&chunk);
             let contents = tail.split_to(tail.len().saturating_sub(SEAL_BYTES)).freeze();
@@ -65,12 +59,6 @@ impl Objects {
             Ok(Some((contents, (body, hasher, tail, objects, path))))
         });
         Ok(checked.fuse().boxed())
-    }
-
-    pub(super) fn check_not_altered(&self, path: &Path) -> Result<()> {
-        let mut known = self.altered.lock();
-        known.retain(|_, found| found.elapsed() < ALTERED_MEMORY);
-        if known.contains_key(path) { Err(altered(path)) } else { Ok(()) }
     }
 }
 

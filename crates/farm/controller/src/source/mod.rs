@@ -4,7 +4,7 @@ mod fixed;
 mod search;
 
 pub use fixed::Fixed;
-pub use search::status_in;
+pub use search::{Rank, rank_of, status_in};
 
 use lockstep_api::{ClusterId, Record, Result, SearchStatus, Submission, link::Keeping};
 use lockstep_episode::{Episode, PrefixKey};
@@ -83,6 +83,7 @@ pub struct Saved {
 
 /// A source's whole state.
 pub struct Snapshot {
+    pub rank: Rank,
     pub json: Vec<u8>,
     pub status: SearchStatus,
     /// The runs that it has let go of since the last. They are needed until this one is durable.

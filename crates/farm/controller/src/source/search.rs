@@ -18,6 +18,8 @@ const SNAPSHOT_VERSION: u32 = 1;
 struct Stored<S> {
     version: u32,
     status: SearchStatus,
+    #[serde(default)]
+    generation: u64,
     elapsed: Duration,
     /// Until it has ended.
     search: Option<S>,
@@ -41,7 +43,15 @@ pub fn status_in(snapshot: &RawValue) -> Result<SearchStatus> {
     Ok(read::<IgnoredAny>(snapshot)?.status)
 }
 
+/// Orders a search's snapshots: by how many leaders have gone on from one, and then by its own time.
+pub type Rank = (u64, Duration);
+
+pub fn rank_of(snapshot: &RawValue) -> Result<Rank> {
+    read::<IgnoredAny>(snapshot).map(|stored| (stored.generation, stored.elapsed))
+}
+
 pub struct Searching {
+    generation: u64,
     search: Search,
     /// How it ended, if a later copy of the store saw it to its end.
     ended: Option<SearchStatus>,
@@ -65,7 +75,7 @@ impl Searching {
         if let Some(retry) = &retry {
             search = search.retrying(first, last, retry);
         }
-        Self { search, ended: None, earlier: Duration::ZERO, since: Instant::now() }
+        Self { generation: 0, search, ended: None, earlier: Duration::ZERO, since: Instant::now() }
     }
 
     fn elapsed(&self) -> Duration {
@@ -148,14 +158,16 @@ impl Source for Searching {
     fn snapshot(&mut self, is_last: bool) -> Result<Option<Snapshot>> {
         let released = self.search.take_released();
         let (status, search) = (self.found(), Some(&self.search).filter(|_| !is_last));
-        let stored = Stored { version: SNAPSHOT_VERSION, status, elapsed: self.elapsed(), search };
-        Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, status: stored.status, released }))
+        let stored =
+            Stored { version: SNAPSHOT_VERSION, status, generation: self.generation, elapsed: self.elapsed(), search };
+        let rank = (stored.generation, stored.elapsed);
+        Ok(Some(Snapshot { json: serde_json::to_vec(&stored)?, rank, status: stored.status, released }))
     }
 
     fn restore(&mut self, saved: Saved) -> Result<Vec<ClusterId>> {
         let Some(snapshot) = saved.snapshot else { return Ok(Vec::new()) };
-        let Stored { status, elapsed, search, .. } = read(&snapshot)?;
-        self.earlier = elapsed;
+        let Stored { status, generation, elapsed, search, .. } = read(&snapshot)?;
+        (self.generation, self.earlier) = (generation + 1, elapsed);
         let Some(search) = search else { return Ok(self.ended.insert(status).runs().collect()) };
         self.search = search;
         self.search.restart();

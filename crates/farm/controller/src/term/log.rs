@@ -71,14 +71,14 @@ impl<'a> Log<'a> {
             None => Logged { log: Self::identify(&store, objects).await?, entry: 0 },
         };
         let objects = objects.log(store.name(), logged.log);
-        let before = objects.list().await?;
+        let before = objects.list_own().await?;
         // A claim's number is its term's, so a new log goes on from the terms that the store has had.
         let mut claim =
             Some(before.last().max(logged.entry)).filter(|last| *last > 0).map_or(to_store.term, |it| it + 1);
         while !objects.claim(claim).await? {
             claim += 1;
         }
-        let mut listing = objects.list().await?;
+        let mut listing = objects.list_own().await?;
         if listing.last() != claim {
             return Err(deposed());
         }

@@ -44,14 +44,48 @@ pub enum Outlook<'a> {
     Leader {
         url: &'a str,
     },
-    /// Nobody can lead, since nobody can write.
-    StoreFull(&'a Error),
+    /// Nobody leads, and it cannot, since it cannot write.
+    ReadOnly(&'a Error),
 }
 
-/// Waits to become the leader, and meanwhile says who is.
+/// A controller that does not lead.
+pub trait Candidate {
+    fn tell(&self, outlook: Outlook);
+
+    /// Fails while it could not lead, so that it leaves that to another.
+    async fn check_fit(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether to take over from a leader that still renews its lease.
+    async fn should_replace(&self, _leader: &Head) -> bool {
+        false
+    }
+}
+
+#[cfg(test)]
 pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outlook)) -> Result<(Journal, Writer)> {
+    struct Plain<F>(F);
+    impl<F: Fn(Outlook)> Candidate for Plain<F> {
+        fn tell(&self, outlook: Outlook) {
+            self.0(outlook);
+        }
+    }
+    stand(store, url, process, &Plain(tell), &mut Instant::now()).await
+}
+
+/// Waits to become the leader, and meanwhile says who is. The last leader may answer callers until `lease_ends`.
+pub async fn stand(
+    store: &Store,
+    url: &str,
+    process: u64,
+    candidate: &impl Candidate,
+    lease_ends: &mut Instant,
+) -> Result<(Journal, Writer)> {
     let (mut seen, mut since) = (None, Instant::now());
-    let (mut made_room, mut is_full) = (None::<Instant>, false);
+    let (mut made_room, mut is_read_only) = (None::<Instant>, false);
+    // The nonce of a term to cut short.
+    let mut replacing = None;
     loop {
         let stored = match store.head().await {
             Err(error) if error.kind == ErrorKind::Unavailable => {
@@ -76,20 +110,38 @@ pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outl
                     "the leader advertises this controller's URL, so requests cannot be passed on to it"
                 );
             }
-            (seen, since, is_full) = (stored, Instant::now(), false);
+            (seen, since, is_read_only) = (stored, Instant::now(), false);
         }
         let rival = old.as_ref().filter(|old| store.is_shared() && old.process != process && since.elapsed() < LEASE);
         match rival.filter(|rival| rival.leader != url) {
-            Some(rival) => tell(Outlook::Leader { url: &rival.leader }),
-            None if is_full => {}
-            None => tell(Outlook::NoLeader),
+            Some(rival) => candidate.tell(Outlook::Leader { url: &rival.leader }),
+            None if is_read_only => {}
+            None => candidate.tell(Outlook::NoLeader),
         }
-        if rival.is_none() {
+        let (cuts_short, earlier) = (rival.is_some(), replacing.take());
+        if let Some(rival) = rival.filter(|rival| earlier != Some(rival.nonce)) {
+            // Finding out takes time, so the head is read again first.
+            if candidate.should_replace(rival).await && candidate.check_fit().await.is_ok() {
+                tracing::warn!(url = rival.leader, "neither agents nor this controller can reach the leader");
+                replacing = Some(rival.nonce);
+                continue;
+            }
+        } else if let Err(error) = candidate.check_fit().await {
+            if !cuts_short && !std::mem::replace(&mut is_read_only, true) {
+                tracing::error!(%error, "cannot lead");
+                candidate.tell(Outlook::ReadOnly(&error));
+            }
+        } else {
             let Head { term, logged, .. } = old.unwrap_or_default();
             let (term, leader, nonce) = (term + 1, url.to_owned(), rand::random());
             let head = Head { format: FORMAT, leader, term, process, nonce, commits: 0, logged };
             let (renewed, last_renewal) = watch::channel(Some(Instant::now()));
-            match swap(store, seen.as_deref(), &head, &[]).await {
+            let swapped = swap(store, seen.as_deref(), &head, &[]).await;
+            if cuts_short {
+                // Even a swap that failed may have landed.
+                *lease_ends = Instant::now() + LEASE;
+            }
+            match swapped {
                 Ok(()) => {
                     let (sender, changes) = mpsc::unbounded_channel();
                     let last_renewal = store.is_shared().then_some(last_renewal);
@@ -102,8 +154,8 @@ pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outl
                         tracing::error!(%error, "cannot lead");
                         let _ = store.make_room().await.inspect_err(|error| tracing::warn!(%error, "cannot make room"));
                         made_room = Some(Instant::now());
-                    } else if !std::mem::replace(&mut is_full, true) {
-                        tell(Outlook::StoreFull(&error));
+                    } else if !std::mem::replace(&mut is_read_only, true) {
+                        candidate.tell(Outlook::ReadOnly(&error));
                     }
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => tracing::info!(%error, "did not take the lead"),
@@ -164,7 +216,7 @@ impl Journal {
         self.term
     }
 
-    fn head(&self) -> Option<Head> {
+    pub fn head(&self) -> Option<Head> {
         self.head.as_ref().map(|head| head.borrow().clone())
     }
 

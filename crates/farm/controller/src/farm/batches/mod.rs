@@ -16,13 +16,15 @@ pub use verdicts::{Verdicts, by_chunk};
 
 use super::{Farm, Leader, sweeper::uploads_of};
 use crate::{
-    source::{self, Saved},
+    Objects,
+    source::{self, Rank, Saved},
     store::Write,
 };
 use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
 use lockstep_episode::{Episode, derive_seed};
 use queue::{loss_folder, recording_folder};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use std::{
     collections::{BTreeMap, HashSet, btree_map::Entry},
     sync::Arc,
@@ -55,6 +57,8 @@ pub struct BatchRecord {
     progress: Option<String>,
     /// The digest of its source's last snapshot.
     snapshot: Option<String>,
+    #[serde(default)]
+    snapshot_rank: Rank,
     /// How many verdicts are in chunks.
     #[serde(default)]
     packed: u64,
@@ -89,7 +93,32 @@ fn unknown(id: &str) -> Error {
 }
 
 fn missing(digest: &str) -> Error {
-    ErrorKind::Damaged.because(format!("the file {digest} is missing from the object store"))
+    ErrorKind::Damaged.because(format!("the file {digest} is missing from the object store, or damaged"))
+}
+
+impl BatchRecord {
+    /// A search's, with its digest. An earlier one cannot stand in for the one that this names, whose findings callers have seen.
+    async fn latest_snapshot(&self, folder: &str, objects: &Objects) -> Result<Option<(String, Box<RawValue>)>> {
+        let named = self.snapshot.as_ref();
+        let (mut latest, mut least, mut damage) = (None, self.snapshot_rank, None);
+        let mut digests = objects.digests_in_batch(folder).await?;
+        digests.retain(|digest| Some(digest) != named);
+        digests.extend(named.cloned());
+        for digest in digests {
+            let snapshot: Box<RawValue> = match objects.in_batch(folder, &digest).await {
+                Err(error) if error.kind == ErrorKind::Damaged => {
+                    damage = (Some(&digest) == named).then_some(error);
+                    continue;
+                }
+                snapshot => snapshot?,
+            };
+            let rank = source::rank_of(&snapshot)?;
+            if rank >= least {
+                (latest, least) = (Some((digest, snapshot)), rank);
+            }
+        }
+        damage.filter(|_| latest.is_none()).map_or(Ok(latest), Err)
+    }
 }
 
 impl Batch {
@@ -204,18 +233,21 @@ impl<'a> Batches<'a> {
     pub(super) async fn load(self) -> Result<BTreeMap<String, Batch>> {
         let mut batches = BTreeMap::new();
         for (id, record) in self.leader.store().all::<BatchRecord>(FOLDER).await? {
-            let mut batch = Batch::new(record);
-            match self.load_queue(&id, &mut batch).await {
-                // One lost object must not keep every controller from leading.
-                Err(error) if error.kind == ErrorKind::Damaged => {
-                    tracing::error!(batch = id, %error, "a batch cannot go on");
-                    (batch.queue, batch.damage) = (None, Some(error));
-                }
-                loaded => loaded?,
-            }
+            let batch = self.load_one(&id, record).await?;
+            batch.damage.iter().for_each(|error| tracing::error!(batch = id, %error, "a batch cannot go on"));
             batches.insert(id, batch);
         }
         Ok(batches)
+    }
+
+    /// Damage to its own objects strands it, and holds up nothing else.
+    async fn load_one(self, id: &str, record: BatchRecord) -> Result<Batch> {
+        let mut batch = Batch::new(record);
+        match self.load_queue(id, &mut batch).await {
+            Err(error) if error.kind == ErrorKind::Damaged => (batch.queue, batch.damage) = (None, Some(error)),
+            loaded => loaded?,
+        }
+        Ok(batch)
     }
 
     /// Has a batch wait if a file of this episode has gone, and says whether one has.
@@ -231,7 +263,7 @@ impl<'a> Batches<'a> {
             |(id, batch): (&String, &Batch)| Some((id.clone(), batch.running_queue().and(batch.lacks.clone())?));
         let lacking: Vec<_> = self.leader.farm().batches.iter().filter_map(lacking).collect();
         for (id, digest) in lacking {
-            if let Ok(Some(_)) = self.leader.objects().file_date_s(&digest).await {
+            if let Ok(true) = self.leader.objects().is_file_back(&digest).await {
                 self.leader.farm().batches.entry(id).and_modify(|batch| batch.lacks = None);
                 self.leader.replan.notify_one();
             }
@@ -250,13 +282,10 @@ impl<'a> Batches<'a> {
     }
 
     async fn revive(self, id: &str) -> Result<()> {
-        let mut batch = Batch::new(self.leader.store().get(&key(id)).await?.ok_or_else(|| unknown(id))?);
-        self.load_queue(id, &mut batch).await?;
-        // Objects may come back in any order, and a missing file would use up attempts.
-        let uploads = batch.uploads.iter().flatten().cloned().collect();
-        if let Some(digest) = self.leader.objects().missing_file(uploads).await? {
-            return Err(missing(&digest));
-        }
+        let mut batch = self.load_one(id, self.leader.store().get(&key(id)).await?.ok_or_else(|| unknown(id))?).await?;
+        batch.damage.take().map_or(Ok(()), Err)?;
+        // Objects come back in any order.
+        batch.lacks = self.leader.objects().missing_file(batch.uploads.iter().flatten().cloned().collect()).await?;
         let mut farm = self.leader.farm();
         let is_same = |old: &&mut Batch| old.is_stranded() && old.folder(id) == batch.folder(id);
         if let Some(old) = farm.batches.get_mut(id).filter(is_same) {
@@ -296,7 +325,7 @@ impl<'a> Batches<'a> {
         if let Some(episode) = submission.episodes.iter().find(|episode| !episode.has_verdict()) {
             return refuse(format!("{} has no verdict member, so it could only time out", episode.name));
         }
-        let _accepting = self.leader.accepting.read().await;
+        let accepting = self.leader.accepting.read().await;
         self.leader.check_episodes(&mut submission.episodes).await?;
         if let Some(why) = source::refusal(&submission) {
             return refuse(why);
@@ -312,6 +341,7 @@ impl<'a> Batches<'a> {
             outcomes: BTreeMap::new(),
             progress: None,
             snapshot: None,
+            snapshot_rank: Rank::default(),
             packed: 0,
             ended_at_s: None,
             removed: false,
@@ -326,7 +356,9 @@ impl<'a> Batches<'a> {
             Entry::Occupied(old) if old.get().record.submission == batch.record.submission => {}
             Entry::Occupied(_) => return Err(ErrorKind::Conflict.because(format!("another batch has the id {id}"))),
         }
+        drop(accepting);
         self.leader.replan.notify_one();
+        self.leader.outdate_copies().await;
         self.describe(id)
     }
 

@@ -9,7 +9,7 @@ use crate::{
         Farm, Inspector, Leader,
         clusters::{Cluster, Origin},
     },
-    source::{Saved, Slot, Snapshot, status_in},
+    source::{Rank, Saved, Slot, Snapshot, status_in},
     store::Write,
 };
 use futures_util::future::try_join_all;
@@ -134,20 +134,15 @@ impl<'a> Searches<'a> {
         status_in(&self.leader.objects().in_batch::<Box<RawValue>>(&folder, &digest).await?)
     }
 
-    /// Has a batch's source go on from what was stored. An older copy of the store names a snapshot that is gone, or
-    /// none. The latest one then takes its place, with the runs that it keeps.
+    /// Has a batch's source go on from what was stored. If the store does not name the latest snapshot, as an older copy
+    /// does not, that one takes its place with the runs that it keeps.
     pub(super) async fn restore(self, id: &str, batch: &mut Batch, mut saved: Saved) -> Result<()> {
-        let (objects, folder) = (self.leader.objects(), batch.folder(id));
-        let mut named = Ok(None);
-        if let Some(digest) = &batch.record.snapshot {
-            named = objects.in_batch(&folder, digest).await.map(Some);
-        }
-        let is_behind = batch.owes_snapshot()
-            && named.as_ref().map_or_else(|error| error.kind == ErrorKind::Damaged, Option::is_none);
-        saved.snapshot = match if is_behind { objects.latest_in_batch(&folder).await? } else { None } {
-            Some(latest) => Some(objects.in_batch(&folder, &latest).await?),
-            None => named?,
+        let (digest, snapshot) = match (batch.owes_snapshot(), batch.folder(id)) {
+            (true, folder) => batch.record.latest_snapshot(&folder, self.leader.objects()).await?.unzip(),
+            (false, _) => (None, None),
         };
+        let is_behind = digest != batch.record.snapshot;
+        saved.snapshot = snapshot;
         let Some(Queue { source, .. }) = &mut batch.queue else { return Ok(()) };
         for run in source.restore(saved)?.into_iter().filter(|_| is_behind) {
             self.leader.journal.write([Write::put(kept_key(id, run), &())]);
@@ -209,21 +204,21 @@ impl<'a> Searches<'a> {
 
     /// Stores a snapshot, deletes what only earlier ones needed, and ends a search that is over.
     pub(in crate::farm) async fn save(self, id: &str) -> Result<()> {
-        let (folder, json, status, is_last, _storing) = {
+        let (folder, json, rank, status, is_last, _storing) = {
             let farm = &mut *self.leader.farm();
             farm.watch(id);
             let awaits_runs = farm.awaits_runs(id);
             let Some(batch) = farm.batches.get_mut(id) else { return Ok(()) };
             let (folder, is_last) = (batch.folder(id), batch.running_queue().is_none() && !awaits_runs);
             let snapshot = batch.queue.as_mut().map(|queue| queue.source.snapshot(is_last)).transpose()?;
-            let Some(Snapshot { json, status, released }) = snapshot.flatten() else { return Ok(()) };
+            let Some(Snapshot { json, rank, status, released }) = snapshot.flatten() else { return Ok(()) };
             batch.stored.released.extend(released);
-            (folder, json, status, is_last, batch.storing.token())
+            (folder, json, rank, status, is_last, batch.storing.token())
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
         let digest = self.leader.objects().put_in_batch(&folder, json).await?;
-        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, status), is_last);
+        let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), is_last);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {
             self.leader.objects().delete_in_batch(&folder, &earlier).await?;
@@ -248,13 +243,13 @@ impl<'a> Searches<'a> {
         self,
         farm: &mut Farm,
         id: &str,
-        (digest, status): (String, SearchStatus),
+        (digest, rank, status): (String, Rank, SearchStatus),
         is_last: bool,
     ) -> (Option<String>, Vec<String>) {
         let Some(batch) = farm.batches.get_mut(id).filter(|batch| batch.queue.is_some()) else {
             return Default::default();
         };
-        batch.record.snapshot = Some(digest.clone());
+        (batch.record.snapshot, batch.record.snapshot_rank) = (Some(digest.clone()), rank);
         let (stored, is_cancelled) = (&mut batch.stored, batch.record.state == BatchState::Cancelled);
         let mut released = std::mem::take(&mut stored.released);
         let mut unused: Vec<_> = released.iter().filter_map(|run| stored.recordings.remove(run)).collect();

@@ -8,7 +8,7 @@ use crate::{farm::Leader, objects::check_version, source::Slot, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, word};
 use serde::{Deserialize, Serialize};
-use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{collections::HashMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 /// Only a batch's last chunk has fewer.
 pub const CHUNK_VERDICTS: u64 = 1000;
@@ -166,25 +166,39 @@ impl<'a> Verdicts<'a> {
     }
 
     pub(in crate::farm) async fn keep_packing(self) -> Infallible {
+        let mut failures = HashMap::new();
         loop {
             let due = |(id, batch): (&String, &Batch)| batch.has_chunk_to_pack().then(|| id.clone());
             let due: Vec<_> = self.leader.farm().batches.iter().filter_map(due).collect();
             if due.is_empty() {
                 self.leader.packing.notified().await;
             }
+            let earlier = std::mem::take(&mut failures);
             for id in due {
                 if let Err(error) = self.pack(&id).await {
-                    tracing::warn!(batch = id, %error, "cannot pack verdicts");
-                    tokio::time::sleep(RETRY_GAP).await;
+                    if earlier.get(&id) != Some(&error) {
+                        tracing::warn!(batch = id, %error, "cannot pack verdicts");
+                    }
+                    failures.insert(id, error);
                 }
+            }
+            if !failures.is_empty() {
+                tokio::time::sleep(RETRY_GAP).await;
             }
         }
     }
 
     /// Packs what a batch has so far. It waits for the store only once, so that it keeps up however busy that is.
     pub(in crate::farm) async fn pack(self, id: &str) -> Result<()> {
-        let due = |batch: &Batch| (batch.to_pack(), batch.folder(id), batch.storing.token());
-        let Ok((all, folder, _storing)) = self.leader.farm().batch(id).map(due) else { return Ok(()) };
+        let due = |batch: &Batch| {
+            let submission = batch.queue.is_none().then(|| batch.record.submission.clone());
+            (batch.to_pack(), batch.folder(id), submission, batch.storing.token())
+        };
+        let Ok((all, folder, submission, _storing)) = self.leader.farm().batch(id).map(due) else { return Ok(()) };
+        // A chunk is the only copy of its verdicts, so it must not go to a place that the batch's objects will replace.
+        if let Some(digest) = self.leader.objects().missing_file(Vec::from_iter(submission)).await? {
+            return Err(super::missing(&digest));
+        }
         self.leader.journal.durable().await?;
         let store = async |seqs: Range<u64>| {
             let verdicts: Vec<VerdictRecord> = self.leader.store().values(verdict_keys(id, &seqs)).await?;

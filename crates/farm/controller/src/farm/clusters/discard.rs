@@ -37,6 +37,7 @@ impl Leader {
             writes.push(Write::put(key(id), &()));
         }
         writes.extend(farm.ended.remove(&id).map(|_| Write::Delete(ended_key(id))));
+        writes.extend(farm.release_uploads(id));
         writes.extend(farm.leases.remove(&id).map(|_| Write::Delete(owner_key(id))));
         self.retire(farm, id, writes);
         self.discarding.notify_one();

@@ -171,7 +171,8 @@ impl Leader {
             Some(Origin::Caller { .. }) => {
                 let ended_at_s = crate::farm::date().as_secs();
                 farm.ended.insert(id, ended_at_s);
-                let writes = [Write::put(ended_key(id), &ended_at_s)].into_iter().chain(farm.save_owner(id)).collect();
+                let writes = [Write::put(ended_key(id), &ended_at_s), farm.keep_uploads(id)];
+                let writes = writes.into_iter().chain(farm.save_owner(id)).collect();
                 self.retire(farm, id, writes);
             }
         }

@@ -177,3 +177,34 @@ async fn a_store_of_an_earlier_format_keeps_its_own_contents_and_terms() {
     let values = stores.term(false, async |journal| stores.values(journal).await).await.unwrap();
     assert_eq!(values, [("old".to_owned(), 1), ("term".to_owned(), 71)].into());
 }
+
+#[tokio::test]
+async fn files_that_only_look_like_the_logs_stop_nobody() {
+    let stores = Stores::new();
+    let empty = stores.backup().await;
+    stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let folder = stores.folder.path().join(format!("log/embedded/{log}"));
+    for name in ["snapshot-999", "snapshot-998.sealed", "entry-997.sealed.bak"] {
+        std::fs::copy(folder.join("snapshot-1.sealed"), folder.join(name)).unwrap();
+    }
+    for backup in [stores.backup().await, empty] {
+        stores.restore(&backup).await;
+        assert_eq!(stores.term(false, async |journal| stores.values(journal).await).await.unwrap()["a"], 1);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_last_snapshot_is_not_taken_for_a_stray() {
+    let stores = Stores::new();
+    let work = async |journal: &Journal| {
+        let before = stores.backup().await;
+        put(journal, "a", 1).await.map(|()| before)
+    };
+    let before = stores.term(false, work).await.unwrap();
+    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/snapshot-2.sealed")), "").unwrap();
+    stores.objects.log(stores.store.name(), log).trim(2).await.unwrap();
+    stores.restore(&before).await;
+    assert_eq!(stores.term(false, async |_| Ok(())).await.unwrap_err().kind, ErrorKind::Damaged);
+}

@@ -1,0 +1,53 @@
+//! The lead goes to a controller that agents can reach.
+
+use crate::support::nodes::Nodes;
+use std::{
+    io,
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread,
+};
+
+/// Passes connections on until it is cut.
+struct Relay(Arc<Mutex<Option<Vec<TcpStream>>>>);
+
+impl Relay {
+    fn new(from: &str, to: String) -> Self {
+        let (listener, open) = (TcpListener::bind(from).unwrap(), Arc::new(Mutex::new(Some(Vec::new()))));
+        let relay = Self(open.clone());
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let (Some(open), Ok(far)) = (&mut *open.lock().unwrap(), TcpStream::connect(&to)) else { continue };
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                    thread::spawn(move || drop((io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both))));
+                }
+                open.push(near);
+            }
+        });
+        relay
+    }
+
+    fn cut(&self) {
+        self.0.lock().unwrap().take().into_iter().flatten().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
+    }
+}
+
+#[test]
+fn a_leader_that_reaches_only_the_store_is_replaced_before_it_fences_a_host() {
+    // Everybody knows the first controller by the relay's address.
+    let nodes = Nodes::new(2);
+    let (_etcd, store) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let relay = Relay::new(&nodes.controller_address(0), nodes.controller_address(2));
+    let (flags, advertise) =
+        (["--etcd", &store, "--objects", "objects"], format!("http://{}", nodes.controller_address(0)));
+    let _first = nodes.controller(2, &[&flags[..], &["--advertise", &advertise]].concat());
+    let (_second, _agent) = (nodes.controller(1, &flags), nodes.agent("a", 2));
+    nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
+
+    relay.cut();
+    nodes.leader(&[1]);
+    nodes.await_host("a", "state", "up");
+    assert_eq!(nodes.status(&id)["state"], "paused");
+}

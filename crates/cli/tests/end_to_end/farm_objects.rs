@@ -1,0 +1,83 @@
+//! A folder of objects that is mounted late, or whose disk is full.
+
+use crate::support::nodes::{Nodes, napper, spawn};
+use crate::support::{BINARY, Running, eventually, files_in};
+use std::{fs, process::Stdio};
+
+/// Runs a test on the embedded store, and on an etcd of one member.
+fn on_each_store(test: impl Fn(&Nodes, &str) + Sync) {
+    std::thread::scope(|scope| {
+        scope.spawn(|| test(&Nodes::new(1), "--data data"));
+        let nodes = Nodes::new(1);
+        let _etcd = nodes.lone_etcd();
+        test(&nodes, &format!("--etcd {}", nodes.etcd_url(0)));
+    });
+}
+
+/// A controller in a mount namespace of its own, in which `mount` has been run.
+fn controller(nodes: &Nodes, mount: &str, store: &str) -> Running {
+    let listen = nodes.controller_address(0);
+    let script =
+        format!("mkdir -p objects && {mount} && exec \"$0\" controller --listen {listen} --objects objects {store}");
+    let running = spawn(nodes.other_command("unshare", &["--map-root-user", "--mount", "sh", "-c", &script, BINARY]));
+    eventually("it listens", || nodes.get(0, "/healthz"));
+    running
+}
+
+#[test]
+fn nothing_is_stored_where_a_late_mount_would_hide_it() {
+    const MOUNT: &str = "mkdir -p share && mount --bind share objects";
+    on_each_store(|nodes, store| {
+        let mounted = controller(nodes, MOUNT, store);
+        nodes.leader(&[0]);
+        nodes.submit("early", &napper("early", 0.0, 0), &[]);
+        drop(mounted);
+
+        // As systemd's ReadWritePaths does, this makes even the bare folder a mount point.
+        let bare = controller(nodes, "mount --bind objects objects", store);
+        assert!(nodes.batch("early")["waiting_for"].as_str().unwrap().contains("is missing"));
+        let upload = format!("/v1/files/{}", blake3::hash(b""));
+        let refusal = nodes.ask(0, "PUT", &upload).unwrap();
+        assert!(refusal.contains("503") && refusal.contains("is not mounted"), "{refusal}");
+        nodes.write("late.toml", napper("late", 0.0, 0));
+        let mut late = spawn(nodes.command(&["run", "late.toml", "--detach", "--batch", "late"]));
+        assert_eq!(files_in(nodes.path("objects")).len(), 0);
+
+        let (pid, [share, objects]) = (bare.0.id(), ["share", "objects"].map(|name| nodes.path(name)));
+        let mount = format!("mount --bind '{}' '{}'", share.display(), objects.display());
+        nodes.shell(&format!("nsenter --target {pid} --user --mount --preserve-credentials {mount}"));
+        assert!(late.0.wait().unwrap().success());
+        let agent = nodes.agent("a", 2);
+        eventually("the first goes on", || (nodes.batch("early")["state"] == "finished").then_some(()));
+        assert_eq!(["early", "late"].map(|batch| nodes.collect(batch, 0).len()), [1, 1]);
+        assert_eq!(files_in(nodes.path("objects")).len(), 0);
+        drop((bare, agent));
+
+        // The way on that the refusal names, for a disk that is gone.
+        let _bare = controller(nodes, "mkdir objects/v1 && touch objects/v1/mark", store);
+        nodes.submit("anew", &napper("anew", 0.0, 0), &[]);
+    });
+}
+
+#[test]
+fn deleting_a_batch_frees_a_full_disk() {
+    on_each_store(|nodes, store| {
+        let controller = controller(nodes, "mount -t tmpfs -o size=8m none objects", store);
+        let disk = format!("/proc/{}/cwd/objects", controller.0.id());
+        nodes.leader(&[0]);
+        let _agent = nodes.agent("a", 2);
+        let noisy = "[[member]]\nname = 'm'\nverdict = true\ncommand = ['head', '-c', '3000000', '/dev/urandom']";
+        nodes.submit("old", noisy, &[]);
+        nodes.collect("old", 0);
+        nodes.lockstep(&["drain", "a"]).ok();
+        nodes.submit("new", &napper("new", 0.0, 0), &["--repeat", "3"]);
+
+        let mut fill = nodes.other_command("dd", &["if=/dev/zero", &format!("of={disk}/filler"), "bs=4k"]);
+        assert!(!fill.stderr(Stdio::null()).status().unwrap().success());
+        assert!(fs::metadata(format!("{disk}/filler")).unwrap().len() > 0);
+        nodes.lockstep(&["cancel", "old", "--delete"]).ok();
+        eventually("its results have gone", || files_in(format!("{disk}/v1/results").into()).is_empty().then_some(()));
+        nodes.lockstep(&["drain", "a", "--undo"]).ok();
+        assert_eq!(nodes.collect("new", 0).len(), 3);
+    });
+}

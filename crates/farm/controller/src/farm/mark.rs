@@ -1,0 +1,102 @@
+//! Which store the objects belong to.
+//!
+//! An object that no key names is garbage only if the store has known of all that was stored: to an empty store, an older
+//! copy or another farm's, every result looks like that. So both stores keep a mark, which rises whenever objects are stored.
+
+use super::Leader;
+use crate::{
+    Objects, Store,
+    objects::check_version,
+    store::{MARK, Write},
+};
+use lockstep_api::Result;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use tokio::time::Instant;
+
+const VERSION: u32 = 1;
+const GAP: Duration = Duration::from_secs(1);
+/// Another farm may still be storing objects, and one of an earlier release says so only every ten minutes.
+const STRANGERS_TIME_S: u64 = 1800;
+
+/// It is raised in the store first.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    version: u32,
+    farm: u64,
+    #[serde(rename = "sweeps")]
+    count: u64,
+    /// The date from which on this store has known of every object.
+    sure_since_s: u64,
+    /// For each folder in which a leader has had the objects, where that was in its file system.
+    #[serde(default)]
+    origins: BTreeMap<String, String>,
+}
+
+/// When the last raise began, and the date that it gave.
+pub type LastRaise = tokio::sync::Mutex<Option<(Instant, u64)>>;
+
+/// Keeps the objects from being changed while their folder is not the mount that the store knows.
+pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
+    objects.expect_origin(&store.get::<Mark>(MARK).await?.map(|mark| mark.origins).unwrap_or_default());
+    Ok(())
+}
+
+impl Leader {
+    /// Raises the mark past all that is stored so far, and gives the date from which on this store has known of every object.
+    pub(super) async fn raise_mark(&self) -> Result<u64> {
+        let asked = Instant::now();
+        let mut last = self.last_raise.lock().await;
+        if let Some((_, sure_since_s)) = last.filter(|(began, _)| *began > asked) {
+            return Ok(sure_since_s);
+        }
+        let (began, now_s, objects) = (Instant::now(), super::date().as_secs(), self.objects());
+        objects.check_mounted().await?;
+        // A store from before there were marks has had terms already.
+        let sure_since_s = if self.journal.term() == 1 { now_s } else { 0 };
+        let new = || Mark { version: VERSION, farm: rand::random(), count: 0, sure_since_s, origins: BTreeMap::new() };
+        let mut mark = self.store().get(MARK).await?.unwrap_or_else(new);
+        check_version("the store's mark", mark.version, VERSION)?;
+        let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == VERSION);
+        let (count, unknown_until_s) = match objects.mark().await?.map(read) {
+            None => (mark.count, None),
+            Some(Some(found)) if found.farm == mark.farm => {
+                (found.count, (found.count > mark.count).then_some(now_s + 1))
+            }
+            Some(_) => (mark.count, Some(now_s + STRANGERS_TIME_S)),
+        };
+        if let Some(date_s) = unknown_until_s {
+            tracing::warn!("another store, or a later copy of this one, has used the object store; what it left stays");
+            mark.sure_since_s = mark.sure_since_s.max(date_s);
+        }
+        // While the objects' disk is full, each commit takes some of the little that the log has left.
+        if count >= mark.count || last.is_none() {
+            mark.count = mark.count.max(count) + 1;
+            mark.origins.extend(objects.origin());
+            self.journal.write([Write::put(MARK.to_owned(), &mark)]);
+            self.journal.durable().await?;
+        }
+        match objects.put_mark(serde_json::to_vec(&mark)?).await {
+            Ok(()) => objects.expect_origin(&mark.origins),
+            // Only other stores need it, and deleting may be what makes room for it.
+            Err(error) => tracing::warn!(%error, "cannot mark the object store"),
+        }
+        *last = Some((began, mark.sure_since_s));
+        Ok(mark.sure_since_s)
+    }
+
+    /// Has a copy of the store from before now be noticed, if it can.
+    pub(super) async fn outdate_copies(&self) {
+        if let Err(error) = self.raise_mark().await {
+            tracing::warn!(%error, "cannot mark the object store");
+        }
+    }
+
+    pub(super) async fn keep_marking(&self) -> Infallible {
+        loop {
+            self.objects().written().await;
+            self.outdate_copies().await;
+            tokio::time::sleep(GAP).await;
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Objects that are away, damaged, late or somebody else's.
+
+use super::*;
+use serde_json::Value;
+use std::{fs, path::PathBuf};
+
+const SEARCH: Option<SearchSettings> = Some(SearchSettings { goal: Goal::Shrink, for_ns: u64::MAX / 4 });
+
+impl Stores {
+    async fn lead<T>(&self, work: impl AsyncFnOnce(&Arc<Leader>) -> T) -> T {
+        self.term(usize::MAX, work).await.unwrap()
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    async fn backup(&self) -> Vec<Write> {
+        self.controller.config.store.contents().await.unwrap()
+    }
+
+    async fn restore(&self, backup: &[Write]) {
+        let store = &self.controller.config.store;
+        let (head, writes) = (store.head().await.unwrap().unwrap(), [&Write::delete_all()[..], backup].concat());
+        assert!(store.swap(Some(&head), &head, &writes).await.unwrap());
+    }
+
+    /// Has every result look as if it was stored this much later.
+    fn postdate_results(&self, by: Duration) {
+        for file in self.results().iter().flat_map(|id| self.path(&format!("v1/results/{id}")).read_dir().unwrap()) {
+            fs::File::open(file.unwrap().path()).unwrap().set_modified(std::time::SystemTime::now() + by).unwrap();
+        }
+    }
+
+    /// A link to itself stops even root.
+    fn make_unreadable(&self, name: &str) {
+        fs::rename(self.path(name), self.path("away")).unwrap();
+        std::os::unix::fs::symlink(self.path(name), self.path(name)).unwrap();
+    }
+}
+
+async fn delete_strays(leader: &Arc<Leader>) {
+    Sweeper::of(leader).delete_strays(u64::MAX).await.unwrap();
+}
+
+#[tokio::test]
+async fn verdicts_are_not_packed_while_their_batchs_objects_are_away() {
+    let stores = Stores::new();
+    let id = stores.lead(add_trunk).await;
+    stores.lead(async |leader| end(leader, id).await).await;
+    fs::rename(stores.path("v1"), stores.path("away")).unwrap();
+    stores.lead(async |leader| drop(Verdicts::of(leader).pack(BATCH).await)).await;
+    let _ = fs::remove_dir_all(stores.path("v1"));
+    fs::rename(stores.path("away"), stores.path("v1")).unwrap();
+    assert_eq!(stores.lead(clusters_of_verdicts).await, [id; 3]);
+}
+
+#[tokio::test]
+async fn what_another_farm_stores_between_its_marks_is_no_stray() {
+    let (first, mut second) = (Stores::new(), Stores::new());
+    Arc::get_mut(&mut second.controller).unwrap().config.objects = first.controller.config.objects.clone();
+    first.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
+    first.lead(delete_strays).await;
+    first.postdate_results(Duration::from_secs(600));
+    for _ in 0..2 {
+        second.lead(delete_strays).await;
+    }
+    assert_eq!(first.results().len(), 1);
+}
+
+#[tokio::test]
+async fn a_copy_of_the_store_from_just_before_a_batch_is_noticed() {
+    let stores = Stores::new();
+    let work = async |leader: &Arc<Leader>| {
+        delete_strays(leader).await;
+        let backup = stores.backup().await;
+        end(leader, add_trunk(leader).await).await;
+        backup
+    };
+    stores.restore(&stores.lead(work).await).await;
+    stores.lead(delete_strays).await;
+    assert_eq!(stores.results().len(), 1);
+}
+
+#[tokio::test]
+async fn a_copy_of_the_store_from_just_before_a_result_is_noticed() {
+    let stores = Stores::new();
+    let work = async |leader: &Arc<Leader>| {
+        delete_strays(leader).await;
+        let (backup, mark) = (stores.backup().await, leader.objects().mark().await.unwrap());
+        let confirm = async {
+            end(leader, add_callers(leader).await).await;
+            while leader.objects().mark().await.unwrap() == mark {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! { never = leader.keep_marking() => match never {}, () = confirm => backup }
+    };
+    stores.restore(&stores.lead(work).await).await;
+    stores.lead(delete_strays).await;
+    assert_eq!(stores.results().len(), 1);
+}
+
+#[tokio::test]
+async fn a_search_goes_on_from_its_latest_snapshot_and_from_no_earlier_one() {
+    let stores = Stores::new();
+    let begin = async |leader: &Arc<Leader>| {
+        add_first_job(leader, SEARCH).await;
+        Searches::of(leader).save(BATCH).await.unwrap();
+    };
+    stores.lead(begin).await;
+    let cold = stores.backup().await;
+    let go_on = async |leader: &Arc<Leader>| {
+        Searches::of(leader).save(BATCH).await.unwrap();
+        let record: Value = leader.store().get(&format!("batch/{BATCH}")).await.unwrap().unwrap();
+        let folder = leader.farm().batches[BATCH].folder(BATCH);
+        stores.path(&format!("v1/batches/{folder}/{}", record["snapshot"].as_str().unwrap()))
+    };
+    let latest = stores.lead(go_on).await;
+    fs::rename(&latest, stores.path("away")).unwrap();
+    assert!(stores.lead(async |leader| leader.farm().batches[BATCH].is_stranded()).await);
+    fs::rename(stores.path("away"), latest).unwrap();
+
+    let find = async |leader: &Arc<Leader>| {
+        let (id, slot) = (ClusterId::random(), leader.farm().queue_mut(BATCH).unwrap().open_next().unwrap());
+        leader.farm().queue_mut(BATCH).unwrap().open_mut(slot).unwrap().replicas.push(Replica::heading_for(id, 1));
+        add(leader, id, Origin::Batch { batch: BATCH.to_owned(), slot }).await;
+        end(leader, id).await;
+        Searches::of(leader).save(BATCH).await.unwrap();
+        id
+    };
+    let found = stores.lead(find).await;
+    let runs =
+        async |leader: &Arc<Leader>| Searches::of(leader).status(BATCH).await.map(|it| Vec::from_iter(it.runs()));
+    stores.restore(&cold).await;
+    assert_eq!(stores.lead(runs).await, Ok(vec![found]));
+}
+
+#[tokio::test]
+async fn an_unreadable_submission_strands_only_its_batch_and_only_for_so_long() {
+    let stores = Stores::new();
+    stores.lead(add_trunk).await;
+    let digest = stores.lead(async |leader| leader.farm().batches[BATCH].record.submission.clone()).await;
+    let name = format!("v1/files/{digest}");
+    stores.make_unreadable(&name);
+    let check = async |leader: &Arc<Leader>| {
+        let waiting_for = || Batches::of(leader).describe(BATCH).unwrap().waiting_for;
+        assert!(waiting_for().unwrap().contains("cannot be read"));
+        fs::rename(stores.path("away"), stores.path(&name)).unwrap();
+        Batches::of(leader).revive_all().await;
+        assert_eq!(waiting_for(), None);
+    };
+    stores.lead(check).await;
+}
+
+#[tokio::test]
+async fn an_unreadable_result_is_named_unless_nothing_can_be_read() {
+    let stores = Stores::new();
+    let work = async |leader: &Arc<Leader>| {
+        let id = add_trunk(leader).await;
+        end(leader, id).await;
+        stores.make_unreadable(&format!("v1/results/{id}/status-1.sealed"));
+        let lines = Verdicts::of(leader).read(BATCH, 0).await.unwrap();
+        assert!(matches!(&lines[0], VerdictLine::Lost(lost) if lost.error.message.contains("cannot be read")));
+        stores.make_unreadable("v1/mark");
+        assert_eq!(Verdicts::of(leader).read(BATCH, 0).await.unwrap_err().kind, ErrorKind::Unavailable);
+    };
+    stores.lead(work).await;
+}
+
+#[tokio::test]
+async fn an_altered_file_counts_as_missing_until_it_is_sent_again() {
+    // The large one is found out only as it is fetched.
+    for (bytes, is_fetched) in [(100, false), (17 << 20, true)] {
+        let (stores, contents) = (Stores::new(), vec![1; bytes]);
+        let digest = blake3::hash(&contents).to_string();
+        let work = async |leader: &Arc<Leader>| {
+            let send = || leader.objects().put_file(&digest, stream::iter([Ok(contents.clone().into())]).boxed());
+            send().await.unwrap();
+            fs::write(stores.path(&format!("v1/files/{digest}")), vec![2; bytes]).unwrap();
+            if is_fetched {
+                leader.objects().file(&digest).await.unwrap().count().await;
+            }
+            assert!(!leader.has_lasting_file(&digest).await.unwrap());
+            assert!(leader.objects().missing_file(vec![digest.clone()]).await.unwrap().is_some());
+            assert!(!leader.objects().is_file_back(&digest).await.unwrap());
+            send().await.unwrap();
+            assert!(leader.has_lasting_file(&digest).await.unwrap());
+            assert!(leader.objects().is_file_back(&digest).await.unwrap());
+        };
+        stores.lead(work).await;
+    }
+}
+
+#[tokio::test]
+async fn a_late_write_to_a_deleted_batchs_folder_is_a_stray() {
+    let stores = Stores::new();
+    let work = async |leader: &Arc<Leader>| {
+        add_trunk(leader).await;
+        let folders = [leader.farm().batches[BATCH].folder(BATCH), "deleted-1".to_owned()];
+        for folder in &folders {
+            leader.objects().put_in_batch(folder, b"{}".into()).await.unwrap();
+            let file = stores.path(&format!("v1/batches/{folder}")).read_dir().unwrap().next().unwrap().unwrap();
+            // A file's date can lag the clock.
+            fs::File::open(file.path()).unwrap().set_modified(std::time::SystemTime::now()).unwrap();
+        }
+        delete_strays(leader).await;
+        assert_eq!(folders.map(|folder| stores.path(&format!("v1/batches/{folder}")).exists()), [true, false]);
+    };
+    stores.lead(work).await;
+}
+
+#[tokio::test]
+async fn an_ended_clusters_uploads_are_in_use_for_as_long_as_its_results() {
+    let (stores, digest) = (Stores::new(), "0".repeat(64));
+    let is_in_use = async |leader: &Arc<Leader>| leader.farm().files_in_use().contains(&digest);
+    let run = async |leader: &Arc<Leader>| {
+        let id = add_callers(leader).await;
+        let follow = lockstep_episode::Follow { recording: Source::Stored(digest.clone()), until_ns: None };
+        leader.farm().clusters.get_mut(&id).unwrap().episode = Arc::new(Episode { follow: Some(follow), ..episode() });
+        end(leader, id).await;
+        assert!(is_in_use(leader).await);
+        id
+    };
+    let id = stores.lead(run).await;
+    assert!(stores.lead(is_in_use).await);
+    stores
+        .lead(async |leader| Steering::of(leader).remove(id).await.and(leader.journal.durable().await))
+        .await
+        .unwrap();
+    assert!(!stores.lead(is_in_use).await);
+}
+
+#[tokio::test]
+async fn a_task_that_panics_ends_the_term() {
+    let work = async |leader: &Arc<Leader>| {
+        leader.spawn(async { panic!("on purpose") });
+        tokio::time::timeout(Duration::from_secs(60), leader.run()).await
+    };
+    assert!(Stores::new().lead(work).await.unwrap().unwrap_err().message.contains("panicked"));
+}

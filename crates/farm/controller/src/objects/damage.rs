@@ -1,0 +1,88 @@
+//! Tells an object that cannot be read from an object store that is out of order.
+//!
+//! The first is [`ErrorKind::Damaged`], and holds up only what needs that object. The second is
+//! [`ErrorKind::Unavailable`], and is waited out.
+
+use super::{MARK, Objects, failed};
+use lockstep_api::{Error, ErrorKind, Result};
+use object_store::{ObjectStoreExt, path::Path};
+use rustix::io::Errno;
+use std::{io, time::Duration};
+use tokio::time::Instant;
+
+/// A stream that has begun can only be cut off. For this long, a reader that tries again is told why at once.
+const DAMAGE_MEMORY: Duration = Duration::from_secs(5);
+
+/// What a file system says of a file with the wrong owner, on a bad sector, or with something else in its place.
+const REFUSALS: [Errno; 8] =
+    [Errno::ACCESS, Errno::PERM, Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::NODATA, Errno::LOOP, Errno::NOTDIR];
+
+/// The file system's error behind another.
+pub fn errno(error: &(dyn std::error::Error + 'static)) -> Option<Errno> {
+    let mut causes = std::iter::successors(Some(error), |error| error.source());
+    causes.find_map(|cause| Errno::from_io_error(cause.downcast_ref()?))
+}
+
+pub fn is_refusal(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::PermissionDenied { .. })
+        || errno(error).is_some_and(|it| REFUSALS.contains(&it))
+}
+
+pub fn is_failure(error: &object_store::Error) -> bool {
+    !matches!(error, object_store::Error::NotFound { .. })
+}
+
+fn cannot_read(path: &Path, error: impl std::fmt::Display) -> Error {
+    ErrorKind::Damaged.because(format!("{path} cannot be read from the object store: {error}"))
+}
+
+impl Objects {
+    /// Whether another object can be read.
+    async fn works(&self) -> bool {
+        let read = async { self.store.get(&MARK.into()).await?.bytes().await };
+        !read.await.is_err_and(|error| is_failure(&error))
+    }
+
+    /// Reads, and blames the object if that fails twice in a way that may be its own, while the store works.
+    pub(super) async fn reading<T, F>(
+        &self,
+        path: &Path,
+        may_be_own: fn(&object_store::Error) -> bool,
+        read: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        match read().await {
+            Err(error) if may_be_own(&error) && self.works().await => match read().await {
+                Err(error) if may_be_own(&error) && self.works().await => {
+                    Err(self.note_damage(path, cannot_read(path, error)))
+                }
+                again => again.map_err(failed),
+            },
+            first => first.map_err(failed),
+        }
+    }
+
+    /// The error of a file that failed part way.
+    pub(super) async fn explain(self, path: Path, error: io::Error) -> io::Error {
+        match errno(&error).is_some_and(|it| REFUSALS.contains(&it)) && self.works().await {
+            true => self.note_damage(&path, cannot_read(&path, error)).into(),
+            false => ErrorKind::Unavailable.because(format!("the object store failed: {error}")).into(),
+        }
+    }
+
+    pub(super) fn note_damage(&self, path: &Path, error: Error) -> Error {
+        if self.check_not_damaged(path).is_ok() {
+            tracing::error!(%error, "an object is damaged");
+            self.damaged.lock().insert(path.clone(), (error.clone(), Instant::now()));
+        }
+        error
+    }
+
+    pub(super) fn check_not_damaged(&self, path: &Path) -> Result<()> {
+        let mut known = self.damaged.lock();
+        known.retain(|_, (_, found)| found.elapsed() < DAMAGE_MEMORY);
+        known.get(path).map_or(Ok(()), |(error, _)| Err(error.clone()))
+    }
+}

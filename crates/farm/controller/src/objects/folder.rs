@@ -1,0 +1,102 @@
+//! What only a folder of objects needs: that it is the one that was meant, and that its log has room.
+
+use lockstep_api::{ErrorKind, Result};
+use parking_lot::Mutex;
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+const RESERVE: &str = "log/reserve";
+const RESERVE_PIECES: usize = 16;
+const PIECE_BYTES: usize = 64 << 10;
+
+pub struct Folder {
+    /// With no links in it.
+    pub path: PathBuf,
+    pub flush: bool,
+    /// The origin that it had when the farm last marked it.
+    expected: Mutex<Option<String>>,
+    lacks_reserve: AtomicBool,
+}
+
+impl Folder {
+    pub fn make(path: &Path, flush: bool) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        Ok(Self {
+            path: path.canonicalize()?,
+            flush,
+            expected: Mutex::default(),
+            lacks_reserve: AtomicBool::new(false),
+        })
+    }
+
+    /// Its path from the root of the file system that it is in. That tells a mount from the folder beneath it, even through
+    /// a bind mount, and stays the same when a device is renumbered or replaced.
+    pub fn origin(&self) -> Option<String> {
+        let mounts = procfs::process::Process::myself().ok()?.mountinfo().ok()?;
+        let places = mounts.into_iter().map(|mount| (unescape(&mount.mount_point.to_string_lossy()), mount.root));
+        let above = places.filter_map(|(point, root)| Some((self.path.strip_prefix(&point).ok()?, point.len(), root)));
+        let (rest, _, root) = above.max_by_key(|(_, length, _)| *length)?;
+        Some(Path::new(&unescape(&root)).join(rest).components().collect::<PathBuf>().display().to_string())
+    }
+
+    pub fn expect(&self, origin: Option<String>) {
+        *self.expected.lock() = origin;
+    }
+
+    /// Fails if this is a bare mount point, where the mount would hide whatever is written.
+    pub async fn check_mounted(&self, mark: &str) -> Result<()> {
+        let (Some(expected), mark) = (self.expected.lock().clone(), self.path.join(mark)) else { return Ok(()) };
+        if tokio::fs::try_exists(&mark).await.unwrap_or(true) || self.origin().is_none_or(|now| now == expected) {
+            return Ok(());
+        }
+        Err(ErrorKind::Unavailable.because(format!(
+            "the objects' folder {} is not mounted. If they are gone for good, make the empty file {}",
+            self.path.display(),
+            mark.display()
+        )))
+    }
+
+    /// Has room set aside from now on. Deleting results takes a commit, so a log with none could never be given any.
+    pub fn want_reserve(&self) {
+        self.lacks_reserve.store(true, Relaxed);
+    }
+
+    /// Fails unless the reserve is whole, so that nothing else takes the room that it has given up.
+    pub async fn fill_reserve(&self) -> io::Result<()> {
+        if !self.lacks_reserve.load(Relaxed) {
+            return Ok(());
+        }
+        tokio::fs::create_dir_all(self.path.join(RESERVE)).await?;
+        for piece in self.pieces() {
+            if !tokio::fs::metadata(&piece).await.is_ok_and(|found| found.len() == PIECE_BYTES as u64) {
+                // Zeros would take no room in a file system that compresses.
+                tokio::fs::write(piece, rand::random_iter().take(PIECE_BYTES).collect::<Vec<u8>>()).await?;
+            }
+        }
+        self.lacks_reserve.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Gives up a piece of the reserve, if one is left.
+    pub async fn spend_reserve(&self) -> bool {
+        self.want_reserve();
+        for piece in self.pieces().rev() {
+            if tokio::fs::remove_file(piece).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn pieces(&self) -> impl DoubleEndedIterator<Item = PathBuf> {
+        (0..RESERVE_PIECES).map(|piece| self.path.join(RESERVE).join(piece.to_string()))
+    }
+}
+
+/// As `mountinfo` writes paths.
+fn unescape(path: &str) -> String {
+    path.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\012", "\n").replace(r"\134", r"\")
+}

@@ -1,0 +1,99 @@
+//! The client of S3, and how long it waits.
+
+use lockstep_api::{ErrorKind, Result};
+use object_store::{
+    ClientOptions, ObjectStore, RetryConfig,
+    aws::AmazonS3Builder,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    },
+    prefix::PrefixStore,
+};
+use std::time::Duration;
+
+/// For an answer to begin once its request has been sent, and between two pieces of it.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// A request's body gets the time that it takes at this rate, since hundreds may share a slow link.
+const LEAST_BYTES_PER_S: usize = 8 << 10;
+
+pub fn open(location: &str) -> Result<impl ObjectStore> {
+    let _ = lockstep_api::tls::provider().install_default();
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let retry = RetryConfig { retry_timeout: Duration::from_secs(15), ..Default::default() };
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let store = builder.with_http_connector(Connector).build().map_err(|error| ErrorKind::BadInput.because(error))?;
+    Ok(PrefixStore::new(store, prefix))
+}
+
+#[derive(Debug)]
+struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        // By default a whole request has 30 s, which a large download or a slow reader cannot keep to.
+        let options = options.clone().with_timeout_disabled();
+        let reading = ReqwestConnector {}.connect(&options.clone().with_read_timeout(PATIENCE))?;
+        let sending = ReqwestConnector {}.connect(&options.with_read_timeout_disabled())?;
+        Ok(HttpClient::new(Clients { reading, sending }))
+    }
+}
+
+/// The library's limit on reading runs from a request's start, however well its body is going out.
+#[derive(Debug)]
+struct Clients {
+    reading: HttpClient,
+    sending: HttpClient,
+}
+
+#[async_trait::async_trait]
+impl HttpService for Clients {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let sending = Duration::from_secs((request.body().content_length() / LEAST_BYTES_PER_S) as u64);
+        if sending.is_zero() {
+            return self.reading.execute(request).await;
+        }
+        let whole = async {
+            let (head, body) = self.sending.execute(request).await?.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        let answer = tokio::time::timeout(sending + PATIENCE, whole).await;
+        answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::{http::StatusCode, routing::post};
+    use futures_util::{StreamExt, stream};
+
+    #[tokio::test]
+    async fn an_upload_that_s3_forgets_is_worth_another_try() {
+        let _ = lockstep_api::tls::provider().install_default();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+        let store = builder.with_bucket_name("b").with_allow_http(true).with_skip_signature(true).build().unwrap();
+        let forgets =
+            async |part: axum::body::Body| (StatusCode::NOT_FOUND, part.into_data_stream().count().await.to_string());
+        let server = axum::Router::new().route("/b/large", post("<R><UploadId>1</UploadId></R>").put(forgets));
+        tokio::spawn(axum::serve(listener, server).into_future());
+        let body = stream::repeat(bytes::Bytes::from(vec![0; 1 << 20])).take(100).map(Ok).boxed();
+        let error = crate::Objects::new(store, None).write("large".into(), body).await.unwrap_err();
+        assert_eq!((error.kind, error.message.contains("404")), (ErrorKind::Unavailable, true), "{error}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_body_has_minutes_to_go_out_and_a_small_one_does_not() {
+        let _ = lockstep_api::tls::provider().install_default();
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let options = ClientOptions::new().with_allow_http(true).with_connect_timeout_disabled();
+        let client = Connector.connect(&options).unwrap();
+        for (bytes, seconds) in [(100, 30..60), (10 << 20, 600..3600)] {
+            let url = format!("http://{}/", server.local_addr().unwrap());
+            let request = hyper::Request::put(url).body(vec![0; bytes].into()).unwrap();
+            let began = tokio::time::Instant::now();
+            assert_eq!(client.execute(request).await.unwrap_err().kind(), HttpErrorKind::Timeout);
+            assert!(seconds.contains(&began.elapsed().as_secs()), "{bytes} bytes had {:?}", began.elapsed());
+        }
+    }
+}
