@@ -1,6 +1,12 @@
 //! Fetches all that one run left, and gives it a folder.
 
-use super::{ResultFolder, capture, destination::Destination, draft::Draft, folder::WARPS, uploads::Uploads};
+use super::{
+    ResultFolder, capture,
+    destination::Destination,
+    draft::Draft,
+    folder::WARPS,
+    uploads::{Lack, Uploads},
+};
 use crate::exit::{Failure, Result};
 use futures_util::TryStreamExt;
 use lockstep_api::{Client, ClusterId, ErrorKind, Outcome, Record, Report, pipe::write_json_line};
@@ -45,8 +51,11 @@ impl<'a> Saver<'a> {
             record => record.map_err(Failure::writing(out))?,
         };
         capture::join_parts(draft.path()).map_err(Failure::writing(out))?;
-        let mut lack = self.uploads.copy_into(draft.path()).await?;
-        report.not_replayable = report.not_replayable.take().or(lack.clone());
+        let lack = self.uploads.copy_into(draft.path()).await?;
+        if let Some(Lack::Lost(why) | Lack::NeverPacked(why)) = &lack {
+            report.not_replayable.get_or_insert_with(|| why.clone());
+        }
+        let mut lack = if let Some(Lack::Lost(why)) = lack { Some(why) } else { None };
         if self.warps {
             match self.fetch_warps(cluster, draft.path()).await {
                 // Its log went with its host, or it never started.

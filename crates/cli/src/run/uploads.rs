@@ -27,10 +27,17 @@ struct Upload {
 /// An upload, or why the farm and this machine no longer have it.
 type Fetched = Result<Upload, String>;
 
+pub enum Lack {
+    /// By the farm.
+    Lost(String),
+    /// A root folder that a temporary farm read in place.
+    NeverPacked(String),
+}
+
 pub struct Uploads<'a> {
     client: &'a Client,
     out: &'a Path,
-    fetched: RefCell<HashMap<Source, Rc<OnceCell<Fetched>>>>,
+    fetched: RefCell<HashMap<String, Rc<OnceCell<Fetched>>>>,
     copied_bytes: Cell<u64>,
 }
 
@@ -39,40 +46,40 @@ impl<'a> Uploads<'a> {
         Self { client, out, fetched: RefCell::default(), copied_bytes: Cell::new(0) }
     }
 
-    /// Says what is lost, if it could not copy all.
-    pub async fn copy_into(&self, folder: &Path) -> Result<Option<String>> {
-        let episode_path = folder.join(EPISODE_FILE);
-        if !episode_path.exists() {
+    /// Says why a replay would lack one, if it could not copy all.
+    pub async fn copy_into(&self, folder: &Path) -> Result<Option<Lack>> {
+        if !folder.join(EPISODE_FILE).exists() {
             return Ok(None);
         }
-        let (mut episode, mut renamed, mut lost) = (results::read_episode(folder)?, false, None);
-        for source in episode.sources_mut() {
-            let fetched = self.fetched.borrow_mut().entry(source.clone()).or_default().clone();
-            let upload = match fetched.get_or_try_init(|| self.fetch(source)).await? {
-                Ok(upload) => upload,
-                Err(why) => {
-                    lost = Some(format!("the results lack a file that a replay needs: {why}"));
+        let mut lack = None;
+        for source in results::read_episode(folder)?.sources_mut() {
+            let digest = match source {
+                Source::Stored(digest) => digest,
+                Source::Local(path) => {
+                    lack.get_or_insert(Lack::NeverPacked(format!(
+                        "not all of the image {} can be read",
+                        path.display()
+                    )));
                     continue;
                 }
             };
-            let path = results::upload_path(folder, &upload.archive.digest);
-            if !path.exists() {
-                fs::create_dir_all(folder.join(results::UPLOADS_FOLDER)).map_err(Failure::writing(&path))?;
-                self.give(upload, &path).await?;
+            let fetched = self.fetched.borrow_mut().entry(digest.clone()).or_default().clone();
+            let path = results::upload_path(folder, digest);
+            match fetched.get_or_try_init(|| self.fetch(digest)).await? {
+                Err(why) => lack = Some(Lack::Lost(format!("the results lack a file that a replay needs: {why}"))),
+                Ok(_) if path.exists() => {}
+                Ok(upload) => {
+                    fs::create_dir_all(folder.join(results::UPLOADS_FOLDER)).map_err(Failure::writing(&path))?;
+                    self.give(upload, &path).await?;
+                }
             }
-            let stored = Source::Stored(upload.archive.digest.clone());
-            renamed |= matches!(std::mem::replace(source, stored), Source::Local(_));
         }
-        if renamed {
-            fs::write(&episode_path, serde_json::to_vec_pretty(&episode)?).map_err(Failure::writing(&episode_path))?;
-        }
-        Ok(lost)
+        Ok(lack)
     }
 
-    async fn fetch(&self, source: &Source) -> Result<Fetched> {
-        match self.client.archive(source).await {
-            Ok(Some(archive)) => Ok(Ok(Upload { shared: OnceCell::new(), archive })),
-            Ok(None) => Ok(Err("it was never uploaded".to_owned())),
+    async fn fetch(&self, digest: &str) -> Result<Fetched> {
+        match self.client.archive(digest).await {
+            Ok(archive) => Ok(Ok(Upload { shared: OnceCell::new(), archive })),
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::BadInput | ErrorKind::Damaged) => {
                 Ok(Err(error.message))
             }

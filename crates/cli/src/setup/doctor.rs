@@ -9,6 +9,7 @@ use serde::Serialize;
 use std::{fs, path::Path};
 
 const LEAST_KERNEL: [u32; 2] = [5, 12];
+const TRIAL: &str = "a trial episode";
 const APPARMOR_RESTRICTION: &str = "/proc/sys/kernel/apparmor_restrict_unprivileged_userns";
 const APPARMOR_PROFILE: &str = include_str!("../../../../packaging/apparmor/lockstep");
 
@@ -31,7 +32,12 @@ pub async fn run(printer: Printer) -> Result<Exit> {
     let mut findings = vec![kernel(&rustix::system::uname().release().to_string_lossy())];
     findings.extend(features(|path| fs::read_to_string(path).ok()));
     findings.extend(limits());
-    findings.push(trial().await?);
+    findings.push(match tempfile::tempdir() {
+        Ok(folder) => trial(folder.path())
+            .await
+            .unwrap_or_else(|error| Finding::new(TRIAL, false, error.message, "fix that, and try again")),
+        Err(error) => Finding::new("temporary files", false, error, "set TMPDIR to a folder that you can write to"),
+    });
     printer.rows(&findings, "\tCHECK\tFOUND", |Finding { check, found, fix, .. }| match fix {
         None => format!("ok\t{check}\t{found}"),
         Some(fix) => format!("FIX\t{check}\t{found}\n\t\t-> {fix}"),
@@ -123,17 +129,16 @@ fn limits() -> [Finding; 4] {
 }
 
 /// Runs a real episode, which finds what no setting shows, such as a container that forbids namespaces.
-async fn trial() -> Result<Finding> {
+async fn trial(folder: &Path) -> Result<Finding> {
     const EPISODE: &str = "limit = '2h'\n[[member]]\nname = 'trial'\ncommand = ['sleep', '3600']\nverdict = true";
-    let folder = tempfile::tempdir()?;
-    fs::write(folder.path().join("trial.toml"), EPISODE)?;
+    fs::write(folder.join("trial.toml"), EPISODE)?;
     let program = std::env::current_exe()?;
     let mut run = tokio::process::Command::new(&program);
-    let output = run.args(["run", "trial.toml"]).current_dir(&folder).env_remove("LOCKSTEP_SERVER").output().await?;
+    let output = run.args(["run", "trial.toml"]).current_dir(folder).env_remove("LOCKSTEP_SERVER").output().await?;
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     let found = said.lines().take(if output.status.success() { 1 } else { 2 }).map(str::trim).collect::<Vec<_>>();
     let is_restricted = fs::read_to_string(APPARMOR_RESTRICTION).is_ok_and(|value| value.trim() == "1");
-    Ok(Finding::new("a trial episode", output.status.success(), found.join(": "), trial_fix(is_restricted, &program)))
+    Ok(Finding::new(TRIAL, output.status.success(), found.join(": "), trial_fix(is_restricted, &program)))
 }
 
 /// AppArmor's restriction is no fault by itself, since a profile may already lift it for this program.

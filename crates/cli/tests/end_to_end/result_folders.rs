@@ -169,3 +169,29 @@ for case in tree.parse('junit.xml').iter('testcase'): print(case.get('name'), *(
     scratch.lockstep(&["run", "--junit", "good.toml"]).exits(2);
     assert_eq!(scratch.read("good.toml"), script("true"));
 }
+
+#[test]
+fn a_root_folder_that_is_edited_during_the_run_is_saved_as_it_ran() {
+    let scratch = Scratch::new();
+    let waits = "#include <unistd.h>\nint main(void) { sleep(1); }";
+    scratch.write("main.c", waits).write("root/word", "a").shell("cc -static -o root/main main.c");
+    scratch.write("e.toml", format!("warp = 'off'\n{}image = 'root'", verdict_member("m", &["/main"])));
+    let mut command = scratch.command(&["run", "e.toml"]);
+    fs::create_dir(scratch.path("tmp")).unwrap();
+    let mut run = Running(command.env("TMPDIR", scratch.path("tmp")).spawn().unwrap());
+    eventually("it has begun", || {
+        let mut made = walkdir::WalkDir::new(scratch.path("tmp")).into_iter().flatten();
+        let runs = made.any(|entry| entry.path().parent().is_some_and(|folder| folder.ends_with("clusters")));
+        (runs || run.0.try_wait().unwrap().is_some()).then_some(())
+    });
+    scratch.write("root/word", "b");
+    assert!(run.0.wait().unwrap().success());
+    assert_eq!(scratch.shell("tar -xOf out/e/uploads/*.tar v1/word"), "a");
+}
+
+#[test]
+fn doctor_names_a_missing_folder_for_temporary_files() {
+    let mut scratch = Scratch::new();
+    scratch.set_env("TMPDIR", "absent");
+    assert!(scratch.lockstep(&["doctor"]).exits(1).stdout.contains("set TMPDIR"));
+}

@@ -43,13 +43,20 @@ impl Client {
         for episode in &*episodes {
             wanted.extend(episode.follow.iter().map(|follow| whole(&follow.recording)));
             for member in &episode.members {
-                let is_in_place =
-                    |image: &Source| self.shares_files() && matches!(image, Source::Local(it) if it.is_dir());
-                wanted.extend(member.image.iter().filter(|image| !is_in_place(image)).map(whole));
+                wanted.extend(member.image.iter().map(whole));
                 wanted.extend(member.files.iter().map(|file| entry(member, file)));
             }
         }
-        let upload = async |wanted: Wanted| self.upload_source(&wanted).await.map(|pieces| (wanted, pieces));
+        let images = HashSet::<&Source>::from_iter(episodes.iter().flat_map(|it| &it.members).flat_map(|it| &it.image));
+        let is_root_folder =
+            |source: &Source| matches!(source, Source::Local(path) if path.is_dir()) && images.contains(source);
+        let upload = async |wanted: Wanted| match self.upload_source(&wanted).await {
+            // A farm on this machine can still read in place all that is not private to another user.
+            Err(error) if error.kind == ErrorKind::BadInput && self.shares_files() && is_root_folder(&wanted.0) => {
+                Ok((wanted.clone(), vec![(String::new(), wanted.0)]))
+            }
+            pieces => pieces.map(|pieces| (wanted, pieces)),
+        };
         let pieces: HashMap<_, _> =
             stream::iter(wanted).map(upload).buffer_unordered(SOURCES_AT_ONCE).try_collect().await?;
 
@@ -145,19 +152,15 @@ impl Client {
         self.put_file(path, digest).await
     }
 
-    /// The archive of a source that an episode ran with. It comes from the farm only if this machine lacks it.
-    pub async fn archive(&self, source: &Source) -> Result<Option<Archive>> {
-        let digest = match source.clone() {
-            Source::Stored(digest) if upload::is_digest(&digest) => digest,
-            Source::Local(path) if self.shares_files() => {
-                let mut pieces = spawn_blocking(move || Piece::cut(&path, &[PathBuf::new()])).await??;
-                return self.pack(pieces.remove(0)).await.map(Some);
-            }
-            _ => return Ok(None),
-        };
-        if let Some(archive) = self.find(&digest).await? {
-            return Ok(Some(archive));
+    /// The archive of an upload. It comes from the farm only if this machine lacks it.
+    pub async fn archive(&self, digest: &str) -> Result<Archive> {
+        if !upload::is_digest(digest) {
+            return Err(ErrorKind::BadInput.because(format!("{digest:?} is not a digest")));
         }
+        if let Some(archive) = self.find(digest).await? {
+            return Ok(archive);
+        }
+        let digest = digest.to_owned();
         let download = || async {
             let mut draft = self.shelf.draft()?;
             let mut bytes = upload::checked(&digest, self.download(&["files", &digest], &()).await?);
@@ -167,7 +170,7 @@ impl Client {
             Ok(draft)
         };
         let (shelf, draft) = (self.shelf.clone(), self.patiently(download).await?);
-        Ok(Some(spawn_blocking(move || shelf.keep(draft, digest)).await?))
+        Ok(spawn_blocking(move || shelf.keep(draft, digest)).await?)
     }
 
     /// For an agent: the size of an upload, if agents should get it from each other.

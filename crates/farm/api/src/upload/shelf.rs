@@ -2,20 +2,20 @@
 //!
 //! | path | contents |
 //! |---|---|
-//! | `archives/<digest>/archive.tar` | an upload, to which folders of results have hard links |
+//! | `archives/<digest>/archive.tar` | an upload |
 //! | `archives/<digest>/unpacked/` | the same as a temporary farm's agents need it |
 //! | `fingerprints/<fingerprint>` | a link to the folder of the archive that a [`Piece`] gave |
 //! | `drafts/` | archives that are being written |
 //!
 //! It is only a cache, and commands share it: whoever uses an archive has a shared lock on its folder. Nothing is
-//! flushed, so a file counts only while its date is that of the machine's boot. A write through a link changes that too.
+//! flushed, so a file counts only while its date is that of the machine's boot. Any write changes that too.
 
 use super::{Piece, digest_of, unpack};
 use crate::Result;
 use std::{
-    fs::{self, DirBuilder, File, Permissions},
+    fs::{self, DirBuilder, File},
     io,
-    os::unix::fs::{DirBuilderExt, PermissionsExt, symlink},
+    os::unix::fs::{DirBuilderExt, symlink},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -104,10 +104,7 @@ impl Shelf {
 
     /// A file to write an archive in.
     pub fn draft(&self) -> io::Result<NamedTempFile> {
-        let mut shared = tempfile::Builder::new();
-        // Folders of results get links to it, and here the folder keeps others out.
-        shared.permissions(Permissions::from_mode(0o666));
-        let here = self.0.as_ref().and_then(|(shelf, _)| shared.tempfile_in(shelf.join(DRAFTS)).ok());
+        let here = self.0.as_ref().and_then(|(shelf, _)| NamedTempFile::new_in(shelf.join(DRAFTS)).ok());
         here.map_or_else(NamedTempFile::new, Ok)
     }
 
@@ -118,7 +115,7 @@ impl Shelf {
 
     fn keep_if(&self, is_worth_it: bool, draft: NamedTempFile, digest: String) -> Archive {
         let shelve = |(shelf, boot): &(PathBuf, SystemTime)| {
-            // The one that is here may have links to it.
+            // The one that is here may be in use.
             self.find(&digest).or_else(|| {
                 let (folder, path) =
                     (shelf.join(ARCHIVES).join(&digest), shelf.join(ARCHIVES).join(&digest).join(ARCHIVE));
