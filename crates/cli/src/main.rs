@@ -1,5 +1,6 @@
 //! The `lockstep` command.
 
+mod arguments;
 mod cluster;
 mod connection;
 mod exit;
@@ -80,7 +81,7 @@ fn keep_releasing_memory() {
 
 fn main() -> ExitCode {
     lockstep_sandbox::limit_allocator();
-    let Cli { json, command } = Cli::parse();
+    let Cli { json, command } = arguments::parse();
     let printer = Printer { json };
     let result = match command {
         Command::Client(command) => command.run(printer),

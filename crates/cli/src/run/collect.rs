@@ -33,8 +33,6 @@ pub struct Collection<'a> {
     pub follow: bool,
     /// For episodes that pass, write only the report.
     pub brief: bool,
-    /// Save warp logs too.
-    pub warps: bool,
     /// Nobody else knows the batch, so an interrupt cancels it.
     pub cancels: bool,
 }
@@ -98,7 +96,7 @@ impl Collection<'_> {
     async fn collect(&self, tally: &mut Tally<'_>) -> Result<()> {
         let progress = Progress::follow(self.client, &self.batch);
         let verdicts = self.client.verdicts(&self.batch.id, 0, self.follow);
-        let saver = Saver::new(self.client, self.destination, self.warps);
+        let saver = Saver::new(self.client, self.destination, self.batch.keep_warps);
         let mut saved = pin!(verdicts.map(|verdict| self.save(verdict, &saver)).buffer_unordered(DOWNLOADS_AT_ONCE));
         while let Some(Saved { finished, damage }) = saved.try_next().await? {
             progress.count(|| {
@@ -127,7 +125,10 @@ impl Collection<'_> {
             Err(error) if error.kind == ErrorKind::Damaged => return lost(error.message),
             verdict => verdict?,
         };
-        let name = title(&report.name, repeat, self.numbered);
+        let name = match self.batch.namesakes.binary_search(&index) {
+            Ok(_) => title(&format!("{}.{index}", report.name), repeat, self.numbered),
+            Err(_) => title(&report.name, repeat, self.numbered),
+        };
         let (passed, episode) = (report.outcome == Outcome::Pass, self.episodes.get(index as usize));
         let about = format!("{name}, whose outcome was {}", word(report.outcome));
         let (folder, alone, damage) = if passed && self.brief {

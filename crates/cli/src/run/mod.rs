@@ -19,6 +19,7 @@ mod summary;
 mod uploads;
 
 pub use folder::ResultFolder;
+pub use junit::write_error as write_junit_error;
 pub use plan::Overrides;
 
 use crate::{
@@ -145,8 +146,8 @@ impl Results {
                 .run(printer, cases, interrupt)
                 .await;
         }
-        let (numbered, brief, warps) = (batch.repeat > 1, self.brief, false);
-        Collection { client, batch, destination, episodes: &[], numbered, follow, brief, warps, cancels: false }
+        let (numbered, brief) = (batch.repeat > 1, self.brief);
+        Collection { client, batch, destination, episodes: &[], numbered, follow, brief, cancels: false }
             .run(printer, cases, interrupt)
             .await
     }
@@ -177,17 +178,7 @@ impl Run {
             return printer.value(&batch, || &batch.id).map(|()| Exit::PASSED);
         }
         let (id, brief, cancels) = (batch.id.clone(), self.results.brief, self.place.batch.is_none());
-        let collection = Collection {
-            client,
-            batch,
-            destination,
-            episodes,
-            numbered,
-            follow: true,
-            brief,
-            warps: keep_warps,
-            cancels,
-        };
+        let collection = Collection { client, batch, destination, episodes, numbered, follow: true, brief, cancels };
         let collected = collection.run(printer, cases, interrupt).await;
         if temporary.is_none() { collected.map_err(|failure| with_help(failure, &id)) } else { collected }
     }

@@ -99,19 +99,9 @@ impl Replay {
         let submission =
             Submission { episodes, repeat: 1, jobs: None, fresh: false, keep_warps: false, search: None, retry: None };
         let (batch, episodes) = (submit(client, None, &submission, interrupt).await?, &submission.episodes);
-        Collection {
-            client,
-            batch,
-            destination,
-            episodes,
-            numbered: false,
-            follow: true,
-            brief: false,
-            warps: false,
-            cancels: true,
-        }
-        .run(printer, &mut Cases::default(), interrupt)
-        .await
+        Collection { client, batch, destination, episodes, numbered: false, follow: true, brief: false, cancels: true }
+            .run(printer, &mut Cases::default(), interrupt)
+            .await
     }
 
     async fn start(

@@ -1,8 +1,8 @@
 //! A folder of results is replaced only by a whole one, and nothing that Lockstep did not write is ever removed.
 
-use crate::support::{Farm, Running, Scratch, eventually, files_in, members::verdict_member};
+use crate::support::{Farm, Finished, Running, Scratch, eventually, files_in, members::verdict_member};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::{fs, io::Read, os::unix::fs::MetadataExt, process::Stdio};
 
 fn script(text: &str) -> String {
@@ -157,6 +157,7 @@ for case in tree.parse('junit.xml').iter('testcase'): print(case.get('name'), *(
         ("run odd.toml", 1, "odd failure\n"),
         ("run typo.toml", 2, "lockstep error\n"),
         ("run good.toml --repeat 2 --detach", 2, "good-0 error\ngood-1 error\n"),
+        ("run good.toml --no-such-flag", 2, "lockstep error\n"),
         ("collect night", 2, "lockstep error\n"),
         ("search typo.toml", 2, "lockstep error\n"),
         ("shrink out/good", 2, "lockstep error\n"),
@@ -194,4 +195,73 @@ fn doctor_names_a_missing_folder_for_temporary_files() {
     let mut scratch = Scratch::new();
     scratch.set_env("TMPDIR", "absent");
     assert!(scratch.lockstep(&["doctor"]).exits(1).stdout.contains("set TMPDIR"));
+}
+
+#[test]
+fn with_json_a_bad_argument_is_told_as_json() {
+    for args in [&["run", "--json", "--no-such-flag"][..], &["--json", "pause", "12"], &["--json"]] {
+        let told: Value = serde_json::from_str(&Scratch::new().lockstep(args).exits(2).stderr).unwrap();
+        assert!(told["code"] == json!(2) && told["error"].as_str().is_some_and(|why| !why.is_empty()), "{told}");
+    }
+}
+
+#[test]
+fn collect_gives_each_episode_of_one_name_its_own_folder_and_its_warp_log() {
+    let farm = Farm::up(1);
+    let episodes = ["sleep 9; false", "sleep 9"]
+        .map(|text| farm.write("e.toml", script(text)).lockstep(&["check", "e.toml", "--json"]).json());
+    farm.write("batch.json", json!({ "episodes": episodes, "repeat": 1, "keep_warps": true }).to_string());
+    let put = "curl -fsS --noproxy '*' -X PUT -H \"Authorization: Bearer $LOCKSTEP_TOKEN\" \
+               -H 'Content-Type: application/json' -d @batch.json $LOCKSTEP_SERVER/v1/batches/b";
+    Finished::of(farm.other_command("sh", &["-c", put])).ok();
+    for _ in 0..2 {
+        farm.lockstep(&["collect", "b"]).exits(1);
+        assert_eq!(names_in(&farm, "out"), "e e.1\n");
+        assert_eq!(["e", "e.1"].map(|name| farm.report(name)["outcome"].clone()), ["fail", "pass"]);
+        assert!(!farm.read("out/e.1/warps.jsonl").is_empty());
+    }
+}
+
+#[test]
+fn results_keep_any_name_and_a_notice_says_what_is_left_out() {
+    let scratch = Scratch::new();
+    let program = "import os
+os.mkdir('/r'); os.chdir('/r'); os.symlink('z', 'link')
+for name in b'M\\xe4ller', b'M\\xf6ller', b'z': open(name, 'wb').write(name)
+for _ in range(500): os.mkdir('snapshot'); os.chdir('snapshot')
+open('wal', 'w')";
+    scratch.run(&(verdict_member("m", &["python3", "-c", program]) + "results = ['/r']"), &[]).ok();
+    let files = files_in(scratch.path("out/episode/results"));
+    assert!(
+        files.len() == 3
+            && files.iter().all(|path| fs::read(path).unwrap() == path.file_name().unwrap().as_encoded_bytes())
+    );
+    let notices = scratch.report("episode")["notices"].to_string();
+    assert!(notices.contains("links are left out (1, such as /r/link)") && notices.contains("too long"), "{notices}");
+    scratch.run(&script("true"), &[]).ok();
+    assert!(!scratch.path("out/episode/results").exists());
+}
+
+#[test]
+fn links_in_files_keep_their_targets() {
+    let scratch = Scratch::new();
+    let targets = ["/", "a//b/.", &"./long/".repeat(30)];
+    scratch.shell(&format!(
+        "mkdir links; cd links; ln -s {} 0; ln -s {} 1; ln -s {} 2",
+        targets[0], targets[1], targets[2]
+    ));
+    scratch.run(&(script("readlink /links/*") + "files = { '/links' = 'links' }"), &[]).ok();
+    assert_eq!(Vec::from_iter(scratch.stdout("episode", "m").lines()), targets);
+}
+
+#[test]
+fn a_guest_may_ask_for_a_fault_of_several_pages() {
+    let scratch = Scratch::new();
+    let line = format!("partition = [['m'],{}['other']]", " ".repeat(20_000));
+    let write = format!("echo \"{line}\" > /run/lockstep/fault");
+    let episode = verdict_member("m", &["sh", "-c", "sh -c \"$0\" && bash -c \"$0\"", &write]);
+    scratch
+        .run(&format!("guest_faults = true\n{episode}[[member]]\nname = 'other'\ncommand = ['sleep', '9']"), &[])
+        .ok();
+    assert_eq!(scratch.report("episode")["faults"].as_array().unwrap().len(), 2);
 }

@@ -3,6 +3,7 @@
 use crate::{ClusterId, Error, Report, RetrySettings, SearchSettings};
 use lockstep_episode::Episode;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +31,23 @@ pub struct Submission {
     pub retry: Option<RetrySettings>,
 }
 
+impl Submission {
+    /// See [`Batch::namesakes`].
+    pub fn namesakes(&self) -> Vec<u32> {
+        let mut owners = HashMap::new();
+        let mut is_namesake = |index: u32, episode: &Episode| {
+            let branches = episode.branches.iter().map(|branch| episode.branch_name(branch));
+            let names = branches.chain(episode.branches.is_empty().then(|| episode.name.clone()));
+            names.filter(|name| *owners.entry(name.clone()).or_insert(index) != index).count() > 0
+        };
+        (0..)
+            .zip(&self.episodes)
+            .filter(|(index, episode)| is_namesake(*index, episode))
+            .map(|(index, _)| index)
+            .collect()
+    }
+}
+
 /// A batch's progress. Each branch of each repeat counts as one episode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
@@ -48,6 +66,12 @@ pub struct Batch {
     /// Set for a search, which counts only its queued and running episodes here.
     #[serde(default)]
     pub search: Option<SearchSettings>,
+    /// Each verdict has a warp log.
+    #[serde(default)]
+    pub keep_warps: bool,
+    /// The indexes in [`Submission::episodes`] of those that share a name with an earlier one, branches' names included.
+    #[serde(default)]
+    pub namesakes: Vec<u32>,
     /// Why nothing is starting, if the reason is not just that the farm is busy.
     pub waiting_for: Option<String>,
 }

@@ -45,6 +45,10 @@ pub const MAILBOX_BYTES: usize = 1 << 20;
 pub const MAX_PACKET_BYTES: usize = 65_535;
 /// The most bytes of output or channel data in one message.
 pub const MAX_CHUNK_BYTES: usize = 32 * 1024;
+/// The longest fault that a guest may ask for. A partition that names all members once takes under 17 KiB.
+pub const MAX_FAULT_BYTES: usize = 256 * 1024;
+/// The longest path of a result. The rest of Linux's 4,096 bytes is for the folders that it is stored in.
+pub const MAX_RESULT_PATH_BYTES: usize = 3072;
 /// How many bytes either side may send on a channel before it is given more credit.
 pub const CHANNEL_WINDOW_BYTES: u32 = 256 * 1024;
 /// The most host processes that one member has at once.

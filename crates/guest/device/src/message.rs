@@ -204,7 +204,8 @@ pub enum FromGuest<'a> {
     /// On a [`Channel::ReadFiles`], the output that follows belongs to this file.
     ChannelFile {
         channel: u64,
-        path: &'a str,
+        #[serde(serialize_with = "whole")]
+        path: &'a [u8],
     },
     /// The agent may send this many more bytes.
     Credit {

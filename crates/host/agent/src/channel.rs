@@ -56,7 +56,7 @@ impl Channel {
         Ok(())
     }
 
-    pub fn file(&mut self, path: &str) {
+    pub fn file(&mut self, path: &[u8]) {
         self.files = self.files.saturating_add(1);
         if self.files <= MAX_FILES {
             self.tell(ChannelEvent::File { path: path.to_owned() });

@@ -42,7 +42,7 @@ pub enum ChannelEvent {
     /// No bytes mean that a port has ended its direction of the connection.
     Output { stream: Stream, bytes: Vec<u8> },
     /// When reading files, the output that follows belongs to this one.
-    File { path: String },
+    File { path: Vec<u8> },
     /// The last event: a command's exit code, zero for other channels, or why it failed.
     Closed(Result<i32, String>),
 }

@@ -141,7 +141,7 @@ async fn no_scribble_breaks_the_agent_or_moves_the_clock_past_its_limit() {
         FromGuest::Signalled { any: true },
         FromGuest::Trace { at_ns: NEVER, line: "line" },
         FromGuest::Wakeups { owner: "owner", count: u64::MAX, busy_ns: u64::MAX },
-        FromGuest::ChannelFile { channel: 1, path: "../path" },
+        FromGuest::ChannelFile { channel: 1, path: b"../path" },
         FromGuest::ChannelOutput { channel: 1, stream, bytes: b"bytes" },
         FromGuest::Credit { channel: 1, bytes: u32::MAX },
         FromGuest::Closed { channel: 1, result: Ok(0) },

@@ -86,7 +86,12 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
         // Guests never see a folder's time, and an editor's scratch file would change it.
         header.set_mtime(if metadata.is_file() { metadata.mtime().try_into().unwrap_or(0) } else { 0 });
         if metadata.is_symlink() {
-            archive.append_link(&mut header, name, entry.path().read_link()?)?;
+            let target = entry.path().read_link()?;
+            // The library would tidy a short target, as `a//b/.` to `a/b`.
+            match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {
+                Ok(()) => archive.append_data(&mut header, name, io::empty())?,
+                Err(_) => archive.append_link(&mut header, name, target)?,
+            }
         } else if metadata.is_file() {
             archive.append_data(&mut header, name, File::open(entry.path())?.take(metadata.len()))?;
         } else if metadata.is_dir() && name != Path::new("") {

@@ -59,7 +59,10 @@ impl Generator for Files {
             b"assertions" => Some(empty.streamed_to(machine::report_assertions).like_a_terminal().entry()),
             b".voidstar" => has_dynamic_linker().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
-            b"fault" => Some(empty.writable(request_faults).entry()),
+            b"fault" => {
+                let lines = machine::FaultLines::default();
+                Some(empty.streamed_to(move |from| may_ask_for_faults().and_then(|()| lines.write(from))).entry())
+            }
             b"lockstep_guest.py" => Some(text(|| Ok(DRIVER_LIBRARY.into()))),
             _ => None,
         }
@@ -78,10 +81,10 @@ fn branch() -> String {
     if name.is_empty() { name } else { name + "\n" }
 }
 
-fn request_faults(lines: &str) -> Result<()> {
+fn may_ask_for_faults() -> Result<()> {
     if !machine::boot().guest_faults {
         machine::notice("a write to /run/lockstep/fault was refused; set `guest_faults = true` to allow it");
         return Err(Errno::EPERM);
     }
-    lines.lines().filter(|line| !line.trim().is_empty()).try_for_each(machine::request_fault)
+    Ok(())
 }

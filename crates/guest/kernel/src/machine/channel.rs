@@ -7,12 +7,12 @@ use crate::{
     prelude::*,
     process::{self, Launch},
     sched::{self, Events, Task, TaskKind, WaitQueue},
-    vfs,
+    vfs::{self, tree::Body},
 };
 use linux_raw_sys::general::{O_RDONLY, O_WRONLY, S_IFIFO};
 use lockstep_device::{
     Channel as Target, FromGuest, Stream,
-    layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES},
+    layout::{CHANNEL_WINDOW_BYTES, MAX_CHUNK_BYTES, MAX_RESULT_PATH_BYTES},
 };
 
 static CHANNELS: Global<RefCell<BTreeMap<u64, Rc<Channel>>>> = Global::new(RefCell::new(BTreeMap::new()));
@@ -141,9 +141,25 @@ impl Channel {
     }
 
     fn send_files(self: &Rc<Self>, path: &str) -> Result<()> {
-        for (path, file) in vfs::collect(path.as_bytes())? {
-            outbox::send(&FromGuest::ChannelFile { channel: self.id, path: &String::from_utf8_lossy(&path) });
-            pump(&file, &self.end(Some(Stream::Stdout)))?;
+        // How many are left out for each reason, and the first.
+        let mut left_out = BTreeMap::new();
+        for (path, found) in vfs::entries_under(path.as_bytes(), usize::MAX)? {
+            let why = match (&found.inode().body, found.inode().regular()) {
+                (Body::Symlink(_), _) => "links",
+                (_, None) => continue,
+                _ if path.len() > MAX_RESULT_PATH_BYTES => "files whose paths are too long",
+                _ => {
+                    let file = vfs::open_collected(found)?;
+                    outbox::send(&FromGuest::ChannelFile { channel: self.id, path: &path });
+                    pump(&file, &self.end(Some(Stream::Stdout)))?;
+                    continue;
+                }
+            };
+            left_out.entry(why).or_insert((0, path)).0 += 1;
+        }
+        for (why, (count, first)) in left_out {
+            let first: String = String::from_utf8_lossy(&first).chars().take(200).collect();
+            outbox::notice(&format!("{path} was not collected in full: {why} are left out ({count}, such as {first})"));
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod channel;
 mod command;
 mod console;
 mod copy;
+mod fault_lines;
 mod inbox;
 mod jitter;
 mod outbox;
@@ -13,11 +14,12 @@ mod signal_faults;
 mod turn;
 
 pub use console::{open as open_console, print_line, report_assertions};
+pub use fault_lines::FaultLines;
 pub use outbox::{
     astray, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, scanned, send_core,
     send_packet, trace, unsupported,
 };
 pub use power::{boot, branch, is_on};
-pub use requests::{await_disk, read_disk, request_fault, start_flush};
+pub use requests::{await_disk, read_disk, start_flush};
 pub use signal_faults::{Sender, note_end};
 pub use turn::run;

@@ -96,11 +96,11 @@ pub(super) fn is_flushing() -> bool {
 }
 
 /// Asks for a fault, and waits until it is in force.
-pub fn request_fault(line: &str) -> Result<()> {
+pub(super) fn request_fault(line: &str) -> Result<()> {
     if !power::is_on() {
         return Err(Errno::EIO);
     }
-    let ask = |id| outbox::send_in_flight(&FromGuest::Fault { id, at_ns: clock::now(), line: outbox::clipped(line) });
+    let ask = |id| outbox::send_in_flight(&FromGuest::Fault { id, at_ns: clock::now(), line });
     if wait(NEVER, ask)? { Ok(()) } else { Err(Errno::EINVAL) }
 }
 

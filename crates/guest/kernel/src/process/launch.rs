@@ -98,7 +98,8 @@ fn start(
 fn become_user(thread: &Thread, name: &str) -> core::result::Result<String, String> {
     const MAX_FILE_BYTES: usize = 1 << 20;
     let read = |path: &[u8]| -> Result<String> {
-        let (_, open) = vfs::collect(path)?.pop().ok_or(Errno::ENOENT)?;
+        let found = vfs::entries_under(path, 1)?.pop().filter(|(_, found)| found.inode().regular().is_some());
+        let open = vfs::open_collected(found.ok_or(Errno::ENOENT)?.1)?;
         let mut bytes = vec![0; MAX_FILE_BYTES.min(open.file.stat()?.size as usize)];
         open.read(None, &mut Writer::kernel(&mut bytes))?;
         Ok(String::from_utf8_lossy(&bytes).into_owned())

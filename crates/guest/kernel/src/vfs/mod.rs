@@ -117,8 +117,7 @@ pub fn entries_under(path: &[u8], most: usize) -> Result<Vec<(Vec<u8>, Path)>> {
     Ok(entries)
 }
 
-/// The regular files among those, with a way to read each.
-pub fn collect(path: &[u8]) -> Result<Vec<(Vec<u8>, Rc<OpenFile>)>> {
-    let files = entries_under(path, usize::MAX)?.into_iter().filter(|(_, found)| found.inode().regular().is_some());
-    files.map(|(path, found)| Ok((path, open_path(found, O_RDONLY)?))).collect()
+/// Opens one of those for the kernel to read.
+pub fn open_collected(found: Path) -> Result<Rc<OpenFile>> {
+    open_path(found, O_RDONLY)
 }

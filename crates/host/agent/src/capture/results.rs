@@ -1,8 +1,10 @@
 //! Stores the files that a member names as results. The guest chooses their paths and contents.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io::{self, ErrorKind, Write},
+    os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
 };
 
@@ -39,14 +41,15 @@ impl Results {
     }
 
     /// Only plain files and folders are ever made, so a path of plain names cannot lead outside.
-    pub fn begin(&mut self, guest_path: &str) -> io::Result<()> {
+    pub fn begin(&mut self, guest_path: &[u8]) -> io::Result<()> {
         self.open = None;
         self.files += 1;
-        self.hasher.update(guest_path.as_bytes());
+        self.hasher.update(guest_path);
+        let guest_path = Path::new(OsStr::from_bytes(guest_path));
         if self.files > MAX_FILES {
             return Err(refusal(format!("there are over {MAX_FILES} files")));
         }
-        let relative = Path::new(guest_path.trim_start_matches('/'));
+        let relative = guest_path.strip_prefix("/").unwrap_or(guest_path);
         if relative.file_name().is_none() || !relative.components().all(|part| matches!(part, Component::Normal(_))) {
             return Err(refusal(format!("{guest_path:?} is not a plain path")));
         }
@@ -92,9 +95,9 @@ mod tests {
         let outer = tempfile::tempdir().unwrap();
         let mut results = Results::new(outer.path().join("inner"));
         for path in ["../x", "/a/../../x", "", "/", ".", "a/..", "a\0b"] {
-            assert!(results.begin(path).is_err() && results.write(b"x").is_err(), "{path:?}");
+            assert!(results.begin(path.as_bytes()).is_err() && results.write(b"x").is_err(), "{path:?}");
         }
-        results.begin("//out/a b").unwrap();
+        results.begin(b"//out/a b").unwrap();
         results.write(b"kept").unwrap();
         assert_eq!(fs::read(outer.path().join("inner/out/a b")).unwrap(), b"kept");
         assert_eq!(fs::read_dir(outer.path()).unwrap().count(), 1);
@@ -106,7 +109,7 @@ mod tests {
         let mut results = Results::new(folder.path().to_owned());
         results.bytes = MAX_BYTES - 6;
         for (name, fits) in [("large", false), ("small", true)] {
-            results.begin(name).unwrap();
+            results.begin(name.as_bytes()).unwrap();
             let written =
                 name.as_bytes().repeat(if fits { 1 } else { 2 }).chunks(5).try_for_each(|bytes| results.write(bytes));
             results.end(written.is_ok()).unwrap();

@@ -47,6 +47,10 @@ pub struct BatchRecord {
     files: u32,
     repeat: u32,
     slots: u64,
+    #[serde(default)]
+    keep_warps: bool,
+    #[serde(default)]
+    namesakes: Vec<u32>,
     pub submitted_at_ns: u64,
     /// A cancelled batch has ended only once its clusters have.
     pub state: BatchState,
@@ -204,6 +208,8 @@ impl Batch {
             incomplete: count(Outcome::Incomplete),
             cluster_failed: count(Outcome::ClusterFailed),
             search: self.record.search,
+            keep_warps: self.record.keep_warps,
+            namesakes: self.record.namesakes.clone(),
             waiting_for: damage.or_else(|| self.running_queue()?.waiting_for.clone()),
         }
     }
@@ -334,6 +340,8 @@ impl<'a> Batches<'a> {
             submission: self.leader.objects().put_value(&submission).await?,
             files: submission.episodes.len() as u32,
             repeat: submission.repeat,
+            keep_warps: submission.keep_warps,
+            namesakes: submission.namesakes(),
             slots: 0,
             search: submission.search,
             submitted_at_ns: super::date().as_nanos() as u64,

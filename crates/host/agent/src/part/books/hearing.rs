@@ -152,7 +152,8 @@ impl Books {
             }
             Err(why) => {
                 let (member, answered_ns) = (&mut self.world.members[slot], at_ns + self.world.switch.reach_ns());
-                member.add_notice(at_ns, &format!("its fault {:?} was refused: {why}", line.trim()));
+                let [line, why] = [line.trim(), &why].map(|text| &text[..text.floor_char_boundary(4096)]);
+                member.add_notice(at_ns, &format!("its fault {line:?} was refused: {why}"));
                 member.inbox.push(answered_ns, &ToGuest::FaultAnswered { id, accepted: false });
             }
         }

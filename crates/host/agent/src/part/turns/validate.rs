@@ -2,7 +2,7 @@
 
 use lockstep_device::{
     FromGuest, decode,
-    layout::{MAX_CHUNK_BYTES, MAX_PACKET_BYTES},
+    layout::{MAX_CHUNK_BYTES, MAX_FAULT_BYTES, MAX_PACKET_BYTES, MAX_RESULT_PATH_BYTES},
 };
 use lockstep_record::{MemberRecord, MissingFile};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -24,13 +24,13 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
         FromGuest::Output { bytes, .. } | FromGuest::Line { bytes, .. } | FromGuest::ChannelOutput { bytes, .. } => {
             (bytes.len(), MAX_CHUNK_BYTES)
         }
-        FromGuest::Fault { line: text, .. }
-        | FromGuest::Notice { text, .. }
+        FromGuest::Fault { line, .. } => (line.len(), MAX_FAULT_BYTES),
+        FromGuest::ChannelFile { path, .. } => (path.len(), MAX_RESULT_PATH_BYTES),
+        FromGuest::Notice { text, .. }
         | FromGuest::NotReplayable { why: text, .. }
         | FromGuest::Astray { why: text }
         | FromGuest::Trace { line: text, .. }
         | FromGuest::Wakeups { owner: text, .. }
-        | FromGuest::ChannelFile { path: text, .. }
         | FromGuest::Closed { result: Err(text), .. }
         | FromGuest::Panic { text } => (text.len(), MAX_TEXT_BYTES),
         FromGuest::Unsupported { call: text, process } | FromGuest::MissingFile { path: text, process, .. } => {
