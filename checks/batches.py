@@ -16,6 +16,7 @@ from client import PATIENCE_SECONDS, Client, Failed, persist
 from episodes import Episode
 from history import Batch, Cluster, Evidence, Json, Reference
 from removals import Removals
+from run_rules import was_lost_while_cancelled
 
 
 def fetch_lines(client: Client, cluster: str) -> list[tuple[int, str, str]]:
@@ -180,7 +181,7 @@ class Submission:
 
 def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iterator[Cluster]:
     report = verdict["report"]
-    if episode.setup is None or report["outcome"] == "cluster-failed":
+    if episode.setup is None or report["outcome"] == "cluster-failed" or was_lost_while_cancelled(report):
         return
     setup = episode.setup.copy()
     setup["lossless"] &= not report["name"].endswith(".cut")

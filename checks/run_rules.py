@@ -13,6 +13,7 @@ BOOT_NS = 1_000_000_000
 """A witness that is left alone has printed its first line by then."""
 SURE_TO_FIND = 100
 """About one blind branch in five meets the known bug."""
+CANCELLED = "its batch was cancelled"
 UNJUDGED = ["incomplete", "lost", "cut_off"]
 REPLAYED = ["outcome", "reason", "culprit", "exit_codes", "cluster_seconds", "seed", "date", "faults", "digest"]
 
@@ -25,12 +26,22 @@ def was_cancelled(batch: Batch, verdict: Json) -> bool:
     """Only a verdict that came after the batch was told to cancel may give that as its reason."""
     if batch["cancelled_at"] is None or verdict in batch["readings"][batch["cancelled_at"] - 1]:
         return False
-    return (verdict["report"]["outcome"], verdict["report"]["reason"]) == ("incomplete", "its batch was cancelled")
+    report = verdict["report"]
+    return report["outcome"] == "incomplete" and (report["reason"] == CANCELLED or was_lost_while_cancelled(report))
+
+
+def was_lost_while_cancelled(report: Json) -> bool:
+    """It then has a verdict, but not all that its hosts knew."""
+    return report["outcome"] == "incomplete" and report["reason"].startswith(f"{CANCELLED}, and ")
+
+
+def whole_verdicts(batch: Batch) -> list[Json]:
+    return [verdict for verdict in last_verdicts(batch) if not was_lost_while_cancelled(verdict["report"])]
 
 
 def planned_faults_happen(batch: Batch) -> Iterator[str]:
     """Each happens once, at its exact time, if the episode lasts until then. A pass lacks only optional ones."""
-    for verdict in last_verdicts(batch):
+    for verdict in whole_verdicts(batch):
         report = verdict["report"]
         planned = batch["planned"].get(report["name"], [])
         faults = [fault for fault in report["faults"] if fault["source"] != "guest"]
@@ -47,7 +58,7 @@ def planned_faults_happen(batch: Batch) -> Iterator[str]:
 
 def faults_are_felt(batch: Batch) -> Iterator[str]:
     """A witness boots again when the report says that it was started again, and only then."""
-    for verdict in last_verdicts(batch):
+    for verdict in whole_verdicts(batch):
         report = verdict["report"]
         for member, boots_ns in batch["boots"].get(verdict["cluster"], {}).items():
             its_own = [fault for fault in report["faults"] if f'"{member}"' in fault["action"]]

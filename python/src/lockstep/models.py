@@ -102,7 +102,7 @@ class Status(BaseModel, frozen=True):
 
     id: str
     name: str
-    state: Literal["starting", "running", "paused", "ended", "failed"]
+    state: Literal["starting", "running", "paused", "ended", "failed", "unreadable"]
     clock_ns: int
     limit_ns: int
     warps: int

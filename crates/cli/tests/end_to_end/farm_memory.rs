@@ -6,7 +6,7 @@ use crate::support::{
     nodes::{Nodes, spawn},
     processes,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::{collections::BTreeSet, fs, sync::mpsc, thread, time::Duration};
 
 const MACHINE_BYTES: u64 = 400 << 20;
@@ -75,6 +75,24 @@ fn caps_do_not_spread_a_cluster_that_fits_one_host() {
     let servers = member("s", &["sleep", "99"]) + "count = 3\nmemory = '4GiB'\n";
     nodes.submit("batch", &(servers + &judge(1)), &["--repeat", "4"]);
     assert!(nodes.collect("batch", 0).iter().all(|report| hosts_of(report) == 1 && report["attempts"] == 1));
+}
+
+#[test]
+fn a_fork_counts_what_the_agent_itself_keeps_for_each_copy() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), machine(&nodes, 0));
+    let line = |nth| {
+        let message = format!("{nth:0900}");
+        let found =
+            json!({"assert_type": "always", "hit": true, "must_hit": true, "condition": true, "message": message});
+        format!("{}\n", json!({ "antithesis_assert": found }))
+    };
+    nodes.write("lines", (0..10_000).map(line).collect::<String>());
+    let asserter = member("m", &["sh", "-c", "cat /lines > /run/lockstep/assertions; exec sleep 100"]);
+    nodes.write("e.toml", asserter + "files = { '/lines' = 'lines' }");
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
+    assert!(nodes.lockstep(&["fork", &id, "--count", "50", "--paused"]).stderr.contains("MiB are free"));
+    nodes.lockstep(&["fork", &id, "--count", "2", "--paused"]).ok();
 }
 
 #[test]

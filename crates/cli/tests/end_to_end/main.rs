@@ -25,6 +25,7 @@ mod farm_setup;
 mod farm_shortages;
 mod farm_storage;
 mod farm_trunks;
+mod farm_waiting;
 mod faults;
 mod follow;
 mod fork;

@@ -75,6 +75,8 @@ pub enum ClusterState {
     Ended,
     /// It lost a host, or could not go on for another reason that is not its programs'.
     Failed,
+    /// Only in a list: what the object store has of it is missing or damaged, so nothing but its id is known.
+    Unreadable,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

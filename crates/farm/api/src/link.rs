@@ -71,6 +71,9 @@ pub struct Agent {
     pub pid: u32,
     /// Agents with the same value share their cores and memory.
     pub machine: u64,
+    /// Names its data folder on that machine. Two agents with the same value never live at once.
+    #[serde(default)]
+    pub home: u64,
     pub cores: usize,
     pub memory_bytes: u64,
     /// How many descriptors it can spare for parts.

@@ -84,6 +84,8 @@ impl Cause {
         match error.kind() {
             OutOfMemory => Self::OutOfMemory,
             StorageFull | QuotaExceeded | WouldBlock => Self::Shortage,
+            // These come of the names that an episode gives its files, on any host.
+            InvalidFilename | NotADirectory | IsADirectory | AlreadyExists => Self::Broken,
             _ if NO_DESCRIPTORS.contains(&error.raw_os_error()) => Self::Shortage,
             _ => Self::HostFault,
         }

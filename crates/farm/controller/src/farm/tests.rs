@@ -61,6 +61,15 @@ impl Stores {
         }
     }
 
+    /// Does the work in a new term whose writes the store never answers.
+    pub async fn stalled_term(&self, work: impl AsyncFnOnce(&Arc<Leader>)) {
+        let store = &self.controller.config.store;
+        let (journal, _writer) = term::campaign(store, "leader", rand::random(), |_| {}).await.unwrap();
+        let leader = Leader::load(self.controller.clone(), journal).await.unwrap();
+        let _deposed = leader.deposed.clone().drop_guard();
+        work(&leader).await;
+    }
+
     fn results(&self) -> BTreeSet<ClusterId> {
         let folders = self.folder.path().join("v1/results").read_dir().into_iter().flatten();
         folders.map(|folder| folder.unwrap().file_name().to_str().unwrap().parse().unwrap()).collect()
@@ -265,7 +274,7 @@ async fn a_host_that_is_lost_while_its_cluster_is_being_stopped_gives_no_failure
             Batches::of(leader).describe(BATCH).unwrap()
         };
         let batch = Stores::new().term(usize::MAX, work).await.unwrap();
-        assert_eq!((batch.running, batch.cluster_failed, batch.incomplete), (0, 0, if is_cancelled { 0 } else { 3 }));
+        assert_eq!((batch.running, batch.cluster_failed, batch.incomplete), (0, 0, if is_cancelled { 1 } else { 3 }));
     }
 }
 

@@ -133,6 +133,10 @@ impl Source for Fixed {
         self.keeping
     }
 
+    fn files(&self) -> usize {
+        self.episodes.len()
+    }
+
     fn left(&self) -> Option<u64> {
         Some(u64::from(self.repeat * self.slots_of_a_repeat()) - self.done.len() - self.under_way)
     }

@@ -126,6 +126,11 @@ pub trait Source: Send {
     /// What its runs hand in.
     fn keeping(&self) -> Keeping;
 
+    /// How many values a job's `file` may have.
+    fn files(&self) -> usize {
+        1
+    }
+
     /// How many episodes it has still to give, if it knows.
     fn left(&self) -> Option<u64>;
 

@@ -123,7 +123,12 @@ impl Node {
                 state.witnesses = witnesses;
                 state.trunks.retain(|_| !draining);
             }
-            ToAgent::Refused(why) => return Err(ErrorKind::Conflict.because(why)),
+            ToAgent::Refused(why) => {
+                // Its name is another's, so nothing that it holds counts.
+                let held = Vec::from_iter(self.state.lock().parts.keys().copied());
+                held.into_iter().for_each(|id| drop(tokio::spawn(self.remove(id))));
+                return Err(ErrorKind::Conflict.because(why));
+            }
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
             ToAgent::Call { call, cluster, request } => {
@@ -131,8 +136,7 @@ impl Node {
                 tokio::spawn(async move {
                     let answer = answer.await;
                     if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Internal) {
-                        // The host may have run short of something.
-                        node.report_load();
+                        node.report_trouble();
                     }
                     let _ = outbox.send(ToController::Answer { call, cluster, answer });
                 });

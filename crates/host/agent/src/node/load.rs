@@ -1,14 +1,18 @@
 //! Measures the machine and its parts, for the controller's placement.
 
 use super::{Node, State, parts::Held};
-use crate::Gauges;
+use crate::{Gauges, Part, State::Ended};
 use lockstep_api::{
-    ClusterId,
+    ClusterId, Outcome,
     link::{Agent, Load, PartLoad, PartState, ToController},
 };
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    fs::{StatVfsMountFlags, statvfs},
+    process::{Resource, getrlimit},
+};
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     net::SocketAddr,
     path::Path,
     sync::atomic::Ordering::Relaxed,
@@ -64,16 +68,19 @@ impl Meter {
 }
 
 /// A new incarnation of an agent on this machine.
-pub fn describe(name: String, address: SocketAddr, cores: Option<usize>) -> io::Result<Agent> {
+pub fn describe(name: String, address: SocketAddr, cores: Option<usize>, folder: &Path) -> io::Result<Agent> {
     // Machines that were cloned from one snapshot share a boot id, but not an address.
     let (boot, allowed) = (fs::read_to_string("/proc/sys/kernel/random/boot_id")?, crate::cores::allowed()?);
-    let machine = blake3::hash(format!("{boot} {} {allowed:?}", address.ip()).as_bytes());
+    let number = |text: String| {
+        u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    };
     Ok(Agent {
         name,
         incarnation: rand::random(),
         address,
         pid: std::process::id(),
-        machine: u64::from_le_bytes(*machine.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+        machine: number(format!("{boot} {} {allowed:?}", address.ip())),
+        home: number(format!("{boot} {} {folder:?}", address.ip())),
         cores: cores.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?,
         memory_bytes: crate::memory::measure().total_bytes,
         // The rest are for its link, its uploads and callers' streams.
@@ -99,8 +106,12 @@ fn available_processes(own_processes: u64) -> u64 {
     limits.map(|(most, used)| (most - most / 8).saturating_sub(used)).min().unwrap_or(u64::MAX)
 }
 
+fn takes_writes(folder: &Path) -> bool {
+    tempfile::tempfile_in(folder).and_then(|mut file| file.write_all(&[0])).is_ok()
+}
+
 impl Node {
-    /// A disk that cannot be measured, or has no inode left, counts as full, which keeps new work away.
+    /// A disk that cannot be measured, takes no writes or has no inode left counts as full, which keeps new work away.
     pub(super) fn measure(&self, state: &mut State) -> Load {
         let read = |(id, held): (&ClusterId, &mut Held)| {
             let is_held_back =
@@ -109,7 +120,12 @@ impl Node {
         };
         let parts: Vec<_> = state.parts.iter_mut().filter_map(read).collect();
         let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
-        let disk = rustix::fs::statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
+        let has_failed =
+            |part: &Part| matches!(&*part.state().borrow(), Ended(it) if it.outcome == Some(Outcome::ClusterFailed));
+        state.doubts_disk |= state.parts.values().filter_map(|held| held.part.as_ref()).any(has_failed);
+        state.doubts_disk = state.doubts_disk && !takes_writes(&self.data.work);
+        let disk = statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
+        let disk = disk.filter(|disk| !state.doubts_disk && !disk.f_flag.contains(StatVfsMountFlags::RDONLY));
         let (trunks, idle_trunk_bytes) = state.describe_trunks();
         Load {
             available_memory_bytes: crate::memory::measure().free_bytes + idle_trunk_bytes,
@@ -119,6 +135,12 @@ impl Node {
             parts,
             trunks,
         }
+    }
+
+    /// Reports the load ahead of a failure, since the host may have run short of something, or its disk have failed.
+    pub(super) fn report_trouble(&self) {
+        self.state.lock().doubts_disk = true;
+        self.report_load();
     }
 
     /// Reports the load out of turn, ahead of news that the controller will act on at once.

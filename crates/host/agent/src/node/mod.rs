@@ -93,6 +93,8 @@ struct State {
     witnesses: Vec<SocketAddr>,
     /// Copies take turns, so they look idler than they are.
     is_short: bool,
+    /// Something has failed, and the disk has not taken a write since.
+    doubts_disk: bool,
 }
 
 impl Node {
@@ -114,7 +116,7 @@ impl Node {
         if address.ip().is_unspecified() {
             address.set_ip(own_address(&client)?.ip());
         }
-        let agent = load::describe(name, address, cores)?;
+        let agent = load::describe(name, address, cores, &data.work)?;
         let settings = peer::Settings {
             incarnation: agent.incarnation,
             token,

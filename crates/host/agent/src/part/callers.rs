@@ -109,7 +109,7 @@ impl Callers {
         false
     }
 
-    fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
+    pub fn renew(&mut self, lease: u64, lease_ms: u64) -> Result<(), Error> {
         self.leases.get_mut(&lease).ok_or(Error::LeaseLost)?.expiry_real_ns = expiry_after(lease_ms);
         Ok(())
     }

@@ -101,7 +101,8 @@ impl Fork<'_> {
             self.books.world.check_fault(&fault.action)?;
         }
         specs.iter().flat_map(|spec| &spec.sequel).try_for_each(|sequel| self.check_sequel(sequel))?;
-        let (mut copy_bytes, mut shared_bytes) = (0, 0);
+        let books_bytes = self.books.world.heap_bytes() + self.books.recorder.kept_bytes();
+        let (mut copy_bytes, mut shared_bytes) = (books_bytes as u64, 0);
         for slot in &self.turns.slots {
             // The last measurement is at most a few milliseconds of running old.
             let file_bytes = slot.guest.file_bytes()?;

@@ -61,6 +61,6 @@ type Flow<T = ()> = Result<T, Ending>;
 impl From<io::Error> for Ending {
     fn from(error: io::Error) -> Self {
         let lost = error.get_ref().and_then(|inner| inner.downcast_ref::<crate::peer::Lost>());
-        Self::failure(lost.map_or_else(|| Cause::of_host(&error), |_| Cause::LostPeer), error)
+        Self::failure(lost.map_or_else(|| Cause::of_host(&error), crate::peer::Lost::blame), error)
     }
 }

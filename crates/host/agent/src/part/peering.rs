@@ -43,14 +43,14 @@ impl Peering {
             obeyed = obeyed.and_then(|()| barrier.receive(real_ns, from, message));
         });
         obeyed.map_err(|why| Ending::failure(Cause::Broken, why))?;
-        received.map_err(|lost| Ending::failure(Cause::LostPeer, lost))
+        received.map_err(|lost| Ending::failure(lost.blame(), lost))
     }
 
     pub fn send(&mut self, barrier: &mut Barrier) -> Flow {
         while let Some((part, message)) = barrier.next_message() {
             self.peers.send(part, &message);
         }
-        self.peers.flush().map_err(|lost| Ending::failure(Cause::LostPeer, lost))
+        self.peers.flush().map_err(|lost| Ending::failure(lost.blame(), lost))
     }
 
     /// The part has had something else to do.

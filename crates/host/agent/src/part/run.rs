@@ -86,7 +86,10 @@ impl PartRunner {
         let mut served = callers.serve_waiting(books, turns)?;
         if let Some(request) = callers.next_fork(&books.world) {
             turns.seating.urgency.relax()?;
+            let (lease, lease_ms) = (request.lease, request.lease_ms);
             Fork { host, books, turns, cancelled: &endpoint.mailbox.removed }.serve(request)?;
+            // However long the copying took, the source is still there to be read. Only the first part has the lease.
+            let _ = callers.renew(lease, lease_ms);
             served = true;
         }
         Ok(served | callers.take_requests(books, turns, endpoint)? | callers.expire_leases(books, real_ns))

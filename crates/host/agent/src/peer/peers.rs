@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{PeerHost, bell::Bell};
 use lockstep_barrier::Message;
+use lockstep_record::Cause;
 use rustix::event::{PollFd, Timespec, poll};
 use std::{
     collections::VecDeque,
@@ -27,6 +28,16 @@ const LINGER: Duration = Duration::from_secs(30);
 pub struct Lost {
     pub host: String,
     pub cause: io::Error,
+}
+
+impl Lost {
+    /// This host may itself have run short, and a peer that talks nonsense is no fault of the network.
+    pub fn blame(&self) -> Cause {
+        match Cause::of_host(&self.cause) {
+            Cause::HostFault if self.cause.kind() != io::ErrorKind::InvalidData => Cause::LostPeer,
+            cause => cause,
+        }
+    }
 }
 
 struct Link {
@@ -68,7 +79,11 @@ impl Link {
             let sent = stream.send(&self.output[..due]).unwrap_or(due);
             self.output.drain(..sent);
         }
-        if self.output.len() > MAX_BACKLOG_BYTES { Err(io::Error::other("it has stopped reading")) } else { Ok(()) }
+        if self.output.len() > MAX_BACKLOG_BYTES {
+            Err(io::Error::new(io::ErrorKind::QuotaExceeded, "it has stopped reading"))
+        } else {
+            Ok(())
+        }
     }
 
     fn read(&mut self, network: &Network, mut deliver: impl FnMut(usize, Message)) -> io::Result<()> {

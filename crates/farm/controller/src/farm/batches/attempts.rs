@@ -1,13 +1,22 @@
 //! What becomes of a batch's cluster when it has ended: another attempt, or verdicts.
 
-use super::{Batches, queue::Open, verdicts::VerdictRecord};
+use super::{
+    Batches, CANCELLED, Replica,
+    queue::{Open, Queue},
+    verdicts::VerdictRecord,
+};
 use crate::{
-    farm::{Farm, clusters::Loss, placing},
+    farm::{
+        Farm,
+        clusters::Loss,
+        placing::{self, Backoff},
+    },
     objects::Ending,
     source::{Keep, Slot},
     store::Write,
 };
 use lockstep_api::{BatchState, Cause, ClusterId, Outcome, Record};
+use std::time::Instant;
 
 #[derive(Default)]
 struct Heard {
@@ -29,14 +38,18 @@ impl Batches<'_> {
         record: &mut Record,
     ) -> Option<Vec<Loss>> {
         let (source, cut_off) = farm.clusters.get(&cluster).map(|own| (own.source, own.cut_off.clone()))?;
-        // A lost attempt has no output to keep, so its episode is dropped as those in the queue are.
-        let is_dropped = loss.is_some() && farm.batches.get(id)?.record.state == BatchState::Cancelled;
+        let batch = farm.batches.get(id)?;
+        let (is_cancelled, is_search) = (batch.record.state == BatchState::Cancelled, batch.record.search.is_some());
+        let cut_off = cut_off.or_else(|| (is_cancelled && !is_search).then(|| CANCELLED.to_owned()));
+        // A search that was cancelled has no use for a lost run.
+        let is_dropped = loss.is_some() && is_cancelled && is_search;
         let Some(queue) = farm.queue_mut(id).filter(|queue| queue.open(slot).is_some() && !is_dropped) else {
             self.leader.discard(farm, cluster, Vec::new());
             self.end_if_over(farm, id);
             return None;
         };
         let retries = queue.retries(slot);
+        self.back_off(queue, slot, loss.as_ref());
         if queue.open(slot)?.is_trunk(slot) && record.outcome == Some(Outcome::Pass) {
             record.end(Cause::Early, "it ended before its fork");
         }
@@ -64,6 +77,22 @@ impl Batches<'_> {
         }
         self.leader.discard(farm, cluster, vec![write]);
         None
+    }
+
+    /// Has a batch wait after a loss that may well come again at once. A verdict shows that the trouble is over.
+    fn back_off(self, queue: &mut Queue, slot: Slot, loss: Option<&Loss>) {
+        let Some(loss) = loss else { return queue.backoff = None };
+        // A host that is lost gets no more work, unless it keeps coming back and there is no other.
+        let may_recur = loss.cause != Cause::LostHost
+            || queue.suspects(slot).iter().any(|host| loss.hosts.iter().any(|own| own == host));
+        if loss.of_host && !loss.bad_input && may_recur {
+            let backoff = Backoff::after(queue.backoff.take(), &loss.reason, Instant::now());
+            let (leader, until) = (self.leader.clone(), queue.backoff.insert(backoff).until());
+            self.leader.spawn(async move {
+                tokio::time::sleep_until(until.into()).await;
+                leader.replan.notify_one();
+            });
+        }
     }
 
     /// Keeps a cluster's verdict and retires the cluster, in one commit. A trunk's goes to the branches that it never
@@ -106,7 +135,8 @@ impl Batches<'_> {
         let mut heard = Heard::default();
         let Some(batch) = farm.batches.get_mut(id) else { return heard };
         let Some(open) = batch.queue.as_ref().and_then(|queue| queue.open(slot)) else { return heard };
-        let mut heirs = if open.is_trunk(slot) { unreached(open, cluster, record) } else { vec![slot] };
+        let is_trunk = open.is_trunk(slot);
+        let mut heirs = if is_trunk { unreached(open, cluster, record) } else { vec![slot] };
         // One copy of the output so far is enough.
         heirs.truncate(if batch.record.state == BatchState::Cancelled { 1 } else { usize::MAX });
         let (episode, replicas) = (open.job.episode.clone(), open.replicas.clone());
@@ -114,13 +144,14 @@ impl Batches<'_> {
             let Some(queue) = &mut batch.queue else { break };
             queue.last_end_ns = Some(record.clock_ns);
             queue.claim(slot);
+            let losses = queue.losses.get(&slot).filter(|_| is_trunk).cloned().unwrap_or_default();
             heard.forgotten.extend(queue.finish(id, slot));
             match queue.source.hear(slot, cluster, record) {
                 Keep::Nothing => {}
                 Keep::Run => heard.kept.extend(batch.stored.keep(id, cluster)),
                 Keep::Verdict => {
                     let (outcome, name) = (record.outcome.unwrap_or(Outcome::ClusterFailed), Some(slot.name(&episode)));
-                    heard.kept.push(batch.append(id, &VerdictRecord { slot, outcome, cluster, term, name }));
+                    heard.kept.push(batch.append(id, &VerdictRecord { slot, outcome, cluster, term, name, losses }));
                 }
             }
         }
@@ -143,7 +174,8 @@ impl Batches<'_> {
 
 /// The pending branches whose fork a trunk did not live to see.
 fn unreached(open: &Open, cluster: ClusterId, record: &Record) -> Vec<Slot> {
-    let goal_ns = open.replicas.iter().find(|replica| replica.cluster == cluster).map_or(0, |replica| replica.at_ns);
+    let replica = open.replicas.iter().find(|replica| replica.cluster == cluster);
+    let goal_ns = replica.and_then(Replica::goal_ns).unwrap_or(u64::MAX);
     let from_ns = if record.outcome == Some(Outcome::ClusterFailed) { 0 } else { record.clock_ns.min(goal_ns) };
     open.pending.range((from_ns, None)..).map(|pending| open.slot(*pending)).collect()
 }

@@ -2,11 +2,14 @@
 
 use super::trunk::{Recording, Replica};
 use crate::{
-    farm::{clusters::Loss, placing::Kind},
+    farm::{
+        clusters::Loss,
+        placing::{Backoff, Fitness, Kind},
+    },
     source::{Job, Slot, Source},
     store::Write,
 };
-use lockstep_api::{ClusterId, link::Prefix};
+use lockstep_api::{Cause, ClusterId, link::Prefix};
 use lockstep_episode::Episode;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -21,6 +24,8 @@ const MAX_OWN_FAILURES: usize = 4;
 const SUSPECT_AFTER: usize = 2;
 /// An episode that loses a host this often is probably what kills them.
 const MAX_ATTEMPTS: usize = 30;
+/// Of the attempts that do not count, this many are remembered.
+const MAX_UNCOUNTED: usize = 10;
 /// After this many, it may be an agent that keeps dying and starting again.
 const SUSPECT_ANY_AFTER: usize = 10;
 
@@ -88,8 +93,10 @@ pub struct Queue {
     /// What earlier leaders stored for trunks that this one has not come to.
     pub recordings: HashMap<Slot, Recording>,
     hopeless: HashSet<Slot>,
-    /// For each of the submitted episodes, the hosts that have said that they cannot run it.
-    pub unfit: HashMap<u32, HashSet<String>>,
+    /// For each of the submitted episodes, what hosts have said of it.
+    pub fitness: HashMap<u32, Fitness>,
+    /// From a loss that was the farm's doing until the next verdict.
+    pub backoff: Option<Backoff>,
     pub waiting_for: Option<String>,
     /// The cluster time at which its last episode ended.
     pub last_end_ns: Option<u64>,
@@ -118,9 +125,23 @@ fn own_failures(losses: &[Loss]) -> usize {
 
 impl Queue {
     pub fn new(source: Box<dyn Source>, jobs: Option<u32>) -> Self {
-        let (open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns) = Default::default();
+        let (open, waiting, losses, recordings, hopeless, fitness, backoff, waiting_for, last_end_ns) =
+            Default::default();
         let (jobs, since) = (jobs.map_or(usize::MAX, |jobs| jobs as usize), Instant::now());
-        Self { source, jobs, since, open, waiting, losses, recordings, hopeless, unfit, waiting_for, last_end_ns }
+        Self {
+            source,
+            jobs,
+            since,
+            open,
+            waiting,
+            losses,
+            recordings,
+            hopeless,
+            fitness,
+            backoff,
+            waiting_for,
+            last_end_ns,
+        }
     }
 
     /// Whether nothing more is to start. A run that has begun gets all its attempts, or its failure would go unheard.
@@ -188,14 +209,14 @@ impl Queue {
     }
 
     /// Counts a cluster that an earlier leader placed, if it is still wanted.
-    pub fn inherit(&mut self, slot: Slot, cluster: ClusterId) -> Option<Arc<Episode>> {
+    pub fn inherit(&mut self, slot: Slot, cluster: ClusterId, horizon_ns: Option<u64>) -> Option<Arc<Episode>> {
         if self.open(slot).is_none() {
             self.source.resume(slot.root()).map(|job| self.add(job))?;
         }
         let open = self.open_mut(slot)?;
         let episode = open.job.episode.clone();
         match open.is_trunk(slot) {
-            true => open.replicas.push(Replica::inherited(cluster)),
+            true => open.replicas.push(Replica::inherited(cluster, horizon_ns)),
             false => self.claim(slot),
         }
         Some(episode)
@@ -233,7 +254,7 @@ impl Queue {
     }
 
     pub fn is_fit(&self, job: &Job, host: &str) -> bool {
-        self.unfit.get(&job.file).is_none_or(|unfit| !unfit.contains(host))
+        self.fitness.get(&job.file).is_none_or(|fitness| !fitness.has_refused(host))
     }
 
     /// The hosts on which a job keeps failing. A sick host fails fast, and so always has room for the next attempt.
@@ -250,8 +271,13 @@ impl Queue {
         self.open(slot)?;
         self.source.begin(slot);
         let losses = self.losses.entry(slot).or_default();
-        losses.push(loss);
-        if losses.len() >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {
+        // With a store or a controller out of reach, nothing was attempted.
+        losses.extend(Some(loss).filter(|loss| loss.cause != Cause::Outage));
+        let counted = losses.iter().filter(|loss| loss.counts()).count();
+        if losses.len() - counted > MAX_UNCOUNTED {
+            losses.iter().position(|loss| !loss.counts()).map(|oldest| losses.remove(oldest));
+        }
+        if counted >= MAX_ATTEMPTS || own_failures(losses) >= MAX_OWN_FAILURES || self.hopeless.remove(&slot) {
             return None;
         }
         let write = Write::put(loss_key(id, slot), &(slot, &losses));

@@ -46,7 +46,7 @@ pub struct Replica {
     /// Where the recording that it follows ends. A head has none.
     pub horizon_ns: Option<u64>,
     pub activity: Activity,
-    /// Its branches keep failing on its hosts, so the trunk is to run on others.
+    /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
     pub shunned: bool,
 }
 
@@ -54,6 +54,8 @@ pub struct Replica {
 pub enum Activity {
     /// An earlier leader placed it, and it has not been asked where it is.
     Unknown,
+    /// It has been asked, and will say once it pauses.
+    Locating,
     Moving,
     Forking,
     Idle,
@@ -64,8 +66,13 @@ impl Replica {
         Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false }
     }
 
-    pub fn inherited(cluster: ClusterId) -> Self {
-        Self { activity: Activity::Unknown, ..Self::heading_for(cluster, 0) }
+    pub fn inherited(cluster: ClusterId, horizon_ns: Option<u64>) -> Self {
+        Self { activity: Activity::Unknown, horizon_ns, ..Self::heading_for(cluster, 0) }
+    }
+
+    /// Where it was sent, unless only an earlier leader knew.
+    pub fn goal_ns(&self) -> Option<u64> {
+        (!matches!(self.activity, Activity::Unknown | Activity::Locating)).then_some(self.at_ns)
     }
 
     fn can_reach(&self, at_ns: u64) -> bool {
@@ -100,14 +107,15 @@ impl Open {
         self.replicas.iter_mut().find(|replica| replica.cluster == cluster)
     }
 
-    /// Takes in where an inherited replica is. One that is short of the recording's end can only be following it.
+    /// Takes in where an inherited replica is. Earlier versions stored no horizon, and one that is short of the
+    /// recording's end is taken to follow it.
     pub fn locate(&mut self, cluster: ClusterId, at_ns: u64) {
         let horizon_ns = match self.recording {
             Recording::Stored { until_ns, .. } if at_ns < until_ns => Some(until_ns),
             _ => None,
         };
         if let Some(replica) = self.replica_mut(cluster) {
-            (replica.at_ns, replica.horizon_ns) = (at_ns, horizon_ns);
+            (replica.at_ns, replica.horizon_ns) = (at_ns, replica.horizon_ns.or(horizon_ns));
         }
     }
 

@@ -4,6 +4,7 @@
 //! A thousand at a time are then packed into a chunk in the object store, and one key with its digest takes their place.
 
 use super::Batch;
+use crate::farm::clusters::Loss;
 use crate::{farm::Leader, objects::check_version, source::Slot, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, word};
@@ -26,6 +27,9 @@ pub struct VerdictRecord {
     pub term: u64,
     /// A branch whose trunk ended before the fork has the trunk's report, under this name.
     pub name: Option<String>,
+    /// The attempts that such a branch had lost itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<Loss>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,7 +121,7 @@ impl<'a> Verdicts<'a> {
             records => records?,
         };
         let read = |(record, seq): (VerdictRecord, u64)| async move {
-            let VerdictRecord { slot: Slot { job, branch, .. }, outcome, cluster, term, name } = record;
+            let VerdictRecord { slot: Slot { job, branch, .. }, outcome, cluster, term, name, losses } = record;
             let (episode, repeat) = (job % files, job / files);
             let status = match self.leader.objects().status_in_term(cluster, term).await {
                 Err(error) if error.kind == ErrorKind::Damaged => {
@@ -133,6 +137,7 @@ impl<'a> Verdicts<'a> {
             let mut report =
                 status.report.ok_or_else(|| ErrorKind::Internal.because("a stored status has no report"))?;
             report.name = name.unwrap_or(report.name);
+            Loss::add_to(&mut report, losses);
             Ok(VerdictLine::Intact(Box::new(Verdict { seq, episode, repeat, branch, cluster, report })))
         };
         stream::iter(records.into_iter().zip(seqs)).map(read).buffered(REPORTS_AT_ONCE).try_collect().await

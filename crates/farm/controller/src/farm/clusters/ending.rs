@@ -32,7 +32,7 @@ impl Leader {
     pub(in crate::farm) fn fail(self: &Arc<Self>, farm: &mut Farm, id: ClusterId, loss: Loss) {
         let Some(cluster) = farm.clusters.get_mut(&id) else { return };
         // A part's peers notice that it is gone before its lease runs out, but the lost host is the cause.
-        if cluster.loss.as_ref().is_none_or(|known| loss.of_host && !known.of_host) {
+        if cluster.loss.as_ref().is_none_or(|known| loss.cause > known.cause) {
             cluster.loss = Some(loss);
         }
         farm.abort_parts(id);
@@ -59,7 +59,9 @@ impl Leader {
     /// verdict. Or it did keep it, and this is an older copy of the store. Either way that ending stands.
     async fn adopt_ending(self: Arc<Self>, id: ClusterId, gone: CancellationToken) {
         let Some(ending) = until_stored(id, &gone, || self.objects().ending(id)).await else { return };
-        match ending {
+        // One that the cluster has outlived was never committed.
+        let reached_ns = self.farm().clusters.get(&id).map_or(0, |cluster| cluster.reached.clock_ns);
+        match ending.filter(|ending| ending.record.clock_ns >= reached_ns) {
             Some(ending) => self.keep_ending(id, &ending),
             None => self.end(&mut self.farm(), id),
         }
@@ -69,10 +71,9 @@ impl Leader {
         let Some(cluster) = farm.clusters.get(&id) else { return };
         let mut record = Record::merge(records(cluster).cloned());
         let reported = record.outcome.filter(|_| is_failed(&record)).map(|_| Loss::reported(&record));
-        let mut loss = cluster.loss.clone().or(reported);
+        let mut loss = reported.into_iter().chain(cluster.loss.clone()).max_by_key(|loss| loss.cause);
         match &mut loss {
-            Some(loss) if loss.is_shortage() => farm.note_shortage(id, loss),
-            Some(_) => {}
+            Some(loss) => farm.note_loss(id, loss),
             None => farm.note_success(id),
         }
         if loss.as_ref().is_none_or(|loss| !loss.of_host) {
@@ -94,12 +95,9 @@ impl Leader {
             retries = lost;
         }
         let hosts = status.members.iter().map(|(name, member)| (name.clone(), member.host.clone())).collect();
-        let flaky = !is_failed(&record) && retries.iter().any(|loss| !loss.of_host);
-        let lost_wall: Duration = retries.iter().map(|loss| loss.wall).sum();
-        let retries = retries.into_iter().map(|loss| loss.reason).collect();
-        let report = Report::new(status.name.clone(), &record, hosts, retries);
-        status.report =
-            Some(Report { bad_input, flaky, wall_seconds: report.wall_seconds + lost_wall.as_secs_f64(), ..report });
+        let mut report = Report { bad_input, ..Report::new(status.name.clone(), &record, hosts, Vec::new()) };
+        Loss::add_to(&mut report, retries);
+        status.report = Some(report);
         if let Origin::Batch { batch, slot } = farm.clusters[&id].origin.clone()
             && farm
                 .queue_mut(&batch)

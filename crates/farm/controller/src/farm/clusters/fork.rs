@@ -2,19 +2,54 @@
 //!
 //! Each step is under a lease that the agents time. If the controller dies half way, the source goes on and the copies
 //! that were not committed end.
+//!
+//! A caller's copies are too many for one write to the store. So one key lists them from before the first is stored
+//! until all exist, and a leader that finds such a key removes them.
 
 use super::{Cluster, Origin, Reached, launch::unexpected};
-use crate::farm::Leader;
+use crate::{
+    farm::{Farm, Leader},
+    store::Write,
+};
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
-    ClusterId, Result,
+    ClusterId, ErrorKind, Result,
     link::{Answer, Command, PartStatus, Request},
 };
+use std::sync::Arc;
 
+const FOLDER: &str = "fork/";
 const LEASE_MS: u64 = 10_000;
 const LEASE_MS_PER_COPY: u64 = 500;
 
+fn key(copies: &[ClusterId]) -> String {
+    format!("{FOLDER}{}", copies[0])
+}
+
 impl Leader {
+    /// Has a later leader remove these copies, until they are confirmed.
+    pub(super) fn doubt_copies(&self, copies: &[ClusterId]) {
+        self.journal.write([Write::put(key(copies), &copies)]);
+    }
+
+    pub(super) fn confirm_copies(&self, copies: &[ClusterId]) {
+        self.journal.write([Write::Delete(key(copies))]);
+    }
+
+    /// Removes all of a fork's copies, however many of the writes this leader lives to make.
+    pub(super) fn abandon_copies(self: &Arc<Self>, farm: &mut Farm, copies: &[ClusterId]) {
+        self.doubt_copies(copies);
+        copies.iter().for_each(|copy| self.discard(farm, *copy, Vec::new()));
+        self.journal.write([Write::Delete(key(copies))]);
+    }
+
+    pub(super) async fn abandon_unconfirmed_forks(self: &Arc<Self>, farm: &mut Farm) -> Result<()> {
+        for (_, copies) in self.store().all::<Vec<ClusterId>>(FOLDER).await? {
+            self.abandon_copies(farm, &copies);
+        }
+        Ok(())
+    }
+
     /// Makes clusters that the farm already counts, and gives the status that they start with.
     pub(in crate::farm) async fn copy(
         &self,
@@ -52,6 +87,9 @@ impl Leader {
         };
         let (committed, statuses) = tokio::join!(commit, read_and_release);
         let statuses = committed.and(statuses)?;
+        if statuses[0].clock_ns != clock_ns {
+            return Err(ErrorKind::Unavailable.because(format!("a host stalled, and {source} went on during the fork")));
+        }
         self.note_start(ids, Reached { clock_ns, warps: statuses[0].warps, offset_ns: statuses[0].offset_ns });
         Ok(statuses)
     }

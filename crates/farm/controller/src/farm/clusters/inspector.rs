@@ -2,7 +2,7 @@
 
 use super::{Cluster, Origin, Standing, launch::unexpected};
 use crate::farm::{Hosts, Leader};
-use futures_util::{StreamExt, future::try_join_all, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, ErrorKind, MemberStatus, Record, Result,
     link::{Answer, Command, PartMember, PartState, PartStatus, part_of},
@@ -154,6 +154,7 @@ impl<'a> Inspector<'a> {
         Ok(Record::merge(answers.into_iter().map(record).collect::<Result<Vec<_>>>()?))
     }
 
+    /// It leaves out none. One whose objects are lost or unreadable has only its id.
     pub async fn list(self) -> Result<Vec<api::Cluster>> {
         let (mut clusters, ended): (Vec<_>, Vec<_>) = {
             let farm = &mut *self.leader.farm();
@@ -161,12 +162,32 @@ impl<'a> Inspector<'a> {
                 self.leader.note_reading(*id, cluster, cluster.reached);
                 cluster.describe(*id, &[])
             });
-            (live.collect(), farm.ended.keys().copied().collect())
+            (live.chain(farm.stranded.keys().copied().map(unreadable)).collect(), farm.ended.keys().copied().collect())
         };
-        let ended = stream::iter(ended).map(|id| self.leader.objects().status(id)).buffer_unordered(16);
-        // One that was removed meanwhile is left out.
-        clusters.extend(ended.filter_map(|status| std::future::ready(status.ok())).collect::<Vec<_>>().await);
+        let read = async |id| match self.leader.objects().status(id).await {
+            Err(_) if !self.leader.farm().ended.contains_key(&id) => Ok(None),
+            Err(error) if error.kind != ErrorKind::Unavailable => Ok(Some(unreadable(id))),
+            status => status.map(Some),
+        };
+        let ended: Vec<_> = stream::iter(ended).map(read).buffer_unordered(16).try_collect().await?;
+        clusters.extend(ended.into_iter().flatten());
         clusters.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
         Ok(clusters)
+    }
+}
+
+fn unreadable(id: ClusterId) -> api::Cluster {
+    let (name, clock_ns, limit_ns, warps, members, source, batch, report) = Default::default();
+    api::Cluster {
+        id,
+        name,
+        state: ClusterState::Unreadable,
+        clock_ns,
+        limit_ns,
+        warps,
+        members,
+        source,
+        batch,
+        report,
     }
 }

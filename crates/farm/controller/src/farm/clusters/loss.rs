@@ -1,6 +1,6 @@
 //! Attempts that gave no verdict.
 
-use lockstep_api::{Cause, Error, ErrorKind, Record};
+use lockstep_api::{Cause, Error, ErrorKind, Outcome, Record, Report};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -32,13 +32,30 @@ fn unknown() -> Cause {
 
 impl Loss {
     pub fn new(cause: Cause, reason: String) -> Self {
-        let (of_host, bad_input) = (cause.is_farms(), cause == Cause::Unfit);
+        let bad_input = cause == Cause::Unfit;
+        let of_host = cause.is_farms() || bad_input;
         Self { cause, reason, of_host, bad_input, hosts: Vec::new(), wall: Duration::ZERO, outgrew: false }
     }
 
     /// A failure that the cluster's own parts tell of.
     pub fn reported(record: &Record) -> Self {
         Self::new(record.cause.unwrap_or_else(unknown), record.reason.clone().unwrap_or_default())
+    }
+
+    /// Lists earlier attempts in a report.
+    pub fn add_to(report: &mut Report, losses: Vec<Self>) {
+        for loss in losses {
+            report.attempts += 1;
+            report.flaky |= !loss.of_host && report.outcome != Outcome::ClusterFailed;
+            report.wall_seconds += loss.wall.as_secs_f64();
+            report.retries.push(loss.reason);
+        }
+    }
+
+    /// Whether it brings the episode nearer to being given up. An episode may be what kills or exhausts its hosts, but
+    /// it cannot cut a link or stop a store. A host's refusal is not repeated.
+    pub fn counts(&self) -> bool {
+        !matches!(self.cause, Cause::Aborted | Cause::LostPeer | Cause::Uncommitted | Cause::Outage | Cause::Unfit)
     }
 
     /// Whether its hosts may do better with less work.
@@ -59,7 +76,9 @@ impl From<Error> for Loss {
             ErrorKind::Unavailable | ErrorKind::StoreFull => Cause::Outage,
             ErrorKind::NoRoom => Cause::OutOfMemory,
             ErrorKind::Internal | ErrorKind::Unauthorized => Cause::HostFault,
-            ErrorKind::NotFound | ErrorKind::Conflict | ErrorKind::Damaged => Cause::Broken,
+            // Its source or one of its parts has ended, and that says why.
+            ErrorKind::Conflict => Cause::Aborted,
+            ErrorKind::NotFound | ErrorKind::Damaged => Cause::Broken,
         };
         Self::new(cause, message)
     }

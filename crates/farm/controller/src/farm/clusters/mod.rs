@@ -81,6 +81,8 @@ pub struct Cluster {
     pub is_copy: bool,
     /// Names the sandbox whose limit on processes it shares with all that grew from one kept trunk.
     pub kin: Option<ClusterId>,
+    /// Set for a replica that follows its head's recording, to where that ends.
+    pub horizon_ns: Option<u64>,
     pub parts: Vec<Part>,
     pub placed: Instant,
     /// What it is charged until it has been measured.
@@ -98,7 +100,7 @@ pub struct Cluster {
     pub owner: Option<Owner>,
     /// Why it is to end now, with the output that it has.
     pub cut_off: Option<String>,
-    /// An earlier leader placed it, and may have stored its ending.
+    /// An earlier leader placed it, and may have stored its ending. That is ruled out once all its parts are heard to live.
     pub inherited: bool,
     /// Its search has heard of its end, and wants the output that it withheld.
     pub is_wanted: bool,
@@ -119,6 +121,7 @@ impl Cluster {
             source: None,
             is_copy: false,
             kin: None,
+            horizon_ns: None,
             parts,
             placed: Instant::now(),
             expected,
@@ -147,6 +150,10 @@ impl Cluster {
 
     pub fn is_preparing(&self) -> bool {
         self.parts.iter().any(|part| part.standing == Standing::Held(PartState::Preparing))
+    }
+
+    fn is_alive(&self) -> bool {
+        self.parts.iter().all(|part| matches!(part.standing, Standing::Held(PartState::Running | PartState::Paused)))
     }
 
     pub fn hosts(&self) -> Vec<String> {

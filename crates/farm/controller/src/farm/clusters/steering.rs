@@ -3,7 +3,7 @@
 use super::{Cluster, Inspector, Origin, launch::unexpected};
 use crate::farm::{
     Hosts, Leader,
-    placing::{Demand, Kind, Refusal, too_few_hosts},
+    placing::{Demand, Kind},
 };
 use futures_util::future::join_all;
 use itertools::Itertools;
@@ -83,10 +83,7 @@ impl<'a> Steering<'a> {
             let (expected, size) =
                 (Demand { branch_bytes: 0, ..farm.demands.seen(kind) }, farm.demands.size(kind, true));
             let hosts = farm.plan().place(&episode, Demand { cores: 0.0, ..expected }, size, |_| true);
-            let hosts = hosts.map_err(|refusal| match refusal {
-                Refusal::TooFewHosts => too_few_hosts(&episode),
-                Refusal::Full => ErrorKind::NoRoom.because(format!("no host has the memory for {}", episode.name)),
-            })?;
+            let hosts = hosts.map_err(|refusal| ErrorKind::NoRoom.because(refusal.describe(&episode.name)))?;
             let cluster = Cluster::new(origin, Arc::new(episode.clone()), kind, hosts, expected);
             self.leader.add_cluster(farm, id, Cluster { owner, ..cluster });
         }
@@ -98,6 +95,8 @@ impl<'a> Steering<'a> {
             .await
             .map_err(|(_, error)| error)?;
         let status = if until_ns.is_some() { self.settle(id).await? } else { self.inspector().status(id).await? };
+        // The reply waits for this anyway, and its caller may go meanwhile.
+        self.leader.journal.durable().await?;
         scopeguard::ScopeGuard::into_inner(unclaimed);
         Ok(status)
     }
@@ -117,7 +116,7 @@ impl<'a> Steering<'a> {
         }
         check_owner(request.owner.as_ref())?;
         self.check_steerable(source).await?;
-        let (leader, (answer, answered)) = (self.leader.clone(), oneshot::channel());
+        let (leader, (mut answer, answered)) = (self.leader.clone(), oneshot::channel());
         let copies = self.add_copies(source, &request)?;
         self.leader.spawn(async move {
             let state = if request.paused { ClusterState::Paused } else { ClusterState::Running };
@@ -125,12 +124,19 @@ impl<'a> Steering<'a> {
                 let status = api::Cluster { state, ..leader.farm().cluster(source)?.describe_at(source, &statuses) };
                 Ok(copies.iter().map(|id| api::Cluster { id: *id, source: Some(source), ..status.clone() }).collect())
             });
-            let discard = || copies.iter().for_each(|copy| leader.discard(&mut leader.farm(), *copy, Vec::new()));
+            if made.is_ok() && !answer.is_closed() {
+                leader.confirm_copies(&copies);
+                // The reply waits for this anyway, and its caller may go meanwhile.
+                tokio::select! {
+                 _ = leader.journal.durable() => {}
+                 () = answer.closed() => {}
+                }
+            }
             if made.is_err() {
-                discard();
+                leader.abandon_copies(&mut leader.farm(), &copies);
             }
             if let Err(Ok(_)) = answer.send(made) {
-                discard();
+                leader.abandon_copies(&mut leader.farm(), &copies);
             }
         });
         answered.await.map_err(|_| ErrorKind::Unavailable.because("the controller stopped leading"))?
@@ -149,6 +155,7 @@ impl<'a> Steering<'a> {
             return Err(ErrorKind::NoRoom.because(why));
         }
         let copies: Vec<_> = (0..request.count).map(|_| ClusterId::random()).collect();
+        self.leader.doubt_copies(&copies);
         for copy in &copies {
             let cluster = Cluster::new(origin.clone(), episode.clone(), kind, hosts.clone(), expected).forked_from(id);
             self.leader.add_cluster(farm, *copy, Cluster { owner: request.owner.clone(), ..cluster });

@@ -33,20 +33,23 @@ pub struct ClusterRecord {
     #[serde(default)]
     reached: Reached,
     owner: Option<Owner>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    horizon_ns: Option<u64>,
 }
 
 impl Cluster {
     fn save(&mut self, id: ClusterId) -> [Write; 1] {
         self.saved = self.reached;
         let (origin, hosts, owner) = (self.origin.clone(), self.hosts(), self.owner.clone());
-        [Write::put(key(id), &ClusterRecord { origin, hosts, source: self.source, reached: self.reached, owner })]
+        let Self { source, reached, horizon_ns, .. } = *self;
+        [Write::put(key(id), &ClusterRecord { origin, hosts, source, reached, owner, horizon_ns })]
     }
 }
 
 impl Farm {
     /// Counts a cluster that an earlier leader placed.
     fn inherit(&mut self, id: ClusterId, episode: Arc<Episode>, record: ClusterRecord) {
-        let ClusterRecord { origin, hosts, source, reached, owner } = record;
+        let ClusterRecord { origin, hosts, source, reached, owner, horizon_ns } = record;
         // The last leader may have stopped between fencing a host and ending its clusters. Such a host's lease runs
         // out again, or it comes back and says what it holds.
         for host in &hosts {
@@ -54,7 +57,7 @@ impl Farm {
         }
         let (kind, recorded) = (Kind::of(&episode), Some(std::future::ready(Ok(())).boxed().shared()));
         let cluster = Cluster::new(origin, episode, kind, hosts, kind.first_guess);
-        let cluster = Cluster { is_copy: source.is_some(), ..cluster };
+        let cluster = Cluster { is_copy: source.is_some(), horizon_ns, ..cluster };
         self.clusters
             .insert(id, Cluster { source, reached, recorded, saved: reached, owner, inherited: true, ..cluster });
     }
@@ -65,7 +68,7 @@ impl Farm {
 }
 
 impl Leader {
-    pub(in crate::farm) async fn load_clusters(&self, farm: &mut Farm) -> Result<()> {
+    pub(in crate::farm) async fn load_clusters(self: &Arc<Self>, farm: &mut Farm) -> Result<()> {
         for (id, ended_at_s) in self.store().all(ENDED_FOLDER).await? {
             farm.ended.insert(id.parse()?, ended_at_s);
         }
@@ -82,17 +85,18 @@ impl Leader {
                     Err(error) if error.kind == ErrorKind::Damaged => drop(farm.stranded.insert(id, (record, error))),
                     episode => farm.inherit(id, episodes.entry(digest.clone()).or_insert(episode?).clone(), record),
                 },
-                Origin::Batch { batch, slot } => match farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id))
-                {
-                    Some(episode) => farm.inherit(id, episode, record),
-                    None => {
-                        self.journal.write(Vec::from_iter(Searches::adopt(farm, batch, id)));
-                        farm.orphans.push(id);
+                Origin::Batch { batch, slot } => {
+                    match farm.queue_mut(batch).and_then(|queue| queue.inherit(*slot, id, record.horizon_ns)) {
+                        Some(episode) => farm.inherit(id, episode, record),
+                        None => {
+                            self.journal.write(Vec::from_iter(Searches::adopt(farm, batch, id)));
+                            farm.orphans.push(id);
+                        }
                     }
-                },
+                }
             }
         }
-        Ok(())
+        self.abandon_unconfirmed_forks(farm).await
     }
 
     /// Takes in the stranded clusters whose episodes are back in the object store.
@@ -195,6 +199,7 @@ impl Leader {
         };
         if !part.is_over() {
             part.standing = Standing::Held(state);
+            farm.clusters.entry(id).and_modify(|cluster| cluster.inherited &= !cluster.is_alive());
             self.replan.notify_one();
             farm.ask_to_end(id);
             self.review(farm, id);

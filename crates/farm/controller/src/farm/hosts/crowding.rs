@@ -55,26 +55,56 @@ impl Crowding {
 }
 
 impl Farm {
-    /// Takes in that a cluster has failed of a shortage. It is excused if something else may have caused that, or if
-    /// it can have more memory next time.
-    pub(in crate::farm) fn note_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
-        let mut hosts_bytes = 0;
+    /// Takes in that a cluster has failed. Whatever went wrong on a host whose disk is failing is the host's doing.
+    pub(in crate::farm) fn note_loss(&mut self, id: ClusterId, loss: &mut Loss) {
+        let mut hosts = self.clusters[&id].parts.iter().filter_map(|part| self.hosts.get(&part.host));
+        loss.of_host |= hosts.any(|host| host.is_heard() && !host.has_disk());
+        if loss.is_shortage() {
+            self.note_shortage(id, loss);
+        }
+    }
+
+    /// A shortage is excused if something else may have caused it, or if the cluster can have more memory next time.
+    fn note_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
+        let mut is_alone = true;
         for name in self.clusters[&id].hosts() {
             let here = self.clusters.values().filter(|cluster| cluster.part_on(&name).is_some());
             let (paused, working): (Vec<_>, Vec<_>) = here.partition(|cluster| cluster.is_paused());
+            is_alone &= working.len() <= 1;
             if let Some(host) = self.hosts.get_mut(&name) {
-                loss.of_host |= host.crowding.cut(paused.len(), working.len()) || !host.has_disk();
-                hosts_bytes += host.record.agent.memory_bytes;
+                loss.of_host |= host.crowding.cut(paused.len(), working.len()) || host.load.available_processes == 0;
             }
         }
-        let cluster = &self.clusters[&id];
-        // If it is small, other programs have taken the memory.
-        let is_large = loss.cause == Cause::Outgrown
-            || self.demands.seen(cluster.kind).at_least(cluster.size()).memory_bytes >= hosts_bytes / 4;
-        if !loss.of_host && loss.is_of_memory() && is_large && cluster.batch().is_some() {
+        if is_alone && loss.is_of_memory() && self.clusters[&id].batch().is_some() {
+            self.note_memory_shortage(id, loss);
+        }
+    }
+
+    /// A cluster that was alone is too large only if it could have most of its hosts' memory.
+    fn note_memory_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
+        let (cluster, plan) = (&self.clusters[&id], self.plan());
+        let seen_bytes = self.demands.seen(cluster.kind).at_least(cluster.size()).memory_bytes;
+        let part_bytes = seen_bytes / cluster.parts.len() as u64;
+        let memory_of =
+            |part: &Part| Some((self.hosts.get(&part.host)?.record.agent.memory_bytes, plan.left_bytes(&part.host)?));
+        let memories: Vec<_> = cluster.parts.iter().filter_map(memory_of).collect();
+        let was_starved = |(total_bytes, left_bytes): &&(u64, u64)| {
+            // A guest that was killed with plenty to spare was not killed for memory.
+            let ran_short = loss.cause != Cause::OutOfMemory || *left_bytes < (2 * part_bytes).max(total_bytes / 10);
+            ran_short && part_bytes.max(*left_bytes) < total_bytes / 2
+        };
+        if let Some((_, left_bytes)) = memories.iter().find(was_starved) {
+            loss.of_host = true;
+            return self.demands.learn_of_starving(cluster.kind, *left_bytes);
+        }
+        let hosts_bytes: u64 = memories.iter().map(|(total_bytes, _)| total_bytes).sum();
+        let is_large = loss.cause == Cause::Outgrown || seen_bytes >= hosts_bytes / 4;
+        if !loss.of_host
+            && is_large
+            && plan.has_more_for(&cluster.episode, self.demands.size_beyond(cluster.kind, hosts_bytes))
+        {
             self.demands.learn_of_shortage(cluster.kind, hosts_bytes);
-            loss.outgrew = self.plan().has_more_for(&cluster.episode, self.demands.size(cluster.kind, false));
-            loss.of_host = loss.outgrew;
+            (loss.outgrew, loss.of_host) = (true, true);
         }
     }
 

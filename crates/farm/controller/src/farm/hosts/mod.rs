@@ -1,6 +1,8 @@
 //! Agents: their leases, and what they report.
 
 mod crowding;
+#[cfg(test)]
+pub mod fake;
 mod link;
 
 pub use link::Link;
@@ -34,6 +36,8 @@ const REDIAL_GRACE: Duration = Duration::from_secs(3);
 const LEASE_TICK: Duration = Duration::from_millis(250);
 /// A host with less free disk would only fail what it was given.
 const LEAST_DISK_BYTES: u64 = 32 << 20;
+/// A host that was lost is waited for this long, by an episode that no other can run.
+const AWAITED_S: u64 = 600;
 const FOLDER: &str = "host/";
 
 #[derive(Serialize, Deserialize)]
@@ -67,7 +71,7 @@ impl Host {
         [Write::put(key(&self.record.agent.name), &self.record)]
     }
 
-    fn is_heard(&self) -> bool {
+    pub fn is_heard(&self) -> bool {
         self.link.is_some() && self.silence < SILENCE
     }
 
@@ -83,7 +87,7 @@ impl Host {
     pub fn offer(&self) -> Offer {
         let Agent { machine, cores, memory_bytes, descriptors, .. } = self.record.agent;
         let Load { available_memory_bytes: available_bytes, available_processes, group_processes, .. } = self.load;
-        let (most_parts, open) = (self.crowding.most_parts(), self.state() == HostState::Up && self.has_disk());
+        let (most_parts, open, expected) = (self.crowding.most_parts(), self.is_open(), self.is_expected());
         Offer {
             machine,
             cores,
@@ -94,7 +98,32 @@ impl Host {
             group_processes,
             most_parts,
             open,
+            expected,
         }
+    }
+
+    /// Whether what it has can go on, and be forked.
+    pub fn can_work(&self) -> bool {
+        self.is_heard() && self.has_disk()
+    }
+
+    /// Whether it may be given new work.
+    pub fn is_open(&self) -> bool {
+        self.can_work() && !self.record.draining
+    }
+
+    /// Whether it is open, or may soon be again.
+    pub fn is_expected(&self) -> bool {
+        self.record.lost_at_s.is_none_or(|lost_at_s| super::date().as_secs() < lost_at_s + AWAITED_S)
+    }
+
+    /// Names a host that is not open, and says why not.
+    pub fn why_closed(&self) -> String {
+        let why = match self.is_heard() && !self.has_disk() {
+            true => "has no disk that takes writes".to_owned(),
+            false => format!("is {}", api::word(self.state())),
+        };
+        format!("host {}, which {why}", self.record.agent.name)
     }
 
     fn has_disk(&self) -> bool {
@@ -153,8 +182,10 @@ impl<'a> Hosts<'a> {
     /// Takes in an agent that has connected, and settles every difference between what it holds and what it should.
     pub fn admit(self, link: &Arc<Link>, agent: Agent, load: Load, parts: Vec<(ClusterId, PartState)>) -> Result<()> {
         let (farm, name) = (&mut *self.leader.farm(), agent.name.clone());
-        if let Some(old) = farm.hosts.get_mut(&name).filter(|old| old.record.agent.incarnation != agent.incarnation) {
-            if old.is_heard() {
+        if let Some(old) = farm.hosts.get(&name).filter(|old| old.record.agent.incarnation != agent.incarnation) {
+            // Only one agent at a time has a folder. One from elsewhere waits for the old one's clusters to be lost.
+            let may_live = old.record.agent.home != agent.home && old.record.lost_at_s.is_none();
+            if old.is_heard() || may_live && !farm.clusters_on(&name).is_empty() {
                 let Agent { pid, address, .. } = old.record.agent;
                 return Err(ErrorKind::Conflict.because(format!("process {pid} at {address} is already named {name}")));
             }

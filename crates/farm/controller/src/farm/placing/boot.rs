@@ -3,8 +3,8 @@
 use super::replicas;
 use crate::{
     farm::{
-        Batches, Leader, Searches,
-        clusters::{Loss, Sharing},
+        Batches, Farm, Leader, Searches,
+        clusters::{Cluster, Loss, Sharing},
     },
     source::Slot,
 };
@@ -27,7 +27,7 @@ pub struct Boot {
     pub keeping: Keeping,
     pub sharing: Sharing,
     pub queued_since: Instant,
-    /// Its hosts have refused it before, and no other is left.
+    /// Every host that the farm expects has refused it before.
     pub last_resort: bool,
 }
 
@@ -43,6 +43,7 @@ impl Boot {
     pub async fn run(self, leader: Arc<Leader>) {
         match self.launch(&leader).await {
             Ok(()) => {
+                self.note_start(&mut leader.farm());
                 leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
                 match self.sharing.prefix.map(|prefix| prefix.stops_ns) {
                     Some(None) => return replicas::arrive_and_keep(&leader, self.cluster).await,
@@ -80,13 +81,20 @@ impl Boot {
         leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing).await
     }
 
+    fn note_start(&self, farm: &mut Farm) {
+        let hosts = farm.clusters.get(&self.cluster).map(Cluster::hosts).unwrap_or_default();
+        if let Some(queue) = farm.queue_mut(&self.batch) {
+            let fitness = queue.fitness.entry(self.file).or_default();
+            hosts.into_iter().for_each(|host| fitness.note_start(host));
+        }
+    }
+
     fn fail(self, leader: &Arc<Leader>, host: String, error: Error) {
-        let (farm, mut loss) = (&mut *leader.farm(), Loss::from(error.clone()));
+        let (farm, loss) = (&mut *leader.farm(), Loss::from(error.clone()));
         if let Some(queue) = farm.queue_mut(&self.batch).filter(|_| error.kind == ErrorKind::BadInput) {
-            loss.of_host = true;
             match self.past {
                 Past::AsSubmitted => {
-                    queue.unfit.entry(self.file).or_default().insert(host);
+                    queue.fitness.entry(self.file).or_default().note_refusal(host);
                     if self.last_resort {
                         queue.give_up(self.root);
                     }

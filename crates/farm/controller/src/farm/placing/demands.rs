@@ -49,6 +49,8 @@ struct Known {
     has_ended: bool,
     /// The memory of the hosts that one had to itself, and that was too little.
     outgrown_bytes: u64,
+    /// What others had left of a host on which one ran short, if none has had a verdict since.
+    starved_bytes: u64,
 }
 
 /// What decides how many hosts a cluster gets, and which.
@@ -58,6 +60,10 @@ pub struct Size {
     pub wanted_bytes: u64,
     /// Hosts with no more than this between them are the last choice.
     pub outgrown_bytes: u64,
+    /// It may yet come to this, so hosts that could hold it come first.
+    pub feared_bytes: u64,
+    /// It waits for a host of which others leave more than this.
+    pub starved_bytes: u64,
 }
 
 #[derive(Default)]
@@ -100,9 +106,11 @@ impl Demands {
     /// A spread cluster is slower and shares no boot. So caps spread an episode only once it has outgrown its hosts, or
     /// if it has never run to its end and this is its `only_attempt`.
     pub fn size(&self, kind: Kind, only_attempt: bool) -> Size {
-        let Known { has_ended, outgrown_bytes, .. } = self.known(kind);
+        let Known { has_ended, outgrown_bytes, starved_bytes, .. } = self.known(kind);
         let goes_by_caps = outgrown_bytes > 0 || only_attempt && !has_ended;
-        Size { wanted_bytes: if goes_by_caps { kind.asked_bytes.max(outgrown_bytes) } else { 0 }, outgrown_bytes }
+        let wanted_bytes = if goes_by_caps { kind.asked_bytes.max(outgrown_bytes) } else { 0 };
+        let feared_bytes = if has_ended { 0 } else { kind.asked_bytes };
+        Size { wanted_bytes, outgrown_bytes, feared_bytes, starved_bytes: if only_attempt { 0 } else { starved_bytes } }
     }
 
     pub fn learn(&mut self, kind: Kind, measured: Demand) {
@@ -114,7 +122,20 @@ impl Demands {
     }
 
     pub fn learn_of_verdict(&mut self, kind: Kind) {
-        self.known_mut(kind).has_ended = true;
+        let known = self.known_mut(kind);
+        (known.has_ended, known.starved_bytes) = (true, 0);
+    }
+
+    /// A little more than it had would be the same shortage again.
+    pub fn learn_of_starving(&mut self, kind: Kind, had_bytes: u64) {
+        self.known_mut(kind).starved_bytes = had_bytes + had_bytes / 10;
+    }
+
+    /// What its size would be after [`Demands::learn_of_shortage`].
+    pub fn size_beyond(&self, kind: Kind, hosts_bytes: u64) -> Size {
+        let mut later = Self([(kind.id, self.known(kind))].into());
+        later.learn_of_shortage(kind, hosts_bytes);
+        later.size(kind, false)
     }
 
     pub fn learn_of_shortage(&mut self, kind: Kind, hosts_bytes: u64) {

@@ -1,18 +1,24 @@
 //! Which episode runs next, and where.
 
+mod backoff;
 mod boot;
 mod demands;
+mod fitness;
 mod last_wave;
 mod plan;
+mod refusal;
 mod replicas;
 mod room;
 mod round;
+#[cfg(test)]
+mod tests;
 mod warmth;
 
+pub use backoff::Backoff;
 pub use demands::{Demands, Kind};
-pub use plan::too_few_hosts;
+pub use fitness::Fitness;
 pub use replicas::take_recording;
-pub use room::{Demand, Offer, Refusal};
+pub use room::{Demand, Offer};
 pub use warmth::Warmth;
 
 use super::Leader;

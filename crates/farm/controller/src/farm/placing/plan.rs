@@ -2,13 +2,14 @@
 
 use super::{
     demands::Size,
-    room::{Demand, Refusal, Room, Urgency},
+    refusal::Refusal,
+    room::{Demand, Room, Urgency},
 };
 use crate::farm::{
     Farm,
     clusters::{Cluster, Origin, Standing},
 };
-use lockstep_api::{ClusterId, Error, ErrorKind};
+use lockstep_api::ClusterId;
 use lockstep_episode::Episode;
 use std::collections::HashMap;
 
@@ -63,8 +64,20 @@ impl Plan {
         hosts.iter().filter_map(most).min().unwrap_or((u64::MAX, ""))
     }
 
-    fn spread(&self, episode: &Episode, size: Size) -> usize {
-        episode.spread.map_or_else(|| self.room.hosts_needed(size.wanted_bytes, episode.members.len()), usize::from)
+    pub fn left_bytes(&self, host: &str) -> Option<u64> {
+        Some(self.room.left_bytes(self.index(host)?))
+    }
+
+    pub fn would_starve(&self, host: &str, size: Size) -> bool {
+        self.index(host).is_some_and(|host| self.room.would_starve(host, size))
+    }
+
+    pub fn is_all_kept(&self) -> bool {
+        self.room.is_all_kept()
+    }
+
+    pub fn spread(&self, episode: &Episode, size: Size) -> usize {
+        episode.spread.map_or_else(|| self.room.hosts_needed(size, episode.members.len()), usize::from)
     }
 
     /// Whether a cluster's next attempt can have more memory than it has outgrown.
@@ -82,6 +95,21 @@ impl Plan {
     ) -> Result<Vec<String>, Refusal> {
         let hosts = self.room.take(demand, (size, self.spread(episode, size)), |host| allowed(&self.names[host]))?;
         Ok(hosts.into_iter().map(|host| self.names[host].clone()).collect())
+    }
+
+    /// The same, but if the farm is full, no later cluster of this round gets the room that this one waits for.
+    pub fn place_or_keep(
+        &mut self,
+        episode: &Episode,
+        demand: Demand,
+        size: Size,
+        allowed: impl Fn(&str) -> bool,
+    ) -> Result<Vec<String>, Refusal> {
+        let placed = self.place(episode, demand, size, &allowed);
+        if placed == Err(Refusal::Full) {
+            self.room.keep(demand, (size, self.spread(episode, size)), |host| allowed(&self.names[host]));
+        }
+        placed
     }
 }
 
@@ -128,8 +156,12 @@ impl Farm {
                     },
                     false => Demand { cores: ENDING_CORES / cluster.parts.len() as f64, ..Demand::default() },
                 };
-                if let Some(host) = plan.index(&part.host) {
-                    plan.room.charge(host, demand);
+                let Some(host) = plan.index(&part.host) else { continue };
+                plan.room.charge(host, demand);
+                match cluster.batch() {
+                    Some(_) => plan.room.note_passing(host, part.load.memory_bytes, part.load.processes),
+                    None if part.has_guests() => plan.room.note_lasting(host, demand),
+                    None => {}
                 }
             }
             if let Origin::Batch { batch, .. } = &cluster.origin
@@ -140,9 +172,4 @@ impl Farm {
         }
         plan
     }
-}
-
-pub fn too_few_hosts(episode: &Episode) -> Error {
-    let needed = episode.spread.unwrap_or(1);
-    ErrorKind::NoRoom.because(format!("{} needs {needed} host(s) that are up and have free disk", episode.name))
 }

@@ -1,11 +1,12 @@
 //! What a trunk's replica does between two rounds of placing. If it ends meanwhile, its ending takes it away.
 
 use crate::farm::{
-    Inspector, Leader,
+    Farm, Inspector, Leader,
     batches::{Activity, Open, Recording},
+    clusters::Loss,
 };
 use lockstep_api::{
-    ClusterId, ErrorKind, Result,
+    Cause, ClusterId, ErrorKind, Result,
     link::{Command, HEARTBEAT, Request},
 };
 use std::sync::Arc;
@@ -44,6 +45,33 @@ pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
     if leader.insist(id, Command::Resume { until_ns: Some(to_ns) }.into()).await.is_ok() {
         arrive(&leader, id).await;
     }
+}
+
+/// Gives up the idle replicas on hosts that are being drained or have no disk, if other hosts can take their branches.
+pub fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
+    let Some(queue) = farm.batches[batch].running_queue() else { return };
+    let (mut drained, mut diskless) = (Vec::new(), Vec::new());
+    for open in queue.waiting() {
+        for replica in open.replicas.iter().filter(|replica| replica.activity == Activity::Idle) {
+            let parts = &farm.clusters[&replica.cluster].parts;
+            let mut hosts = parts.iter().map(|part| (&part.host, &farm.hosts[&part.host]));
+            let Some((name, host)) = hosts.find(|(_, host)| host.is_heard() && !host.is_open()) else { continue };
+            let others = farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name));
+            if others.count() < parts.len() {
+                continue;
+            }
+            if host.can_work() {
+                drained.push(replica.cluster);
+            } else if farm.clusters[&replica.cluster].loss.is_none()
+                && farm.clusters.values().all(|cluster| cluster.part_on(name).is_none() || cluster.is_paused())
+            {
+                // Nothing that ends there will free the disk. It counts as an attempt, since the trunk may be what filled it.
+                diskless.push((replica.cluster, format!("its trunk was on {}", host.why_closed())));
+            }
+        }
+    }
+    drained.into_iter().for_each(|id| farm.replica_mut(id).into_iter().for_each(|replica| replica.shunned = true));
+    diskless.into_iter().for_each(|(id, why)| leader.fail(farm, id, Loss::new(Cause::HostFault, why)));
 }
 
 /// Finds where an earlier leader sent a replica.

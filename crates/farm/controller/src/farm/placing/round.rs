@@ -1,31 +1,34 @@
 //! One round of moving episodes from the queue to hosts.
 
 use super::{
-    Demand, Refusal,
+    Backoff, Demand, Fitness,
     boot::{Boot, Past},
     demands::Size,
     plan::Plan,
+    refusal::Refusal,
     replicas,
     room::Urgency,
-    too_few_hosts, warmth,
+    warmth,
 };
 use crate::{
     farm::{
         Batches, Farm, Leader,
         batches::{Activity, Open, Queue, Recording, Replica},
         clusters::{Cluster, Origin, Sharing},
+        hosts::Host,
     },
     source::{Job, Slot},
 };
-use lockstep_api::{ClusterId, HostState, link::Prefix};
+use lockstep_api::{ClusterId, link::Prefix};
 use lockstep_episode::{Follow, PrefixKey};
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap, HashSet},
     sync::Arc,
+    time::Instant,
 };
 
-/// How many of a batch's jobs may wait for others' boots. Every round looks at each.
+/// How many of a batch's jobs may be passed over, to wait for others' boots or for other hosts. Every round looks at each.
 const MAX_AWAITING: usize = 1000;
 
 struct Round<'a> {
@@ -34,8 +37,10 @@ struct Round<'a> {
     plan: Plan,
     /// The copies that each replica is to make, all at once.
     forks: HashMap<ClusterId, Vec<ClusterId>>,
-    /// For each batch, the last job that was left to wait for another's boot, and how many were.
+    /// For each batch, the last job that was passed over, and how many were.
     awaiting: HashMap<String, (Slot, usize)>,
+    /// For each batch, the submitted episodes that wait for something other than their turn.
+    blocked: HashMap<String, HashSet<u32>>,
     /// For each prefix that jobs wait for, how many more branches the boots that are under way can serve.
     spare: HashMap<PrefixKey, u32>,
 }
@@ -56,7 +61,16 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
         tend_replicas(leader, farm, id);
         Batches::of(leader).end_if_over(farm, id);
     }
-    let waiting: Vec<_> = live.into_iter().filter(|id| farm.batches[id].may_have_work()).collect();
+    let now = Instant::now();
+    let mut is_due = |id: &String| {
+        let may_have_work = farm.batches[id].may_have_work();
+        farm.queue_mut(id).is_some_and(|queue| {
+            let backoff = queue.backoff.as_ref().filter(|backoff| backoff.holds(now));
+            queue.waiting_for = backoff.and_then(Backoff::describe);
+            may_have_work && backoff.is_none()
+        })
+    };
+    let waiting: Vec<_> = live.into_iter().filter(|id| is_due(id)).collect();
     if waiting.is_empty() {
         return;
     }
@@ -66,29 +80,17 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
         Reverse((plan.running.get(&id).copied().unwrap_or(0), farm.batches[&id].record.submitted_at_ns, id))
     };
     let mut turns: BinaryHeap<_> = waiting.into_iter().map(turn).collect();
-    let (forks, awaiting, spare) = Default::default();
-    let (mut round, mut is_full) = (Round { leader, farm, plan, forks, awaiting, spare }, false);
+    let (forks, awaiting, blocked, spare) = Default::default();
+    let mut round = Round { leader, farm, plan, forks, awaiting, blocked, spare };
     while let Some(Reverse((running, age, id))) = turns.pop() {
-        // The room that comes next is kept for the batch that found none, or a wide cluster would never get its turn.
-        // But paused trunks may be what fills the farm, and only their own batch can use them up.
         if running >= round.queue(&id).jobs {
             continue;
         }
-        let urgency = match (running, is_full) {
-            (0, _) => Urgency::Always,
-            (_, false) => Urgency::IfStuck,
-            (_, true) => Urgency::OnlyIfStuck,
-        };
-        let started = if round.use_replica(&id, urgency) {
-            Ok(())
-        } else if is_full {
-            continue;
-        } else {
-            round.boot_next(&id)
-        };
-        match started {
-            Ok(()) => turns.push(Reverse((running + 1, age, id))),
-            Err(refusal) => is_full |= refusal == Refusal::Full,
+        let urgency = if running == 0 { Urgency::Always } else { Urgency::IfStuck };
+        if round.use_replica(&id, urgency) || !round.plan.is_all_kept() && round.boot_next(&id) {
+            turns.push(Reverse((running + 1, age, id)));
+        } else if running == 0 {
+            round.note_held_replica(&id);
         }
     }
     for (source, copies) in round.forks {
@@ -98,10 +100,11 @@ pub fn hold(leader: &Arc<Leader>, farm: &mut Farm) {
 }
 
 fn tend_replicas(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
+    replicas::leave_closed_hosts(leader, farm, batch);
     let mut spent = Vec::new();
     for open in farm.queue_mut(batch).into_iter().flat_map(Queue::all_open) {
         for replica in open.replicas.iter_mut().filter(|replica| replica.activity == Activity::Unknown) {
-            replica.activity = Activity::Moving;
+            replica.activity = Activity::Locating;
             leader.spawn(replicas::locate(leader.clone(), replica.cluster));
         }
         if let Some(head) = open.head().filter(|head| head.is_paused() && open.wants_recording()) {
@@ -137,9 +140,10 @@ impl Round<'_> {
             let (hosts, demand) = (cluster.hosts(), farm.demands.of_copy(cluster.kind));
             let (demand, is_there) = (demand.at_least(cluster.size()), next.0 == replica.at_ns);
             let needed = if is_there { demand } else { Demand { cores: demand.cores, ..Demand::default() } };
-            let is_heard = |host: &String| matches!(farm.hosts[host].state(), HostState::Up | HostState::Draining);
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
-            let may = (is_there || !is_needed_here) && hosts.iter().all(is_heard);
+            let size = farm.demands.size(cluster.kind, false);
+            let can_work = |host: &String| farm.hosts[host].can_work() && !plan.would_starve(host, size);
+            let may = (is_there || !is_needed_here) && hosts.iter().all(can_work);
             (may && plan.take_beside(cluster.kin.unwrap_or(replica.cluster), &hosts, needed, urgency))
                 .then(|| (*replica, next.0, open.slot(next), demand))
         };
@@ -160,6 +164,23 @@ impl Round<'_> {
         true
     }
 
+    /// Says so if a batch's branches wait for their trunk's host.
+    fn note_held_replica(&mut self, batch: &str) {
+        let (farm, plan) = (&*self.farm, &self.plan);
+        let why_held = |trunk: &Cluster| {
+            trunk.parts.iter().find_map(|part| match &farm.hosts[&part.host] {
+                host if !host.can_work() => Some(format!("its trunk is on {}", host.why_closed())),
+                _ => plan
+                    .would_starve(&part.host, farm.demands.size(trunk.kind, false))
+                    .then(|| Refusal::Starved.describe(&trunk.episode.name)),
+            })
+        };
+        let replicas = queue_of(farm, batch).waiting().flat_map(|open| &open.replicas);
+        let why = replicas.map(|replica| &farm.clusters[&replica.cluster]).find_map(why_held);
+        let waiting_for = &mut self.queue(batch).waiting_for;
+        *waiting_for = waiting_for.take().or(why);
+    }
+
     fn send(&mut self, id: ClusterId, to_ns: u64) {
         if let Some(replica) = self.farm.replica_mut(id) {
             (replica.at_ns, replica.activity) = (to_ns, Activity::Moving);
@@ -168,27 +189,47 @@ impl Round<'_> {
     }
 
     /// Boots a plain episode or a trunk, or else gives a trunk that has more branches than room another replica.
-    fn boot_next(&mut self, batch: &str) -> Result<(), Refusal> {
+    fn boot_next(&mut self, batch: &str) -> bool {
         loop {
             let (last, count) = self.awaiting.get(batch).copied().unzip();
             let queue = self.queue(batch);
             let root = queue.waiting_after(last).find(|open| open.needs_boot()).map(|open| open.job.root);
-            let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch) };
-            let (prefix, kind) = (queue.prefix(root), queue.open(root).expect("it is waiting").kind);
-            let Some(prefix) = prefix.filter(|_| self.farm.demands.size(kind, false).outgrown_bytes == 0) else {
-                return self.boot_anywhere(batch, root);
-            };
-            if !self.spare.contains_key(&prefix.key) && self.boot_near_trunk(batch, root, prefix) {
-                return Ok(());
+            let Some(root) = root.or_else(|| queue.open_next()) else { return self.share(batch).is_some() };
+            let (file, files) = (queue.open(root).expect("it is waiting").job.file, queue.source.files());
+            let may_pass_over = count < Some(MAX_AWAITING);
+            if !self.blocked.get(batch).is_some_and(|blocked| blocked.contains(&file)) {
+                match self.boot_or_await(batch, root, may_pass_over) {
+                    Some(Ok(())) => return true,
+                    Some(Err(Refusal::Full)) => return false,
+                    Some(Err(_)) => _ = self.blocked.entry(batch.to_owned()).or_default().insert(file),
+                    None => {}
+                }
             }
-            // Every host with room is booting this prefix, and a second boot there would only end later.
-            let spare = self.spare.entry(prefix.key).or_insert_with(|| self.farm.warmth.coming(prefix).1);
-            if *spare < prefix.branches || count >= Some(MAX_AWAITING) {
-                return self.boot_anywhere(batch, root);
+            // The batch's other episodes need not wait for what one of them lacks.
+            if !may_pass_over || self.blocked.get(batch).is_some_and(|blocked| blocked.len() >= files) {
+                return self.share(batch).is_some();
             }
-            *spare -= prefix.branches;
             self.awaiting.insert(batch.to_owned(), (root, count.unwrap_or(0) + 1));
         }
+    }
+
+    /// Gives `None` for a job that is to wait for another's boot.
+    fn boot_or_await(&mut self, batch: &str, root: Slot, may_await: bool) -> Option<Result<(), Refusal>> {
+        let queue = self.queue(batch);
+        let (prefix, kind) = (queue.prefix(root), queue.open(root).expect("it is waiting").kind);
+        let Some(prefix) = prefix.filter(|_| self.farm.demands.size(kind, false).outgrown_bytes == 0) else {
+            return Some(self.boot_anywhere(batch, root));
+        };
+        if !self.spare.contains_key(&prefix.key) && self.boot_near_trunk(batch, root, prefix) {
+            return Some(Ok(()));
+        }
+        // Every host with room is booting this prefix, and a second boot there would only end later.
+        let spare = self.spare.entry(prefix.key).or_insert_with(|| self.farm.warmth.coming(prefix).1);
+        if *spare < prefix.branches || !may_await {
+            return Some(self.boot_anywhere(batch, root));
+        }
+        *spare -= prefix.branches;
+        None
     }
 
     /// Places a trunk on a host that keeps its prefix, or else on one that is not booting that already.
@@ -214,25 +255,37 @@ impl Round<'_> {
         let open = queue.open(root).expect("it is waiting");
         let (job, suspects) = (&open.job, queue.suspects(root));
         let (demand, size) = farm.needs_of(open);
-        let mut place = |allowed: &dyn Fn(&str) -> bool| plan.place(&job.episode, demand, size, allowed);
-        let is_fit = |host: &str| queue.is_fit(job, host);
-        let hosts = match place(&|host| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host)) {
-            Err(Refusal::TooFewHosts) => place(&is_fit),
+        let (unasked, spread) = (Fitness::default(), plan.spread(&job.episode, size));
+        let fitness = queue.fitness.get(&job.file).unwrap_or(&unasked);
+        let is_fit = |host: &str| !fitness.has_refused(host);
+        let may_serve =
+            |(name, host): &(&String, &Host)| is_fit(name) && (host.is_expected() || fitness.is_proven(name));
+        let hopes = || farm.hosts.iter().filter(may_serve);
+        // Once too few hosts have not refused it, the next refusal is its verdict.
+        let last_resort = fitness.has_refusals() && hopes().take(spread).count() < spread;
+        let choices: [&dyn Fn(&str) -> bool; 2] = match last_resort {
+            true => [&|host| fitness.is_proven(host), &|_| true],
+            false => [&|host| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host), &is_fit],
+        };
+        let hosts = match plan.place_or_keep(&job.episode, demand, size, choices[0]) {
+            Err(refusal) if refusal != Refusal::Full => plan.place_or_keep(&job.episode, demand, size, choices[1]),
             hosts => hosts,
         };
-        // If no fit host is left, an unfit one's refusal becomes the verdict.
-        let (hosts, last_resort) = match hosts {
-            Err(Refusal::TooFewHosts) => (place(&|_| true), true),
-            hosts => (hosts, false),
-        };
-        self.queue(batch).waiting_for =
-            (hosts == Err(Refusal::TooFewHosts)).then(|| too_few_hosts(&job.episode).message);
+        if let Some(refusal) = hosts.as_ref().err().filter(|refusal| **refusal != Refusal::Full) {
+            let (mut why, file) = (refusal.describe(&job.episode.name), job.file);
+            if let (Refusal::TooFewHosts(_), Some((_, host))) = (refusal, hopes().find(|(_, host)| !host.is_open())) {
+                why += &format!(", and may run on {}", host.why_closed());
+            }
+            let queue = self.queue(batch);
+            queue.waiting_for.get_or_insert(why);
+            queue.fitness.entry(file).and_modify(Fitness::forget_old_refusals);
+        }
         self.boot(batch, root, hosts?, demand, last_resort);
         Ok(())
     }
 
     /// Takes the next step to put a trunk on a machine that has room. It never keeps room from another batch.
-    fn share(&mut self, batch: &str) -> Result<(), Refusal> {
+    fn share(&mut self, batch: &str) -> Option<()> {
         let (farm, queue) = (&*self.farm, queue_of(self.farm, batch));
         let agents_of = |replica: &Replica| {
             farm.clusters[&replica.cluster].parts.iter().map(|part| &farm.hosts[&part.host].record.agent)
@@ -253,7 +306,7 @@ impl Round<'_> {
             _ => None,
         };
         let steps = queue.waiting().filter(|open| excess(open) > 0).filter_map(|open| Some((open, step(open)?)));
-        let (open, step) = steps.max_by_key(|(open, _)| excess(open)).ok_or(Refusal::TooFewHosts)?;
+        let (open, step) = steps.max_by_key(|(open, _)| excess(open))?;
         let (episode, root) = (&open.job.episode, open.job.root);
         let is_free = |host: &str| {
             queue.is_fit(&open.job, host)
@@ -261,7 +314,7 @@ impl Round<'_> {
                 && !taken.contains(&farm.hosts[host].record.agent.machine)
         };
         let (demand, size) = farm.needs_of(open);
-        let hosts = self.plan.place(episode, demand, size, is_free).map_err(|_| Refusal::TooFewHosts)?;
+        let hosts = self.plan.place(episode, demand, size, is_free).ok()?;
         match step {
             Share::Follow => self.boot(batch, root, hosts, demand, false),
             Share::Scout(head, to_ns) => self.send(head.cluster, to_ns),
@@ -270,14 +323,13 @@ impl Round<'_> {
                 replicas::take_recording(leader, batch, open, head.cluster, head.at_ns);
             }
         }
-        Ok(())
+        Some(())
     }
 
     fn boot(&mut self, batch: &str, root: Slot, hosts: Vec<String>, demand: Demand, last_resort: bool) {
         let is_roomy = |prefix: &Prefix| self.plan.has_room_among(warmth::kin(&hosts[0], *prefix), &hosts[0], demand);
         let mut prefix = queue_of(self.farm, batch).prefix(root).filter(|prefix| hosts.len() == 1 && is_roomy(prefix));
         let (cluster, queue) = (ClusterId::random(), self.queue(batch));
-        queue.waiting_for = None;
         let (queued_since, keeping) = (queue.since, queue.source.keeping());
         let open = queue.open_mut(root).expect("it is waiting");
         let Job { ref episode, file, mut seed, mut date_ns, ancestor, .. } = open.job;
@@ -299,6 +351,9 @@ impl Round<'_> {
             queue.claim(root);
         }
         let mut placed = Cluster::new(origin(batch, root), episode.clone(), kind, hosts, demand);
+        if let Past::Head(follow) = &past {
+            placed.horizon_ns = follow.until_ns;
+        }
         if let Some(prefix) = prefix {
             placed.is_copy = prefix.stops_ns.is_none() && self.farm.warmth.is_warm(&placed.parts[0].host, prefix);
             let before = self.farm.warmth.coming(prefix).1;

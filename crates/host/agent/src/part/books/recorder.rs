@@ -72,6 +72,10 @@ impl Recorder {
         Ok(new)
     }
 
+    pub fn kept_bytes(&self) -> usize {
+        self.kept_bytes
+    }
+
     /// Whether all that it has recorded is how a replay's recording begins.
     pub fn leads_to(&self, replay: &Replay, now_ns: u64) -> bool {
         replay.own_stand_ins.is_empty()

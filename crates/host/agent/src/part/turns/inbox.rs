@@ -38,6 +38,10 @@ fn encoded(value: &impl serde::Serialize, message: &ToGuest) -> Vec<u8> {
 }
 
 impl Inbox {
+    pub fn bytes(&self) -> usize {
+        self.queue.iter().chain(&self.outside).chain(&self.withheld).map(Vec::len).sum()
+    }
+
     /// The time of the earliest message that calls for a turn, or [`NEVER`].
     pub fn due_ns(&self) -> u64 {
         self.due_ns

@@ -117,6 +117,10 @@ fn check_in(line: &[u8]) -> Option<&'static str> {
 }
 
 impl AssertionLines {
+    pub fn unfinished_bytes(&self) -> usize {
+        self.lines.unfinished_bytes()
+    }
+
     fn first_unended(&self) -> Option<&'static str> {
         self.unended.or_else(|| self.lines.unfinished().find_map(check_in))
     }

@@ -70,6 +70,10 @@ fn begins_line(piece: &[u8]) -> bool {
 }
 
 impl Lines {
+    pub fn unfinished_bytes(&self) -> usize {
+        self.unfinished.values().map(|(_, line)| line.bytes.len()).sum()
+    }
+
     /// Takes a thread's next bytes, and returns the lines that they finish. One that finds no room is cut short.
     pub fn add(&mut self, writer: Writer, piece: &[u8]) -> Vec<Vec<u8>> {
         let (mut line, mut lines) = (self.take_continued(writer, piece).unwrap_or_default(), Vec::new());

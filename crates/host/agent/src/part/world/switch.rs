@@ -154,6 +154,11 @@ pub struct Switch {
 }
 
 impl Switch {
+    pub fn heap_bytes(&self) -> usize {
+        let delayed = self.delayed.values().map(|packet| 2 * size_of_val(packet) + packet.bytes.len());
+        delayed.sum::<usize>() + self.links.len() * size_of::<Link>()
+    }
+
     pub fn new(members: usize, latency_ns: u64, seed: [u8; 32]) -> Self {
         Self {
             latency_ns: latency_ns.max(BASE_LATENCY_NS),

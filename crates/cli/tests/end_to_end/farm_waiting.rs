@@ -1,0 +1,42 @@
+//! A host's fault may cost a batch time, and never an episode.
+
+use crate::support::{
+    eventually,
+    members::verdict_member,
+    nodes::{Nodes, kill, napper, spawn},
+};
+use rustix::process::Signal;
+use std::fs;
+
+#[test]
+fn a_batch_waits_for_a_disk_that_takes_no_writes() {
+    let nodes = Nodes::new(1);
+    let _running = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 2));
+    nodes.run(&napper("episode", 0.0, 0), &[]).exits(0);
+    // Nothing can be made there, though it still shows free blocks.
+    fs::rename(nodes.path("a/work"), nodes.path("a/away")).unwrap();
+    nodes.write("a/work", "");
+    nodes.submit("batch", &verdict_member("m", &["true"]), &["--repeat", "10"]);
+    let waits = || nodes.batch("batch")["waiting_for"].as_str().is_some_and(|why| why.contains("takes writes"));
+    eventually("it says what it waits for", || waits().then_some(()));
+    fs::remove_file(nodes.path("a/work"))
+        .and_then(|()| fs::rename(nodes.path("a/away"), nodes.path("a/work")))
+        .unwrap();
+    let reports = nodes.collect("batch", 0);
+    assert!(reports.len() == 10 && reports.iter().all(|report| report["flaky"] == false), "{reports:?}");
+}
+
+#[test]
+fn a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict() {
+    let nodes = Nodes::new(1);
+    let (_controller, mut agent) = (nodes.controller(0, &["--data", "data"]), nodes.agent("a", 1));
+    nodes.submit("batch", &napper("e", 1000.0, 0), &[]);
+    let runs = || nodes.lockstep(&["status", "--json"]).json_lines().iter().any(|it| it["state"] == "running");
+    eventually("it runs", || runs().then_some(()));
+    agent.signal(Signal::STOP);
+    let _cancel = spawn(nodes.command(&["cancel", "batch"]));
+    eventually("it is cancelled", || (nodes.batch("batch")["state"] == "cancelled").then_some(()));
+    kill(&mut agent);
+    let report = nodes.collect("batch", 1).remove(0);
+    assert!(report["outcome"] == "incomplete" && report["reason"].to_string().contains("was lost"), "{report}");
+}

@@ -1,0 +1,111 @@
+//! An agent that a test plays, one message at a time.
+
+use super::{Hosts, Link};
+use crate::farm::Leader;
+use lockstep_api::{
+    Cause, ClusterId, Record, Result,
+    link::{Agent, Answer, Load, PartState, Request, ToAgent, ToController},
+};
+use std::sync::Arc;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+pub const MEMORY_BYTES: u64 = 100 << 30;
+
+pub struct FakeAgent {
+    leader: Arc<Leader>,
+    name: String,
+    link: Arc<Link>,
+    messages: UnboundedReceiver<ToAgent>,
+}
+
+pub struct Call {
+    number: u64,
+    pub cluster: ClusterId,
+    pub request: Request,
+}
+
+fn load(available_disk_bytes: u64) -> Load {
+    let (available_memory_bytes, available_processes, group_processes) = (MEMORY_BYTES, 30_000, 8192);
+    Load { available_memory_bytes, available_disk_bytes, available_processes, group_processes, ..Load::default() }
+}
+
+impl FakeAgent {
+    /// Each name has a machine of its own.
+    pub fn describe(name: &str) -> Agent {
+        let (machine, address) = (name.bytes().map(u64::from).sum(), ([127, 0, 0, 1], 1).into());
+        let (name, memory_bytes, descriptors) = (name.to_owned(), MEMORY_BYTES, 1000);
+        Agent { name, incarnation: 1, address, pid: 1, machine, home: machine, cores: 4, memory_bytes, descriptors }
+    }
+
+    pub fn join(leader: &Arc<Leader>, name: &str) -> Self {
+        Self::join_as(leader, Self::describe(name), Vec::new()).unwrap()
+    }
+
+    pub fn join_as(leader: &Arc<Leader>, agent: Agent, parts: Vec<(ClusterId, PartState)>) -> Result<Self> {
+        let (name, leader) = (agent.name.clone(), leader.clone());
+        let (link, messages) = Link::new(name.clone(), leader.deposed.child_token());
+        Hosts::of(&leader).admit(&link, agent, load(1 << 30), parts)?;
+        Ok(Self { leader, name, link, messages })
+    }
+
+    pub fn rest_all(leader: &Leader) {
+        leader.farm().hosts.values_mut().for_each(|host| host.crowding.tick(super::LEASE));
+        leader.replan.notify_one();
+    }
+
+    pub fn hang_up(self) {
+        Hosts::of(&self.leader).hang_up(&self.name, &self.link);
+    }
+
+    fn send(&self, message: ToController) {
+        Hosts::of(&self.leader).hear(&self.name, &self.link, message);
+    }
+
+    pub fn report_memory(&self, available_memory_bytes: u64) {
+        self.send(ToController::Load(Load { available_memory_bytes, ..load(1 << 30) }));
+    }
+
+    pub fn report_disk(&self, available_bytes: u64) {
+        self.send(ToController::Load(load(available_bytes)));
+    }
+
+    pub fn report(&self, cluster: ClusterId, state: PartState) {
+        self.leader.part_changed(&mut self.leader.farm(), &self.name, cluster, state);
+    }
+
+    pub fn end(&self, cluster: ClusterId, record: Record) {
+        self.report(cluster, PartState::Ended(Box::new(record)));
+    }
+
+    pub async fn next_call(&mut self) -> Call {
+        loop {
+            if let ToAgent::Call { call: number, cluster, request } = self.messages.recv().await.unwrap() {
+                return Call { number, cluster, request };
+            }
+        }
+    }
+
+    pub fn answer(&self, call: &Call, answer: Result<Answer>) {
+        self.send(ToController::Answer { call: call.number, cluster: call.cluster, answer });
+    }
+
+    /// Starts the next cluster that is placed here alone.
+    pub async fn launch(&mut self) -> ClusterId {
+        loop {
+            let call = self.next_call().await;
+            self.answer(&call, Ok(Answer::Done));
+            if matches!(call.request, Request::Launch) {
+                self.report(call.cluster, PartState::Running);
+                return call.cluster;
+            }
+        }
+    }
+
+    /// Fails the next cluster that is placed here as it is being prepared.
+    pub async fn refuse(&mut self, error: lockstep_api::Error) {
+        let call = self.next_call().await;
+        self.answer(&call, Err(error));
+        while !matches!(self.messages.recv().await.unwrap(), ToAgent::Abort(id) if id == call.cluster) {}
+        self.end(call.cluster, Record::failed(Cause::Aborted, "it was given up"));
+    }
+}
