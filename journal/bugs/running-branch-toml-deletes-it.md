@@ -8,5 +8,4 @@
 - **Test:** `result_folders::a_branch_with_long_names_runs_again_in_every_way_and_keeps_its_folder` and
   `result_folders::a_detached_run_of_a_branchs_file_is_collected_beside_it`.
 - **Cost:** Such a run has another name.
-- **Tried, and left:** Renaming alone misses `--repeat`, and sparing alone misses `--detach`, so both are done. With both flags, a later `collect` can
-  still replace the folder `NAME-N`.
+- **Tried, and left:** Renaming alone misses a replay of several folders, and sparing alone misses `--detach`, so both are done.

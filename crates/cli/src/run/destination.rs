@@ -35,23 +35,33 @@ impl Destination {
     /// Keeps the folder that an episode came from. If that is the episode's own, its name gets this ending, which
     /// a later `collect` then knows too.
     pub fn spare(&self, folder: &Path, episode: Episode, ending: &str) -> Result<Episode> {
+        self.spare_as(folder, &episode.name.clone(), episode, ending)
+    }
+
+    /// `title` names the folder that the episode would get.
+    fn spare_as(&self, folder: &Path, title: &str, episode: Episode, ending: &str) -> Result<Episode> {
         let folder = folder.canonicalize().map_err(Failure::bad_path(folder))?;
-        let is_its_own = self.out.join(&episode.name).canonicalize().is_ok_and(|own| own == folder);
+        let is_its_own = self.out.join(title).canonicalize().is_ok_and(|own| own == folder);
         self.spared.borrow_mut().insert(folder);
         let name = if is_its_own { format!("{}.{ending}", episode.name) } else { episode.name.clone() };
         Ok(episode.named(&name))
     }
 
-    /// Keeps the folder of results that an episode file stands for, if there is one.
-    pub fn spare_file(&self, file: &Path, mut episode: Episode) -> Result<Episode> {
+    /// Keeps the folder of results that an episode file stands for, if there is one. Repeats are `numbered`.
+    pub fn spare_file(&self, file: &Path, mut episode: Episode, numbered: bool) -> Result<Episode> {
         let is_spelled_out =
             episode.is_derived() || episode.sources_mut().any(|source| source.packed_digest().is_some());
         // A pipe has no real path.
         let file = file.canonicalize().ok().filter(|file| is_spelled_out || file.ends_with(super::folder::BRANCH));
-        match file.and_then(|file| ResultFolder::at(file.parent()?.to_owned())) {
-            Some(folder) => self.spare(folder.path(), episode, "again"),
-            None => Ok(episode),
-        }
+        let Some(folder) = file.and_then(|file| ResultFolder::at(file.parent()?.to_owned())) else {
+            return Ok(episode);
+        };
+        let path = folder.path().to_string_lossy();
+        let title = match path.rsplit_once('-').filter(|_| numbered) {
+            Some((_, repeat)) => format!("{}-{repeat}", episode.name),
+            None => episode.name.clone(),
+        };
+        self.spare_as(folder.path(), &title, episode, "again")
     }
 
     /// The folders that results of this name may get, in order.

@@ -159,10 +159,11 @@ impl Run {
         let fresh = self.fresh || self.repeat.is_some() || (self.files.len() == 1 && !self.place.stays_up());
         let overrides = self.overrides.keeping_fork(!fresh);
         let destination = &Destination::at(self.results.out.clone());
-        let episodes = self.files.iter().zip(plan::load_all(&self.files, &overrides, self.place.programs())?);
-        let episodes =
-            &episodes.map(|(file, episode)| destination.spare_file(file, episode)).collect::<Result<Vec<_>>>()?;
         let (repeat, numbered) = (self.repeat.unwrap_or(1), self.repeat.is_some());
+        let episodes = self.files.iter().zip(plan::load_all(&self.files, &overrides, self.place.programs())?);
+        let episodes = &episodes
+            .map(|(file, episode)| destination.spare_file(file, episode, numbered))
+            .collect::<Result<Vec<_>>>()?;
         cases.await_only(collect::titles(episodes, repeat, numbered).map(|(_, title)| title).take(UNSENT_LISTED));
         if !self.place.detach {
             destination.prepare()?;

@@ -77,11 +77,27 @@ fn a_branch_with_long_names_runs_again_in_every_way_and_keeps_its_folder() {
 #[test]
 fn a_detached_run_of_a_branchs_file_is_collected_beside_it() {
     let farm = Farm::up(1);
-    farm.run(&(script("sleep 1; exit 1") + "[[branch]]\nname = 'b'"), &[]).exits(1);
-    let report = farm.report("episode.b");
-    farm.lockstep(&["run", "out/episode.b/branch.toml", "--batch", "alone", "--detach"]).ok();
-    farm.lockstep(&["collect", "alone"]).exits(1);
-    assert_eq!((names_in(&farm, "out"), farm.report("episode.b")), ("episode.b episode.b.again\n".into(), report));
+    for (flags, out, folder, left) in [
+        (&[][..], "once", "e.b", "e.b e.b.again\n"),
+        (&["--repeat", "2"], "twice", "e.b-1", "e.b-0 e.b-1 e.b.again-0 e.b.again-1\n"),
+    ] {
+        farm.write("e.toml", script("sleep 1; exit 1") + "[[branch]]\nname = 'b'");
+        farm.lockstep(&[&["run", "e.toml", "--out", out], flags].concat()).exits(1);
+        let (file, report) = (format!("{out}/{folder}/branch.toml"), format!("{out}/{folder}/report.json"));
+        let before = farm.read(&report);
+        farm.lockstep(&[&["run", &file, "--out", out, "--batch", out, "--detach"], flags].concat()).ok();
+        farm.lockstep(&["collect", out, "--out", out]).exits(1);
+        assert_eq!([names_in(&farm, out), farm.read(&report)], [left, &before]);
+    }
+}
+
+#[test]
+fn a_branch_with_more_faults_than_one_list_may_have_replays() {
+    let (scratch, half) = (Scratch::new(), "{ at = '1s', heal = true },".repeat(5001));
+    let member = script("sleep 2; exit 1");
+    scratch.run(&format!("fault = [{half}]\n{member}[[branch]]\nname = 'b'\nfault = [{half}]"), &[]).exits(1);
+    scratch.lockstep(&["replay", "out/episode.b"]).exits(1);
+    scratch.lockstep(&["check", "out/episode.b/branch.toml"]).ok();
 }
 
 #[test]
