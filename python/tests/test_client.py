@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -55,6 +56,36 @@ def test_a_hold_outlasts_its_lease(cluster: Cluster, monkeypatch: pytest.MonkeyP
     with cluster.hold():
         time.sleep(5)
         assert cluster.status().warps == warps
+
+
+def test_a_connection_still_works_after_a_wait_in_its_block(cluster: Cluster) -> None:
+    with cluster.forward("redis", 6379) as address, redis.Redis(*address) as client:
+        assert client.ping()
+        cluster.advance(0.1)
+        assert cluster.status().state == "running" and client.ping()
+        cluster.wait_for_log("counter", "watcher")
+        assert cluster.status().state == "running" and client.ping()
+    assert cluster.status().state == "paused"
+
+
+def test_a_wait_beside_a_command_runs_to_the_verdict(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("member = [{ name = 'm', verdict = true, command = ['sleep', '600'] }]")
+    with lockstep_farm.start(episode, until=1) as cluster, ThreadPoolExecutor() as pool:
+        command = pool.submit(cluster.exec, "m", ["sleep", "2"])
+        while cluster.status().state == "paused" and not command.done():
+            time.sleep(0.01)
+        assert cluster.wait().outcome == "pass"
+
+
+def test_any_number_of_open_replies_leaves_a_connection_for_the_next_request(
+    lockstep_farm: Farm, tmp_path: Path
+) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("member = [{ name = 'm', command = ['sh', '-c', 'echo up; sleep 600'] }]")
+    with Farm(lockstep_farm.server, lockstep_farm.token) as farm, farm.start(episode, until=1) as cluster:
+        unfinished = [cluster.logs() for _ in range(120)]
+        assert [next(lines).text for lines in unfinished] == ["up"] * 120
 
 
 def test_a_refusal_has_the_apis_kind(cluster: Cluster, tmp_path: Path) -> None:

@@ -44,6 +44,7 @@ class Cluster:
         self._connection = connection
         self._path = f"clusters/{urllib.parse.quote(id, safe='')}"
         self._since_ns = since_ns
+        self._holds: list[str] = []
 
     def __repr__(self) -> str:
         return f"Cluster({self.id})"
@@ -89,17 +90,36 @@ class Cluster:
 
     def advance(self, seconds: float) -> Status:
         """Runs for this much cluster time, and pauses."""
-        return _still_going(self._resume(self.status().clock_ns + nanoseconds(seconds)))
+        with self._pausing():
+            return _still_going(self._resume(self.status().clock_ns + nanoseconds(seconds)))
 
     def advance_to(self, time: float) -> Status:
         """Runs to this cluster time, and pauses."""
-        return _still_going(self._resume(nanoseconds(time)))
+        with self._pausing():
+            return _still_going(self._resume(nanoseconds(time)))
 
     def wait(self) -> Report:
         """Runs to the episode's verdict."""
-        if self.status().state == "paused":
-            self.resume()
+        # One that runs only for a command, or up to some time, is about to pause.
+        if self.status().batch is None:
+            self._resume_unless_ended()
         return Report.model_validate(self._call("GET", "/wait")["report"])
+
+    def _resume_unless_ended(self) -> None:
+        try:
+            self.resume()
+        except LockstepError as error:
+            if error.kind != "conflict" or self.status().state == "paused":
+                raise
+
+    @contextlib.contextmanager
+    def _pausing(self) -> Iterator[None]:
+        """Surrounds what ends in a pause. Inside a hold the cluster then runs on, as its clients need it to."""
+        try:
+            yield
+        finally:
+            if self._holds:
+                self._resume_unless_ended()
 
     def _resume(self, until_ns: int | None) -> Status:
         return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
@@ -201,7 +221,13 @@ class Cluster:
 
         Lines from before this object's fork or last fault do not count, unless ``since`` says otherwise.
         """
-        since_ns = self._since_ns if since is None else nanoseconds(since)
+        with self._pausing():
+            since_ns = self._since_ns if since is None else nanoseconds(since)
+            return self._advance_to_line(pattern, member, since_ns, within, step)
+
+    def _advance_to_line(
+        self, pattern: str | re.Pattern[str], member: str | None, since_ns: int, within: float, step: float
+    ) -> LogLine:
         status = self.status()
         deadline_ns = status.clock_ns + nanoseconds(within)
         if status.state == "running":
@@ -241,11 +267,13 @@ class Cluster:
                         return
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
+        self._holds.append(path)
         try:
             if paused:
                 self.resume()
             yield
         finally:
+            self._holds.remove(path)
             refusal = next(iter(refusals), None)
             try:
                 _still_going(self.pause() if paused else self.status())

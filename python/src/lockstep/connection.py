@@ -52,7 +52,9 @@ class Connection:
         # Replies to `resume` and `wait` take as long as the cluster does.
         timeout = httpx.Timeout(None, connect=5)
         headers = {"Authorization": f"Bearer {token}"}
-        self._http = httpx.Client(headers=headers, verify=trust, timeout=timeout, trust_env=False)
+        # No renewal may wait for a connection, however many threads wait for their clusters.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+        self._http = httpx.Client(headers=headers, verify=trust, timeout=timeout, limits=limits, trust_env=False)
         self._controllers = Controllers(self._http, servers)
         self._owner = secrets.token_hex(16)
         self._closed = threading.Event()

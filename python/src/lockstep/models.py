@@ -108,6 +108,7 @@ class Status(BaseModel, frozen=True):
     warps: int
     members: dict[str, MemberStatus]
     source: str | None = None
+    batch: str | None = None
     report: Report | None = None
 
 

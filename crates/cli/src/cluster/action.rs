@@ -63,10 +63,17 @@ fn words(text: &str) -> Vec<&str> {
     text.split(|letter: char| letter.is_whitespace() || ",[".contains(letter)).filter(|word| !word.is_empty()).collect()
 }
 
-/// Brackets, bars or slashes part a partition's sides. With none of those, spaces do.
+/// Brackets, bars or slashes part a partition's sides. With none of those, spaces do, unless they are beside a comma.
 fn sides(text: &str) -> impl Iterator<Item = Vec<&str>> {
-    let marks: &[char] = if text.contains([']', '|', '/']) { &[']', '|', '/'] } else { &[' '] };
-    text.split(marks).map(words).filter(|side| !side.is_empty())
+    let has_marks = text.contains([']', '|', '/']);
+    let parts = move |(at, letter): &(usize, char)| match letter {
+        ']' | '|' | '/' => true,
+        ' ' => !has_marks && !text[..*at].trim_end().ends_with(',') && !text[*at..].trim_start().starts_with(','),
+        _ => false,
+    };
+    let ends = text.char_indices().filter(parts).map(|(at, _)| at).chain([text.len()]);
+    let sides = ends.scan(0, |start, end| Some(words(&text[std::mem::replace(start, end + 1)..end])));
+    sides.filter(|side| !side.is_empty())
 }
 
 /// Keys and values in turn. A switch needs no value.
@@ -123,6 +130,8 @@ mod tests {
             ("signal a signal=9 process=x", "signal = { member = 'a', process = 'x', signal = 'KILL' }"),
             ("heal", "heal = true"),
             ("heal = true", "heal = true"),
+            ("partition a, b c", "partition = [['a', 'b'], ['c']]"),
+            ("partition a b , c, port=1", "partition = [['a'], ['b', 'c']], port = 1"),
             ("partition a,b c", "partition = [['a', 'b'], ['c']]"),
             (
                 "link from=a to=b latency=80ms loss=0.05",

@@ -23,6 +23,7 @@ mod farm_requests;
 mod farm_search;
 mod farm_setup;
 mod farm_shortages;
+mod farm_sizes;
 mod farm_storage;
 mod farm_trunks;
 mod farm_waiting;

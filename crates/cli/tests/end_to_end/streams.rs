@@ -169,7 +169,7 @@ fn following_up_to_a_time_gives_every_hosts_lines_once() {
 fn a_lost_hold_kills_all_that_its_command_started() {
     let farm = Farm::up(1);
     let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
-    let script = "(setsid sh -c 'sleep 9999 & echo $!; wait' &); sleep 9999";
+    let script = "(setsid sh -c 'sleep 100 & echo $!; wait' &); sleep 100";
     let (mut hold, grandchild) = begun(farm.command(&["hold", &id, "--", "sh", "-c", script]));
     farm.lockstep(&["rm", &id]).ok();
     assert_eq!(exit_code(&mut hold), Some(3));

@@ -2,6 +2,9 @@
 //!
 //! It is never on the path of a warp. An agent says all that it holds each time it connects, so a message that is
 //! lost with a link needs no repeat.
+//!
+//! A large message would hold up the heartbeats and everybody's calls behind it. So it is a *parcel*, and travels in an
+//! HTTP request of its own, which the agent makes.
 
 use crate::{ClusterId, ErrorKind, LogQuery, MemberState, Outcome, Record, Result};
 use bytes::Bytes;
@@ -11,6 +14,8 @@ use std::{net::SocketAddr, time::Duration};
 
 /// Agents and controllers must agree on this. It is part of the link's URL.
 pub const VERSION: u32 = 4;
+/// A record or a call that is larger than this is a parcel.
+pub const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An agent reports its load at least this often, and the controller answers each report.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence an agent tries another controller, and a controller gives the agent no more work.
@@ -18,7 +23,7 @@ pub const SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToController {
-    /// The first message.
+    /// The first message. A part that has ended is `Uploading` here, and its record follows.
     Hello {
         agent: Agent,
         load: Load,
@@ -41,6 +46,8 @@ pub enum ToAgent {
     /// The first message. It names the controller's process, so that an agent can leave what it began with another.
     Welcome {
         controller: u64,
+        /// Names this link in the requests that carry its parcels.
+        link: u64,
     },
     /// Answers `Hello` and each `Load`. An agent with no link tries these others, to learn whether it is cut off.
     Heard {
@@ -54,6 +61,13 @@ pub enum ToAgent {
         call: u64,
         cluster: ClusterId,
         request: Request,
+    },
+    /// Stands for a `Call` that is a parcel.
+    Parcel {
+        call: u64,
+        cluster: ClusterId,
+        /// It is a [`Request::Prepare`], so the part counts as held from now on.
+        prepares: bool,
     },
     /// Ends a part as failed. It still hands in its output.
     Abort(ClusterId),
@@ -205,6 +219,7 @@ impl From<Command> for Request {
 /// All that an agent needs to run a part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LaunchSpec {
+    /// Its [outline](Episode::outline), since each fork brings its own branches.
     pub episode: Episode,
     /// Every part's agent.
     pub agents: Vec<Agent>,
@@ -320,6 +335,11 @@ impl Upload {
 
 pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("link messages are plain data").into()
+}
+
+pub fn encoded_bytes(message: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+        .expect("link messages are plain data")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

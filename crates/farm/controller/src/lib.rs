@@ -3,6 +3,7 @@
 //! A controller keeps nothing of its own. Of those that share a store, one leads for a term: it loads the farm's state,
 //! holds the agents' links and writes every change back. The others pass requests on to it, and take over if it stops.
 
+mod budget;
 mod candidate;
 mod farm;
 mod http;

@@ -7,6 +7,7 @@ mod fault;
 mod file;
 pub mod limits;
 mod model;
+mod outline;
 mod prefix;
 mod seed;
 mod signal;

@@ -1,6 +1,6 @@
 //! The paths that only agents use.
 
-use super::{Leading, Reply, body_stream, files::FilePath};
+use super::{Leading, Reply, body_stream, files::FilePath, parcels::Desk};
 use crate::farm::{Hosts, Leader, Link};
 use axum::{
     Extension, Json, Router,
@@ -74,15 +74,19 @@ async fn serve_link(leader: Arc<Leader>, socket: WebSocket) {
     };
     let name = agent.name.clone();
     let (link, mut outbox) = Link::new(name.clone(), leader.deposed.child_token());
-    link.send(ToAgent::Welcome { controller: *INCARNATION });
+    let desk = Desk::open(name.clone(), link.clone());
+    link.send(ToAgent::Welcome { controller: *INCARNATION, link: desk.number });
     if let Err(error) = Hosts::of(&leader).admit(&link, agent, load, parts) {
         let _ = sink.send(Message::Binary(link::encode(&ToAgent::Refused(error.message)))).await;
         return;
     }
     let messages = futures_util::stream::poll_fn(|context| outbox.poll_recv(context));
-    let send = messages.map(|message| Ok(Message::Binary(link::encode(&message)))).forward(sink);
+    let send = messages.map(|message| Ok(Message::Binary(desk.encode(&message)))).forward(sink);
     let receive = async {
         while let Some(message) = next().await {
+            if let ToController::Answer { call, .. } = message {
+                desk.forget(call);
+            }
             Hosts::of(&leader).hear(&name, &link, message);
         }
     };

@@ -8,6 +8,7 @@ mod files;
 mod hosts;
 mod listener;
 mod output;
+mod parcels;
 mod proxy;
 mod replay;
 mod strictness;
@@ -111,6 +112,7 @@ pub async fn serve(listener: TcpListener, controller: Arc<Controller>) -> Result
         .route_layer(middleware::from_fn(once_durable))
         .route_layer(middleware::from_fn(strictness::refuse_undescribed))
         .merge(agents::routes())
+        .merge(parcels::routes())
         .route_layer(middleware::from_fn_with_state(controller.clone(), lead_or_follow))
         .route("/metrics", get(metrics).with_state(controller.clone()))
         .route_layer(middleware::from_fn_with_state(blake3::hash(controller.config.token.as_bytes()), authorize))

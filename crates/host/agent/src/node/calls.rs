@@ -1,10 +1,10 @@
 //! Answers the controller's requests.
 
-use super::{Node, parts::ended};
+use super::{Node, parcels::Line, parts::ended};
 use crate::{Part, State};
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use lockstep_api::{
-    ClusterId, Result,
+    ClusterId, ErrorKind, Result,
     link::{Answer, Request, Upload},
 };
 use std::sync::Arc;
@@ -14,7 +14,7 @@ impl Node {
     pub(super) fn call(self: &Arc<Self>, id: ClusterId, request: Request) -> BoxFuture<'static, Result<Answer>> {
         let (node, done) = (self.clone(), |()| Answer::Done);
         match request {
-            Request::Prepare(spec) => self.prepare(id, *spec).map_ok(done).boxed(),
+            Request::Prepare(spec) => self.prepare(id, std::future::ready(Ok(*spec))).map_ok(done).boxed(),
             Request::Launch => async move { node.launch(id).await.map(done) }.boxed(),
             Request::KeepTrunk => {
                 async move { node.keep_trunk(id).await.inspect(|()| node.report_load()).map(done) }.boxed()
@@ -30,6 +30,27 @@ impl Node {
             Request::Settle => async move { settle(&node.part(id)?.0).await.map(done) }.boxed(),
             Request::Command(command) => async move { Ok(node.part(id)?.0.command(command).await?) }.boxed(),
         }
+    }
+
+    /// The same, for a request that has yet to be fetched.
+    pub(super) fn call_by_parcel(
+        self: &Arc<Self>,
+        line: &Line,
+        call: u64,
+        id: ClusterId,
+        prepares: bool,
+    ) -> BoxFuture<'static, Result<Answer>> {
+        let (node, line) = (self.clone(), line.clone());
+        if !prepares {
+            return async move { node.call(id, node.fetch_parcel(&line, call).await?).await }.boxed();
+        }
+        let spec = async move {
+            match node.fetch_parcel(&line, call).await? {
+                Request::Prepare(spec) => Ok(*spec),
+                _ => Err(ErrorKind::Internal.because("the parcel prepares no part")),
+            }
+        };
+        self.prepare(id, spec).map_ok(|()| Answer::Done).boxed()
     }
 }
 

@@ -1,14 +1,19 @@
 //! The agent's end of its link to the controllers.
 
-use super::Node;
-use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
+use super::{Node, parcels::Line, parts::Held};
+use futures_util::{
+    SinkExt, StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, PollNext},
+};
 use lockstep_api::{
-    ErrorKind, Result,
-    link::{self, HEARTBEAT, PartState, SILENCE, ToAgent, ToController},
+    ClusterId, ErrorKind, Result,
+    link::{self, Answer, HEARTBEAT, PartState, SILENCE, ToAgent, ToController},
     socket::{Message, broken},
 };
 use std::{
     convert::Infallible,
+    future::ready,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -19,6 +24,7 @@ use tokio::{
     sync::mpsc,
     time::{Instant, sleep, sleep_until, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 /// How soon after a part starts its load is reported, so that the controller can admit more.
 const EARLY_REPORT: Duration = Duration::from_millis(200);
@@ -63,21 +69,36 @@ impl Node {
         };
         let (sink, mut incoming) = socket?.split();
         let (outbox, mut outgoing) = mpsc::unbounded_channel();
-        {
-            let mut state = self.state.lock();
-            let parts = state.parts.iter().map(|(id, held)| (*id, held.state.clone())).collect();
-            let load = self.measure(&mut state);
-            let _ = outbox.send(ToController::Hello { agent: self.agent.clone(), load, parts });
-            state.outbox = Some(outbox.clone());
-        }
-        let outgoing = stream::poll_fn(|context| outgoing.poll_recv(context));
-        let send =
-            outgoing.map(|message| Ok(Message::Binary(link::encode(&message)))).forward(sink.sink_map_err(broken));
+        let line = Line { outbox, number: <_>::default(), closed: CancellationToken::new() };
+        let _open = line.closed.clone().drop_guard();
+        let (hello, ended) = {
+            let (mut state, mut ended) = (self.state.lock(), Vec::new());
+            let name = |(id, held): (&ClusterId, &Held)| match held.state {
+                PartState::Ended(_) => {
+                    ended.push(*id);
+                    (*id, PartState::Uploading)
+                }
+                _ => (*id, held.state.clone()),
+            };
+            let (parts, load) = (state.parts.iter().map(name).collect(), self.measure(&mut state));
+            state.outbox = Some(line.outbox.clone());
+            (ToController::Hello { agent: self.agent.clone(), load, parts }, ended)
+        };
+        // These records may be many, so each waits until there is nothing else to say.
+        let records = stream::iter(ended).filter_map(|cluster| {
+            let state = self.state.lock().parts.get(&cluster).map(|held| held.state.clone());
+            ready(state.map(|state| ToController::Changed { cluster, state }))
+        });
+        let news = stream::poll_fn(|context| outgoing.poll_recv(context));
+        let outgoing = stream::select_with_strategy(news, records, |(): &mut ()| PollNext::Left);
+        let outgoing =
+            stream::once(ready(hello)).chain(outgoing).filter_map(|message| ready(self.encode(&line, message)));
+        let send = outgoing.map(|bytes| Ok(Message::Binary(bytes))).forward(sink.sink_map_err(broken));
         let heard = AtomicBool::new(false);
         let receive = async {
             while let Some(message) = incoming.try_next().await.map_err(broken)? {
                 let Message::Binary(bytes) = message else { continue };
-                self.obey(link::decode(&bytes)?, &outbox)?;
+                self.obey(link::decode(&bytes)?, &line)?;
                 heard.store(true, Ordering::Relaxed);
                 if !joined.swap(true, Ordering::Relaxed) {
                     tracing::info!(host = self.agent.name, address = %self.agent.address, "joined the farm");
@@ -88,7 +109,7 @@ impl Node {
         tokio::select! {
             ended = send => ended?,
             ended = receive => ended?,
-            () = self.report_until_silence(&outbox, &heard) => return Err(broken("the controller has gone quiet")),
+            () = self.report_until_silence(&line.outbox, &heard) => return Err(broken("the controller has gone quiet")),
         }
         Err(broken("the controller closed it"))
     }
@@ -110,9 +131,10 @@ impl Node {
         }
     }
 
-    fn obey(self: &Arc<Self>, message: ToAgent, outbox: &mpsc::UnboundedSender<ToController>) -> Result<()> {
+    fn obey(self: &Arc<Self>, message: ToAgent, line: &Line) -> Result<()> {
         match message {
-            ToAgent::Welcome { controller } => {
+            ToAgent::Welcome { controller, link } => {
+                line.number.send_replace(Some(link));
                 let (known, takeover) = &mut self.state.lock().controller;
                 if known.replace(controller) != Some(controller) {
                     std::mem::take(takeover).cancel();
@@ -131,17 +153,28 @@ impl Node {
             }
             ToAgent::Abort(id) => self.abort(id),
             ToAgent::Remove(id) => drop(tokio::spawn(self.remove(id))),
-            ToAgent::Call { call, cluster, request } => {
-                let (answer, outbox, node) = (self.call(cluster, request), outbox.clone(), self.clone());
-                tokio::spawn(async move {
-                    let answer = answer.await;
-                    if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Internal) {
-                        node.report_trouble();
-                    }
-                    let _ = outbox.send(ToController::Answer { call, cluster, answer });
-                });
+            ToAgent::Call { call, cluster, request } => self.answer(line, call, cluster, self.call(cluster, request)),
+            ToAgent::Parcel { call, cluster, prepares } => {
+                self.answer(line, call, cluster, self.call_by_parcel(line, call, cluster, prepares));
             }
         }
         Ok(())
+    }
+
+    fn answer(
+        self: &Arc<Self>,
+        line: &Line,
+        call: u64,
+        cluster: ClusterId,
+        answer: BoxFuture<'static, Result<Answer>>,
+    ) {
+        let (outbox, node) = (line.outbox.clone(), self.clone());
+        tokio::spawn(async move {
+            let answer = answer.await;
+            if answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Internal) {
+                node.report_trouble();
+            }
+            let _ = outbox.send(ToController::Answer { call, cluster, answer });
+        });
     }
 }

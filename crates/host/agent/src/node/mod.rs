@@ -9,6 +9,7 @@ mod data;
 mod isolation;
 mod link;
 mod load;
+mod parcels;
 mod parts;
 mod rota;
 mod shedding;

@@ -86,15 +86,16 @@ impl State {
 
 impl Node {
     /// The part counts as held at once, so that whatever the controller says next finds it.
-    pub(super) fn prepare(
+    pub(super) fn prepare<S: Future<Output = Result<LaunchSpec>>>(
         self: &Arc<Self>,
         id: ClusterId,
-        spec: LaunchSpec,
-    ) -> impl Future<Output = Result<()>> + use<> {
+        spec: S,
+    ) -> impl Future<Output = Result<()>> + use<S> {
         self.state.lock().parts.insert(id, Held::new(Arc::default()));
         let node = self.clone();
         async move {
-            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed } = spec;
+            let LaunchSpec { mut episode, agents, part, epoch_ns, until_ns, keeping, steered, prefix, own_seed } =
+                spec.await?;
             let placement: Vec<_> =
                 (0..episode.members.len()).map(|member| part_of(member, agents.len()) as u16).collect();
             let here: Vec<_> = (0..placement.len()).filter(|member| placement[*member] == part).collect();
@@ -324,13 +325,12 @@ impl Node {
         // Parts' warp logs are the same, but after a failure there is no knowing which part is left.
         let keep_warps = lineage.keeping == Keeping::OutputAndWarps && (lineage.part == 0 || has_failed);
         for kind in [Upload::Output].into_iter().chain(keep_warps.then_some(Upload::Warps)) {
-            if let Err(error) = self.hand_in(id, lineage.part, kind).await
-                && !has_failed
-            {
-                record.end(
-                    Cause::HostFault,
-                    format_args!("host {} could not hand in the output: {error}", self.agent.name),
-                );
+            let Err(error) = self.hand_in(id, lineage.part, kind).await else { continue };
+            let lost = format!("host {} could not hand in the {}: {error}", self.agent.name, kind.as_str());
+            tracing::warn!(cluster = %id, "{lost}");
+            match &mut record.reason {
+                Some(reason) if has_failed => *reason += &format!("; {lost}"),
+                _ => record.end(Cause::HostFault, lost),
             }
         }
         if record.outcome == Some(Outcome::ClusterFailed) {

@@ -9,6 +9,7 @@ use lockstep_api::{
 };
 use lockstep_episode::{Episode, member_address};
 use std::{sync::Arc, time::Duration};
+use tokio_util::sync::CancellationToken;
 
 /// Longer than a host's lease, by which time a cluster that cannot answer has failed.
 const STATUS_PATIENCE: Duration = Duration::from_secs(15);
@@ -87,6 +88,11 @@ impl<'a> Inspector<'a> {
         self.leader.farm().clusters.get(&id).map(|cluster| cluster.parts.len())
     }
 
+    /// What is cancelled when a cluster leaves its hosts, if it is on them.
+    pub fn gone(self, id: ClusterId) -> Option<CancellationToken> {
+        self.leader.farm().clusters.get(&id).map(|cluster| cluster.gone.clone())
+    }
+
     pub async fn member_names(self, id: ClusterId) -> Result<Vec<String>> {
         if let Ok(cluster) = self.leader.farm().cluster(id) {
             return Ok(cluster.episode.member_names());
@@ -97,8 +103,7 @@ impl<'a> Inspector<'a> {
     }
 
     pub async fn wait(self, id: ClusterId) -> Result<api::Cluster> {
-        let gone = self.leader.farm().cluster(id).map(|cluster| cluster.gone.clone());
-        if let Ok(gone) = gone {
+        if let Some(gone) = self.gone(id) {
             gone.cancelled().await;
         }
         self.leader.objects().status(id).await

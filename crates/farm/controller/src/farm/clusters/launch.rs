@@ -1,11 +1,11 @@
 //! Starting a cluster on its hosts, and asking things of its parts.
 
 use super::Origin;
-use crate::{farm::Leader, http::Keeper};
+use crate::{budget::LAUNCHES, farm::Leader, http::Keeper};
 use futures_util::future::{join_all, try_join_all};
 use lockstep_api::{
     self as api, ClusterId, Error, ErrorKind, Result,
-    link::{Answer, Command, Keeping, LaunchSpec, PartStatus, Prefix, Request},
+    link::{self, Answer, Command, Keeping, LaunchSpec, MAX_INLINE_BYTES, PartStatus, Prefix, Request},
 };
 use lockstep_episode::{Episode, Source};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -49,15 +49,19 @@ impl Leader {
     }
 
     /// Prepares every part, and only then starts them, so that none waits for a peer's download.
-    /// A failure comes with the host that it happened on.
+    /// A failure comes with the host that it happened on. A large episode is not copied until there is room for it.
     pub(in crate::farm) async fn launch(
         &self,
         id: ClusterId,
-        episode: Episode,
+        outline: impl Fn() -> Episode,
         until_ns: Option<u64>,
         keeping: Keeping,
         Sharing { prefix, own_seed }: Sharing,
     ) -> Result<(), (String, Error)> {
+        let parts = self.farm().cluster(id).map_or(0, |cluster| cluster.parts.len());
+        let bytes = link::encoded_bytes(&outline());
+        let _room = LAUNCHES.take(if bytes > MAX_INLINE_BYTES { bytes * parts } else { 0 }).await;
+        let episode = outline();
         let (hosts, spec) = {
             let farm = self.farm();
             let cluster = farm.cluster(id).map_err(|error| (String::new(), error))?;

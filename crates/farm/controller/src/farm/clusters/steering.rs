@@ -91,7 +91,7 @@ impl<'a> Steering<'a> {
         // A caller that gets an error, or has gone, never learns the id.
         let unclaimed = scopeguard::guard((), |()| self.leader.discard(&mut self.leader.farm(), id, Vec::new()));
         self.leader
-            .launch(id, episode, until_ns, Keeping::OutputAndWarps, Default::default())
+            .launch(id, || episode.outline(), until_ns, Keeping::OutputAndWarps, Default::default())
             .await
             .map_err(|(_, error)| error)?;
         let status = if until_ns.is_some() { self.settle(id).await? } else { self.inspector().status(id).await? };

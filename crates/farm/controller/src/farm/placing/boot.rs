@@ -77,7 +77,7 @@ impl Boot {
             }
         };
         let (seed, date_ns) = (Some(self.seed), Some(self.date_ns));
-        let episode = Episode { seed, date_ns, follow, ..Episode::clone(&self.episode) };
+        let episode = || Episode { seed, date_ns, follow: follow.clone(), ..self.episode.outline() };
         leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing).await
     }
 

@@ -1,0 +1,86 @@
+//! Episodes, records and reports that are too large for the link between an agent and its controller.
+
+use crate::support::{
+    Running, eventually, files_in,
+    members::*,
+    nodes::{Nodes, kill, napper, spawn},
+};
+use itertools::Itertools;
+use std::fs;
+
+/// The most memory that a process has had.
+fn peak_mib(process: &Running) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", process.0.id())).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
+    kib.map(|kib: u64| kib >> 10).unwrap()
+}
+
+/// A verdict member that declares this many assertions of about 2 kB, and then does `then`.
+fn asserter(count: u32, then: &str) -> String {
+    let script = format!(
+        "import json, os, time
+with open('/run/lockstep/assertions', 'w') as file:
+    for key in range({count}):
+        found = dict(assert_type='always', hit=True, must_hit=True, condition=True, message=f'{{key}} ' + 'm' * 900)
+        print(json.dumps(dict(antithesis_assert=dict(found, location=dict(file='f' * 900, begin_line=1)))), file=file)
+{then}"
+    );
+    verdict_member("m", &["python3", "-c", &script])
+}
+
+#[test]
+fn a_host_joins_again_with_ended_records_that_no_message_could_hold_together() {
+    let nodes = Nodes::new(1);
+    let (mut controller, _agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 8));
+    nodes.write("e.toml", asserter(5000, "time.sleep(100)"));
+    let source = nodes.lockstep(&["start", "e.toml", "--until", "50s"]).ok();
+    assert!(nodes.get(0, &format!("/v1/clusters/{source}/record")).unwrap().len() > 9_000_000);
+    let copies = nodes.lockstep(&["fork", &source, "--count", "8", "--paused"]).ok();
+
+    // Endings are named after the leader's term.
+    nodes.submit("small", &napper("small", 0.0, 0), &[]);
+    nodes.collect("small", 0);
+    let stored = files_in(nodes.path("c/objects/v1/results"))
+        .into_iter()
+        .filter_map(|path| path.file_name()?.to_str().map(str::to_owned));
+    let record = stored.filter(|name| name.starts_with("record-")).exactly_one().unwrap();
+    // They hand in their output, and then stay on their host, since their records cannot be stored.
+    for id in copies.lines() {
+        fs::create_dir_all(nodes.path(&format!("c/objects/v1/results/{id}/{record}/in-the-way"))).unwrap();
+    }
+    let resumed: Vec<_> = copies.lines().map(|id| spawn(nodes.command(&["resume", id]))).collect();
+    for id in copies.lines() {
+        let output = nodes.path(&format!("c/objects/v1/results/{id}/output-0.sealed"));
+        eventually("its output is stored", || output.exists().then_some(()));
+    }
+    assert!(nodes.lockstep(&["status", "--json"]).json_lines().iter().all(|cluster| cluster["report"].is_null()));
+    kill(&mut controller);
+    drop(resumed);
+    for id in copies.lines() {
+        fs::remove_dir_all(nodes.path(&format!("c/objects/v1/results/{id}/{record}"))).unwrap();
+    }
+    let _controller = nodes.controller(0, &["--data", "c"]);
+    for id in copies.lines() {
+        assert_eq!(nodes.lockstep(&["wait", id, "--json"]).json()["assertions"].as_array().unwrap().len(), 5000);
+    }
+}
+
+#[test]
+fn a_trunk_is_not_sent_its_branches_faults_and_large_calls_arrive() {
+    let nodes = Nodes::new(1);
+    let (controller, agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 8));
+    // Its command and its branches' names each make a launch too large for the link.
+    let long = "x".repeat(100_000);
+    let episode = "fork_at = '1s'\nlimit = '1d'\n".to_owned()
+        + &member("node", &["sh", "-c", "sleep 1d", &long])
+        + "count = 3\n"
+        + &judge(10_000)
+        + "[[sweep]]\nseed = 1\ncount = 10000\nfaults = 20\nactions = ['partition']\n";
+    nodes.submit("sweep", &episode, &[]);
+    let submitted_mib = peak_mib(&controller);
+    nodes.await_verdicts("sweep", 20);
+    nodes.submit("small", &napper("small", 0.0, 0), &[]);
+    assert_eq!(nodes.collect("small", 0)[0]["attempts"], 1);
+    let peaks = [peak_mib(&controller) - submitted_mib, peak_mib(&agent)];
+    assert!(peaks.iter().all(|mib| *mib < 200), "{peaks:?}");
+}
