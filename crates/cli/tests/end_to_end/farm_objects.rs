@@ -24,6 +24,25 @@ fn controller(nodes: &Nodes, mount: &str, store: &str) -> Running {
     running
 }
 
+fn mount_over_objects(nodes: &Nodes, controller: &Running, folder: &str) {
+    let mount = format!("mount --bind '{}' '{}'", nodes.path(folder).display(), nodes.path("objects").display());
+    nodes.shell(&format!("nsenter --target {} --user --mount --preserve-credentials {mount}", controller.0.id()));
+}
+
+#[test]
+fn a_leader_that_loses_the_objects_leaves_the_lead_to_one_that_has_them() {
+    let nodes = Nodes::new(2);
+    let (_etcd, store) = (nodes.lone_etcd(), nodes.etcd_url(0));
+    let first = controller(&nodes, "mkdir empty", &format!("--etcd {store}"));
+    nodes.leader(&[0]);
+    nodes.submit("before", &napper("e", 0.0, 0), &[]);
+    let _second = nodes.controller(1, &["--etcd", &store, "--objects", "objects"]);
+    mount_over_objects(&nodes, &first, "empty");
+    nodes.leader(&[1]);
+    let _agent = nodes.agent("a", 2);
+    assert_eq!(nodes.collect("before", 0).len(), 1);
+}
+
 #[test]
 fn nothing_is_stored_where_a_late_mount_would_hide_it() {
     const MOUNT: &str = "mkdir -p share && mount --bind share objects";
@@ -43,9 +62,7 @@ fn nothing_is_stored_where_a_late_mount_would_hide_it() {
         let mut late = spawn(nodes.command(&["run", "late.toml", "--detach", "--batch", "late"]));
         assert_eq!(files_in(nodes.path("objects")).len(), 0);
 
-        let (pid, [share, objects]) = (bare.0.id(), ["share", "objects"].map(|name| nodes.path(name)));
-        let mount = format!("mount --bind '{}' '{}'", share.display(), objects.display());
-        nodes.shell(&format!("nsenter --target {pid} --user --mount --preserve-credentials {mount}"));
+        mount_over_objects(nodes, &bare, "share");
         assert!(late.0.wait().unwrap().success());
         let agent = nodes.agent("a", 2);
         eventually("the first goes on", || (nodes.batch("early")["state"] == "finished").then_some(()));

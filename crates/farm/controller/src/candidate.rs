@@ -1,21 +1,46 @@
 //! When a controller may lead, and when it should not wait for the leader's lease to run out.
 
 use crate::{
-    Controller, Role, farm,
+    Controller, Role,
+    farm::{self, Leader},
     store::Head,
-    term::{Candidate, Outlook},
+    term::{self, Candidate, Journal, Outlook},
 };
-use lockstep_api::Result;
+use lockstep_api::{Error, ErrorKind, Result};
 use std::{sync::Arc, time::Duration};
 
 /// An agent that has no link tries each controller in turn, well within this.
 const DIAL_MEMORY: Duration = Duration::from_secs(5);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+/// For an object store that takes no writes, and so may well give no reads.
+const PREVIEW_PATIENCE: Duration = Duration::from_secs(3);
+
+/// With the head that it was loaded at.
+pub type ReadFarm = tokio::sync::OnceCell<(Option<Vec<u8>>, Arc<Leader>)>;
 
 impl Controller {
     /// Notes that an agent or a caller needs this controller to reach the leader.
     pub(crate) fn note_dial(&self) {
         *self.last_dial.lock() = Some(tokio::time::Instant::now());
+    }
+
+    /// The farm as it is while nobody leads. It is loaded when a caller first asks.
+    pub(crate) async fn read_farm(self: &Arc<Self>, why: Error, loaded: &ReadFarm) -> Result<Arc<Leader>> {
+        let crate::Config { store, objects, .. } = &self.config;
+        let head = store.head().await?;
+        let load = async || {
+            let preview = term::preview(store, head.as_deref().map(serde_json::from_slice).transpose()?, objects);
+            let patience = if why.kind == ErrorKind::Unavailable { PREVIEW_PATIENCE } else { Duration::MAX };
+            let copy = tokio::time::timeout(patience, preview).await.map_err(|_| why.clone())?;
+            let copy = copy.map_err(|error| why.kind.because(format!("{why}; {error}")))?;
+            Ok::<_, Error>((
+                head.clone(),
+                Leader::load_from(self.clone(), copy, Journal::read_only(why.clone())).await?,
+            ))
+        };
+        let (as_of, farm) = loaded.get_or_try_init(load).await?;
+        let is_current = *as_of == store.head().await?;
+        is_current.then(|| farm.clone()).ok_or_else(|| ErrorKind::Unavailable.because("another controller leads"))
     }
 
     async fn reaches(&self, url: &str) -> bool {
@@ -46,7 +71,7 @@ impl Candidate for Controller {
         }
         // A mark that cannot be read is the term's to deal with.
         let _ = farm::expect_mount(store, objects).await;
-        objects.check_mounted().await
+        objects.probe_log().await
     }
 
     /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.

@@ -22,13 +22,10 @@ use lockstep_api::{Client, Error, ErrorKind, Result};
 use metrics::Metrics;
 use std::{convert::Infallible, net::TcpListener, sync::Arc, time::Duration};
 use term::{Journal, Log};
-use tokio::{
-    sync::{OnceCell, watch},
-    time::Instant,
-};
+use tokio::{sync::watch, time::Instant};
 
-/// Each try at leading leaves a claim in the log, and damage waits for a person.
-const DAMAGE_GAP: Duration = Duration::from_secs(30);
+/// Before it leads again after damage, which waits for a person, or after a leader on another etcd has taken over.
+const LONG_REST: Duration = Duration::from_secs(30);
 
 pub struct Config {
     pub store: Store,
@@ -50,10 +47,10 @@ enum Role {
         url: String,
     },
     Leading(Arc<Leader>),
-    /// Nobody leads and it cannot write, so it may read the store. The farm is loaded when a caller first asks.
+    /// Nobody leads and it cannot write, so it may read the store.
     Reading {
         why: Error,
-        farm: Arc<OnceCell<Arc<Leader>>>,
+        farm: Arc<candidate::ReadFarm>,
     },
 }
 
@@ -88,15 +85,18 @@ pub async fn serve(listener: TcpListener, config: Config) -> Result<()> {
 /// Leads whenever nobody else does. It returns only if this build cannot use the stores at all.
 async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
     let Config { store, objects, url, .. } = &controller.config;
-    let (process, mut lease_ends) = (rand::random(), Instant::now());
+    let (process, mut rest, mut lease_ends) = (rand::random(), Duration::ZERO, Instant::now());
     loop {
-        let (journal, writer) = term::stand(store, url, process, &**controller, &mut lease_ends).await?;
+        let (journal, writer) = term::stand(store, url, process, &**controller, rest, &mut lease_ends).await?;
         controller.role.send_replace(Role::Waiting);
+        // Another controller may have the object store that this one lacks.
+        rest = term::LEASE + 2 * term::RENEWAL;
         let lead = async {
             if !store.is_shared() {
                 return lead(controller, journal).await;
             }
             let (journal, logging) = Log::open(store, objects, journal).await?.into_journal();
+            rest = Duration::ZERO;
             let lead = async {
                 tokio::time::sleep_until(lease_ends).await;
                 lead(controller, journal).await
@@ -109,7 +109,10 @@ async fn take_terms(controller: &Arc<Controller>) -> Result<()> {
         }
         tracing::warn!(%error, "no longer leading");
         controller.role.send_replace(Role::Waiting);
-        tokio::time::sleep(if error.kind == ErrorKind::Damaged { DAMAGE_GAP } else { term::RENEWAL }).await;
+        if matches!(error.kind, ErrorKind::Damaged | ErrorKind::Conflict) {
+            rest = LONG_REST;
+        }
+        tokio::time::sleep(term::RENEWAL).await;
     }
 }
 

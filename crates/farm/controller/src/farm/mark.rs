@@ -8,6 +8,7 @@ use crate::{
     Objects, Store,
     objects::check_version,
     store::{MARK, Write},
+    term::FORMAT,
 };
 use lockstep_api::Result;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ struct Mark {
     /// For each folder in which a leader has had the objects, where that was in its file system.
     #[serde(default)]
     origins: BTreeMap<String, String>,
+    /// The store's. An earlier release drops it, and so shows that it has been used since.
+    format: Option<u32>,
 }
 
 /// When the last raise began, and the date that it gave.
@@ -54,7 +57,14 @@ impl Leader {
         objects.check_mounted().await?;
         // A store from before there were marks has had terms already.
         let sure_since_s = if self.journal.term() == 1 { now_s } else { 0 };
-        let new = || Mark { version: VERSION, farm: rand::random(), count: 0, sure_since_s, origins: BTreeMap::new() };
+        let new = || Mark {
+            version: VERSION,
+            farm: rand::random(),
+            count: 0,
+            sure_since_s,
+            origins: BTreeMap::new(),
+            format: None,
+        };
         let mut mark = self.store().get(MARK).await?.unwrap_or_else(new);
         check_version("the store's mark", mark.version, VERSION)?;
         let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == VERSION);
@@ -72,6 +82,7 @@ impl Leader {
         // While the objects' disk is full, each commit takes some of the little that the log has left.
         if count >= mark.count || last.is_none() {
             mark.count = mark.count.max(count) + 1;
+            mark.format = Some(FORMAT);
             mark.origins.extend(objects.origin());
             self.journal.write([Write::put(MARK.to_owned(), &mark)]);
             self.journal.durable().await?;

@@ -112,9 +112,14 @@ fn date() -> Duration {
 
 impl Leader {
     pub(crate) async fn load(controller: Arc<Controller>, journal: Journal) -> Result<Arc<Self>> {
+        let store = journal.view(&controller.config.store);
+        Self::load_from(controller, store, journal).await
+    }
+
+    pub(crate) async fn load_from(controller: Arc<Controller>, store: Store, journal: Journal) -> Result<Arc<Self>> {
         let (replan, sweep, packing, search_over, discarding, accepting, joined, streams, deposed) = Default::default();
         let leader = Arc::new(Self {
-            store: journal.view(&controller.config.store),
+            store,
             controller,
             journal,
             since: tokio::time::Instant::now(),

@@ -6,7 +6,7 @@ use crate::{
     store::{Head, Write},
 };
 use lockstep_api::HostState;
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, pin::pin, time::Duration};
 
 /// It holds the nonce of the term, so that it says nothing of a later one.
 const KEY: &str = "alone";
@@ -23,11 +23,11 @@ impl Leader {
         let Some(Head { nonce, .. }) = self.journal.head().filter(|_| self.store().is_shared()) else {
             return std::future::pending().await;
         };
-        let (mut has_heard, mut has_told) = (false, false);
+        let (mut joined, mut has_told) = (pin!(self.joined.notified()), false);
         loop {
             tokio::time::sleep(LOOK_GAP).await;
             let hears = self.farm().hosts.values().any(|it| matches!(it.state(), HostState::Up | HostState::Draining));
-            has_heard |= hears;
+            let has_heard = joined.as_mut().enable();
             let is_alone = !hears && (has_heard || self.since.elapsed() > FINDING_TIME);
             if std::mem::replace(&mut has_told, is_alone) != is_alone {
                 let key = KEY.to_owned();

@@ -15,7 +15,7 @@ mod strictness;
 
 pub use replay::Keeper;
 
-use crate::{Controller, Role, farm::Leader, metrics::Gauges, term::Journal};
+use crate::{Controller, Role, farm::Leader, metrics::Gauges};
 use axum::{
     Extension, Json, Router,
     body::Body,
@@ -164,8 +164,7 @@ async fn lead_or_follow(
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
         Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
         Role::Reading { why, farm } => {
-            let load = || Leader::load(controller.clone(), Journal::read_only(why));
-            request.extensions_mut().insert(farm.get_or_try_init(load).await?.clone());
+            request.extensions_mut().insert(controller.read_farm(why, &farm).await?);
             Ok(next.run(request).await)
         }
         Role::Leading(leader) => {

@@ -1,6 +1,6 @@
 //! The objects of a farm's log: numbered entries, and snapshots of the store.
 
-use super::{Objects, check_version, damage::errno, not_stored, seal, unreadable};
+use super::{Objects, check_version, damage::errno, failed, found, not_stored, seal, unreadable};
 use crate::store::Write;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -8,10 +8,14 @@ use lockstep_api::{ErrorKind, Result};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+};
 
 const VERSION: u32 = 1;
 const ENTRY: &str = "entry";
+const PROBE: &str = "log/probe";
 const SNAPSHOT: &str = "snapshot";
 /// A listing tells a claim by its size, which is neither that of another entry nor of one that a disk has emptied.
 const CLAIM: &[u8] = b"claim";
@@ -44,13 +48,42 @@ impl Objects {
         LogObjects { objects: self, folder: Path::from_iter(["log", farm, &log.to_string()]) }
     }
 
-    /// The log that was written last by a farm of this name.
-    pub(crate) async fn latest_log(&self, farm: &str) -> Result<Option<u64>> {
-        let objects = self.list(&Path::from_iter(["log", farm])).await?;
+    /// The log to which a farm of this name last wrote more than a claim.
+    pub(crate) async fn latest_log(&self, farm: &str, except: Option<u64>) -> Result<Option<u64>> {
+        let mut objects = self.list(&Path::from_iter(["log", farm])).await?;
+        objects.retain(|object| object.size != CLAIM.len() as u64);
         let logs = objects
             .into_iter()
             .filter_map(|object| Some((object.last_modified, object.location.parts().nth(2)?.as_ref().parse().ok()?)));
-        Ok(logs.max().map(|(_, log)| log))
+        Ok(logs.filter(|(_, log)| Some(*log) != except).max().map(|(_, log)| log))
+    }
+
+    /// Fails unless a log can be written.
+    pub(crate) async fn probe_log(&self) -> Result<()> {
+        let path = PROBE.into();
+        let create = || self.create(&path, CLAIM.to_vec());
+        if create().await? && create().await? {
+            let why = "the object store ignores `If-None-Match`, without which controllers cannot share it";
+            return Err(ErrorKind::BadInput.because(why));
+        }
+        Ok(())
+    }
+
+    async fn create(&self, path: &Path, bytes: Vec<u8>) -> Result<bool> {
+        self.check_mounted().await?;
+        let bytes = Bytes::from(bytes);
+        loop {
+            let error = match self.store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+                Ok(_) => return Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+                Err(error) => error,
+            };
+            let is_full = matches!(errno(&error), Some(Errno::NOSPC | Errno::DQUOT));
+            match &self.folder {
+                Some(folder) if is_full && folder.spend_reserve().await => {}
+                _ => return Err(not_stored(error)),
+            }
+        }
     }
 }
 
@@ -78,7 +111,7 @@ impl LogObjects<'_> {
         let mut listing = self.list().await?;
         let doubtful = listing.snapshots.iter().copied().filter(|number| !listing.entries.contains_key(number));
         for number in Vec::from_iter(doubtful) {
-            match super::found(self.snapshot(number).await) {
+            match found(self.snapshot(number).await) {
                 Err(error) if error.kind != ErrorKind::Damaged => return Err(error),
                 Ok(Some(_)) => {}
                 _ => drop(listing.snapshots.remove(&number)),
@@ -87,32 +120,23 @@ impl LogObjects<'_> {
         Ok(listing)
     }
 
-    async fn create(&self, path: &Path, bytes: Vec<u8>) -> Result<bool> {
-        self.objects.check_mounted().await?;
-        let bytes = Bytes::from(bytes);
-        loop {
-            let error = match self.objects.store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
-                Ok(_) => return Ok(true),
-                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
-                Err(error) => error,
-            };
-            let is_full = matches!(errno(&error), Some(Errno::NOSPC | Errno::DQUOT));
-            match &self.objects.folder {
-                Some(folder) if is_full && folder.spend_reserve().await => {}
-                _ => return Err(not_stored(error)),
-            }
-        }
-    }
-
     /// Makes an entry with no changes, unless the number is taken.
     pub async fn claim(&self, number: u64) -> Result<bool> {
-        self.create(&self.path(ENTRY, number), CLAIM.to_vec()).await
+        self.objects.create(&self.path(ENTRY, number), CLAIM.to_vec()).await
+    }
+
+    /// Whether an entry is a claim, if it is there.
+    pub async fn is_claim(&self, number: u64) -> Result<Option<bool>> {
+        let object = found(self.objects.store.head(&self.path(ENTRY, number)).await.map_err(failed))?;
+        Ok(object.map(|object| object.size == CLAIM.len() as u64))
     }
 
     /// Makes an entry, unless the number is taken.
     pub async fn append(&self, number: u64, changes: &Changes) -> Result<bool> {
         let path = self.path(ENTRY, number);
-        self.create(&path, seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?)).await
+        self.objects
+            .create(&path, seal::sealed(&path, serde_json::to_vec(&Stored { version: VERSION, changes })?))
+            .await
     }
 
     pub async fn put_snapshot(&self, number: u64, changes: &Changes) -> Result<()> {
@@ -136,6 +160,14 @@ impl LogObjects<'_> {
 
     pub async fn snapshot(&self, number: u64) -> Result<Changes> {
         self.read(self.path(SNAPSHOT, number)).await
+    }
+
+    /// Deletes a history that is given up.
+    pub async fn delete(&self, numbers: impl RangeBounds<u64> + Clone) -> Result<()> {
+        let Listing { entries, snapshots } = self.list().await?;
+        let entries = entries.range(numbers.clone()).map(|(number, _)| self.path(ENTRY, *number));
+        let paths = entries.chain(snapshots.range(numbers).map(|number| self.path(SNAPSHOT, *number))).collect();
+        self.objects.delete_all(paths).await
     }
 
     /// Deletes what a snapshot replaces. Claims stay, since a leader that was paused may wake at any time.

@@ -67,19 +67,29 @@ mod tests {
     use axum::{http::StatusCode, routing::post};
     use futures_util::{StreamExt, stream};
 
-    #[tokio::test]
-    async fn an_upload_that_s3_forgets_is_worth_another_try() {
+    async fn serve(server: axum::Router) -> crate::Objects {
         let _ = lockstep_api::tls::provider().install_default();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(axum::serve(listener, server).into_future());
         let store = builder.with_bucket_name("b").with_allow_http(true).with_skip_signature(true).build().unwrap();
+        crate::Objects::new(store, None)
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_s3_forgets_is_worth_another_try() {
         let forgets =
             async |part: axum::body::Body| (StatusCode::NOT_FOUND, part.into_data_stream().count().await.to_string());
         let server = axum::Router::new().route("/b/large", post("<R><UploadId>1</UploadId></R>").put(forgets));
-        tokio::spawn(axum::serve(listener, server).into_future());
         let body = stream::repeat(bytes::Bytes::from(vec![0; 1 << 20])).take(100).map(Ok).boxed();
-        let error = crate::Objects::new(store, None).write("large".into(), body).await.unwrap_err();
+        let error = serve(server).await.write("large".into(), body).await.unwrap_err();
         assert_eq!((error.kind, error.message.contains("404")), (ErrorKind::Unavailable, true), "{error}");
+    }
+
+    #[tokio::test]
+    async fn a_server_that_cannot_hold_a_log_is_found_out() {
+        let objects = serve(axum::Router::new().fallback(async || [("etag", "1")])).await;
+        assert_eq!(objects.probe_log().await.unwrap_err().kind, ErrorKind::BadInput);
     }
 
     #[tokio::test(start_paused = true)]

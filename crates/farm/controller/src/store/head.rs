@@ -1,6 +1,7 @@
 //! The key that every commit compares and replaces.
 
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 pub const HEAD: &str = "head";
 
@@ -20,12 +21,26 @@ pub struct Head {
 }
 
 /// How much of the farm's log a store holds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Logged {
     /// Which log, since another farm's may be in the same object store.
     pub log: u64,
     /// The store has this entry and all before it.
     pub entry: u64,
+    /// A snapshot is being restored, so the store is no state that the farm ever had.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_torn: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Gap>,
+}
+
+/// Where commits that a store lacks may yet turn up, since it went on without its log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Gap {
+    /// The numbers that it left out. A store that was empty has none, and any other log of its name may be its own.
+    pub entries: Option<Range<u64>>,
+    /// Whether a batch or a cluster has been made or changed since.
+    pub has_work: bool,
 }
 
 impl Head {

@@ -5,7 +5,7 @@ mod etcd;
 mod head;
 
 pub use etcd::{Compaction, EtcdTls};
-pub(crate) use head::{Head, Logged};
+pub(crate) use head::{Gap, Head, Logged};
 
 use head::HEAD;
 use lockstep_api::{ErrorKind, Result};
@@ -50,6 +50,11 @@ impl Write {
     /// Deletes every key but the head.
     pub fn delete_all() -> [Self; 2] {
         around_head().map(Self::DeleteRange)
+    }
+
+    /// Whether it makes or changes a batch or a cluster. The rest is housekeeping, which can be done again.
+    pub fn is_work(&self) -> bool {
+        matches!(self, Self::Put(key, _) if key.starts_with("batch/") || key.starts_with("cluster/"))
     }
 
     /// Whether both may touch one key, which etcd refuses within a transaction.

@@ -5,15 +5,20 @@
 //! and then goes to the store. A term begins by *claiming* the next number, which is the one that its predecessor needs,
 //! and by giving the store all that it lacks. Whatever a store goes back to is then a beginning of the one log.
 
+mod recovery;
+
+pub use recovery::preview;
+
 use super::{Change, Journal, LEASE, deposed};
 use crate::{
     Objects, Store,
-    objects::{Changes, Listing, LogObjects},
-    store::{Logged, MARK, Write},
+    objects::{Changes, LogObjects},
+    store::{Gap, Logged, Write},
 };
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
-use lockstep_api::{ErrorKind, Result};
-use serde::Deserialize;
+use futures_util::{FutureExt, future};
+use lockstep_api::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+use recovery::{GAP_ENTRIES, filled_gap, identify, lacking};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -22,59 +27,59 @@ use tokio::{
 
 /// The store is at most two entries behind, and a successor must replay those.
 const MAX_CHANGES: usize = 1000;
-const ENTRIES_AT_ONCE: usize = 16;
+/// Well within the lease that a successor on another etcd waits out.
+const WATCH_GAP: Duration = Duration::from_secs(1);
 const SNAPSHOT_GAP: Duration = Duration::from_secs(10);
 /// A large store gets this many times as long between snapshots as one takes.
 const SNAPSHOT_REST: u32 = 20;
 
 pub struct Log<'a> {
+    all_objects: &'a Objects,
     objects: LogObjects<'a>,
-    id: u64,
+    /// As of the last entry that has been made.
+    logged: Mutex<Logged>,
     /// The store as this term has written it.
     store: Store,
     to_store: Journal,
     claim: u64,
 }
 
-/// The identity that the sweeper has given a store since before there were logs.
-#[derive(Deserialize)]
-struct Mark {
-    farm: u64,
-}
-
-impl Listing {
-    fn last(&self) -> u64 {
-        self.entries.keys().last().max(self.snapshots.last()).copied().unwrap_or(0)
-    }
-
-    fn has_claim_after(&self, entry: u64) -> bool {
-        self.entries.range(entry + 1..).any(|(_, is_claim)| *is_claim)
-    }
-
-    fn has_all_after(&self, entry: u64) -> bool {
-        (entry + 1..=self.last()).all(|number| self.entries.contains_key(&number))
-    }
-
-    /// Whether no term has got beyond its claim.
-    fn is_unbegun(&self) -> bool {
-        self.entries.values().all(|is_claim| *is_claim)
-            && self.entries.keys().next().is_none_or(|first| self.has_all_after(*first))
-    }
+/// The end of a term whose store does not know that it is over.
+fn superseded() -> Error {
+    ErrorKind::Conflict.because("a later leader has taken over the log")
 }
 
 impl<'a> Log<'a> {
     /// Fences every earlier term, and brings the store up to date.
-    pub async fn open(store: &Store, objects: &'a Objects, to_store: Journal) -> Result<Self> {
+    pub async fn open(store: &Store, all_objects: &'a Objects, to_store: Journal) -> Result<Self> {
         let (store, logged) = (to_store.view(store), to_store.head().and_then(|head| head.logged));
-        let logged = match logged {
+        let mut logged = match logged {
             Some(logged) => logged,
-            None => Logged { log: Self::identify(&store, objects).await?, entry: 0 },
+            None => identify(&store, all_objects).await?,
         };
-        let objects = objects.log(store.name(), logged.log);
-        let before = objects.list_own().await?;
+        if let Some((index, log)) = filled_gap(store.name(), &logged, all_objects).await? {
+            let first = logged.gaps[index].entries.as_ref().map_or(0, |numbers| numbers.end);
+            all_objects.log(store.name(), logged.log).delete(first..).await?;
+            logged.gaps.truncate(index);
+            logged = Logged { log, entry: 0, is_torn: true, ..logged };
+        }
+        let objects = all_objects.log(store.name(), logged.log);
+        let mut before = objects.list_own().await?;
+        if before.start_for(&logged).is_err() {
+            // The last leader may have been trimming it. If not, a claim could take the number of an entry that is late.
+            before = objects.list_own().await?;
+            before.start_for(&logged)?;
+        }
+        if before.last() < logged.entry && !logged.is_torn {
+            let entries = logged.entry + 1..logged.entry + 1 + GAP_ENTRIES;
+            logged.entry += GAP_ENTRIES;
+            logged.gaps.push(Gap { entries: Some(entries), has_work: false });
+            to_store.note(logged.clone());
+            to_store.durable().await?;
+        }
         // A claim's number is its term's, so a new log goes on from the terms that the store has had.
-        let mut claim =
-            Some(before.last().max(logged.entry)).filter(|last| *last > 0).map_or(to_store.term, |it| it + 1);
+        let last = if logged.is_torn { before.last() } else { before.last().max(logged.entry) };
+        let mut claim = if last > 0 { last + 1 } else { to_store.term };
         while !objects.claim(claim).await? {
             claim += 1;
         }
@@ -82,10 +87,21 @@ impl<'a> Log<'a> {
         if listing.last() != claim {
             return Err(deposed());
         }
-        let log = Self { objects, id: logged.log, store, to_store, claim };
-        log.catch_up(logged.entry, &listing).await?;
+        // Nothing is written until all has been read, so that a store is left as it was if the log is damaged.
+        let (changes, is_torn) = lacking(&objects, &listing, &logged).await?;
+        let caught_up = Logged { entry: claim, is_torn: false, ..logged.clone() };
+        let log = Self { all_objects, objects, logged: Mutex::new(caught_up.clone()), store, to_store, claim };
+        if is_torn {
+            tracing::warn!("the store has gone back, and is restored from the object store");
+        }
+        // If this is cut short, the next term does it all again.
+        log.to_store.note(Logged { is_torn, ..logged.clone() });
+        log.forward(changes);
+        log.to_store.note(caught_up);
+        log.to_store.durable().await?;
+        // The log is new, or has lost objects.
         if !listing.snapshots.last().is_some_and(|snapshot| listing.has_all_after(*snapshot)) {
-            log.begin().await?;
+            log.snapshot(claim).await?;
         }
         // The store did not know of the last leader, so that one's lease has not been waited out.
         listing.entries.remove(&claim);
@@ -95,47 +111,16 @@ impl<'a> Log<'a> {
         Ok(log)
     }
 
-    /// The log of a store that names none, as it is empty or of an earlier format.
-    async fn identify(store: &Store, objects: &Objects) -> Result<u64> {
-        Ok(match store.get::<Mark>(MARK).await? {
-            Some(mark) => mark.farm,
-            // Format 1 had no mark.
-            None if !store.contents().await?.is_empty() => 0,
-            None => objects.latest_log(store.name()).await?.unwrap_or_else(rand::random),
-        })
+    /// Fails if commits that the store lacks have turned up.
+    async fn check_gaps(&self) -> Result<()> {
+        let logged = self.logged.lock().clone();
+        let found = || ErrorKind::Unavailable.because("the log that seemed lost is back");
+        filled_gap(self.store.name(), &logged, self.all_objects).await?.map_or(Ok(()), |_| Err(found()))
     }
 
-    /// Replays what follows the entry that the store has. If that is cut short, the next term does it all again.
-    async fn catch_up(&self, has: u64, listing: &Listing) -> Result<()> {
-        let snapshot = listing.snapshots.last().copied().filter(|snapshot| *snapshot > has);
-        let from = snapshot.unwrap_or(has);
-        let is_whole = if from == 0 { listing.is_unbegun() } else { listing.has_all_after(from) };
-        if !is_whole {
-            let why = format!("the store is behind the log in the object store, which lacks entries after {from}");
-            return Err(ErrorKind::Damaged.because(why));
-        }
-        self.to_store.note(Logged { log: self.id, entry: has });
-        if let Some(snapshot) = snapshot {
-            tracing::warn!("the store has gone back, and is restored from the object store");
-            self.forward(self.objects.snapshot(snapshot).await?);
-        }
-        let later = listing.entries.range(from + 1..).filter_map(|(number, is_claim)| (!is_claim).then_some(*number));
-        let later: Vec<_> = later.collect();
-        let mut entries = stream::iter(later).map(|number| self.objects.entry(number)).buffered(ENTRIES_AT_ONCE);
-        while let Some(changes) = entries.try_next().await? {
-            self.forward(changes);
-        }
-        self.to_store.note(Logged { log: self.id, entry: self.claim });
-        self.to_store.durable().await
-    }
-
-    /// Makes the log whole from here on, when it is new or has lost objects.
-    async fn begin(&self) -> Result<()> {
-        if self.objects.claim(self.claim).await? {
-            let why = "the object store ignores `If-None-Match`, without which controllers cannot share it";
-            return Err(ErrorKind::BadInput.because(why));
-        }
-        self.snapshot(self.claim).await
+    /// Whether the store could still be restored from a log that turns up.
+    fn awaits_work(&self) -> bool {
+        self.logged.lock().gaps.iter().any(|gap| !gap.has_work)
     }
 
     fn forward(&self, changes: Changes) {
@@ -144,6 +129,7 @@ impl<'a> Log<'a> {
 
     /// The store must have this entry. What the snapshot catches of later ones is made whole when they are replayed.
     async fn snapshot(&self, entry: u64) -> Result<()> {
+        self.check_gaps().await?;
         let puts = self.store.contents().await?.into_iter().map(|put| vec![put]);
         self.objects.put_snapshot(entry, &[Write::delete_all().to_vec()].into_iter().chain(puts).collect()).await?;
         self.objects.trim(entry).await
@@ -160,7 +146,8 @@ impl<'a> Log<'a> {
             tokio::select! {
                 ended = self.keep_appending(taken) => ended,
                 ended = self.keep_renewing(began, renewed) => ended,
-                never = self.keep_trimming() => Ok(never),
+                ended = self.keep_watching() => ended,
+                ended = self.keep_trimming() => ended,
             }
         };
         (Journal { term, changes, head, last_renewal, refusal: None }, work)
@@ -181,12 +168,24 @@ impl<'a> Log<'a> {
             }
             let is_entry = !changes.is_empty();
             if is_entry {
+                let is_first_work = self.awaits_work() && changes.iter().flatten().any(Write::is_work);
+                if is_first_work {
+                    self.check_gaps().await?;
+                }
                 entry += 1;
                 if !self.objects.append(entry, &changes).await? {
-                    return Err(deposed());
+                    // Or else it has met its own write, whose answer was lost.
+                    return Err(if self.objects.is_claim(entry).await? == Some(true) {
+                        superseded()
+                    } else {
+                        deposed()
+                    });
                 }
                 self.forward(changes);
-                self.to_store.note(Logged { log: self.id, entry });
+                let mut logged = self.logged.lock();
+                logged.entry = entry;
+                logged.gaps.iter_mut().for_each(|gap| gap.has_work |= is_first_work);
+                self.to_store.note(logged.clone());
             }
             barriers.into_iter().for_each(|barrier| drop(self.to_store.changes.send(barrier)));
             if is_entry {
@@ -206,14 +205,29 @@ impl<'a> Log<'a> {
             let began = *committed.borrow_and_update();
             let has_lapsed = renewed.borrow().is_none_or(|before| before.elapsed() >= LEASE);
             if has_lapsed && self.objects.list().await?.has_claim_after(self.claim) {
-                return Err(deposed());
+                return Err(superseded());
             }
             renewed.send_replace(began);
             committed.changed().await.map_err(|_| deposed())?;
         }
     }
 
-    async fn keep_trimming(&self) -> Infallible {
+    /// A leader with nothing to write would not notice that the log has been replaced, or has a leader on another etcd.
+    /// It goes on while it cannot look, since the store's lease is proof enough against all others.
+    async fn keep_watching(&self) -> Result<Infallible> {
+        loop {
+            sleep(WATCH_GAP).await;
+            let Logged { entry, .. } = *self.logged.lock();
+            match tokio::join!(self.objects.is_claim(self.claim), self.objects.is_claim(entry + 1)) {
+                (Ok(None), _) => return Err(ErrorKind::Unavailable.because("its claim has gone from the log")),
+                (_, Ok(Some(true))) => return Err(superseded()),
+                (Ok(_), _) if self.awaits_work() => self.check_gaps().await?,
+                _ => {}
+            }
+        }
+    }
+
+    async fn keep_trimming(&self) -> Result<Infallible> {
         let (mut last, mut gap) = (self.claim, SNAPSHOT_GAP);
         loop {
             sleep(gap).await;
@@ -221,6 +235,7 @@ impl<'a> Log<'a> {
             let Some(Logged { entry, .. }) = logged.filter(|logged| logged.entry > last) else { continue };
             match self.snapshot(entry).await {
                 Ok(()) => last = entry,
+                Err(error) if error.kind == ErrorKind::Damaged => return Err(error),
                 Err(error) => tracing::warn!(%error, "cannot store a snapshot"),
             }
             gap = SNAPSHOT_GAP.max(began.elapsed() * SNAPSHOT_REST);

@@ -7,7 +7,7 @@
 
 mod log;
 
-pub use log::Log;
+pub use log::{Log, preview};
 
 use crate::store::{Head, Logged, Store, Write};
 use lockstep_api::{Error, ErrorKind, Result};
@@ -18,7 +18,7 @@ use tokio::{
 };
 
 /// The version of every record in the store. Each format only adds to the one before, so all open as they are.
-const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 4;
 /// A leader commits at least this often.
 pub const RENEWAL: Duration = Duration::from_millis(500);
 /// The others look this often.
@@ -26,7 +26,7 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 /// Making room in a full store rewrites all of it.
 const ROOM_GAP: Duration = Duration::from_secs(60);
 /// A head that stays the same for this long is taken over.
-const LEASE: Duration = Duration::from_secs(4);
+pub const LEASE: Duration = Duration::from_secs(4);
 /// etcd allows 128 operations in a transaction by default.
 const MAX_WRITES: usize = 100;
 
@@ -71,15 +71,17 @@ pub async fn campaign(store: &Store, url: &str, process: u64, tell: impl Fn(Outl
             self.0(outlook);
         }
     }
-    stand(store, url, process, &Plain(tell), &mut Instant::now()).await
+    stand(store, url, process, &Plain(tell), Duration::ZERO, &mut Instant::now()).await
 }
 
-/// Waits to become the leader, and meanwhile says who is. The last leader may answer callers until `lease_ends`.
+/// Waits to become the leader, and meanwhile says who is. If it was the last itself, it leaves the lead to others for `rest`.
+/// The last leader may answer callers until `lease_ends`.
 pub async fn stand(
     store: &Store,
     url: &str,
     process: u64,
     candidate: &impl Candidate,
+    rest: Duration,
     lease_ends: &mut Instant,
 ) -> Result<(Journal, Writer)> {
     let (mut seen, mut since) = (None, Instant::now());
@@ -112,7 +114,9 @@ pub async fn stand(
             }
             (seen, since, is_read_only) = (stored, Instant::now(), false);
         }
-        let rival = old.as_ref().filter(|old| store.is_shared() && old.process != process && since.elapsed() < LEASE);
+        let rival = old
+            .as_ref()
+            .filter(|old| store.is_shared() && since.elapsed() < if old.process == process { rest } else { LEASE });
         match rival.filter(|rival| rival.leader != url) {
             Some(rival) => candidate.tell(Outlook::Leader { url: &rival.leader }),
             None if is_read_only => {}
@@ -121,13 +125,20 @@ pub async fn stand(
         let (cuts_short, earlier) = (rival.is_some(), replacing.take());
         if let Some(rival) = rival.filter(|rival| earlier != Some(rival.nonce)) {
             // Finding out takes time, so the head is read again first.
-            if candidate.should_replace(rival).await && candidate.check_fit().await.is_ok() {
+            let is_due = async { candidate.should_replace(rival).await && candidate.check_fit().await.is_ok() };
+            if rival.process != process && timeout(LEASE, is_due).await == Ok(true) {
                 tracing::warn!(url = rival.leader, "neither agents nor this controller can reach the leader");
                 replacing = Some(rival.nonce);
                 continue;
             }
-        } else if let Err(error) = candidate.check_fit().await {
-            if !cuts_short && !std::mem::replace(&mut is_read_only, true) {
+        } else if let Err(error) = tokio::select! {
+            fit = candidate.check_fit(), if !cuts_short => fit,
+            () = std::future::ready(()), if cuts_short => Ok(()),
+            () = head_leaves(store, &seen) => continue,
+        } {
+            if error.kind == ErrorKind::BadInput {
+                return Err(error);
+            } else if !std::mem::replace(&mut is_read_only, true) {
                 tracing::error!(%error, "cannot lead");
                 candidate.tell(Outlook::ReadOnly(&error));
             }
@@ -163,6 +174,15 @@ pub async fn stand(
             }
         }
         sleep(LOOK_GAP).await;
+    }
+}
+
+async fn head_leaves(store: &Store, seen: &Option<Vec<u8>>) {
+    loop {
+        sleep(LOOK_GAP).await;
+        if store.head().await.is_ok_and(|head| head != *seen) {
+            return;
+        }
     }
 }
 
@@ -238,6 +258,12 @@ impl Journal {
         Ok(())
     }
 
+    /// Returns once the leader can answer. Nobody is to blame for a silence that lasts until then.
+    pub async fn can_answer(&self) -> Result<()> {
+        self.still_leads().await?;
+        self.durable().await
+    }
+
     /// Queues a few writes, which land together or not at all.
     pub fn write(&self, writes: impl Into<Vec<Write>>) {
         let _ = self.changes.send(Change::Writes(writes.into()));
@@ -303,7 +329,7 @@ impl Writer {
 
     async fn commit(&mut self, store: &Store, writes: &[Write]) -> Result<()> {
         let (old, began) = (self.committed.borrow().clone(), Instant::now());
-        let new = Head { commits: old.commits + 1, logged: self.logged.take().or(old.logged), ..old.clone() };
+        let new = Head { commits: old.commits + 1, logged: self.logged.take().or(old.logged.clone()), ..old.clone() };
         swap(store, Some(&old.to_bytes()), &new, writes).await?;
         self.committed.send_replace(new);
         self.renewed.send_replace(Some(began));
@@ -352,6 +378,21 @@ mod tests {
         assert_eq!(old_writer.run(&store).await.unwrap_err().message, "another controller leads");
         assert!(durable.await.is_err());
         assert_eq!(store.all::<String>("verdict/").await.unwrap(), [("0".to_owned(), "pass".to_owned())]);
+    }
+
+    #[tokio::test]
+    async fn a_controller_that_could_never_lead_leaves_the_store_in_its_format() {
+        struct Unfit;
+        impl Candidate for Unfit {
+            fn tell(&self, _: Outlook) {}
+
+            async fn check_fit(&self) -> Result<()> {
+                Err(ErrorKind::BadInput.because("its object store will not do"))
+            }
+        }
+        let store = Store::in_memory();
+        assert!(stand(&store, "new", 1, &Unfit, Duration::ZERO, &mut Instant::now()).await.is_err());
+        assert_eq!(store.head().await, Ok(None));
     }
 
     #[tokio::test]

@@ -1,5 +1,5 @@
 use super::*;
-use crate::term::campaign;
+use crate::{store::MARK, term::campaign};
 use proptest::{collection::vec, prelude::any, sample::Index};
 use std::collections::BTreeMap;
 
@@ -37,9 +37,13 @@ impl Stores {
     }
 
     async fn restore(&self, (head, puts): &Backup) {
-        let (now, empty) = (self.store.head().await.unwrap(), crate::store::Head::default().to_bytes());
+        let empty = crate::store::Head::default().to_bytes();
         let writes = [&Write::delete_all()[..], puts].concat();
-        assert!(self.store.swap(now.as_deref(), head.as_ref().unwrap_or(&empty), &writes).await.unwrap());
+        // A commit that a term had begun as it ended may land in between.
+        let swap = async || {
+            self.store.swap(self.store.head().await?.as_deref(), head.as_ref().unwrap_or(&empty), &writes).await
+        };
+        while !swap().await.unwrap() {}
     }
 
     async fn values(&self, journal: &Journal) -> Result<BTreeMap<String, usize>> {
@@ -101,7 +105,7 @@ async fn a_leader_whose_successor_is_forgotten_confirms_nothing() {
     stores.restore(&before).await;
     tokio::select! {
         Err(error) = writing => panic!("the store alone does not stop it, but: {error}"),
-        Err(error) = logging => assert_eq!(error, deposed()),
+        Err(error) = logging => assert_eq!(error, superseded()),
         Ok(()) = put(&journal, "verdict", 2) => panic!("it was confirmed"),
     }
     assert_eq!(stores.term(false, async |journal| stores.values(journal).await).await.unwrap()["verdict"], 1);
@@ -136,7 +140,7 @@ async fn damaged(name: &str, is_lost: bool) {
         put(journal, "b", 2).await.map(|()| before)
     };
     let (before, after) = (stores.term(false, work).await.unwrap(), stores.backup().await);
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
     let path = stores.folder.path().join(format!("log/embedded/{log}/{name}.sealed"));
     if is_lost { std::fs::remove_file(path) } else { std::fs::write(path, "") }.unwrap();
     let before = if name.starts_with("snapshot") { empty } else { before };
@@ -183,7 +187,7 @@ async fn files_that_only_look_like_the_logs_stop_nobody() {
     let stores = Stores::new();
     let empty = stores.backup().await;
     stores.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
     let folder = stores.folder.path().join(format!("log/embedded/{log}"));
     for name in ["snapshot-999", "snapshot-998.sealed", "entry-997.sealed.bak"] {
         std::fs::copy(folder.join("snapshot-1.sealed"), folder.join(name)).unwrap();
@@ -202,9 +206,162 @@ async fn a_damaged_last_snapshot_is_not_taken_for_a_stray() {
         put(journal, "a", 1).await.map(|()| before)
     };
     let before = stores.term(false, work).await.unwrap();
-    let log = stores.objects.latest_log(stores.store.name()).await.unwrap().unwrap();
+    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
     std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/snapshot-2.sealed")), "").unwrap();
     stores.objects.log(stores.store.name(), log).trim(2).await.unwrap();
     stores.restore(&before).await;
     assert_eq!(stores.term(false, async |_| Ok(())).await.unwrap_err().kind, ErrorKind::Damaged);
+}
+
+impl Stores {
+    fn rename(&self, from: &str, to: &str) {
+        std::fs::rename(self.folder.path().join(from), self.folder.path().join(to)).unwrap();
+    }
+
+    async fn all_values(&self) -> Result<Vec<String>> {
+        Ok(self.term(false, async |journal| self.values(journal).await).await?.into_keys().collect())
+    }
+
+    /// Commits `a` and then `b`, and gives the store as it was before each.
+    async fn two_commits(&self) -> [Backup; 2] {
+        let empty = self.backup().await;
+        self.term(false, async |journal| put(journal, "a", 1).await).await.unwrap();
+        let old = self.backup().await;
+        self.term(false, async |journal| put(journal, "b", 2).await).await.unwrap();
+        [empty, old]
+    }
+
+    /// A log comes back over the one that took its place, as a mount does, or beside it, as a copy does.
+    fn bring_log_back(&self, is_mount: bool) {
+        if is_mount {
+            self.rename("log", "hidden");
+        }
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.args(["-aT", "away", "log"]).current_dir(&self.folder).status().unwrap().success());
+    }
+}
+
+async fn accept(journal: &Journal) -> Result<()> {
+    journal.write([Write::put("batch/new".to_owned(), &()), Write::put("k/new".to_owned(), &0)]);
+    journal.durable().await
+}
+
+#[tokio::test]
+async fn an_old_or_empty_store_is_restored_from_a_log_that_comes_late() {
+    for (backup, is_mount) in itertools::iproduct!(0..2, [false, true]) {
+        let stores = Stores::new();
+        stores.restore(&stores.two_commits().await[backup]).await;
+        stores.rename("log", "away");
+        let meanwhile = async |journal: &Journal| {
+            put(journal, "housekeeping", 0).await.unwrap();
+            stores.bring_log_back(is_mount);
+            accept(journal).await
+        };
+        assert_eq!(stores.term(false, meanwhile).await.unwrap_err().kind, ErrorKind::Unavailable);
+        stores.term(false, accept).await.unwrap();
+        assert_eq!(stores.all_values().await.unwrap(), ["a", "b", "new"]);
+    }
+}
+
+#[tokio::test]
+async fn work_that_was_taken_without_the_log_is_never_overwritten() {
+    for (backup, is_mount) in itertools::iproduct!(0..3, [false, true]) {
+        let stores = Stores::new();
+        if let Some(backup) = stores.two_commits().await.get(backup) {
+            stores.restore(backup).await;
+        }
+        stores.rename("log", "away");
+        stores.term(false, accept).await.unwrap();
+        stores.bring_log_back(is_mount);
+        match stores.all_values().await {
+            Ok(values) => assert_eq!((backup, values), (2, ["a", "b", "new"].map(str::to_owned).into())),
+            Err(error) => assert!(backup < 2 && error.message.contains("Two histories"), "{error}"),
+        }
+        assert_eq!(stores.store.get::<usize>("k/new").await, Ok(Some(0)));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_log_leaves_the_store_as_it_was() {
+    let stores = Stores::new();
+    let [_, old] = stores.two_commits().await;
+    stores.term(true, async |journal| put(journal, "c", 3).await).await.unwrap();
+    let log = stores.objects.latest_log(stores.store.name(), None).await.unwrap().unwrap();
+    std::fs::write(stores.folder.path().join(format!("log/embedded/{log}/entry-6.sealed")), "").unwrap();
+    stores.restore(&old).await;
+    // Any write at all would end this.
+    let (journal, writer) = campaign(&stores.store, "leader", 1, |_| {}).await.unwrap();
+    tokio::select! {
+        biased;
+        () = writer.run_for(&stores.store, 0) => panic!("it wrote"),
+        log = Log::open(&stores.store, &stores.objects, journal) => assert_eq!(log.err().unwrap().kind, ErrorKind::Damaged),
+    }
+}
+
+#[tokio::test]
+async fn a_store_whose_restoring_was_cut_short_does_not_begin_a_log() {
+    let stores = Stores::new();
+    let [_, old] = stores.two_commits().await;
+    stores.term(true, async |_| Ok(())).await.unwrap();
+    stores.restore(&old).await;
+    let (journal, writer) = campaign(&stores.store, "leader", 1, |_| {}).await.unwrap();
+    tokio::select! {
+        () = writer.run_for(&stores.store, 1) => {}
+        _ = Log::open(&stores.store, &stores.objects, journal) => panic!("it was not cut short"),
+    }
+    stores.rename("log", "away");
+    assert_eq!(stores.all_values().await.unwrap_err().kind, ErrorKind::Damaged);
+    stores.rename("away", "log");
+    assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test]
+async fn what_an_earlier_release_stored_after_an_undone_upgrade_is_kept() {
+    let stores = Stores::new();
+    let (head, mark) =
+        (br#"{"format":3,"leader":"old","term":7,"process":1,"commits":9}"#, serde_json::json!({"farm": 5}));
+    let old = |name: &str| {
+        (Some(head.to_vec()), vec![Write::put(MARK.to_owned(), &mark), Write::put(format!("k/{name}"), &1)])
+    };
+    stores.restore(&old("before")).await;
+    stores.term(false, async |journal| put(journal, "undone", 1).await).await.unwrap();
+    stores.restore(&old("since")).await;
+    stores.objects.put_mark(mark.to_string().into()).await.unwrap();
+    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+    stores.restore(&(None, Vec::new())).await;
+    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+}
+
+#[tokio::test]
+async fn an_idle_leader_notices_a_successor_on_another_store() {
+    let (old, mut new) = (Stores::new(), Stores::new());
+    new.objects = old.objects.clone();
+    let idle = async |journal: &Journal| {
+        accept(journal).await?;
+        new.term(false, async |_| Ok(())).await?;
+        sleep(Duration::from_secs(60)).await;
+        Ok(())
+    };
+    assert_eq!(old.term(false, idle).await, Err(superseded()));
+}
+
+#[tokio::test]
+async fn a_store_that_cannot_be_written_is_shown_with_all_that_its_log_has() {
+    let stores = Stores::new();
+    for backup in stores.two_commits().await {
+        stores.restore(&backup).await;
+        let head = backup.0.map(|head| serde_json::from_slice(&head).unwrap());
+        let shown = preview(&stores.store, head, &stores.objects).await.unwrap();
+        assert_eq!(shown.all::<usize>("k/").await.unwrap().len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_lease_has_lapsed_cannot_answer_though_it_has_nothing_to_commit() {
+    let (renewed, last_renewal) = watch::channel(None);
+    let journal = Journal { last_renewal: Some(last_renewal), ..Journal::read_only(deposed()) };
+    journal.durable().await.unwrap();
+    tokio::time::timeout(LEASE, journal.can_answer()).await.unwrap_err();
+    renewed.send_replace(Some(Instant::now()));
+    journal.can_answer().await.unwrap();
 }

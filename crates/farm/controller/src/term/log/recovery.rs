@@ -1,0 +1,134 @@
+//! Finds what a store lacks of its log. It writes nothing.
+//!
+//! A log that seems lost may only be late, as behind a mount or in a copy that is under way. The farm goes on from the
+//! store, and notes a [`Gap`]. If commits turn up there, they are the farm's true past: the store is restored from them,
+//! unless it has taken work of its own meanwhile. Then there are two histories, and a person must choose.
+
+use crate::{
+    Objects, Store,
+    objects::{Changes, Listing, LogObjects},
+    store::{Gap, Head, Logged, MARK},
+};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{ErrorKind, Result};
+use serde::Deserialize;
+
+const ENTRIES_AT_ONCE: usize = 16;
+/// A log that is begun again leaves out this many numbers, so that it never shares one with the log that it replaces.
+pub const GAP_ENTRIES: u64 = 1 << 36;
+
+/// What logs need of the mark that both stores have.
+#[derive(Deserialize)]
+struct Mark {
+    farm: u64,
+    /// Of the leader that wrote it. Those that kept no log gave none.
+    format: Option<u32>,
+}
+
+impl Listing {
+    pub(super) fn last(&self) -> u64 {
+        self.entries.keys().last().max(self.snapshots.last()).copied().unwrap_or(0)
+    }
+
+    pub(super) fn has_claim_after(&self, entry: u64) -> bool {
+        self.entries.range(entry + 1..).any(|(_, is_claim)| *is_claim)
+    }
+
+    pub(super) fn has_all_after(&self, entry: u64) -> bool {
+        (entry + 1..=self.last()).all(|number| self.entries.contains_key(&number))
+    }
+
+    /// Whether no term has got beyond its claim.
+    fn is_unbegun(&self) -> bool {
+        self.entries.values().all(|is_claim| *is_claim)
+            && self.entries.keys().next().is_none_or(|first| self.has_all_after(*first))
+    }
+
+    /// The snapshot that a store needs, if any. It fails unless all that the store lacks is here.
+    pub(super) fn start_for(&self, logged: &Logged) -> Result<Option<u64>> {
+        let snapshot = self.snapshots.last().copied().filter(|snapshot| *snapshot > logged.entry || logged.is_torn);
+        let from = snapshot.unwrap_or(logged.entry);
+        if logged.is_torn && snapshot.is_none() {
+            let why = "the store must be restored from the log in the object store, which has no snapshot";
+            return Err(ErrorKind::Damaged.because(why));
+        }
+        let is_whole = if from == 0 { self.is_unbegun() } else { self.has_all_after(from) };
+        let why = || format!("the store is behind the log in the object store, which lacks entries after {from}");
+        if is_whole { Ok(snapshot) } else { Err(ErrorKind::Damaged.because(why())) }
+    }
+}
+
+/// The place in a log of a store that names none, as it is empty or of an earlier format.
+pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
+    let start_of = |log| Logged { log, ..Logged::default() };
+    if let Some(Mark { farm, .. }) = store.get(MARK).await? {
+        let found = objects.mark().await?.and_then(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
+        let last = objects.log(store.name(), farm).list_own().await?.last();
+        // An upgrade was undone, and the earlier release has gone on from a backup since this log was written.
+        let is_stale = last > 0 && found.is_some_and(|found| found.farm == farm && found.format.is_none());
+        return Ok(Logged { entry: if is_stale { last + GAP_ENTRIES } else { 0 }, ..start_of(farm) });
+    }
+    // Format 1 had no mark.
+    if !store.contents().await?.is_empty() {
+        return Ok(start_of(0));
+    }
+    let new = || Logged { gaps: vec![Gap { entries: None, has_work: false }], ..start_of(rand::random()) };
+    Ok(objects.latest_log(store.name(), None).await?.map_or_else(new, start_of))
+}
+
+/// The first of a store's gaps in which commits have turned up, and the log that has them.
+pub async fn filled_gap(name: &str, logged: &Logged, objects: &Objects) -> Result<Option<(usize, u64)>> {
+    for (index, gap) in logged.gaps.iter().enumerate() {
+        let log = match &gap.entries {
+            None => objects.latest_log(name, Some(logged.log)).await?,
+            Some(numbers) => {
+                let Listing { entries, snapshots } = objects.log(name, logged.log).list_own().await?;
+                let has_entry = entries.range(numbers.clone()).any(|(_, is_claim)| !is_claim);
+                (has_entry || snapshots.range(numbers.clone()).next().is_some()).then_some(logged.log)
+            }
+        };
+        match log {
+            Some(log) if gap.has_work => {
+                return Err(ErrorKind::Damaged.because(format!(
+                    "log {log} in the object store has commits that the store lacks, and the farm took work while \
+                     they were away; see `Two histories` in the manual"
+                )));
+            }
+            Some(log) => return Ok(Some((index, log))),
+            None => {}
+        }
+    }
+    Ok(None)
+}
+
+/// All that a store lacks, read and checked, and whether that begins with a snapshot.
+pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<(Changes, bool)> {
+    let snapshot = listing.start_for(logged)?;
+    let mut changes = match snapshot {
+        Some(snapshot) => log.snapshot(snapshot).await?,
+        None => Changes::new(),
+    };
+    let later = listing.entries.range(snapshot.unwrap_or(logged.entry) + 1..);
+    let later: Vec<_> = later.filter_map(|(number, is_claim)| (!is_claim).then_some(*number)).collect();
+    let entries = stream::iter(later).map(|number| log.entry(number)).buffered(ENTRIES_AT_ONCE);
+    changes.extend(entries.try_concat().await?);
+    Ok((changes, snapshot.is_some()))
+}
+
+/// A copy in memory of a store that cannot be written, as the next leader will have it.
+pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<Store> {
+    let logged = match head.and_then(|head| head.logged) {
+        Some(logged) => logged,
+        None => identify(store, objects).await?,
+    };
+    if filled_gap(store.name(), &logged, objects).await?.is_some() {
+        return Err(ErrorKind::Damaged.because("the store is yet to be restored from the log in the object store"));
+    }
+    let log = objects.log(store.name(), logged.log);
+    let listing = log.list_own().await?;
+    let mut writes = store.contents().await?;
+    writes.extend(lacking(&log, &listing, &logged).await?.0.concat());
+    let copy = Store::in_memory();
+    copy.swap(None, &Head::default().to_bytes(), &writes).await?;
+    Ok(copy)
+}
