@@ -85,10 +85,7 @@ impl Controller {
             let text = if self.print_ca { tls::authority_pem(&token) } else { lockstep_controller::openapi() };
             return Printer { json: false }.value(&(), || text.trim_end()).map(|()| Exit::PASSED);
         }
-        if token.len() < MIN_TOKEN_BYTES && !self.listen.ip().is_loopback() || token.is_empty() {
-            let why = format!("the token needs {MIN_TOKEN_BYTES} characters or more; try `openssl rand -hex 16`");
-            return Err(Exit::BAD_INPUT.because(why));
-        }
+        check_token(&token, self.listen)?;
         super::start_logging(printer, "info")?;
         super::allow_many_descriptors()?;
         let data = self.data.unwrap_or_default();
@@ -119,6 +116,15 @@ impl Controller {
         let node = async { Ok(lockstep_controller::serve(listener, config).await?) };
         super::serve_and_tidy(threads(), node, objects.abort_writes())
     }
+}
+
+/// Off loopback, anybody can test guesses against the certificate.
+pub fn check_token(token: &str, listen: SocketAddr) -> Result<()> {
+    if token.len() < MIN_TOKEN_BYTES && !listen.ip().is_loopback() || token.is_empty() {
+        let why = format!("the token needs {MIN_TOKEN_BYTES} characters or more; try `openssl rand -hex 16`");
+        return Err(Exit::BAD_INPUT.because(why));
+    }
+    Ok(())
 }
 
 /// The controller's state is behind one lock, so more threads than this would only help with TLS.

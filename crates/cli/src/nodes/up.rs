@@ -51,6 +51,7 @@ impl Up {
             write_secret(&token_file, &lockstep_api::random_name()).map_err(Failure::writing(&token_file))?;
         }
         let token = fs::read_to_string(&token_file).map_err(Failure::bad_path(&token_file))?.trim().to_owned();
+        controller::check_token(&token, self.listen)?;
         let objects = Objects::in_folder(&self.data.join("objects"), true)?;
         let (listener, url) = controller::listen(self.listen)?;
         let variables = format!("{ENV_START}{url}\nexport LOCKSTEP_TOKEN={}\n", shell_word(&token));

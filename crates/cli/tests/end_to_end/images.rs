@@ -197,3 +197,14 @@ fn a_guest_sees_every_mode_bit_of_its_files_and_image_and_the_host_gets_no_set_i
     farm.start(&episode.concat(), &["--until", "1us"]);
     assert_eq!(farm.shell("find farm -name 6711 | wc -l; find farm -perm /6000"), "4\n");
 }
+
+#[test]
+fn an_image_on_the_shelf_is_unpacked_again_if_a_cleaner_has_taken_from_it() {
+    let scratch = with_images();
+    scratch.shell("head -c 1100000 /dev/urandom > root/weight");
+    pack_image(&scratch);
+    let episode = "[[member]]\nname = 'box'\nimage = 'image.tar'\ncommand = ['cat', '/srv/greeting']\nverdict = true";
+    scratch.run(episode, &[]).exits(0);
+    assert!(!scratch.shell("find .cache -name greeting -print -delete").is_empty());
+    scratch.run(episode, &[]).exits(0);
+}

@@ -15,6 +15,7 @@ mod disk;
 mod examples;
 mod farm_failures;
 mod farm_forgetting;
+mod farm_hosts;
 mod farm_leading;
 mod farm_memory;
 mod farm_objects;

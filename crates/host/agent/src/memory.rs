@@ -1,5 +1,7 @@
 //! The memory that an agent has to work with.
 
+use std::{fs, path::Path};
+
 const MAX_RESERVE_BYTES: u64 = 4 << 30;
 
 pub struct Memory {
@@ -14,17 +16,88 @@ impl Memory {
     }
 }
 
-/// The machine's, or the agent's control group's if that has a lower limit.
+/// The machine's, within the limits of the agent's control group and of those above it.
 pub fn measure() -> Memory {
     if let Some((total_bytes, free_bytes)) = crate::hooks::memory() {
         return Memory { total_bytes, free_bytes };
     }
     let mut system = sysinfo::System::new();
     system.refresh_memory_specifics(sysinfo::MemoryRefreshKind::nothing().with_ram());
-    let (total_bytes, used_bytes) =
-        system.cgroup_limits().map_or((u64::MAX, 0), |group| (group.total_memory, group.rss));
-    Memory {
-        total_bytes: system.total_memory().min(total_bytes),
-        free_bytes: system.available_memory().min(total_bytes.saturating_sub(used_bytes)),
+    let machine = Memory { total_bytes: system.total_memory(), free_bytes: system.available_memory() };
+    within_groups(machine, Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default())
+}
+
+/// What one version of control groups calls things.
+struct Names {
+    controller: &'static str,
+    limits: &'static [&'static str],
+    usage: &'static str,
+    /// The lines of `memory.stat` that count what Linux frees before it kills. Guests' memory is shared, and is not there.
+    caches: &'static [&'static str],
+}
+
+const VERSIONS: [Names; 2] = [
+    Names {
+        controller: "memory",
+        limits: &["memory.limit_in_bytes"],
+        usage: "memory.usage_in_bytes",
+        caches: &["total_active_file", "total_inactive_file"],
+    },
+    Names {
+        controller: "",
+        limits: &["memory.max", "memory.high"],
+        usage: "memory.current",
+        caches: &["active_file", "inactive_file", "slab_reclaimable"],
+    },
+];
+
+fn within_groups(machine: Memory, mount: &Path, membership: &str) -> Memory {
+    let mut memory = Memory { ..machine };
+    for (controllers, own) in membership.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/")) {
+        let Some(names) = VERSIONS.iter().find(|it| controllers.split(',').any(|name| name == it.controller)) else {
+            continue;
+        };
+        // A container may be shown only its own group, as the root.
+        for group in Path::new(own).ancestors().map(|group| mount.join(controllers).join(group)) {
+            let number = |name: &str| fs::read_to_string(group.join(name)).ok()?.trim().parse::<u64>().ok();
+            let limit = names.limits.iter().filter_map(|name| number(name)).min();
+            let Some(limit_bytes) = limit.filter(|bytes| *bytes < machine.total_bytes) else { continue };
+            let stat = fs::read_to_string(group.join("memory.stat")).unwrap_or_default();
+            let caches = stat.lines().filter_map(|line| line.split_once(' ')).filter(|it| names.caches.contains(&it.0));
+            let cache_bytes = caches.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum();
+            let used_bytes = number(names.usage).unwrap_or(0).saturating_sub(cache_bytes);
+            memory.total_bytes = memory.total_bytes.min(limit_bytes);
+            memory.free_bytes = memory.free_bytes.min(limit_bytes.saturating_sub(used_bytes));
+        }
+    }
+    memory
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_group_from_its_own_upwards_limits_it() {
+        let mount = tempfile::tempdir().unwrap();
+        for (name, text) in [
+            ("slice/memory.max", "600"),
+            ("slice/memory.current", "550"),
+            ("slice/memory.stat", "anon 100\nshmem 400\ninactive_file 50"),
+            ("slice/unit/memory.max", "max"),
+            ("slice/unit/memory.high", "400"),
+            ("slice/unit/memory.current", "200"),
+            ("memory/memory.limit_in_bytes", "300"),
+            ("memory/memory.usage_in_bytes", "100"),
+            ("memory/memory.stat", "total_active_file 20"),
+        ] {
+            fs::create_dir_all(mount.path().join(name).parent().unwrap()).unwrap();
+            fs::write(mount.path().join(name), text).unwrap();
+        }
+        let seen = ["0::/slice/unit", "0::/other", "4:memory:/docker/hidden\n0::/"].map(|membership| {
+            let memory = within_groups(Memory { total_bytes: 2000, free_bytes: 1500 }, mount.path(), membership);
+            (memory.total_bytes, memory.free_bytes)
+        });
+        assert_eq!(seen, [(400, 100), (2000, 1500), (300, 220)]);
     }
 }

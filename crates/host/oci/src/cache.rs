@@ -5,10 +5,12 @@ use oci_spec::image::Config;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::{
+    collections::BTreeSet,
     fs::{self, DirBuilder, File},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::{Mutex, PoisonError},
 };
 
 /// Written last, when an entry is whole.
@@ -16,7 +18,16 @@ use std::{
 struct Receipt {
     /// Nothing is flushed, so an entry is trusted only until the host next boots.
     boot_id: String,
+    /// A cleaner of caches takes the image's old files, and leaves this new one.
+    entries: usize,
     settings: Config,
+}
+
+/// The images whose entries this process has counted, which takes too long to do for each member.
+static COUNTED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+fn count_entries(root: &Path) -> usize {
+    walkdir::WalkDir::new(root).into_iter().count()
 }
 
 /// The root folder and settings of an archive or an OCI layout, which is unpacked if this is the first time.
@@ -39,9 +50,12 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     let (root, receipt_path) = (entry.join("root"), entry.join("receipt.json"));
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let receipt = fs::read(&receipt_path).ok().and_then(|bytes| serde_json::from_slice::<Receipt>(&bytes).ok());
-    if let Some(receipt) = receipt.filter(|receipt| receipt.boot_id == boot_id) {
+    let is_first_use = COUNTED.lock().unwrap_or_else(PoisonError::into_inner).insert(entry.clone());
+    let is_whole = |receipt: &Receipt| !is_first_use || receipt.entries == count_entries(&root);
+    if let Some(receipt) = receipt.filter(|receipt| receipt.boot_id == boot_id && is_whole(receipt)) {
         return Ok((root, receipt.settings));
     }
+    let _ = fs::remove_file(&receipt_path);
     for leftover in fs::read_dir(&entry)? {
         crate::tree::remove(&leftover?.path())?;
     }
@@ -49,7 +63,7 @@ pub fn unpacked(image: &Path, cache: &Path) -> io::Result<(PathBuf, Config)> {
     let contents = layout.map_or_else(|| archive::extract(file, &work.path().join("archive")), Ok)?;
     let settings = archive::unpack(&contents, &work.path().join("root"))?;
     fs::rename(work.path().join("root"), &root)?;
-    let receipt = Receipt { boot_id, settings };
+    let receipt = Receipt { boot_id, entries: count_entries(&root), settings };
     fs::write(receipt_path, serde_json::to_vec(&receipt)?)?;
     Ok((root, receipt.settings))
 }

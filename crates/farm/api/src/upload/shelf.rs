@@ -4,13 +4,14 @@
 //! |---|---|
 //! | `archives/<digest>/archive.tar` | an upload |
 //! | `archives/<digest>/unpacked/` | the same as a temporary farm's agents need it |
+//! | `archives/<digest>/whole` | a digest of the names, sizes and dates there, since a cleaner of caches may take some |
 //! | `fingerprints/<fingerprint>` | a link to the folder of the archive that a [`Piece`] gave |
 //! | `drafts/` | archives that are being written |
 //!
 //! It is only a cache, and commands share it: whoever uses an archive has a shared lock on its folder. Nothing is
 //! flushed, so a file counts only while its date is that of the machine's boot. Any write changes that too.
 
-use super::{Piece, digest_of, unpack};
+use super::{Piece, content, digest_of, unpack};
 use crate::Result;
 use std::{
     fs::{self, DirBuilder, File},
@@ -136,14 +137,26 @@ impl Shelf {
         let (folder, whole) = (archive.path.with_file_name(UNPACKED), archive.path.with_file_name("whole"));
         let turn = File::options().create(true).append(true).open(&whole)?;
         turn.lock()?;
-        if date_of(&whole) != Some(*boot) {
+        let is_intact = || Some(fs::read_to_string(&whole).ok()? == census(&folder).ok()?);
+        if date_of(&whole) != Some(*boot) || is_intact() != Some(true) {
             let _ = fs::remove_dir_all(&folder);
             fs::create_dir(&folder)?;
             unpack(File::open(&archive.path)?, &folder)?;
+            fs::write(&whole, census(&folder)?)?;
             turn.set_modified(*boot)?;
         }
         Ok(folder)
     }
+}
+
+fn census(unpacked: &Path) -> io::Result<String> {
+    let mut hasher = blake3::Hasher::new();
+    for entry in walkdir::WalkDir::new(content(unpacked)).sort_by_file_name() {
+        let entry = entry?;
+        let file = Some(entry.metadata()?).filter(fs::Metadata::is_file).map(|file| (file.len(), file.modified().ok()));
+        hasher.update(format!("{:?}", (entry.depth(), entry.file_name(), file)).as_bytes());
+    }
+    Ok(hasher.finalize().to_string())
 }
 
 /// Drops archives that nobody is using, the longest unused first, and what killed commands left.
@@ -190,6 +203,24 @@ mod tests {
         assert!(shelf.find(&archive.digest).is_some(), "as after a boot");
         file.write_all_at(b"x", 5000).unwrap();
         assert!(shelf.find(&archive.digest).is_none());
+    }
+
+    #[test]
+    fn what_was_unpacked_is_made_again_only_if_it_has_lost_something() {
+        let folder = tempfile::tempdir().unwrap();
+        let (shelf, source) = (Shelf::at(folder.path().join("shelf")), folder.path().join("source"));
+        fs::create_dir(&source).unwrap();
+        fs::write(source.join("large"), vec![1; 1 << 20]).unwrap();
+        fs::write(source.join("small"), "kept").unwrap();
+        let archive = shelf.pack(&Piece::cut(&source, &[]).unwrap()[0]).unwrap();
+        let unpacked = shelf.unpacked(&archive).unwrap();
+        let (beside, small) = (unpacked.join("beside"), content(&unpacked).join("small"));
+        fs::hard_link(&small, &beside).unwrap();
+        shelf.unpacked(&archive).unwrap();
+        assert!(beside.exists());
+        fs::remove_file(&small).unwrap();
+        shelf.unpacked(&archive).unwrap();
+        assert_eq!(fs::read_to_string(small).unwrap(), "kept");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Uploaded files and images, fetched once and kept while there is room.
 
-use super::Swarm;
+use super::{Node, Swarm};
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
     Client, ErrorKind, Result,
@@ -10,6 +10,7 @@ use lockstep_episode::Source;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeSet, HashMap},
+    convert::Infallible,
     fs::{self, File},
     io::{self, Read},
     os::unix::fs::MetadataExt,
@@ -18,12 +19,15 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::{sync::OnceCell, task::spawn_blocking};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 const FETCHES_AT_ONCE: usize = 4;
+const DISK_CHECK_GAP: Duration = Duration::from_millis(250);
+/// A disk is short with less than a quarter of it free, within these bounds.
+const SHORT_BYTES: (u64, u64) = (64 << 20, 1 << 30);
 
 pub struct Cache {
     folder: PathBuf,
@@ -32,6 +36,7 @@ pub struct Cache {
     swarm: Swarm,
     /// By digest, with when each was last asked for.
     entries: Mutex<HashMap<String, (Arc<Entry>, Instant)>>,
+    evicting: tokio::sync::Mutex<()>,
 }
 
 /// One upload. It stays on disk for as long as anyone holds this.
@@ -56,8 +61,12 @@ impl Entry {
         let folder = self.own.clone();
         let unpacked = spawn_blocking(move || {
             fs::create_dir_all(&folder)?;
-            // A download's digest is checked at the very end, past the last entry.
-            let unpacked = upload::unpack(&mut archive, &folder).and_then(|()| io::copy(&mut archive, &mut io::sink()));
+            // A download's digest is checked at the very end, and one that was altered may not even parse.
+            let unpacked = match upload::unpack(&mut archive, &folder) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
+                Err(error) => Err(error).inspect_err(|_| drop(io::copy(&mut archive, &mut io::sink()))),
+                Ok(()) => io::copy(&mut archive, &mut io::sink()),
+            };
             unpacked.map(|_| tree_bytes(&folder)).inspect_err(|_| drop(fs::remove_dir_all(&folder)))
         });
         let bytes = unpacked.await?.map_err(|error| {
@@ -88,7 +97,7 @@ impl Entry {
 
 impl Cache {
     pub fn new(folder: PathBuf, capacity_bytes: u64, shelf: Shelf, swarm: Swarm) -> Self {
-        Self { folder, capacity_bytes, shelf, swarm, entries: Mutex::default() }
+        Self { folder, capacity_bytes, shelf, swarm, entries: Mutex::default(), evicting: Default::default() }
     }
 
     /// Where OCI layouts that are read in place are unpacked.
@@ -108,7 +117,17 @@ impl Cache {
             *used = Instant::now();
             entry.clone()
         };
-        entry.fetched.get_or_try_init(|| self.fetch(client, digest, &entry)).await?;
+        let fetch = async || {
+            self.evict(self.capacity_bytes).await;
+            match self.fetch(client, digest, &entry).await {
+                // Its size is not known beforehand.
+                Err(error) if error.kind == ErrorKind::Internal && self.evict(0).await => {
+                    self.fetch(client, digest, &entry).await
+                }
+                fetched => fetched,
+            }
+        };
+        entry.fetched.get_or_try_init(fetch).await?;
         Ok(entry)
     }
 
@@ -124,7 +143,6 @@ impl Cache {
 
     /// Takes an upload from the shelf, or else from other agents, or else from the farm.
     async fn fetch(&self, client: &Client, digest: &str, entry: &Entry) -> Result<Option<PathBuf>> {
-        self.evict();
         fs::create_dir_all(&self.folder)?;
         let (shelf, wanted, probe) = (self.shelf.clone(), digest.to_owned(), entry.own.clone());
         let find = move || {
@@ -148,18 +166,48 @@ impl Cache {
         Ok(None)
     }
 
-    /// Drops unused entries, the longest unused first, until the rest fit.
-    fn evict(&self) {
-        let mut entries = self.entries.lock();
-        let mut total: u64 = entries.values().map(|(entry, _)| entry.bytes.load(Relaxed)).sum();
-        let unused = entries.iter().filter(|(_, (entry, _))| Arc::strong_count(entry) == 1);
-        let mut unused: Vec<_> = unused.map(|(digest, (_, used))| (*used, digest.clone())).collect();
-        unused.sort_unstable_by(|a, b| b.cmp(a));
-        while total > self.capacity_bytes
-            && let Some((entry, _)) = unused.pop().and_then(|(_, digest)| entries.remove(&digest))
-        {
-            total -= entry.bytes.load(Relaxed);
-            spawn_blocking(move || fs::remove_dir_all(&entry.own));
+    /// The bytes that are free on its disk, and whether that is short.
+    fn room(&self) -> (u64, bool) {
+        let disk = self.folder.parent().and_then(|work| rustix::fs::statvfs(work).ok());
+        let Some(disk) = disk else { return (u64::MAX, false) };
+        let [free_bytes, total_bytes] =
+            [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+        let lacks_inodes = disk.f_favail < (disk.f_files / 4).min(100_000);
+        (free_bytes, lacks_inodes || free_bytes < (total_bytes / 4).clamp(SHORT_BYTES.0, SHORT_BYTES.1))
+    }
+
+    /// Drops unused entries, the longest unused first, until the rest fit and they hold less of the disk than is free. It
+    /// says whether it dropped any.
+    async fn evict(&self, capacity_bytes: u64) -> bool {
+        // A fetch must not find the disk still full of what another has just dropped.
+        let (_alone, mut has_dropped) = (self.evicting.lock().await, false);
+        while let Some(entry) = self.take_unused(capacity_bytes) {
+            has_dropped |= spawn_blocking(move || fs::remove_dir_all(&entry.own)).await.is_ok_and(|it| it.is_ok());
+        }
+        has_dropped
+    }
+
+    fn take_unused(&self, capacity_bytes: u64) -> Option<Arc<Entry>> {
+        let ((free_bytes, is_short), mut entries) = (self.room(), self.entries.lock());
+        let total_bytes: u64 = entries.values().map(|(entry, _)| entry.bytes.load(Relaxed)).sum();
+        let unused =
+            entries.iter().filter(|(_, (entry, _))| Arc::strong_count(entry) == 1 && entry.shelved().is_none());
+        let unused_bytes: u64 = unused.clone().map(|(_, (entry, _))| entry.bytes.load(Relaxed)).sum();
+        let is_over = is_short || total_bytes > capacity_bytes || unused_bytes > free_bytes;
+        let oldest = unused.min_by_key(|(_, (_, used))| *used).filter(|_| is_over)?.0.clone();
+        entries.remove(&oldest).map(|(entry, _)| entry)
+    }
+}
+
+impl Node {
+    /// Has the cache, and the kept trunks that hold on to its files, give way to whatever fills the disk.
+    pub(super) async fn keep_disk_free(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(DISK_CHECK_GAP).await;
+            self.cache.evict(u64::MAX).await;
+            if self.keeps_trunks() && self.cache.room().1 {
+                self.make_room().await;
+            }
         }
     }
 }

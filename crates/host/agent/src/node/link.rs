@@ -31,13 +31,15 @@ const EARLY_REPORT: Duration = Duration::from_millis(200);
 const MAX_REDIAL_GAP_MS: u64 = 400;
 
 impl Node {
-    /// Serves the farm. It returns only if the farm refuses the agent's token or version before ever taking it in.
+    /// Serves the farm. It returns only if the farm refuses the agent's token before ever taking it in. A controller of
+    /// another version is waited out, since it may be about to be upgraded.
     pub async fn run(self: Arc<Self>) -> Result<Infallible> {
         tokio::select! {
             refusal = self.keep_linked() => refusal,
             never = self.stop_while_cut_off() => Ok(never),
             never = self.stop_copies_while_short() => Ok(never),
             never = self.shed_while_exhausted() => Ok(never),
+            never = self.keep_disk_free() => Ok(never),
             never = self.keep_rota() => Ok(never),
         }
     }
@@ -47,11 +49,13 @@ impl Node {
         loop {
             let Err(error) = self.serve_link(&joined).await;
             let was_linked = self.state.lock().outbox.take().is_some();
-            if matches!(error.kind, ErrorKind::Unauthorized | ErrorKind::BadInput) && !joined.load(Ordering::Relaxed) {
+            if error.kind == ErrorKind::Unauthorized && !joined.load(Ordering::Relaxed) {
                 return Err(error);
             }
             if was_linked {
                 self.unlinked.notify_waiters();
+                self.client.fail_over();
+            } else if error.kind == ErrorKind::BadInput {
                 self.client.fail_over();
             }
             if last_error.as_ref() != Some(&error) {

@@ -3,6 +3,7 @@
 //! Nothing here is on the path of a warp, and parts go on while no controller is up. Nothing on disk outlives the process
 //! either, so an agent that comes back with an old disk is no different from one with an empty disk.
 
+mod address;
 mod cache;
 mod calls;
 mod data;
@@ -23,6 +24,7 @@ use crate::{
     Host, HostConfig,
     peer::{self, Network},
 };
+use address::own_address;
 use cache::Cache;
 use data::DataFolder;
 use lockstep_api::{
@@ -34,7 +36,7 @@ use parking_lot::Mutex;
 use parts::Held;
 use std::{
     collections::HashMap,
-    net::{SocketAddr, TcpListener, UdpSocket},
+    net::{SocketAddr, TcpListener},
     path::PathBuf,
     sync::Arc,
 };
@@ -110,12 +112,12 @@ impl Node {
         let unusable = |why| ErrorKind::BadInput.because(format!("cannot use {}: {why}", data.display()));
         let data = DataFolder::open(&data).map_err(unusable)?;
 
-        let listen = listen.map_or_else(|| own_address(&client), Ok)?;
+        let listen = listen.map_or_else(|| own_address(&client).map(|own| SocketAddr::new(own, 0)), Ok)?;
         let refused = |error| ErrorKind::BadInput.because(format!("cannot listen on {listen}: {error}"));
         let listener = TcpListener::bind(listen).map_err(refused)?;
         let mut address = listener.local_addr()?;
         if address.ip().is_unspecified() {
-            address.set_ip(own_address(&client)?.ip());
+            address.set_ip(own_address(&client)?);
         }
         let agent = load::describe(name, address, cores, &data.work)?;
         let settings = peer::Settings {
@@ -155,25 +157,6 @@ impl Node {
     fn folder(&self, id: ClusterId) -> PathBuf {
         self.data.work.join(data::CLUSTERS).join(id.to_string())
     }
-}
-
-/// This machine's address on the way to the first controller that has a route. A dead one may have lost its name too.
-fn own_address(client: &Client) -> Result<SocketAddr> {
-    let towards = |index: usize| {
-        let server = &client.servers()[index];
-        server.socket_addrs(|| None).and_then(address_towards).map_err(|error| format!("no route to {server}: {error}"))
-    };
-    (1..client.servers().len())
-        .fold(towards(0), |found, next| found.or_else(|_| towards(next)))
-        .map_err(|why| ErrorKind::Unavailable.because(why))
-}
-
-/// Asks the routing table, and sends nothing.
-fn address_towards(addresses: Vec<SocketAddr>) -> std::io::Result<SocketAddr> {
-    let controller = *addresses.first().ok_or(std::io::ErrorKind::NotFound)?;
-    let socket = UdpSocket::bind(if controller.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
-    socket.connect(controller)?;
-    Ok(SocketAddr::new(socket.local_addr()?.ip(), 0))
 }
 
 impl From<crate::Error> for Error {

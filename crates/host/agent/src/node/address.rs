@@ -1,0 +1,44 @@
+//! The address at which other agents reach this one.
+
+use lockstep_api::{Client, ErrorKind, Result};
+use nix::{ifaddrs::getifaddrs, net::if_::InterfaceFlags};
+use std::{
+    fs, io,
+    net::{IpAddr, SocketAddr, UdpSocket},
+};
+
+/// This machine's address on the way to the first controller that has a route. A dead one may have lost its name too.
+pub fn own_address(client: &Client) -> Result<IpAddr> {
+    let (mut loopback, mut failure) = (None, String::new());
+    for server in client.servers() {
+        match server.socket_addrs(|| None).and_then(address_towards) {
+            // Only a controller that other machines can reach speaks TLS, and their agents must reach this one too.
+            Ok(address) if address.is_loopback() && server.scheme() == "https" => loopback = Some(address),
+            Ok(address) => return Ok(address),
+            Err(error) => failure = format!("no route to {server}: {error}"),
+        }
+    }
+    loopback.map(|own| outward_address().unwrap_or(own)).ok_or_else(|| ErrorKind::Unavailable.because(failure))
+}
+
+/// Asks the routing table, and sends nothing.
+fn address_towards(addresses: Vec<SocketAddr>) -> io::Result<IpAddr> {
+    let controller = *addresses.first().ok_or(io::ErrorKind::NotFound)?;
+    let socket = UdpSocket::bind(if controller.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    socket.connect(controller)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+/// An address of the interface that has the default route, or else of the first that is connected.
+fn outward_address() -> Option<IpAddr> {
+    let routes = fs::read_to_string("/proc/net/route").unwrap_or_default();
+    let default = routes.lines().find_map(|route| Some(route.split_once("\t00000000\t")?.0));
+    let connected = getifaddrs().ok()?.filter(|interface| interface.flags.contains(InterfaceFlags::IFF_RUNNING));
+    let addresses = connected.filter_map(|interface| {
+        let address = interface.address?;
+        let v6 = || address.as_sockaddr_in6().map(|it| it.ip()).filter(|it| !it.is_unicast_link_local());
+        let address = address.as_sockaddr_in().map(|it| IpAddr::V4(it.ip())).or_else(|| v6().map(IpAddr::V6))?;
+        (!address.is_loopback()).then_some((default != Some(&interface.interface_name), address))
+    });
+    addresses.min_by_key(|(is_aside, address)| (*is_aside, address.is_ipv6())).map(|(_, address)| address)
+}
