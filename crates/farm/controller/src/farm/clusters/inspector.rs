@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 /// Longer than a host's lease, by which time a cluster that cannot answer has failed.
 const STATUS_PATIENCE: Duration = Duration::from_secs(15);
-const STATUS_RETRY_GAP: Duration = Duration::from_millis(100);
+pub(super) const STATUS_RETRY_GAP: Duration = Duration::from_millis(100);
 const STATUS_STOP_MS: u64 = 2000;
 
 impl Cluster {
@@ -125,15 +125,21 @@ impl<'a> Inspector<'a> {
     }
 
     async fn read_status(self, id: ClusterId) -> Result<api::Cluster> {
-        let parts = {
+        let (parts, shared) = {
             let farm = self.leader.farm();
             let cluster = farm.cluster(id)?;
             cluster.parts.iter().try_for_each(|part| farm.link(&part.host).map(drop))?;
             if cluster.loss.is_none() && cluster.is_preparing() {
                 return Ok(api::Cluster { state: ClusterState::Starting, ..cluster.describe(id, &[]) });
             }
-            cluster.parts.len()
+            (cluster.parts.len(), cluster.status.clone())
         };
+        let read = self.ask_parts(id, parts);
+        if parts > 1 { shared.get(read).await } else { read.await }
+    }
+
+    /// Several parts have one reading only while they stand still.
+    async fn ask_parts(self, id: ClusterId, parts: usize) -> Result<api::Cluster> {
         let mut stop = None;
         if parts > 1 {
             let Answer::Lease { lease, .. } =

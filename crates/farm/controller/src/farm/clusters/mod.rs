@@ -8,6 +8,7 @@ mod launch;
 mod loss;
 mod owners;
 mod reached;
+mod shared_read;
 mod steering;
 mod stored;
 
@@ -106,6 +107,7 @@ pub struct Cluster {
     pub is_wanted: bool,
     /// Its ending is being stored.
     pub closing: bool,
+    status: Arc<shared_read::SharedRead<lockstep_api::Cluster>>,
     /// Cancelled when the cluster leaves the farm's state.
     pub gone: CancellationToken,
 }
@@ -120,6 +122,7 @@ impl Cluster {
             episode,
             source: None,
             is_copy: false,
+            status: Arc::default(),
             kin: None,
             horizon_ns: None,
             parts,
