@@ -64,15 +64,23 @@ fn no_warp_falls_inside_a_hold() {
 #[test]
 fn a_holds_readings_cover_what_its_caller_saw_even_if_the_first_host_is_idle() {
     let farm = Farm::up(2);
-    let ticker = member("ticker", &["python3", "-uc", "import time\nwhile True: time.sleep(.2); print('tick')"]);
+    let ticker = member("ticker", &["perl", "-e", "select undef, undef, undef, 0.05 while 1"]);
     let episode = format!("limit = '3650d'\n{}{ticker}", member("idle", &["sleep", "infinity"]));
     let id = farm.start(&episode, &["--spread", "2"]);
-    await_more_warps(&farm, &id);
-    let script = r#"last() { "$0" logs $id ticker --json | tail -n 1; }
-                    id=$1; for _ in 1 2; do seen=$(last); while [ "$(last)" = "$seen" ]; do :; done; done; last"#;
-    let said = farm.lockstep(&["hold", &id, "--json", "--", "sh", "-c", script, crate::support::BINARY, &id]);
-    let [line, held] = &said.json_lines()[..] else { panic!("the last line, and the hold") };
-    assert!(held["to_ns"].as_u64().unwrap() >= line["at_ns"].as_u64().unwrap(), "{held} {line}");
+    let call = |method: &str, path: &str| -> serde_json::Value {
+        let script = r#"curl -sf -X $0 $2 -H "Authorization: Bearer $LOCKSTEP_TOKEN" $LOCKSTEP_SERVER/v1/clusters/$1"#;
+        let body = if method == "POST" { r#"--json {"lease_ms":60000}"# } else { "" };
+        let mut curl = farm.other_command("sh", &["-c", script, method, &format!("{id}/{path}"), body]);
+        serde_json::from_slice(&curl.output().unwrap().stdout).unwrap()
+    };
+    let clock_ns = |reply: serde_json::Value| reply["clock_ns"].as_u64().unwrap();
+    // Unlike a status, a record does not stop the cluster, which would bring every host up to date.
+    let passes = |ns: u64| eventually("time passes", || Some(clock_ns(call("GET", "record"))).filter(|it| *it > ns));
+    passes(10_000_000_000);
+    let first = call("POST", "holds");
+    let seen_ns = passes(clock_ns(first.clone()) + 200_000_000);
+    assert!(clock_ns(call("POST", "holds")) >= seen_ns);
+    assert!(clock_ns(call("DELETE", &format!("holds/{}", first["id"].to_string().trim_matches('"')))) >= seen_ns);
 }
 
 #[test]

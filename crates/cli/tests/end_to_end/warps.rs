@@ -1,6 +1,11 @@
 //! The barrier's promises, seen from guests on several hosts while their agents are delayed, stopped and killed.
 
-use crate::support::{FOUR_HOSTS, Farm, Scratch, eventually, members::SECOND_NS, repository};
+use crate::support::{
+    FOUR_HOSTS, Farm, Scratch, eventually,
+    members::{SECOND_NS, member},
+    nodes::{Nodes, kill},
+    repository,
+};
 use lockstep_agent::{
     WARPS_FOLDER,
     warp_log::{self, Ending},
@@ -37,6 +42,26 @@ fn warps(farm: &Farm, id: &str) -> Vec<(u64, u64)> {
     let lines = farm.lockstep(&["warps", id]).json_lines();
     assert!(lines.iter().map(|warp| number(warp, "seq")).eq(1..=lines.len() as u64));
     lines.iter().map(|warp| (number(warp, "from_ns"), number(warp, "to_ns"))).collect()
+}
+
+#[test]
+fn a_failed_cluster_serves_the_warps_that_only_a_later_survivor_had() {
+    let nodes = Nodes::new(1);
+    let _controller = nodes.controller(0, &["--data", "data"]);
+    let mut agents = ["a", "b", "c"].map(|name| (name, nodes.agent(name, 1)));
+    let idle = |name| member(name, &["sleep", "infinity"]);
+    let ticker = member("ticker", &["perl", "-e", "$| = 1; print qq(tick\\n) while sleep 1"]);
+    let id = nodes.start(&format!("limit = '3000d'\nspread = 3\n{}{ticker}{}", idle("idle"), idle("victim")));
+    let status = eventually("it warps", || Some(nodes.status(&id)).filter(|it| it["warps"].as_u64() > Some(9)));
+    // A status brings every host up to date.
+    let [idle, ticker] = ["idle", "ticker"].map(|member| status["members"][member]["host"].as_str().unwrap());
+    eventually("the idle host lags", || {
+        (nodes.logged_warps(ticker, &id) > nodes.logged_warps(idle, &id)).then_some(())
+    });
+    kill(&mut agents.iter_mut().find(|(name, _)| status["members"]["victim"]["host"] == *name).unwrap().1);
+    nodes.lockstep(&["wait", &id]).exits(3);
+    let last = |args: &[&str], key| nodes.lockstep(args).json_lines().pop().unwrap()[key].as_u64().unwrap();
+    assert!(last(&["logs", &id, "ticker", "--json"], "at_ns") < last(&["warps", &id], "to_ns") + 500_000_000);
 }
 
 #[test]

@@ -53,10 +53,13 @@ impl Objects {
         }
     }
 
-    /// One part's warp log, if any was kept.
+    /// The longest warp log that a part handed in. After a failure, a part that had nothing to do may lack the last warps.
     pub(crate) async fn warps(&self, cluster: ClusterId) -> Result<Option<ByteStream>> {
-        let log = numbered(&self.list(&folder_of(cluster)).await?, Upload::Warps.as_str()).pop_first();
-        log.map(|(_, path)| self.read_in_turn(vec![path])).transpose()
+        let mut objects = self.list(&folder_of(cluster)).await?;
+        let logs = numbered(&objects, Upload::Warps.as_str());
+        objects.retain(|object| logs.values().any(|path| *path == object.location));
+        let longest = objects.into_iter().max_by_key(|object| object.size);
+        longest.map(|log| self.read_in_turn(vec![log.location])).transpose()
     }
 
     fn read_in_turn(&self, paths: Vec<Path>) -> Result<ByteStream> {
