@@ -45,6 +45,7 @@ mod mounts;
 mod netfilter;
 mod network;
 mod orders;
+mod overdue;
 mod power_loss;
 mod preemption;
 mod programs;

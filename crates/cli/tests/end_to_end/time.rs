@@ -180,7 +180,7 @@ fn all_cluster_time_and_all_real_time_is_accounted_for() {
 fn only_a_packets_flight_is_transit() {
     let naps = verdict_member("naps", &["perl", "-e", "select undef, undef, undef, 0.0001 for 1 .. 3000"]);
     let sends = "for _ in $(seq 100); do echo > /dev/udp/naps/9; sleep 0.002; done";
-    for (others, transit_ms) in [(String::new(), 0..1), (member("sender", &["bash", "-c", sends]), 10..61)] {
+    for (others, transit_ms) in [(String::new(), 0..1), (member("sender", &["bash", "-c", sends]), 25..61)] {
         on_one_host_and_on(2, &format!("computing = 'free'\n{naps}{others}{}", judge(1)), |scratch| {
             let Record { transit_ns, short_gap_ns, .. } = scratch.record("episode");
             assert!(transit_ms.contains(&(transit_ns / MILLISECOND_NS)), "{transit_ns}");

@@ -105,6 +105,13 @@ impl Record {
         (self.outcome, self.cause, self.reason) = (Some(cause.outcome()), Some(cause), Some(reason.to_string()));
     }
 
+    /// Gives a part that had to be stopped by force the ending that was asked for.
+    pub fn force(&mut self, cause: Cause, reason: String) {
+        self.end(cause, reason);
+        let why = "it was stopped by force, since a host or a guest's kernel did not answer";
+        (self.forced, self.culprit, self.not_replayable) = (true, None, Some(why.to_owned()));
+    }
+
     /// Why it did not pass. This also reads results that were stored with only a `reason`.
     pub fn cause(&self) -> Option<Cause> {
         self.cause.or_else(|| self.cause_in_words())

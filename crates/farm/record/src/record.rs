@@ -68,6 +68,9 @@ pub struct Record {
     /// all waited while a packet was in flight,
     #[serde(default)]
     pub transit_ns: u64,
+    /// Of one part: transit that some part has counted as a short gap. Joining the parts puts that right.
+    #[serde(default)]
+    pub late_transit_ns: u64,
     /// all waited for something else within the base latency,
     #[serde(default)]
     pub short_gap_ns: u64,
@@ -95,6 +98,9 @@ pub struct Record {
     /// It followed a recording and did something else, so it failed with no verdict.
     #[serde(default)]
     pub differed: bool,
+    /// It did not end when it was asked to, and was stopped by force. It has output, but no results or recording.
+    #[serde(default)]
+    pub forced: bool,
 }
 
 /// Where the real time went, summed over the cluster's hosts.
@@ -257,6 +263,8 @@ impl Record {
     /// Joins the records of a cluster's parts, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut whole = parts.into_iter().reduce(Self::join).unwrap_or_default();
+        let late_ns = std::mem::take(&mut whole.late_transit_ns).min(whole.short_gap_ns);
+        (whole.transit_ns, whole.short_gap_ns) = (whole.transit_ns + late_ns, whole.short_gap_ns - late_ns);
         whole.members.sort_by_key(|member| member.index);
         // One part records all faults and forks, in their order. The rest must not depend on the placement either.
         let own_member = |event: &Event| event.member.filter(|_| event.kind != EventKind::Fault);
@@ -276,7 +284,7 @@ impl Record {
         let rank = |record: &Self| {
             let culprit = record.members.iter().find(|member| Some(&member.name) == record.culprit.as_ref());
             let earliness = culprit.map(|member| std::cmp::Reverse(member.index));
-            (record.outcome.map(Outcome::gravity), record.cause, record.culprit.is_some(), earliness)
+            (record.forced, record.outcome.map(Outcome::gravity), record.cause, record.culprit.is_some(), earliness)
         };
         if rank(&other) > rank(&self) {
             (self.outcome, self.cause) = (other.outcome, other.cause);
@@ -285,6 +293,7 @@ impl Record {
         // A part that could not boot knows neither.
         (self.seed, self.epoch_ns) = (self.seed.or(other.seed), self.epoch_ns.max(other.epoch_ns));
         self.differed |= other.differed;
+        self.forced |= other.forced;
         self.not_replayable = self.not_replayable.into_iter().chain(other.not_replayable).min();
         self.clock_ns = self.clock_ns.max(other.clock_ns);
         self.wall_ns = self.wall_ns.max(other.wall_ns);
@@ -295,6 +304,7 @@ impl Record {
         // Each stretch of time is counted by the part that had the token.
         self.busy_ns += other.busy_ns;
         self.transit_ns += other.transit_ns;
+        self.late_transit_ns += other.late_transit_ns;
         self.short_gap_ns += other.short_gap_ns;
         self.paced_ns += other.paced_ns;
         self.idle_ns = self.clock_ns.saturating_sub(self.busy_ns);

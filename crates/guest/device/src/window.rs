@@ -223,6 +223,14 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         self.flight_until_ns.raise_at_once(until_ns);
     }
 
+    /// The same, for a packet that left at `sent_ns`. Others may have lived past that already, in what they took for a short gap.
+    #[inline]
+    pub fn note_takeoff(&self, sent_ns: u64, until_ns: u64) {
+        let counted_ns = sent_ns.max(self.flight_until_ns()).max(self.busy_until_ns.get());
+        self.transit_ns.add(self.front_ns.get().min(until_ns).saturating_sub(counted_ns));
+        self.note_flight(until_ns);
+    }
+
     pub fn flight_until_ns(&self) -> u64 {
         self.flight_until_ns.get()
     }

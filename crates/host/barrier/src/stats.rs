@@ -39,6 +39,8 @@ pub struct Stats {
     pub busy_ns: u64,
     /// all waited while a packet was in flight,
     pub transit_ns: u64,
+    /// Flights that began before their window, in what some host had already counted as a short gap.
+    pub late_transit_ns: u64,
     /// all waited for something else within the base latency,
     pub short_gap_ns: u64,
     /// or all were idle and time passed at the stock rate.

@@ -90,8 +90,8 @@ fn end_turn_now() {
 pub fn send_packet(to: u16, bytes: &[u8]) {
     let (ClusterPage { window, post, .. }, sent_ns) = (cluster_page(), clock::now());
     let (arrival_ns, mut letter) = (sent_ns + BASE_LATENCY_NS, None);
-    window.note_flight(arrival_ns);
     let held = cluster_page().hold();
+    window.note_takeoff(sent_ns, arrival_ns);
     match post.route(slot(), to) {
         Route::Post(to_slot) if window.hears(to_slot) => {
             letter = post.send(super::boot().index, to_slot, arrival_ns, bytes);

@@ -7,11 +7,18 @@ use lockstep_api::{
     link::{Agent, Keeping, LaunchSpec, PartState, Prefix, ToController, Upload, part_of},
 };
 use lockstep_episode::{Branch, Episode, Programs, Source, Warp};
-use std::{io, path::Path, sync::Arc, time::Instant};
+use std::{
+    io,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
     task::{TaskTracker, task_tracker::TaskTrackerToken},
 };
+
+const DEADLINE_CHECK_GAP: Duration = Duration::from_secs(1);
 
 /// What a part has in common with its forks.
 #[derive(Default)]
@@ -291,6 +298,7 @@ impl Node {
         mut states: tokio::sync::watch::Receiver<crate::State>,
         lineage: Arc<ForkLineage>,
     ) {
+        let mut overdue = None;
         let mut record = loop {
             let now = match &*states.borrow_and_update() {
                 crate::State::Running => PartState::Running,
@@ -304,12 +312,19 @@ impl Node {
                 }
                 self.state.lock().report(id, now);
             }
-            if states.changed().await.is_err() {
+            let Ok(changed) = tokio::time::timeout(DEADLINE_CHECK_GAP, states.changed()).await else {
+                overdue = overdue.or_else(|| self.part(id).ok()?.0.stop_if_overdue());
+                continue;
+            };
+            if changed.is_err() {
                 let reason = format!("its thread on host {} ended without a word", self.agent.name);
                 break Box::new(Record::failed(Cause::Broken, reason));
             }
         };
         let has_failed = record.outcome == Some(Outcome::ClusterFailed);
+        if let Some((cause, reason)) = overdue.filter(|_| has_failed) {
+            record.force(cause, reason);
+        }
         let shed = self.state.lock().parts.get(&id).and_then(|held| held.shed);
         match (shed, lineage.prefix) {
             (Some(cause), _) if has_failed => {

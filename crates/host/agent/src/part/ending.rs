@@ -15,6 +15,7 @@ const MAX_SILENT_TURNS: u32 = 1000;
 impl PartRunner {
     pub(super) fn end(mut self, mut ending: Ending, endpoint: &PartEndpoint) {
         let Self { books, turns, peering, upkeep, .. } = &mut self;
+        endpoint.mailbox.deadline.meet();
         let _ = turns.seating.urgency.relax();
         if ending.outcome != Outcome::ClusterFailed {
             // Peers need the stop that ended the cluster. One that has gone since cannot change the verdict.

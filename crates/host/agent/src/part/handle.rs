@@ -1,5 +1,6 @@
 //! The handle that the rest of the agent holds on a part. Its futures need no particular runtime.
 
+use super::deadline::{Deadline, Due};
 use super::world::Ending;
 use crate::{Answer, ChannelInput, ChannelOutput, ChannelTarget, Command, Error, Replay, State, bell::Bell};
 use lockstep_episode::{Branch, Episode, Member};
@@ -144,6 +145,7 @@ pub(crate) struct Mailbox {
     bell: Bell,
     pub removed: AtomicBool,
     pub gauges: Gauges,
+    pub(super) deadline: Deadline,
 }
 
 impl Mailbox {
@@ -202,8 +204,8 @@ pub struct Part {
 impl Part {
     pub(crate) fn new(state: State) -> io::Result<(Self, PartEndpoint)> {
         let (sender, requests) = mpsc::channel();
-        let bell = Bell::new()?;
-        let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges: Gauges::default() });
+        let (bell, (gauges, deadline)) = (Bell::new()?, Default::default());
+        let mailbox = Arc::new(Mailbox { requests: sender, bell, removed: false.into(), gauges, deadline });
         let (state, watcher) = watch::channel(state);
         Ok((
             Self { owner: Arc::new(Owner(mailbox.clone())), state: watcher },
@@ -219,7 +221,17 @@ impl Part {
 
     /// Once the part has ended, only [`Command::Record`] still works.
     pub async fn command(&self, command: Command) -> Result<Answer, Error> {
+        if let Command::CutOff { reason } = &command {
+            self.owner.0.deadline.cancel(reason);
+        }
         self.ask(|answer| Request::Command(command, answer)).await
+    }
+
+    /// Stops a part that should have ended long since, and says why it should.
+    pub fn stop_if_overdue(&self) -> Option<(Cause, String)> {
+        let Due { cause, reason, .. } = self.owner.0.deadline.missed()?;
+        self.owner.0.remove();
+        Some((cause, reason))
     }
 
     /// The sender closes when the part's thread is gone.

@@ -14,6 +14,7 @@
 
 mod books;
 mod callers;
+mod deadline;
 mod ending;
 mod extracts;
 mod fork;

@@ -1,7 +1,9 @@
 //! The chores that go by real time: watching guests' lives and memory, and the limits of real time.
 
 use super::{
-    Books, Flow, Mailbox, Turns, real_ns,
+    Books, Flow, Mailbox, Turns,
+    deadline::Due,
+    real_ns,
     world::{Ending, StopReason},
 };
 use lockstep_device::NEVER;
@@ -56,12 +58,10 @@ impl Upkeep {
     }
 
     fn check_real_limit(&mut self, books: &mut Books) {
-        let wall_ns = books.report.wall_ns();
-        let reached = books.world.plan.episode.real_limit_ns.filter(|limit_ns| wall_ns >= *limit_ns);
-        if let Some(limit_ns) = reached.filter(|_| books.world.plan.part == 0 && !self.asked_cut_off) {
-            self.asked_cut_off = true;
-            let reason = format!("it reached its limit of {} of real time", format_duration(limit_ns));
-            books.ask(StopReason::CutOff(Cause::RealLimit, reason), None);
+        if let Some(Due { cause, reason, .. }) = real_limit(books).filter(|due| due.real_ns <= real_ns())
+            && !std::mem::replace(&mut self.asked_cut_off, true)
+        {
+            books.ask(StopReason::CutOff(cause, reason), None);
         }
     }
 
@@ -76,6 +76,7 @@ impl Upkeep {
 
     pub fn set_running(&self, books: &mut Books, turns: &mut Turns, running: bool) -> io::Result<()> {
         books.report.set_running(running);
+        self.mailbox.deadline.set_limit(real_limit(books).filter(|_| running));
         // Forks and kept trunks go by these figures. Whatever is amiss is found again at the member's next turn.
         for (slot, own) in turns.slots.iter_mut().enumerate() {
             if !running && own.memory.is_stale() {
@@ -85,4 +86,15 @@ impl Upkeep {
         self.update_gauges(books, turns);
         if running { turns.seating.resume(&turns.slots) } else { turns.seating.review(&turns.slots, true, PERIOD_NS) }
     }
+}
+
+/// When the cluster reaches its limit of real time if it runs on. Part 0 keeps that for all.
+fn real_limit(books: &Books) -> Option<Due> {
+    let limit_ns = books.world.plan.episode.real_limit_ns.filter(|_| books.world.plan.part == 0)?;
+    let reason = format!("it reached its limit of {} of real time", format_duration(limit_ns));
+    Some(Due {
+        real_ns: real_ns().saturating_add(limit_ns.saturating_sub(books.report.wall_ns())),
+        cause: Cause::RealLimit,
+        reason,
+    })
 }

@@ -43,7 +43,7 @@ impl Leader {
     pub(in crate::farm) fn review(self: &Arc<Self>, farm: &mut Farm, id: ClusterId) {
         let Some(cluster) = farm.clusters.get_mut(&id).filter(|cluster| !cluster.closing) else { return };
         if !cluster.parts.iter().all(|part| part.is_over()) {
-            if records(cluster).any(is_failed) {
+            if records(cluster).any(|record| is_failed(record) || record.forced) {
                 farm.abort_parts(id);
             }
             return;
@@ -219,7 +219,8 @@ fn final_status(cluster: &Cluster, id: ClusterId, record: &Record) -> api::Clust
     let member = |index| {
         let known = record.members.iter().find(|member| member.index == index);
         // The members of a cluster that failed had no last turn in which to read the latest warps.
-        let offset_ns = known.filter(|_| !is_failed(record)).map_or(record.skipped_ns, |known| known.offset_ns);
+        let offset_ns =
+            known.filter(|_| !is_failed(record) && !record.forced).map_or(record.skipped_ns, |known| known.offset_ns);
         let exit_code = known.and_then(|known| known.exit_code);
         PartMember { index, state: MemberState::Off, offset_ns, exit_code }
     };
