@@ -77,3 +77,5 @@ Only the last of these was built.
 
 A sequel first copied every member, and then replaced the late ones. The replaced copy was killed with no wait, and listened at the same door as its successor.
 At a load average over 100 it took the turn in 2 of the outside check's batches, and the trunk failed with `its kernel's messages are garbled`. Late members are no longer copied.
+
+The search of files for certificates was later replaced by a rule for all files: [kept-trunk-has-an-old-date](bugs/kept-trunk-has-an-old-date.md).

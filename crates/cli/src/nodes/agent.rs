@@ -34,6 +34,8 @@ pub struct Agent {
     /// The most memory for trunks that it keeps paused for later episodes [default: half of the machine's]
     #[arg(long, env = "LOCKSTEP_TRUNK_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     trunk_memory: Option<u64>,
+    // It gains a log that is whole after a host's power loss. Off, since it took a pause from 7 to 196 µs at p50, and from
+    // 12 to 1,966 µs at p99, for a cluster that has then failed anyway. Turn it on if such logs must be audited: journal/warp-log.md.
     /// Flush each warp's record before guests go on, and not only before anything that depends on it leaves the farm
     #[arg(long, env = "LOCKSTEP_FLUSH_BEFORE_RESUME", value_parser = clap::builder::FalseyValueParser::new())]
     flush_before_resume: bool,

@@ -85,9 +85,13 @@ pub struct Run {
     /// Run each episode this many times, into DIR/EPISODE-0, DIR/EPISODE-1 and so on
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     repeat: Option<u32>,
+    // It gains a new draw of the boot's own races. Off, since each episode then pays for a boot, which is most of a kubeadm
+    // episode. Turn it on to hunt a fault that comes before `fork_at`: journal/kept-trunks.md.
     /// Boot anew, where a trunk that the farm has kept would serve
     #[arg(long)]
     fresh: bool,
+    // Off, since a log can have millions of lines, and no verdict needs it. That cost was not measured. Turn it on to
+    // audit the clocks: journal/warp-log.md.
     /// Keep each warp log, as warps.jsonl
     #[arg(long)]
     keep_warps: bool,
@@ -107,6 +111,8 @@ pub struct Results {
     out: PathBuf,
     #[command(flatten)]
     junit: Junit,
+    // It took `collect` of 40,000 small episodes from 13 s to 2.2 s. Off, since a pass then has no output or recording.
+    // Turn it on for large batches: journal/first-release-figures.md.
     /// For episodes that pass, write only report.json
     #[arg(long)]
     brief: bool,

@@ -39,8 +39,12 @@ pub struct Episode {
     pub latency_ns: u64,
     /// The exact number of hosts to use. Without it, the farm chooses.
     pub spread: Option<u16>,
+    // It lets a driver aim a fault by what it sees, and gains no speed. Off, since any program in the cluster could then
+    // break any member. Turn it on for such a driver. No journal entry measures it.
     /// Guests may write to `/run/lockstep/fault`.
     pub guest_faults: bool,
+    // Off, since it stores every packet. That cost was not measured, and has no journal entry. Turn it on in the replay
+    // of a failure, which it does not change: journal/recording.md.
     /// Capture every packet between members.
     pub pcap: bool,
     /// In address order.
@@ -101,6 +105,8 @@ pub enum Computing {
     /// The CPU time that it took.
     #[default]
     Charged,
+    // It gains exact readings, and one digest for a seed on any host. Its gain in speed was not measured alone. Off, since
+    // slow work then beats every time-out. Turn it on to compare runs: journal/time-model.md and journal/short-work.md.
     /// Nothing, so the seed and the date name the run.
     Free,
 }
@@ -115,6 +121,8 @@ pub enum Warp {
     /// No timer is early or late.
     #[default]
     Jump,
+    // 1 ms made the etcd example 9% faster, and 10 ms 15%. Off, since late timers can change a verdict. Turn it on where
+    // `explain` foretells a gain and time-outs are far longer: journal/slack-estimate.md and journal/second-release-figures.md.
     /// A timer may be this late, so that one warp serves several.
     Slack { slack_ns: u64 },
 }
@@ -161,6 +169,8 @@ pub struct Member {
     /// Otherwise its command's own non-zero exit or fatal signal fails the episode.
     #[serde(default)]
     pub may_crash: bool,
+    // Off, since it stores a line for every call. That cost was not measured, and has no journal entry. Turn it on in the
+    // replay of a failure, which it does not change: journal/recording.md.
     /// Trace its system calls.
     pub strace: bool,
 }
