@@ -76,6 +76,8 @@ def test_a_wait_beside_a_command_runs_to_the_verdict(lockstep_farm: Farm, tmp_pa
         while cluster.status().state == "paused" and not command.done():
             time.sleep(0.01)
         assert cluster.wait().outcome == "pass"
+        with pytest.raises(ClusterEnded):
+            cluster.advance(1)
 
 
 def test_any_number_of_open_replies_leaves_a_connection_for_the_next_request(
@@ -175,6 +177,18 @@ def test_a_slow_disk_slows_a_flushed_write(cluster: Cluster) -> None:
     before = cluster.slow_disk("redis", flush=0.5)
     cluster.exec("redis", ["redis-cli", "incr", "counter"])
     assert cluster.now >= before + 0.5
+
+
+@pytest.mark.parametrize("fault", ["restart", "relaunch"])
+def test_an_old_prompt_does_not_end_a_wait(lockstep_farm: Farm, tmp_path: Path, fault: str) -> None:
+    episode = tmp_path / "episode.toml"
+    script = "if [ -e /used ]; then echo broken; else touch /used; sync; printf ready; fi; sleep 1h"
+    episode.write_text(f"member = [{{ name = 'm', command = ['sh', '-c', '{script}'] }}]")
+    with lockstep_farm.start(episode, until=60) as cluster:
+        getattr(cluster, fault)("m")
+        with pytest.raises(LogTimeout):
+            cluster.wait_for_log("ready", within=10)
+        assert [line.text for line in cluster.logs()] == ["ready", "broken"]
 
 
 def test_an_old_line_does_not_end_a_wait(cluster: Cluster) -> None:

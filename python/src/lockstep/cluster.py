@@ -101,16 +101,11 @@ class Cluster:
     def wait(self) -> Report:
         """Runs to the episode's verdict."""
         # One that runs only for a command, or up to some time, is about to pause.
-        if self.status().batch is None:
-            self._resume_unless_ended()
+        status = self.status()
+        if status.batch is None and status.state in ("running", "paused"):
+            with contextlib.suppress(ClusterEnded):
+                self.resume()
         return Report.model_validate(self._call("GET", "/wait")["report"])
-
-    def _resume_unless_ended(self) -> None:
-        try:
-            self.resume()
-        except LockstepError as error:
-            if error.kind != "conflict" or self.status().state == "paused":
-                raise
 
     @contextlib.contextmanager
     def _pausing(self) -> Iterator[None]:
@@ -119,10 +114,16 @@ class Cluster:
             yield
         finally:
             if self._holds:
-                self._resume_unless_ended()
+                with contextlib.suppress(ClusterEnded):
+                    self.resume()
 
     def _resume(self, until_ns: int | None) -> Status:
-        return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
+        try:
+            return Status.model_validate(self._call("POST", "/resume", {"until_ns": until_ns}))
+        except LockstepError as error:
+            if error.kind == "conflict":
+                _still_going(self.status())
+            raise
 
     # Faults. Each returns once it is in force, with the cluster time of that.
 

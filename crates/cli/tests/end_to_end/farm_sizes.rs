@@ -66,6 +66,21 @@ fn a_host_joins_again_with_ended_records_that_no_message_could_hold_together() {
 }
 
 #[test]
+fn large_verdicts_are_read_a_few_at_a_time() {
+    let nodes = Nodes::new(1);
+    let (controller, _agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
+    // The trunk fails before its fork, so each branch has its report of 2 MB.
+    let sweep = "[[sweep]]\nseed = 1\ncount = 150\ntrunks = 1\nactions = ['kill']\n";
+    let episode = format!("fork_at = '60s'\n{}{}{sweep}", asserter(1000, "exit(1)"), member("n", &["sleep", "1d"]));
+    nodes.submit("b", &episode, &[]);
+    eventually("it has ended", || (nodes.batch("b")["failed"] == 150).then_some(()));
+    let before_mib = peak_mib(&controller);
+    let verdicts = nodes.get(0, "/v1/batches/b/verdicts").unwrap();
+    assert_eq!(verdicts.lines().filter(|line| line.starts_with("{\"seq\"") && line.len() > 1_800_000).count(), 150);
+    assert!(peak_mib(&controller) - before_mib < 200);
+}
+
+#[test]
 fn a_trunk_is_not_sent_its_branches_faults_and_large_calls_arrive() {
     let nodes = Nodes::new(1);
     let (controller, agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 8));

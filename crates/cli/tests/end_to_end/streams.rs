@@ -3,7 +3,7 @@
 use crate::support::{
     Farm, Running, Scratch, eventually,
     members::*,
-    nodes::{Nodes, spawn},
+    nodes::{Nodes, napper, spawn},
 };
 use rustix::process::Signal;
 use std::{
@@ -225,4 +225,19 @@ fn what_a_request_cannot_carry_or_should_not_have_is_refused_as_bad_input() {
         io::read_to_string(stream).unwrap()
     };
     assert!(pause(r#"{"until_ns": 5}"#).contains("unknown field `until_ns`") && pause("{}").contains("200 OK"));
+}
+
+#[test]
+fn a_command_that_waits_for_a_batch_does_not_take_another_of_its_name_for_it() {
+    let nodes = Nodes::new(1);
+    let _nodes = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
+    nodes.write("bad.toml", napper("bad", 9999.0, 1));
+    let mut waiting = spawn(nodes.command(&["run", "bad.toml", "--batch", "b"]));
+    eventually("it runs", || nodes.lockstep(&["status"]).ok().contains("running").then_some(()));
+    waiting.signal(Signal::STOP);
+    assert!(nodes.ask(0, "DELETE", "/v1/batches/b").unwrap().contains("200 OK"));
+    let replace = || nodes.write("good.toml", napper("good", 0.0, 0)).lockstep(&["run", "good.toml", "--batch", "b"]);
+    eventually("its name is free", || (replace().code == Some(0)).then_some(()));
+    waiting.signal(Signal::CONT);
+    assert_ne!(exit_code(&mut waiting), Some(0));
 }

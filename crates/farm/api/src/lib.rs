@@ -16,7 +16,7 @@ pub mod swarm;
 pub mod tls;
 pub mod upload;
 
-pub use batch::{Batch, BatchState, LostVerdict, Submission, Verdict, VerdictLine};
+pub use batch::{BATCH_STAMP, Batch, BatchState, LostVerdict, Submission, Verdict, VerdictLine};
 pub use client::{ByteStream, Client, json_lines};
 pub use cluster::{
     Cluster, ClusterId, ClusterState, FaultRequest, ForkRequest, Hold, HoldRequest, MemberState, MemberStatus, Owner,

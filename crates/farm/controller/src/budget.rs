@@ -6,6 +6,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Each is in memory several times over while it is worked on. One that is larger than this goes alone.
 const BUDGET_BYTES: usize = 64 << 20;
+/// What a large one counts as if its size is not known.
+pub const UNKNOWN_BYTES: usize = BUDGET_BYTES / 3;
 
 /// Episodes that are on their way to hosts.
 pub static LAUNCHES: Budget = Budget::new();

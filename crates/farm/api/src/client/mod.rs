@@ -6,7 +6,7 @@ mod operations;
 mod verdicts;
 
 use crate::{
-    Error, ErrorKind, Result,
+    BATCH_STAMP, Error, ErrorKind, Result,
     socket::{self, FrameSink, FrameStream, Socket},
     tls,
     upload::{Archive, Shelf},
@@ -17,7 +17,10 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder, Response, Url, header};
+use reqwest::{
+    Method, RequestBuilder, Response, Url,
+    header::{self, HeaderName, HeaderValue},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::HashMap,
@@ -61,6 +64,8 @@ pub struct Client {
     chosen: Arc<Mutex<Option<controllers::Chosen>>>,
     /// Whether a controller has ever answered. Until one has, a failure is more likely a wrong address than an outage.
     answered: Arc<AtomicBool>,
+    /// The stamp of each batch that it has dealt with, so that it never takes a later one of that name for it.
+    stamps: Arc<Mutex<HashMap<String, HeaderValue>>>,
     token: Arc<str>,
     shelf: Shelf,
     /// For a farm that reads the shelf itself, the archives that it needs.
@@ -89,6 +94,7 @@ impl Client {
             failures: Arc::default(),
             chosen: Arc::default(),
             answered: Arc::default(),
+            stamps: Arc::default(),
             token: token.into(),
             shelf: Shelf::default(),
             lent: None,
@@ -133,7 +139,12 @@ impl Client {
     fn request_by(&self, pool: &reqwest::Client, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.server().clone();
         url.path_segments_mut().expect("an HTTP URL has a path").clear().push("v1").extend(path);
-        pool.request(method, url).bearer_auth(&self.token)
+        let stamp = match path {
+            ["batches", batch, ..] if method != Method::PUT => self.stamps.lock().get(*batch).cloned(),
+            _ => None,
+        };
+        let stamp = stamp.map(|stamp| (HeaderName::from_static(BATCH_STAMP), stamp));
+        pool.request(method, url).bearer_auth(&self.token).headers(stamp.into_iter().collect())
     }
 
     /// Sends a request that must not happen twice. It goes to another controller only if it never left.
@@ -170,6 +181,10 @@ impl Client {
         self.answered.store(true, Ordering::Relaxed);
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {
+            let batch = response.url().path_segments().and_then(|mut segments| segments.nth(2));
+            if let Some((batch, stamp)) = batch.zip(response.headers().get(BATCH_STAMP)) {
+                self.stamps.lock().insert(batch.to_owned(), stamp.clone());
+            }
             return Ok(response);
         }
         let body = response.bytes().await?;

@@ -1,26 +1,32 @@
 //! Batches and their verdicts.
 
-use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, streamed};
-use crate::farm::{Batches, Searches, Verdicts};
+use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, spooled, streamed};
+use crate::farm::{Batches, Leader, Searches, Verdicts};
 use axum::{
     Extension, Json,
-    extract::{Path, Query},
+    extract::{Path, Query, Request},
+    http::Method,
+    middleware::{self, Next},
     response::Response,
 };
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
-use lockstep_api::{Batch, SearchStatus, Submission, VerdictLine, link, pipe};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use lockstep_api::{
+    BATCH_STAMP, Batch, ErrorKind, Result, SearchStatus, Submission, VerdictLine, pipe, socket::with_beats,
+};
 use serde::Deserialize;
+use std::sync::Arc;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn routes() -> OpenApiRouter {
     OpenApiRouter::new()
-        .routes(routes!(list_batches))
         .routes(routes!(submit_batch, get_batch, remove_batch))
         .routes(routes!(cancel_batch))
         .routes(routes!(list_verdicts))
         .routes(routes!(get_search))
+        .route_layer(middleware::from_fn(tell_apart))
+        .routes(routes!(list_batches))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -101,22 +107,70 @@ async fn list_verdicts(
     Path(path): Path<BatchPath>,
     Query(query): Query<VerdictQuery>,
 ) -> Reply<Response> {
-    Batches::of(&leader).describe(&path.id)?;
+    let (id, stamp) = (path.id.clone(), Verdicts::of(&leader).stamp(&path.id)?);
     // A stream that has begun can no longer say why it fails.
     if query.follow && leader.journal.check_writable().is_err() {
-        Verdicts::of(&leader).await_one(&path.id, query.from).await?;
+        Verdicts::of(&leader).await_one(&id, query.from).await?;
     }
-    let lines = stream::try_unfold((leader, path.id, query.from), move |(leader, id, from)| async move {
-        if query.follow {
-            let news = leader.deposed.run_until_cancelled(Verdicts::of(&leader).await_one(&id, from));
-            let Ok(news) = tokio::time::timeout(link::HEARTBEAT, news).await else {
-                return Ok(Some((Bytes::from_static(b"\n"), (leader, id, from))));
-            };
-            news.ok_or_else(leader_changed)??;
+    let pieces = stream::try_unfold((leader, id, query.from), move |(leader, id, from)| async move {
+        let read = async {
+            if query.follow {
+                Verdicts::of(&leader).await_one(&id, from).await?;
+            }
+            Verdicts::of(&leader).read(&id, from).await
+        };
+        let verdicts = leader.deposed.run_until_cancelled(read).await.ok_or_else(leader_changed)??;
+        check_stamp(&leader, &id, stamp)?;
+        let count = verdicts.len() as u64;
+        if count == 0 {
+            return Ok(None);
         }
-        let (verdicts, mut lines) = (Verdicts::of(&leader).read(&id, from).await?, Vec::new());
-        verdicts.iter().try_for_each(|verdict| pipe::write_json_line(&mut lines, verdict))?;
-        Ok((!verdicts.is_empty()).then(|| (lines.into(), (leader, id, from + verdicts.len() as u64))))
+        let lines = spooled(move |into| verdicts.iter().try_for_each(|verdict| pipe::write_json_line(into, verdict)));
+        Result::<_>::Ok(Some((lines.await?, (leader, id, from + count))))
     });
-    Ok(streamed(JSON_LINES, lines.boxed()))
+    let mut lines = pieces.map_err(std::io::Error::from).try_flatten().boxed().fuse();
+    if query.follow {
+        // A line that waits for the disk must not be cut in two.
+        let beat = |is_mid_line: &mut bool, bytes: Option<std::io::Result<Bytes>>| {
+            let bytes = bytes.unwrap_or_else(|| Ok(Bytes::from_static(if *is_mid_line { b"" } else { b"\n" })));
+            *is_mid_line =
+                bytes.as_ref().ok().and_then(|bytes| bytes.last()).map_or(*is_mid_line, |last| *last != b'\n');
+            std::future::ready(Some(bytes))
+        };
+        return Ok(streamed(JSON_LINES, with_beats(lines).scan(false, beat).boxed()));
+    }
+    let first = lines.try_next().await?;
+    Ok(streamed(JSON_LINES, stream::iter(first.map(Ok)).chain(lines).boxed()))
+}
+
+fn check_stamp(leader: &Arc<Leader>, id: &str, stamp: u64) -> Result<()> {
+    match Verdicts::of(leader).stamp(id)? == stamp {
+        true => Ok(()),
+        false => Err(ErrorKind::NotFound.because(format!("batch {id} was deleted, and another has its name now"))),
+    }
+}
+
+/// Tells callers which batch of its name they have reached, and refuses those that ask for an earlier one.
+async fn tell_apart(
+    Extension(leader): Leading,
+    Path(path): Path<BatchPath>,
+    request: Request,
+    next: Next,
+) -> Reply<Response> {
+    let asked =
+        request.headers().get(BATCH_STAMP).map(|stamp| stamp.to_str().ok().and_then(|stamp| stamp.parse().ok()));
+    let asked =
+        asked.map(|stamp| stamp.ok_or_else(|| ErrorKind::BadInput.because(format!("{BATCH_STAMP} is no number"))));
+    if let Some(stamp) = asked.transpose()? {
+        check_stamp(&leader, &path.id, stamp)?;
+    }
+    let before = Verdicts::of(&leader).stamp(&path.id).ok();
+    let (is_read, mut response) = (request.method() == Method::GET, next.run(request).await);
+    if let Some(stamp) = before.filter(|_| is_read) {
+        check_stamp(&leader, &path.id, stamp)?;
+    }
+    if let Ok(stamp) = Verdicts::of(&leader).stamp(&path.id) {
+        response.headers_mut().insert(BATCH_STAMP, stamp.into());
+    }
+    Ok(response)
 }

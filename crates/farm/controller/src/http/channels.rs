@@ -101,6 +101,8 @@ async fn connect_to_port(
 async fn splice(caller: WebSocket, peer: SocketAddr, agent: WebSocket, port: Option<PortQuery>) {
     let ((mut to_caller, mut from_caller), (mut to_agent, from_agent)) = (caller.split(), agent.split());
     let (is_backed_up, half_close) = (AtomicBool::new(false), port.as_ref().is_some_and(|port| port.half_close));
+    // The agent starts a command only now, so a request that was refused has run nothing.
+    let _ = to_agent.send(Message::Ping(Bytes::new())).await;
     let output = async {
         let frames = stream::unfold(Some(from_agent), async |from_agent| {
             let mut from_agent = from_agent?;

@@ -1,11 +1,12 @@
 //! Starting and steering clusters.
 
-use super::{Failure, Leading, Reply};
+use super::{Failure, Leading, Reply, spooled, streamed};
 use crate::farm::{Inspector, Steering};
 use axum::{
     Extension, Json,
     extract::{FromRequestParts, Path},
     http::{Method, request::Parts},
+    response::Response,
 };
 use lockstep_api::{
     Cluster, ClusterId, ErrorKind, FaultRequest, ForkRequest, Hold, HoldRequest, Reading, Record, ResumeRequest,
@@ -99,8 +100,9 @@ async fn wait_for_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<
 
 /// All that the report sums up, and the timeline
 #[utoipa::path(get, path = "/v1/clusters/{id}/record", params(Id), responses((status = 200, body = Record), Failure))]
-async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Record>> {
-    Ok(Json(Inspector::of(&leader).record(id).await?))
+async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
+    let record = Inspector::of(&leader).record(id).await?;
+    Ok(streamed("application/json", spooled(move |into| Ok(serde_json::to_writer(into, &record)?)).await?))
 }
 
 /// Stop a whole cluster, with its clock

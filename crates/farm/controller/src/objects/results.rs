@@ -1,9 +1,15 @@
 //! What clusters leave behind.
 
 use super::{Objects, found, missing, seal, unreadable};
-use crate::farm::unknown_cluster;
+use crate::{
+    budget::{READINGS, UNKNOWN_BYTES},
+    farm::unknown_cluster,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result, link::Upload};
+use lockstep_api::{
+    ByteStream, Cluster, ClusterId, ClusterState, ErrorKind, Record, Result,
+    link::{MAX_INLINE_BYTES, Upload},
+};
 use object_store::{ObjectMeta, path::Path};
 use serde::de::DeserializeOwned;
 use std::{
@@ -94,14 +100,19 @@ impl Objects {
         }
     }
 
-    /// The status that a verdict points to.
-    pub(crate) async fn status_in_term(&self, cluster: ClusterId, term: u64) -> Result<Cluster> {
+    /// The status that a verdict points to, with its size, unless that is over `most_bytes`.
+    pub(crate) async fn status_in_term(
+        &self,
+        cluster: ClusterId,
+        term: u64,
+        most_bytes: usize,
+    ) -> Result<Option<(Cluster, usize)>> {
         let path = sealed(cluster, STATUS, term);
-        if let Some(status) = found(self.read_json(path.clone()).await)? {
+        if let Some(status) = found(self.read_json_within(path.clone(), most_bytes).await)? {
             return Ok(status);
         }
         let unsealed = numbered(&self.list(&folder_of(cluster)).await?, STATUS).remove(&term);
-        self.read_json(unsealed.ok_or_else(|| missing(&path))?).await
+        self.read_json_within(unsealed.ok_or_else(|| missing(&path))?, most_bytes).await
     }
 
     pub(crate) async fn status(&self, cluster: ClusterId) -> Result<Cluster> {
@@ -122,8 +133,21 @@ impl Objects {
     }
 
     async fn read_json<T: DeserializeOwned>(&self, path: Path) -> Result<T> {
-        let bytes = self.read_checked(path.clone()).await?.map_ok(Vec::from).try_concat().await?;
-        serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))
+        Ok(self.read_json_within(path, usize::MAX).await?.expect("nothing is larger").0)
+    }
+
+    async fn read_json_within<T: DeserializeOwned>(&self, path: Path, most_bytes: usize) -> Result<Option<(T, usize)>> {
+        let (mut body, mut bytes, mut room) = (self.read_checked(path.clone()).await?, Vec::new(), None);
+        while let Some(chunk) = body.try_next().await? {
+            bytes.extend_from_slice(&chunk);
+            if bytes.len() > most_bytes {
+                return Ok(None);
+            }
+            if bytes.len() > MAX_INLINE_BYTES && room.is_none() {
+                room = READINGS.take(UNKNOWN_BYTES).await;
+            }
+        }
+        Ok(Some((serde_json::from_slice(&bytes).map_err(|error| unreadable(&path, error))?, bytes.len())))
     }
 
     /// The clusters whose results are all from between two dates.

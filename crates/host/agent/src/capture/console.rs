@@ -18,8 +18,8 @@ pub struct Console {
     trace: Cap,
     history_room_bytes: u64,
     growth_bytes: usize,
-    /// The last write to its standard error left a line unfinished.
-    is_mid_line: bool,
+    /// The last write to each stream left a line unfinished.
+    is_mid_line: [bool; 2],
 }
 
 fn store_output(spools: &mut [Spool], at_ns: u64, stream: Stream, bytes: &[u8]) {
@@ -42,7 +42,7 @@ impl Console {
             trace: Cap::new(member.output_bytes),
             history_room_bytes: member.output_bytes,
             growth_bytes: 0,
-            is_mid_line: false,
+            is_mid_line: [false; 2],
         }
     }
 
@@ -52,8 +52,8 @@ impl Console {
     }
 
     pub fn print(&mut self, at_ns: u64, stream: Stream, bytes: &[u8]) -> Result<(), LimitReached> {
-        if let (Stream::Stderr, Some(&last)) = (stream, bytes.last()) {
-            self.is_mid_line = last != b'\n';
+        if let Some(&last) = bytes.last() {
+            self.is_mid_line[stream as usize] = last != b'\n';
         }
         let (head, result) = self.output.add(at_ns, stream, bytes);
         self.growth_bytes += head.len() + head.len().min(1) * Chunk::BYTES;
@@ -63,8 +63,16 @@ impl Console {
 
     /// Adds a line of its own to the standard error, even if a program is in the middle of one.
     pub fn print_line(&mut self, at_ns: u64, line: &[u8]) -> Result<(), LimitReached> {
-        let start: &[u8] = if self.is_mid_line { b"\n" } else { b"" };
+        let start: &[u8] = if self.is_mid_line[Stream::Stderr as usize] { b"\n" } else { b"" };
         self.print(at_ns, Stream::Stderr, &[start, line, b"\n"].concat())
+    }
+
+    /// Its programs have been killed, so later ones do not go on with their lines.
+    pub fn end_lines(&mut self, at_ns: u64) {
+        if std::mem::take(&mut self.is_mid_line).contains(&true) {
+            self.spools[2].pending.extend(Chunk { at_ns, stream: Stream::Stdout, len: 0 }.to_bytes());
+            self.growth_bytes += Chunk::BYTES;
+        }
     }
 
     /// Keeps the line whole, or not at all.

@@ -6,12 +6,12 @@ use crate::{
     warp_log,
 };
 use futures_util::{
-    SinkExt, StreamExt, TryStreamExt,
+    FutureExt, SinkExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use lockstep_api::{
-    ByteStream, ClusterId, ErrorKind, LogQuery, Result, WarpRecord,
-    link::Target,
+    ByteStream, ClusterId, ErrorKind, LogQuery, MemberState, Result, WarpRecord,
+    link::{Answer, Target},
     pipe::{pipe, write_json_line},
     socket::{Frame, Message, Socket, unless_silent, with_beats},
     upload,
@@ -26,6 +26,7 @@ use std::{
     pin::pin,
     time::Duration,
 };
+use tokio::sync::oneshot;
 
 /// How often a log that is being followed is brought up to date. Parts buffer their output, and each flush costs one
 /// of the warp log too.
@@ -35,7 +36,13 @@ impl Node {
     /// Opens the target, so that a refusal reaches the caller, and then the WebSocket that carries it.
     pub(super) async fn open(&self, id: ClusterId, stream: u64, target: Target) -> Result<()> {
         let ((part, lineage), folder) = (self.part(id)?, self.folder(id));
+        let mut awaits_caller = false;
         let (input, frames) = match target {
+            Target::Exec { member, command } if is_running(&part, member).await => {
+                awaits_caller = true;
+                deferred(async move { part.open(member, ChannelTarget::Exec { command }).await })
+            }
+            // This is likely to be refused, which the caller is to hear as the answer to its request.
             Target::Exec { member, command } => channel(part.open(member, ChannelTarget::Exec { command }).await?),
             Target::Port { member, port } => channel(part.open(member, ChannelTarget::Connect { port }).await?),
             files => {
@@ -70,20 +77,27 @@ impl Node {
             }
         };
         let takeover = self.takeover();
-        let socket = self.client.socket(&["link", "streams", &stream.to_string()], &[]).await?;
-        tokio::spawn(takeover.run_until_cancelled_owned(carry(socket, input, frames)));
+        let mut socket = self.client.socket(&["link", "streams", &stream.to_string()], &[]).await?;
+        tokio::spawn(takeover.run_until_cancelled_owned(async move {
+            if !awaits_caller || unless_silent(&mut socket, "the controller").await.is_ok_and(|first| first.is_ping()) {
+                carry(socket, input, frames).await;
+            }
+        }));
         Ok(())
     }
 }
 
 /// Returns when the controller has gone. Closing the socket first could reset what is still on its way.
-async fn carry(socket: Socket, mut input: Option<ChannelInput>, frames: BoxStream<'static, Frame>) {
-    let ((mut sink, mut messages), holds) = (socket.split(), input.is_some());
+async fn carry(socket: Socket, opening: Option<Opening>, frames: BoxStream<'static, Frame>) {
+    let ((mut sink, mut messages), holds, mut input) = (socket.split(), opening.is_some(), None);
     let message =
         |frame: Option<Frame>| Ok(frame.map_or(Message::Ping(<_>::default()), |it| Message::Binary(it.encode())));
     // It is dropped before the input is, so that the member does not take a cut for the end of its input.
     let mut frames = pin!(with_beats(frames).map(message));
     let receive = async {
+        if let Some(opening) = opening {
+            input = opening.await.ok();
+        }
         // A reader of files may take its time, and the controller says nothing meanwhile.
         loop {
             let message = match holds {
@@ -103,7 +117,32 @@ async fn carry(socket: Socket, mut input: Option<ChannelInput>, frames: BoxStrea
     }
 }
 
-fn channel((input, output): (ChannelInput, ChannelOutput)) -> (Option<ChannelInput>, BoxStream<'static, Frame>) {
+async fn is_running(part: &Part, member: u16) -> bool {
+    let Ok(Answer::Status(status)) = part.command(Command::Status).await else { return false };
+    status.members.iter().any(|known| known.index == member && known.state == MemberState::Running)
+}
+
+type Opening = oneshot::Receiver<ChannelInput>;
+type Ends = (Option<Opening>, BoxStream<'static, Frame>);
+
+fn channel((input, output): (ChannelInput, ChannelOutput)) -> Ends {
+    deferred(std::future::ready(Ok((input, output))))
+}
+
+/// A channel that is opened when its first frame is asked for.
+fn deferred(open: impl Future<Output = Result<(ChannelInput, ChannelOutput), Error>> + Send + 'static) -> Ends {
+    let (opened, opening) = oneshot::channel();
+    let frames = open.map(|ends| match ends {
+        Ok((input, output)) => {
+            let _ = opened.send(input);
+            frames_of(output)
+        }
+        Err(error) => stream::iter([Frame::Failed(error.into())]).boxed(),
+    });
+    (Some(opening), frames.flatten_stream().boxed())
+}
+
+fn frames_of(output: ChannelOutput) -> BoxStream<'static, Frame> {
     let frames = stream::unfold(Some(output), async |output| {
         let mut output = output?;
         Some(match output.recv().await {
@@ -115,7 +154,7 @@ fn channel((input, output): (ChannelInput, ChannelOutput)) -> (Option<ChannelInp
             ChannelEvent::File { .. } => (Frame::Failed(ErrorKind::Internal.because("the guest sent a file")), None),
         })
     });
-    (Some(input), frames.boxed())
+    frames.boxed()
 }
 
 /// A part's folder as a tar archive, without the warp log.

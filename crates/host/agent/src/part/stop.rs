@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{Answer, Error, State};
 use lockstep_device::{NEVER, ToGuest};
-use lockstep_episode::Fault;
+use lockstep_episode::{Action, Fault};
 use lockstep_record::{Cause, FaultSource};
 
 pub struct Stop<'a> {
@@ -106,6 +106,14 @@ impl Stop<'_> {
             if reboots {
                 self.books.world.power_on(slot, at_ns);
             }
+        }
+        if let Action::Kill { member, .. }
+        | Action::Restart { member, .. }
+        | Action::Crash { member }
+        | Action::Relaunch { member } = *action
+            && let Some(slot) = self.books.world.slot_of(member)
+        {
+            self.books.output.members[slot].console.end_lines(at_ns);
         }
         let Some(slot) = self.books.world.signalled_slot(action) else { return Ok(None) };
         if self.books.world.members[slot].power == Power::On {

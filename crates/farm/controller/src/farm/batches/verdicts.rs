@@ -7,18 +7,29 @@ use super::Batch;
 use crate::farm::clusters::Loss;
 use crate::{farm::Leader, objects::check_version, source::Slot, store::Write};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, word};
+use lockstep_api::{
+    ClusterId, Error, ErrorKind, LostVerdict, Outcome, Result, Verdict, VerdictLine, link::MAX_INLINE_BYTES, word,
+};
 use serde::{Deserialize, Serialize};
-use std::{collections::HashMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// Only a batch's last chunk has fewer.
 pub const CHUNK_VERDICTS: u64 = 1000;
 const CHUNK_VERSION: u32 = 1;
 const REPORTS_AT_ONCE: usize = 32;
+/// One reading ends when it has this much, or has taken this long.
+const READING_BYTES: usize = 16 << 20;
+const READING_TIME: Duration = Duration::from_secs(5);
 const RANGES_AT_ONCE: usize = 4;
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct VerdictRecord {
     pub slot: Slot,
     pub outcome: Outcome,
@@ -93,6 +104,11 @@ impl<'a> Verdicts<'a> {
         Self { leader }
     }
 
+    /// What tells a batch from others that have had its name.
+    pub fn stamp(self, id: &str) -> Result<u64> {
+        Ok(self.leader.farm().batch(id)?.record.submitted_at_ns)
+    }
+
     /// Returns once a batch has the verdict with this number, or never will.
     pub async fn await_one(self, id: &str, seq: u64) -> Result<()> {
         let subscribe = || {
@@ -120,27 +136,43 @@ impl<'a> Verdicts<'a> {
             }
             records => records?,
         };
-        let read = |(record, seq): (VerdictRecord, u64)| async move {
+        let read = async |record: VerdictRecord, seq: u64, most_bytes| {
             let VerdictRecord { slot: Slot { job, branch, .. }, outcome, cluster, term, name, losses } = record;
             let (episode, repeat) = (job % files, job / files);
-            let status = match self.leader.objects().status_in_term(cluster, term).await {
+            let status = match self.leader.objects().status_in_term(cluster, term, most_bytes).await {
                 Err(error) if error.kind == ErrorKind::Damaged => {
                     let name = name.unwrap_or_else(|| format!("cluster {cluster}"));
-                    return Ok(lost(
-                        seq,
-                        format!("{name}, repeat {repeat}, whose outcome was {}", word(outcome)),
-                        &error,
-                    ));
+                    let what = format!("{name}, repeat {repeat}, whose outcome was {}", word(outcome));
+                    return Ok(Some((lost(seq, what, &error), 0)));
                 }
                 status => status?,
             };
+            let Some((status, bytes)) = status else { return Result::<_>::Ok(None) };
             let mut report =
                 status.report.ok_or_else(|| ErrorKind::Internal.because("a stored status has no report"))?;
             report.name = name.unwrap_or(report.name);
             Loss::add_to(&mut report, losses);
-            Ok(VerdictLine::Intact(Box::new(Verdict { seq, episode, repeat, branch, cluster, report })))
+            Ok(Some((VerdictLine::Intact(Box::new(Verdict { seq, episode, repeat, branch, cluster, report })), bytes)))
         };
-        stream::iter(records.into_iter().zip(seqs)).map(read).buffered(REPORTS_AT_ONCE).try_collect().await
+        // Only small reports are read ahead.
+        let ahead = |(record, seq): (VerdictRecord, u64)| async move {
+            (read(record.clone(), seq, MAX_INLINE_BYTES).await, record, seq)
+        };
+        let mut reports = stream::iter(records.into_iter().zip(seqs)).map(ahead).buffered(REPORTS_AT_ONCE);
+        let (mut lines, mut bytes, began) = (Vec::new(), 0, Instant::now());
+        while bytes < READING_BYTES && (lines.is_empty() || began.elapsed() < READING_TIME) {
+            let Some((small, record, seq)) = reports.next().await else { break };
+            let report = if matches!(small, Ok(None)) { read(record, seq, usize::MAX).await } else { small };
+            match report {
+                Ok(Some((line, size))) => {
+                    lines.push(line);
+                    bytes += size;
+                }
+                Err(error) if lines.is_empty() => return Err(error),
+                _ => break,
+            }
+        }
+        Ok(lines)
     }
 
     /// Verdicts of one chunk that have been kept, from wherever they are by now.
