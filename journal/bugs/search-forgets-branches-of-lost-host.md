@@ -13,3 +13,6 @@ was cut off is run again with its recording, which keeps a hang that came by cha
 `a_search_runs_again_what_a_lost_host_or_leader_had_begun` on a farm.
 
 **Cost.** After a loss a search may take up to its overtime longer, and it keeps up to 100 runs that were cut off.
+
+**A failed attempt.** At first an owed branch only held the queue open. Under random kills, 236 branches that had never begun then ran ahead of
+32 that were owed, until the deadline. Now the queue passes over jobs that the search no longer wants, and their trunks give up their room.

@@ -2,6 +2,7 @@
 
 use crate::{
     Purpose,
+    explore::BRANCHES_PER_JOB,
     run::{Ancestor, Job, Plan},
 };
 use lockstep_api::ClusterId;
@@ -22,12 +23,11 @@ struct UnderWay {
     boot: u32,
     /// The runs still to be heard of, by branch. A job with no branches has one.
     plans: BTreeMap<u32, Plan>,
-    /// Not stored, since more may begin before the next snapshot.
-    #[serde(skip)]
+    #[serde(default = "Progress::unknown")]
     progress: Progress,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Progress {
     has_trunk: bool,
     begun: BTreeSet<u32>,
@@ -50,6 +50,17 @@ pub struct Entry {
     pub ancestor: Option<ClusterId>,
     pub boot: u32,
     pub plan: Plan,
+}
+
+impl Progress {
+    /// Of a job that an earlier version stored.
+    fn unknown() -> Self {
+        Self { begun: (0..BRANCHES_PER_JOB).collect(), ..Self::default() }
+    }
+
+    fn is_booting(&self) -> bool {
+        self.trunk_runs || self.owes_trunk
+    }
 }
 
 impl UnderWay {
@@ -112,8 +123,7 @@ impl Ledger {
     /// How many branches have begun and not been heard of, but for some jobs'. A trunk on its way counts as one.
     pub fn unheard(&self, left_out: &BTreeSet<u32>) -> usize {
         let jobs = self.0.iter().filter(|(number, job)| job.sweep().is_some() && !left_out.contains(number));
-        let count =
-            |progress: &Progress| progress.begun.len() + usize::from(progress.trunk_runs || progress.owes_trunk);
+        let count = |progress: &Progress| progress.begun.len() + usize::from(progress.is_booting());
         jobs.map(|(_, job)| count(&job.progress)).sum()
     }
 
@@ -122,12 +132,14 @@ impl Ledger {
         self.0.values().filter_map(|job| job.ancestor)
     }
 
-    /// All its branches, but for some jobs'. Any of them may have begun since it was stored.
+    /// The branches that have begun, but for some jobs'. One more stands for a trunk that is on its way.
     pub fn into_orphans(self, left_out: &BTreeSet<u32>) -> Vec<Orphan> {
         let mut orphans = Vec::new();
         for (_, job) in self.0.into_iter().filter(|(number, _)| !left_out.contains(number)) {
             let Some(sweep) = job.sweep() else { continue };
-            for plan in job.plans.into_values() {
+            let (begun, waiting): (Vec<_>, Vec<_>) =
+                job.plans.into_iter().partition(|(branch, _)| job.progress.begun.contains(branch));
+            for (_, plan) in begun.into_iter().chain(waiting.into_iter().take(job.progress.is_booting().into())) {
                 let until_ns = plan.forks.last().map_or(u64::MAX, |fork| fork.at_ns).min(job.follows_until_ns);
                 let follow = job.ancestor.map(|cluster| Ancestor { cluster, until_ns, boot: job.boot });
                 orphans.push(Orphan { sweep, plan, follow: follow.filter(|_| until_ns > 0) });

@@ -232,7 +232,7 @@ impl Search {
         self.kept.extract_if(.., |cluster| !needed.contains(cluster)).collect()
     }
 
-    /// The jobs that are under way will never be heard of, so their runs are to be given out again.
+    /// The jobs that are under way will never be heard of, so the runs that had begun are to be given out again.
     pub fn restart(&mut self) {
         let overruns = BTreeSet::from_iter(self.overruns.iter_mut().filter_map(|overrun| overrun.job.take()));
         self.orphans.extend(std::mem::take(&mut self.under_way).into_orphans(&overruns));

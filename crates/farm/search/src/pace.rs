@@ -96,8 +96,13 @@ impl Search {
         explores && self.wants_verdicts() && elapsed < self.deadline() + GRACE
     }
 
-    /// Whether a run that waits for a cluster must get one, even once the search is done, since it has begun before.
-    pub fn is_owed(&self, elapsed: Duration, job: u32, branch: Option<u32>) -> bool {
-        self.awaits(elapsed, job) && self.under_way.is_owed(job, branch) && elapsed < self.deadline()
+    /// Whether a run that waits for a cluster is to get one. Once the time to look is over, a branch is only if it has
+    /// begun before.
+    pub fn wants(&self, elapsed: Duration, job: u32, branch: Option<u32>) -> bool {
+        let is_owed = || self.wants_verdicts() && self.under_way.is_owed(job, branch) && elapsed < self.deadline();
+        match self.under_way.purpose(job) {
+            Some(Purpose::Explore { .. }) => self.is_looking(elapsed) || is_owed(),
+            _ => !self.is_done(elapsed),
+        }
     }
 }

@@ -134,7 +134,7 @@ pub trait Source: Send {
     /// How many episodes it has still to give, if it knows.
     fn left(&self) -> Option<u64>;
 
-    /// Nothing that is queued is of any more use, and of what is running only what it [awaits](Source::awaits).
+    /// It has no more jobs to give, and of what is running it needs only what it [awaits](Source::awaits).
     fn is_done(&self) -> bool;
 
     fn awaits(&self, _: Slot) -> bool {
@@ -144,9 +144,9 @@ pub trait Source: Send {
     /// Takes in that a slot has been given a cluster, or has lost one.
     fn begin(&mut self, _: Slot) {}
 
-    /// Whether a slot that waits must still run, though it [is done](Source::is_done).
-    fn is_owed(&self, _: Slot) -> bool {
-        false
+    /// Whether a slot that waits is still to run. One may be, though the source [is done](Source::is_done).
+    fn wants(&self, _: Slot) -> bool {
+        !self.is_done()
     }
 
     /// Takes in which of its clusters run, and gives those that are to be cut off, and why.

@@ -139,8 +139,8 @@ impl Source for Searching {
         self.search.begin(slot.job, slot.branch);
     }
 
-    fn is_owed(&self, slot: Slot) -> bool {
-        self.search.is_owed(self.elapsed(), slot.job, slot.branch)
+    fn wants(&self, slot: Slot) -> bool {
+        self.search.wants(self.elapsed(), slot.job, slot.branch)
     }
 
     fn watch(&mut self, running: &[Running]) -> Vec<(ClusterId, String)> {

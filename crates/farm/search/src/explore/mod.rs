@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// A job pays once to reach its state, and shares that among its branches.
-const BRANCHES_PER_JOB: u32 = 8;
+pub const BRANCHES_PER_JOB: u32 = 8;
 /// The share of jobs that grow from a boot and draw as a sweep does. They find what no sign points to.
 const BLIND_SHARE: f64 = 0.1;
 const MAX_SIGNS: usize = 20_000;

@@ -132,6 +132,8 @@ fn the_branches_that_a_leader_had_under_way_are_run_again_though_the_time_to_loo
         farm.step(|episode| SOUND.run(episode));
     }
     let faults = |episode: &Episode| format!("{:?}", (episode.seed, &episode.as_branch, &episode.faults));
+    farm.waiting.pop_back();
+    farm.waiting.iter().for_each(|(job, branch, _)| farm.search.begin(*job, *branch));
     let mut owed = Vec::from_iter(farm.waiting.iter().map(|(.., episode)| faults(episode)));
     farm.change_leader();
     assert!(!owed.is_empty() && farm.status().outcomes.running == owed.len() as u64);
@@ -148,10 +150,10 @@ fn a_branch_or_a_boot_that_has_begun_is_owed_and_counts_until_it_is_heard_of() {
     for lost in [Some(3), None] {
         let search = &mut Farm::new(episode(SWEEP), Goal::All, 10, 1).search;
         let (job, _) = search.next(Duration::ZERO).unwrap();
-        assert!(search.is_done(over) && !search.is_owed(over, job, Some(3)));
+        assert!(search.is_done(over) && !search.wants(over, job, Some(3)));
         search.begin(job, lost);
         search.watch(over, &[]);
-        assert!(search.is_owed(over, job, Some(3)) && !search.is_owed(long_over, job, Some(3)));
+        assert!(search.wants(over, job, Some(3)) && !search.wants(long_over, job, Some(3)));
         assert_eq!(search.status(long_over).outcomes.without_verdict(), 1);
         search.begin(job, Some(3));
         search.hear(over, job, Some(3), ClusterId(1), &SOUND.run(&episode("")));

@@ -40,7 +40,7 @@ impl Farm {
             self.accept(number, job);
         }
         if self.search.is_done(elapsed) {
-            self.waiting.retain(|(job, branch, _)| self.search.is_owed(elapsed, *job, *branch));
+            self.waiting.retain(|(job, branch, _)| self.search.wants(elapsed, *job, *branch));
             if self.waiting.is_empty() {
                 return false;
             }

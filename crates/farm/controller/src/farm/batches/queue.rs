@@ -62,6 +62,10 @@ impl Open {
         }
     }
 
+    fn is_wanted_by(&self, source: &dyn Source) -> bool {
+        self.pending.iter().any(|pending| source.wants(self.slot(*pending)))
+    }
+
     pub fn is_trunk(&self, slot: Slot) -> bool {
         slot.branch.is_none() && !self.job.branches.is_empty()
     }
@@ -146,8 +150,7 @@ impl Queue {
 
     /// Whether nothing more is to start. A run that has begun gets all its attempts, or its failure would go unheard.
     pub fn is_done(&self) -> bool {
-        let is_owed = |open: &Open| open.pending.iter().any(|pending| self.source.is_owed(open.slot(*pending)));
-        self.source.is_done() && !self.waiting().any(is_owed)
+        self.source.is_done() && self.waiting().next().is_none()
     }
 
     pub fn may_have_work(&self) -> bool {
@@ -162,12 +165,21 @@ impl Queue {
         self.open.values().map(|open| (open.unfinished - open.pending.len()) as u64).sum()
     }
 
+    /// The jobs that have something pending which their source still wants.
     pub fn waiting(&self) -> impl Iterator<Item = &Open> {
         self.waiting_after(None)
     }
 
     pub fn waiting_after(&self, root: Option<Slot>) -> impl Iterator<Item = &Open> {
-        self.waiting.range((root.map_or(Unbounded, Excluded), Unbounded)).map(|root| &self.open[root])
+        let waiting = self.waiting.range((root.map_or(Unbounded, Excluded), Unbounded)).map(|root| &self.open[root]);
+        waiting.filter(|open| open.is_wanted_by(&*self.source))
+    }
+
+    /// Has the trunks of the other jobs give up their room, once they have come to a fork.
+    pub fn shun_unwanted(&mut self) {
+        let unwanted =
+            self.open.values_mut().filter(|open| !open.pending.is_empty() && !open.is_wanted_by(&*self.source));
+        unwanted.flat_map(|open| &mut open.replicas).for_each(|replica| replica.shunned = true);
     }
 
     /// What a job's pending branches would ask of a kept trunk. One that has failed by itself trusts none.

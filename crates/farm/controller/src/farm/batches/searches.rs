@@ -101,6 +101,7 @@ impl Farm {
         for (cluster, why) in self.queue_mut(id).map(|queue| queue.source.watch(&running)).unwrap_or_default() {
             self.cut_off(cluster, &why);
         }
+        self.queue_mut(id).into_iter().for_each(Queue::shun_unwanted);
     }
 
     fn live_searches(&self) -> Vec<String> {
@@ -277,6 +278,28 @@ impl<'a> Searches<'a> {
 mod tests {
     use super::*;
     use crate::farm::tests::{BATCH, Stores, add_trunk};
+    use crate::source;
+    use lockstep_api::{Cause, Record};
+    use lockstep_episode::{Episode, Member};
+
+    #[test]
+    fn once_a_search_has_stopped_looking_only_a_job_that_has_begun_waits() {
+        let judge = Member { verdict: true, ..Member::new("judge", ["true"]) };
+        let episode = Episode::new("e", vec![Member::new("m", ["true"]), judge]);
+        let submission = serde_json::json!({ "episodes": [episode], "repeat": 1, "search": { "goal": "all", "for_ns": 1u64 << 50 } });
+        let mut queue = Queue::new(source::open(serde_json::from_value(submission).unwrap(), 1, 0), None);
+        let [first, second, _, begun] = [(); 4].map(|()| queue.open_next().unwrap());
+        queue.source.begin(Slot { branch: Some(1), ..begun });
+        // It stops looking if the farm loses this many runs and finishes none.
+        for slot in
+            [first, second].into_iter().flat_map(|root| (0..8).map(move |nth| Slot { branch: Some(nth), ..root }))
+        {
+            queue.claim(slot);
+            queue.source.hear(slot, ClusterId(1), &Record::failed(Cause::Broken, "its kernel died"));
+        }
+        assert!(queue.source.is_done() && !queue.is_done());
+        assert!(queue.waiting().map(|open| open.job.root).eq([begun]));
+    }
 
     #[tokio::test]
     async fn a_run_that_was_lost_with_its_host_leaves_nothing_to_follow() {
