@@ -41,6 +41,7 @@ mod kept_trunks;
 mod kubernetes;
 mod lanes;
 mod members;
+mod memory;
 mod mounts;
 mod netfilter;
 mod network;

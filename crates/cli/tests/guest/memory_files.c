@@ -1,6 +1,7 @@
 // Mappings of files, locked memory and the limits on both.
 #include "files.h"
 #include <setjmp.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 
 #define PAGE 4096
@@ -192,7 +193,22 @@ static void protection_changes_up_to_a_hole(void) {
     CHECK(SIGNAL_OF(at[0] = 1) == SIGSEGV && SIGNAL_OF(at[2 * PAGE] = 1) == 0);
 }
 
+static void neighbours_keep_their_own_openings_of_a_file(void) {
+    OK(close(sized("halves", 1)));
+    int first = sized("halves", 2 * PAGE), second = OK(open("halves", O_RDWR));
+    char *room = OK(mmap(NULL, 2 * PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    OK(mmap(room + PAGE, PAGE, RW, MAP_SHARED | MAP_FIXED, first, PAGE));
+    OK(flock(first, LOCK_EX)), OK(close(first));
+    room[PAGE] = 2;
+    OK(mmap(room, PAGE, RW, MAP_SHARED | MAP_FIXED, second, 0));
+    FAILS(flock(second, LOCK_EX | LOCK_NB), EWOULDBLOCK);
+    EQ(room[PAGE], 2);
+    OK(munmap(room + PAGE, PAGE));
+    OK(flock(second, LOCK_EX | LOCK_NB));
+}
+
 int main(void) {
+    RUN(neighbours_keep_their_own_openings_of_a_file);
     RUN(the_end_of_a_file);
     RUN(the_kernel_stores_through_a_mapping);
     RUN(a_store_is_a_change);

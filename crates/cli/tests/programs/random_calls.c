@@ -33,7 +33,7 @@ static long any_value(void) {
         "/proc/net/tcp", "/bin/true"};
     static const long edges[] = {
         -1, -2, -100, -4096, INT32_MAX, INT32_MIN, UINT32_MAX, INT64_MAX, INT64_MIN, 1L << 40, (1L << 40) - 1,
-        4095, 4096, 8192, 65536, 1 << 20, 999999999, 16, 28, 110, 128, 0x7eefffffeff8};
+        4095, 4096, 8192, 65536, 1 << 20, 999999999, 16, 28, 110, 128, 0x7ecfffffdff8, 0x7eefffffeff8};
     static const long requests[] = {1024, 1030, 1031, 1033, 0x5401, 0x5402, 0x540e, 0x541b, 0x5421, 0x5452, 0x8912};
     switch (draw() % 16) {
     case 0 ... 2: return 0;
@@ -102,9 +102,20 @@ static int is_left_out(long number, long first) {
     return number > 334 && number < 424;
 }
 
+// Few random calls are good mappings. These lie side by side, show one file, and each holds the last use of its opening.
+static void map_the_file(void) {
+    int page = draw() % 16, fd = open("a", O_RDWR | (draw() % 4 ? 0 : O_TRUNC));
+    char *at = playground + page * 4096;
+    if (ftruncate(fd, draw() % 20 * 4000)) errno = 0;
+    mmap(at, (1 + draw() % 2) * 4096, PROT_READ | PROT_WRITE, MAP_FIXED | (draw() % 3 ? MAP_SHARED : MAP_PRIVATE), fd, page * 4096);
+    if (pread(fd, at, 1, 0)) errno = 0;
+    close(fd);
+}
+
 static void *make_calls(void *seed) {
     dice = (uint64_t)seed;
     for (int i = 0; i < CALLS_PER_THREAD; i++) {
+        if (draw() % 16 == 0) map_the_file();
         // The oldest calls have the most state behind them.
         long number = draw() % (draw() % 2 ? 96 : LAST_CALL + 1), a[6];
         for (int k = 0; k < 6; k++) a[k] = any_value();

@@ -6,7 +6,7 @@
 use crate::{
     cpu::{self, Fault, Registers, Trap},
     host::{self, Result},
-    layout, timer, user,
+    layout, timer, user, vdso,
 };
 use core::{
     arch::{asm, naked_asm},
@@ -16,7 +16,7 @@ use linux_raw_sys::{
     general::{
         __NR_prctl, __NR_rt_sigaction, __NR_rt_sigprocmask, __NR_rt_sigreturn, __NR_sigaltstack, ILL_ILLOPN,
         SA_NODEFER, SA_ONSTACK, SA_RESTART, SA_RESTORER, SA_SIGINFO, SIG_SETMASK, SIGBUS, SIGFPE, SIGILL, SIGSEGV,
-        SIGSYS, SIGTRAP, SYS_USER_DISPATCH,
+        SIGSYS, SIGTRAP, SYS_SECCOMP, SYS_USER_DISPATCH,
     },
     prctl::{PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON},
 };
@@ -88,6 +88,15 @@ extern "C" fn on_signal(signal: u32, info: &Info, frame: &mut Frame) {
     let at = frame.registers.rip as usize;
     if signal == timer::SIGNAL && info.call_or_value != timer::FINE {
         timer::TICKED.store(true, Ordering::Relaxed);
+    }
+    // A host that has a vsyscall page reports a call there when it has returned already. Any other has a fault.
+    let has_returned = signal == SIGSYS && info.code == SYS_SECCOMP as i32;
+    if let Some(function) = vdso::stand_in_for_vsyscall(if has_returned { info.address } else { at as u64 }) {
+        frame.registers.rip = function;
+        frame.registers.rsp -= if has_returned { 8 } else { 0 };
+        if has_returned || signal == SIGSEGV {
+            return;
+        }
     }
     if layout::text().contains(&at) {
         if signal == timer::SIGNAL {

@@ -62,6 +62,10 @@ impl Space {
 
     /// A copy-on-write copy of this space, which is left the current one.
     pub fn fork(&self) -> Result<Self> {
+        if COUNT.get() as usize == MAX_PROCESSES {
+            // The spare must not keep a program from its last process.
+            SPARE.take().into_iter().for_each(end);
+        }
         self.enter();
         fork_current()
     }
@@ -89,11 +93,17 @@ impl Drop for Space {
             if is_wanted && crate::map::unmap(0, layout::GUEST_END).is_ok() {
                 return SPARE.set(Some(self.slot));
             }
-            enter(MONITOR);
         }
-        COUNT.set(COUNT.get() - 1);
-        post(self.slot, EXIT);
+        end(self.slot);
     }
+}
+
+fn end(slot: usize) {
+    if private().slot.get() == slot {
+        enter(MONITOR);
+    }
+    COUNT.set(COUNT.get() - 1);
+    post(slot, EXIT);
 }
 
 #[inline]
@@ -144,11 +154,21 @@ fn fork_current() -> Result<Space> {
         }
     }
 
-    let slot = SLOTS.iter().position(|slot| slot.load(Ordering::Acquire) == FREE).ok_or(HostError::AGAIN)?;
+    let slot = free_slot().ok_or(HostError::AGAIN)?;
     SLOTS[slot].store(LIVE, Ordering::Release);
     on_home_stack(fork, slot);
     COUNT.set(COUNT.get() + 1);
     Ok(Space { slot })
+}
+
+/// The slot of a process that is on its way out counts as free, so that the host's scheduler has no say.
+fn free_slot() -> Option<usize> {
+    let find = |states: &[u32]| SLOTS.iter().position(|slot| states.contains(&slot.load(Ordering::Acquire)));
+    let slot = find(&[FREE]).or_else(|| find(&[FREE, EXIT]))?;
+    while SLOTS[slot].load(Ordering::Acquire) == EXIT {
+        let _ = futex::wait(&SLOTS[slot], futex::Flags::empty(), EXIT, None);
+    }
+    Some(slot)
 }
 
 fn post(slot: usize, state: u32) {
@@ -171,6 +191,7 @@ fn wait_for_baton() {
             RUN => return SLOTS[mine].store(LIVE, Ordering::Release),
             EXIT => {
                 SLOTS[mine].store(FREE, Ordering::Release);
+                wake(mine);
                 host::exit(0);
             }
             COPY => match copy::join_new_member() {

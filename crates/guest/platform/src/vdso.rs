@@ -173,6 +173,15 @@ lockstep_vdso_paid:
     or_call clock_getres, {clock_getres}
 .Lcode_getcpu:
     or_call getcpu, {getcpu}
+
+    # The functions of the vsyscall page, in its order.
+    .balign 8
+    .globl lockstep_vsyscalls
+    .hidden lockstep_vsyscalls
+lockstep_vsyscalls:
+    .irp name, gettimeofday, time, getcpu
+    .quad .Lcode_\name - lockstep_vdso
+    .endr
     .popsection
     "#,
     entry = sym crate::cpu::direct_entry,
@@ -209,4 +218,15 @@ pub fn vdso_address() -> u64 {
         safe static lockstep_vdso: [u8; 0];
     }
     (&raw const lockstep_vdso) as u64
+}
+
+/// If an address is an entry of Linux's vsyscall page, the function that does its work.
+pub(crate) fn stand_in_for_vsyscall(address: u64) -> Option<u64> {
+    const FIRST: u64 = 0xffff_ffff_ff60_0000;
+    const STEP: u64 = 0x400;
+    unsafe extern "C" {
+        safe static lockstep_vsyscalls: [u64; 3];
+    }
+    let offset = address.checked_sub(FIRST).filter(|offset| offset.is_multiple_of(STEP))?;
+    Some(vdso_address() + lockstep_vsyscalls.get((offset / STEP) as usize)?)
 }

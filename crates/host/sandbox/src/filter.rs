@@ -16,6 +16,9 @@ const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
 /// Made on every turn. The host skips the filter only for calls with no tests.
 const HOT: [c_long; 2] = [SYS_futex, SYS_clock_gettime];
 
+/// The calls of the vsyscall page. They get a signal in place of an answer, so that the guest kernel can serve them.
+const TRAPPED: [c_long; 3] = [SYS_gettimeofday, SYS_time, SYS_getcpu];
+
 /// Allowed with any arguments.
 const PLAIN: &[c_long] = &[
     SYS_munmap,
@@ -107,9 +110,13 @@ fn compile(wanted: impl Fn(c_long) -> bool) -> Result<BpfProgram, BackendError> 
 
 /// A program tries calls in the order of their numbers, so the hot ones get a program of their own in front.
 pub fn allowlist() -> Result<BpfProgram, BackendError> {
+    let trapped = TRAPPED.map(|call| (call, Vec::new())).into();
+    let trap = SeccompFilter::new(trapped, SeccompAction::KillProcess, SeccompAction::Trap, TargetArch::x86_64)?;
     let mut program = compile(|call| HOT.contains(&call))?;
-    // Its last instruction, which meets every other call, gives way to the second program.
-    program.pop();
-    program.extend(compile(|call| !HOT.contains(&call))?);
+    for next in [compile(|call| !HOT.contains(&call))?, trap.try_into()?] {
+        // The last instruction, which meets every other call, gives way to the next program.
+        program.pop();
+        program.extend(next);
+    }
     Ok(program)
 }

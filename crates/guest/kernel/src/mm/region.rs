@@ -97,13 +97,14 @@ impl Region {
     fn is_continued_by(&self, next: &Self) -> bool {
         let follows = self.offset + self.bytes() as u64 == next.offset;
         let same_pages = match (&self.backing, &next.backing) {
-            // A file such as a context of asynchronous I/O is found again through its page.
-            (Backing::Zero, Backing::Zero) => self.file.as_ref().map(Rc::as_ptr) == next.file.as_ref().map(Rc::as_ptr),
+            (Backing::Zero, Backing::Zero) => true,
             (Backing::File(one), Backing::File(other)) => follows && Rc::ptr_eq(one, other),
             (Backing::Shared(one), Backing::Shared(other)) => follows && Rc::ptr_eq(one, other),
             _ => false,
         };
-        let traits = |of: &Self| (of.protection, of.shared, of.may_write, of.borrows, of.wishes);
+        // Each keeps its own opening of a file, with that one's locks, so a merge never closes one.
+        let file = |of: &Self| of.file.as_ref().map(Rc::as_ptr);
+        let traits = |of: &Self| (of.protection, of.shared, of.may_write, of.borrows, of.wishes, file(of));
         self.end == next.start && same_pages && traits(self) == traits(next)
     }
 }

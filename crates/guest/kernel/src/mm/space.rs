@@ -20,8 +20,9 @@ use lockstep_platform::{
 };
 use rangemap::RangeSet;
 
-/// The end of a program's first stack.
-pub const STACK_TOP: usize = GUEST_END - PAGE;
+/// The end of a program's first stack. A bad index into an array there must meet nothing, as on Linux, and not the kernel.
+/// A wider gap would leave too little of the room that sanitizers allow for mappings.
+pub const STACK_TOP: usize = GUEST_END - PAGE - (128 << 30);
 /// Mappings are placed downward from here, which leaves a gigabyte for the stack.
 pub(super) const MAPPINGS_TOP: usize = (STACK_TOP - (1 << 30)) & !((1 << 21) - 1);
 const LOWEST_ADDRESS: usize = 0x1_0000;
