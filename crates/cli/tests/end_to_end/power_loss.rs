@@ -7,7 +7,7 @@ use crate::{
 use std::collections::BTreeSet;
 
 /// Runs `before`, restarts the member at once, and gives what `after` prints.
-fn across_restart(lose_unsynced: bool, before: &str, after: &str) -> String {
+pub fn across_restart(lose_unsynced: bool, before: &str, after: &str) -> String {
     let scratch = Scratch::new();
     let restart = format!("echo 'restart = \"m\", lose_unsynced = {lose_unsynced}' > /run/lockstep/fault");
     let script =
@@ -255,26 +255,16 @@ fn only_a_fifth_of_the_memory_is_ever_dirty() {
 
 #[test]
 fn the_seed_keeps_drops_and_tears_in_the_orders_of_ext4() {
-    // It needs a flush of the log in the same round, so it is only sure to come up where the seed names the run.
-    assert!(outcomes_of_losses("computing = 'free'").contains("log:zeroed"));
-}
-
-#[test]
-fn the_orders_of_ext4_hold_when_computing_takes_time() {
-    outcomes_of_losses("");
-}
-
-fn outcomes_of_losses(keys: &str) -> String {
     let scratch = Scratch::new();
     scratch.write("script.sh", "exec python3 /losses.py").write("losses.py", include_str!("../disk/losses.py"));
-    let episode = format!("seed = 1\n{keys}\nguest_faults = true\n{MEMBER}files.'/losses.py' = 'losses.py'");
+    let episode = format!("seed = 1\nguest_faults = true\n{MEMBER}files.'/losses.py' = 'losses.py'");
     scratch.run(&episode, &[]).exits(0);
     let outcomes = scratch.stdout("episode", "m");
     let kinds = "log:kept log:dropped log:torn table:kept table:dropped table:torn names:kept names:torn";
     for outcome in kinds.split(' ') {
         assert!(outcomes.matches(outcome).count() >= 20, "few rounds had {outcome}:\n{outcomes}");
     }
-    outcomes
+    assert!(outcomes.contains("log:zeroed"), "{outcomes}");
 }
 
 /// Runs Python with `file` open on "old", which is flushed, and each flush taking 100 ms. It gives what is left of it.

@@ -26,6 +26,20 @@ static void an_open_waits_for_a_lease_to_be_given_up(void) {
     EQ(wait_status(child), 0);
 }
 
+static void do_nothing(int signal) {}
+
+static void a_signal_ends_the_wait_for_a_lease(void) {
+    int holder = OK(open("other", O_CREAT | O_RDONLY, 0600));
+    OK(fcntl(holder, F_SETSIG, SIGRTMIN));
+    OK(fcntl(holder, F_SETLEASE, F_RDLCK));
+    OK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = do_nothing}, NULL));
+    pid_t child = CHILD(FAILS(open("other", O_WRONLY), EINTR));
+    expect_signal(holder);
+    OK(kill(child, SIGUSR1));
+    EQ(wait_status(child), 0);
+    OK(close(holder));
+}
+
 static void a_folder_signals_once_unless_asked_for_more(void) {
     int folder = OK(open(".", O_RDONLY));
     OK(fcntl(folder, F_SETSIG, SIGRTMIN));
@@ -42,5 +56,6 @@ int main(void) {
     sigaddset(&wanted, SIGRTMIN);
     OK(sigprocmask(SIG_BLOCK, &wanted, NULL));
     RUN(an_open_waits_for_a_lease_to_be_given_up);
+    RUN(a_signal_ends_the_wait_for_a_lease);
     RUN(a_folder_signals_once_unless_asked_for_more);
 }

@@ -13,7 +13,7 @@
 #include <sys/time.h>
 #include <sys/un.h>
 
-enum { CALLS_PER_THREAD = 400, THREADS = 3, ARENA_BYTES = 1 << 16, LAST_CALL = 452, DESCRIPTORS = 28, ENDINGS = 16 };
+enum { CALLS_PER_THREAD = 400, THREADS = 3, ARENA_BYTES = 1 << 16, LAST_CALL = 452, DESCRIPTORS = 29, ENDINGS = 16 };
 #define PICK(list) (list)[draw() % (sizeof(list) / sizeof *(list))]
 
 static __thread uint64_t dice;
@@ -28,13 +28,13 @@ static uint64_t draw(void) {
 
 static long any_value(void) {
     static const char *const paths[] = {
-        "a", "b", "c/d", "c", "c/", "link", "fifo", ".", "", "user.x", "/dev/shm/a", "/dev/ptmx", "/dev/zero",
+        "a", "b", "c/d", "c", "c/", "link", "fifo", "leased", ".", "", "user.x", "/dev/shm/a", "/dev/ptmx", "/dev/zero",
         "/dev/pts/0", "/proc/self/fd/5", "/proc/self/fd/12", "/proc/self/maps", "/proc/self/task", "/proc/self/stat",
         "/proc/net/tcp", "/bin/true"};
     static const long edges[] = {
         -1, -2, -100, -4096, INT32_MAX, INT32_MIN, UINT32_MAX, INT64_MAX, INT64_MIN, 1L << 40, (1L << 40) - 1,
         4095, 4096, 8192, 65536, 1 << 20, 999999999, 16, 28, 110, 128, 0x7ecfffffdff8, 0x7eefffffeff8};
-    static const long requests[] = {1024, 1030, 1031, 1033, 0x5401, 0x5402, 0x540e, 0x541b, 0x5421, 0x5452, 0x8912};
+    static const long requests[] = {1024, 1025, 1026, 1030, 1031, 1033, 0x5401, 0x5402, 0x540e, 0x541b, 0x5421, 0x5452, 0x8912};
     switch (draw() % 16) {
     case 0 ... 2: return 0;
     case 3 ... 4: return draw() % 4;
@@ -85,6 +85,8 @@ static void open_one_of_each(void) {
     if (!connect(socket(AF_INET, SOCK_STREAM, 0), &address, sizeof address)) accept(listener, NULL, NULL);
     epoll_create1(0), epoll_create1(0), eventfd(0, 0), timerfd_create(CLOCK_MONOTONIC, 0), signalfd(-1, &all, 0);
     inotify_init(), memfd_create("m", MFD_ALLOW_SEALING), socket(AF_NETLINK, SOCK_RAW, 0);
+    // Opening it for writing breaks the lease, and waits.
+    fcntl(open("leased", O_RDONLY | O_CREAT, 0666), F_SETLEASE, F_RDLCK);
     int terminal = posix_openpt(O_RDWR);
     unlockpt(terminal), open(ptsname(terminal) ?: "", O_RDWR);
 }

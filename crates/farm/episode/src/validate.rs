@@ -215,6 +215,15 @@ impl Member {
             "use at most {MAX_FOLLOWED_PATHS}, with `*`"
         );
         self.files.iter().try_for_each(|file| check_path("files", &file.path))?;
+        for path in self.files.iter().map(|file| &file.path) {
+            let is_inside = |folder: &&str| path.starts_with(folder);
+            require!(
+                !["/proc/", "/sys/", "/run/lockstep/"].iter().any(is_inside),
+                "files",
+                "{path:?} in `files` is in a folder that the kernel makes up",
+                "put it elsewhere, and have the command bind-mount it there"
+            );
+        }
         let cpus = self.cpus;
         require!(
             (1..=MAX_CPUS).contains(&cpus),

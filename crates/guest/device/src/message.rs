@@ -24,6 +24,8 @@ pub enum ToGuest<'a> {
     /// The disk stays, and [`Channel::ReadFiles`] still works.
     /// The disk loses all that it could, none of it, or with `None` what chance chooses.
     PowerOff { lose_unsynced: Option<bool> },
+    /// The same at the episode's end, where every file and mount stays as programs last saw it.
+    Halt,
     /// From now on the disk has no room, or fails this many in a million writes and flushes. It outlasts a power-off.
     DiskFault { full: bool, fail_ppm: u32 },
     /// From now on each flush takes this long. It outlasts a power-off.

@@ -91,6 +91,9 @@ fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
         let below = entry.path().components().skip(source.components().count());
         let (path, metadata) = (target.components().chain(below).collect::<PathBuf>(), entry.metadata()?);
         clear(&path)?;
+        if !metadata.is_dir() && path.is_dir() {
+            fs::remove_dir_all(&path)?;
+        }
         if metadata.is_dir() {
             fs::create_dir_all(&path)?;
         } else if metadata.is_symlink() {

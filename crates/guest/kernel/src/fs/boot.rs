@@ -5,7 +5,7 @@ use crate::{
     entropy, machine,
     prelude::*,
     vfs::{
-        Credentials, FileSystem, Mount, MountNamespace, Path, Propagation, Walk,
+        Credentials, Dentry, FileSystem, Mount, MountNamespace, Path, Propagation, Walk,
         tree::{Attributes, Body, Directory, Inode, Lower, Name, Quota, durability, now_ns},
     },
 };
@@ -39,9 +39,9 @@ fn root() -> Path {
     initial_namespace().root()
 }
 
-/// The folder that commands start in. It is made if need be, as container runtimes do.
-pub fn working_folder() -> Path {
-    make_folders(machine::boot().working_dir.as_bytes(), 0o755)
+/// The folder that commands start in, as their own thread finds it. It is made if need be, as container runtimes do.
+pub fn working_folder() -> Result<Path> {
+    try_make_folders(machine::boot().working_dir.as_bytes(), 0o755)
 }
 
 /// Prepares for a boot. The first one finds an empty disk.
@@ -54,7 +54,9 @@ pub fn power_on() {
     mount_disk_alone();
     for (source, path, kind, options) in MOUNTS {
         let mount = Mount::of(kind, source.as_bytes(), MS_NOATIME, options).expect("the boot's options are valid");
-        initial_namespace().add(&mount, make_folders(path.as_bytes(), 0o755)).expect("a folder can be mounted on");
+        if try_make_folders(path.as_bytes(), 0o755).and_then(|at| initial_namespace().add(&mount, at)).is_err() {
+            machine::notice(&format!("{path} was not mounted, since a link leads its path astray"));
+        }
     }
     dev::clear_log();
     let devices = make_folders(b"dev", 0o755);
@@ -80,6 +82,7 @@ pub fn power_on() {
 /// Called once every process has gone. It may be called again while the member is off.
 pub fn power_off(lose_unsynced: Option<bool>) {
     mount_disk_alone();
+    Dentry::forget_recent();
     durability::power_off(lose_unsynced);
 }
 
@@ -118,18 +121,30 @@ fn existing_folder(parent: &Path, name: &[u8]) -> Option<Path> {
     found.inode().is_directory().then_some(found)
 }
 
-/// Like `mkdir -p`, with `permissions` for the last folder.
-pub(super) fn make_folders(path: &[u8], permissions: u32) -> Path {
+/// Like `mkdir -p`, with `permissions` for the last folder. What is in the way is replaced, unless the kernel makes it up.
+fn try_make_folders(path: &[u8], permissions: u32) -> Result<Path> {
     let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).peekable();
     let mut folder = root();
     while let Some(name) = names.next() {
         let mode = S_IFDIR | if names.peek().is_some() { 0o755 } else { permissions };
-        folder = existing_folder(&folder, name).unwrap_or_else(|| {
+        if existing_folder(&folder, name).is_none() && !is_generated(&folder) {
             place(&folder, name, mode, Body::Directory(Directory::empty()));
-            existing_folder(&folder, name).unwrap_or(folder)
-        });
+        }
+        folder = existing_folder(&folder, name).ok_or(Errno::ENOENT)?;
     }
-    folder
+    Ok(folder)
+}
+
+/// The same for a folder that a boot needs. If links lead its path astray, it gives one that is in no tree.
+pub(super) fn make_folders(path: &[u8], permissions: u32) -> Path {
+    try_make_folders(path, permissions).unwrap_or_else(|_| {
+        let root = root();
+        root.with(root.dentry.volume().root(permissions, Directory::empty()))
+    })
+}
+
+fn is_generated(folder: &Path) -> bool {
+    folder.inode().directory().is_ok_and(|folder| folder.generator().is_some())
 }
 
 /// Lays a folder of the member's `files` over a folder of the tree. Only where both have a folder
@@ -145,6 +160,13 @@ fn graft_entry(folder: &Path, name: Name, source: Lower) {
     let volume = &folder.inode().volume;
     let Some(inode) = source.clone().load(volume) else { return };
     match existing_folder(folder, &name) {
+        _ if is_generated(folder) => {
+            let (above, name) = (folder.spell(&root()), name.escape_ascii());
+            machine::notice(&format!(
+                "its `files` cannot have {}/{name}, since the kernel makes up that folder",
+                above.escape_ascii()
+            ));
+        }
         Some(existing) if inode.is_directory() => graft(&existing, &source),
         _ => {
             folder.inode().set_entry(&name, Some(&inode));

@@ -1,7 +1,7 @@
 //! Futexes whose word names its owner: priority-inheriting and robust ones, and the word that a join waits on.
 
 use super::table::{self, ANY, Key};
-use crate::{prelude::*, time::Deadline};
+use crate::{machine, prelude::*, time::Deadline};
 use linux_raw_sys::general::{FUTEX_OWNER_DIED, FUTEX_TID_MASK, FUTEX_WAITERS, ROBUST_LIST_LIMIT};
 
 pub const CALLS: &[Call] = calls![
@@ -55,7 +55,11 @@ fn get_robust_list(thread: &Thread, tid: i32, head: Ptr<usize>, head_bytes: Ptr<
 }
 
 /// Releases what the running thread holds in its memory, before it execs or ends.
+/// A power loss releases nothing, so a lock that is in a file stays taken.
 pub fn leave_space(thread: &Thread) {
+    if !machine::is_on() {
+        return;
+    }
     let _ = release_robust_list(thread, thread.futex.robust_list.take());
     let joined = thread.futex.clear_on_exit.replace(Ptr::NULL);
     if !joined.is_null() {

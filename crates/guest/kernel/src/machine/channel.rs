@@ -111,6 +111,7 @@ impl Channel {
             Ok(()) => self.finish(Ok(0)),
             Err(Errno::ECONNREFUSED) => self.finish(Err("nothing listens on that port")),
             Err(Errno::ENOENT) => self.finish(Err("no such file or folder")),
+            Err(Errno::ESRCH) => self.finish(Err("the kernel makes it up as it is read")),
             Err(error) => self.finish(Err(&format!("{error:?}"))),
         });
     }

@@ -28,6 +28,7 @@ fn send(piece: Copied) {
 fn words(error: Errno) -> String {
     match error {
         Errno::ENOENT | Errno::ENOTDIR => "no such file or folder".to_owned(),
+        Errno::ESRCH => "the kernel makes it up as it is read; use `exec` with `cat`".to_owned(),
         Errno::E2BIG => format!("it has over {MAX_COPIED_ENTRIES} files"),
         error => format!("{error:?}"),
     }
@@ -46,7 +47,7 @@ impl Copying {
     fn begin(path: &str) -> Worded<Self> {
         let entries =
             keeping_inode_numbers(|| vfs::entries_under(path.as_bytes(), MAX_COPIED_ENTRIES)).map_err(words)?;
-        let top_len = entries.first().ok_or("the kernel makes it up as it is read; use `exec` with `cat`")?.0.len();
+        let top_len = entries.first().ok_or_else(|| words(Errno::ESRCH))?.0.len();
         let sizes = entries.iter().filter_map(|(_, found)| Some(found.inode().regular()?.size()));
         if sizes.fold(0, u64::saturating_add) > MAX_COPIED_BYTES {
             return Err(format!("it takes over {} GiB", MAX_COPIED_BYTES >> 30));

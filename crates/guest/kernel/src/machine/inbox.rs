@@ -160,19 +160,28 @@ pub(super) fn receive_due_packets() {
     note_next();
 }
 
+/// What waited for a frozen member must not be answered as it goes off.
+fn drop_waiting_packets() {
+    while take_due(&INBOX.packets).is_some() {}
+    INBOX.jitter.replace(Jitter::EMPTY);
+    INBOX.is_frozen.set(false);
+}
+
 fn obey(message: ToGuest) {
     match message {
         ToGuest::PowerOn(boot) => power::switch_on(*boot),
         ToGuest::PowerOff { lose_unsynced } => {
-            // What waited for a frozen member must not be answered now.
-            while take_due(&INBOX.packets).is_some() {}
-            INBOX.jitter.replace(Jitter::EMPTY);
-            INBOX.is_frozen.set(false);
+            drop_waiting_packets();
             power::switch_off(lose_unsynced);
+        }
+        ToGuest::Halt => {
+            drop_waiting_packets();
+            power::halt();
         }
         ToGuest::Freeze(is_frozen) => {
             sched::end_slices();
             INBOX.is_frozen.set(is_frozen);
+            durability::set_frozen(is_frozen);
             if !is_frozen {
                 super::signal_faults::thaw();
             }

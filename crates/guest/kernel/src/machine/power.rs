@@ -55,6 +55,14 @@ pub(super) fn switch_on(boot: Boot) {
 }
 
 pub(super) fn switch_off(lose_unsynced: Option<bool>) {
+    halt();
+    if BOOT.borrow().is_some() {
+        fs::power_off(lose_unsynced);
+    }
+}
+
+/// Ends all that runs, and leaves the files and mounts as they are.
+pub(super) fn halt() {
     if IS_ON.replace(false) {
         // The network goes first, so that closing sockets tells the peers nothing.
         net::power_off();
@@ -63,9 +71,6 @@ pub(super) fn switch_off(lose_unsynced: Option<bool>) {
         ns::power_off();
         cgroup::power_off();
         report_wakeups();
-    }
-    if BOOT.borrow().is_some() {
-        fs::power_off(lose_unsynced);
     }
 }
 

@@ -90,6 +90,11 @@ pub(super) fn flushes() -> (u64, bool) {
     (REQUESTS.flushes.get(), clock::now() < REQUESTS.slow_until_ns.get())
 }
 
+/// When the slow requests that are in flight end, or [`NEVER`] if there is none.
+pub(super) fn slow_until_ns() -> u64 {
+    Some(REQUESTS.slow_until_ns.get()).filter(|&until_ns| clock::now() < until_ns).unwrap_or(NEVER)
+}
+
 #[inline]
 pub(super) fn is_flushing() -> bool {
     clock::now() < REQUESTS.flushed_ns.get()

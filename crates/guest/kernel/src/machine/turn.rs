@@ -46,7 +46,8 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
                 inbox::receive_waiting_acks(window.limit_ns());
             }
             sched::off_the_clock(|| stand_still(window.limit_ns()));
-            status.due_ns = if inbox::is_frozen() { inbox::next_ns() } else { clock::now() };
+            status.due_ns =
+                if inbox::is_frozen() { inbox::next_ns().min(requests::slow_until_ns()) } else { clock::now() };
             status.busy_until_ns = 0;
         }
         TurnKind::Exchange => {}
@@ -69,7 +70,7 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
         turns: status.turns + 1,
         flushes,
         processes: Space::count(),
-        flushing: (flushing && !inbox::is_frozen()).into(),
+        flushing: flushing.into(),
         has_more: has_more.into(),
         ..*status
     };
@@ -161,7 +162,8 @@ impl<'a> Turn<'a> {
             }
         }
         if inbox::is_frozen() {
-            return self.wait(NEVER);
+            // Warps wait for a flush that is in flight, so the agent must hear of its end.
+            return self.wait(requests::slow_until_ns());
         }
         timer::fire_due();
         sched::run_services();

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     cgroup,
     file::{FdTable, OpenFile},
-    machine, ns,
+    fs, machine, ns,
     prelude::*,
     vfs,
 };
@@ -75,6 +75,8 @@ fn start(
     for open in [stdin.unwrap_or_else(vfs::open_null)].into_iter().chain(outputs) {
         thread.files().install(open, false).map_err(other)?;
     }
+    let no_folder = |_| format!("its `working_dir` {} is not there, and cannot be made", boot.working_dir);
+    thread.fs().set_working(fs::working_folder().map_err(no_folder)?);
     let home = boot.user.as_deref().map_or(Ok("/root".to_owned()), |user| become_user(thread, user))?;
     let mut env = boot.env.clone();
     if !env.iter().any(|entry| entry.starts_with("HOME=")) {

@@ -5,7 +5,7 @@ use super::{
     context::Context,
     inotify,
     locks::{self, Owner},
-    tree::{Attributes, Body, Inode},
+    tree::{Attributes, Body, Errors, Inode},
 };
 use crate::{
     file::{FdTable, OpenFile, new_inode_number},
@@ -24,6 +24,8 @@ pub struct Anchor {
     close_event: u32,
     /// False for the descriptor that `memfd_create` gives, which does not keep its file from being run.
     had_name: bool,
+    /// How many of the disk's failed write-backs `syncfs` has told it of.
+    pub(super) heard_disk_errors: Cell<u32>,
 }
 
 impl Anchor {
@@ -35,7 +37,8 @@ impl Anchor {
             close_event = if open.is_writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE };
         }
         let had_name = !path.dentry.is_removed();
-        let anchor = Self { had_name, inode, path: Some(path), id: new_inode_number(), close_event };
+        let (id, heard_disk_errors) = (new_inode_number(), Errors::of_disk().past().into());
+        let anchor = Self { had_name, inode, path: Some(path), id, close_event, heard_disk_errors };
         anchor.count_writer(1);
         open.anchor.get_or_init(|| anchor);
         open
@@ -55,7 +58,14 @@ impl Anchor {
     pub(super) fn for_locks(open: &OpenFile) -> &Self {
         open.anchor.get_or_init(|| {
             let inode = Inode::new(Volume::anonymous(), Attributes::new(0, 0), Body::Socket);
-            Self { inode, path: None, id: new_inode_number(), close_event: 0, had_name: false }
+            Self {
+                inode,
+                path: None,
+                id: new_inode_number(),
+                close_event: 0,
+                had_name: false,
+                heard_disk_errors: 0.into(),
+            }
         })
     }
 }

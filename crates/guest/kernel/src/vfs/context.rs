@@ -12,13 +12,10 @@ pub struct Context {
 }
 
 impl Context {
-    /// That of a command that the machine starts: in the boot's working folder.
+    /// That of a command that the machine starts.
     pub fn initial() -> Self {
-        Self {
-            root: RefCell::new(fs::initial_namespace().root()),
-            working: RefCell::new(fs::working_folder()),
-            umask: Cell::new(0o022),
-        }
+        let root = RefCell::new(fs::initial_namespace().root());
+        Self { working: root.clone(), root, umask: Cell::new(0o022) }
     }
 
     pub(super) fn current() -> Rc<Self> {
@@ -37,7 +34,7 @@ impl Context {
         self.working.borrow().clone()
     }
 
-    pub(super) fn set_working(&self, working: Path) {
+    pub fn set_working(&self, working: Path) {
         self.working.replace(working);
     }
 

@@ -3,7 +3,7 @@
 use super::{
     Volume,
     layers::{self, Layers},
-    tree::{Inode, Name},
+    tree::{Held, Inode, Name},
 };
 use crate::prelude::*;
 use smallvec::SmallVec;
@@ -15,7 +15,7 @@ static RECENT: Global<[Cell<Option<Rc<Dentry>>>; RECENT_SLOTS]> =
 const RECENT_SLOTS: usize = 1024;
 
 pub struct Dentry {
-    inode: Rc<Inode>,
+    inode: Held,
     /// The folder and the name. A volume's root has none. A removed entry keeps its last.
     place: RefCell<Option<(Rc<Dentry>, Name)>>,
     removed: Cell<bool>,
@@ -31,7 +31,7 @@ impl Dentry {
     fn new(inode: Rc<Inode>, place: Option<(Rc<Self>, Name)>) -> Rc<Self> {
         LAST_KEY.update(|key| key + 1);
         let key = if inode.is_generated() { inode.number } else { LAST_KEY.get() };
-        Rc::new(Self { inode, place: place.into(), removed: Cell::new(false), key })
+        Rc::new(Self { inode: inode.into(), place: place.into(), removed: Cell::new(false), key })
     }
 
     /// The top of a volume, or an inode that stands outside any tree.
@@ -63,6 +63,11 @@ impl Dentry {
         Ok(Some(child))
     }
 
+    /// A power loss may have moved the folders that they name.
+    pub fn forget_recent() {
+        RECENT.iter().for_each(|slot| drop(slot.take()));
+    }
+
     fn slot(&self) -> &'static Cell<Option<Rc<Self>>> {
         &RECENT[self.key as usize % RECENT_SLOTS]
     }
@@ -74,7 +79,7 @@ impl Dentry {
 
     /// The inode that has its contents and attributes. For a file of layers that is the top one, which can change.
     pub fn inode(&self) -> &Rc<Inode> {
-        self.layers().map_or(&self.inode, Layers::top)
+        self.layers().map_or(&*self.inode, Layers::top)
     }
 
     /// The inode that it is known by, which has its status, locks and watches, and a folder's entries.

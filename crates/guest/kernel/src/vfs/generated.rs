@@ -16,6 +16,10 @@ pub trait Generator: core::any::Any {
     fn names(&self) -> Vec<Name>;
     /// The mode and body of an entry.
     fn make(&self, name: &[u8]) -> Option<(u32, Body)>;
+    /// What [`make`](Self::make) gives whoever asks, so that the kernel may look with no thread running.
+    fn make_fixed(&self, _name: &[u8]) -> Option<(u32, Body)> {
+        None
+    }
     /// The user and group that own an entry.
     fn owner(&self, _name: &[u8]) -> (u32, u32) {
         (0, 0)
@@ -186,6 +190,11 @@ impl Generator for Table {
             Node::Link(target) => link(target),
             Node::Folder(entries) => folder(Table(entries)),
         })
+    }
+
+    fn make_fixed(&self, name: &[u8]) -> Option<(u32, Body)> {
+        self.0.iter().find(|(other, node)| other.as_bytes() == name && matches!(node, Node::Folder(_)))?;
+        self.make(name)
     }
 }
 

@@ -180,10 +180,7 @@ impl Handle {
 impl Drop for Handle {
     fn drop(&mut self) {
         self.path.dentry.count_open(-1);
-        if self.inode().regular().is_some_and(|file| file.was_emptied.take()) && self.inode().attributes().links > 0 {
-            durability::write_back_replacement(self.inode());
-        }
-        durability::trim(self.inode());
+        self.inode().regular().inspect(|file| file.note_closed(self.inode()));
     }
 }
 

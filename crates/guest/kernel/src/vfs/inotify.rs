@@ -1,7 +1,7 @@
 //! inotify: queues of what happens to watched inodes.
 
 use super::{
-    Dentry,
+    Dentry, Volume,
     access::{Credentials, READ},
     at,
     tree::{Body, Inode, Name},
@@ -52,6 +52,10 @@ struct Watch {
 /// The watches on one inode.
 #[derive(Default)]
 pub struct Watches(RefCell<Vec<Watch>>);
+
+/// The queues that have watched something in one volume.
+#[derive(Default)]
+pub struct Watchers(RefCell<Vec<Weak<Queue>>>);
 
 impl Event {
     fn name_bytes(&self) -> usize {
@@ -189,6 +193,9 @@ fn add_watch(thread: &Thread, fd: i32, path: Addr, mask: u32) -> Result<i32> {
                 folders.retain(|_, folder| folder.strong_count() > 0);
                 folders.insert(inode.number, Rc::downgrade(inode));
             }
+            let mut watchers = inode.volume.watchers.0.borrow_mut();
+            watchers.retain(|other| other.strong_count() > 0 && other.as_ptr() != Rc::as_ptr(&queue));
+            watchers.push(Rc::downgrade(&queue));
             watches.push(Watch { queue: Rc::downgrade(&queue), id, mask });
             Ok(id)
         }
@@ -267,4 +274,16 @@ pub fn moved(from: &Last, to: &Last, entry: &Dentry, replaced: Option<&Dentry>) 
     left.extras_if_any().filter(|_| Rc::ptr_eq(left, reached)).inspect(|extras| extras.leases.notify(DN_RENAME));
     own_event(entry.own_inode(), IN_MOVE_SELF);
     replaced.into_iter().for_each(unlinked);
+}
+
+/// A volume has lost its last mount, which ends every watch in it.
+pub fn unmounted(volume: &Volume) {
+    for queue in volume.watchers.0.take().iter().filter_map(Weak::upgrade) {
+        let watched = queue.watched.borrow().clone();
+        for (&watch, inode) in watched.iter().filter(|(_, inode)| inode.volume.is(volume)) {
+            let is_folder = inode.layers().map_or(inode, |layers| layers.top()).is_directory();
+            queue.push(Event { watch, mask: IN_UNMOUNT | if is_folder { IN_ISDIR } else { 0 }, cookie: 0, name: None });
+            let _ = queue.forget(watch);
+        }
+    }
 }

@@ -7,12 +7,12 @@
 use super::{
     Dentry, Volume,
     tree::{
-        Attributes, Body, Directory, Inode, Listed, Name, Regular, durability,
+        Attributes, Body, Directory, Held, Inode, Listed, Name, Regular, durability,
         journal::{self, Assignment},
         now_ns,
     },
 };
-use crate::prelude::*;
+use crate::{io::pipe::Fifo, prelude::*};
 use alloc::collections::BTreeSet;
 use core::cell::OnceCell;
 use linux_raw_sys::general::S_IFCHR;
@@ -23,13 +23,15 @@ const OPAQUE: &[u8] = b"trusted.overlay.opaque";
 const COPY_CHUNK_BYTES: usize = 128 << 10;
 
 pub struct Layers {
-    upper: OnceCell<Rc<Inode>>,
+    upper: OnceCell<Held>,
     /// From the top down. Only a folder has more than one.
-    lowers: Vec<Rc<Inode>>,
+    lowers: Vec<Held>,
     /// The entries that have been looked up, so that each keeps its inode.
     pub(super) children: RefCell<BTreeMap<Name, Rc<Inode>>>,
     /// Its share of the top layer's count of open files.
     pub(super) opens: Cell<u32>,
+    /// A FIFO's pipe, which is none of its layers'.
+    pub(super) fifo: OnceCell<Fifo>,
 }
 
 pub fn is_whiteout(mode: u32, body: &Body) -> bool {
@@ -42,9 +44,24 @@ fn is_opaque(folder: &Inode) -> bool {
 
 /// Makes an inode of these layers, of which there is at least one.
 pub fn stack(volume: &Rc<Volume>, upper: Option<Rc<Inode>>, lowers: Vec<Rc<Inode>>) -> Rc<Inode> {
-    let upper = upper.map_or_else(OnceCell::new, OnceCell::from);
-    let layers = Box::new(Layers { upper, lowers, children: RefCell::default(), opens: Cell::new(0) });
+    let upper = upper.map(Held::from).map_or_else(OnceCell::new, OnceCell::from);
+    let (lowers, (children, opens, fifo)) = (lowers.into_iter().map(Held::from).collect(), Default::default());
+    let layers = Box::new(Layers { upper, lowers, children, opens, fifo });
     Inode::numbered(layers.top().number, volume, Attributes::new(0, 0), Body::Layered(layers))
+}
+
+/// The one inode that `volume` has for a file of its upper layer, by whichever name that is reached.
+fn stack_once(volume: &Rc<Volume>, upper: Rc<Inode>) -> Rc<Inode> {
+    let stacks = upper.extras_if_any().map(|extras| extras.stacks.borrow().clone()).unwrap_or_default();
+    stacks.iter().filter_map(Weak::upgrade).find(|known| known.volume.is(volume)).unwrap_or_else(|| {
+        let stacked = stack(volume, Some(upper.clone()), Vec::new());
+        if upper.attributes().links > 1 {
+            let mut stacks = upper.extras().stacks.borrow_mut();
+            stacks.retain(|known| known.strong_count() > 0);
+            stacks.push(Rc::downgrade(&stacked));
+        }
+        stacked
+    })
 }
 
 /// What a name is in each of these folders, from the top down to the first that hides the rest. Each comes with its folder's index.
@@ -71,7 +88,7 @@ impl Layers {
     }
 
     fn all(&self) -> impl Iterator<Item = &Rc<Inode>> {
-        self.upper.get().into_iter().chain(&self.lowers)
+        self.upper.get().into_iter().chain(&self.lowers).map(|layer| &**layer)
     }
 
     pub fn top(&self) -> &Rc<Inode> {
@@ -102,7 +119,10 @@ impl Layers {
             return Ok(None);
         }
         let upper = found.next_if(|(index, _)| *index == 0 && self.is_copied_up()).map(|(_, inode)| inode);
-        let child = stack(volume, upper, found.map(|(_, inode)| inode).collect());
+        let child = match upper {
+            Some(file) if !file.is_directory() => stack_once(volume, file),
+            upper => stack(volume, upper, found.map(|(_, inode)| inode).collect()),
+        };
         self.children.borrow_mut().insert(name.into(), child.clone());
         Ok(Some(child))
     }
@@ -123,7 +143,7 @@ impl Layers {
     /// Notes that a name of this folder in `volume` will point at an inode or at nothing, and gives what the upper
     /// layer must then hold. The inode is either new, or layered and copied up.
     pub fn assign(&self, volume: &Rc<Volume>, name: &Name, inode: Option<&Rc<Inode>>) -> Option<Rc<Inode>> {
-        let hides = find_in(self.lowers.iter(), name).is_ok_and(|below| !below.is_empty());
+        let hides = find_in(self.lowers.iter().map(|lower| &**lower), name).is_ok_and(|below| !below.is_empty());
         let Some(inode) = inode else {
             self.children.borrow_mut().remove(name);
             return hides.then(|| Inode::new(&self.top().volume, Attributes::new(S_IFCHR, now_ns()), Body::Device(0)));
@@ -155,7 +175,7 @@ pub fn copy_up(dentry: &Rc<Dentry>, with_contents: bool) -> Result<()> {
             lower.opens.update(|opens| opens - layers.opens.get());
             upper.opens.set(layers.opens.get());
         }
-        layers.upper.get_or_init(|| copy);
+        layers.upper.get_or_init(|| copy.into());
     }
     Ok(())
 }

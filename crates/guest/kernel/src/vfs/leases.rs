@@ -5,7 +5,7 @@ use crate::{
     file::OpenFile,
     io::Notifier,
     prelude::*,
-    sched::{Events, WaitQueue, clock},
+    sched::{self, Events, WaitQueue, Woken, clock},
     time::SECOND_NS,
 };
 use linux_raw_sys::general::*;
@@ -86,10 +86,10 @@ pub(super) fn break_leases(inode: &Inode, writes: bool, may_wait: bool) -> Resul
         if !may_wait {
             return Err(Errno::EAGAIN);
         }
-        let mut has_slept = false;
-        leases.changed.retry(Events::IN, last_ns, || {
-            core::mem::replace(&mut has_slept, true).then_some(()).ok_or(Errno::EAGAIN)
-        })?;
+        let _subscription = leases.changed.subscribe_current(Events::IN);
+        if sched::block(last_ns) == Woken::Interrupted {
+            return Err(Errno::ERESTARTSYS);
+        }
     }
 }
 

@@ -96,13 +96,19 @@ pub fn find_socket(path: &[u8]) -> Result<Rc<Inode>> {
 }
 
 /// All that is at or under an absolute path, with each folder before its entries, but nothing that the kernel makes up.
-/// It is called with no thread, also while the member is off.
+/// It is called with no thread, also while the member is off. A path that is itself made up gives `ESRCH`.
 pub fn entries_under(path: &[u8], most: usize) -> Result<Vec<(Vec<u8>, Path)>> {
-    let mut pending = vec![(path.strip_suffix(b"/").unwrap_or(path).to_vec(), find_as_kernel(path)?)];
+    let is_made_up = |inode: &Inode| {
+        inode.is_generated()
+            || inode.volume.is_generated()
+            || inode.directory().is_ok_and(|it| it.generator().is_some())
+    };
+    let top = Some(find_as_kernel(path)?).filter(|top| !is_made_up(top.inode())).ok_or(Errno::ESRCH)?;
+    let mut pending = vec![(path.strip_suffix(b"/").unwrap_or(path).to_vec(), top)];
     let mut entries = Vec::new();
     while let Some((path, found)) = pending.pop() {
         let inode = found.inode();
-        if inode.is_generated() || inode.volume.is_generated() || matches!(inode.body, Body::Text(_)) {
+        if is_made_up(inode) || matches!(inode.body, Body::Text(_)) {
             continue;
         } else if entries.len() == most {
             return Err(Errno::E2BIG);

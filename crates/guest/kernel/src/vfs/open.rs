@@ -120,7 +120,9 @@ pub fn open_path(path: Path, flags: u32) -> Result<Rc<OpenFile>> {
     let inode = path.inode();
     let file: Rc<dyn File> = match &inode.body {
         _ if flags & O_PATH != 0 => Handle::new(path.clone()),
-        Body::Fifo(fifo) => fifo.open(flags)?,
+        Body::Fifo(fifo) => {
+            path.dentry.layers().map_or(fifo, |it| it.fifo.get_or_init(Default::default)).open(flags)?
+        }
         Body::Text(Text { open: Some(open), .. }) => open()?,
         Body::Socket => return Err(Errno::ENXIO),
         Body::Device(_) if inode.kind() == S_IFBLK => return Err(Errno::ENXIO),

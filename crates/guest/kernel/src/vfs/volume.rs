@@ -3,8 +3,13 @@
 use super::{
     dentry::Dentry,
     generated::Generator,
+    inotify,
     mount::Options,
-    tree::{Attributes, Body, Directory, Inode, Quota, durability, now_ns},
+    tree::{
+        Attributes, Body, Directory, Inode, Quota,
+        durability::{self, Chore},
+        now_ns,
+    },
 };
 use crate::prelude::*;
 use core::{any::Any, cell::LazyCell};
@@ -52,6 +57,8 @@ pub struct Volume {
     pub is_read_only: Cell<bool>,
     /// The files that are open for writing, through any mount.
     pub(super) writers: Cell<u32>,
+    mounts: Cell<u32>,
+    pub(super) watchers: inotify::Watchers,
     settings: Option<Rc<dyn Settings>>,
 }
 
@@ -79,7 +86,8 @@ impl Volume {
         // Pipes, sockets and the like report 8.
         static LAST_MINOR: Global<Cell<u32>> = Global::new(Cell::new(8));
         LAST_MINOR.update(|minor| minor + 1);
-        Rc::new(Self { kind, minor: LAST_MINOR.get(), quota, is_read_only: false.into(), writers: 0.into(), settings })
+        let (is_read_only, writers, mounts, watchers) = Default::default();
+        Rc::new(Self { kind, minor: LAST_MINOR.get(), quota, is_read_only, writers, mounts, watchers, settings })
     }
 
     /// Holds the inodes that stand in for pipes, sockets and the like.
@@ -129,7 +137,30 @@ impl Volume {
 
     /// Flushes the disk, if what is written here goes there.
     pub(super) fn flush(&self) -> Result<()> {
-        if Rc::ptr_eq(&self.quota, Quota::disk()) { durability::flush_all() } else { Ok(()) }
+        if self.writes_to_disk() { durability::flush_all() } else { Ok(()) }
+    }
+
+    pub(super) fn writes_to_disk(&self) -> bool {
+        Rc::ptr_eq(&self.quota, Quota::disk())
+    }
+
+    pub(super) fn is_mounted(&self) -> bool {
+        self.mounts.get() > 0
+    }
+
+    pub(super) fn note_mounted(&self) {
+        self.mounts.update(|count| count + 1);
+    }
+
+    /// A mount has gone: by `umount`, with its namespace, or with the last path into it.
+    pub(super) fn note_unmounted(&self) {
+        self.mounts.update(|count| count - 1);
+        if !self.is_mounted() {
+            inotify::unmounted(self);
+            if self.writes_to_disk() && !self.is_read_only.get() {
+                durability::defer(Chore::SaveAll);
+            }
+        }
     }
 
     pub fn is(&self, other: &Self) -> bool {

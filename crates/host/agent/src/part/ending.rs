@@ -3,7 +3,7 @@
 use super::{
     Books, Flow, PartRunner, Peering, Turns,
     handle::{ChannelAct, PartEndpoint, Request},
-    world::{Ending, Power},
+    world::Ending,
 };
 use crate::{Answer, ChannelEvent, ChannelTarget, Command, State, capture::Results};
 use lockstep_record::{Outcome, signs};
@@ -74,10 +74,10 @@ fn close_log(books: &mut Books) -> std::io::Result<()> {
 fn wind_down(books: &mut Books, turns: &mut Turns) -> Flow {
     let now_ns = books.barrier.now_ns();
     for slot in 0..books.world.members.len() {
-        if matches!(books.world.members[slot].power, Power::Waiting { .. }) {
+        if !books.world.members[slot].has_booted {
             continue;
         }
-        books.world.members[slot].power_off(Some(false), now_ns);
+        books.world.members[slot].halt(now_ns);
         turns.await_power_off(books, slot)?;
         let plan = books.world.plan.clone();
         let spec = &plan.episode.members[usize::from(books.world.members[slot].record.index)];

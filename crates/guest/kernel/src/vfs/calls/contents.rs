@@ -11,7 +11,7 @@ use crate::{
         at,
         handle::{Handle, note_modified, size_limit},
         tree::{
-            Body,
+            Body, Errors, Inode, Regular,
             durability::{self, Metadata, WHOLE_FILE},
         },
     },
@@ -73,10 +73,10 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     let open = thread.files().get(fd)?;
     let range = Some(position(offset)?..position(offset)? + position(len)?).filter(|range| !range.is_empty());
     let (range, keep_size) = (range.ok_or(Errno::EINVAL)?, mode & FALLOC_FL_KEEP_SIZE != 0);
-    let (zeroes, allocates) = match mode & !FALLOC_FL_KEEP_SIZE {
-        0 => (false, true),
-        FALLOC_FL_ZERO_RANGE => (true, true),
-        FALLOC_FL_PUNCH_HOLE if keep_size => (true, false),
+    let change: fn(&Regular, &Rc<Inode>, Range<u64>, bool) -> Result<()> = match mode & !FALLOC_FL_KEEP_SIZE {
+        0 => Regular::allocate,
+        FALLOC_FL_ZERO_RANGE => Regular::zero,
+        FALLOC_FL_PUNCH_HOLE if keep_size => |file, inode, range, _| file.punch_hole(inode, range),
         _ => return Err(machine::unsupported(&format!("fallocate mode {mode:#x}"), Errno::EOPNOTSUPP)),
     };
     if !open.is_writable() {
@@ -87,12 +87,7 @@ fn fallocate(thread: &Thread, fd: i32, mode: u32, offset: i64, len: i64) -> Resu
     if !keep_size && range.end > file.size() {
         size_limit(range.end)?;
     }
-    if zeroes {
-        file.punch_hole(&inode, range.clone())?;
-    }
-    if allocates {
-        file.allocate(&inode, range, keep_size)?;
-    }
+    change(file, &inode, range, keep_size)?;
     note_modified(&location_of(&open));
     Ok(())
 }
@@ -132,7 +127,10 @@ fn sync(_: &Thread) -> Result<()> {
 }
 
 fn syncfs(thread: &Thread, fd: i32) -> Result<()> {
-    location_of(&thread.files().get(fd)?).dentry.volume().flush()
+    let open = thread.files().get(fd)?;
+    let Some(anchor) = open.anchor.get().filter(|anchor| anchor.inode.volume.writes_to_disk()) else { return Ok(()) };
+    let flushed = durability::flush_all();
+    Errors::of_disk().report(&anchor.heard_disk_errors).and(flushed)
 }
 
 /// As on Linux, this promises nothing about a power loss.

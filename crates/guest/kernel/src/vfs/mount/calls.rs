@@ -117,9 +117,9 @@ fn umount(thread: &Thread, target: Addr, flags: u32) -> Result<()> {
         // The caller's root cannot go, so as on Linux it is closed to writes.
         return namespace.mount_at(&target)?.volume().reconfigure(true, &mut Options::parse(""));
     }
-    let (volume, root) = (target.mount.volume().clone(), Rc::downgrade(&target.mount.root));
+    let volume = target.mount.volume().clone();
     namespace.unmount(target, lazy)?;
-    if root.strong_count() == 0 && !volume.is_read_only.get() {
+    if !volume.is_mounted() && !volume.is_read_only.get() {
         // An overlay's last mount has gone. As on Linux, a failure here is not reported.
         let _ = volume.flush();
     }

@@ -59,6 +59,7 @@ pub struct Mount {
 impl Mount {
     fn new(root: Rc<Dentry>, source: Rc<[u8]>, flags: Flags) -> Rc<Self> {
         LAST_ID.update(|id| id + 1);
+        root.volume().note_mounted();
         let (writers, point, children, namespace, sharing) = Default::default();
         let (id, flags) = (LAST_ID.get(), flags.into());
         Rc::new(Self { id, root, source, flags, writers, point, children, namespace, sharing })
@@ -181,5 +182,11 @@ impl Mount {
             mount.set_propagation(Propagation::Private);
             mount.namespace.take().upgrade().inspect(|namespace| namespace.changes.announce());
         }
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        self.volume().note_unmounted();
     }
 }

@@ -1,7 +1,7 @@
 //! Folders: names in memory, filled in from a read-only layer as they are asked for.
 
 use super::{Attributes, Body, Inode, Name, lower::Lower, now_ns};
-use crate::{prelude::*, vfs::generated::Generator};
+use crate::{prelude::*, process, vfs::generated::Generator};
 
 /// After this many absent names, a folder is listed, so that remembered misses take bounded memory.
 const MAX_MISSES: u32 = 64;
@@ -123,7 +123,7 @@ impl Inode {
             None => false,
         };
         match &directory.source {
-            Source::Generated(generator) => Ok(self.generate(generator.as_ref(), name)),
+            Source::Generated(generator) => self.generate(generator.as_ref(), name),
             Source::Layer(lower) if is_listed || !directory.complete.get() => {
                 let found = lower.join(name).load(&self.volume);
                 match &found {
@@ -136,14 +136,19 @@ impl Inode {
         }
     }
 
-    fn generate(&self, generator: &dyn Generator, name: &[u8]) -> Option<Rc<Self>> {
-        let (mode, body) = generator.make(name)?;
+    /// What is made up depends on who asks, so with no thread running it gives `ESRCH`.
+    fn generate(&self, generator: &dyn Generator, name: &[u8]) -> Result<Option<Rc<Self>>> {
+        let made = match process::try_current() {
+            Some(_) => generator.make(name),
+            None => Some(generator.make_fixed(name).ok_or(Errno::ESRCH)?),
+        };
+        let Some((mode, body)) = made else { return Ok(None) };
         let (uid, gid) = generator.owner(name);
         // The same path gets the same number each time, far above those that are counted out.
         let seed = self.number ^ u64::from(self.volume.minor) << 32;
         let hash = hash_name(seed, name);
         let attributes = Attributes { uid, gid, links: 1, ..Attributes::new(mode, now_ns()) };
-        Some(Self::numbered(hash >> 2 | Self::GENERATED, &self.volume, attributes, body))
+        Ok(Some(Self::numbered(hash >> 2 | Self::GENERATED, &self.volume, attributes, body)))
     }
 
     fn insert(&self, name: Name, inode: &Rc<Self>) -> Option<Entry> {
@@ -178,8 +183,9 @@ impl Inode {
         let describe =
             |name: &Name, inode: &Self| Listed { name: name.clone(), number: inode.number, kind: inode.kind() };
         if let Source::Generated(generator) = &directory.source {
-            let made = |name: &Name| Some(describe(name, &*self.generate(generator.as_ref(), name)?));
-            return Ok(generator.names().iter().filter_map(made).collect());
+            let made = |name: &Name| Some(describe(name, &*self.generate(generator.as_ref(), name).ok()??));
+            let names = process::try_current().map_or_else(Vec::new, |_| generator.names());
+            return Ok(names.iter().filter_map(made).collect());
         }
         directory.fill();
         let entries = directory.entries.borrow();

@@ -4,8 +4,9 @@
 //! warps: what has fallen due is done before anything else changes.
 
 use super::{
-    Inode, Quota, Regular,
+    Inode, Quota, Regular, disk_clock,
     flushes::{self, Flush},
+    held,
     journal::{self, Undo},
     old_pages::{self, OldPages},
     unflushed::{Fate, Sent, Unflushed},
@@ -39,6 +40,9 @@ struct Disk {
     fail_ppm: Cell<u32>,
     /// The files that differ from the disk, by when they are written back and by their number.
     files: RefCell<BTreeMap<(u64, u64), Weak<Inode>>>,
+    /// Each with the cluster time at which it came up.
+    chores: RefCell<VecDeque<(u64, Chore)>>,
+    /// In cluster time.
     next_work_ns: Cell<u64>,
     dirty_bytes: Cell<u64>,
     /// What is in files that only the journal still holds.
@@ -51,10 +55,21 @@ static DISK: Global<Disk> = Global::new(Disk {
     is_full: Cell::new(false),
     fail_ppm: Cell::new(0),
     files: RefCell::new(BTreeMap::new()),
+    chores: RefCell::new(VecDeque::new()),
     next_work_ns: Cell::new(NEVER),
     dirty_bytes: Cell::new(0),
     removed_bytes: Cell::new(0),
 });
+
+/// What follows when something is dropped. That can happen under any borrow, so it waits for [`catch_up`].
+pub enum Chore {
+    /// A file that had been emptied was closed.
+    WriteBackReplacement(Weak<Inode>),
+    /// Nobody can reach a file any more.
+    Trim(Weak<Inode>),
+    /// An overlay has lost its last mount.
+    SaveAll,
+}
 
 /// A file's entry in the disk's list, with how it differs.
 pub(super) struct Pending {
@@ -74,7 +89,7 @@ impl Pending {
         files.remove(&self.key);
         self.key.0 = due_ns;
         files.insert(self.key, Rc::downgrade(inode));
-        expect_work_at(due_ns);
+        expect_work_at(disk_clock::to_cluster_ns(due_ns));
     }
 }
 
@@ -93,7 +108,7 @@ impl Regular {
                 return outcome;
             }
             (_, 0) => pending.reschedule(inode, NEVER),
-            (0, _) => pending.reschedule(inode, clock::now() + EXPIRE_NS),
+            (0, _) => pending.reschedule(inode, disk_clock::now_ns() + EXPIRE_NS),
             _ => {}
         }
         self.pending.set(Some(pending));
@@ -102,7 +117,7 @@ impl Regular {
 
     pub(super) fn take_changes(&self) -> Option<Unflushed> {
         let mut pending = self.pending.take()?;
-        pending.changes.may_be_in_flight |= pending.key.0 <= clock::now() + WRITING_NS;
+        pending.changes.may_be_in_flight |= pending.key.0 <= disk_clock::now_ns() + WRITING_NS;
         Some(pending.unlist())
     }
 
@@ -133,32 +148,16 @@ impl Regular {
         flushes::finish_for(inode);
         self.send(inode, &WHOLE_FILE, fails).is_some_and(|sent| sent.reshapes)
     }
-}
 
-/// A file's failed write-backs. As on Linux, each open file hears of them once, and a later one only if none has.
-#[derive(Default)]
-pub struct Errors {
-    count: Cell<u32>,
-    is_unheard: Cell<bool>,
-}
-
-impl Errors {
-    fn record(&self) {
-        self.count.update(|count| count.wrapping_add(1));
-        self.is_unheard.set(true);
-    }
-
-    /// What a newly opened file has heard of.
-    pub fn past(&self) -> u32 {
-        self.count.get().wrapping_sub(self.is_unheard.get().into())
-    }
-
-    pub fn report(&self, heard: &Cell<u32>) -> Result<()> {
-        if heard.replace(self.count.get()) == self.count.get() {
-            return Ok(());
+    /// Comes before a change that leaves the fate of the dirty pages to the journal. If that would commit later than
+    /// they are due, they are written now, as Linux would have by then.
+    pub(super) fn keep_deadline(&self, inode: &Rc<Inode>) {
+        let pending = self.pending.take();
+        let due_ns = pending.as_ref().map_or(NEVER, |pending| pending.key.0);
+        self.pending.set(pending);
+        if due_ns < disk_clock::now_ns() + journal::COMMIT_AFTER_NS && self.write_back(inode) {
+            journal::commit();
         }
-        self.is_unheard.set(false);
-        Err(Errno::EIO)
     }
 }
 
@@ -167,6 +166,25 @@ pub fn set_fault(full: bool, fail_ppm: u32) {
     DISK.is_full.set(full);
     DISK.fail_ppm.set(fail_ppm);
     Quota::disk().is_filled.set(full && DISK.is_on.get());
+}
+
+pub fn set_frozen(is_frozen: bool) {
+    catch_up();
+    disk_clock::set_frozen(is_frozen);
+    expect_work_at(clock::now());
+}
+
+/// What a power loss drops is not closed or unmounted, so it leaves no chore.
+pub fn defer(chore: Chore) {
+    if DISK.is_on.get() && machine::is_on() {
+        DISK.chores.borrow_mut().push_back((disk_clock::cluster_ns(), chore));
+        expect_work_at(0);
+    }
+}
+
+/// The threads that a power loss ends may be in the midst of a call, which must change no file.
+pub(super) fn require_power() -> Result<()> {
+    if machine::is_on() { Ok(()) } else { Err(Errno::EIO) }
 }
 
 /// Draws whether the disk fails one request.
@@ -184,6 +202,7 @@ pub(super) fn prepare(inode: &Inode) -> bool {
     is_tracked
 }
 
+/// It takes a cluster time.
 pub(super) fn expect_work_at(time_ns: u64) {
     DISK.next_work_ns.update(|next_ns| next_ns.min(time_ns));
 }
@@ -198,17 +217,41 @@ pub fn catch_up() {
 
 #[cold]
 fn do_due_work() {
-    let now_ns = clock::now();
-    while flushes::due_ns().is_some_and(|due_ns| due_ns <= now_ns) {
+    let next_chore = || DISK.chores.borrow_mut().pop_front();
+    while let Some((at_ns, chore)) = next_chore() {
+        disk_clock::as_of(at_ns, || {
+            finish_what_is_due();
+            do_chore(chore);
+        });
+    }
+    finish_what_is_due();
+    let aged_ns = disk_clock::to_cluster_ns(journal::due_ns().unwrap_or(NEVER).min(first_due_ns()));
+    DISK.next_work_ns.set(flushes::due_ns().unwrap_or(NEVER).min(aged_ns));
+}
+
+fn finish_what_is_due() {
+    while flushes::due_ns().is_some_and(|due_ns| due_ns <= disk_clock::cluster_ns()) {
         flushes::finish(1);
     }
+    let now_ns = disk_clock::now_ns();
     while journal::due_ns().is_some_and(|due_ns| due_ns <= now_ns) {
         journal::commit_oldest();
     }
     while first_due_ns() <= now_ns {
         write_first(Regular::write_back);
     }
-    DISK.next_work_ns.set([journal::due_ns(), flushes::due_ns()].into_iter().flatten().fold(first_due_ns(), u64::min));
+}
+
+fn do_chore(chore: Chore) {
+    match chore {
+        Chore::WriteBackReplacement(inode) => inode.upgrade().iter().for_each(write_back_replacement),
+        Chore::Trim(inode) => inode.upgrade().iter().for_each(trim),
+        Chore::SaveAll => {
+            flushes::finish(flushes::count());
+            listed_files().iter().for_each(|inode| _ = inode.regular().map(|file| file.write_back(inode)));
+            journal::commit();
+        }
+    }
 }
 
 fn first_due_ns() -> u64 {
@@ -263,6 +306,8 @@ pub fn flush(inode: &Rc<Inode>, range: &Range<u64>, metadata: Metadata) -> Resul
 }
 
 pub fn flush_all() -> Result<()> {
+    // It does their work, and in the time that this takes.
+    DISK.chores.borrow_mut().retain(|(at_ns, chore)| !matches!(chore, Chore::SaveAll) || *at_ns < clock::now());
     flush_with(None, |flush, fails| {
         for inode in listed_files() {
             let Some(file) = inode.regular() else { continue };
@@ -275,9 +320,7 @@ pub fn flush_all() -> Result<()> {
 
 /// `gather` is told whether the disk fails the flush. It adds the pages, and says whether the journal is committed.
 fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) -> bool) -> Result<()> {
-    if !DISK.is_on.get() || !machine::is_on() {
-        return Err(Errno::EIO);
-    }
+    require_power()?;
     catch_up();
     let (mut flush, fails) = (Flush::default(), fails());
     if gather(&mut flush, fails) {
@@ -292,6 +335,7 @@ fn flush_with(only: Option<&Rc<Inode>>, gather: impl FnOnce(&mut Flush, bool) ->
 
 /// Makes a file durable with no wait, for a caller that cannot block.
 pub fn save_at_once(inode: &Rc<Inode>) -> Result<()> {
+    require_power()?;
     let Some(file) = inode.regular().filter(|_| prepare(inode)) else { return Ok(()) };
     let heard = Cell::new(file.errors.past());
     if file.write_back(inode) || inode.journaled_at.get() > journal::start() {
@@ -305,9 +349,10 @@ fn listed_files() -> Vec<Rc<Inode>> {
 }
 
 /// ext4's `auto_da_alloc`. A file that is renamed over another, or closed after it was emptied, has its data written
-/// before the journal's next commit, if any of that still needs a block. A close by a power loss writes nothing.
-pub fn write_back_replacement(inode: &Rc<Inode>) {
-    let Some(file) = inode.regular().filter(|_| machine::is_on() && prepare(inode)) else { return };
+/// before the journal's next commit, if any of that still needs a block.
+pub(super) fn write_back_replacement(inode: &Rc<Inode>) {
+    let Some(file) = inode.regular() else { return };
+    file.keep_deadline(inode);
     let (before, needs_blocks) = file.track(inode, |changes| (changes.size, changes.fills_holes()));
     let is_preallocated = file.size() <= file.preallocated_to.get();
     if needs_blocks && !is_preallocated && file.write_back(inode) {
@@ -329,17 +374,16 @@ pub fn start_write_back(inode: &Rc<Inode>) {
     let Some(file) = inode.regular() else { return };
     if let Some(mut pending) = file.pending.take() {
         if pending.key.0 != NEVER {
-            pending.reschedule(inode, pending.key.0.min(clock::now() + journal::COMMIT_AFTER_NS));
+            pending.reschedule(inode, pending.key.0.min(disk_clock::now_ns() + journal::COMMIT_AFTER_NS));
         }
         file.pending.set(Some(pending));
     }
 }
 
-/// A file with no name that nobody has open can only come back by a power loss, and without its dirty pages.
-/// Its room is free at once.
-pub fn trim(inode: &Inode) {
-    if let Some(file) = inode.regular().filter(|file| inode.attributes().links == 0 && file.opens.get() == 0) {
-        catch_up();
+/// A file that nobody can reach only comes back by a power loss, and without its dirty pages. Its room is free at once.
+fn trim(inode: &Rc<Inode>) {
+    if let Some(file) = inode.regular().filter(|_| held::is_unreachable(inode)) {
+        file.keep_deadline(inode);
         flushes::finish_for(inode);
         file.lose(Fate::Dropped, 0).expect("the store takes back what it held");
         file.set_removed(true);
@@ -382,4 +426,5 @@ pub fn power_off(lose_unsynced: Option<bool>) {
     };
     let lost = listed_files().iter().filter_map(|inode| inode.regular()).try_for_each(|file| file.lose(fate(), kept));
     lost.and_then(|()| journal::roll_back(kept, lose_unsynced.is_none())).expect("the store takes back what it held");
+    disk_clock::set_frozen(false);
 }

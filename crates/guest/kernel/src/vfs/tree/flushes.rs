@@ -4,12 +4,12 @@
 //! Until it ends it keeps what the disk had, for a power loss to go back to.
 
 use super::{
-    Inode,
+    Inode, disk_clock,
     durability::expect_work_at,
     journal::{self, Position, Undo},
     unflushed::Sent,
 };
-use crate::{entropy, prelude::*, sched::clock};
+use crate::{entropy, prelude::*};
 use core::ops::Range;
 
 /// How long a write-back that nobody waits for is on its way.
@@ -23,7 +23,7 @@ pub(super) struct Flush {
     pub commits_to: Position,
 }
 
-/// Each with the time at which it ends, soonest first.
+/// Each with the cluster time at which it ends, soonest first. For a frozen member none ends before the thaw.
 static IN_FLIGHT: Global<RefCell<VecDeque<(u64, Flush)>>> = Global::new(RefCell::new(VecDeque::new()));
 
 /// New blocks whose write-back nobody waits for, each with when it ends.
@@ -37,8 +37,8 @@ struct Unawaited {
 
 pub(super) fn note_unawaited(inode: &Rc<Inode>, range: Range<u64>) {
     let mut all = UNAWAITED.borrow_mut();
-    while all.pop_front_if(|it| it.end_ns <= clock::now()).is_some() {}
-    all.push_back(Unawaited { end_ns: clock::now() + UNAWAITED_NS, file: Rc::downgrade(inode), range });
+    while all.pop_front_if(|it| it.end_ns <= disk_clock::now_ns()).is_some() {}
+    all.push_back(Unawaited { end_ns: disk_clock::now_ns() + UNAWAITED_NS, file: Rc::downgrade(inode), range });
 }
 
 /// A flush of `flushed`, or of everything, commits the journal. That does not wait for other files' new blocks, so
@@ -46,7 +46,9 @@ pub(super) fn note_unawaited(inode: &Rc<Inode>, range: Range<u64>) {
 pub(super) fn overtake_unawaited(flush: &Flush, flushed: Option<&Rc<Inode>>) {
     for Unawaited { end_ns, file, range } in UNAWAITED.take() {
         let is_other = |inode: &Rc<Inode>| flushed.is_some_and(|flushed| !flushed.is(inode));
-        let Some(inode) = file.upgrade().filter(|inode| end_ns > clock::now() && is_other(inode)) else { continue };
+        let Some(inode) = file.upgrade().filter(|inode| end_ns > disk_clock::now_ns() && is_other(inode)) else {
+            continue;
+        };
         if flush.files.is_empty() || entropy::below(2) == 0 {
             journal::record(&inode, Undo::Written(file, range));
         }

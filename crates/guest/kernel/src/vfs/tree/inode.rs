@@ -68,6 +68,8 @@ pub struct Extras {
     pub locks: Locks,
     pub leases: Leases,
     pub watches: Watches,
+    /// For a file with several names, the inodes of the overlays that have it in their upper layers.
+    pub stacks: RefCell<Vec<Weak<Inode>>>,
 }
 
 pub struct Inode {

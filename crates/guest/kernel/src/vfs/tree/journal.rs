@@ -3,8 +3,8 @@
 //! As in ext4's journal, they reach it in order: a commit makes all of them durable, and a power loss undoes the
 //! newest few. Each call's change is kept or lost whole.
 
-use super::{Attributes, Inode, Name, durability, old_pages::OldPages};
-use crate::{prelude::*, sched::clock, time::SECOND_NS};
+use super::{Attributes, Inode, Name, disk_clock, durability, held, old_pages::OldPages};
+use crate::{prelude::*, time::SECOND_NS};
 use core::ops::Range;
 
 /// ext4's default `commit` interval of 5 s, whose timer Linux rounds up to a whole second.
@@ -77,7 +77,7 @@ pub fn apply(assignments: &[Assignment]) {
     };
     let entries: Vec<Entry> = assignments.iter().map(step).collect();
     if is_tracked {
-        entries.iter().filter_map(|(.., before)| before.as_deref()).for_each(durability::trim);
+        entries.iter().filter_map(|(.., before)| before.as_ref()).for_each(held::note_let_go);
         push(Undo::Names(entries));
     }
 }
@@ -105,9 +105,9 @@ fn push(undo: Undo) {
     if CHANGES.borrow().len() == MAX_CHANGES {
         commit_oldest();
     }
-    CHANGES.borrow_mut().push_back((clock::now(), undo));
+    CHANGES.borrow_mut().push_back((disk_clock::now_ns(), undo));
     END.update(|end| end + 1);
-    durability::expect_work_at(clock::now() + COMMIT_AFTER_NS);
+    durability::expect_work_at(disk_clock::cluster_ns() + COMMIT_AFTER_NS);
 }
 
 /// When the oldest change is committed by itself.

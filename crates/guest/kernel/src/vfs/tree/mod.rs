@@ -5,8 +5,11 @@
 
 mod cache;
 mod directory;
+mod disk_clock;
 pub mod durability;
+mod errors;
 mod flushes;
+mod held;
 mod inode;
 pub mod journal;
 mod lower;
@@ -17,6 +20,8 @@ mod unflushed;
 
 use super::Volume;
 pub use directory::{Directory, Listed};
+pub use errors::Errors;
+pub use held::Held;
 pub use inode::{Attributes, Body, Inode, Name, now_ns};
 pub use lower::{Lower, add_stand_in};
 pub use quota::{NO_CAP, Quota};

@@ -84,8 +84,8 @@ impl Quota {
         self.own_cap_inodes.get().unwrap_or(by_size)
     }
 
-    pub fn charge(&self, bytes: u64) -> Result<()> {
-        if self.is_filled.get() {
+    pub(super) fn charge(&self, bytes: u64, needs_blocks: impl FnOnce() -> bool) -> Result<()> {
+        if self.is_filled.get() && needs_blocks() {
             return Err(Errno::ENOSPC);
         }
         self.and_outer()

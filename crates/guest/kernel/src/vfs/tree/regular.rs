@@ -1,9 +1,9 @@
 //! The contents of a regular file, and the room that they take.
 
 use super::{
-    Inode, Quota, Volume,
+    Errors, Inode, Quota, Volume,
     cache::Cache,
-    durability::{self, Errors, Pending},
+    durability::{self, Chore, Pending},
     flushes,
     journal::{self, Position, Undo},
     old_pages::OldPages,
@@ -38,8 +38,10 @@ pub struct Regular {
     in_memory: Option<FileCharge>,
     /// Only the journal holds it, so it does not count against the cap.
     is_removed: Cell<bool>,
-    /// It was cut to nothing since it was last closed.
-    pub was_emptied: Cell<bool>,
+    /// If it was cut to nothing since it was last closed, how many power losses came before that.
+    emptied_after: Cell<Option<u32>>,
+    /// How many [`Held`](super::Held) there are of it.
+    pub(super) holders: Cell<u32>,
     /// `fallocate` has given it blocks from its start up to here.
     pub(super) preallocated_to: Cell<u64>,
     /// How many open file descriptions it has.
@@ -66,7 +68,8 @@ impl Regular {
             charged_bytes: Cell::new(0),
             in_memory: (volume.kind.storage == Storage::Memory).then(FileCharge::default),
             is_removed: Cell::new(false),
-            was_emptied: Cell::new(false),
+            emptied_after: Cell::new(None),
+            holders: Cell::new(0),
             preallocated_to: Cell::new(0),
             opens: Cell::new(0),
             writers: Cell::new(0),
@@ -109,6 +112,7 @@ impl Regular {
     pub fn write(&self, inode: &Rc<Inode>, offset: u64, most: usize, from: &mut Reader) -> Result {
         let end = offset.saturating_add(most.min(from.remaining()) as u64).min(Extent::BYTES.max(offset + 1));
         self.refuse_if_sealed(WRITE_SEALS, end)?;
+        durability::require_power()?;
         if durability::prepare(inode) && durability::fails() {
             return Err(Errno::EIO);
         }
@@ -145,6 +149,7 @@ impl Regular {
 
     /// Serves a mapping's first store to a page, and gives the pages that may now be stored to.
     pub fn admit_stores(&self, inode: &Rc<Inode>, page: u64) -> Result<Range<u64>> {
+        durability::require_power()?;
         let wanted = self.extent.pages_to_open(page);
         let is_reserved = self.unreserved_bytes(&wanted) <= self.quota.free_bytes();
         let pages = if is_reserved { wanted } else { page..page + PAGE as u64 };
@@ -159,10 +164,18 @@ impl Regular {
 
     pub fn resize(&self, inode: &Rc<Inode>, size: u64) -> Result<()> {
         self.refuse_if_sealed(if size < self.size() { F_SEAL_SHRINK } else { 0 }, size)?;
-        self.was_emptied.update(|before| before || size == 0);
+        self.emptied_after.update(|before| if size == 0 { Some(durability::losses()) } else { before });
         self.reshape(inode, size..self.size().next_multiple_of(PAGE as u64).max(size), Some(size))?;
         self.release(size..Extent::BYTES);
         Ok(())
+    }
+
+    /// One of its open file descriptions has gone.
+    pub fn note_closed(&self, inode: &Rc<Inode>) {
+        let was_emptied = self.emptied_after.take() == Some(durability::losses());
+        if was_emptied && inode.attributes().links > 0 && inode.volume.is_disk() {
+            durability::defer(Chore::WriteBackReplacement(Rc::downgrade(inode)));
+        }
     }
 
     /// Sets room aside without using memory for it.
@@ -181,12 +194,22 @@ impl Regular {
         Ok(())
     }
 
+    /// Makes a range read as zeroes, and keeps room for it. It changes nothing if there is none.
+    pub fn zero(&self, inode: &Rc<Inode>, range: Range<u64>, keep_size: bool) -> Result<()> {
+        self.refuse_if_sealed(WRITE_SEALS, range.end)?;
+        self.reserve(&range)?;
+        self.reshape(inode, range.clone(), None)?;
+        self.allocate(inode, range, keep_size)
+    }
+
     /// Makes a range a hole and perhaps changes the size, as one change in the journal.
     fn reshape(&self, inode: &Rc<Inode>, cut: Range<u64>, new_size: Option<u64>) -> Result<()> {
         let apply = || new_size.map_or_else(|| self.extent.discard(cut.clone()), |size| self.extent.resize(size));
+        durability::require_power()?;
         if !durability::prepare(inode) {
             return apply();
         }
+        self.keep_deadline(inode);
         flushes::finish_for(inode);
         self.cache.fill(&self.extent, &cut);
         let cut_bytes = || self.extent.data_in(&cut).iter().map(|data| data.end - data.start).sum::<u64>();
@@ -255,10 +278,17 @@ impl Regular {
         self.allocated.borrow().gaps(&pages_around(range)).map(|gap| gap.end - gap.start).sum()
     }
 
+    /// Data that is not reserved comes from the base, and has its blocks already.
+    fn lacks_blocks(&self, range: &Range<u64>) -> bool {
+        let is_data =
+            |gap: &Range<u64>| self.extent.data_in(gap).first().is_some_and(|data| pages_around(data) == *gap);
+        !self.allocated.borrow().gaps(&pages_around(range)).all(|gap| is_data(&gap))
+    }
+
     fn reserve(&self, range: &Range<u64>) -> Result<()> {
         let new_bytes = self.unreserved_bytes(range);
         if new_bytes > 0 {
-            self.quota.charge(new_bytes)?;
+            self.quota.charge(new_bytes, || self.lacks_blocks(range))?;
             self.charged_bytes.update(|charged| charged + new_bytes);
             self.in_memory.iter().for_each(|charge| charge.set(self.charged_bytes.get()));
             self.allocated.borrow_mut().insert(pages_around(range));

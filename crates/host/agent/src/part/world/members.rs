@@ -81,10 +81,19 @@ impl Member {
 
     /// Switches it off at once. Its kernel has yet to hear of that.
     pub fn power_off(&mut self, lose_unsynced: Option<bool>, at_ns: u64) {
+        self.go_off(&ToGuest::PowerOff { lose_unsynced }, at_ns);
+    }
+
+    /// Ends what it runs, and leaves its files to be collected.
+    pub fn halt(&mut self, at_ns: u64) {
+        self.go_off(&ToGuest::Halt, at_ns);
+    }
+
+    fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
         (self.power, self.frozen) = (Power::Off, false);
         self.assertion_lines.forget_unfinished();
         self.inbox.release_withheld();
-        self.inbox.push(at_ns, &ToGuest::PowerOff { lose_unsynced });
+        self.inbox.push(at_ns, order);
     }
 
     pub fn add_notice(&mut self, at_ns: u64, text: &str) {
