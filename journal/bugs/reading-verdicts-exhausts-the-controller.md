@@ -7,4 +7,4 @@
   over 4 MiB waits for its reader in a temporary file. The reproducer's controller peaked at 103 MiB.
 - **Test:** `farm_sizes::large_verdicts_are_read_a_few_at_a_time`, end to end.
 - **Cost:** Large reports are read one after another, and their first 256 KiB twice. Not measured.
-- **Tried, and left:** A status or a list of clusters with large reports is still encoded in memory.
+- **Elsewhere:** The list of clusters had the same fault, and is now sorted in such a file.

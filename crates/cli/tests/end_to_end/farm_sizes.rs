@@ -81,6 +81,22 @@ fn large_verdicts_are_read_a_few_at_a_time() {
 }
 
 #[test]
+fn a_list_of_clusters_with_large_reports_is_not_kept_in_memory() {
+    let nodes = Nodes::new(1);
+    let (controller, _agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 2));
+    nodes.write("e.toml", asserter(1000, "time.sleep(100)"));
+    let source = nodes.lockstep(&["start", "e.toml", "--until", "50s"]).ok();
+    for _ in 0..10 {
+        let copies = nodes.lockstep(&["fork", &source, "--count", "10"]).ok();
+        copies.lines().for_each(|id| drop(nodes.lockstep(&["wait", id]).ok()));
+    }
+    let before_mib = peak_mib(&controller);
+    let ids = nodes.lockstep(&["status"]).ok().lines().skip(1).map(|row| row[..16].to_owned()).collect_vec();
+    assert!(ids.len() == 101 && ids.is_sorted());
+    assert!(peak_mib(&controller) - before_mib < 150);
+}
+
+#[test]
 fn a_trunk_is_not_sent_its_branches_faults_and_large_calls_arrive() {
     let nodes = Nodes::new(1);
     let (controller, agent) = (nodes.controller(0, &["--data", "c"]), nodes.agent("a", 8));

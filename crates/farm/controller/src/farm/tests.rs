@@ -9,6 +9,7 @@ use super::{
     placing::{Demand, Kind},
 };
 use crate::{Config, Controller, Objects, Store, store::Write, term};
+use futures_util::TryStreamExt;
 use futures_util::{StreamExt, stream};
 use lockstep_api::{
     ClusterId, ErrorKind, Goal, Outcome, Owner, Record, SearchSettings, Submission, VerdictLine,
@@ -155,7 +156,8 @@ async fn clusters_of_verdicts(leader: &Arc<Leader>) -> Vec<ClusterId> {
 
 /// Every verdict and every ended cluster has its report, and no other results are left.
 async fn results_are_just_those_named(stores: &Stores, leader: &Arc<Leader>) {
-    let mut named: BTreeSet<_> = Inspector::of(leader).list().await.unwrap().iter().map(|cluster| cluster.id).collect();
+    let mut named: BTreeSet<_> =
+        Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap().iter().map(|cluster| cluster.id).collect();
     assert_eq!(named, leader.farm().ended.keys().copied().collect());
     if Batches::of(leader).describe(BATCH).is_ok() {
         named.extend(clusters_of_verdicts(leader).await);
@@ -382,7 +384,7 @@ async fn a_cluster_that_fails_under_a_later_leader_reads_no_lower_than_it_was_li
     let list = async |leader: &Arc<Leader>| {
         let id = add_callers(leader).await;
         leader.farm().clusters.get_mut(&id).unwrap().reached.raise(Reached { clock_ns, warps: 7, offset_ns: 9 });
-        Inspector::of(leader).list().await.unwrap();
+        Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap();
         leader.journal.durable().await.unwrap();
         id
     };
@@ -405,7 +407,10 @@ async fn a_placement_that_has_no_reading_still_loads() {
         leader.journal.durable().await.unwrap();
     };
     stores.term(usize::MAX, store).await.unwrap();
-    let listed = stores.term(usize::MAX, async |leader| Inspector::of(leader).list().await.unwrap()).await.unwrap();
+    let listed = stores
+        .term(usize::MAX, async |leader| Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap())
+        .await
+        .unwrap();
     assert_eq!((listed[0].id, listed[0].members["m"].host.as_str()), (id, HOST));
 }
 

@@ -1,6 +1,6 @@
 //! Batches and their verdicts.
 
-use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, spooled, streamed};
+use super::{Failure, JSON_LINES, Leading, Reply, leader_changed, spool::spooled, streamed};
 use crate::farm::{Batches, Leader, Searches, Verdicts};
 use axum::{
     Extension, Json,
@@ -126,7 +126,7 @@ async fn list_verdicts(
             return Ok(None);
         }
         let lines = spooled(move |into| verdicts.iter().try_for_each(|verdict| pipe::write_json_line(into, verdict)));
-        Result::<_>::Ok(Some((lines.await?, (leader, id, from + count))))
+        Result::<_>::Ok(Some((lines.await?.0, (leader, id, from + count))))
     });
     let mut lines = pieces.map_err(std::io::Error::from).try_flatten().boxed().fuse();
     if query.follow {

@@ -1,6 +1,9 @@
 //! Starting and steering clusters.
 
-use super::{Failure, Leading, Reply, spooled, streamed};
+use super::{
+    Failure, Leading, Reply,
+    spool::{large_json, spool, spooled_json},
+};
 use crate::farm::{Inspector, Steering};
 use axum::{
     Extension, Json,
@@ -8,11 +11,16 @@ use axum::{
     http::{Method, request::Parts},
     response::Response,
 };
+use futures_util::TryStreamExt;
 use lockstep_api::{
     Cluster, ClusterId, ErrorKind, FaultRequest, ForkRequest, Hold, HoldRequest, Reading, Record, ResumeRequest,
     StartRequest,
 };
 use serde::Deserialize;
+use std::{
+    io::{self, Read, Seek, SeekFrom, Write},
+    pin::pin,
+};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -73,14 +81,32 @@ async fn start_cluster(Extension(leader): Leading, Json(request): Json<StartRequ
 
 /// List the clusters on hosts, and callers' clusters that have ended
 #[utoipa::path(get, path = "/v1/clusters", responses((status = 200, body = Vec<Cluster>), Failure))]
-async fn list_clusters(Extension(leader): Leading) -> Reply<Json<Vec<Cluster>>> {
-    Ok(Json(Inspector::of(&leader).list().await?))
+async fn list_clusters(Extension(leader): Leading) -> Reply<Response> {
+    // Their reports may not fit in memory together, so they are sorted in a file.
+    let (mut unsorted, mut places) = (spool(), Vec::new());
+    let mut clusters = pin!(Inspector::of(&leader).list());
+    while let Some(cluster) = clusters.try_next().await? {
+        let (start, bytes) = (unsorted.stream_position()?, serde_json::to_vec(&cluster)?);
+        places.push((cluster.name, cluster.id, start, bytes.len() as u64));
+        unsorted.write_all(&bytes)?;
+    }
+    places.sort();
+    spooled_json(move |into| {
+        into.write_all(b"[")?;
+        for (nth, (_, _, start, bytes)) in places.into_iter().enumerate() {
+            into.write_all(if nth == 0 { b"" } else { b"," })?;
+            unsorted.seek(SeekFrom::Start(start))?;
+            io::copy(&mut Read::take(&mut unsorted, bytes), into)?;
+        }
+        into.write_all(b"]")
+    })
+    .await
 }
 
 /// A cluster's status, with all its members at one reading
 #[utoipa::path(get, path = "/v1/clusters/{id}", params(Id), responses((status = 200, body = Cluster), Failure))]
-async fn get_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
-    Ok(Json(Inspector::of(&leader).status(id).await?))
+async fn get_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
+    large_json(Inspector::of(&leader).status(id).await?).await
 }
 
 /// End a cluster and delete its output
@@ -94,15 +120,14 @@ async fn remove_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<()> {
 
 /// Wait until a cluster has a report
 #[utoipa::path(get, path = "/v1/clusters/{id}/wait", params(Id), responses((status = 200, body = Cluster), Failure))]
-async fn wait_for_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Json<Cluster>> {
-    Ok(Json(Inspector::of(&leader).wait(id).await?))
+async fn wait_for_cluster(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
+    large_json(Inspector::of(&leader).wait(id).await?).await
 }
 
 /// All that the report sums up, and the timeline
 #[utoipa::path(get, path = "/v1/clusters/{id}/record", params(Id), responses((status = 200, body = Record), Failure))]
 async fn get_record(Extension(leader): Leading, Id(id): Id) -> Reply<Response> {
-    let record = Inspector::of(&leader).record(id).await?;
-    Ok(streamed("application/json", spooled(move |into| Ok(serde_json::to_writer(into, &record)?)).await?))
+    large_json(Inspector::of(&leader).record(id).await?).await
 }
 
 /// Stop a whole cluster, with its clock

@@ -11,6 +11,7 @@ mod output;
 mod parcels;
 mod proxy;
 mod replay;
+mod spool;
 mod strictness;
 
 pub use replay::Keeper;
@@ -26,15 +27,9 @@ use axum::{
     routing::get,
     serve::ListenerExt,
 };
-use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ByteStream, Error, ErrorKind, Result, upload};
-use std::{
-    io::{self, BufWriter, Seek},
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
-use tempfile::{SpooledData, SpooledTempFile};
+use futures_util::{StreamExt, TryStreamExt};
+use lockstep_api::{ByteStream, Error, ErrorKind, Result};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use utoipa::{
     IntoResponses, OpenApi,
@@ -46,7 +41,6 @@ use utoipa_axum::router::OpenApiRouter;
 const MAX_JSON_BYTES: usize = 256 << 20;
 /// How long a request waits for a leader to be chosen.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
-const MAX_UNSPOOLED_BYTES: usize = 4 << 20;
 const FLUSH_PATIENCE: Duration = Duration::from_millis(50);
 const JSON_LINES: &str = "application/x-ndjson";
 
@@ -226,21 +220,6 @@ fn streamed(kind: &'static str, bytes: ByteStream) -> Response {
         Err(error)
     });
     ([(header::CONTENT_TYPE, kind)], Body::from_stream(bytes)).into_response()
-}
-
-/// A large body waits in a file, so that slow readers keep no memory.
-async fn spooled(
-    write: impl FnOnce(&mut BufWriter<SpooledTempFile>) -> io::Result<()> + Send + 'static,
-) -> Result<ByteStream> {
-    let spool = move || {
-        let mut spool = BufWriter::with_capacity(64 << 10, SpooledTempFile::new(MAX_UNSPOOLED_BYTES));
-        write(&mut spool)?;
-        Ok(match spool.into_inner().map_err(io::Error::from)?.into_inner() {
-            SpooledData::InMemory(bytes) => stream::iter([Ok(bytes.into_inner().into())]).boxed(),
-            SpooledData::OnDisk(mut file) => file.rewind().map(|()| upload::body_of(file))?,
-        })
-    };
-    tokio::task::spawn_blocking(spool).await?
 }
 
 fn body_stream(body: Body) -> ByteStream {

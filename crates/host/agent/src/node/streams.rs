@@ -58,10 +58,8 @@ impl Node {
                         }
                     }
                     Target::Warps => warps(&folder),
-                    Target::Core { member, pid } => upload::body_of(part.extract(member, Extract::Core { pid }).await?),
-                    Target::Files { member, path } => {
-                        upload::body_of(part.extract(member, Extract::Files { path }).await?)
-                    }
+                    Target::Core { member, pid } => extract(&part, member, Extract::Core { pid }).await?,
+                    Target::Files { member, path } => extract(&part, member, Extract::Files { path }).await?,
                     Target::Recording => match part.command(Command::SaveRecording).await {
                         Ok(_) | Err(Error::Ended) => recording(folder),
                         Err(error) => return Err(error.into()),
@@ -115,6 +113,13 @@ async fn carry(socket: Socket, opening: Option<Opening>, frames: BoxStream<'stat
         Err(_) = sink.send_all(&mut frames) => {}
         Option::<()>::None = receive => {}
     }
+}
+
+/// The part may have warped on until it took the copy, and no warp may be seen before it is logged.
+async fn extract(part: &Part, member: u16, what: Extract) -> Result<ByteStream> {
+    let copy = part.extract(member, what).await?;
+    let _ = part.command(Command::Status).await;
+    Ok(upload::body_of(copy))
 }
 
 async fn is_running(part: &Part, member: u16) -> bool {

@@ -2,7 +2,11 @@
 
 use super::{Cluster, Origin, Standing, launch::unexpected};
 use crate::farm::{Hosts, Leader};
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{
+    Stream, StreamExt, TryStreamExt,
+    future::{self, try_join_all},
+    stream,
+};
 use lockstep_api::{
     self as api, ClusterId, ClusterState, ErrorKind, MemberStatus, Record, Result,
     link::{Answer, Command, PartMember, PartState, PartStatus, part_of},
@@ -166,8 +170,9 @@ impl<'a> Inspector<'a> {
     }
 
     /// It leaves out none. One whose objects are lost or unreadable has only its id.
-    pub async fn list(self) -> Result<Vec<api::Cluster>> {
-        let (mut clusters, ended): (Vec<_>, Vec<_>) = {
+    /// In no order, and one at a time, since those that have ended may have large reports.
+    pub fn list(self) -> impl Stream<Item = Result<api::Cluster>> + use<'a> {
+        let (clusters, ended): (Vec<_>, Vec<_>) = {
             let farm = &mut *self.leader.farm();
             let live = farm.clusters.iter_mut().map(|(id, cluster)| {
                 self.leader.note_reading(*id, cluster, cluster.reached);
@@ -175,15 +180,15 @@ impl<'a> Inspector<'a> {
             });
             (live.chain(farm.stranded.keys().copied().map(unreadable)).collect(), farm.ended.keys().copied().collect())
         };
-        let read = async |id| match self.leader.objects().status(id).await {
-            Err(_) if !self.leader.farm().ended.contains_key(&id) => Ok(None),
-            Err(error) if error.kind != ErrorKind::Unavailable => Ok(Some(unreadable(id))),
-            status => status.map(Some),
+        let read = move |id| async move {
+            match self.leader.objects().status(id).await {
+                Err(_) if !self.leader.farm().ended.contains_key(&id) => Ok(None),
+                Err(error) if error.kind != ErrorKind::Unavailable => Ok(Some(unreadable(id))),
+                status => status.map(Some),
+            }
         };
-        let ended: Vec<_> = stream::iter(ended).map(read).buffer_unordered(16).try_collect().await?;
-        clusters.extend(ended.into_iter().flatten());
-        clusters.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
-        Ok(clusters)
+        let ended = stream::iter(ended).map(read).buffer_unordered(16).try_filter_map(future::ok);
+        stream::iter(clusters).map(Ok).chain(ended)
     }
 }
 

@@ -10,6 +10,7 @@ use crate::{
     },
     source::Slot,
 };
+use futures_util::TryStreamExt;
 use lockstep_api::{
     BatchState, Cause, ClusterId, ClusterState, ErrorKind, ForkRequest, Outcome, Record, Report, StartRequest,
     Submission, VerdictLine,
@@ -440,7 +441,7 @@ async fn a_list_has_a_cluster_whose_results_are_lost() {
         agent.end(id, passed(1));
         Inspector::of(leader).wait(id).await.unwrap();
         leader.objects().delete_results(vec![id]).await.unwrap();
-        let listed = Inspector::of(leader).list().await.unwrap();
+        let listed = Inspector::of(leader).list().try_collect::<Vec<_>>().await.unwrap();
         assert!(listed.iter().map(|cluster| (cluster.id, cluster.state)).eq([(id, ClusterState::Unreadable)]));
     };
     placing(&Stores::new(), work).await;
