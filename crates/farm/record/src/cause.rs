@@ -46,6 +46,8 @@ pub enum Cause {
     HostFault,
     /// A host ran out of disk, processes or descriptors.
     Shortage,
+    /// A host had too little memory free to fork it.
+    NoRoom,
     /// A host ran out of memory.
     OutOfMemory,
     /// An agent ended it to keep its memory for other work.
@@ -65,8 +67,8 @@ impl Cause {
             Early | MissedFault | Unchecked | RealLimit | Cancelled => Outcome::Incomplete,
             Limit => Outcome::Timeout,
             Killed | Exited | Assertion => Outcome::Fail,
-            Aborted | LostPeer | Uncommitted | Outage | Unfit | Broken | HostFault | Shortage | OutOfMemory
-            | CrowdedOut | Outgrown | LostHost | Differed => Outcome::ClusterFailed,
+            Aborted | LostPeer | Uncommitted | Outage | Unfit | Broken | HostFault | Shortage | NoRoom
+            | OutOfMemory | CrowdedOut | Outgrown | LostHost | Differed => Outcome::ClusterFailed,
         }
     }
 

@@ -46,7 +46,8 @@ impl Loss {
     pub fn add_to(report: &mut Report, losses: Vec<Self>) {
         for loss in losses {
             report.attempts += 1;
-            report.flaky |= !loss.of_host && report.outcome != Outcome::ClusterFailed;
+            // A fork that fits later was refused for what others held, or had yet to give back.
+            report.flaky |= !loss.of_host && loss.cause != Cause::NoRoom && report.outcome != Outcome::ClusterFailed;
             report.wall_seconds += loss.wall.as_secs_f64();
             report.retries.push(loss.reason);
         }
@@ -64,7 +65,7 @@ impl Loss {
     }
 
     pub fn is_of_memory(&self) -> bool {
-        matches!(self.cause, Cause::OutOfMemory | Cause::CrowdedOut | Cause::Outgrown)
+        matches!(self.cause, Cause::NoRoom | Cause::OutOfMemory | Cause::CrowdedOut | Cause::Outgrown)
     }
 }
 
@@ -74,7 +75,7 @@ impl From<Error> for Loss {
         let cause = match kind {
             ErrorKind::BadInput => Cause::Unfit,
             ErrorKind::Unavailable | ErrorKind::StoreFull => Cause::Outage,
-            ErrorKind::NoRoom => Cause::OutOfMemory,
+            ErrorKind::NoRoom => Cause::NoRoom,
             ErrorKind::Internal | ErrorKind::Unauthorized => Cause::HostFault,
             // Its source or one of its parts has ended, and that says why.
             ErrorKind::Conflict => Cause::Aborted,

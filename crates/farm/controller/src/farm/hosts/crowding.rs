@@ -80,7 +80,7 @@ impl Farm {
         }
     }
 
-    /// A cluster that was alone is too large only if it could have most of its hosts' memory.
+    /// A cluster that was alone is too large only if it could have most of its hosts' memory, and callers' clusters held little.
     fn note_memory_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
         let (cluster, plan) = (&self.clusters[&id], self.plan());
         let seen_bytes = self.demands.seen(cluster.kind).at_least(cluster.size()).memory_bytes;
@@ -88,17 +88,22 @@ impl Farm {
         let memory_of =
             |part: &Part| Some((self.hosts.get(&part.host)?.record.agent.memory_bytes, plan.left_bytes(&part.host)?));
         let memories: Vec<_> = cluster.parts.iter().filter_map(memory_of).collect();
+        let callers = self.clusters.values().filter(|other| other.batch().is_none()).flat_map(|other| &other.parts);
+        let beside = callers.filter(|part| part.has_guests() && cluster.part_on(&part.host).is_some());
+        let callers_bytes: u64 = beside.map(|part| part.load.memory_bytes).sum();
         let was_starved = |(total_bytes, left_bytes): &&(u64, u64)| {
             // A guest that was killed with plenty to spare was not killed for memory.
             let ran_short = loss.cause != Cause::OutOfMemory || *left_bytes < (2 * part_bytes).max(total_bytes / 10);
-            ran_short && part_bytes.max(*left_bytes) < total_bytes / 2
+            ran_short && (part_bytes.max(*left_bytes) < total_bytes / 2 || callers_bytes > total_bytes / 5)
         };
         if let Some((_, left_bytes)) = memories.iter().find(was_starved) {
             loss.of_host = true;
             return self.demands.learn_of_starving(cluster.kind, *left_bytes);
         }
         let hosts_bytes: u64 = memories.iter().map(|(total_bytes, _)| total_bytes).sum();
-        let is_large = loss.cause == Cause::Outgrown || seen_bytes >= hosts_bytes / 4;
+        // One that grows fast is killed before it is measured.
+        let caps_bytes: u64 = cluster.episode.members.iter().map(|member| member.memory_bytes).sum();
+        let is_large = loss.cause == Cause::Outgrown || seen_bytes >= hosts_bytes / 4 || caps_bytes > hosts_bytes;
         if !loss.of_host
             && is_large
             && plan.has_more_for(&cluster.episode, self.demands.size_beyond(cluster.kind, hosts_bytes))

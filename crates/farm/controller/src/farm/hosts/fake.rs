@@ -101,11 +101,14 @@ impl FakeAgent {
         }
     }
 
-    /// Fails the next cluster that is placed here as it is being prepared.
+    /// Refuses the next request, and gives up the cluster that fails for it.
     pub async fn refuse(&mut self, error: lockstep_api::Error) {
         let call = self.next_call().await;
         self.answer(&call, Err(error));
-        while !matches!(self.messages.recv().await.unwrap(), ToAgent::Abort(id) if id == call.cluster) {}
-        self.end(call.cluster, Record::failed(Cause::Aborted, "it was given up"));
+        loop {
+            if let ToAgent::Abort(id) = self.messages.recv().await.unwrap() {
+                return self.end(id, Record::failed(Cause::Aborted, "it was given up"));
+            }
+        }
     }
 }

@@ -109,7 +109,8 @@ impl Demands {
         let Known { has_ended, outgrown_bytes, starved_bytes, .. } = self.known(kind);
         let goes_by_caps = outgrown_bytes > 0 || only_attempt && !has_ended;
         let wanted_bytes = if goes_by_caps { kind.asked_bytes.max(outgrown_bytes) } else { 0 };
-        let feared_bytes = if has_ended { 0 } else { kind.asked_bytes };
+        // A short peak may never have been measured.
+        let feared_bytes = kind.asked_bytes;
         Size { wanted_bytes, outgrown_bytes, feared_bytes, starved_bytes: if only_attempt { 0 } else { starved_bytes } }
     }
 

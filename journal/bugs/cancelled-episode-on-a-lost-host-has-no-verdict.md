@@ -1,0 +1,13 @@
+# A cancelled episode whose host was lost got no verdict
+
+**Found by** the tester of the known bugs, a model.
+
+**How it showed.** The docs said so, against the promise that `cancel` gives running episodes `incomplete`.
+
+**Cause.** The lost attempt was dropped, like the episodes in the queue.
+
+**Fix.** It gets `incomplete`, with both reasons, as after `rm`.
+
+**Test.** `farm_waiting::a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict`. `a_host_that_is_lost_while_its_cluster_is_being_stopped_gives_no_failure` expected no verdict, and now expects one. The checks accept such a verdict, and do not ask for its faults or output.
+
+**Cost.** None.
