@@ -67,8 +67,8 @@ impl State {
         if !std::mem::take(&mut self.trunks).is_empty() || memory.free_bytes >= memory.reserve_bytes() / 4 {
             return None;
         }
-        let has_company =
-            held_bytes < memory.total_bytes / 4 || self.live_parts().any(|(_, held)| held.lineage.steered);
+        // The controller weighs what callers' clusters hold.
+        let has_company = held_bytes < memory.total_bytes / 4;
         self.shed(oldest?, if has_company { Cause::CrowdedOut } else { Cause::Outgrown })
     }
 }

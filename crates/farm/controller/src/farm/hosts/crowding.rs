@@ -66,16 +66,18 @@ impl Farm {
 
     /// A shortage is excused if something else may have caused it, or if the cluster can have more memory next time.
     fn note_shortage(&mut self, id: ClusterId, loss: &mut Loss) {
-        let mut is_alone = true;
+        // What callers' clusters take of the memory is weighed apart.
+        let (is_weighed, mut is_alone) = (loss.is_of_memory() && self.clusters[&id].batch().is_some(), true);
         for name in self.clusters[&id].hosts() {
             let here = self.clusters.values().filter(|cluster| cluster.part_on(&name).is_some());
-            let (paused, working): (Vec<_>, Vec<_>) = here.partition(|cluster| cluster.is_paused());
+            let (paused, working): (Vec<_>, Vec<_>) =
+                here.partition(|cluster| cluster.is_paused() || is_weighed && cluster.batch().is_none());
             is_alone &= working.len() <= 1;
             if let Some(host) = self.hosts.get_mut(&name) {
                 loss.of_host |= host.crowding.cut(paused.len(), working.len()) || host.load.available_processes == 0;
             }
         }
-        if is_alone && loss.is_of_memory() && self.clusters[&id].batch().is_some() {
+        if is_alone && is_weighed {
             self.note_memory_shortage(id, loss);
         }
     }

@@ -60,6 +60,8 @@ pub struct Size {
     pub wanted_bytes: u64,
     /// Hosts with no more than this between them are the last choice.
     pub outgrown_bytes: u64,
+    /// What it has been seen to take, with no room to grow.
+    pub seen_bytes: u64,
     /// It may yet come to this, so hosts that could hold it come first.
     pub feared_bytes: u64,
     /// It waits for a host of which others leave more than this.
@@ -111,7 +113,13 @@ impl Demands {
         let wanted_bytes = if goes_by_caps { kind.asked_bytes.max(outgrown_bytes) } else { 0 };
         // A short peak may never have been measured.
         let feared_bytes = kind.asked_bytes;
-        Size { wanted_bytes, outgrown_bytes, feared_bytes, starved_bytes: if only_attempt { 0 } else { starved_bytes } }
+        Size {
+            seen_bytes: self.seen(kind).memory_bytes,
+            wanted_bytes,
+            outgrown_bytes,
+            feared_bytes,
+            starved_bytes: if only_attempt { 0 } else { starved_bytes },
+        }
     }
 
     pub fn learn(&mut self, kind: Kind, measured: Demand) {

@@ -36,6 +36,11 @@ impl Demand {
         }
     }
 
+    /// A share of it, with no room to grow.
+    fn least_share(self, size: Size, parts: usize) -> Self {
+        Self { memory_bytes: self.memory_bytes.min(size.seen_bytes), branch_bytes: 0, ..self }.share(parts)
+    }
+
     /// The same, but at least as large as something that has been measured.
     pub fn at_least(self, size: Self) -> Self {
         Self {
@@ -288,31 +293,34 @@ impl Room {
         if hosts.len() < spread { Err(Refusal::Starved) } else { Ok(hosts) }
     }
 
-    /// Takes room on the `spread` least loaded hosts that are `allowed`. An empty machine takes a part of any size.
+    /// Takes room on the `spread` least loaded hosts that are `allowed`. An empty machine takes a part of any size,
+    /// and one that has only callers' clusters asks for no room to grow.
     pub fn take(
         &mut self,
         demand: Demand,
         (size, spread): (Size, usize),
         allowed: impl Fn(usize) -> bool,
     ) -> Result<Vec<usize>, Refusal> {
-        let part = demand.share(spread);
+        let (part, least) = (demand.share(spread), demand.least_share(size, spread));
         let suitable = self.suitable(part, (size, spread), allowed)?;
         let machine = |host: usize| &self.now.machines[self.machine_of[host]];
+        let is_roomy = |host: usize| machine(host).parts == 0 || self.has_room(host, part, false);
+        let is_idle = |host: usize| machine(host).parts == self.lasting.machines[self.machine_of[host]].parts;
         let takes = |host: &usize| {
             !self.is_resting(*host, part)
                 && !self.is_kept(*host)
-                && (machine(*host).parts == 0 || self.has_room(*host, part, false))
+                && (is_roomy(*host) || is_idle(*host) && self.has_room(*host, least, false))
         };
         let mut hosts: Vec<_> = suitable.iter().copied().filter(takes).collect();
         if hosts.len() < spread {
-            let lacks: Vec<_> = suitable.iter().filter_map(|host| self.lasting_lack(*host, part)).collect();
+            let lacks: Vec<_> = suitable.iter().filter_map(|host| self.lasting_lack(*host, least)).collect();
             return Err(if suitable.len() - lacks.len() >= spread { Refusal::Full } else { Refusal::Lacks(lacks[0]) });
         }
         let load = |host: &usize| {
             let offer = &self.offers[*host];
             let may_be_outgrown = offer.usable_bytes() < size.feared_bytes / spread as u64;
             let share = machine(*host).used.cores / offer.cores as f64;
-            (may_be_outgrown, (share * 1000.0) as u64, self.now.descriptors[*host], *host)
+            (!is_roomy(*host), may_be_outgrown, (share * 1000.0) as u64, self.now.descriptors[*host], *host)
         };
         hosts.select_nth_unstable_by_key(spread - 1, load);
         hosts.truncate(spread);
@@ -325,7 +333,7 @@ impl Room {
     pub fn keep(&mut self, demand: Demand, (size, spread): (Size, usize), allowed: impl Fn(usize) -> bool) {
         let part = demand.share(spread);
         let mut hosts = self.suitable(part, (size, spread), allowed).unwrap_or_default();
-        hosts.retain(|host| self.lasting_lack(*host, part).is_none());
+        hosts.retain(|host| self.lasting_lack(*host, demand.least_share(size, spread)).is_none());
         self.kept.extend(hosts.iter().map(|host| self.machine_of[*host]));
     }
 }

@@ -2,7 +2,7 @@ use super::*;
 
 const GIB: u64 = 1 << 30;
 const BUSY: Demand = Demand { cores: 1.0, memory_bytes: GIB, processes: 10, members: 1, branch_bytes: 0 };
-const ANY: Size = Size { wanted_bytes: 0, outgrown_bytes: 0, feared_bytes: 0, starved_bytes: 0 };
+const ANY: Size = Size { seen_bytes: u64::MAX, wanted_bytes: 0, outgrown_bytes: 0, feared_bytes: 0, starved_bytes: 0 };
 
 fn offer(machine: u64, cores: usize) -> Offer {
     Offer {
@@ -119,6 +119,15 @@ fn room_comes_only_from_the_queues_own_clusters() {
         room.take(Demand { memory_bytes: 50 * GIB, ..BUSY }, (ANY, 1), |_| true)
     };
     assert_eq!([10, 70].map(beside), [Err(Refusal::Full), Err(Refusal::Lacks(Resource::Memory))]);
+}
+
+#[test]
+fn beside_callers_clusters_alone_a_guess_keeps_no_cluster_out() {
+    let mut room = Room::new(vec![Offer { available_bytes: 99 * GIB, ..offer(0, 8) }]);
+    room.charge(0, Demand::default());
+    room.note_lasting(0, Demand::default());
+    let (guess, size) = (Demand { memory_bytes: 150 * GIB, ..BUSY }, Size { seen_bytes: GIB, ..ANY });
+    assert_eq!([(); 2].map(|()| room.take(guess, (size, 1), |_| true)), [Ok(vec![0]), Err(Refusal::Full)]);
 }
 
 #[test]
