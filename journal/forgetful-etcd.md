@@ -57,4 +57,5 @@ Four runs of `checks/record.py --etcd-disks` lost nothing. In one of them etcd w
 [another reason](kept-trunks.md#a-late-members-double). In another, a leader that lasted the whole round held 108 MiB when idle, which is over the allowance. We did not find why:
 the same seed again gave 43, and 37 at 82a61bc, and 3,000 more episodes added 0.4 MB against 0.3.
 
-Not covered: an etcd that is full and has also gone back is shown read-only as it is, with no look at the log. The embedded store has no log.
+The embedded store has no log. Testers then broke this design with a log that is [late](bugs/old-etcd-before-late-mount-splits-the-log.md), [damaged](bugs/failed-catch-up-empties-etcd.md),
+[stale](bugs/second-upgrade-restores-a-stale-log.md) or [on a full disk](bugs/full-object-disk-stops-every-controller.md).

@@ -1,4 +1,4 @@
-//! The lead goes to a controller that agents can reach.
+//! A leader that is cut off costs no cluster.
 
 use crate::support::nodes::Nodes;
 use std::{
@@ -28,6 +28,10 @@ impl Relay {
         relay
     }
 
+    fn mend(&self) {
+        *self.0.lock().unwrap() = Some(Vec::new());
+    }
+
     fn cut(&self) {
         self.0.lock().unwrap().take().into_iter().flatten().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
     }
@@ -49,5 +53,21 @@ fn a_leader_that_reaches_only_the_store_is_replaced_before_it_fences_a_host() {
     relay.cut();
     nodes.leader(&[1]);
     nodes.await_host("a", "state", "up");
+    assert_eq!(nodes.status(&id)["state"], "paused");
+}
+
+#[test]
+fn a_lone_controller_that_hears_nobody_fences_nobody() {
+    let nodes = Nodes::new(1);
+    let relay = Relay::new(&nodes.controller_address(0), nodes.controller_address(1));
+    let _running = [nodes.controller(1, &["--data", "data"]), nodes.agent("a", 2), nodes.agent("b", 2)];
+    nodes.write("e.toml", "[[member]]\nname = 'm'\ncommand = ['sleep', '1d']");
+    let id = nodes.lockstep(&["start", "e.toml", "--until", "10s"]).ok();
+
+    relay.cut();
+    // A host that has hung up has 3 s.
+    thread::sleep(std::time::Duration::from_secs(5));
+    relay.mend();
+    ["a", "b"].iter().for_each(|host| nodes.await_host(host, "state", "up"));
     assert_eq!(nodes.status(&id)["state"], "paused");
 }

@@ -2,7 +2,8 @@
 
 use crate::support::nodes::{Nodes, napper, spawn};
 use crate::support::{BINARY, Running, eventually, files_in};
-use std::{fs, process::Stdio};
+use serde_json::Value;
+use std::{collections::BTreeSet, fs, process::Stdio};
 
 /// Runs a test on the embedded store, and on an etcd of one member.
 fn on_each_store(test: impl Fn(&Nodes, &str) + Sync) {
@@ -97,4 +98,46 @@ fn deleting_a_batch_frees_a_full_disk() {
         nodes.lockstep(&["drain", "a", "--undo"]).ok();
         assert_eq!(nodes.collect("new", 0).len(), 3);
     });
+}
+
+/// The steps are the manual's.
+#[test]
+fn a_backup_brings_a_farm_back_on_an_empty_machine() {
+    for is_shared in [false, true] {
+        let nodes = Nodes::new(1);
+        let (url, mut etcd) = (nodes.etcd_url(0), is_shared.then(|| nodes.lone_etcd()));
+        let store = if is_shared { ["--etcd", &url] } else { ["--data", "data"] };
+        let start = || nodes.controller(0, &[&store[..], &["--objects", "objects"]].concat());
+        let (mut controller, agent) = (start(), nodes.agent("a", 2));
+        nodes.submit("ended", &napper("ended", 0.0, 0), &["--repeat", "3"]);
+        let verdicts = nodes.collect("ended", 0);
+        drop(agent);
+        nodes.write("given", "");
+        nodes.submit("queued", &(napper("queued", 0.0, 0) + "files = { '/given' = 'given' }"), &[]);
+
+        nodes.shell("mkdir backup");
+        if is_shared {
+            nodes.shell(&format!("etcdctl --endpoints {url} snapshot save backup/etcd.db 2>&1"));
+        } else {
+            drop(controller);
+            nodes.shell("cp -a data/store.redb backup/");
+            controller = start();
+        }
+        // A file that is being written may go before it is copied.
+        eventually("the objects are copied", || {
+            nodes.other_command("cp", &["-a", "objects/v1", "backup/"]).status().unwrap().success().then_some(())
+        });
+        drop((controller, etcd.take()));
+
+        nodes.shell("rm -rf data objects default.etcd out; mkdir data objects; cp -a backup/v1 objects/");
+        if is_shared {
+            nodes.shell("etcdctl snapshot restore backup/etcd.db --data-dir default.etcd 2>&1");
+        } else {
+            nodes.shell("cp -a backup/store.redb data/");
+        }
+        let _running = (is_shared.then(|| nodes.lone_etcd()), start(), nodes.agent("a", 2));
+        let clusters = |reports: Vec<Value>| BTreeSet::from_iter(reports.iter().map(|it| it["cluster"].to_string()));
+        assert_eq!(clusters(nodes.collect("ended", 0)), clusters(verdicts));
+        assert_eq!(nodes.collect("queued", 0).len(), 1);
+    }
 }

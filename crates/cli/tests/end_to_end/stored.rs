@@ -93,3 +93,43 @@ fn the_results_of_596ea74_open_whole() {
     nodes.run(&format!("{member}\nfiles = {{ '/given' = '{}' }}", upload.display()), &[]).exits(0);
     assert_eq!(nodes.stdout("episode", "m"), "from a file\n");
 }
+
+/// The archive has a farm on each kind of store, with the same batches but for the running search, which has found nothing yet.
+fn check_the_farm_of_82a61bc(kind: &str) {
+    let nodes = unpack("82a61bc", ".");
+    let (url, objects) = (nodes.etcd_url(0), format!("{kind}/objects"));
+    let etcd = (kind == "etcd").then(|| nodes.lone_etcd());
+    if etcd.is_some() {
+        let put = format!(
+            "printf %s \"$value\" | etcdctl --endpoints {url} --command-timeout 60s --dial-timeout 60s put $key"
+        );
+        nodes.shell(&format!("while read -r key && read -r value; do {put} || exit; done < etcd/keys"));
+    }
+    let store = if etcd.is_some() { ["--etcd", &url] } else { ["--data", kind] };
+    let flags = [&store[..], &["--objects", &objects, "--retention", "3650d"]].concat();
+    let _running = [nodes.controller(0, &flags), nodes.agent("host0", 2)];
+    check_the_ended_batch(&nodes);
+    assert!(
+        nodes.lockstep(&["logs", nodes.read(&format!("{kind}/ended-cluster")).trim()]).ok().contains("from a file")
+    );
+    let half = nodes.collect("half", 0);
+    assert_eq!(half.len(), 6);
+    for report in half {
+        assert_eq!(nodes.read(&format!("{}/m.stdout", report["folder"].as_str().unwrap())), "from a file\ndone\n");
+    }
+    let has_found = || nodes.get(0, "/v1/batches/hunt/search").filter(|answer| answer.contains("booted twice"));
+    eventually("the search goes on", has_found);
+    nodes.lockstep(&["cancel", "hunt"]).ok();
+    nodes.lockstep(&["collect", "found", "--out", "found"]).exits(1);
+    assert!(nodes.read("found/hunt.failure-1/victim.stdout").contains("booted twice"));
+}
+
+#[test]
+fn the_embedded_store_and_queue_of_82a61bc_open_whole() {
+    check_the_farm_of_82a61bc("embedded");
+}
+
+#[test]
+fn the_etcd_store_and_queue_of_82a61bc_open_whole() {
+    check_the_farm_of_82a61bc("etcd");
+}

@@ -19,9 +19,8 @@ const PREVIEW_PATIENCE: Duration = Duration::from_secs(3);
 pub type ReadFarm = tokio::sync::OnceCell<(Option<Vec<u8>>, Arc<Leader>)>;
 
 impl Controller {
-    /// Notes that an agent or a caller needs this controller to reach the leader.
-    pub(crate) fn note_dial(&self) {
-        *self.last_dial.lock() = Some(tokio::time::Instant::now());
+    pub(crate) fn note_request(&self) {
+        *self.last_request.lock() = Some(tokio::time::Instant::now());
     }
 
     /// The farm as it is while nobody leads. It is loaded when a caller first asks.
@@ -76,7 +75,7 @@ impl Candidate for Controller {
 
     /// A leader that reaches only the store would go on renewing its lease, and fence hosts that are healthy.
     async fn should_replace(&self, leader: &Head) -> bool {
-        let is_dialled = self.last_dial.lock().is_some_and(|then| then.elapsed() < DIAL_MEMORY);
+        let is_dialled = self.last_request.lock().is_some_and(|then| then.elapsed() < DIAL_MEMORY);
         is_dialled && farm::hears_no_host(&self.config.store, leader).await && !self.reaches(&leader.leader).await
     }
 }

@@ -60,14 +60,14 @@ struct Controller {
     metrics: Metrics,
     /// For passing requests on to the leader.
     peers: Client,
-    /// When it was last asked to.
-    last_dial: parking_lot::Mutex<Option<Instant>>,
+    /// When an agent or a caller last asked it anything.
+    last_request: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Controller {
     fn new(config: Config) -> Result<Arc<Self>> {
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
-        Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers, last_dial: Default::default() }))
+        Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers, last_request: Default::default() }))
     }
 }
 

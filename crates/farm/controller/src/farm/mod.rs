@@ -15,6 +15,7 @@
 //! | reading a cluster | [`Inspector`] |
 //! | spreading uploads among agents | [`swarms`] |
 //! | telling whose the objects are | [`mark`] |
+//! | noticing that the leader is cut off | [`solitude`] |
 //! | deleting what is old | [`Sweeper`] |
 //! | a cluster's life from launch to verdict, which all of those share | [`Leader`] itself, in [`clusters`] |
 
@@ -52,7 +53,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use sweeper::Sweeper;
-use tokio::sync::{Notify, RwLock, oneshot};
+use tokio::sync::{Notify, RwLock, oneshot, watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 const REVIVAL_GAP: Duration = Duration::from_secs(1);
@@ -96,6 +97,7 @@ pub struct Leader {
     /// Read from when an episode's files are looked for until it counts as using them. Deleting files writes it.
     accepting: RwLock<()>,
     last_raise: mark::LastRaise,
+    is_cut_off: watch::Sender<bool>,
     /// Told when an agent connects.
     joined: Notify,
     /// Callers that wait for an agent to open a stream, by its number.
@@ -131,6 +133,7 @@ impl Leader {
             discarding,
             accepting,
             last_raise: Default::default(),
+            is_cut_off: Default::default(),
             joined,
             streams,
             swarms: Mutex::default(),
@@ -156,7 +159,7 @@ impl Leader {
             never = Verdicts::of(self).keep_packing() => never,
             never = Searches::of(self).keep_saving() => never,
             never = Searches::of(self).keep_watching() => never,
-            never = self.keep_telling_if_alone() => never,
+            never = self.keep_listening() => never,
             never = self.keep_marking() => never,
             never = sweeper.keep_sweeping() => never,
             never = sweeper.keep_deleting_strays() => never,

@@ -153,15 +153,13 @@ async fn lead_or_follow(
     mut request: Request,
     next: Next,
 ) -> Reply<Response> {
+    controller.note_request();
     let mut roles = controller.role.subscribe();
     let _ = tokio::time::timeout(ELECTION_PATIENCE, roles.wait_for(|role| !matches!(role, Role::Waiting))).await;
     let role = roles.borrow_and_update().clone();
     match role {
         Role::Waiting => Err(ErrorKind::Unavailable.because("no controller leads yet; is the store up?"))?,
-        Role::Following { url } => {
-            controller.note_dial();
-            Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?)
-        }
+        Role::Following { url } => Ok(proxy::forward(&controller.peers, &url, peer, request, roles).await?),
         Role::Reading { why, .. } if agents::is_theirs(request.uri()) => Err(ErrorKind::Unavailable.because(why))?,
         Role::Reading { why, .. } if request.method() != Method::GET => Err(why)?,
         Role::Reading { why, farm } => {

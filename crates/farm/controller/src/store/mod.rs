@@ -67,6 +67,10 @@ impl Write {
         !matches!(earlier, Self::DeleteRange(_)) && self.touches(earlier.first_key())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.first_key().len() + if let Self::Put(_, value) = self { value.len() } else { 0 }
+    }
+
     fn first_key(&self) -> &String {
         let (Self::Put(key, _) | Self::Delete(key) | Self::DeleteRange(Range { start: key, .. })) = self;
         key

@@ -29,6 +29,8 @@ const ROOM_GAP: Duration = Duration::from_secs(60);
 pub const LEASE: Duration = Duration::from_secs(4);
 /// etcd allows 128 operations in a transaction by default.
 const MAX_WRITES: usize = 100;
+/// And 1.5 MiB in a request.
+const MAX_BYTES: usize = 512 << 10;
 
 fn deposed() -> Error {
     ErrorKind::Unavailable.because("another controller leads")
@@ -356,7 +358,8 @@ impl Writer {
 fn fits(group: &[Write], more: &[Write]) -> bool {
     let clashes = |write: &Write| group.iter().any(|earlier| write.overlaps(earlier) && !write.replaces(earlier));
     let overlaps = || more.iter().any(clashes);
-    group.is_empty() || (group.len() + more.len() <= MAX_WRITES && !overlaps())
+    let bytes: usize = group.iter().chain(more).map(Write::bytes).sum();
+    group.is_empty() || (group.len() + more.len() <= MAX_WRITES && bytes <= MAX_BYTES && !overlaps())
 }
 
 #[cfg(test)]
@@ -393,6 +396,12 @@ mod tests {
         let store = Store::in_memory();
         assert!(stand(&store, "new", 1, &Unfit, Duration::ZERO, &mut Instant::now()).await.is_err());
         assert_eq!(store.head().await, Ok(None));
+    }
+
+    #[test]
+    fn a_commit_of_large_values_stays_within_what_etcd_takes() {
+        let writes: Vec<_> = (0..80).map(|index| Write::Put(format!("loss/{index}"), "x".repeat(20_000))).collect();
+        assert!(fits(&writes[..10], &writes[79..]) && !fits(&writes[..79], &writes[79..]));
     }
 
     #[tokio::test]

@@ -51,7 +51,7 @@ impl Leader {
     /// Time is counted in ticks, so that a controller that was stalled, or has just taken over, blames nobody.
     pub(in crate::farm) async fn keep_watching_owners(self: &Arc<Self>) -> Infallible {
         loop {
-            let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.journal.can_answer()) else { continue };
+            let ((), Ok(())) = tokio::join!(tokio::time::sleep(TICK), self.may_blame()) else { continue };
             let (farm, mut expired) = (&mut *self.farm(), Vec::new());
             for (id, Lease { owner, unrenewed }) in &mut farm.leases {
                 if unrenewed.as_millis() >= owner.lease_ms.into() {

@@ -273,7 +273,7 @@ impl<'a> Hosts<'a> {
     pub(super) async fn keep_watching_leases(self) -> Infallible {
         loop {
             // While the store keeps the leader from answering, no agent can connect, and so none is to blame.
-            let ((), Ok(())) = tokio::join!(tokio::time::sleep(LEASE_TICK), self.leader.journal.can_answer()) else {
+            let ((), Ok(())) = tokio::join!(tokio::time::sleep(LEASE_TICK), self.leader.may_blame()) else {
                 continue;
             };
             let farm = &mut *self.leader.farm();

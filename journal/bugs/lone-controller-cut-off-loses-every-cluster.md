@@ -1,0 +1,13 @@
+# A lone controller that was cut off for 10 s lost every caller's cluster
+
+**Found by** the tester of the record, a model.
+
+**How it showed.** It fenced all three hosts, and removed a cluster whose owner had never stopped renewing.
+
+**Cause.** Leases ran though the controller heard nobody at all.
+
+**Fix.** While none of several hosts is heard and no request has come since, hosts' and owners' leases stand still, and for up to 5 s after. That lasts at most ten minutes.
+
+**Test.** `a_lone_controller_that_hears_nobody_fences_nobody`, and a unit test of the rule.
+
+**Cost.** If all hosts die at once and nobody asks anything, their clusters fail up to ten minutes later. A farm of one host is not covered, nor a cut during which a caller on the controller's side keeps asking.
