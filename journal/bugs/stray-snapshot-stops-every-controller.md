@@ -1,6 +1,6 @@
 # A stray file in the log kept every controller from leading
 
-**Found by** the review of the code, a model.
+**Found by** a check of the new log, by a model.
 
 **How it showed.** By reading, and then in a test: a file named `snapshot-999` was taken for the newest snapshot.
 
