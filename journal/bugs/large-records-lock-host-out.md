@@ -6,4 +6,4 @@
 - **Fix:** `Hello` only names parts. Each record follows when the link has nothing else to say, or as a parcel.
 - **Test:** `farm_sizes::a_host_joins_again_with_ended_records_that_no_message_could_hold_together`, end to end.
 - **Cost:** The link's protocol changes.
-- **Tried, and left:** The test's first form passed without the fix: its records were stored before the restart. It now checks that they are not.
+- **Tried, and left:** With eight records of 9 MB the test passed without the fix, probably since not all had ended yet. With twelve it fails.

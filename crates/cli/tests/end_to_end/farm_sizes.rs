@@ -35,7 +35,7 @@ fn a_host_joins_again_with_ended_records_that_no_message_could_hold_together() {
     nodes.write("e.toml", asserter(5000, "time.sleep(100)"));
     let source = nodes.lockstep(&["start", "e.toml", "--until", "50s"]).ok();
     assert!(nodes.get(0, &format!("/v1/clusters/{source}/record")).unwrap().len() > 9_000_000);
-    let copies = nodes.lockstep(&["fork", &source, "--count", "8", "--paused"]).ok();
+    let copies = nodes.lockstep(&["fork", &source, "--count", "12", "--paused"]).ok();
 
     // Endings are named after the leader's term.
     nodes.submit("small", &napper("small", 0.0, 0), &[]);
