@@ -28,14 +28,14 @@ impl Search {
         let Some(Entry { purpose, ancestor, boot, plan }) = self.under_way.remove(job, branch) else { return false };
         let (run, watched) = (Run::new(cluster, boot, plan.clone(), record), self.watch.forget(cluster));
         let lack = run::lack_of_verdict(&self.base, record);
+        let could_not_follow = ancestor.is_some() && run::could_not_follow(record);
         if lack.is_none() {
             self.watch.hear_of_verdict(watched.age.max(Duration::from_nanos(record.wall_ns)));
         } else if lack == Some(NoVerdictKind::Lost) {
             self.status.lost_runs += 1;
             self.status.last_loss.clone_from(&record.reason);
-            ancestor.into_iter().for_each(|ancestor| self.explorer.distrust(ancestor, record.differed));
+            ancestor.into_iter().for_each(|ancestor| self.explorer.distrust(ancestor, could_not_follow));
         }
-        let could_not_follow = ancestor.is_some() && run::could_not_follow(record);
         if let Some(overrun) = self.overruns.extract_if(.., |overrun| overrun.job == Some(job)).next() {
             if could_not_follow {
                 return self.kept.contains(&cluster);

@@ -331,12 +331,12 @@ impl Explorer {
         }
     }
 
-    /// A run from this state was lost. `differed` says that it could not follow the recording.
-    pub fn distrust(&mut self, cluster: ClusterId, differed: bool) {
+    /// A run from this state was lost. If it could not follow the recording, no later one tries to.
+    pub fn distrust(&mut self, cluster: ClusterId, could_not_follow: bool) {
         self.last_boots.retain(|_, boot| boot.run.as_ref().is_none_or(|run| run.cluster != cluster));
         let Some(state) = self.states.get_mut(&cluster) else { return };
         state.losses += 1;
-        state.run.replayable &= !differed;
+        state.run.replayable &= !could_not_follow;
         if state.losses >= MAX_LOSSES {
             self.give_up(cluster);
         }

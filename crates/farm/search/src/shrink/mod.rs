@@ -10,7 +10,7 @@ pub use bounds::Bounds;
 
 use crate::{
     failure,
-    run::{Job, Plan, Run, is_lost},
+    run::{Job, Plan, Run, could_not_follow, is_lost},
 };
 use cues::Cue;
 use lockstep_api::FailureKind;
@@ -146,7 +146,7 @@ impl Shrinker {
             }
             (Some(failed), None) => return self.offer(base, failed),
             (None, None) => {}
-            (None, Some(_)) if record.differed && self.best.run.replayable => {
+            (None, Some(_)) if could_not_follow(record) && self.best.run.replayable => {
                 self.best.run.replayable = false;
                 self.begin(base, self.step);
             }

@@ -285,3 +285,19 @@ fn no_try_has_a_fault_before_the_fork() {
     });
     assert!(status.findings[0].shrunk);
 }
+
+#[test]
+fn a_shrink_goes_on_without_a_recording_that_hosts_refuse() {
+    let mut farm = Farm::new(many_faults(), Goal::Shrink, 1000, 1);
+    farm.step(needs_two_faults);
+    let (number, job) = farm.search.next(Duration::ZERO).unwrap();
+    assert!(job.follow.is_some());
+    farm.search.hear(
+        Duration::ZERO,
+        number,
+        None,
+        ClusterId(9),
+        &Record::failed(Cause::Unfit, "another version made it"),
+    );
+    assert!(farm.search.next(Duration::ZERO).unwrap().1.follow.is_none());
+}
