@@ -6,7 +6,7 @@
 
 **Cause.** Each fetch that gave up counted towards the 30 attempts.
 
-**Fix.** A store or a controller that is out of reach uses no attempt, and is not listed in the report. The batch backs off. The script's short form passed before this too, and its long form was not run.
+**Fix.** A store or a controller that is out of reach uses no attempt, and is not listed in the report. The batch backs off. A file that was away for only a moment counts as the farm's fault too. The script's short form passed before this too, and its long form was not run.
 
 **Test.** In `farm/placing/tests.rs`: `no_number_of_broken_links_or_outages_uses_up_an_episodes_attempts`.
 

@@ -1,9 +1,9 @@
 //! Measures the machine and its parts, for the controller's placement.
 
 use super::{Node, State, parts::Held};
-use crate::{Gauges, Part, State::Ended};
+use crate::Gauges;
 use lockstep_api::{
-    ClusterId, Outcome,
+    ClusterId,
     link::{Agent, Load, PartLoad, PartState, ToController},
 };
 use rustix::{
@@ -120,9 +120,6 @@ impl Node {
         };
         let parts: Vec<_> = state.parts.iter_mut().filter_map(read).collect();
         let own_processes = parts.iter().map(|(_, load)| load.processes).sum();
-        let has_failed =
-            |part: &Part| matches!(&*part.state().borrow(), Ended(it) if it.outcome == Some(Outcome::ClusterFailed));
-        state.doubts_disk |= state.parts.values().filter_map(|held| held.part.as_ref()).any(has_failed);
         state.doubts_disk = state.doubts_disk && !takes_writes(&self.data.work);
         let disk = statvfs(&self.data.work).ok().filter(|disk| disk.f_files == 0 || disk.f_favail > 0);
         let disk = disk.filter(|disk| !state.doubts_disk && !disk.f_flag.contains(StatVfsMountFlags::RDONLY));

@@ -349,8 +349,7 @@ impl Node {
             }
         }
         if record.outcome == Some(Outcome::ClusterFailed) {
-            // The host may have run short of something.
-            self.report_load();
+            self.report_trouble();
         }
         self.state.lock().report(id, PartState::Ended(record));
     }

@@ -90,7 +90,10 @@ impl Boot {
     }
 
     fn fail(self, leader: &Arc<Leader>, host: String, error: Error) {
-        let (farm, loss) = (&mut *leader.farm(), Loss::from(error.clone()));
+        let (farm, mut loss) = (&mut *leader.farm(), Loss::from(error.clone()));
+        // Its files were there when it was accepted, and one may be back by the time that it is looked for.
+        let is_stores = matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged);
+        loss.of_host |= is_stores && matches!(self.past, Past::AsSubmitted);
         if let Some(queue) = farm.queue_mut(&self.batch).filter(|_| error.kind == ErrorKind::BadInput) {
             match self.past {
                 Past::AsSubmitted => {

@@ -152,7 +152,8 @@ async fn a_batch_waits_out_the_farms_trouble_and_says_why() {
         let mut agent = FakeAgent::join(leader, "a");
         submit(leader, BATCH, &[PLAIN], None).await;
         agent.refuse(ErrorKind::Unavailable.because("the store is down")).await;
-        let mut attempts = 1;
+        agent.refuse(ErrorKind::NotFound.because("a file is away")).await;
+        let mut attempts = 2;
         loop {
             tokio::select! {
                 id = agent.launch() => agent.end(id, Record::failed(Cause::LostPeer, "the link is cut")),
