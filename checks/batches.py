@@ -119,7 +119,7 @@ class Submission:
         rest = f"{self.path}/verdicts?from={len(verdicts)}"
         verdicts += persist(lambda: self.client.lines(rest), refusals=False)
         self.entry["readings"].append(verdicts)
-        for cluster in {verdict["cluster"] for verdict in verdicts[:: self.every]}:
+        for cluster in {it["cluster"] for it in verdicts[:: self.every] if not was_lost_while_cancelled(it["report"])}:
             if all_output or cluster not in self.entry["outputs"]:
                 digest = persist(partial(digest_output, self.client, cluster), refusals=False)
                 self.entry["outputs"].setdefault(cluster, []).append(digest)
@@ -150,7 +150,7 @@ class Submission:
                 self.entry["states"].append("told to cancel")
             verdicts = self.read()
             self.submit()
-            for verdict in verdicts:
+            for verdict in (it for it in verdicts if not was_lost_while_cancelled(it["report"])):
                 yield from _traced(self.client, self.episodes[verdict["episode"]], verdict, calm)
                 cluster = verdict["cluster"]
                 if witnesses := [member for member in verdict["report"]["hosts"] if member.startswith("witness")]:
@@ -181,7 +181,7 @@ class Submission:
 
 def _traced(client: Client, episode: Episode, verdict: Json, calm: bool) -> Iterator[Cluster]:
     report = verdict["report"]
-    if episode.setup is None or report["outcome"] == "cluster-failed" or was_lost_while_cancelled(report):
+    if episode.setup is None or report["outcome"] == "cluster-failed":
         return
     setup = episode.setup.copy()
     setup["lossless"] &= not report["name"].endswith(".cut")
