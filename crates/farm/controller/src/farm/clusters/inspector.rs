@@ -175,6 +175,10 @@ impl<'a> Inspector<'a> {
         let (clusters, ended): (Vec<_>, Vec<_>) = {
             let farm = &mut *self.leader.farm();
             let live = farm.clusters.iter_mut().map(|(id, cluster)| {
+                // A farm that can only be read has no link to any host.
+                if self.leader.journal.check_writable().is_err() {
+                    return unreadable(*id);
+                }
                 self.leader.note_reading(*id, cluster, cluster.reached);
                 cluster.describe(*id, &[])
             });
