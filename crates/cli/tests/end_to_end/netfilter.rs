@@ -104,3 +104,69 @@ fn a_full_table_takes_new_connections_only_when_old_ones_are_over() {
     scratch.run(&verdict_member("guest", &["sh", "-ec", script]), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "guest"), "guest\nguest\n28\nguest\n");
 }
+
+/// Three members run this, after `ME` and helpers for the moving address `V`.
+fn failover(script: &str, faults: &str) -> Scratch {
+    let script = format!(
+        r#"
+import socket, subprocess, time
+V, ME = "10.0.0.100", int(socket.gethostname()[1])
+def at(second): time.sleep(max(0, second - time.monotonic()))
+def ip(verb): subprocess.run(["ip", "address", verb, V + "/16", "dev", "eth0"], check=True)
+{script}"#
+    );
+    let scratch = Scratch::new();
+    scratch.run(&(verdict_member("n", &["python3", "-c", &script]) + "count = 3\n" + faults), &[]).exits(0);
+    scratch
+}
+
+#[test]
+fn a_connection_follows_an_address_to_or_from_its_own_member() {
+    let script = r#"
+listener = socket.create_server(("", 80))
+if ME == 0: ip("add")
+at(10); held = socket.create_connection((V, 80), 5, (f"10.0.0.{ME + 1}", 0)); at(20)
+if ME < 2: ip("add" if ME else "del")
+at(30); held.send(b"request")
+try: held.recv(9)
+except OSError as error: print(error.strerror)
+at(40)"#;
+    let scratch = failover(script, "");
+    for member in ["n0", "n1", "n2"] {
+        assert_eq!(scratch.stdout("episode", member), "Connection reset by peer\n", "{member}");
+    }
+}
+
+/// The old holder keeps the address, and its answers come last or first.
+#[test]
+fn traffic_stays_with_a_holder_that_answers() {
+    let script = r#"
+own = socket.socket(type=socket.SOCK_DGRAM); own.bind(("", 9)); own.settimeout(100)
+if ME < 2:
+    at(10 * ME); ip("add")
+    try:
+        while True: own.sendto(b"%d" % ME, own.recvfrom(9)[1])
+    except TimeoutError: exit()
+for second in range(20, 200): at(second); own.sendto(b"?", (V, 9)); assert own.recv(9) == b"1", second"#;
+    for slow in ["n0", "n1"] {
+        failover(script, &format!("[[fault]]\nat = '0s'\nlink = {{ from = '{slow}', to = 'n2', latency = '5ms' }}\n"));
+    }
+}
+
+#[test]
+fn tracked_connections_count_against_memory_until_they_expire() {
+    let script = r#"
+import socket, subprocess, time
+subprocess.run("iptables -A OUTPUT -m conntrack --ctstate NEW -j ACCEPT".split(), check=True)
+own = socket.socket(type=socket.SOCK_DGRAM); own.bind(("", 9))
+def track(flows):
+    for n in range(flows): own.sendto(b"", (f"127.{1 + (n >> 16)}.{n >> 8 & 255}.{n & 255}", 9))
+def available(): return int(open("/proc/meminfo").read().split("MemAvailable:")[1].split()[0]) >> 10
+track(30_000); held = available(); time.sleep(60)
+print(available() - held >= 8, flush=True)
+track(200_000)"#;
+    let scratch = Scratch::new();
+    scratch.run(&(verdict_member("guest", &["python3", "-c", script]) + "memory = '32MiB'\n"), &[]).exits(1);
+    assert_eq!(scratch.stdout("episode", "guest"), "True\n");
+    assert_eq!(scratch.report("episode")["exit_codes"]["guest"], 137);
+}

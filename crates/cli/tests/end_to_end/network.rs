@@ -77,3 +77,14 @@ fn tcp_under_faults_takes_as_long_as_on_linux() {
     scratch.run(&episode, &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "client").lines().count(), 22);
 }
+
+#[test]
+fn a_link_that_holds_too_much_says_so() {
+    let flood = "import socket; own = socket.socket(type=socket.SOCK_DGRAM)
+for _ in range(1200): own.sendto(bytes(60_000), ('10.0.0.2', 9))";
+    let members = member("near", &["python3", "-c", flood]) + "verdict = true\n" + &member("far", &["sleep", "99"]);
+    let scratch = Scratch::new();
+    scratch.run(&format!("latency = '60s'\n{members}"), &[]).exits(0);
+    let notices = scratch.report("episode")["notices"].to_string();
+    assert_eq!(notices.matches("packets to far were dropped, since 64 MiB").count(), 1, "{notices}");
+}

@@ -13,7 +13,7 @@
 #include <sys/time.h>
 #include <sys/un.h>
 
-enum { CALLS_PER_THREAD = 400, THREADS = 3, ARENA_BYTES = 1 << 16, LAST_CALL = 452, DESCRIPTORS = 29, ENDINGS = 16 };
+enum { CALLS_PER_THREAD = 400, THREADS = 3, ARENA_BYTES = 1 << 16, LAST_CALL = 452, DESCRIPTORS = 32, ENDINGS = 16 };
 #define PICK(list) (list)[draw() % (sizeof(list) / sizeof *(list))]
 
 static __thread uint64_t dice;
@@ -87,6 +87,7 @@ static void open_one_of_each(void) {
     inotify_init(), memfd_create("m", MFD_ALLOW_SEALING), socket(AF_NETLINK, SOCK_RAW, 0);
     // Opening it for writing breaks the lease, and waits.
     fcntl(open("leased", O_RDONLY | O_CREAT, 0666), F_SETLEASE, F_RDLCK);
+    socket(AF_INET, SOCK_RAW, IPPROTO_ICMP), socket(AF_INET6, SOCK_RAW, IPPROTO_ICMPV6), socket(AF_INET, SOCK_DGRAM, IPPROTO_ICMP);
     int terminal = posix_openpt(O_RDWR);
     unlockpt(terminal), open(ptsname(terminal) ?: "", O_RDWR);
 }

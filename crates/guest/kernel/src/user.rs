@@ -346,6 +346,11 @@ impl<'a> Writer<'a> {
         self.fill_with(bytes.len(), |sink, moved| copy(Source::Kernel(&bytes[moved..]), sink))
     }
 
+    /// Counts up to `most` bytes as written, and leaves them as they are.
+    pub fn skip(&mut self, most: usize) -> usize {
+        self.cursor.advance(most, |span, _| Ok(span.len())).unwrap_or(0)
+    }
+
     pub fn write_zeroes(&mut self, most: usize) -> Result {
         static ZEROES: [u8; PAGE] = [0; PAGE];
         self.generate(most, |to, len| to.write(&ZEROES[..len]))

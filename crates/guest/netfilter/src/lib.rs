@@ -22,10 +22,13 @@ use alloc::{
 };
 use conntrack::{Connections, Side};
 use core::net::IpAddr;
-use rules::{Counter, Name, RecentList, Ruleset, Run, Stage};
+use rules::{Counter, Name, RecentList, Ruleset, Run, Set, Stage};
 
 const MILLISECOND: u64 = 1_000_000;
 const SECOND: u64 = 1_000 * MILLISECOND;
+/// About what Linux spends on a tracked connection, and on an element of a set.
+const CONNECTION_BYTES: usize = 320;
+const ELEMENT_BYTES: usize = 96;
 
 /// The places on a packet's way through a namespace, with Linux's numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +107,8 @@ pub struct Netfilter {
     /// Some rule drops a share of packets, to stand for a lossy link.
     drops_a_share: bool,
     connections: Connections,
+    /// Of all sets.
+    elements: usize,
     /// Those of iptables' `recent`, each of which lasts as long as a rule names it.
     recent_lists: BTreeMap<Name, Weak<RecentList>>,
     /// The named counters of `nfacct`.
@@ -120,10 +125,31 @@ impl Netfilter {
             stages,
             drops_a_share,
             connections,
+            elements: 0,
             recent_lists,
             accounts,
             random: fastrand::Rng::with_seed(seed),
         }
+    }
+
+    pub fn reseed(&mut self, seed: u64) {
+        self.random.seed(seed);
+    }
+
+    /// What its connections and sets would take of Linux's memory, with those that have expired since the last sweep.
+    pub fn held_bytes(&self) -> usize {
+        self.connections.count() * CONNECTION_BYTES + self.elements * ELEMENT_BYTES
+    }
+
+    /// Frees what has expired.
+    pub fn sweep(&mut self, now_ns: u64) {
+        self.connections.sweep(now_ns);
+        self.ruleset.sets().for_each(|set| set.purge(now_ns));
+        self.count_elements();
+    }
+
+    fn count_elements(&mut self) {
+        self.elements = self.ruleset.sets().map(Set::count).sum();
     }
 
     /// Whether any packet meets a rule or a policy.
@@ -146,9 +172,9 @@ impl Netfilter {
 
     /// Judges a packet at a hook, and may change it.
     pub fn pass(&mut self, visit: Visit, packet: &mut Packet) -> Verdict {
-        let Self { ruleset, stages, connections, random, .. } = self;
+        let Self { ruleset, stages, connections, elements, random, .. } = self;
         let stages = &stages[usize::from(packet.to().is_ipv6())][visit.hook as usize];
-        let mut run = Run { ruleset, connections, random, visit, packet };
+        let mut run = Run { ruleset, connections, elements, random, visit, packet };
         stages.iter().map(|stage| run.stage(stage)).find(|&it| it != Verdict::Accept).unwrap_or(Verdict::Accept)
     }
 }

@@ -115,7 +115,10 @@ impl Stack {
 
     pub(crate) fn connect_datagrams(&mut self, id: SocketId, now_ns: u64, to: SocketAddr) -> Result<(), Error> {
         let socket = &mut self.sockets[id];
-        socket.local.set_ip(socket.bound_ip);
+        // Over IPv4, the source that an earlier `connect` chose stays.
+        if !(socket.local.is_ipv4() && to.ip().to_canonical().is_ipv4()) {
+            socket.local.set_ip(socket.bound_ip);
+        }
         let (source, to) = self.address_datagram(id, now_ns, to)?;
         self.sockets[id].local.set_ip(source);
         self.mailbox(id)?.peer = Some(to);

@@ -12,6 +12,8 @@ use smoltcp::wire::{Icmpv4Packet, Icmpv6Packet, IpProtocol};
 const HEADER_BYTES: usize = 8;
 /// As much of a refused datagram's data as Linux sends back over IPv4.
 const QUOTED_BYTES: usize = 520;
+/// The last byte of an error's header, which is otherwise unused, if the cause is a neighbour that is not there.
+const NO_NEIGHBOUR: u8 = 1;
 
 /// The type and code of each message.
 struct Numbers {
@@ -37,7 +39,7 @@ impl Cause {
         let (kinds, codes) = match self {
             Self::ClosedPort => (UNREACHABLE, [3, 4]),
             Self::NoWay(Unreachable::Network) => (UNREACHABLE, [0, 0]),
-            Self::NoWay(Unreachable::Host) => (UNREACHABLE, [1, 3]),
+            Self::NoWay(Unreachable::Host | Unreachable::Neighbour) => (UNREACHABLE, [1, 3]),
             Self::NoWay(Unreachable::Prohibited) => (UNREACHABLE, [13, 1]),
             Self::NoWay(Unreachable::TooManyHops) => (TIME_EXCEEDED, [0, 0]),
             Self::Rejected(Rejection::Unreachable(code)) => (UNREACHABLE, [code; 2]),
@@ -113,7 +115,8 @@ pub fn error(reporter: IpAddr, cause: Cause, packet: &IpPacket) -> Option<Vec<u8
             wire::ip(from, to, protocol, len, |start| start.copy_from_slice(&payload[..len]))
         }
     };
-    Some(build(reporter, from, [kind, code, 0, 0, 0, 0, 0, 0], &quoted))
+    let mark = if matches!(cause, Cause::NoWay(Unreachable::Neighbour)) { NO_NEIGHBOUR } else { 0 };
+    Some(build(reporter, from, [kind, code, 0, 0, 0, 0, 0, mark], &quoted))
 }
 
 impl Stack {
@@ -168,8 +171,8 @@ impl Stack {
         if quoted.protocol == IpProtocol::Tcp {
             let &[a, b, c, d] = quoted.payload.first_chunk()?;
             let (local, remote) = ((quoted.from, u16::from_be_bytes([a, b])), (quoted.to, u16::from_be_bytes([c, d])));
-            let is_lasting = is_lasting(packet.to, *packet.payload.first_chunk()?);
-            self.report_unreachable(now_ns, local.into(), remote.into(), error, is_lasting);
+            let lacks_neighbour = packet.payload.get(HEADER_BYTES - 1) == Some(&NO_NEIGHBOUR);
+            self.report_unreachable(now_ns, local.into(), remote.into(), error, lacks_neighbour);
             return Some(());
         }
         let (local, remote, data) = Some(quoted).filter(|quoted| quoted.protocol == IpProtocol::Udp)?.udp()?;

@@ -28,7 +28,7 @@ impl From<Unreachable> for Error {
     fn from(why: Unreachable) -> Self {
         match why {
             Unreachable::Network => Self::NetworkUnreachable,
-            Unreachable::Host | Unreachable::TooManyHops => Self::HostUnreachable,
+            Unreachable::Host | Unreachable::Neighbour | Unreachable::TooManyHops => Self::HostUnreachable,
             Unreachable::Prohibited => Self::AccessDenied,
             Unreachable::Blackhole => Self::Invalid,
         }
@@ -68,6 +68,11 @@ impl Link {
     /// The address that an unbound socket sends from.
     pub fn source_for(&self, to: IpAddr) -> Result<IpAddr, Error> {
         Ok(self.topology.borrow().source_for(self.namespace, to)?)
+    }
+
+    /// An address that the namespace lacks is no source, though a socket is bound to it. Linux checks that only for IPv4.
+    pub fn may_send_from(&self, source: IpAddr) -> bool {
+        source.is_ipv6() || self.own().owns(source)
     }
 
     /// Queues a packet to one address. It sets out before the call that sent it returns.

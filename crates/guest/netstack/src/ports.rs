@@ -25,11 +25,12 @@ impl Stack {
         }
         let before = socket.local;
         socket.local.set_ip(ip);
+        // A raw socket has no port, and stays filed under zero.
+        if socket.protocol == Protocol::RawIcmp || (may_defer && address.port() == 0) {
+            socket.bound_ip = ip;
+            return Ok(());
+        }
         let port = match address.port() {
-            0 if may_defer => {
-                socket.bound_ip = ip;
-                return Ok(());
-            }
             0 => self.pick_port(|stack, port| !stack.conflicts(id, port, |_| false)),
             port => Some(port).filter(|&port| !self.conflicts(id, port, |other| self.may_share(id, other))),
         };
@@ -60,7 +61,8 @@ impl Stack {
     pub(crate) fn claim_port(&mut self, id: SocketId, port: u16, claim: Claim) {
         let socket = &mut self.sockets[id];
         socket.local.set_port(port);
-        socket.claim = claim;
+        self.claims += 1;
+        (socket.claim, socket.nth_claim) = (claim, self.claims);
         self.ports.insert((socket.protocol, port, id));
     }
 
@@ -89,7 +91,7 @@ impl Stack {
             || (options.reuse_address && other.options.reuse_address && !matches!(other.role, Role::Listener(_)))
     }
 
-    /// The socket that gets a packet. Equally good ones, which share a port, are chosen among by sender.
+    /// The socket that gets a packet. Of equally good ones it is the last that was bound, or with `SO_REUSEPORT` one by sender.
     pub(crate) fn best_match(
         &self,
         candidates: impl Iterator<Item = SocketId>,
@@ -99,7 +101,8 @@ impl Stack {
         candidates.filter(|&id| self.sockets[id].covers(to)).max_by_key(|&id| {
             let socket = &self.sockets[id];
             let lot = fastrand::Rng::with_seed((id as u64) << 16 | u64::from(from.port())).u64(..);
-            (socket.peer().is_some(), socket.specificity(), lot)
+            let rank = if socket.options.reuse_port { lot } else { socket.nth_claim };
+            (socket.peer().is_some(), socket.specificity(), rank)
         })
     }
 }

@@ -207,6 +207,8 @@ pub(crate) struct Socket {
     pub bound_ip: IpAddr,
     pub local: SocketAddr,
     pub claim: Claim,
+    /// How many ports the stack had given out, with this one's.
+    pub nth_claim: u64,
     pub role: Role,
 }
 
@@ -215,7 +217,7 @@ impl Socket {
         let role = if protocol == Protocol::Tcp { Role::Fresh } else { Role::Datagrams(Mailbox::default()) };
         let bound_ip = family.unspecified();
         let (options, local) = (Options::new(protocol, sysctls), (bound_ip, 0).into());
-        Self { family, protocol, options, bound_ip, local, claim: Claim::None, role }
+        Self { family, protocol, options, bound_ip, local, claim: Claim::None, nth_claim: 0, role }
     }
 
     /// Whether packets to this address are for the socket.

@@ -29,6 +29,7 @@ pub struct Stack {
     pub sysctls: Sysctls,
     pub(crate) sockets: Slab<Socket>,
     pub(crate) ports: BTreeSet<(Protocol, u16, SocketId)>,
+    pub(crate) claims: u64,
     pub(crate) tcp: Tables,
     pub(crate) link: Link,
     pub(crate) events: VecDeque<(SocketId, Ready)>,
@@ -57,6 +58,7 @@ impl Stack {
             sysctls,
             sockets,
             ports,
+            claims: 0,
             tcp,
             link,
             events,
@@ -64,6 +66,11 @@ impl Stack {
             random: fastrand::Rng::with_seed(seed),
             buffered_bytes: 0,
         }
+    }
+
+    /// From here on it draws other ports and sequence numbers than it would have.
+    pub fn reseed(&mut self, seed: u64) {
+        self.random.seed(seed);
     }
 
     /// What all of the member's stacks share.
@@ -246,7 +253,10 @@ impl Stack {
             IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
         };
         let source = if unicast { own } else { self.link.source_for(ip)? };
-        if source.is_ipv4() != ip.is_ipv4() || (ip.is_ipv4() && socket.options.v6_only) {
+        if source.is_ipv4() != ip.is_ipv4()
+            || (ip.is_ipv4() && socket.options.v6_only)
+            || !self.link.may_send_from(source)
+        {
             return Err(Error::NetworkUnreachable);
         }
         if source.is_loopback() && self.link.route(ip) == Ok(Reach::Remote) {

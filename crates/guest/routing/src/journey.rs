@@ -225,7 +225,7 @@ impl Journey<'_, '_> {
             let Some(Hearer { link: hearer, port }) = self.find(sender, came_by, neighbour) else {
                 // It may be there, but behind the port that the packet came by.
                 let is_there = came_by.and_then(|_| self.find(sender, None, neighbour)).is_some();
-                return Err(if is_there { Fate::Lost } else { Fate::Bounces(sender.0, Unreachable::Host) });
+                return Err(if is_there { Fate::Lost } else { Fate::Bounces(sender.0, Unreachable::Neighbour) });
             };
             let at = port.unwrap_or(hearer).0;
             let mark = if at == sender.0 { self.packet.context.mark } else { 0 };

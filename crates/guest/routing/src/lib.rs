@@ -88,6 +88,23 @@ impl Topology {
         self.filters.remove(&id);
     }
 
+    /// From here on its rules draw other numbers and ports than they would have.
+    pub fn reseed(&mut self, seed: u64) {
+        self.random.seed(seed);
+        self.filters.values_mut().for_each(|filter| filter.reseed(self.random.u64(..)));
+    }
+
+    /// What all namespaces' tracked connections and sets would take of Linux's memory.
+    #[inline]
+    pub fn filter_bytes(&self) -> usize {
+        self.filters.values().map(Netfilter::held_bytes).sum()
+    }
+
+    /// Frees those that have expired.
+    pub fn sweep_filters(&mut self, now_ns: u64) {
+        self.filters.values_mut().for_each(|filter| filter.sweep(now_ns));
+    }
+
     pub fn netfilter(&mut self, id: NamespaceId) -> &mut Netfilter {
         self.filters.entry(id).or_insert_with(|| Netfilter::new(self.random.u64(..)))
     }

@@ -2,6 +2,8 @@
 //!
 //! This does ARP's job, with packets that meet the same faults as any other. A member that takes an address tells all
 //! the others, and one that does not know asks them all. There is no timer: it is the next packet that asks again.
+//!
+//! Two members may hold an address. A member stays with the one that it knows, for as long as that answers or talks TCP.
 
 use crate::{ETHERNET, Fate, INITIAL, Topology, Unreachable, cluster};
 use alloc::{
@@ -13,13 +15,14 @@ use core::net::IpAddr;
 use lockstep_netfilter::Packet;
 use smoltcp::{
     phy::ChecksumCapabilities,
-    wire::{IpProtocol, Ipv4Packet, Ipv4Repr},
+    wire::{IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket},
 };
 
 /// One of the two numbers that are set aside for experiments. The payload is a kind, and then the address.
 const PROTOCOL: u8 = 253;
 const QUESTION: u8 = 1;
 const CLAIM: u8 = 2;
+const ANSWER: u8 = 3;
 
 /// Linux's times: between questions, for an answer to come, for one to stay good, and for one to be used after that.
 const SECOND: u64 = 1_000_000_000;
@@ -44,10 +47,18 @@ pub struct Neighbours {
 struct Neighbour {
     /// A member's index, and when it said so.
     holder: Option<(u16, u64)>,
+    /// Another that has answered first. It takes over if the holder stays silent.
+    rival: Option<(u16, u64)>,
     /// The first and the latest time of a run of questions that have had no answer.
     asked_ns: Option<[u64; 2]>,
     /// Packets that wait for the answer, each with its time.
     waiting: Vec<(u64, Vec<u8>)>,
+}
+
+impl Neighbour {
+    fn held_by(holder: (u16, u64)) -> Self {
+        Self { holder: Some(holder), ..Self::default() }
+    }
 }
 
 impl Neighbours {
@@ -110,7 +121,7 @@ impl Topology {
     pub(crate) fn holder_of(&mut self, now_ns: u64, address: IpAddr, packet: &Packet) -> Result<u16, Fate> {
         match self.member_with(address) {
             Some(index) if index != self.member => Ok(index),
-            Some(_) => Err(Fate::Bounces(INITIAL, Unreachable::Host)),
+            Some(_) => Err(Fate::Bounces(INITIAL, Unreachable::Neighbour)),
             None if self.leads_nowhere(address) => Err(Fate::Bounces(INITIAL, Unreachable::Network)),
             None => self.look_up(now_ns, address, packet),
         }
@@ -118,6 +129,10 @@ impl Topology {
 
     fn look_up(&mut self, now_ns: u64, address: IpAddr, packet: &Packet) -> Result<u16, Fate> {
         let neighbour = self.neighbours.entry(address);
+        let is_silent = neighbour.asked_ns.is_some_and(|[first_ns, _]| now_ns >= first_ns + ASK_EVERY_NS);
+        if let Some(rival) = neighbour.rival.filter(|_| is_silent) {
+            *neighbour = Neighbour::held_by(rival);
+        }
         if let Some((holder, _)) = neighbour.holder.filter(|&(_, said_ns)| now_ns < said_ns + FRESH_NS) {
             return Ok(holder);
         }
@@ -133,7 +148,7 @@ impl Topology {
                     neighbour.waiting.push((now_ns, packet.bytes().into()));
                 }
                 let is_hopeless = now_ns >= first_ns + PATIENCE_NS;
-                Err(if is_hopeless { Fate::Bounces(INITIAL, Unreachable::Host) } else { Fate::Lost })
+                Err(if is_hopeless { Fate::Bounces(INITIAL, Unreachable::Neighbour) } else { Fate::Lost })
             }
         };
         if asks {
@@ -148,8 +163,18 @@ impl Topology {
         let is_ours = packet.protocol() == PROTOCOL;
         if is_ours {
             self.hear(now_ns, packet);
+        } else if !self.neighbours.known.is_empty() {
+            self.confirm(now_ns, packet);
         }
         is_ours
+    }
+
+    /// A segment of an open connection shows that the holder is still there.
+    fn confirm(&mut self, now_ns: u64, packet: &Packet) -> Option<()> {
+        let neighbour = self.neighbours.known.get_mut(&packet.from())?;
+        let ((holder, _), segment) = (neighbour.holder?, TcpPacket::new_checked(packet.payload()).ok()?);
+        let is_open = IpProtocol::from(packet.protocol()) == IpProtocol::Tcp && !segment.syn() && !segment.rst();
+        is_open.then(|| *neighbour = Neighbour::held_by((holder, now_ns)))
     }
 
     fn hear(&mut self, now_ns: u64, packet: &Packet) -> Option<()> {
@@ -157,9 +182,15 @@ impl Topology {
         let address =
             <[u8; 4]>::try_from(octets).map(IpAddr::from).or(<[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()?;
         match kind {
-            QUESTION if self[INITIAL].owns(address) => self.tell(sender, CLAIM, address),
-            CLAIM => {
-                let known = Neighbour { holder: Some((sender, now_ns)), ..Neighbour::default() };
+            QUESTION if self[INITIAL].owns(address) => self.tell(sender, ANSWER, address),
+            ANSWER
+                if let Some(neighbour) = self.neighbours.known.get_mut(&address)
+                    && neighbour.holder.is_some_and(|(holder, _)| holder != sender) =>
+            {
+                neighbour.rival = neighbour.asked_ns.and(Some((sender, now_ns)));
+            }
+            CLAIM | ANSWER => {
+                let known = Neighbour::held_by((sender, now_ns));
                 let waiting = core::mem::replace(self.neighbours.entry(address), known).waiting.into_iter();
                 let in_time = waiting.filter(|&(sent_ns, _)| now_ns < sent_ns + PATIENCE_NS);
                 self.neighbours.outgoing.extend(in_time.map(|(_, bytes)| (sender, bytes)));

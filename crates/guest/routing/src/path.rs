@@ -21,6 +21,8 @@ pub enum Reach {
 pub enum Unreachable {
     Network,
     Host,
+    /// Nobody on the link has the next hop's address.
+    Neighbour,
     Prohibited,
     /// Nobody is told, but for a sender in the same namespace.
     Blackhole,
@@ -31,7 +33,7 @@ impl Unreachable {
     pub fn errno(self) -> u32 {
         match self {
             Self::Network => ENETUNREACH,
-            Self::Host | Self::TooManyHops => EHOSTUNREACH,
+            Self::Host | Self::Neighbour | Self::TooManyHops => EHOSTUNREACH,
             Self::Prohibited => EACCES,
             Self::Blackhole => EINVAL,
         }

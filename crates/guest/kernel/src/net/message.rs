@@ -89,12 +89,17 @@ fn recvfrom(thread: &Thread, fd: i32, data: Addr, len: usize, flags: u32, from: 
 }
 
 fn sendmsg(thread: &Thread, fd: i32, header: Ptr<Header>, flags: u32) -> Result {
+    send_message(thread, fd, header, flags).map(|(len, _)| len)
+}
+
+/// Gives how much went, and whether that was all.
+fn send_message(thread: &Thread, fd: i32, header: Ptr<Header>, flags: u32) -> Result<(usize, bool)> {
     let (open, socket) = find(thread, fd)?;
     let header = read_header(header)?;
     let to = destination(header.name, header.name_len.min(128))?;
     let mut data = Reader::vectored(header.vectors, header.vector_count)?;
     let control = Control::read(thread, socket.common.kind.domain, header.control, header.control_len)?;
-    socket.send(&open, Outgoing { to, control, flags }, &mut data)
+    Ok((socket.send(&open, Outgoing { to, control, flags }, &mut data)?, data.remaining() == 0))
 }
 
 fn recvmsg(thread: &Thread, fd: i32, header: Ptr<Header>, flags: u32) -> Result {
@@ -141,7 +146,7 @@ fn each_message(
 }
 
 fn sendmmsg(thread: &Thread, fd: i32, messages: Ptr<Numbered>, count: u32, flags: u32) -> Result {
-    each_message(messages, count, |header, _| Ok((sendmsg(thread, fd, header, flags)?, true)))
+    each_message(messages, count, |header, _| send_message(thread, fd, header, flags))
 }
 
 /// As on Linux, the time-out is only looked at after each message.

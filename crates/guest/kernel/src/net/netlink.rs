@@ -133,6 +133,7 @@ fn serve_netfilter(socket: &Netlink, datagram: &[u8]) {
     let outcomes =
         lockstep_netfilter::netlink::serve(topology.netfilter(network.id), clock::now(), is_privileged, datagram);
     drop(topology);
+    network.count_filters();
     outcomes.into_iter().for_each(|(request, outcome)| socket.reply(&request, outcome.map_err(Errno::from)));
 }
 

@@ -6,7 +6,7 @@ use crate::{
     sched::{Events, NEVER, Timer, WaitQueue, clock},
     system::Buffered,
 };
-use core::cell::Ref;
+use core::cell::{LazyCell, Ref};
 use lockstep_device::QuietAcks;
 use lockstep_netstack::{Error, SocketId, Stack};
 use lockstep_routing::{Destination, INITIAL, Namespace, NamespaceId, Refusal, Topology};
@@ -39,6 +39,39 @@ static OF_MACHINE: Global<RefCell<Weak<Network>>> = Global::new(RefCell::new(Wea
 static USED: Global<RefCell<Vec<Weak<Network>>>> = Global::new(RefCell::new(Vec::new()));
 /// Packets between namespaces. They arrive before the call that sent them returns, as on Linux.
 static CROSSING: Global<RefCell<VecDeque<Crossing>>> = Global::new(RefCell::new(VecDeque::new()));
+/// What tracked connections and sets hold.
+static FILTERS: Global<LazyCell<Filters>> = Global::new(LazyCell::new(Filters::new));
+
+/// While filters hold this much, what has expired is freed this often. Otherwise it is not worth a warp.
+const SWEEP_FROM_BYTES: usize = 1 << 20;
+const SWEEP_EVERY_NS: u64 = 10_000_000_000;
+
+struct Filters {
+    buffered: Buffered,
+    sweeper: Timer,
+    will_sweep: Cell<bool>,
+}
+
+impl Filters {
+    fn new() -> Self {
+        let sweeper = Timer::new(|| {
+            FILTERS.will_sweep.set(false);
+            if let Some(network) = find(INITIAL) {
+                network.topology.borrow_mut().sweep_filters(clock::now());
+                network.count_filters();
+            }
+        });
+        Self { buffered: Buffered::default(), sweeper, will_sweep: Cell::new(false) }
+    }
+
+    fn set_bytes(&self, bytes: usize) {
+        self.buffered.set(bytes);
+        let sweeps = bytes >= SWEEP_FROM_BYTES;
+        if self.will_sweep.replace(sweeps) != sweeps {
+            self.sweeper.set(if sweeps { clock::now() + SWEEP_EVERY_NS } else { NEVER });
+        }
+    }
+}
 
 impl From<Error> for Errno {
     fn from(error: Error) -> Self {
@@ -124,6 +157,7 @@ impl Network {
         self.set_timer(stack.deadline_ns().unwrap_or(NEVER).min(self.timer_ns.get()));
         self.buffered.set(stack.buffered_bytes());
         drop(stack);
+        self.count_filters();
         if !self.is_used.replace(true) {
             USED.borrow_mut().push(self.this.clone());
         }
@@ -131,6 +165,13 @@ impl Network {
             queue.notify(events);
         }
         result
+    }
+
+    /// Holds what all namespaces' filters have against the member's memory.
+    pub fn count_filters(&self) {
+        if self.on.get() {
+            FILTERS.set_bytes(self.topology.borrow().filter_bytes());
+        }
     }
 
     fn next_wake_up(&self) -> Option<(WaitQueue, Events)> {
@@ -182,6 +223,7 @@ pub fn power_off() {
         network.on.set(false);
         network.set_timer(NEVER);
     }
+    FILTERS.set_bytes(0);
     super::unix::power_off();
 }
 

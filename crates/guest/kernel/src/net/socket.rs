@@ -261,12 +261,20 @@ impl SocketFile {
         if !stream {
             return next(data).inspect(|it| self.last_arrival_ns.set(it.arrived_ns)).map(|it| self.stamped(it));
         }
-        if deadline_ns != 0 {
-            self.await_bytes(self.least_bytes(flags).min(data.remaining()), deadline_ns)?;
+        let low_water = self.common.settings.borrow().get((SOL_SOCKET, SO_RCVLOWAT)) as usize;
+        let (waits_for_all, peeks) = (flags & MSG_WAITALL != 0, flags & MSG_PEEK != 0);
+        let mut least = if waits_for_all { data.remaining() } else { low_water.min(data.remaining()) };
+        if self.is_tcp() && (peeks || !waits_for_all) {
+            // TCP wakes a reader only at the mark, which it keeps within its buffer. So nothing is taken before that.
+            let is_at_mark = || !waits_for_all && self.family.poll().contains(Events::IN);
+            if deadline_ns != 0 && least > 1 {
+                self.await_bytes(deadline_ns, || self.family.queued().0 >= least || is_at_mark())?;
+            }
+            least = 0;
         }
         let mut message = next(data)?;
-        let wait_for_all = flags & (MSG_WAITALL | MSG_PEEK | MSG_TRUNC) == MSG_WAITALL && message.len > 0;
-        while wait_for_all && data.remaining() > 0 && message.control.rights.is_empty() {
+        // More may be wanted than the buffers hold, so it is taken as it comes.
+        while !peeks && (1..least).contains(&message.len) && message.control.rights.is_empty() {
             // An error or the end of the stream is left for the next call.
             let more = self.retry(Events::IN, deadline_ns, || match self.family.queued() {
                 (0, _) if self.family.poll().intersects(Events::ERR | Events::RDHUP) => Err(Errno::EPIPE),
@@ -282,20 +290,11 @@ impl SocketFile {
         self.common.kind.kind == SOCK_STREAM && self.common.kind.domain != AF_UNIX
     }
 
-    /// How much a blocking read of a stream waits for before it takes any.
-    fn least_bytes(&self, flags: u32) -> usize {
-        match (self.is_tcp(), flags & MSG_WAITALL != 0 && flags & (MSG_PEEK | MSG_TRUNC) != 0) {
-            (true, true) => usize::MAX,
-            (false, _) if flags & MSG_PEEK != 0 => 1,
-            _ => self.common.settings.borrow().get((SOL_SOCKET, SO_RCVLOWAT)) as usize,
-        }
-    }
-
-    /// Waits until this much can be read, or no more may come. After a time-out or a signal, less will do.
-    fn await_bytes(&self, least: usize, deadline_ns: u64) -> Result<()> {
+    /// Waits until enough can be read, or no more may come. After a time-out or a signal, less will do.
+    fn await_bytes(&self, deadline_ns: u64, is_enough: impl Fn() -> bool) -> Result<()> {
         let is_ended = || self.family.poll().intersects(Events::ERR | Events::HUP | Events::RDHUP);
-        let check = || if self.family.queued().0 >= least || is_ended() { Ok(()) } else { Err(Errno::EAGAIN) };
-        if least <= 1 || self.family.is_listening() {
+        let check = || if is_enough() || is_ended() { Ok(()) } else { Err(Errno::EAGAIN) };
+        if self.family.is_listening() {
             return Ok(());
         }
         self.retry(Events::IN, deadline_ns, check)

@@ -232,8 +232,18 @@ impl Connections {
         self.sweep_at = 2 * self.by_tuple.len() + 256;
     }
 
-    pub fn all(&mut self, now_ns: u64) -> impl Iterator<Item = &Shared> {
+    /// Forgets those that have expired.
+    pub fn sweep(&mut self, now_ns: u64) {
         self.retain(|connection| connection.expires_ns > now_ns);
+    }
+
+    /// How many it holds, with those that have expired since the last sweep.
+    pub fn count(&self) -> usize {
+        self.by_tuple.len() / 2
+    }
+
+    pub fn all(&mut self, now_ns: u64) -> impl Iterator<Item = &Shared> {
+        self.sweep(now_ns);
         self.by_tuple.iter().filter(|(tuple, it)| it.borrow().tuples[0] == **tuple).map(|(_, it)| it)
     }
 
@@ -245,9 +255,9 @@ impl Connections {
     /// A full table makes room by forgetting those that never got going.
     fn make_room(&mut self, now_ns: u64) -> bool {
         let most = self.limit() as usize;
-        let is_full = |this: &Self| most != 0 && this.by_tuple.len() / 2 >= most;
+        let is_full = |this: &Self| most != 0 && this.count() >= most;
         if self.by_tuple.len() >= self.sweep_at || is_full(self) && now_ns >= self.next_search_ns {
-            self.retain(|connection| connection.expires_ns > now_ns);
+            self.sweep(now_ns);
             if is_full(self) {
                 self.retain(|connection| connection.status & ASSURED != 0);
             }

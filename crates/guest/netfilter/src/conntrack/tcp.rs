@@ -1,7 +1,12 @@
 //! Following a TCP connection from the middle, to know which packets are invalid and how long to remember it.
 
 use super::{ASSURED, Effect, SEEN_REPLY, Setting, Settings};
-use smoltcp::wire::{TcpPacket, TcpSeqNumber};
+use smoltcp::wire::{TcpOption, TcpPacket, TcpSeqNumber};
+
+/// The largest that RFC 7323 allows.
+const MAX_WINDOW_SHIFT: u8 = 14;
+/// An acknowledgement may always be this far behind.
+const LEAST_ACK_LAG_BYTES: i64 = 66_000;
 
 /// With Linux's numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,6 +42,11 @@ struct Sent {
     /// Its highest acknowledgement.
     ack: Option<TcpSeqNumber>,
     is_unacknowledged: bool,
+    /// The furthest that its peer has let it send.
+    limit: Option<TcpSeqNumber>,
+    /// Of the windows that it has offered.
+    largest_window: i64,
+    window_shift: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +54,8 @@ struct Segment {
     kind: Kind,
     is_reply: bool,
     end: TcpSeqNumber,
+    /// Only a SYN has one.
+    window_shift: Option<u8>,
 }
 
 #[derive(Default)]
@@ -67,6 +79,22 @@ fn kind_of(segment: &TcpPacket<&[u8]>) -> Option<Kind> {
         (false, _, false, true) => Some(Kind::Reset),
         _ => None,
     }
+}
+
+fn window_shift_of(syn: &TcpPacket<&[u8]>) -> Option<u8> {
+    let mut options = syn.options();
+    loop {
+        options = match TcpOption::parse(options).ok()? {
+            (_, TcpOption::WindowScale(shift)) => return Some(shift.min(MAX_WINDOW_SHIFT)),
+            (_, TcpOption::EndOfList) => return None,
+            (rest, _) => rest,
+        };
+    }
+}
+
+/// How far one number is past another.
+fn lead(one: TcpSeqNumber, other: TcpSeqNumber) -> i64 {
+    one.0.wrapping_sub(other.0).into()
 }
 
 impl Phase {
@@ -109,13 +137,16 @@ impl Tracker {
     pub(super) fn observe(&mut self, settings: &Settings, status: &mut u32, is_reply: bool, bytes: &[u8]) -> Effect {
         let Ok(packet) = TcpPacket::new_checked(bytes) else { return Effect::Invalid };
         let Some(kind) = kind_of(&packet) else { return Effect::Invalid };
-        let segment = Segment { kind, is_reply, end: packet.seq_number() + packet.segment_len() };
+        let window_shift = packet.syn().then(|| window_shift_of(&packet)).flatten();
+        let segment = Segment { kind, is_reply, end: packet.seq_number() + packet.segment_len(), window_shift };
         let mut old = self.phase;
         let mut new = match self.next_phase(settings, &packet, segment) {
             Ok(new) => new,
             // The answer to a SYN that was passed over shows that the ends have begun anew.
             Err(Effect::Nothing) if kind == Kind::SynAck && self.answers_syn(&packet, is_reply) => {
+                let window_shift = self.last.and_then(|syn| syn.window_shift);
                 *self = Self::default();
+                self.sent[usize::from(!is_reply)].window_shift = window_shift;
                 old = Phase::SynSent;
                 Phase::SynReceived
             }
@@ -125,6 +156,10 @@ impl Tracker {
             }
             Err(effect) => return effect,
         };
+        let is_strict = !self.is_loose && settings.get(Setting::TcpIsLiberal) == 0;
+        if is_strict && let Err(effect) = self.check_window(&packet, segment) {
+            return effect;
+        }
         self.have_syns_crossed |= new == Phase::SynsCrossed;
         if self.have_syns_crossed && (new, kind) == (Phase::SynReceived, Kind::Ack) {
             new = Phase::Established;
@@ -159,7 +194,6 @@ impl Tracker {
         let (Segment { kind, is_reply, .. }, old) = (segment, self.phase);
         let (new, peer) = (old.after(kind, is_reply)?, self.sent[usize::from(!is_reply)]);
         let follows = |kind| self.last.is_some_and(|last| last.kind == kind);
-        let is_strict = !self.is_loose && settings.get(Setting::TcpIsLiberal) == 0;
         match (old, kind) {
             (Phase::None, Kind::Ack) if settings.get(Setting::TcpIsLoose) == 0 => Err(Effect::Invalid),
             (Phase::TimeWait | Phase::Close, Kind::Syn) => {
@@ -172,10 +206,28 @@ impl Tracker {
                 Some(ack) if ack != segment.end && self.sent[usize::from(is_reply)].end != Some(segment.end) => Ok(old),
                 _ => Ok(new),
             },
-            (_, Kind::Ack | Kind::Fin) if is_strict && peer.end.is_some_and(|end| packet.ack_number() > end) => {
-                Err(Effect::Invalid)
-            }
             _ => Ok(new),
+        }
+    }
+
+    /// What is far ahead of its window is invalid. What is long past is let through, and not noted.
+    fn check_window(
+        &self,
+        packet: &TcpPacket<&[u8]>,
+        Segment { kind, is_reply, end, .. }: Segment,
+    ) -> Result<(), Effect> {
+        let [own, peer] = [is_reply, !is_reply].map(|side| self.sent[usize::from(side)]);
+        let beyond = own.limit.filter(|&limit| packet.seq_number() > limit).map(|limit| lead(end, limit));
+        let is_far_ahead = beyond.is_some_and(|bytes| bytes > peer.largest_window);
+        let ack_lag = peer.end.map_or(0, |end| lead(end, packet.ack_number()));
+        let is_past = own.limit.and(own.end).is_some_and(|highest| lead(highest, end) > peer.largest_window)
+            || ack_lag > own.largest_window.max(LEAST_ACK_LAG_BYTES);
+        let is_open = self.phase == Phase::Established && self.last.is_none_or(|last| last.kind != Kind::Syn);
+        match kind {
+            Kind::Reset if is_open && is_far_ahead => Err(Effect::Invalid),
+            Kind::Ack | Kind::Fin if is_far_ahead || ack_lag < 0 => Err(Effect::Invalid),
+            Kind::Ack | Kind::Fin if is_past => Err(Effect::Nothing),
+            _ => Ok(()),
         }
     }
 
@@ -186,8 +238,15 @@ impl Tracker {
             Some(end) if segment.end <= end => {}
             known => (own.end, own.is_unacknowledged) = (Some(segment.end), known.is_some()),
         }
+        if packet.syn() {
+            (own.window_shift, own.limit, peer.limit) = (segment.window_shift, None, None);
+        }
+        let shift = peer.window_shift.and(own.window_shift).filter(|_| !packet.syn()).unwrap_or(0);
+        let window = (usize::from(packet.window_len()) << shift).max(1);
+        own.largest_window = own.largest_window.max(window as i64);
         if packet.ack() {
             let ack = packet.ack_number();
+            peer.limit = Some(peer.limit.map_or(ack + window, |limit| limit.max(ack + window)));
             own.ack = Some(own.ack.map_or(ack, |highest| highest.max(ack)));
             peer.is_unacknowledged &= peer.end != Some(ack);
         }

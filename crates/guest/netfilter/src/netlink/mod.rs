@@ -118,7 +118,9 @@ pub fn serve<'a>(
         return all.take(1).map(|first| (first, Err(Refusal::Errno(EPERM)))).collect();
     }
     if let Some(begin) = all.next_if(|first| first.kind() == batch::BEGIN) {
-        return batch::serve(netfilter, now_ns, begin, all);
+        let outcomes = batch::serve(netfilter, now_ns, begin, all);
+        netfilter.count_elements();
+        return outcomes;
     }
     let mut serve = |request: Request| match request.is_for_protocol() {
         true => serve_alone(netfilter, Asked::new(request, now_ns)?),

@@ -212,6 +212,10 @@ impl Table {
 }
 
 impl Ruleset {
+    pub fn sets(&self) -> impl Iterator<Item = &Set> {
+        self.tables.iter().flat_map(|table| table.sets.items.values().map(|set| &**set))
+    }
+
     /// What each hook does with the packets of one version of IP. As on Linux, connections are tracked only while some
     /// rule needs that.
     pub fn stages(&self, version: Family) -> [Vec<Stage>; Hook::ALL.len()] {

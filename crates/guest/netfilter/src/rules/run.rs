@@ -17,6 +17,8 @@ type Registers = [u8; REGISTER_BYTES];
 pub struct Run<'a, 'bytes> {
     pub ruleset: &'a Ruleset,
     pub connections: &'a mut Connections,
+    /// How many all sets have.
+    pub elements: &'a mut usize,
     pub random: &'a mut fastrand::Rng,
     pub visit: Visit<'a>,
     pub packet: &'a mut Packet<'bytes>,
@@ -118,7 +120,10 @@ impl Run<'_, '_> {
                 }
             }
             Operation::Update(ref update) => {
-                return go_on_if(table.sets[update.set].update(now_ns, update, registers) != update.is_inverted);
+                let set = &table.sets[update.set];
+                let (before, is_done) = (set.count(), set.update(now_ns, update, registers));
+                *self.elements = (*self.elements + set.count()).saturating_sub(before);
+                return go_on_if(is_done != update.is_inverted);
             }
             Operation::SetMark { keep, value } => {
                 self.packet.context.mark = self.packet.context.mark & keep ^ number(registers, value)

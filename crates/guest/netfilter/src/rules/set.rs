@@ -75,6 +75,11 @@ impl Set {
         self.flags & flag != 0
     }
 
+    /// How many elements it has, with those that have yet to be purged.
+    pub fn count(&self) -> usize {
+        self.elements.borrow().len()
+    }
+
     /// Whether its elements are the starts and the ends of intervals.
     pub fn has_edges(&self) -> bool {
         self.is(Self::INTERVAL) && self.fields.len() < 2
@@ -102,7 +107,7 @@ impl Set {
 
     /// Whether it can take one more. Intervals count once for each edge, as on Linux.
     pub fn has_room(&self, now_ns: u64) -> bool {
-        let has_room = || self.size.is_none_or(|size| self.elements.borrow().len() < size);
+        let has_room = || self.size.is_none_or(|size| self.count() < size);
         if !has_room() {
             self.purge(now_ns);
         }

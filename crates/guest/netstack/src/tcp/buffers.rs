@@ -1,4 +1,4 @@
-//! The window that a receive buffer allows, and how both buffers grow. As on Linux, half of a buffer is for overhead.
+//! A connection's buffers: how they grow and shrink, and the window that one allows. As on Linux, half of a buffer is for overhead.
 
 use super::{
     congestion::FIRST_WINDOW,
@@ -7,7 +7,43 @@ use super::{
     receiver::AckDue,
 };
 use crate::{MILLISECOND, Options, Sysctls, sysctls::buffer_bytes};
+use bytes::{Buf, BytesMut};
+use core::ops::Deref;
 use smoltcp::wire::TcpRepr;
+
+/// What a buffer keeps for the next short message.
+const KEPT_BYTES: usize = 2048;
+
+/// Bytes that wait in order. Its memory stays within a small multiple of them, since only they count against the member.
+#[derive(Default)]
+pub struct Buffer {
+    bytes: BytesMut,
+    /// The most that its present allocation has held.
+    most_bytes: usize,
+}
+
+impl Buffer {
+    pub fn extend_from_slice(&mut self, data: &[u8]) {
+        self.bytes.extend_from_slice(data);
+        self.most_bytes = self.most_bytes.max(self.len());
+    }
+
+    /// Drops this many from the front.
+    pub fn advance(&mut self, len: usize) {
+        self.bytes.advance(len);
+        if self.most_bytes > 4 * self.len() + KEPT_BYTES {
+            *self = Self { bytes: self.bytes[..].into(), most_bytes: self.len() };
+        }
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 /// How fast the program reads.
 #[derive(Default)]
@@ -46,7 +82,8 @@ impl Connection {
         let (largest, shift) = (largest_window(options), self.receive.window_shift);
         let free = (options.receive_buffer_bytes.saturating_sub(self.incoming.len()) / 2).min(largest);
         let is_sliver = free < self.receive.segment_bytes.max(largest / 16).min(largest / 2);
-        if is_sliver { 0 } else { ((free >> shift).min(u16::MAX.into()) << shift) as Position }
+        // A buffer that was made smaller than the unit must still let data in.
+        if is_sliver || free == 0 { 0 } else { ((free >> shift).clamp(1, u16::MAX.into()) << shift) as Position }
     }
 
     /// Tells the peer of freed space, if that at least doubles a window that could hold it up.
@@ -93,6 +130,22 @@ impl Connection {
         if !options.fixes_send_buffer {
             let bytes = bytes.min(buffer_bytes(context.sysctls.tcp_wmem[2]));
             options.send_buffer_bytes = options.send_buffer_bytes.max(bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_that_is_nearly_drained_gives_its_memory_back() {
+        for left in [0, 1, 100_000] {
+            let mut buffer = Buffer::default();
+            buffer.extend_from_slice(&alloc::vec![7; 4 << 20]);
+            buffer.advance((4 << 20) - left);
+            assert!(buffer.len() == left && buffer.iter().all(|&byte| byte == 7));
+            assert!(!buffer.bytes.try_reclaim(1 << 20), "{left} bytes hold a large allocation");
         }
     }
 }

@@ -34,8 +34,10 @@ impl Stack {
         let (source, remote) = self.endpoints(id, to)?;
         let reach = Some(self.link.route(remote.ip())?).filter(|&reach| reach != Reach::Everyone);
         let reach = reach.ok_or(Error::NetworkUnreachable)?;
-        // A connection may take the place of one in TIME_WAIT, by default only on loopback.
-        let reuses = self.sysctls.tcp_tw_reuse == 1 || (self.sysctls.tcp_tw_reuse == 2 && reach == Reach::Local);
+        // A connection may take the place of one in TIME_WAIT: by default only on loopback, or from a port that was bound.
+        let is_bound = self.sockets[id].claim == Claim::Bound;
+        let reuses =
+            is_bound || self.sysctls.tcp_tw_reuse == 1 || (self.sysctls.tcp_tw_reuse == 2 && reach == Reach::Local);
         let is_free = |stack: &Self, port: u16| {
             let old = stack.tcp.find((source, port).into(), remote);
             old.is_none_or(|old| reuses && stack.summary(old).state == State::TimeWait)
@@ -55,7 +57,7 @@ impl Stack {
         if let Some(old) = self.tcp.find(self.sockets[id].local, remote) {
             self.drive(old, now_ns, |connection, context| connection.finish(context, None));
         }
-        self.add_connection(id, remote, reach);
+        self.add_connection(id, remote);
         self.drive(id, now_ns, |connection, context| {
             connection.connecting = true;
             // Nothing can listen on port zero, and no stack would parse the segment.

@@ -1,8 +1,9 @@
 //! One connection's state, and what a program can do to it.
 
 use super::{
-    buffers::Appetite,
+    buffers::{Appetite, Buffer},
     congestion::Congestion,
+    laps::Laps,
     receiver::{AckDue, Receiver},
     recovery::{Phase, Recovery},
     round_trip::RoundTrip,
@@ -10,9 +11,7 @@ use super::{
     timers::Timer,
 };
 use crate::{Error, MTU, Options, Ready, SocketId, Sysctls, link::Link};
-use bytes::{Buf, BytesMut};
 use core::net::SocketAddr;
-use lockstep_routing::Reach;
 use smoltcp::wire::TcpSeqNumber;
 
 /// Leaves room for the largest IP and TCP headers that we send.
@@ -127,10 +126,11 @@ pub struct Connection {
     pub state: State,
     pub local: SocketAddr,
     pub remote: SocketAddr,
-    pub reach: Reach,
-    pub outgoing: BytesMut,
-    pub incoming: BytesMut,
+    pub outgoing: Buffer,
+    pub incoming: Buffer,
     pub error: Option<Error>,
+    /// What ICMP has said since the peer was last heard. It is reported in place of a time-out.
+    pub(super) soft_error: Option<Error>,
     /// No program holds the socket any more.
     pub orphan: bool,
     /// `connect` has not yet told its caller the outcome.
@@ -145,22 +145,23 @@ pub struct Connection {
     pub(super) recovery: Recovery,
     pub(super) receive: Receiver,
     pub(super) appetite: Appetite,
+    pub(super) laps: Laps,
     pub(super) round_trip: RoundTrip,
     pub(super) timer: Timer,
 }
 
 impl Connection {
     /// A connection that has yet to send its SYN.
-    pub fn new(local: SocketAddr, remote: SocketAddr, reach: Reach, origin: Origin) -> Self {
+    pub fn new(local: SocketAddr, remote: SocketAddr, origin: Origin) -> Self {
         let (outgoing, incoming, congestion, recovery, receive, appetite, round_trip, timer) = Default::default();
         Self {
             state: State::SynSent,
             local,
             remote,
-            reach,
             outgoing,
             incoming,
             error: None,
+            soft_error: None,
             orphan: false,
             connecting: false,
             parent: None,
@@ -171,6 +172,7 @@ impl Connection {
             recovery,
             receive,
             appetite,
+            laps: Laps::default(),
             round_trip,
             timer,
         }
@@ -274,7 +276,7 @@ impl Connection {
         let graceful = self.incoming.is_empty() && context.options.linger_ns != Some(0);
         match self.state {
             State::Closed => {}
-            State::TimeWait => self.incoming = BytesMut::new(),
+            State::TimeWait => self.incoming = Buffer::default(),
             _ if !graceful => self.abort(context, None),
             State::FinWait2 => self.wait_out(context),
             _ => _ = self.shutdown(context, true, true),
@@ -311,7 +313,7 @@ impl Connection {
         self.state = State::Closed;
         self.error = error.or(self.error);
         (self.send.shut, self.receive.shut, self.receive.ack_due) = (true, true, AckDue::Never);
-        self.outgoing = BytesMut::new();
+        self.outgoing = Buffer::default();
         self.receive.forget_early();
         self.flights = Scoreboard::new(self.flights.segment_bytes);
         self.timer.stop();

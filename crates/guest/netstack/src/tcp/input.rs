@@ -1,11 +1,11 @@
 //! What a connection does with a segment, after RFC 9293.
 
 use super::{
+    buffers::Buffer,
     connection::{Connection, Context, MAX_BATCH_BYTES, Origin, Position, State},
     scoreboard::Scoreboard,
 };
 use crate::{Error, MILLISECOND, Ready, frames::MIN_SEGMENT_BYTES};
-use bytes::{Buf, BytesMut};
 use smoltcp::wire::{TcpControl, TcpRepr};
 
 /// `tcp_invalid_ratelimit`. It also keeps two confused ends from answering each other without end.
@@ -65,6 +65,9 @@ impl Connection {
 
     /// Takes in a bare acknowledgement while there is nothing that it could let out. It is never answered.
     pub(super) fn note_ack(&mut self, context: &mut Context, segment: &TcpRepr) {
+        if self.is_lapped(context.now_ns, segment) {
+            return;
+        }
         let ack = segment.ack_number.map(|number| self.send.origin.position(number, self.send.unacknowledged));
         let start = self.receive.origin.position(segment.seq_number, self.receive.next);
         let is_acceptable =
@@ -80,6 +83,9 @@ impl Connection {
 
     /// `may_establish` is false while the listener's queue is full.
     pub fn input(&mut self, context: &mut Context, segment: &TcpRepr, may_establish: bool) -> Result<(), Stray> {
+        if self.is_lapped(context.now_ns, segment) {
+            return Ok(());
+        }
         let ack = segment.ack_number.map(|number| self.send.origin.position(number, self.send.unacknowledged));
         if self.state == State::SynSent {
             return self.input_in_syn_sent(context, segment, ack);
@@ -159,6 +165,7 @@ impl Connection {
 
     fn take_ack(&mut self, context: &mut Context, segment: &TcpRepr, ack: Position) {
         self.timer.heard(context.now_ns);
+        self.soft_error = None;
         if ack < self.send.unacknowledged {
             return;
         }
@@ -185,7 +192,7 @@ impl Connection {
         if !fin_acknowledged {
             return;
         }
-        self.outgoing = BytesMut::new();
+        self.outgoing = Buffer::default();
         // A lingering close waits for this.
         context.wake |= Ready::WRITE;
         match self.state {

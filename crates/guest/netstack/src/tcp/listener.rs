@@ -7,7 +7,6 @@ use crate::{
 };
 use alloc::collections::{BTreeSet, VecDeque};
 use core::net::SocketAddr;
-use lockstep_routing::Reach;
 use smoltcp::wire::TcpRepr;
 
 /// With SYN cookies Linux has no limit on the handshakes under way. Ours take memory.
@@ -71,7 +70,6 @@ impl Stack {
         &mut self,
         now_ns: u64,
         (local, remote): (SocketAddr, SocketAddr),
-        back: Reach,
         syn: &TcpRepr,
     ) -> Result<(), Stray> {
         let on_port = self.tcp.listeners.range((local.port(), 0)..=(local.port(), SocketId::MAX));
@@ -90,7 +88,7 @@ impl Stack {
         };
         self.sockets.insert(child);
         self.claim_port(id, local.port(), Claim::Shared);
-        self.add_connection(id, remote, back);
+        self.add_connection(id, remote);
         self.drive(id, now_ns, |connection, context| {
             connection.parent = Some(parent);
             connection.answer_syn(context, syn);

@@ -7,6 +7,7 @@ mod calls;
 mod congestion;
 mod connection;
 mod input;
+mod laps;
 mod listener;
 mod output;
 mod quiet;

@@ -181,10 +181,11 @@ impl Connection {
     }
 
     fn emit(&self, context: &mut Context, segment: &TcpRepr) {
-        context.link.send_marked(
-            self.reach,
-            context.options.mark,
-            wire::batch(self.local.ip(), self.remote.ip(), segment, self.flights.segment_bytes),
-        );
+        // Addresses come and go while a connection lasts.
+        let (link, from, to) = (&mut *context.link, self.local.ip(), self.remote.ip());
+        if link.may_send_from(from) {
+            let batch = wire::batch(from, to, segment, self.flights.segment_bytes);
+            link.send_marked(link.reach(to), context.options.mark, batch);
+        }
     }
 }

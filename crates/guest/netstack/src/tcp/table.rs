@@ -69,10 +69,10 @@ impl Stack {
     }
 
     /// Makes a socket that has its local address into a connection.
-    pub(super) fn add_connection(&mut self, id: SocketId, remote: SocketAddr, reach: Reach) {
+    pub(super) fn add_connection(&mut self, id: SocketId, remote: SocketAddr) {
         let socket = &mut self.sockets[id];
         let origin = Origin(TcpSeqNumber(self.random.i32(..)));
-        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, reach, origin)));
+        socket.role = Role::Connection(Box::new(Connection::new(socket.local, remote, origin)));
         self.tcp.connections.insert(key(socket.local, remote), id);
     }
 
@@ -95,12 +95,13 @@ impl Stack {
         if !had_room && connection.has_room(context.options) {
             context.wake |= Ready::WRITE;
         }
-        if connection.reach == Reach::Local {
+        let is_local = context.link.own().owns(connection.remote.ip());
+        if is_local {
             connection.acknowledge(&mut context);
         } else if !owed_ack && connection.receive.ack_due == AckDue::Now {
             self.tcp.owing.push_back(id);
         }
-        let awaits_ack = connection.reach != Reach::Local && connection.awaits_ack(context.options);
+        let awaits_ack = !is_local && connection.awaits_ack(context.options);
         self.tcp.awaiting_acks += usize::from(awaits_ack);
         self.tcp.awaiting_acks -= usize::from(core::mem::replace(&mut connection.is_counted, awaits_ack));
         if !context.wake.is_empty() && !connection.orphan {
@@ -151,21 +152,21 @@ impl Stack {
     }
 
     /// A router could not send on a connection's segment. As on Linux, that ends only one that is opening.
+    ///
+    /// A neighbour is found missing at once, and so that counts only when Linux would have given up asking for it.
     pub(crate) fn report_unreachable(
         &mut self,
         now_ns: u64,
         local: SocketAddr,
         remote: SocketAddr,
         error: Error,
-        is_lasting: bool,
+        lacks_neighbour: bool,
     ) {
         let Some(id) = self.tcp.find(local, remote) else { return };
-        self.drive(id, now_ns, |connection, context| {
-            let is_final =
-                is_lasting || error != Error::HostUnreachable || connection.timer.retransmits >= NEIGHBOUR_TRIES;
-            if connection.state == State::SynSent && is_final {
-                connection.finish(context, Some(error));
-            }
+        self.drive(id, now_ns, |connection, context| match connection.state {
+            State::SynSent if lacks_neighbour && connection.timer.retransmits < NEIGHBOUR_TRIES => {}
+            State::SynSent => connection.finish(context, Some(error)),
+            _ => connection.soft_error = Some(error),
         });
     }
 
@@ -174,7 +175,7 @@ impl Stack {
         let (local, remote) = ((packet.to, segment.dst_port).into(), (packet.from, segment.src_port).into());
         if back != Reach::Local && says_little(&segment, now_ns) {
             let Some(id) = self.tcp.find(local, remote) else { return };
-            if self.connection(id).is_some_and(|it| it.reach != Reach::Local && !it.is_counted) {
+            if self.connection(id).is_some_and(|it| !it.is_counted) {
                 return self.note_ack(id, now_ns, &segment);
             }
         }
@@ -190,7 +191,7 @@ impl Stack {
                     self.connection(id).and_then(|child| child.parent).is_none_or(|id| !self.is_full(id));
                 self.drive(id, now_ns, |connection, context| connection.input(context, &segment, may_establish))
             }
-            None if opens => self.receive_syn(now_ns, (local, remote), back, &segment),
+            None if opens => self.receive_syn(now_ns, (local, remote), &segment),
             None => Err(Stray),
         };
         if outcome.is_err() && segment.control != TcpControl::Rst {

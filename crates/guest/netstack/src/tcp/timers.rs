@@ -1,13 +1,13 @@
 //! When a connection tries again and when it gives up. The figures are Linux's.
 
 use super::{
+    buffers::Buffer,
     connection::{Connection, Context, State},
     receiver::AckDue,
     recovery::Phase,
     round_trip::{FIRST_TIMEOUT_NS, MIN_TIMEOUT_NS, TICK_NS},
 };
 use crate::{Error, Options, SECOND, Sysctls};
-use bytes::BytesMut;
 
 const MAX_TIMEOUT_NS: u64 = 120 * SECOND;
 /// `tcp_syn_linear_timeouts`: this many SYNs are repeated before backing off.
@@ -96,7 +96,7 @@ impl Connection {
         self.timer.lapses_ns = Some(context.now_ns + wait_ns);
         if self.orphan {
             self.receive.shut = true;
-            self.incoming = BytesMut::new();
+            self.incoming = Buffer::default();
         }
     }
 
@@ -200,7 +200,7 @@ impl Connection {
         }
         let since_ns = *self.timer.troubled_ns.get_or_insert(context.now_ns);
         if self.gives_up(context, action, context.now_ns - since_ns) {
-            return self.finish(context, Some(Error::TimedOut));
+            return self.finish(context, self.soft_error.or(Some(Error::TimedOut)));
         }
         if action == Action::ProbeWindow {
             self.timer.probes += 1;
@@ -250,7 +250,7 @@ impl Connection {
             limit_ns => timer.probes > 0 && context.now_ns - timer.heard_ns >= limit_ns,
         };
         if dead {
-            return self.abort(context, Some(Error::TimedOut));
+            return self.abort(context, self.soft_error.or(Some(Error::TimedOut)));
         }
         timer.probes += 1;
         timer.probed_ns = context.now_ns;

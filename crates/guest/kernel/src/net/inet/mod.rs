@@ -123,7 +123,7 @@ impl Inet {
         let mut stack = self.stack();
         let bytes = stack.peek(self.id)?;
         // With MSG_TRUNC, TCP throws the data away.
-        let len = if flags & MSG_TRUNC == 0 { data.write(bytes)? } else { bytes.len().min(data.remaining()) };
+        let len = if flags & MSG_TRUNC == 0 { data.write(bytes)? } else { data.skip(bytes.len()) };
         let arrived_ns = (len > 0).then(|| stack.tcp_info(self.id).received_ns);
         drop(stack);
         if flags & MSG_PEEK == 0 && len > 0 {

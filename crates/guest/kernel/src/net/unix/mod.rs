@@ -3,9 +3,11 @@
 mod listing;
 mod names;
 mod queue;
+mod rings;
 
 pub use listing::list;
-pub use names::{Names, power_off};
+pub use names::Names;
+pub use rings::power_off;
 
 use super::{
     address::{self, Address},
@@ -21,6 +23,9 @@ use crate::{
 use core::{any::Any, fmt::Write};
 use linux_raw_sys::net::*;
 use queue::{Message, Queue};
+
+/// `max_dgram_qlen`, as systemd sets it.
+const MAX_DATAGRAMS: usize = 512;
 
 #[derive(Default)]
 enum Role {
@@ -145,9 +150,19 @@ impl Unix {
         self.waiting.take().iter().filter_map(Weak::upgrade).for_each(|socket| socket.common.queue.notify(Events::OUT));
     }
 
+    /// What this socket has sent to `peer`, and that has yet to read.
+    fn charge_at(&self, peer: &Self) -> usize {
+        peer.incoming.borrow().charge(self.common.inode)
+    }
+
+    /// Whether a socket that anyone may send to has too many datagrams.
+    fn is_crowded(&self) -> bool {
+        self.incoming.borrow().count() > MAX_DATAGRAMS && self.peer().is_none()
+    }
+
     /// Whether `poll` calls this socket writable toward `peer`. If not, it is woken later.
     fn has_room(&self, peer: &Self) -> bool {
-        let room = peer.incoming.borrow().charge() <= self.setting(SO_SNDBUF) / 4;
+        let room = self.charge_at(peer) <= self.setting(SO_SNDBUF) / 4 && !peer.is_crowded();
         if !room {
             self.wait_for(peer);
         }
@@ -187,6 +202,7 @@ impl Drop for Unix {
     fn drop(&mut self) {
         self.key.take().inspect(|key| names::release(key, self));
         self.wake_waiting();
+        rings::note_closed(self);
         if let Some(Some(peer)) = self.peer().filter(|_| self.kind() != SOCK_DGRAM) {
             if !self.incoming.borrow().is_empty() {
                 peer.error.set(Some(Errno::ECONNRESET));
@@ -269,7 +285,7 @@ impl SocketFamily for Unix {
         if stream && data.remaining() == 0 {
             return Ok(());
         }
-        if receiver.incoming.borrow().charge() >= buffer_bytes {
+        if self.charge_at(&receiver) >= buffer_bytes || receiver.is_crowded() {
             return Err(self.wait_for(&receiver));
         }
         let bytes = data.read_vec(if stream { (buffer_bytes / 2).min(36 * 1024) } else { buffer_bytes })?;
@@ -280,7 +296,9 @@ impl SocketFamily for Unix {
         message.control.credentials = Some(control.credentials.get_or_insert_with(Credentials::real).clone());
         control.others.clear();
         let from = if self.name.borrow().is_empty() { Address::new() } else { self.local_address() };
-        receiver.incoming.borrow_mut().push(Message { data: bytes, from, control, arrived_ns: clock::now() });
+        rings::note_sent(&receiver, &control.rights);
+        let sender = self.common.inode;
+        receiver.incoming.borrow_mut().push(Message { sender, data: bytes, from, control, arrived_ns: clock::now() });
         receiver.common.queue.notify(Events::IN);
         Ok(())
     }
@@ -377,6 +395,6 @@ impl SocketFamily for Unix {
     fn queued(&self) -> (usize, usize) {
         let incoming = self.incoming.borrow();
         let readable = if self.kind() == SOCK_DGRAM { incoming.first_len() } else { incoming.unread_bytes() };
-        (readable, self.peer().flatten().map_or(0, |peer| peer.incoming.borrow().charge()))
+        (readable, self.peer().flatten().map_or(0, |peer| self.charge_at(&peer)))
     }
 }

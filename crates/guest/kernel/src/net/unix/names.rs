@@ -85,8 +85,3 @@ pub fn all(namespace: &Rc<NetNamespace>) -> Vec<Rc<Unix>> {
     let sockets = paths.values().chain(others.values()).filter_map(Weak::upgrade);
     sockets.filter(|socket| Rc::ptr_eq(&socket.common.namespace, namespace)).collect()
 }
-
-/// Sockets that were sent to each other in a ring are never closed, and must not keep their names.
-pub fn power_off() {
-    PATHS.take();
-}

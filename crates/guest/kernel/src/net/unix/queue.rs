@@ -1,6 +1,7 @@
 //! The messages that wait at a Unix socket.
 
 use crate::{
+    file::OpenFile,
     net::{
         address::Address,
         control::{Control, Credentials},
@@ -14,6 +15,8 @@ use crate::{
 const OVERHEAD_BYTES: usize = 768;
 
 pub struct Message {
+    /// The inode of the socket that sent it.
+    pub sender: u64,
     pub data: Vec<u8>,
     pub from: Address,
     pub control: Control,
@@ -26,6 +29,8 @@ pub struct Queue {
     /// How much of a stream's first message has been read.
     offset: usize,
     data_bytes: usize,
+    /// The bytes held against each sender's buffer.
+    charges: BTreeMap<u64, usize>,
     buffered: Buffered,
 }
 
@@ -53,9 +58,22 @@ impl Queue {
         self.messages.is_empty()
     }
 
-    /// The bytes held against the senders' buffers.
-    pub fn charge(&self) -> usize {
-        self.data_bytes + self.messages.len() * OVERHEAD_BYTES
+    pub fn count(&self) -> usize {
+        self.messages.len()
+    }
+
+    /// The bytes held against this sender's buffer.
+    pub fn charge(&self, sender: u64) -> usize {
+        self.charges.get(&sender).copied().unwrap_or(0)
+    }
+
+    /// The files that are on their way in it.
+    pub fn rights(&self) -> impl Iterator<Item = &Rc<OpenFile>> {
+        self.messages.iter().flat_map(|message| &message.control.rights)
+    }
+
+    fn count_memory(&self) {
+        self.buffered.set(self.data_bytes + self.count() * OVERHEAD_BYTES);
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -68,20 +86,24 @@ impl Queue {
 
     pub fn push(&mut self, message: Message) {
         self.data_bytes += message.data.len();
+        *self.charges.entry(message.sender).or_default() += message.data.len() + OVERHEAD_BYTES;
         self.messages.push_back(message);
-        self.buffered.set(self.charge());
+        self.count_memory();
     }
 
     fn pop(&mut self) {
-        self.data_bytes -= self.first_len();
-        self.offset = 0;
-        self.messages.pop_front();
-        self.buffered.set(self.charge());
+        let Some(Message { sender, data, .. }) = self.messages.pop_front() else { return };
+        (self.data_bytes, self.offset) = (self.data_bytes - data.len(), 0);
+        match self.charge(sender) - data.len() - OVERHEAD_BYTES {
+            0 => self.charges.remove(&sender),
+            left => self.charges.insert(sender, left),
+        };
+        self.count_memory();
     }
 
     /// The queue is not empty. The result holds the rights, so that no file closes in here.
     pub fn read_datagram(&mut self, peek: bool, to: &mut Writer) -> Result<Incoming> {
-        let Message { data, from, control, arrived_ns } = &self.messages[0];
+        let Message { data, from, control, arrived_ns, .. } = &self.messages[0];
         to.write(data)?;
         let incoming =
             Incoming { len: data.len(), from: from.clone(), control: control.clone(), arrived_ns: Some(*arrived_ns) };

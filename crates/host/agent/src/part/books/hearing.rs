@@ -195,6 +195,9 @@ impl Books {
                 }
             }
         }
+        if let Some(bytes) = self.world.switch.take_overflow() {
+            self.world.note_overflow(from, to, sent_ns, bytes);
+        }
     }
 }
 

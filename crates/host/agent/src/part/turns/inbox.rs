@@ -1,10 +1,25 @@
 //! The messages that wait for room in a member's device.
 
 use lockstep_device::{Delivery, NEVER, ToGuest, decode, encode};
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 /// A frozen member's packets past this much are dropped, as by a network card whose host does not empty it.
+/// Each sender has its own share, since the order in which the agent hears of different links depends on the host.
 const MAX_WITHHELD_BYTES: usize = 16 << 20;
+const LEAST_SHARE_BYTES: usize = 1 << 20;
+/// What a packet costs beside its bytes.
+const OVERHEAD_BYTES: usize = 32;
+
+/// The earliest packets of one link to a frozen member.
+#[derive(Clone, Default)]
+struct Withheld {
+    /// By arrival, and then in the order sent.
+    packets: Vec<(u64, Vec<u8>)>,
+    bytes: usize,
+}
 
 #[derive(Clone)]
 pub struct Inbox {
@@ -14,8 +29,8 @@ pub struct Inbox {
     ack_due_ns: u64,
     /// Encoded messages from outside callers, which have no time yet.
     outside: Vec<Vec<u8>>,
-    withheld: Vec<Vec<u8>>,
-    withheld_bytes: usize,
+    /// By sender.
+    withheld: BTreeMap<u16, Withheld>,
 }
 
 impl Default for Inbox {
@@ -25,8 +40,7 @@ impl Default for Inbox {
             due_ns: NEVER,
             ack_due_ns: NEVER,
             outside: Vec::new(),
-            withheld: Vec::new(),
-            withheld_bytes: 0,
+            withheld: BTreeMap::new(),
         }
     }
 }
@@ -39,7 +53,7 @@ fn encoded(value: &impl serde::Serialize, message: &ToGuest) -> Vec<u8> {
 
 impl Inbox {
     pub fn bytes(&self) -> usize {
-        self.queue.iter().chain(&self.outside).chain(&self.withheld).map(Vec::len).sum()
+        self.queue.iter().chain(&self.outside).map(Vec::len).chain(self.withheld.values().map(|it| it.bytes)).sum()
     }
 
     /// The time of the earliest message that calls for a turn, or [`NEVER`].
@@ -82,19 +96,27 @@ impl Inbox {
         }
     }
 
-    /// Keeps a packet for a member that is frozen.
-    pub fn withhold(&mut self, at_ns: u64, packet: &ToGuest) {
-        if self.withheld_bytes < MAX_WITHHELD_BYTES {
-            let bytes = encoded(&Delivery { at_ns, message: packet.clone() }, packet);
-            self.withheld_bytes += bytes.capacity();
-            self.withheld.push(bytes);
+    /// Keeps a packet for a member that is frozen, and that this many others can send to.
+    pub fn withhold(&mut self, at_ns: u64, from: u16, packet: &[u8], senders: usize) {
+        let share_bytes = (MAX_WITHHELD_BYTES / senders.max(1)).max(LEAST_SHARE_BYTES);
+        let Withheld { packets, bytes } = self.withheld.entry(from).or_default();
+        let cost = |packet: &[u8]| packet.len() + OVERHEAD_BYTES;
+        packets.insert(packets.partition_point(|&(other_ns, _)| other_ns <= at_ns), (at_ns, packet.to_vec()));
+        *bytes += cost(packet);
+        while let Some((_, last)) = packets.pop_if(|(_, last)| *bytes - cost(last) >= share_bytes) {
+            *bytes -= cost(&last);
         }
     }
 
     /// Lets the member have them. It needs a turn anyway, to hear that it is thawed or switched off.
     pub fn release_withheld(&mut self) {
-        self.withheld_bytes = 0;
-        self.queue.extend(mem::take(&mut self.withheld));
+        let of_link = |(from, link): (u16, Withheld)| link.packets.into_iter().map(move |packet| (from, packet));
+        let mut packets: Vec<_> = mem::take(&mut self.withheld).into_iter().flat_map(of_link).collect();
+        packets.sort_by_key(|&(_, (at_ns, _))| at_ns);
+        for (from, (at_ns, bytes)) in packets {
+            let message = ToGuest::Packet { from, bytes: &bytes };
+            self.queue.push_back(encoded(&Delivery { at_ns, message: message.clone() }, &message));
+        }
     }
 
     /// Hands messages over in order, for as long as `load` has room. It forgets when they are due.
@@ -121,10 +143,23 @@ mod tests {
     #[test]
     fn a_frozen_members_flood_is_bounded_and_keeps_its_order() {
         let mut inbox = Inbox::default();
-        (0..1000).for_each(|at_ns| inbox.withhold(at_ns, &ToGuest::Packet { from: 0, bytes: &[0; 60_000] }));
+        (0..1000).for_each(|at_ns| inbox.withhold(at_ns, 0, &[0; 60_000], 1));
         assert!(inbox.is_empty() && inbox.due_ns() == NEVER);
         inbox.release_withheld();
         assert!(drain(&mut inbox).into_iter().eq((0..280).map(|at_ns| (at_ns, true))));
+    }
+
+    #[test]
+    fn what_a_frozen_member_keeps_does_not_depend_on_the_order_of_hearing() {
+        let kept = |order: &mut dyn Iterator<Item = u64>| {
+            let mut inbox = Inbox::default();
+            order.for_each(|at_ns| inbox.withhold(at_ns, at_ns as u16 % 2, &vec![0; 60_000 >> (at_ns % 2 * 9)], 2));
+            inbox.release_withheld();
+            drain(&mut inbox)
+        };
+        let in_order = kept(&mut (0..1000));
+        assert_eq!(in_order.iter().filter(|(at_ns, _)| at_ns % 2 == 1).count(), 500, "the light sender loses nothing");
+        assert!(in_order.len() < 1000 && in_order == kept(&mut (0..1000).rev()));
     }
 
     #[test]

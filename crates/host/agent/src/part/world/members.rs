@@ -131,6 +131,13 @@ impl World {
         }
     }
 
+    /// Tells a member that one of its links has begun to drop packets, since it holds this much.
+    pub fn note_overflow(&mut self, from: u16, to: u16, at_ns: u64, bytes: usize) {
+        let (name, mebibytes) = (&self.plan.episode.members[usize::from(to)].name, bytes >> 20);
+        let text = format!("packets to {name} were dropped, since {mebibytes} MiB were on their way there");
+        self.slot_of(from).into_iter().for_each(|slot| self.members[slot].add_notice(at_ns, &text));
+    }
+
     fn release_packets(&mut self, now_ns: u64) {
         while let Some((arrival_ns, packet)) = self.switch.release(now_ns) {
             self.deliver(packet.from, packet.to, arrival_ns, &packet.bytes);
@@ -154,11 +161,12 @@ impl World {
     }
 
     fn deliver(&mut self, from: u16, to: u16, arrival_ns: u64, bytes: &[u8]) {
+        let senders = self.plan.episode.members.len() - 1;
         let Some(member) = self.note_flight(to, arrival_ns) else { return };
         match member.power {
             Power::Off => {}
             Power::Waiting { start_ns } if arrival_ns < start_ns => {}
-            _ if member.frozen => member.inbox.withhold(arrival_ns, &ToGuest::Packet { from, bytes }),
+            _ if member.frozen => member.inbox.withhold(arrival_ns, from, bytes, senders),
             _ => member.inbox.push(arrival_ns, &ToGuest::Packet { from, bytes }),
         }
     }

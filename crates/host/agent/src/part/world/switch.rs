@@ -9,8 +9,10 @@ use std::{
     collections::{BTreeMap, BinaryHeap},
 };
 
-/// The most bytes that one member can have on delayed links. Later packets are dropped, as by a full queue.
-const DELAYED_BYTES_PER_MEMBER: usize = 16 << 20;
+/// What one member can have on delayed links is shared out evenly among them, within these bounds for each.
+/// Later packets are dropped, as by a full queue.
+const DELAYED_BYTES_PER_MEMBER: usize = 1 << 30;
+const DELAYED_BYTES_PER_LINK: [usize; 2] = [4 << 20, 64 << 20];
 /// What a held packet costs beside its bytes, so that empty ones are bounded too.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -107,24 +109,22 @@ pub struct Delayed {
     pub bytes: Vec<u8>,
 }
 
-/// What one member has on delayed links. It goes by the member's own times, so it is the same on any placement.
+/// What is on its way on one link. It goes by the sender's own times, so it is the same on any placement.
 #[derive(Clone, Default)]
 struct Backlog {
     /// Each packet's arrival and size.
     packets: BinaryHeap<Reverse<(u64, usize)>>,
     bytes: usize,
+    has_dropped: bool,
 }
 
 impl Backlog {
-    fn admits(&mut self, sent_ns: u64, arrival_ns: u64, bytes: usize) -> bool {
-        if arrival_ns <= sent_ns + BASE_LATENCY_NS {
-            return true;
-        }
+    fn admits(&mut self, sent_ns: u64, arrival_ns: u64, bytes: usize, most_bytes: usize) -> bool {
         while let Some(&Reverse((_, gone))) = self.packets.peek().filter(|Reverse((at_ns, _))| *at_ns <= sent_ns) {
             self.packets.pop();
             self.bytes -= gone;
         }
-        let has_room = self.bytes < DELAYED_BYTES_PER_MEMBER;
+        let has_room = self.bytes < most_bytes;
         if has_room {
             self.bytes += bytes + OVERHEAD_BYTES;
             self.packets.push(Reverse((arrival_ns, bytes + OVERHEAD_BYTES)));
@@ -147,8 +147,9 @@ pub struct Switch {
     /// By arrival, then by the order sent.
     delayed: BTreeMap<(u64, u64), Delayed>,
     delayed_count: u64,
-    /// By sender.
-    backlogs: Vec<Backlog>,
+    backlogs: BTreeMap<(u16, u16), Backlog>,
+    /// The link of the latest packet has dropped its first for want of room.
+    has_overflowed: bool,
     seed: [u8; 32],
     changes: u64,
 }
@@ -168,7 +169,8 @@ impl Switch {
             port: None,
             delayed: BTreeMap::new(),
             delayed_count: 0,
-            backlogs: vec![Backlog::default(); members],
+            backlogs: BTreeMap::new(),
+            has_overflowed: false,
             seed,
             changes: 0,
         }
@@ -252,10 +254,27 @@ impl Switch {
                 None => whole = Some((sent_ns + self.latency_ns, packet.into())),
             }
         }
-        let backlog = &mut self.backlogs[usize::from(from)];
-        let mut is_admitted = |(arrival_ns, bytes): &Arrival| backlog.admits(sent_ns, *arrival_ns, bytes.len());
+        let most_bytes = self.delayed_bytes_per_link();
+        let mut is_admitted = |(arrival_ns, bytes): &Arrival| {
+            *arrival_ns <= sent_ns + BASE_LATENCY_NS || {
+                let backlog = self.backlogs.entry((from, to)).or_default();
+                let admits = backlog.admits(sent_ns, *arrival_ns, bytes.len(), most_bytes);
+                self.has_overflowed |= !admits && !std::mem::replace(&mut backlog.has_dropped, true);
+                admits
+            }
+        };
         pieces.retain(&mut is_admitted);
         whole.filter(is_admitted).into_iter().chain(pieces)
+    }
+
+    fn delayed_bytes_per_link(&self) -> usize {
+        let [least, most] = DELAYED_BYTES_PER_LINK;
+        (DELAYED_BYTES_PER_MEMBER / self.sides.len().saturating_sub(1).max(1)).clamp(least, most)
+    }
+
+    /// How much a link holds, if the latest packet was the first that it had no room for.
+    pub fn take_overflow(&mut self) -> Option<usize> {
+        std::mem::take(&mut self.has_overflowed).then(|| self.delayed_bytes_per_link())
     }
 
     pub fn hold(&mut self, arrival_ns: u64, from: u16, to: u16, bytes: &[u8]) {
@@ -372,10 +391,13 @@ mod tests {
     }
 
     #[test]
-    fn one_members_flood_is_bounded_and_leaves_room_for_others() {
+    fn one_links_flood_is_bounded_and_told_once_and_leaves_room_for_others() {
         let mut switch = switch();
-        assert!((250..300).contains(&burst(&mut switch, 1000, 60_000).len()));
-        assert!(delay_ns(&mut switch, 2, 1).is_some() && arrivals_ns(&mut switch, (0, 1), BASE + 5, 60_000).len() == 1);
+        assert_eq!((burst(&mut switch, 2000, 60_000).len(), switch.take_overflow()), (1117, Some(64 << 20)));
+        assert_eq!((delay_ns(&mut switch, 0, 1), switch.take_overflow()), (None, None));
+        assert!(delay_ns(&mut switch, 2, 1).is_some() && delay_ns(&mut switch, 0, 2).is_some());
+        assert_eq!(arrivals_ns(&mut switch, (0, 1), BASE + 5, 60_000).len(), 1);
+        assert_eq!(burst(&mut Switch::new(250, BASE + 5, [7; 32]), 2000, 60_000).len(), 72);
     }
 
     #[test]
