@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: `rdrand` spoils a replay, and the report does not say so.
-# Expects: a run replays exactly, or its report says why not (B10). A program that was built for its host's CPU, as with
-# -march=native, takes a number from `rdrand` without asking `cpuid`, and prints it. Any of these would do: the replay is exact, the
+# Known issue: `rdrand`, `lsl` or a saved x87 state in generated code spoils a replay, and the report does not say so.
+# Expects: a run replays exactly, or its report says why not (B10). A program generates code that takes a number from
+# `rdrand` without asking `cpuid`, and prints it. Any of these would do: the replay is exact, the
 # report says that it cannot be replayed, or the program gets SIGILL as on a CPU without that instruction.
 # CONTROL=1 takes the number from getrandom.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
@@ -21,14 +21,19 @@ mkdir -p app; cat > a.c <<'END'
 #include <unistd.h>
 #include <immintrin.h>
 #include <signal.h>
+#include <string.h>
+#include <sys/mman.h>
 static void absent(int signal) { _exit(0); }
 int main(void) {
     unsigned long long seed; signal(SIGILL, absent);
-    if (atoi(getenv("CONTROL"))) getrandom(&seed, 8, 0); else while (!_rdrand64_step(&seed));
+    unsigned long long (*generated)(void) = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    static volatile char code[] = "\x48\x0f\xc7\xf0\xc3";
+    memcpy(generated, code, 5);
+    if (atoi(getenv("CONTROL"))) getrandom(&seed, 8, 0); else seed = generated();
     printf("%llx\n", seed);
 }
 END
-gcc -O1 -w -D_GNU_SOURCE -pthread -mrdrnd a.c -o app/a || { echo 'harness: cannot compile'; exit 2; }
+gcc -O1 -w -D_GNU_SOURCE -pthread a.c -o app/a || { echo 'harness: cannot compile'; exit 2; }
 cat > e.toml <<END
 real_limit = "90s"
 [[member]]

@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: False pass: a short race that Linux hits 9 times in 10 never shows.
+# Known issue: A race with no call in its window is far rarer than on Linux, so a run can pass that would fail there.
 # Expects: what often happens on Linux happens here too (B9). On two CPUs, two threads wake for the same job, check that it is
-# unclaimed, compute for some 30 us and claim it, 3,000 times. On Linux some jobs are done twice in every run. Here one run of 20
+# unclaimed, compute for some 30 us and claim it, 3,000 times. On Linux some jobs are done twice in every run. Here a tenth as many
 # would do.
 # CONTROL=1 puts a call between the check and the claim. It needs two cores for the run on Linux.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
@@ -54,5 +54,5 @@ END
 linux=$(for i in 1 2 3 4 5; do app/a; done | xargs); echo "jobs done twice on Linux: $linux"
 [ "$(tr ' ' '\n' <<< "$linux" | grep -vc '^0$')" -ge 3 ] || { echo "harness: the race is rare on this Linux"; exit 2; }
 timeout 100 "$LOCKSTEP_BIN" run e.toml --repeat 20 --out out > log 2>&1 || { cat log; echo "harness: the episode did not pass"; exit 2; }
-hit=$(cat out/*/m.stdout | grep -vc '^0$')
-echo "the race showed in $hit of 20 runs; on Linux, five runs did this many jobs twice: $linux"; [ "$hit" -gt 0 ]
+here=$(( ($(cat out/*/m.stdout | paste -sd+)) / 20 )); there=$(( (${linux// /+}) / 5 ))
+echo "a run did $here jobs twice, and $there on Linux"; ((here * 10 >= there))

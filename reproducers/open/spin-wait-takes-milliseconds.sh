@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: A spin-wait takes milliseconds, so stock OpenMP reads 46 times slower.
+# Known issue: A spin-wait with a long back-off takes milliseconds for each hand-over.
 # Expects: a verdict is one that a Linux machine could give (B9, T14). On four CPUs, two threads hand a turn to and fro 4,000 times
-# by spinning on a flag with `pause`, and have 5 s for it. Linux needs milliseconds.
+# by spinning on a flag with 1,000 `pause`s between polls, and have 5 s for it. Linux needs milliseconds.
 # CONTROL=1 has `sched_yield` in the loop. It needs two idle cores for the run on Linux.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -23,7 +23,7 @@ enum { TURNS = 4000 };
 static volatile int turn, control;
 static void *player(void *side) {
     for (int mine = (long)side; mine < TURNS; mine += 2) {
-        while (turn != mine) if (control) sched_yield(); else __builtin_ia32_pause();
+        while (turn != mine) if (control) sched_yield(); else for (int i = 0; i < 1000; i++) __builtin_ia32_pause();
         turn = mine + 1;
     }
 }

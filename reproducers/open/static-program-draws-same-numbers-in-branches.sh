@@ -1,8 +1,8 @@
 #!/bin/bash
-# Known issue: A static program's `get_random()` is the same in every branch, with no notice.
+# Known issue: A static program's `get_random()` is the same in every branch.
 # Expects: Antithesis's SDK works unchanged, and "`get_random()` differs between branches" (C14). A Rust program draws once before
 # the fork and once after it. It is linked statically, so it cannot load libvoidstar.so, and four branches then make the same
-# choice. A notice that says so would also do.
+# choice.
 # CONTROL=1 links it dynamically. It needs cargo, and the crate antithesis_sdk 0.4, which the project's tests use.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -34,5 +34,4 @@ E
 for branch in a b c d; do printf '[[branch]]\nname = "%s"\n' $branch; done >> e.toml
 "$LOCKSTEP_BIN" run e.toml --out out > log 2>&1 || { cat log; echo "harness: the episode did not pass"; exit 2; }
 distinct=$(sort -u out/*/m.stdout | wc -l)
-grep -q 'get_random' log out/*/report.json && { echo "a notice warns of it"; exit 0; }
-echo "four branches drew $distinct distinct number(s), and nothing warns of it"; [ $distinct = 4 ]
+echo "four branches drew $distinct distinct number(s)"; [ $distinct = 4 ]

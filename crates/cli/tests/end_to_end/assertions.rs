@@ -112,6 +112,20 @@ fn events_are_logged_and_each_branch_draws_its_own_numbers() {
 }
 
 #[test]
+fn a_branch_says_if_it_has_copied_a_static_programs_generator() {
+    let program = r#"#include <stdio.h>
+#include <unistd.h>
+int main(void) { fputs("{\"started\":{}}\n", fopen("/run/lockstep/assertions", "w")); fflush(NULL); pause(); }"#;
+    let members = format!("{}{}files = {{ '/server' = 'server' }}\n", judge(2), member("m", &["/server"]));
+    for (linking, is_said) in [("", false), ("-static", true)] {
+        let scratch = Scratch::new();
+        scratch.write("server.c", program).shell(&format!("cc {linking} -o server server.c"));
+        scratch.run(&format!("fork_at = '1s'\n{members}[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'"), &[]).ok();
+        assert_eq!(scratch.read("out/episode.b/report.json").contains("get_random"), is_said);
+    }
+}
+
+#[test]
 fn an_assertion_that_stdio_is_never_told_to_flush_arrives() {
     for (linking, sees_library) in [("", 1), ("-static", 0)] {
         let scratch = Scratch::new();

@@ -42,7 +42,7 @@ impl Farm {
     pub fn replay_through_the_api(&self, id: &str) -> Value {
         let post = r#". farm/env; post() { curl -sSf -H "Authorization: Bearer $LOCKSTEP_TOKEN" --json @- "$LOCKSTEP_SERVER/v1/$1"; }"#;
         let start = format!(
-            r#"{post}; echo "{{\"episode\": $(post clusters/{id}/recording < /dev/null)}}" > start; post clusters < start"#
+            r#"{post}; printf %s "{{\"episode\": $(post clusters/{id}/recording < /dev/null)}}" > start; post clusters < start"#
         );
         let started: Value = serde_json::from_str(&self.shell(&start)).unwrap();
         self.lockstep(&["wait", started["id"].as_str().unwrap(), "--json"]).json()

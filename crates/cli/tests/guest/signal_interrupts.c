@@ -135,6 +135,42 @@ static void posix_timers(void) {
     OK(sem_wait(&notified));
 }
 
+static void a_periodic_timer_that_began_long_ago_keeps_its_phase(void) {
+    const long long period = 100000 * SECOND, first = 1234 * MS;
+    timer_t timer;
+    siginfo_t info;
+    sigset_t set;
+    struct itimerspec left;
+    sigemptyset(&set), sigaddset(&set, SIGRTMIN + 1), sigprocmask(SIG_BLOCK, &set, 0);
+    OK(timer_create(CLOCK_REALTIME, &(struct sigevent){.sigev_signo = SIGRTMIN + 1}, &timer));
+    long long before = now_ns(CLOCK_REALTIME);
+    OK(timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){timespec_of(period), timespec_of(first)}, 0));
+    OK(sigwaitinfo(&set, &info)), OK(timer_gettime(timer, &left));
+    long long after = now_ns(CLOCK_REALTIME), periods = (after - first) / period;
+    long long asked = first + (periods + 1) * period - left.it_value.tv_sec * SECOND - left.it_value.tv_nsec;
+    CHECK((before - first) / period != periods || (before <= asked && asked <= after && info.si_overrun == periods));
+    OK(timer_delete(timer));
+}
+
+static __thread volatile int samples;
+static void sample(int signal) { samples++; }
+static void *compute_until_sampled(void *unused) {
+    while (samples < 5) {}
+    return NULL;
+}
+
+static void a_cpu_timer_signals_the_thread_that_computes(void) {
+    int clocks[][2] = {{ITIMER_VIRTUAL, SIGVTALRM}, {ITIMER_PROF, SIGPROF}};
+    for (int i = 0; i < 2; i++) {
+        pthread_t worker;
+        signal(clocks[i][1], sample);
+        EQ(pthread_create(&worker, NULL, compute_until_sampled, NULL), 0);
+        OK(setitimer(clocks[i][0], &(struct itimerval){{0, 5000}, {0, 5000}}, 0));
+        EQ(pthread_timedjoin_np(worker, NULL, &(struct timespec){time(NULL) + 30}), 0);
+        OK(setitimer(clocks[i][0], &(struct itimerval){}, NULL));
+    }
+}
+
 int main(void) {
     RUN(a_read_restarts_only_if_asked);
     RUN(a_sleep_never_restarts);
@@ -142,4 +178,6 @@ int main(void) {
     RUN_APART(an_ignored_signal_delays_no_sleep);
     RUN(interval_timers);
     RUN(posix_timers);
+    RUN(a_periodic_timer_that_began_long_ago_keeps_its_phase);
+    RUN(a_cpu_timer_signals_the_thread_that_computes);
 }

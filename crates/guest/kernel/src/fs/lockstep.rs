@@ -7,7 +7,7 @@ use super::{
 use crate::{
     machine,
     prelude::*,
-    process,
+    process::{self, Process},
     vfs::{
         Credentials,
         generated::{Generator, Text, link, text},
@@ -46,6 +46,27 @@ fn has_dynamic_linker() -> bool {
     program.is_some_and(|program| program.auxv.iter().any(|&[key, value]| key == AT_BASE.into() && value != 0))
 }
 
+/// The processes that have used an SDK without that library, and so have a generator of their own.
+static STATIC_USERS: Global<RefCell<BTreeMap<u32, Weak<Process>>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+fn take_assertions(from: &mut Reader) -> Result {
+    if !has_dynamic_linker() {
+        let (mut users, process) = (STATIC_USERS.borrow_mut(), &process::current().process);
+        users.retain(|_, user| user.strong_count() > 0);
+        users.insert(process.pid, Rc::downgrade(process));
+    }
+    machine::report_assertions(from)
+}
+
+/// Says, as a branch begins, if such a process has been copied into it.
+pub fn note_copied_generators() {
+    if STATIC_USERS.take().values().filter_map(Weak::upgrade).any(|user| user.is_alive()) {
+        machine::notice(
+            "a static program's `get_random()` gives the same numbers in each branch; link it dynamically to vary them",
+        );
+    }
+}
+
 pub struct Files;
 
 impl Generator for Files {
@@ -56,7 +77,7 @@ impl Generator for Files {
     fn make(&self, name: &[u8]) -> Option<(u32, Body)> {
         let empty = Text::new(|| Ok(Vec::new()));
         match name {
-            b"assertions" => Some(empty.streamed_to(machine::report_assertions).like_a_terminal().entry()),
+            b"assertions" => Some(empty.streamed_to(take_assertions).like_a_terminal().entry()),
             b".voidstar" => has_dynamic_linker().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
             b"fault" => {

@@ -7,7 +7,7 @@ mod cpus;
 pub mod dev;
 mod devpts;
 mod disk;
-mod lockstep;
+pub mod lockstep;
 mod mqueue;
 mod netfilter;
 mod network;

@@ -135,12 +135,17 @@ fn add_packet(Letter { from, arrival_ns, bytes }: Letter) {
     insert(&INBOX.packets, Entry { at_ns: arrival_ns, rank: from, is_ack, bytes });
 }
 
-pub(super) fn obey_due_orders() {
+/// Returns whether any of them did more than look.
+pub(super) fn obey_due_orders() -> bool {
+    let mut has_acted = false;
     while let Some(bytes) = take_due(&INBOX.orders) {
+        let Delivery { message, .. } = decode(&mut &bytes[..]).expect("it was decoded before");
+        has_acted |= !matches!(message, ToGuest::DumpCore { .. } | ToGuest::CopyOut { .. });
         sched::settle();
-        sched::off_the_clock(|| obey(decode::<Delivery>(&mut &bytes[..]).expect("it was decoded before").message));
+        sched::off_the_clock(|| obey(message));
     }
     note_next();
+    has_acted
 }
 
 pub(super) fn receive_due_packets() {
@@ -199,6 +204,7 @@ fn obey(message: ToGuest) {
             entropy::seed(entropy);
             sched::dice::reseed();
             command::end_skew();
+            crate::fs::lockstep::note_copied_generators();
             name.into_iter().for_each(power::set_branch);
         }
         ToGuest::Recorded(bytes) => sched::add_to_follow(bytes),

@@ -14,17 +14,16 @@ use crate::{
 const MOST_JITTER_NS: u64 = 50_000;
 const _: () = assert!(MOST_JITTER_NS <= lockstep_device::BASE_LATENCY_NS);
 
-struct Held {
-    lands_ns: u64,
-    from: u16,
-    bytes: Vec<u8>,
+pub(super) struct Jitter {
+    /// By when they land, and then by their order of coming. A thaw brings very many at one reading.
+    held: BTreeMap<(u64, u64), Vec<u8>>,
+    count: u64,
+    /// When each sender's latest packet lands.
+    latest_ns: BTreeMap<u16, u64>,
 }
 
-/// In order of landing, and then of coming.
-pub(super) struct Jitter(VecDeque<Held>);
-
 impl Jitter {
-    pub(super) const EMPTY: Self = Self(VecDeque::new());
+    pub(super) const EMPTY: Self = Self { held: BTreeMap::new(), count: 0, latest_ns: BTreeMap::new() };
 
     /// The delay of what comes from this member at the present reading.
     pub(super) fn draw_ns(from: u16) -> u64 {
@@ -33,18 +32,19 @@ impl Jitter {
 
     /// Keeps a packet until this time, or until those before it on its link have landed.
     pub(super) fn hold(&mut self, from: u16, lands_ns: u64, bytes: Vec<u8>) {
-        let later = self.0.iter().rev().take_while(|held| held.lands_ns > lands_ns);
-        let lands_ns = later.filter(|held| held.from == from).map(|held| held.lands_ns).next().unwrap_or(lands_ns);
-        self.0.insert(self.0.partition_point(|held| held.lands_ns <= lands_ns), Held { lands_ns, from, bytes });
+        let latest_ns = self.latest_ns.entry(from).or_default();
+        *latest_ns = lands_ns.max(*latest_ns);
+        self.count += 1;
+        self.held.insert((*latest_ns, self.count), bytes);
     }
 
     #[inline]
     pub(super) fn next_ns(&self) -> u64 {
-        self.0.front().map_or(NEVER, |held| held.lands_ns)
+        self.held.first_key_value().map_or(NEVER, |((lands_ns, _), _)| *lands_ns)
     }
 
     pub(super) fn release(&mut self, now_ns: u64) -> Option<Vec<u8>> {
-        self.0.pop_front_if(|held| held.lands_ns <= now_ns).map(|held| held.bytes)
+        self.held.first_entry().filter(|first| first.key().0 <= now_ns).map(|first| first.remove())
     }
 }
 
@@ -61,5 +61,14 @@ mod tests {
         assert!(jitter.release(19).is_none());
         let next = || Some(jitter.next_ns()).and_then(|at_ns| Some((at_ns, jitter.release(at_ns)?[0])));
         assert!(core::iter::from_fn(next).eq([(20, 4), (30, 1), (40, 0), (40, 2), (41, 5), (45, 3)]));
+    }
+
+    /// A search of the held ones for each would take an hour.
+    #[test]
+    fn a_thaw_can_bring_a_million_at_once() {
+        let mut jitter = Jitter::EMPTY;
+        (0..1_000_000).for_each(|nth| jitter.hold((nth % 4) as u16, nth % 4, Vec::new()));
+        let landed = [0, 1, 2, 3].map(|now_ns| core::iter::from_fn(|| jitter.release(now_ns)).count());
+        assert_eq!(landed, [250_000; 4]);
     }
 }

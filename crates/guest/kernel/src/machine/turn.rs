@@ -1,7 +1,7 @@
 //! The kernel's main loop: take a turn, run until anything could reach the member, and pass the turn on.
 //!
 //! Where a turn ends depends on the host and on the other members, so it must never show. Going round the loop once more
-//! at the same reading changes nothing.
+//! at the same reading changes nothing, and nor does a stop that brings no order.
 
 use super::{inbox, outbox, power, requests};
 use crate::{
@@ -19,6 +19,24 @@ use lockstep_platform::{
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
 const REPORT_EVERY_NS: u64 = 250_000_000;
+
+/// An idle spell. Its end is chosen once, as it begins, since the choice depends on the reading and a stop moves that.
+#[derive(Clone, Copy)]
+struct Sleep {
+    since_ns: u64,
+    /// When it ends, unless a message comes first.
+    timer_ns: u64,
+    quiet_acks: QuietAcks,
+}
+
+static SLEEP: Global<Cell<Option<Sleep>>> = Global::new(Cell::new(None));
+
+/// Ends the idle spell, if there is one.
+fn wake(by_timer: bool) {
+    if let Some(Sleep { since_ns, .. }) = SLEEP.take() {
+        sched::note_woken(by_timer, clock::now() - since_ns);
+    }
+}
 
 /// The kernel's entry point.
 pub fn run() -> ! {
@@ -109,7 +127,9 @@ fn stand_still(at_ns: u64) {
     }
     clock::advance_to(at_ns);
     sched::settle();
-    inbox::obey_due_orders();
+    if inbox::obey_due_orders() {
+        wake(false);
+    }
     sched::run_services();
 }
 
@@ -155,6 +175,9 @@ impl<'a> Turn<'a> {
         if now_ns >= clock::limit_ns() {
             return Some((now_ns, 0));
         }
+        if let Some(sleep) = SLEEP.get() {
+            return self.wait(sleep);
+        }
         if inbox::next_ns() <= now_ns {
             inbox::obey_due_orders();
             if !inbox::is_frozen() {
@@ -163,7 +186,7 @@ impl<'a> Turn<'a> {
         }
         if inbox::is_frozen() {
             // Warps wait for a flush that is in flight, so the agent must hear of its end.
-            return self.wait(requests::slow_until_ns());
+            return self.go_to_sleep(requests::slow_until_ns());
         }
         timer::fire_due();
         sched::run_services();
@@ -186,28 +209,35 @@ impl<'a> Turn<'a> {
                 }
                 pay(owed_ns);
             }
-            Demand::None if requests::is_flushing() => return self.wait(timer::earliest()),
-            Demand::None => return self.wait(timer::wake_ns(power::slack_ns())),
+            Demand::None if requests::is_flushing() => return self.go_to_sleep(timer::earliest()),
+            Demand::None => return self.go_to_sleep(timer::wake_ns(power::slack_ns())),
         }
         None
     }
 
-    /// With nothing runnable, goes to `timer_ns` or to the next message, if the window allows.
-    fn wait(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
+    /// With nothing runnable, begins an idle spell.
+    fn go_to_sleep(&mut self, timer_ns: u64) -> Option<(u64, u64)> {
         // A frozen member takes no packet, not even at a stop.
         let quiet_acks = || if inbox::is_frozen() { QuietAcks::AWAITED } else { net::quiet_acks(timer_ns) };
         // After a short sleep that ends in this turn, with nothing on its way, the answer would not matter.
         let is_nap = timer_ns < clock::limit_ns().min(inbox::next_ns())
             && timer_ns <= reach_without_warp(clock::now(), 0, BASE_LATENCY_NS);
-        self.status.quiet_acks = if is_nap { QuietAcks::AWAITED } else { quiet_acks() };
-        let (page, lets_acks_wait) = (cluster_page(), self.status.quiet_acks == QuietAcks::CAN_WAIT);
+        let quiet_acks = if is_nap { QuietAcks::AWAITED } else { quiet_acks() };
+        let sleep = Sleep { since_ns: clock::now(), timer_ns, quiet_acks };
+        SLEEP.set(Some(sleep));
+        self.wait(sleep)
+    }
+
+    /// Goes to the end of the idle spell, if the window allows.
+    fn wait(&mut self, Sleep { timer_ns, quiet_acks, .. }: Sleep) -> Option<(u64, u64)> {
+        self.status.quiet_acks = quiet_acks;
+        let (page, lets_acks_wait) = (cluster_page(), quiet_acks == QuietAcks::CAN_WAIT);
         let arrival_ns = if lets_acks_wait { inbox::next_waking_ns() } else { inbox::next_ns() };
-        let due_ns = timer_ns.min(arrival_ns);
+        let due_ns = timer_ns.min(arrival_ns).max(clock::now());
         if due_ns >= clock::limit_ns() {
             return Some((due_ns, 0));
         }
         self.note_computed();
-        let idle_since_ns = clock::now();
         // What ran before a long gap is paid for by it.
         let idle_host_ns = match self.woke_host_ns {
             Some(_) => Some(page.window.handed_over_host_ns()),
@@ -233,12 +263,15 @@ impl<'a> Turn<'a> {
             // It must not show whether this took a turn of its own, or came with a stop's.
             QuietAcks::MAY_CANCEL if due_ns < timer_ns.min(inbox::next_waking_ns()) => {
                 inbox::receive_waiting_acks(due_ns + 1);
+                // There is no slack here, so the spell goes on to whatever timer is first now.
+                let timer_ns = timer::earliest();
+                SLEEP.update(|sleep| Some(Sleep { timer_ns, quiet_acks: net::quiet_acks(timer_ns), ..sleep? }));
                 return None;
             }
             _ => {}
         }
         clock::advance_to(due_ns);
-        sched::note_woken(timer_ns <= arrival_ns, due_ns.saturating_sub(idle_since_ns));
+        wake(timer_ns <= arrival_ns);
         None
     }
 }

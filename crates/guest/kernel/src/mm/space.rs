@@ -95,7 +95,6 @@ pub struct AddressSpace {
     pub(super) stub_rooms: RefCell<Vec<Range<usize>>>,
     pub(super) writes: Writes,
     pub(super) census: Census,
-    pub allowance: crate::place::Allowance,
     /// Mappings of files that must be presented anew when the space is next entered.
     outdated: RefCell<RangeSet<usize>>,
     /// The flags of the `mlockall` that has asked for new mappings to be locked.
@@ -152,7 +151,6 @@ impl AddressSpace {
             stub_rooms: RefCell::default(),
             writes,
             census: Census::default(),
-            allowance: Default::default(),
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),

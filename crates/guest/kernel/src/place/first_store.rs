@@ -4,7 +4,7 @@
 //! The programs whose digests cost most are those that keep coming to such pages.
 
 use super::{Program, program::Snapshot};
-use crate::mm::{AddressSpace, page_floor, patch};
+use crate::mm::{AddressSpace, page_floor};
 use linux_raw_sys::general::SIGSEGV;
 use lockstep_platform::{Fault, Trap};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ impl FirstStore {
 
     /// The store is made first, since CPUs differ in how much of a long one is done at its fault.
     fn finish(program: Program, page: usize) -> Result<Option<Self>, Trap> {
-        let has_stopped = program.step_and_stand(1)? && !patch::is_in_stub(&AddressSpace::current(), program.rip());
+        let has_stopped = program.step_and_stand(1)?;
         Ok(has_stopped.then(|| Self { page, rip: program.rip(), registers: program.snapshot() }))
     }
 

@@ -5,8 +5,8 @@
 //! not enough: an inner loop repeats its registers and its stack, while the outer one counts somewhere on the heap.
 //! Only a [`FirstStore`] can do without the digest.
 
-mod allowance;
 mod comparator;
+mod cost;
 mod first_store;
 mod naming;
 mod operands;
@@ -15,7 +15,7 @@ mod seeking;
 mod site;
 mod spin;
 
-pub use allowance::{Allowance, cost_ns, lie_in_wait};
+pub use cost::{cost_ns, lie_in_wait};
 pub use first_store::FirstStore;
 pub use naming::{name, name_soon};
 pub use operands::Span;
@@ -36,6 +36,15 @@ pub struct Place {
     /// Values that change from one round to the next. They only make the search cheap.
     probes: Vec<comparator::Probe>,
     memory: Memory,
+    onward: Onward,
+}
+
+/// How far past its site a thread is left.
+#[derive(Default, Serialize, Deserialize)]
+struct Onward {
+    steps: u8,
+    /// Models differ in those that an instruction leaves undefined.
+    flags: u64,
 }
 
 impl Place {
@@ -126,7 +135,7 @@ mod tests {
             let (site, _) = site::Site::new(PAGE, &[0x90; 8]).unwrap();
             let memory = Memory { runs: vec![(9, 2), (1, 1)], groups: Vec::new(), digest: [0; 8] };
             let probes = vec![Probe::Register(15), Probe::Lane { nth: 63, value: 0 }];
-            let mut place = Place { site, registers: Default::default(), probes, memory };
+            let mut place = Place { site, registers: Default::default(), probes, memory, onward: Onward::default() };
             damage(&mut place);
             place.is_sound(3)
         };

@@ -1,14 +1,15 @@
 //! Bringing a thread from wherever a tick stopped it to a place that has a name. Its code is not patched for this.
 
 use super::{
-    Memory, Place, Program,
+    Memory, Onward, Place, Program,
     comparator::{Comparator, Probe},
     program::general,
     site::{JUMP_BYTES, Site, code_at, decode, length},
 };
 use crate::{
-    mm::{AddressSpace, Backing, PageCopy, patch},
+    mm::{AddressSpace, Backing, PageCopy},
     prelude::*,
+    sched::dice::{self, Draw},
 };
 use core::result::Result;
 use lockstep_platform::{Trap, meter::host_now_ns};
@@ -24,6 +25,7 @@ const MOST_WORDS: usize = 12;
 const MOST_LANES: usize = 4;
 /// How many steps to take in the hope of a site of the first rank, of the second, and of any.
 const STEPS_BY_RANK: [usize; 3] = [24, 48, 160];
+const MOST_ONWARD_STEPS: u64 = 160;
 
 /// Runs a thread a little further, and names the place that it has come to, if it has come to any.
 pub fn name(program: Program) -> Result<Option<Place>, Trap> {
@@ -45,11 +47,12 @@ fn name_after(program: Program, watch: fn(Program, &AddressSpace) -> Result<(), 
     space.guard();
     let (old_registers, old_lanes) = (general(&program.registers()), program.lanes());
     let (site, copies) = space.copying_on_write(|| watch(program, &space).and_then(|()| step_to_site(program, &space)));
-    let Some(site) = site? else {
+    let give_up = |written: RangeSet<usize>| {
         // The burst goes on, so its next name must cover these pages too.
         written.iter().for_each(|run| _ = space.unguard(run));
-        return Ok(None);
+        Ok(None)
     };
+    let Some((site, steps)) = site? else { return give_up(written) };
     program.stand_at(site.address, program.registers().rflags);
     written.extend(space.written());
 
@@ -59,7 +62,18 @@ fn name_after(program: Program, watch: fn(Program, &AddressSpace) -> Result<(), 
     let mut order: Vec<usize> = (0..16).collect();
     order.sort_by_key(|&nth| rank(old_registers[nth], registers.general[nth]));
     probes.extend(order.into_iter().map(|nth| Probe::Register(nth as u8)));
-    Ok(Some(Place { site, registers, probes, memory: Memory::of(written.into_iter()) }))
+    let memory = Memory::of(written.iter().cloned());
+    let Some(onward) = go_onward(program, steps)? else { return give_up(written) };
+    Ok(Some(Place { site, registers, probes, memory, onward }))
+}
+
+/// Takes a thread past a site that took `steps` to reach, so that signals find it at any instruction. Go preempts only at some.
+fn go_onward(program: Program, steps: usize) -> Result<Option<Onward>, Trap> {
+    let (most, mut steps) = (dice::below(Draw::Stand, (2 * steps as u64 + 2).min(MOST_ONWARD_STEPS)) as u8, 0);
+    while steps < most && program.step()? {
+        steps += 1;
+    }
+    Ok(program.step_and_stand(0)?.then(|| Onward { steps, flags: program.registers().rflags }))
 }
 
 /// Runs for long enough to see what a tight loop changes. Faults, and waiting for the host's core, do not count.
@@ -101,7 +115,8 @@ fn changed_words(copies: Vec<PageCopy>, site: &Site) -> Vec<Probe> {
     best.into_iter().take(MOST_WORDS).map(|(_, (_, address, value))| Probe::Word { address, value }).collect()
 }
 
-fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<Site>, Trap> {
+/// Returns the steps that it took, too.
+fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<(Site, usize)>, Trap> {
     let (mut targets, mut next) = (Vec::new(), program.rip());
     for steps in 0..STEPS_BY_RANK[2] {
         let (at, code) = (program.rip(), code_at(program.rip()));
@@ -110,12 +125,13 @@ fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<Site>, 
         }
         let worst_rank = STEPS_BY_RANK.partition_point(|most| *most <= steps);
         let is_good = |(site, ends): &(Site, Vec<usize>)| {
-            rank_of_site(space, site, ends, &targets).is_some_and(|rank| rank <= worst_rank)
+            program.is_in_own_code()
+                && rank_of_site(space, site, ends, &targets).is_some_and(|rank| rank <= worst_rank)
                 && site.address.abs_diff(program.registers().rsp as usize) > 2 * PAGE
                 && Comparator::new(space, site, &[Probe::Register(0)], &[0; 16]).is_some()
         };
         if let Some((site, _)) = Site::new(at, &code).filter(is_good) {
-            return Ok(Some(site));
+            return Ok(Some((site, steps)));
         }
         next = at + decode(&code).as_ref().map_or(0, length);
         if !program.step()? {
@@ -129,8 +145,6 @@ fn step_to_site(program: Program, space: &AddressSpace) -> Result<Option<Site>, 
 fn rank_of_site(space: &AddressSpace, site: &Site, ends: &[usize], targets: &[usize]) -> Option<usize> {
     // A replay could not patch these without the file, or the program, noticing.
     let region = space.region_at(site.address).filter(|it| !it.shared || (it.may_write && !it.is_writable()))?;
-    // Half way through a telltale's stub, memory still shows the host.
-    (!patch::is_in_stub(space, site.address)).then_some(())?;
     let is_generated = region.shared || matches!(region.backing, Backing::Zero);
     let is_entered = |end: &usize| targets.contains(&(site.address + end)) || may_be_jumped_to(site.address + end);
     let jumps_far =

@@ -2,7 +2,10 @@
 
 use super::site::{INT3, code_at, decode, is_repeated, length};
 use crate::{
-    mm::{AddressSpace, patch::overwrite_code},
+    mm::{
+        AddressSpace,
+        patch::{is_in_stub, overwrite_code},
+    },
     prelude::*,
 };
 use core::result::Result;
@@ -98,7 +101,13 @@ impl Program<'_> {
         }
     }
 
-    /// Runs this many instructions, or as many as it can unnoticed, and says whether that was all.
+    /// Whether it is neither in a stub nor in the kernel. A handler could not unwind it from those, and half way through a
+    /// telltale's stub, memory still shows the host.
+    pub(super) fn is_in_own_code(self) -> bool {
+        self.rip() < GUEST_END && !is_in_stub(&AddressSpace::current(), self.rip())
+    }
+
+    /// Runs this many instructions, or as many as it can unnoticed. Says whether that was all, and it can be left there.
     pub fn step_and_stand(self, count: u8) -> Result<bool, Trap> {
         for _ in 0..count {
             if !self.step()? {
@@ -106,7 +115,7 @@ impl Program<'_> {
             }
         }
         self.stand_at(self.rip(), self.registers().rflags);
-        Ok(true)
+        Ok(self.is_in_own_code())
     }
 
     /// A repeated instruction traps after each round.

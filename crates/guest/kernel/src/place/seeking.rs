@@ -33,7 +33,7 @@ pub fn seek(
     let page = page_floor(place.site.address);
     space.unguard(&(page..page + PAGE));
     let search = Search { program, place, space: &space, views: space.writable_views(page), region, comparator };
-    space.lend(&search.comparator.room, || {
+    let is_at_site = space.lend(&search.comparator.room, || {
         Addr::new(search.comparator.entry).write_slice(&search.comparator.code).expect("it is mapped");
         search.patch();
         let mut nearest = None;
@@ -49,7 +49,12 @@ pub fn seek(
         }
         search.restore();
         found
-    })
+    })?;
+    let is_there = is_at_site && program.step_and_stand(place.onward.steps)?;
+    if is_there {
+        program.stand_at(program.rip(), place.onward.flags);
+    }
+    Ok(is_there)
 }
 
 /// One that the program's memory can be taken back to.

@@ -9,6 +9,7 @@ use super::{
 use crate::{
     mm::{AddressSpace, patch},
     prelude::*,
+    sched::dice::{self, Draw},
 };
 use alloc::collections::BTreeSet;
 use core::result::Result;
@@ -76,7 +77,7 @@ impl Footprint {
     }
 }
 
-/// Looks for a loop that only another's store can end, and stops the thread at the least of its states. So where it stops does
+/// Looks for a loop that only another's store can end, and stops the thread at a state that the seed draws. So where it stops does
 /// not depend on where in the loop it was. A look that `is_brief` mostly ends after two rounds. It finds one that counts too, and
 /// leaves the thread anywhere in that.
 pub fn find_spin(program: Program, mut is_brief: bool) -> Result<Option<Spin>, Trap> {
@@ -94,7 +95,7 @@ pub fn find_spin(program: Program, mut is_brief: bool) -> Result<Option<Spin>, T
         let code = || visits.keys().map(|(rip, _)| *rip).collect();
         if now == start && footprint.is_as_at_first() && visits.values().sum::<usize>() <= MOST_STEPS {
             let spin = Spin { code: code(), polled: footprint.spans, counts: false, counters: BTreeSet::new() };
-            return Ok(stop_at_least(program, &visits)?.then_some(spin));
+            return Ok(stop_at_any(program, &visits)?.then_some(spin));
         }
         if is_brief && now.0 == start.0 && program.registers().rsp == stack {
             let round: Vec<_> = footprint.spans.iter().map(|span| span.read()).collect();
@@ -118,8 +119,12 @@ pub fn find_spin(program: Program, mut is_brief: bool) -> Result<Option<Spin>, T
     Ok(None)
 }
 
-fn stop_at_least(program: Program, visits: &BTreeMap<(usize, Snapshot), usize>) -> Result<bool, Trap> {
-    let Some((goal, _)) = visits.iter().find(|(_, count)| **count == 1) else { return Ok(false) };
+/// The state must vary: Go preempts a loop only if its signal finds that at one of some instructions.
+fn stop_at_any(program: Program, visits: &BTreeMap<(usize, Snapshot), usize>) -> Result<bool, Trap> {
+    let space = AddressSpace::current();
+    let mut goals = visits.iter().filter(|((rip, _), count)| **count == 1 && !patch::is_in_stub(&space, *rip));
+    let nth = dice::below(Draw::Stand, goals.clone().count() as u64);
+    let Some((goal, _)) = goals.nth(nth as usize) else { return Ok(false) };
     for _ in 0..=MOST_STEPS {
         if program.rip() == goal.0 && program.snapshot() == goal.1 {
             return program.step_and_stand(0);
@@ -131,12 +136,6 @@ fn stop_at_least(program: Program, visits: &BTreeMap<(usize, Snapshot), usize>) 
     Ok(false)
 }
 
-/// Whether a thread's next instruction could be on its way to the kernel.
-fn may_be_calling(program: Program) -> bool {
-    patch::is_in_stub(&AddressSpace::current(), program.rip())
-        || decode(&code_at(program.rip())).is_none_or(|it| it.opcode() == Opcode::CALL)
-}
-
 impl Spin {
     /// Runs a thread for two rounds, unless it leaves the loop first, and says whether it did. One that soon comes back, with
     /// no call made and only its counters changed, has not: it is at work, and the store has only chosen its path.
@@ -144,10 +143,11 @@ impl Spin {
         let (mut steps_left, mut detour_steps, mut detour) =
             (2 * self.code.len().min(MOST_STEPS), 0, Footprint::default());
         loop {
-            let goes_on = if !self.code.contains(&program.rip()) {
+            let (from, opcode) = (program.rip(), decode(&code_at(program.rip())).map(|it| it.opcode()));
+            let goes_on = if !self.code.contains(&from) {
                 detour_steps += 1;
                 detour_steps <= DETOUR_STEPS
-                    && !may_be_calling(program)
+                    && opcode.is_some_and(|it| it != Opcode::CALL)
                     && detour.step(program)?
                     && detour.changed.is_subset(&self.counters)
             } else if steps_left > 0 {
@@ -156,8 +156,13 @@ impl Spin {
             } else {
                 return Ok(false);
             };
-            program.step_and_stand(0)?;
-            if !goes_on {
+            let is_in_own_code = program.step_and_stand(0)?;
+            if !is_in_own_code && opcode == Some(Opcode::JMP) {
+                // It is on its way to the kernel, and a jump can be made again.
+                program.go_to(from);
+                program.step_and_stand(0)?;
+            }
+            if !goes_on || !is_in_own_code {
                 return Ok(true);
             }
         }

@@ -3,7 +3,7 @@
 use super::{Process, find};
 use crate::{
     machine,
-    mm::{AddressSpace, Region},
+    mm::{AddressSpace, Backing, Region},
     prelude::*,
     signal::Info,
     user::Sink,
@@ -75,10 +75,19 @@ fn dump(process: &Process, crash: Option<(u32, &Info)>) {
         core.head().chunks(MAX_CHUNK_BYTES).for_each(&mut send);
         for Segment { range, stored_bytes, .. } in &core.segments {
             for page in (range.start..range.start + stored_bytes).step_by(PAGE) {
-                send(&Ptr::new(page).read().unwrap_or([0_u8; PAGE]));
+                send(&contents(&space, page));
             }
         }
     });
+}
+
+/// A page of no file that was never touched is not read, since that would make it resident.
+fn contents(space: &AddressSpace, page: usize) -> [u8; PAGE] {
+    let mut residency = [0];
+    let is_untouched = space.region_at(page).is_some_and(|region| !matches!(region.backing, Backing::File(_)))
+        && map::residency(page, Sink::Kernel(&mut residency)).is_ok()
+        && residency[0] & 1 == 0;
+    if is_untouched { [0; PAGE] } else { Ptr::new(page).read().unwrap_or([0; PAGE]) }
 }
 
 fn describe(thread: &Thread) -> Option<core_file::Thread> {

@@ -224,7 +224,7 @@ impl Laps<'_> {
             }
             None => (debt_ns.max(self.split.map_or(0, |split| split.stall_ns)), None),
         };
-        let leg = Leg { used_ns: self.used_ns, charged_ns, stop: Some(stop), wait };
+        let leg = Leg { used_ns: self.used_ns, charged_ns, stop: Some(stop), wait, ..Leg::default() };
         measured::write_leg(&leg);
         burst::end_leg(self.program, &leg, None, 0)
     }

@@ -6,6 +6,7 @@
 
 use super::{
     Task, beside, charge, clock, cpu,
+    exposure::Exposure,
     lap::Lap,
     measured::{self, Entry},
     spinning,
@@ -15,7 +16,6 @@ use super::{
 };
 use crate::{
     cgroup, machine,
-    mm::AddressSpace,
     place::{self, FirstStore, Place, Program, Spin},
     prelude::*,
 };
@@ -53,6 +53,7 @@ static IS_HURRIED: Global<Cell<bool>> = Global::new(Cell::new(false));
 #[derive(Default)]
 pub(super) struct Habits {
     pub spins: beside::Spins,
+    pub exposure: Exposure,
     long_bursts: strides::Expected,
     /// These two are for free computing.
     has_spun: Cell<bool>,
@@ -75,6 +76,8 @@ pub(super) struct Leg {
     pub used_ns: u64,
     /// Those charges, and the one for settling it.
     pub charged_ns: u64,
+    /// The throttle under which the last was made, if that can change before the thread has it to pay.
+    pub percent: u64,
     /// With none, it ran to the burst's end.
     pub stop: Option<Stop>,
     /// The spin that it was stopped in, and how much of its charge is spare.
@@ -88,7 +91,7 @@ pub(super) enum Stop {
     Store(Box<FirstStore>),
     /// After this many instructions.
     Steps(u8),
-    /// At the least state of a loop that would never have ended.
+    /// In a loop that would never have ended.
     Spin,
 }
 
@@ -105,7 +108,7 @@ pub fn run(thread: &Thread, sift: impl Fn(Trap) -> Option<Trap>) -> End {
     if measured::is_leg_next() {
         return follow(program);
     }
-    if (cpu::has_several() || splitting::is_due())
+    if (cpu::has_several() || splitting::is_due(thread))
         && let Some(end) = beside::run(program)
     {
         return end;
@@ -126,6 +129,7 @@ pub(super) fn run_to_end(program: Program) -> End {
 #[inline]
 pub(super) fn end(thread: &Thread, trap: Trap, is_early: bool) -> End {
     spinning::release();
+    thread.task.habits.exposure.note_end(thread, trap);
     let (task, is_call) = (&thread.task, matches!(trap, Trap::DirectCall | Trap::DispatchedCall));
     let charge_ns = charge::end_burst(task, is_call.then(|| thread.context.borrow_mut().registers().rax));
     if is_early {
@@ -147,7 +151,7 @@ fn end_long(thread: &Thread, trap: Option<Trap>, owed_ns: u64) -> End {
 /// As [`end_long`], for a leg of which `paid_ns` has been paid.
 pub(super) fn end_leg(program: Program, leg: &Leg, trap: Option<Trap>, paid_ns: u64) -> End {
     let thread = program.thread;
-    let ended = end_long(thread, trap, leg.charged_ns.saturating_sub(paid_ns));
+    let ended = end_long(thread, trap, charge::eased(leg.charged_ns.saturating_sub(paid_ns), leg.percent));
     if trap.is_none() && cpu::has_several() {
         cpu::end_run();
     }
@@ -267,6 +271,7 @@ impl Recording<'_> {
             self.take_charge_ns();
             settled.err()
         });
+        self.leg.percent = charge::percent();
         measured::end_leg(&self.leg);
         thread.task.habits.long_bursts.note_leg(self.leg.used_ns);
         if is_out_of_turn {
@@ -326,13 +331,11 @@ impl Recording<'_> {
     }
 
     fn settle(&mut self) -> Result<(), Trap> {
-        let (space, cpu_ns) = (AddressSpace::current(), self.program.thread.process.cpu_ns());
-        let allowed_ns = self.leg.used_ns + charge::unthrottled(space.allowance.wait_ns(cpu_ns));
         while self.leg.used_ns < charge::unthrottled(SHORTEST_LEG_NS) {
             self.run_a_tick()?;
         }
         let wait_ns = charge::unthrottled(charge::off_the_clock(place::lie_in_wait));
-        let until_ns = allowed_ns.max(self.leg.used_ns + wait_ns);
+        let until_ns = self.leg.used_ns + wait_ns;
         while self.leg.used_ns < until_ns {
             let most_ns = (until_ns - self.leg.used_ns).clamp(USUAL_TICK_NS / 20, USUAL_TICK_NS);
             if let Some(store) = self.timed(|program| FirstStore::run_to_any(program, most_ns))? {
@@ -342,9 +345,7 @@ impl Recording<'_> {
         }
         let latest_ns = self.leg.used_ns + WATCHDOG_NS;
         while self.leg.used_ns < latest_ns {
-            let (began_ns, faults_ns) = (cpu::used_ns(), space.guard_faults_ns());
             self.leg.stop = charge::off_the_clock(|| place::name(self.program))?.map(Box::new).map(Stop::Place);
-            space.allowance.spend(cpu_ns, cpu::used_ns() - began_ns + faults_ns);
             if self.leg.stop.is_some() {
                 return Ok(());
             }

@@ -7,9 +7,11 @@ use super::{
     Task, clock, cpu,
     measured::{self, Entry},
     sampling::{self, Sampler, Step},
+    spare,
     task::Waker,
 };
-use crate::prelude::*;
+use crate::{prelude::*, process};
+use alloc::collections::BTreeSet;
 use lockstep_platform::{copied_pages::take_copying_ns, meter, timer, turn::cluster_page};
 
 const DUE_DEBT_NS: u64 = 50_000;
@@ -64,6 +66,14 @@ impl Tab {
         self.note_paid(paid_ns);
         self.off_clock_ns.update(|total| total + paid_ns);
         paid_ns
+    }
+
+    /// As [`Self::write_off`], as far as the CPUs have had time to spare.
+    #[inline]
+    fn excuse(&self, most_ns: u64) {
+        if let wanted_ns @ 1.. = self.owed_ns().min(most_ns) {
+            self.write_off(spare::take_ns(wanted_ns));
+        }
     }
 
     #[inline]
@@ -143,8 +153,34 @@ pub(super) fn is_paid_as_measured() -> bool {
 
 /// Makes computing take this share of its usual time. It outlasts a power-off.
 pub fn throttle(percent: u64) {
-    BOOKS.percent.set(percent);
+    let old_percent = BOOKS.percent.replace(percent);
     set_haste(BOOKS.haste.get());
+    let mut tabs = BTreeSet::new();
+    for thread in process::all().iter().flat_map(|process| process.threads()) {
+        let task = &thread.task;
+        [&task.charge_ns, &task.set_aside_ns].iter().for_each(|owed| owed.update(|ns| eased(ns, old_percent)));
+        if let Some(tab) = task.tab.borrow().as_ref().filter(|tab| tabs.insert(Rc::as_ptr(tab))) {
+            tab.note_paid(tab.owed_ns() - eased(tab.owed_ns(), old_percent));
+        }
+    }
+}
+
+pub(super) fn percent() -> u64 {
+    BOOKS.percent.get()
+}
+
+/// What is left of a charge that was made under a throttle of `old_percent`. A harder one does not add to it: that work is done.
+pub(super) fn eased(owed_ns: u64, old_percent: u64) -> u64 {
+    if old_percent > percent() { owed_ns.saturating_mul(percent()) / old_percent } else { owed_ns }
+}
+
+/// Takes a thread's charge away while a handler runs, as CPU time, since the throttle may change meanwhile.
+pub fn put_off_charge(task: &Task) -> u64 {
+    task.charge_ns.take().saturating_mul(100) / percent().max(1)
+}
+
+pub fn resume_charge(task: &Task, put_off_ns: u64) {
+    task.charge_ns.update(|total| total + throttled(put_off_ns));
 }
 
 /// How much CPU time takes this long on the clock, but no more than it would with no throttle.
@@ -205,10 +241,14 @@ pub(super) fn note_resumed(task: &Rc<Task>) {
     let from_ns = tab.idle_seen_ns.replace(idle_ns).max(BOOKS.idle_spent_ns.get());
     if let paid_ns @ 1.. = tab.write_off(idle_ns - from_ns) {
         BOOKS.idle_spent_ns.set(from_ns + paid_ns);
+        spare::spend(paid_ns);
     }
     if waker == Some(Waker::Timer) {
         // On Linux that work would have been done before the sleep, and could not make its end late.
-        tab.write_off(clock::now() - tab.ran_until_ns.get());
+        tab.excuse(clock::now() - tab.ran_until_ns.get());
+        if tab.owed_ns() >= DUE_DEBT_NS {
+            sampling::sample_next_step();
+        }
         note_timer_met();
     }
     tab.add_debt(task.set_aside_ns.take());
@@ -352,7 +392,7 @@ pub(super) fn end_burst(task: &Task, call: Option<u64>) -> u64 {
 fn end_burst_with_thought(task: &Task, step: Step) -> u64 {
     let (_, lap_ns) = sample_lap();
     if step != Step::Effect && measured::step() == BOOKS.timer_step.get() {
-        with_tab(|tab| tab.write_off(WAKING_NS));
+        with_tab(|tab| tab.excuse(WAKING_NS));
     }
     let off_clock_ns = measured::decide(Entry::OffClock, || {
         let is_due = |tab: &Tab| tab.off_clock_ns.get() >= DUE_OFF_CLOCK_NS;
@@ -390,6 +430,10 @@ pub(super) fn pay_in_place(task: &Task, charge_ns: u64) -> bool {
         return true;
     }
     task.charge_ns.update(|total| total + charge_ns);
+    let resumes = cpu::resumes();
     lockstep_platform::fiber::suspend();
+    if cpu::resumes() > resumes + 1 {
+        task.habits.exposure.note_seen();
+    }
     !task.is_interrupted() && task.charge_ns.get() == 0
 }

@@ -51,8 +51,11 @@ struct Cpus {
     /// The time for which any CPU was held, before the spell that began at `busy_since_ns`.
     busy_ns: Cell<u64>,
     busy_since_ns: Cell<u64>,
+    /// The length of all slices that have ended, and that with the CPU time which was off the clock.
+    held_ns: Cell<u64>,
     cpu_ns: Cell<u64>,
     used_ns: Cell<u64>,
+    resumes: Cell<u64>,
 }
 
 static CPUS: Global<Cpus> = Global::new(Cpus {
@@ -67,8 +70,10 @@ static CPUS: Global<Cpus> = Global::new(Cpus {
     blames_timer: Cell::new(false),
     busy_ns: Cell::new(0),
     busy_since_ns: Cell::new(0),
+    held_ns: Cell::new(0),
     cpu_ns: Cell::new(0),
     used_ns: Cell::new(0),
+    resumes: Cell::new(0),
 });
 
 /// What the threads want of the CPUs.
@@ -146,7 +151,16 @@ pub fn busy_ns() -> u64 {
 
 /// The CPU time of all threads, since the launch.
 pub fn cpu_ns() -> u64 {
-    CPUS.cpu_ns.get() + CPUS.slices.borrow().iter().map(|slice| clock::now() - slice.began_ns).sum::<u64>()
+    CPUS.cpu_ns.get() + present_slices_ns()
+}
+
+/// The part of that which was on the clock.
+pub(super) fn held_ns() -> u64 {
+    CPUS.held_ns.get() + present_slices_ns()
+}
+
+fn present_slices_ns() -> u64 {
+    CPUS.slices.borrow().iter().map(|slice| clock::now() - slice.began_ns).sum()
 }
 
 /// The host's CPU time that the member has used, since the launch.
@@ -217,6 +231,7 @@ pub(super) fn enqueue_woken(task: Rc<Task>, is_new: bool) {
             stop_runner_by(now_ns)
         };
     };
+    waker.habits.exposure.note_wake();
     if free > 0 {
         stop_runner_by(now_ns + if dice::preempts() { 0 } else { RUN_ON_NS });
     } else if let Some(slice) = slices.first_mut().filter(|slice| Rc::ptr_eq(&slice.task, waker))
@@ -260,6 +275,8 @@ fn end_slices_if(is_chosen: impl Fn(&Slice) -> bool) -> bool {
             CPUS.busy_ns.update(|total| total + clock::now() - CPUS.busy_since_ns.get());
         }
         add_cpu_time(&task, clock::now() - began_ns);
+        CPUS.held_ns.update(|total| total + clock::now() - began_ns);
+        task.slice_ended_ns.set(clock::now());
         if task.state.get() == State::Running {
             task.state.set(State::Runnable);
             CPUS.queue.borrow_mut().push(task);
@@ -395,15 +412,23 @@ pub(super) fn end_run() {
 /// How soon a thread beside the runner might run, as far as is known.
 pub(super) fn rival_due_ns() -> u64 {
     let (slices, now_ns) = (CPUS.slices.borrow(), clock::now());
-    if !CPUS.queue.borrow().is_empty() && !free_cpus(&slices).is_empty() {
-        return 0;
-    }
+    let queued_ns = match CPUS.queue.borrow().is_empty() {
+        true => NEVER,
+        false if free_cpus(&slices).is_empty() => slices.iter().map(|slice| slice.end_ns).min().unwrap_or(now_ns),
+        false => now_ns,
+    };
     let paid_ns = slices[1..].iter().map(|other| CPUS.paid_until_ns.get() + other.task.owed_ns());
-    paid_ns.fold(clock::next_event_ns(), u64::min).saturating_sub(now_ns)
+    paid_ns.fold(clock::next_event_ns().min(queued_ns), u64::min).saturating_sub(now_ns)
+}
+
+/// How often any task's code has gone on.
+pub(super) fn resumes() -> u64 {
+    CPUS.resumes.get()
 }
 
 #[inline]
 pub(super) fn resume(task: &Rc<Task>) {
+    CPUS.resumes.update(|count| count + 1);
     CPUS.current.replace(Some(task.clone()));
     CPUS.account.replace(Some(task.account.borrow().clone()));
     task.enter_space();

@@ -22,6 +22,10 @@ pub enum Draw {
     /// How a short burst is split, and where.
     Cut,
     Split,
+    /// At which instruction a loop is left standing.
+    Stand,
+    /// Which of the threads that compute takes a signal.
+    Taker,
     Jitter {
         from: u16,
     },
@@ -43,6 +47,8 @@ pub fn below(draw: Draw, bound: u64) -> u64 {
         Draw::Cpu => 3,
         Draw::Cut => u64::MAX,
         Draw::Split => u64::MAX - 1,
+        Draw::Stand => u64::MAX - 2,
+        Draw::Taker => u64::MAX - 3,
         Draw::Jitter { from } => 4 + u64::from(from),
     };
     let bits = scramble(scramble(KEY.get().wrapping_add(purpose)) ^ clock::now());

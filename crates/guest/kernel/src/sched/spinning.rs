@@ -110,11 +110,13 @@ pub(super) fn wait(program: Program, spin: &Spin, mut spare_ns: u64) -> Result<b
         pay_charge(task);
         if !waiter.is_released.get() {
             WAITERS.borrow_mut().retain(|other| !Rc::ptr_eq(other, &waiter));
-            // If a signal has come, nothing could let it off after the handler.
-            task.charge_ns.update(|owed_ns| owed_ns.saturating_sub(spare_ns));
+            // If a signal has come, nothing could let it off after the handler. But rounds that count may have been work.
+            if !spin.counts {
+                task.charge_ns.update(|owed_ns| owed_ns.saturating_sub(spare_ns));
+            }
             return Ok(false);
         }
-        if !spin.counts || task.is_interrupted() || charge::off_the_clock(|| spin.is_left(program))? {
+        if !spin.counts || (!task.is_interrupted() && charge::off_the_clock(|| spin.is_left(program))?) {
             return Ok(true);
         }
         // For all we know, its rounds were work.

@@ -4,10 +4,15 @@
 //! first place of a spell has to cover all that its process has written for a long while.
 //!
 //! A brief program earns next to no share. So with several CPUs there is also a *credit*, for threads that are due together.
+//!
+//! Others see a thread only where it pays, so a lock looks always held or never. Two more kinds of split go against that, and
+//! [`Exposure`] has the evidence for each.
 
 use super::{
     NEVER, charge, clock, cpu,
     dice::{self, Draw},
+    exposure::Exposure,
+    spinning,
 };
 use crate::prelude::*;
 
@@ -31,6 +36,12 @@ const MOST_STEPS: u64 = 32;
 /// The host's timer is no finer than this. A split comes up to so many doublings of it after the other thread is due.
 pub(super) const FINEST_NS: u64 = 20_000;
 const DOUBLINGS: u64 = 4;
+/// Threads that have been seen paying are split steadily, for one part in so many of the CPU time, of which this much can be saved.
+const CPU_TIME_PER_STEADY_COST: u64 = 30;
+const MOST_SAVED_NS: u64 = 60_000_000;
+
+/// The member's CPU time at which it will have made up for those.
+static STEADY_PAID_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 struct Spell {
     /// The member's CPU time at which it begins.
@@ -66,13 +77,29 @@ pub(super) struct Split {
     pub cut: Cut,
     /// The least that the thread pays there, so that the other goes first, even if it needs this one's CPU.
     pub stall_ns: u64,
-    is_on_credit: bool,
+    purse: Purse,
+}
+
+/// What pays for a try.
+#[derive(Clone, Copy)]
+enum Purse {
+    Spell,
+    Credit,
+    Steady,
+    Contention,
 }
 
 impl Split {
     /// The try has cost this much CPU time, whether or not the burst lasted until its split.
     pub(super) fn pay(self, cost_ns: u64) {
-        if self.is_on_credit { spend_credit(cost_ns) } else { spend(cost_ns) }
+        match self.purse {
+            Purse::Spell => spend(cost_ns),
+            Purse::Credit => spend_credit(cost_ns),
+            Purse::Steady => STEADY_PAID_NS.update(|paid_ns| {
+                paid_ns.max(cpu::used_ns().saturating_sub(MOST_SAVED_NS)) + CPU_TIME_PER_STEADY_COST * cost_ns
+            }),
+            Purse::Contention => {}
+        }
     }
 }
 
@@ -95,13 +122,27 @@ fn rest(cost_ns: u64) {
 }
 
 #[inline]
-pub(super) fn is_due() -> bool {
+fn is_in_spell() -> bool {
     cpu::used_ns() >= SPELL.begins_ns.get()
+}
+
+#[inline]
+fn is_steady_due(exposure: &Exposure) -> bool {
+    exposure.is_seen() && cpu::used_ns() >= STEADY_PAID_NS.get()
+}
+
+/// Whether a thread on the only CPU might be split now.
+#[inline]
+pub(super) fn is_due(thread: &Thread) -> bool {
+    is_in_spell() || is_steady_due(&thread.task.habits.exposure)
 }
 
 /// Whether to split the burst that is about to begin, and where.
 pub(super) fn plan(thread: &Thread) -> Option<Split> {
-    if !is_due() {
+    if let Some(split) = plan_for_locks(thread) {
+        return Some(split);
+    }
+    if !is_in_spell() {
         return if CREDIT.left_ns.get() > 0 { plan_on_credit(thread) } else { None };
     }
     let rival_ns = rival_due_ns(thread);
@@ -113,10 +154,29 @@ pub(super) fn plan(thread: &Thread) -> Option<Split> {
     let cut = if cpu::has_several() && rival_ns < LONGEST_STALL_NS && dice::below(Draw::Cut, 4) == 0 {
         some_steps()
     } else {
-        let latest_ns = FINEST_NS << (dice::below(Draw::Cut, 4 * DOUBLINGS) % DOUBLINGS);
-        Cut::After(rival_ns + dice::below(Draw::Split, latest_ns))
+        soon_after(rival_ns)
     };
-    Some(Split { cut, stall_ns: stall_ns(rival_ns), is_on_credit: false })
+    Some(Split { cut, stall_ns: stall_ns(rival_ns), purse: Purse::Spell })
+}
+
+fn plan_for_locks(thread: &Thread) -> Option<Split> {
+    let (is_contended, is_steady) = (Exposure::is_contended(thread), is_steady_due(&thread.task.habits.exposure));
+    let rival_ns = if is_contended || is_steady { rival_due_ns(thread) } else { NEVER };
+    if is_contended && rival_ns < LATEST_RIVAL_NS {
+        Exposure::note_try();
+        let cut = if rival_ns <= FINEST_NS / 2 { early() } else { Cut::After(rival_ns) };
+        // The rival has a CPU of its own.
+        return Some(Split { cut, stall_ns: rival_ns + 1_000, purse: Purse::Contention });
+    }
+    // One that spins looks all the time.
+    let rival_ns = if rival_ns != NEVER && spinning::is_watched() { 0 } else { rival_ns };
+    let cut = match dice::below(Draw::Cut, 3) {
+        _ if !is_steady || rival_ns >= LATEST_RIVAL_NS => return None,
+        0 if rival_ns < LONGEST_STALL_NS => some_steps(),
+        1 if rival_ns < LONGEST_STALL_NS => early(),
+        _ => soon_after(rival_ns),
+    };
+    Some(Split { cut, stall_ns: stall_ns(rival_ns), purse: Purse::Steady })
 }
 
 #[cold]
@@ -128,13 +188,22 @@ fn plan_on_credit(thread: &Thread) -> Option<Split> {
     }
     let cut = match dice::below(Draw::Cut, 8) {
         0 => some_steps(),
-        _ => Cut::Early(1 + dice::below(Draw::Split, FINEST_NS / 2)),
+        _ => early(),
     };
-    Some(Split { cut, stall_ns: stall_ns(rival_ns), is_on_credit: true })
+    Some(Split { cut, stall_ns: stall_ns(rival_ns), purse: Purse::Credit })
 }
 
 fn rival_due_ns(thread: &Thread) -> u64 {
     if charge::is_measuring() && thread.shares_memory() { cpu::rival_due_ns() } else { NEVER }
+}
+
+fn soon_after(rival_ns: u64) -> Cut {
+    let latest_ns = FINEST_NS << (dice::below(Draw::Cut, 12 * DOUBLINGS) % DOUBLINGS);
+    Cut::After(rival_ns + dice::below(Draw::Split, latest_ns))
+}
+
+fn early() -> Cut {
+    Cut::Early(1 + dice::below(Draw::Split, FINEST_NS / 2))
 }
 
 fn some_steps() -> Cut {

@@ -66,6 +66,7 @@ pub struct Task {
     pub(super) woken_by: Cell<Option<Waker>>,
     pub(super) claim: Claim,
     pub(super) cpu_ns: Cell<u64>,
+    pub(super) slice_ended_ns: Cell<u64>,
     /// What is left of a fixed cost, which it pays whatever happens.
     pub(super) cost_ns: Cell<u64>,
     /// What is left of its charge for computing, which a signal interrupts.
@@ -98,6 +99,7 @@ pub fn spawn(kind: TaskKind, body: impl FnOnce() + 'static) -> Rc<Task> {
             woken_by: Cell::new(None),
             claim: Claim::default(),
             cpu_ns: Cell::new(0),
+            slice_ended_ns: Cell::new(0),
             cost_ns: Cell::new(0),
             charge_ns: Cell::new(0),
             habits: Default::default(),
@@ -227,7 +229,12 @@ impl Task {
         self.cpu_ns.get().wrapping_add(cpu::present_slice_ns(self))
     }
 
-    /// Makes that count from now.
+    /// The latest reading at which it had a CPU.
+    pub fn had_cpu_until_ns(&self) -> u64 {
+        if self.state.get() == State::Running { clock::now() } else { self.slice_ended_ns.get() }
+    }
+
+    /// Makes its CPU time count from now.
     pub fn forget_cpu_time(&self) {
         self.cpu_ns.set(cpu::present_slice_ns(self).wrapping_neg());
     }

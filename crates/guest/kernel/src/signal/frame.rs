@@ -105,7 +105,7 @@ pub(super) fn push(thread: &Thread, info: &Info, action: &Action, mask: SignalSe
     let [error_code, trap_number, fault_address] =
         fault.map_or([0; 3], |it| [it.error_code, it.trap_number, it.address]);
     crate::sched::note_timer_met();
-    let put_off_ns = thread.task.charge_ns.take();
+    let put_off_ns = crate::sched::put_off_charge(&thread.task);
     let context = Context {
         flags: CONTEXT_FLAGS,
         stack: stack.shown(0),
@@ -162,7 +162,7 @@ fn pop(thread: &Thread) -> Result<u64> {
     if let [put_off_ns @ ..MOST_PUT_OFF_NS, complement] = context.put_off_ns
         && complement == !put_off_ns
     {
-        thread.task.charge_ns.update(|total| total + put_off_ns);
+        crate::sched::resume_charge(&thread.task, put_off_ns);
     }
     let _ = set_alt_stack(thread, context.stack, context.registers.rsp);
     Ok(context.registers.rax)

@@ -91,16 +91,17 @@ pub fn retarget(process: &Process) {
     let threads = process.threads.borrow();
     let living = || threads.iter().filter(|thread| !thread.is_ending());
     let mut unclaimed = living().fold(process.signals.pending(), |set, thread| set & !thread.signals.awaited.get());
-    let (taker, offered) = process.signals.first_taker.borrow().clone();
-    let taker = taker.upgrade().filter(|taker| !taker.is_ending() && taker.process.pid == process.pid);
-    let offered =
-        taker.as_ref().map_or_else(SignalSet::default, |taker| unclaimed & offered & !taker.signals.blocked());
+    let takers = process.signals.first_takers.borrow();
+    let offered_to = |thread: &Rc<Thread>| {
+        let own = takers.iter().filter(|(_, taker)| taker.as_ptr() == Rc::as_ptr(thread));
+        own.fold(SignalSet::EMPTY, |set, (signal, _)| set | SignalSet::one(*signal)) & !thread.signals.blocked()
+    };
+    let offered = living().fold(SignalSet::EMPTY, |set, thread| set | offered_to(thread)) & unclaimed;
     unclaimed = unclaimed & !offered;
     for thread in living() {
-        let is_taker = taker.as_ref().is_some_and(|taker| Rc::ptr_eq(taker, thread));
         let (own, open) = (thread.signals.pending(), !thread.signals.blocked());
         let awaited = (own | process.signals.pending()) & thread.signals.awaited.get();
-        let has_any = (is_taker && !offered.is_empty()) || !((own | unclaimed) & open | awaited).is_empty();
+        let has_any = !(offered & offered_to(thread) | (own | unclaimed) & open | awaited).is_empty();
         thread.task.set_interrupted(was_stopped(thread) || has_any);
         unclaimed = unclaimed & !open;
     }
@@ -111,9 +112,7 @@ pub(super) fn take(thread: &Thread, wanted: SignalSet) -> Option<Info> {
     let signals = &thread.process.signals;
     let mut info = thread.signals.pending.take(wanted).or_else(|| signals.pending.take(wanted))?;
     signals.timers.note_taken(&mut info);
-    if signals.first_taker.borrow().1.has(info.signal) {
-        signals.first_taker.take();
-    }
+    signals.first_takers.borrow_mut().remove(&info.signal);
     retarget(&thread.process);
     Some(info)
 }

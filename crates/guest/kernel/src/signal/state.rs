@@ -81,8 +81,8 @@ pub struct ProcessSignals {
     actions: RefCell<Rc<Actions>>,
     pub(super) pending: Pending,
     pub(super) timers: Timers,
-    /// A thread, and the signal that it is to take if it can.
-    pub(super) first_taker: RefCell<(Weak<Thread>, SignalSet)>,
+    /// For some signals, the thread that is to take the next if it can.
+    pub(super) first_takers: RefCell<BTreeMap<u32, Weak<Thread>>>,
     /// It is the first of a PID namespace, and so takes only the signals that it has handlers for.
     pub is_protected: Cell<bool>,
     /// When it was last stopped or continued, and for how long it had been stopped by then in all.
@@ -91,9 +91,10 @@ pub struct ProcessSignals {
 }
 
 impl ProcessSignals {
-    /// As on Linux, a child's signal goes to the thread that made the child. If that one is in `wait`, it has the status first.
+    /// As on Linux, a child's signal goes to the thread that made the child, which has the status first if it is in `wait`.
+    /// And a CPU timer's goes to a thread that computes.
     pub fn offer_first_to(&self, thread: Weak<Thread>, signal: u32) {
-        self.first_taker.replace((thread, SignalSet::one(signal)));
+        self.first_takers.borrow_mut().insert(signal, thread);
     }
 
     pub(super) fn action(&self, signal: u32) -> Action {

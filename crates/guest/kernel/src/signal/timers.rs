@@ -4,7 +4,10 @@ use super::{Info, LAST_SIGNAL, send};
 use crate::{
     prelude::*,
     process::{CpuClock, Process},
-    sched::{NEVER, Timer, clock},
+    sched::{
+        NEVER, Timer, clock,
+        dice::{self, Draw},
+    },
     time::{Clock, FollowsDate, Itimerspec, SECOND_NS, Timespec, Timeval, follow_date},
 };
 use linux_raw_sys::general::*;
@@ -68,15 +71,9 @@ pub(super) struct SignalTimer {
 
 impl FollowsDate for SignalTimer {
     fn date_stepped(&self, ahead_ns: u64) {
-        let due_ns = self.due_ns.get();
-        if !self.is_absolute.get() || due_ns == NEVER {
-            return;
+        if self.is_absolute.get() {
+            self.expire_sooner(ahead_ns);
         }
-        // Cluster time has no readings before zero, so the periods that would fall there are taken out.
-        let early_ns = ahead_ns.saturating_sub(due_ns);
-        let skipped = if self.interval_ns.get() == 0 { 0 } else { early_ns.div_ceil(self.interval_ns.get()) };
-        self.due_ns.set((due_ns + skipped * self.interval_ns.get()).saturating_sub(ahead_ns));
-        self.expire(skipped);
     }
 }
 
@@ -120,6 +117,17 @@ impl SignalTimer {
         self.expire(0);
     }
 
+    /// As [`Self::check`], after bringing the deadline this much nearer. Cluster time has no readings before zero, so the periods
+    /// that would fall there are taken out, and the timer keeps its phase.
+    fn expire_sooner(&self, by_ns: u64) {
+        let (due_ns, interval_ns) = (self.due_ns.get(), self.interval_ns.get());
+        let skipped = if interval_ns == 0 { 0 } else { by_ns.saturating_sub(due_ns).div_ceil(interval_ns) };
+        if due_ns != NEVER {
+            self.due_ns.set(due_ns.saturating_add(skipped.saturating_mul(interval_ns)).saturating_sub(by_ns));
+        }
+        self.expire(skipped);
+    }
+
     /// As [`Self::check`], with this many expiries more.
     fn expire(&self, earlier: u64) {
         let (Some(now_ns), Some(info), Some(process)) = (self.now_ns(), self.info, self.process.upgrade()) else {
@@ -146,6 +154,9 @@ impl SignalTimer {
             return self.expiries.update(|earlier| earlier.saturating_add(expiries));
         }
         self.expiries.set(expiries);
+        if let (Base::Cpu(clock), None) = (&self.base, &thread) {
+            process.signals.offer_first_to(user_of(clock, &process), info.signal);
+        }
         let _ = send::send(&process, thread.as_deref(), info);
     }
 
@@ -163,16 +174,29 @@ impl SignalTimer {
     fn set(&self, [interval_ns, value_ns]: [u64; 2], is_absolute: bool) -> [u64; 2] {
         let old = self.get();
         self.is_absolute.set(is_absolute);
-        self.due_ns.set(match &self.base {
-            _ if value_ns == 0 => NEVER,
-            _ if !is_absolute => value_ns.saturating_add(self.now_ns().unwrap_or(0)),
-            Base::Elapsed(clock) => clock.deadline_ns(value_ns),
-            Base::Cpu(_) => value_ns,
-        });
+        let (due_ns, sooner_ns) = match &self.base {
+            _ if value_ns == 0 => (NEVER, 0),
+            _ if !is_absolute => (value_ns.saturating_add(self.now_ns().unwrap_or(0)), 0),
+            Base::Elapsed(Clock::Real) => (value_ns, clock::epoch_ns()),
+            Base::Elapsed(clock) => (clock.deadline_ns(value_ns), 0),
+            Base::Cpu(_) => (value_ns, 0),
+        };
+        self.due_ns.set(due_ns);
         self.interval_ns.set(if value_ns == 0 { 0 } else { interval_ns });
-        self.check();
+        self.expire_sooner(sooner_ns);
         old
     }
+}
+
+/// The thread that has moved a CPU clock last. Linux signals the one that its tick meets, which is what profilers sample.
+fn user_of(clock: &CpuClock, process: &Process) -> Weak<Thread> {
+    if let CpuClock::Thread(thread) = clock {
+        return thread.clone();
+    }
+    let mut threads = process.threads();
+    let latest_ns = threads.iter().map(|thread| thread.task.had_cpu_until_ns()).max();
+    threads.retain(|thread| Some(thread.task.had_cpu_until_ns()) == latest_ns);
+    threads.get(dice::below(Draw::Taker, threads.len() as u64) as usize).map(Rc::downgrade).unwrap_or_default()
 }
 
 /// Arms what the process's `RLIMIT_CPU` calls for: `SIGXCPU` each second from the soft limit, and death at the hard one.

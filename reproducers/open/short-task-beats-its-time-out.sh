@@ -1,9 +1,8 @@
 #!/bin/bash
-# Known issue: False pass: with a large heap, a 100 ms task beats a 30 ms time-out.
-# Expects: work does not finish before a time-out that it would lose to on Linux (B9, T12). A worker runs 30 tasks. Each writes to
-# every page of a 400 MiB heap and then computes, for about 100 ms in all, and has a time-out of 30 ms. A heartbeat thread wakes
-# each millisecond. On Linux every task times out.
-# CONTROL=1 has a heap of 1 MiB.
+# Known issue: False pass: a task of a few milliseconds can beat a shorter time-out, since a preempted thread is up to 8 ms ahead.
+# Expects: work does not finish before a time-out that it would lose to on Linux (B9, T12). A worker runs 30 tasks. Each computes
+# for about 3 ms, and has a time-out of 0.5 ms. On Linux nearly every task times out.
+# CONTROL=1 has tasks of 100 ms.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
@@ -23,21 +22,20 @@ static double now(void) { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t);
 static volatile unsigned long sink;
 static void __attribute__((noinline)) work(long n) { unsigned long x = 1; while (n--) x = x * 6364136223846793005UL + (x >> 29); sink = x; }
 
-static sem_t go, ended; static volatile int done; static long size, rounds; static volatile char *heap;
-static void *heartbeat(void *unused) { for (;;) usleep(1000); }
+static sem_t go, ended; static volatile int done; static long rounds;
 static void *worker(void *unused) {
-    for (;;) { sem_wait(&go); for (long at = 0; at < size; at += 4096) heap[at]++; work(rounds); done = 1; sem_post(&ended); }
+    for (;;) { sem_wait(&go); usleep(100); work(rounds); done = 1; sem_post(&ended); }
 }
 int main(void) {
     double best = 9; pthread_t thread; int early = 0;
     for (int i = 0; i < 20; i++) { double t = now(); work(5000000); t = now() - t; if (t < best) best = t; }
-    rounds = 5000000 * 0.1 / best; size = atoi(getenv("CONTROL")) ? 1 << 20 : 400 << 20; heap = malloc(size); memset(heap, 1, size);
-    pthread_create(&thread, 0, heartbeat, 0); pthread_create(&thread, 0, worker, 0);
+    rounds = 5000000 * (atoi(getenv("CONTROL")) ? 0.1 : 0.003) / best;
+    pthread_create(&thread, 0, worker, 0);
     for (int task = 0; task < 30; task++) {
-        done = 0; double t = now(); sem_post(&go); usleep(30000);
-        early += done && now() - t < 0.05; sem_wait(&ended);
+        done = 0; double t = now(); sem_post(&go); usleep(500);
+        early += done && now() - t < 0.001; sem_wait(&ended);
     }
-    printf("%s: %d of 30 tasks of 100 ms were done at their time-out of 30 ms\n", early > 1 ? "WRONG" : "RIGHT", early);
+    printf("%s: %d of 30 tasks were done at their time-out of 0.5 ms\n", early > 3 ? "WRONG" : "RIGHT", early);
 }
 END
 gcc -O1 -w -D_GNU_SOURCE -pthread  a.c -o app/a || { echo 'harness: cannot compile'; exit 2; }
