@@ -119,7 +119,7 @@ class Submission:
         rest = f"{self.path}/verdicts?from={len(verdicts)}"
         verdicts += persist(lambda: self.client.lines(rest), refusals=False)
         self.entry["readings"].append(verdicts)
-        for cluster in {it["cluster"] for it in verdicts[:: self.every] if not was_lost_while_cancelled(it["report"])}:
+        for cluster in {verdict["cluster"] for verdict in verdicts[:: self.every]}:
             if all_output or cluster not in self.entry["outputs"]:
                 digest = persist(partial(digest_output, self.client, cluster), refusals=False)
                 self.entry["outputs"].setdefault(cluster, []).append(digest)

@@ -8,8 +8,8 @@
 
 **Fix.** It gets `incomplete`, with both reasons, as after `rm`.
 
-**Test.** `farm_waiting::a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict`. `a_host_that_is_lost_while_its_cluster_is_being_stopped_gives_no_failure` expected no verdict, and now expects one. The checks accept such a verdict, and do not ask for its faults or output.
+**Test.** `farm_waiting::a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict`. `a_host_that_is_lost_while_its_cluster_is_being_stopped_gives_no_failure` expected no verdict, and now expects one. The checks accept such a verdict, and do not ask for its faults or evidence.
 
 **Cost.** None.
 
-**What failed, or was rejected.** At first the checks still fetched such a verdict's output, and crashed on the empty reply.
+**What failed, or was rejected.** At first such a verdict's output was an empty reply, on which the checks crashed. It is now an archive of nothing.

@@ -55,6 +55,8 @@ impl Objects {
         let lacking = (0..hosts.len() as u64).find(|part| !parts.contains_key(part));
         match lacking.filter(|_| status.state == ClusterState::Ended) {
             Some(part) => Err(missing(&sealed(cluster, kind, part))),
+            // Two blocks of zeroes are an archive of nothing.
+            None if parts.is_empty() => Ok(stream::iter([Ok(vec![0; 1024].into())]).boxed()),
             None => self.read_in_turn(parts.into_values().collect()),
         }
     }
