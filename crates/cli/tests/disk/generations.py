@@ -28,7 +28,7 @@ class File:
         """A private mapping, with a store to each page so that none follows the file."""
         view, expected = mmap.mmap(self.fd, 0, mmap.MAP_PRIVATE), self.model.copy()
         for page in range(0, MOST_BYTES, mmap.PAGESIZE):
-            view[page] = expected[page] = expected[page] ^ 0xFF
+            view[page] = expected[page] = expected[page] ^ (0xFF if page // mmap.PAGESIZE % 2 else 0)
         return view, bytes(expected)
 
     def resize(self, size: int) -> None:
@@ -50,7 +50,7 @@ class File:
         else:
             with mmap.mmap(self.fd, 0, mmap.MAP_PRIVATE) as untouched:
                 self.put(action, start, bytes(length) if action == "punch" else data)
-                assert "store" in action or untouched[:] == self.model, "an untouched private mapping is stale"
+                assert untouched[:] == self.model, "an untouched private mapping is stale"
 
     def put(self, action: str, start: int, data: bytes) -> None:
         span = slice(start, start + len(data))

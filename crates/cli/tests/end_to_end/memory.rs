@@ -6,3 +6,51 @@ use crate::support::{Scratch, programs::program_episode};
 fn a_reaped_child_makes_room_for_another() {
     Scratch::new().compile("programs/crowd.c", &[]).run(&program_episode("1h", &[]), &[]).exits(0);
 }
+
+fn holding(way: &str, keys: &str) -> (Scratch, String) {
+    let scratch = Scratch::new();
+    scratch.compile("programs/holdings.c", &[]);
+    (scratch, program_episode("1h", &[way]) + keys)
+}
+
+fn passes(way: &str, keys: &str) {
+    let (scratch, episode) = holding(way, keys);
+    scratch.run(&episode, &[]).exits(0);
+}
+
+#[test]
+fn each_branch_is_held_to_its_memory_whatever_it_shares() {
+    let (scratch, episode) = holding("branch", "memory = '128MiB'\n");
+    let branches = ["a", "b", "c"].map(|name| format!("[[branch]]\nname = '{name}'\n")).concat();
+    scratch.run(&format!("fork_at = '10s'\n{episode}{branches}"), &[]).exits(0);
+    for branch in ["episode.a", "episode.b", "episode.c"] {
+        assert_eq!(scratch.stdout(branch, "guest"), "80 MiB\n0\n9\n");
+    }
+}
+
+#[test]
+fn every_kind_of_memory_counts_against_the_process_that_took_it() {
+    passes("victims", "memory = '64MiB'\n");
+}
+
+#[test]
+fn holes_that_are_read_through_a_mapping_are_only_cache() {
+    passes("holes", "memory = '32MiB'\ndisk = '16MiB'\n");
+}
+
+#[test]
+fn small_files_fill_the_disk_and_not_the_memory() {
+    passes("small_files", "memory = '8MiB'\ndisk = '1GiB'\n");
+}
+
+#[test]
+fn scattered_changes_to_a_given_file_are_not_memory() {
+    let (scratch, episode) = holding("overwrites", "memory = '16MiB'\ndisk = '32MiB'\n");
+    scratch.shell("truncate -s 400M database");
+    scratch.run(&episode.replace("files = {", "files = { '/database' = 'database',"), &[]).exits(0);
+}
+
+#[test]
+fn preemption_leaves_no_pieces_in_the_hosts_mappings() {
+    passes("arenas", "");
+}

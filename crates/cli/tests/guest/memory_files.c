@@ -207,7 +207,62 @@ static void neighbours_keep_their_own_openings_of_a_file(void) {
     OK(flock(second, LOCK_EX | LOCK_NB));
 }
 
+static void a_private_page_is_its_own_only_by_a_store(void) {
+    // The first two pages have data, and the last two are holes that are far from any.
+    enum { FAR = 64 };
+    int fd = sized("file", (FAR + 2) * PAGE);
+    OK(pwrite(fd, "old", 3, 0)), OK(pwrite(fd, "old", 3, PAGE));
+    volatile char *private = view(fd, FAR + 2, RW, MAP_PRIVATE), *shared = view(fd, FAR + 2, RW, MAP_SHARED);
+    for (int page = 0; page <= FAR; page += FAR) {
+        long stored = page * PAGE, read = stored + PAGE, old = page ? 0 : 'o';
+        private[stored] = private[stored];
+        EQ(private[read], old);
+        // Both now have these pages.
+        pid_t relative = CHILD(raise(SIGSTOP); EQ(private[stored], old), EQ(private[read], 'w'));
+        OK(waitpid(relative, NULL, WUNTRACED));
+        shared[stored] = shared[read] = 's';
+        EQ(private[stored], old), EQ(private[read], 's');
+        OK(pwrite(fd, "w", 1, stored)), OK(pwrite(fd, "w", 1, read));
+        EQ(private[stored], old), EQ(private[read], 'w');
+        OK(kill(relative, SIGCONT));
+        EQ(wait_status(relative), 0);
+    }
+    OK(ftruncate(fd, PAGE + 1));
+    EQ(private[PAGE + 1], 0);
+    OK(pwrite(fd, "new", 3, PAGE));
+    EQ(private[PAGE + 1], 'e');
+}
+
+static void each_mapping_stamps_the_file_at_its_first_store(void) {
+    int fd = sized("file", 2 * PAGE);
+    struct stat status;
+    volatile char *first = view(fd, 2, RW, MAP_SHARED), *second = view(fd, 2, RW, MAP_SHARED);
+    first[0] = first[PAGE] = 1;
+    for (int way = 0; way < 3; way++) {
+        OK(futimens(fd, (struct timespec[]){{1, 0}, {1, 0}}));
+        if (way < 2) second[way * PAGE] = 2;
+        else EQ(wait_status(CHILD(first[0] = 3)), 0);
+        OK(fstat(fd, &status));
+        CHECK(status.st_mtime > 1);
+    }
+}
+
+static void stores_to_a_sparse_file_take_only_their_pages(void) {
+    int fd = OK(memfd_create("table", 0));
+    struct stat status;
+    OK(ftruncate(fd, 32L << 30));
+    volatile char *table = view(fd, 8 << 20, RW, MAP_SHARED | MAP_NORESERVE);
+    for (long record = 0; record < 10000; record++)
+        for (int page = 5; page < 7; page++) table[(record * 800 + page) * PAGE] = 1;
+    OK(fstat(fd, &status));
+    EQ(status.st_blocks * 512, 20000 * PAGE);
+    OK(munmap((char *)table, 32L << 30)), OK(close(fd));
+}
+
 int main(void) {
+    RUN(a_private_page_is_its_own_only_by_a_store);
+    RUN(each_mapping_stamps_the_file_at_its_first_store);
+    RUN(stores_to_a_sparse_file_take_only_their_pages);
     RUN(neighbours_keep_their_own_openings_of_a_file);
     RUN(the_end_of_a_file);
     RUN(the_kernel_stores_through_a_mapping);

@@ -5,13 +5,18 @@
 pub const MEMORY_FD: i32 = 3;
 /// The cluster's [`ClusterPage`](crate::ClusterPage) on this host, a real file.
 pub const WARP_PAGE_FD: i32 = 4;
-/// A `SOCK_SEQPACKET` Unix socket to the agent, used only to fork.
+/// A `SOCK_SEQPACKET` Unix socket, used to fork and to ask for [`USAGE_FDS`].
 ///
 /// Before [`Phase::Freeze`](crate::Phase::Freeze), the agent sends one byte with a new file for [`STORE_FD`].
 /// Before [`Phase::Fork`](crate::Phase::Fork), the agent sends one byte with the copy's
 /// descriptors in the order of [`FORK_FDS`]. Each process of the copy then sends one
 /// byte on the copy's own socket, so that the agent learns its process id.
 pub const CONTROL_FD: i32 = 5;
+/// The bytes that a process may send there.
+pub const HAS_JOINED: u8 = 0;
+pub const WANTS_USAGE: u8 = 1;
+/// Where a process puts the answer to [`WANTS_USAGE`], which is its own `pagemap` and `statm` of the host's `/proc`.
+pub const USAGE_FDS: [i32; 2] = [64, 65];
 /// The root folder of the read-only base system.
 pub const BASE_FD: i32 = 6;
 /// The root of a read-only tree that holds the member's `files` at their guest paths.

@@ -4,12 +4,12 @@ use crate::{Malformed, layout::MAILBOX_BYTES};
 use alloc::vec::Vec;
 use core::{
     cell::UnsafeCell,
-    sync::atomic::{AtomicU32, Ordering},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering},
     time::Duration,
 };
 use rustix::thread::futex;
 
-/// Where a member is in being copied.
+/// What a parked member is to do for its agent, or how that ended. No program can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u32)]
 pub enum Phase {
@@ -23,6 +23,12 @@ pub enum Phase {
     Freeze = 3,
     /// The guest has done so.
     Frozen = 4,
+    /// The guest puts what its programs hold in [`Device::held_bytes`]. That is exact if it is over their cap.
+    Count = 5,
+    /// The guest notes which pages its processes share with each other, since after a fork the host cannot tell.
+    Survey = 6,
+    /// The guest frees what Linux would have as clean cache.
+    Reclaim = 7,
 }
 
 /// Bytes that one side writes during its turn and the other reads during the next.
@@ -99,6 +105,8 @@ pub struct Device {
     pub inbox: Mailbox<MAILBOX_BYTES>,
     /// Encoded `FromGuest` messages.
     pub outbox: Mailbox<MAILBOX_BYTES>,
+    /// The answer to the latest [`Phase::Count`].
+    pub held_bytes: AtomicU64,
 }
 
 impl Device {
@@ -110,6 +118,9 @@ impl Device {
             2 => Ok(Phase::ForkFailed),
             3 => Ok(Phase::Freeze),
             4 => Ok(Phase::Frozen),
+            5 => Ok(Phase::Count),
+            6 => Ok(Phase::Survey),
+            7 => Ok(Phase::Reclaim),
             _ => Err(Malformed),
         }
     }

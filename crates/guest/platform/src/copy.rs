@@ -14,7 +14,7 @@ use linux_raw_sys::general::{
 };
 use lockstep_device::{
     ClusterPage, Device,
-    layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, WARP_PAGE_FD},
+    layout::{ARENA_OFFSET, CONTROL_FD, FORK_FDS, HAS_JOINED, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, WARP_PAGE_FD},
 };
 use rustix::{
     fd::{AsRawFd, OwnedFd},
@@ -35,6 +35,7 @@ pub(crate) fn clone_process() -> Result<Side> {
     }
     host::private().readings.take();
     host::private().fine_timer.take();
+    host::private().has_usage_files.take();
     host::private().copied_pages.end();
     // Neither is inherited, and without dispatch a program's calls would reach the host.
     signals::arm_dispatch()
@@ -46,7 +47,7 @@ pub(crate) fn clone_process() -> Result<Side> {
 /// Forks this process into the member whose descriptors wait on the control socket.
 pub(crate) fn join_new_member() -> Result<Side> {
     [NEW_MEMORY_FD, NEW_STORE_FD].into_iter().for_each(base::free_number);
-    let descriptors = receive_descriptors(RecvFlags::PEEK)?;
+    let descriptors = receive_descriptors(RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
     copied_pages::prepare();
     let side = clone_process()?;
     host::private().copied_pages.begin();
@@ -58,13 +59,13 @@ pub(crate) fn join_new_member() -> Result<Side> {
 
 /// Takes the agent's descriptors off the control socket, once every process has seen them.
 pub(crate) fn discard_descriptors() {
-    let _ = receive_descriptors::<0>(RecvFlags::empty());
+    let _ = receive_descriptors::<0>(RecvFlags::DONTWAIT);
 }
 
 pub(crate) fn receive_descriptors<const N: usize>(flags: RecvFlags) -> Result<[OwnedFd; N]> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(FORK_FDS.len()))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
-    net::recvmsg(fixed_fd(CONTROL_FD), &mut [IoSliceMut::new(&mut [0])], &mut control, flags | RecvFlags::DONTWAIT)?;
+    net::recvmsg(fixed_fd(CONTROL_FD), &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
     let Some(RecvAncillaryMessage::ScmRights(mut rights)) = control.drain().next() else {
         return Err(HostError::BADF);
     };
@@ -82,7 +83,7 @@ fn adopt(descriptors: &[OwnedFd; FORK_FDS.len()]) -> Result<()> {
     }
     // SAFETY: the agent copied the memory file while the kernel was parked, as it still is.
     unsafe { map_shared_regions() }?;
-    net::send(fixed_fd(CONTROL_FD), &[0], SendFlags::NOSIGNAL).map(drop)
+    net::send(fixed_fd(CONTROL_FD), &[HAS_JOINED], SendFlags::NOSIGNAL).map(drop)
 }
 
 /// Maps the statics, the heap, the device and the warp page from their files.

@@ -69,6 +69,8 @@ pub(crate) struct Private {
     pub missing_page: Cell<usize>,
     /// One more than the id of its fine timer, or zero if it has none yet.
     pub fine_timer: Cell<i32>,
+    /// Whether the files that `pages` reads are its own, and not missing or its parent's.
+    pub has_usage_files: Cell<bool>,
     pub copied_pages: crate::copied_pages::CopiedPages,
     pub open_files: crate::base::OpenFiles,
 }
@@ -77,6 +79,6 @@ pub(crate) struct Private {
 pub(crate) fn private() -> &'static Private {
     const { assert!(size_of::<Private>() <= layout::PAGE) };
     // SAFETY: start-up maps this page before anything else, zeroes are a valid
-    // `Private`, and it holds only `Cell`s of integers.
+    // `Private`, and it holds only `Cell`s of integers and flags.
     unsafe { &*(layout::PRIVATE as *const Private) }
 }

@@ -26,6 +26,7 @@ mod host;
 pub mod layout;
 pub mod map;
 pub mod meter;
+pub mod pages;
 #[cfg(feature = "runtime")]
 mod runtime;
 mod signals;

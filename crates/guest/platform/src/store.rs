@@ -14,7 +14,7 @@ use linux_raw_sys::general::{__NR_close, __NR_dup3, __NR_pread64, __NR_pwrite64}
 use lockstep_device::layout::{MEMORY_FD, MEMORY_FILE_BYTES, NEW_MEMORY_FD, SHARED_MEMORY_OFFSET, STORE_FD};
 use rustix::{
     fd::AsRawFd,
-    fs::{self, FallocateFlags},
+    fs::{self, FallocateFlags, SeekFrom},
     net::RecvFlags,
 };
 
@@ -72,6 +72,19 @@ pub fn discard_shared(offset: u64, len: u64) -> Result<()> {
     Ok(())
 }
 
+/// How much of a range of shared memory has pages.
+pub fn shared_bytes_in(offset: u64, len: u64) -> Result<u64> {
+    let seek =
+        |to| only_errors(fs::seek(fixed_fd(MEMORY_FD), to), &[HostError::NXIO], format_args!("count shared memory"));
+    let (mut at, mut bytes) = (shared_offset(offset, len)?, 0);
+    let end = at + len;
+    while let Some(start) = seek(SeekFrom::Data(at)).ok().filter(|start| *start < end) {
+        at = seek(SeekFrom::Hole(start))?.min(end);
+        bytes += at - start;
+    }
+    Ok(bytes)
+}
+
 fn punch_hole(fd: i32, offset: u64, len: u64) {
     let punched = fs::fallocate(fixed_fd(fd), FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len);
     let _ = only_errors(punched, &[], format_args!("free memory"));
@@ -88,7 +101,7 @@ pub fn freeze(next: Layer, unused: &[Layer]) {
     let frozen = TOP.replace(next);
     let switch = || {
         base::free_number(NEW_MEMORY_FD);
-        let [offered] = copy::receive_descriptors(RecvFlags::PEEK)?;
+        let [offered] = copy::receive_descriptors(RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
         // SAFETY: only `Layer::fd` gives these numbers out, and `STORE_FD` stays open.
         unsafe {
             for layer in unused {

@@ -64,17 +64,25 @@ pub fn park(rest: Rest, host_ns: u64) {
     space::on_home_stack(pass_and_wait, &raw const ending as usize);
 }
 
-/// Follows [`park`], which also returns for the agent to offer a freeze. `freeze` says whether it took the offer.
+/// Follows [`park`], which also returns for the agent to ask for a chore. `serve` gives the phase to answer with.
 #[inline]
-pub fn serve_freezes(freeze: impl Fn() -> bool) {
+pub fn serve_chores(serve: impl Fn(Phase) -> Phase) {
     extern "C" fn answer_and_wait(is_frozen: usize) {
-        copy::discard_descriptors();
         device().pass(if is_frozen != 0 { Phase::Frozen } else { Phase::Usual });
         wait_for_turn();
     }
-    while device().phase() == Ok(Phase::Freeze) {
-        space::on_home_stack(answer_and_wait, freeze().into());
+    while let Some(chore) = device().phase().ok().filter(|phase| is_chore(*phase)) {
+        meter::restart();
+        let answer = serve(chore);
+        if chore == Phase::Freeze {
+            copy::discard_descriptors();
+        }
+        space::on_home_stack(answer_and_wait, (answer == Phase::Frozen).into());
     }
+}
+
+fn is_chore(phase: Phase) -> bool {
+    matches!(phase, Phase::Freeze | Phase::Count | Phase::Survey | Phase::Reclaim)
 }
 
 /// Gives the agent the turn, and never takes another.
@@ -94,7 +102,7 @@ fn wait_for_turn() {
             return;
         }
         match device().phase() {
-            Ok(Phase::Freeze) => return,
+            Ok(phase) if is_chore(phase) => return,
             Ok(Phase::Fork) => copy_member(),
             Ok(_) => door.bell.wait(rings, None),
             Err(_) => host::exit(lockstep_device::layout::BROKEN_EXIT_CODE as usize),

@@ -125,9 +125,25 @@ impl Guest {
         Ok(self.memory.allocated_bytes()? + self.store.allocated_bytes()?)
     }
 
-    /// Lets a parked guest that has had a turn freeze its files' contents, so that copies share them.
+    /// Has a parked guest that has had a turn do a chore that cannot fail.
+    pub fn order(&self, chore: Phase, page: &ClusterPage, cancelled: &AtomicBool) -> Result<(), Trouble> {
+        if self.enter(chore, page, cancelled)? == Phase::Usual { Ok(()) } else { Err(garbled().into()) }
+    }
+
+    /// What such a guest says that it holds of its `memory`.
+    pub fn held_bytes(&self, page: &ClusterPage, cancelled: &AtomicBool) -> Result<u64, Trouble> {
+        self.order(Phase::Count, page, cancelled).map(|()| self.device.held_bytes.load(Ordering::Relaxed))
+    }
+
+    /// The part of [`file_bytes`](Self::file_bytes) that is new file contents.
+    pub fn store_bytes(&self) -> io::Result<u64> {
+        self.store.allocated_bytes()
+    }
+
+    /// Lets a parked guest that has had a turn get ready for a fork, and freeze its files' contents so that copies share them.
     /// The outer error means that the guest is lost.
     pub fn offer_freeze(&mut self, page: &ClusterPage, cancelled: &AtomicBool) -> Result<io::Result<()>, Trouble> {
+        self.order(Phase::Survey, page, cancelled)?;
         let store = match MemoryFile::new().and_then(|store| self.processes.offer_store(&store).map(|()| store)) {
             Ok(store) => store,
             Err(error) => return Ok(Err(error)),

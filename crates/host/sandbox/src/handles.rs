@@ -136,8 +136,9 @@ impl SandboxGroup {
     pub fn launch(&self, launch: Launch) -> io::Result<Member> {
         let base = self.tree(launch.base, Tree::HostBase)?;
         let files = self.tree(launch.files, Tree::Empty)?;
-        let (control, guest_end) = wire::pair()?;
+        let (control, guest_end) = wire::control_pair()?;
         let given = [
+            control.as_fd(),
             launch.memory.as_fd(),
             launch.warp_page,
             guest_end.as_fd(),

@@ -5,9 +5,10 @@
 
 use crate::{
     Death, confine, raw,
+    usage::HostProc,
     wire::{self, Answer, Enclosed, News, ToInit},
 };
-use lockstep_device::layout::MAX_PROCESSES;
+use lockstep_device::layout::{HAS_JOINED, MAX_PROCESSES, WANTS_USAGE};
 use nix::sys::{
     signal::{self, SigSet},
     signalfd::{SfdFlags, SignalFd},
@@ -40,9 +41,9 @@ const ECHO: Duration = Duration::from_secs(5);
 struct Member {
     /// To the agent. It is gone once the agent has dropped the member.
     line: Option<OwnedFd>,
-    /// A copy's control socket. It is read to its end even after the line has closed,
+    /// Its control socket. It is read to its end even after the line has closed,
     /// since a process that is left unclaimed would stay in its source's group.
-    arrivals: Option<OwnedFd>,
+    control: Option<OwnedFd>,
     group: Option<Pid>,
     cpu: Option<usize>,
     joined: u32,
@@ -54,6 +55,7 @@ struct Member {
 struct Init<'a> {
     kernel: BorrowedFd<'a>,
     filter: &'a BpfProgram,
+    proc: HostProc,
     events: OwnedFd,
     /// The two ends of the pipe that is every guest's standard error.
     last_words: (OwnedFd, OwnedFd),
@@ -64,13 +66,14 @@ struct Init<'a> {
 }
 
 /// Serves the agent until it closes the socket.
-pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram) -> io::Result<()> {
+pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram, proc: HostProc) -> io::Result<()> {
     let child_ended = SigSet::from(signal::SIGCHLD);
     child_ended.thread_block()?;
     let signals = SignalFd::with_flags(&child_ended, SfdFlags::SFD_NONBLOCK)?;
     let mut init = Init {
         kernel,
         filter,
+        proc,
         events: epoll::create(epoll::CreateFlags::empty())?,
         last_words: pipe::pipe_with(PipeFlags::NONBLOCK)?,
         heard: None,
@@ -112,18 +115,36 @@ impl Init<'_> {
         self.next_member += 1;
         self.watch(&line, number)?;
         let mut member = Member { line: Some(line), ..Member::default() };
-        let started = match request {
-            ToInit::Launch { cpu } => self.launch(enclosed, cpu).and_then(|pid| self.join(&mut member, pid)),
-            ToInit::Adopt { cpu, processes } => enclosed.exactly().and_then(|[arrivals]| {
-                (member.cpu, member.expected) = (cpu, processes);
-                self.watch(member.arrivals.insert(arrivals), number)
-            }),
-        };
+        let started = self.start(number, &mut member, request, enclosed);
         if let Err(error) = started {
             member.die(Death::refused("its host process could not start", &error));
         }
         self.members.insert(number, member);
         Ok(())
+    }
+
+    fn start(&mut self, number: u64, member: &mut Member, request: ToInit, mut enclosed: Enclosed) -> io::Result<()> {
+        let descriptors = enclosed.descriptors.split_off(enclosed.descriptors.len().min(1));
+        let [control] = enclosed.exactly()?;
+        self.watch(member.control.insert(control), number)?;
+        match request {
+            ToInit::Launch { cpu } => {
+                let pid = self.launch(Enclosed { descriptors, sender: None }, cpu)?;
+                self.join(member, pid)
+            }
+            ToInit::Adopt { cpu, processes } => {
+                (member.cpu, member.expected) = (cpu, processes);
+                Ok(())
+            }
+        }
+    }
+
+    /// Gives a process its own files of usage.
+    fn show_usage(&self, member: &Member, control: &OwnedFd, pid: Pid) -> io::Result<()> {
+        if Some(process::getpgid(Some(pid))?) != member.group {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        wire::send(control, &0u8, &self.proc.usage_of(pid)?.each_ref().map(AsFd::as_fd), SendFlags::DONTWAIT)
     }
 
     fn launch(&self, enclosed: Enclosed, cpu: Option<usize>) -> io::Result<Pid> {
@@ -159,19 +180,26 @@ impl Init<'_> {
         Ok(member.cpu.map_or(Ok(()), |cpu| confine::pin(Some(pid), cpu))?)
     }
 
-    /// Takes in the processes of a copy that have announced themselves, and kills a member that the agent dropped.
+    /// Takes in the processes of a copy that have announced themselves, answers those that ask, and kills a member that the agent dropped.
     fn serve(&mut self, number: u64) {
         let Some(mut member) = self.members.remove(&number) else { return };
-        while let Some(arrivals) = &member.arrivals {
-            match wire::receive::<u8>(arrivals, RecvFlags::DONTWAIT) {
-                Ok((_, Enclosed { sender: Some(pid), .. })) if (member.joined as usize) < MAX_PROCESSES => {
+        while let Some(control) = &member.control {
+            match wire::receive::<u8>(control, RecvFlags::DONTWAIT) {
+                Ok((WANTS_USAGE, Enclosed { sender: Some(pid), .. })) => {
+                    if let Err(error) = self.show_usage(&member, control, pid) {
+                        member.die(Death::refused("its pages could not be listed", &error));
+                    }
+                    // One that keeps asking must not keep the others waiting. The rest is read at the next event.
+                    break;
+                }
+                Ok((HAS_JOINED, Enclosed { sender: Some(pid), .. })) if (member.joined as usize) < MAX_PROCESSES => {
                     if let Err(error) = self.join(&mut member, pid) {
                         let _ = process::kill_process(pid, Signal::KILL);
                         member.die(Death::refused("a process of its copy could not be taken over", &error));
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                _ => self.forget(&mut member.arrivals),
+                _ => self.forget(&mut member.control),
             }
         }
         let closed = |line| rustix::net::recv(line, &mut [0], RecvFlags::DONTWAIT) != Err(rustix::io::Errno::AGAIN);
@@ -182,7 +210,7 @@ impl Init<'_> {
         if member.dead {
             member.kill();
         }
-        if member.line.is_some() || member.arrivals.is_some() {
+        if member.line.is_some() || member.control.is_some() {
             self.members.insert(number, member);
         }
     }

@@ -18,6 +18,7 @@ mod memory;
 #[allow(unsafe_code)]
 mod raw;
 mod trees;
+mod usage;
 mod warden;
 mod wire;
 

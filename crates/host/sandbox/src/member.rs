@@ -2,13 +2,14 @@
 
 use crate::{
     Death, Demise, Doing, MemoryFile, SandboxGroup, confine,
+    usage::field,
     wire::{self, News, ToInit},
 };
 use parking_lot::{Mutex, MutexGuard};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
-    net::{RecvFlags, SendFlags, sockopt},
+    net::{RecvFlags, SendFlags},
     process::Pid,
     thread::{CpuSet, sched_setaffinity},
 };
@@ -62,8 +63,7 @@ impl Member {
         cpu: Option<usize>,
         processes: u32,
     ) -> io::Result<Member> {
-        let (control, guest_end) = wire::pair()?;
-        sockopt::set_socket_passcred(&control, true)?;
+        let (control, guest_end) = wire::control_pair()?;
         let line = self.sandbox_group.admit(&ToInit::Adopt { cpu, processes }, &[control.as_fd()])?;
         wire::send(
             &self.control,
@@ -99,24 +99,24 @@ impl Member {
     /// The memory that its processes hold outside the memory file, page tables included.
     /// A page that several processes share since a fork counts for each.
     pub fn private_bytes(&self) -> io::Result<u64> {
-        let of_process = |pid: &Pid| {
-            let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_pid())).unwrap_or_default();
-            ["RssAnon:", "VmSwap:", "VmPTE:"].iter().filter_map(|name| field::<u64>(&status, name)).sum::<u64>()
-        };
-        Ok(self.listed(CENSUS_AGE)?.iter().map(of_process).sum::<u64>() * 1024)
+        self.listed(CENSUS_AGE)?.into_iter().map(private_bytes_of).sum()
     }
 
-    /// The same with each shared page counted once, or what its largest process holds if that is more.
-    /// It walks their page tables, so it takes milliseconds for each gigabyte.
-    pub fn distinct_bytes(&self) -> io::Result<u64> {
-        let (mut shares_kib, mut largest_kib) = (0, 0);
+    /// Its share of the host's memory, in which a page is divided among all that have it, in any fork. But it is no less than
+    /// what its largest process holds. It walks their page tables, so it takes milliseconds for each gigabyte.
+    pub fn share_bytes(&self) -> io::Result<u64> {
+        let (mut shares_bytes, mut largest_bytes) = (0, 0);
         for pid in self.listed(CENSUS_AGE)? {
-            let rollup = fs::read_to_string(format!("/proc/{}/smaps_rollup", pid.as_raw_pid())).unwrap_or_default();
-            let sum = |names: [&str; 2]| names.iter().filter_map(|name| field::<u64>(&rollup, name)).sum::<u64>();
-            shares_kib += sum(["Pss_Anon:", "SwapPss:"]);
-            largest_kib = sum(["Anonymous:", "Swap:"]).max(largest_kib);
+            let (share_bytes, whole_bytes) = match read_about(pid, "smaps_rollup") {
+                Ok(rollup) => {
+                    (bytes_in(&rollup, &["Pss_Anon:", "SwapPss:"]), bytes_in(&rollup, &["Anonymous:", "Swap:"]))
+                }
+                Err(_) => private_bytes_of(pid).map(|bytes| (bytes, bytes))?,
+            };
+            shares_bytes += share_bytes;
+            largest_bytes = whole_bytes.max(largest_bytes);
         }
-        Ok(shares_kib.max(largest_kib) * 1024)
+        Ok(shares_bytes.max(largest_bytes))
     }
 
     /// Moves a parked member to these CPUs.
@@ -184,7 +184,18 @@ fn host_pid(pidfd: &OwnedFd) -> Option<Pid> {
     Pid::from_raw(field::<i32>(&info, "Pid:")?.max(0))
 }
 
-/// The number after `name` in a file of `/proc`.
-fn field<T: std::str::FromStr>(text: &str, name: &str) -> Option<T> {
-    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+fn private_bytes_of(pid: Pid) -> io::Result<u64> {
+    Ok(bytes_in(&read_about(pid, "status")?, &["RssAnon:", "VmSwap:", "VmPTE:"]))
+}
+
+/// A file of `/proc`, which is empty only if its process is gone.
+fn read_about(pid: Pid, name: &str) -> io::Result<String> {
+    match fs::read_to_string(format!("/proc/{}/{name}", pid.as_raw_pid())) {
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)) => Ok(String::new()),
+        text => text.doing("measuring a member's memory"),
+    }
+}
+
+fn bytes_in(text: &str, names: &[&str]) -> u64 {
+    names.iter().filter_map(|name| field::<u64>(text, name)).sum::<u64>() * 1024
 }

@@ -3,6 +3,7 @@
 use crate::{
     Doing, confine, filter, init, raw,
     trees::Trees,
+    usage::HostProc,
     wire::{self, Answer, ToWarden},
 };
 use rustix::{
@@ -31,8 +32,9 @@ pub fn run() -> io::Result<()> {
                 start_init(|socket| {
                     // Otherwise the agent would not see the warden die.
                     rustix::stdio::dup2_stdin(rustix::stdio::stdout())?;
+                    let proc = HostProc::open().doing("opening /proc")?;
                     confine::init(as_root, trees.empty.as_fd())?;
-                    init::run(socket, kernel.as_fd(), &filter)
+                    init::run(socket, kernel.as_fd(), &filter, proc)
                 })
             }),
         };

@@ -37,12 +37,12 @@ pub enum Tree {
 
 pub type Answer = Result<(), String>;
 
-/// Each carries the member's line first. Closing the line kills the member.
+/// Each carries the member's line first, and then the outer end of its control socket. Closing the line kills the member.
 #[derive(Serialize, Deserialize)]
 pub enum ToInit {
-    /// Also carries the guest's five descriptors, in order.
+    /// Also carries the guest's six descriptors, in order.
     Launch { cpu: Option<usize> },
-    /// Also carries the agent's end of a copy's control socket, where its processes announce themselves.
+    /// A copy, whose processes announce themselves on that socket.
     Adopt { cpu: Option<usize>, processes: u32 },
 }
 
@@ -71,6 +71,13 @@ impl Enclosed {
 
 pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
     Ok(net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)
+}
+
+/// The outer end of a member's control socket, which says who sent each message, and the guest's end.
+pub fn control_pair() -> io::Result<(OwnedFd, OwnedFd)> {
+    let (control, guest_end) = pair()?;
+    net::sockopt::set_socket_passcred(&control, true)?;
+    Ok((control, guest_end))
 }
 
 pub fn send(socket: impl AsFd, message: &impl Serialize, fds: &[BorrowedFd], flags: SendFlags) -> io::Result<()> {

@@ -98,6 +98,7 @@ fn calls_off_the_allowlist_kill_only_their_member() {
         (SYS_dup3, &[NEW_MEMORY_FD + 1, MEMORY_FD]),
         (SYS_dup3, &[WARP_PAGE_FD, STORE_FD]),
         (SYS_dup3, &[NEW_STORE_FD + 1, STORE_FD]),
+        (SYS_lseek, &[WARP_PAGE_FD]),
         (SYS_close, &[STORE_FD]),
         (SYS_fstat, &[MEMORY_FD]),
         (SYS_statx, &[MEMORY_FD]),
@@ -182,6 +183,31 @@ fn memory_is_counted_and_processes_move() {
     probe.member.pin(&[cpu]).unwrap();
     let status = fs::read_to_string(proc_file(probe.pid(), "status")).unwrap();
     assert!(status.contains(&format!("Cpus_allowed_list:\t{cpu}\n")));
+}
+
+#[test]
+fn a_process_gets_its_own_page_map_with_no_physical_addresses() {
+    let source = Probe::start(&sandbox_group(), None, None);
+    for probe in [&source.fork(), &source] {
+        let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE | MAP_FIXED;
+        let own_page = 2 * PAGE as i32 + (probe.pid().as_raw_pid() % 4096) * 4096;
+        probe.call(SYS_mmap, &[own_page, 4096, PROT_READ | PROT_WRITE, flags, -1]).unwrap();
+        let request = probe.text(&char::from(WANTS_USAGE).to_string());
+        assert_eq!(probe.call(SYS_sendto, &[CONTROL_FD, request, 1]), Ok(1));
+        // A `msghdr` with room only for descriptors.
+        let header = [0, 0, 0, 0, i64::from(request) + 64, 64, 0].map(i64::to_ne_bytes).concat();
+        rustix::io::pwrite(&probe.memory, &header, TEXT).unwrap();
+        assert_eq!(probe.call(SYS_recvmsg, &[CONTROL_FD, request]), Ok(0));
+        let word = |at| {
+            let mut bytes = [0; 8];
+            rustix::io::pread(&probe.memory, &mut bytes, at).unwrap();
+            u64::from_ne_bytes(bytes)
+        };
+        let page_map = word(TEXT + 64 + 16) as i32;
+        assert_eq!(probe.call(SYS_pread64, &[page_map, request, 8, own_page / 4096 * 8]), Ok(8));
+        let (is_present, frame) = (word(TEXT) >> 63, word(TEXT) << 9);
+        assert_eq!((is_present, frame), (1, 0));
+    }
 }
 
 /// Runs itself again as the agent, and kills that.

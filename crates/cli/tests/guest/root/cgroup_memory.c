@@ -46,6 +46,36 @@ static void pages_are_counted_once(void) {
     ABOUT(current(), 0);
 }
 
+static void only_copies_add_to_what_relatives_share(void) {
+    join("count");
+    char *own = fill(16, MAP_PRIVATE), *shared = fill(8, MAP_SHARED);
+    char *table = OK(mmap(NULL, 64 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    for (int at = 0; at < 64 * MIB; at += 4096) EQ(((volatile char *)table)[at], 0);
+    ABOUT(current(), 24);
+    pid_t workers[2];
+    for (int nth = 0; nth < 2; nth++) {
+        workers[nth] = CHILD(
+            for (int at = 0; at < 8 * MIB; at += 4096) ((volatile char *)own)[at] = 1;
+            OK(mremap(own + 8 * MIB, 8 * MIB, 8 * MIB, MREMAP_MAYMOVE | MREMAP_FIXED, table + nth * MIB));
+            OK(mprotect(shared + nth * 4096, 4096, PROT_READ)), OK(write(ready[1], "", 1)), pause());
+        EQ(read(ready[0], &(char){0}, 1), 1);
+    }
+    ABOUT(current(), 40);
+    end(workers[0]), end(workers[1]);
+    ABOUT(current(), 24);
+}
+
+static void private_pages_count_whatever_their_mapping(void) {
+    join("count");
+    OK(mprotect(fill(8, MAP_PRIVATE), 8 * MIB, PROT_NONE));
+    ABOUT(field("count/memory.stat", "anon"), 8);
+    int fd = OK(memfd_create("", 0));
+    OK(ftruncate(fd, 16 * MIB));
+    volatile char *copy = OK(mmap(NULL, 16 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0));
+    for (int at = 0; at < 16 * MIB; at += 4096) copy[at] = 1;
+    ABOUT(field("count/memory.stat", "anon"), 24);
+}
+
 static void small_changes_add_up(void) {
     join("count");
     char *own = fill(32, MAP_PRIVATE);
@@ -58,9 +88,8 @@ static void small_changes_add_up(void) {
         memset(own + at, 1, MIB / 4);
         ABOUT(current() - at % MIB, at / MIB);
     }
-    // Such pages come back with no fault.
     OK(mprotect(own, 32 * MIB, PROT_READ));
-    current();
+    ABOUT(current(), 32);
     OK(mprotect(own, 32 * MIB, PROT_READ | PROT_WRITE));
     ABOUT(current(), 32);
     OK(munmap(own, 32 * MIB));
@@ -146,6 +175,8 @@ int main(void) {
     start_in_root();
     OK(pipe(ready));
     RUN_APART(pages_are_counted_once);
+    RUN_APART(only_copies_add_to_what_relatives_share);
+    RUN_APART(private_pages_count_whatever_their_mapping);
     RUN_APART(small_changes_add_up);
     RUN(files_in_memory_outlive_their_writer);
     RUN(the_one_over_its_limit_dies_and_its_neighbour_lives);

@@ -159,9 +159,7 @@ impl Cgroup {
 
     /// The memory of its processes and of those below, apart from files.
     pub fn anonymous_bytes(self: &Rc<Self>) -> u64 {
-        sched::measured(|| {
-            sched::off_the_clock(|| process::total_bytes(&self.all_living(), process::shown_precision()))
-        })
+        process::shown(|precision| process::total_bytes(&self.all_living(), precision))
     }
 
     fn watcher(&self, thread: &Thread, occasion: Occasion) -> u64 {
@@ -194,19 +192,16 @@ impl Cgroup {
         if used.is_none() && (is_far_off || **host_ns < safe_until_ns) {
             return None;
         }
-        meter::lap();
         let mut living = self.all_living();
         living.retain(|process| process.is_alive());
         let limit = self.memory.lowest_limit().unwrap_or(0);
         let measure = |precision| process::total_bytes(&living, precision) + self.memory.file_bytes.get();
-        let most = measure(Precision::Rough);
-        let used = *used.insert(if most <= limit { most } else { measure(Precision::Exact) });
-        // No program ran meanwhile, and none is to be charged for it.
+        let used = *used.insert(sched::off_the_clock(|| Precision::exact_past(limit, measure)));
         let room_ns = limit.saturating_sub(used) / MOST_BYTES_PER_NS;
-        self.memory.safe_until_host_ns.set(meter::restart() + room_ns);
+        self.memory.safe_until_host_ns.set(meter::lap_began_ns() + room_ns);
         let max = self.memory.settings().max.filter(|&max| used > max)?;
-        let size = |process: &Process| process.measure_resident_bytes(Precision::Exact);
-        process::choose_victim(&living, max, size).map(|(_, victim)| victim.pid.into())
+        sched::off_the_clock(|| process::choose_victim(&living, max, Process::used_bytes))
+            .map(|(_, victim)| victim.pid.into())
     }
 
     /// Kills a process because this group is short of memory, and with it any group inside that dies together.

@@ -14,7 +14,7 @@ use lockstep_device::{
 };
 use lockstep_platform::{
     Space, meter,
-    turn::{cluster_page, device, park, serve_freezes, slot, wait_for_first},
+    turn::{cluster_page, device, park, serve_chores, slot, wait_for_first},
 };
 
 /// How often the agent hears which threads keep the member awake, in the host's time.
@@ -100,7 +100,7 @@ fn take_turn(status: &mut Yield, reported_host_ns: &mut u64) {
     };
     let rest = Rest { due_ns: status.due_ns, busy_until_ns: status.busy_until_ns, hearing };
     park(rest, host_ns);
-    serve_freezes(mm::freeze_store);
+    serve_chores(mm::do_chore);
 }
 
 /// Wakes the members of other lanes that can run beside this one.

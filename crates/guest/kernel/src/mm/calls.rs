@@ -152,10 +152,11 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     }
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place_in_exchange(placement, new_len, old.len())?.start;
+    space.forget_pages(&(start..start + new_len));
     if !old.is_empty() {
         [&old, &(start..start + new_len)].into_iter().for_each(|range| _ = space.unguard(range));
         move_pages(&old, start)?;
-        space.census.note_closed(old.len());
+        space.note_moved(&old, start);
     }
     if new_len > old.len() {
         space.map_on_host(&tail_of(start))?;

@@ -1,14 +1,29 @@
-//! How much private memory a space holds.
+//! Which pages a space holds. Every figure that decides a kill comes from here.
 //!
-//! Counting its pages takes a host call for each region, and time for each page. But a page is gained only by a fault, and the
-//! host counts those. So an old count and the faults since give a bound, which will do while it is near.
+//! The host says which private pages a process has, and whether any other has them too. It does not say which other, and
+//! the member's forks have them as well. So each page gets a name while it is one process's alone, and a space is
+//! listed before anything copies it. Pages of one name are then one page.
+//!
+//! Listing takes time for each page. But a page is gained or copied only by a fault, and the host counts those. So an old
+//! list and the faults since give a bound, which will do while it is near.
 
-use super::{AddressSpace, Backing, Region};
+use super::{AddressSpace, Backing, Region, window::SharedMemory};
 use crate::prelude::*;
-use lockstep_platform::map;
+use core::ops::Range;
+use lockstep_platform::{
+    layout::GUEST_END,
+    pages::{self, State},
+};
+use rangemap::{RangeMap, RangeSet};
 
 /// A rough figure is too high by at most one part in this many.
 const ROUGH_PARTS: usize = 32;
+/// Listing a longer run would take too long, and sanitizers map terabytes. The host's total stands in for such runs.
+const LONGEST_LISTED_BYTES: usize = 32 << 30;
+/// Their pages are on the list as if they lay side by side from here.
+const UNLISTED: usize = GUEST_END;
+
+static ERAS: Global<Cell<u64>> = Global::new(Cell::new(0));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Precision {
@@ -17,85 +32,229 @@ pub enum Precision {
     Rough,
 }
 
-#[derive(Clone, Copy)]
-struct Count {
-    bytes: usize,
-    /// The host's count of faults then.
-    faults: usize,
-    /// The most that changes of mappings can have added since, and taken away.
-    opened_bytes: usize,
-    closed_bytes: usize,
+impl Precision {
+    /// A figure that is exact if it is over `limit`.
+    pub fn exact_past(limit: u64, measure: impl Fn(Self) -> u64) -> u64 {
+        Some(measure(Self::Rough)).filter(|most| *most <= limit).unwrap_or_else(|| measure(Self::Exact))
+    }
 }
 
-#[derive(Default)]
+/// A page's name is an era of one space, and the address that the page had then. An era ends at a fork or a move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Origin {
+    era: u64,
+    moved_by: usize,
+}
+
 pub(super) struct Census {
-    last: Cell<Option<Count>>,
-    /// The last answer, if the space has not been entered since. It spares a visit.
-    standing: Cell<Option<(usize, Precision)>>,
+    /// Where it may have private pages: all that has been writable.
+    opened: RefCell<RangeSet<usize>>,
+    private: RefCell<RangeMap<usize, Origin>>,
+    /// The pages of shared memory that it has been seen to use.
+    used: RefCell<RangeSet<usize>>,
+    era: Cell<u64>,
+    /// The host's count of faults at the last listing.
+    faults: Cell<Option<usize>>,
+    /// The most that it has gained since, if that is known and it has not been entered again. It spares a visit.
+    gained_bytes: Cell<Option<usize>>,
+    is_surveyed: Cell<bool>,
+}
+
+fn new_era() -> u64 {
+    ERAS.replace(ERAS.get() + 1)
+}
+
+fn common(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+fn shifted(range: Range<usize>, by: usize) -> Range<usize> {
+    range.start.wrapping_add(by)..range.end.wrapping_add(by)
+}
+
+/// Gives a set the same addresses from `to` on as it has in `from`.
+pub(super) fn copy_within(set: &RefCell<RangeSet<usize>>, from: &Range<usize>, to: usize) {
+    let by = to.wrapping_sub(from.start);
+    let runs: Vec<_> = set.borrow().overlapping(from).map(|run| shifted(common(run, from), by)).collect();
+    set.borrow_mut().extend(runs);
+}
+
+impl Default for Census {
+    fn default() -> Self {
+        Self {
+            opened: RefCell::default(),
+            private: RefCell::default(),
+            used: RefCell::default(),
+            era: Cell::new(new_era()),
+            faults: Cell::new(None),
+            gained_bytes: Cell::new(None),
+            is_surveyed: Cell::new(false),
+        }
+    }
 }
 
 impl Census {
     #[inline]
     pub fn note_entered(&self) {
-        self.standing.set(None);
+        self.gained_bytes.set(None);
+        self.is_surveyed.set(false);
     }
 
-    /// Pages that were not counted may now be, with no fault.
-    pub fn note_opened(&self, bytes: usize) {
-        self.last.update(|last| last.map(|it| Count { opened_bytes: it.opened_bytes.saturating_add(bytes), ..it }));
+    pub fn note_region(&self, region: &Region) {
+        if region.is_writable() && !region.shared && region.bytes() > 0 {
+            self.opened.borrow_mut().insert(region.start..region.end);
+        }
     }
 
-    pub fn note_closed(&self, bytes: usize) {
-        self.last.update(|last| last.map(|it| Count { closed_bytes: it.closed_bytes.saturating_add(bytes), ..it }));
+    pub fn has_opened(&self, range: &Range<usize>) -> bool {
+        self.opened.borrow().overlaps(range)
     }
 
-    pub fn forget(&self) {
-        self.last.set(None);
-        self.standing.set(None);
+    /// Whether a page was the space's own at the last listing.
+    pub fn lists(&self, page: usize) -> bool {
+        self.private.borrow().contains_key(&page)
     }
-}
 
-impl Count {
-    /// The most that there can be after so many faults in all, if that is near enough.
-    fn bound(self, faults: usize, precision: Precision) -> Option<(usize, Precision)> {
-        let grown = (faults.checked_sub(self.faults)? * PAGE).saturating_add(self.opened_bytes);
-        match grown.saturating_add(self.closed_bytes) {
-            0 => Some((self.bytes, Precision::Exact)),
-            doubt if precision == Precision::Rough && doubt <= self.bytes / (ROUGH_PARTS + 1) => {
-                Some((self.bytes + grown, precision))
+    /// A range has lost its private pages.
+    pub fn note_emptied(&self, range: &Range<usize>) {
+        let mut private = self.private.borrow_mut();
+        if !range.is_empty() {
+            private.remove(range.clone());
+        }
+        if private.contains_key(&UNLISTED) {
+            self.faults.set(None);
+        }
+    }
+
+    pub fn note_unmapped(&self, range: &Range<usize>) {
+        self.note_emptied(range);
+        self.opened.borrow_mut().remove(range.clone());
+        self.used.borrow_mut().remove(range.clone());
+    }
+
+    /// The pages of a range are now at `to`, where there was nothing.
+    pub fn note_moved(&self, from: &Range<usize>, to: usize) {
+        let (mut private, by) = (self.private.borrow_mut(), to.wrapping_sub(from.start));
+        let moved = |(run, origin): (&Range<usize>, &Origin)| {
+            (shifted(common(run, from), by), Origin { moved_by: origin.moved_by.wrapping_add(by), ..*origin })
+        };
+        let runs: Vec<_> = private.overlapping(from).map(moved).collect();
+        private.extend(runs);
+        [&self.opened, &self.used].into_iter().for_each(|set| copy_within(set, from, to));
+        self.era.set(new_era());
+    }
+
+    /// That of a child, which has all the pages of the space in view.
+    pub fn fork(&self) -> Self {
+        self.refresh(Precision::Exact);
+        self.era.set(new_era());
+        Self { opened: self.opened.clone(), private: self.private.clone(), ..Self::default() }
+    }
+
+    fn bytes_where(&self, counts: impl Fn(&Origin) -> bool) -> usize {
+        self.private.borrow().iter().filter(|(_, origin)| counts(origin)).map(|(run, _)| run.len()).sum()
+    }
+
+    /// What relatives share gives no room for doubt, since that would add up.
+    fn allows(&self, gained_bytes: usize, precision: Precision) -> bool {
+        gained_bytes == 0
+            || precision == Precision::Rough
+                && gained_bytes <= self.bytes_where(|origin| origin.era == self.era.get()) / ROUGH_PARTS
+    }
+
+    /// Lists the space in view if need be, and gives the most that it may have beside its list.
+    fn refresh(&self, precision: Precision) -> usize {
+        let gained = || Some(pages::faults()?.checked_sub(self.faults.get()?)? * PAGE);
+        gained().filter(|bytes| self.allows(*bytes, precision)).unwrap_or_else(|| {
+            self.list();
+            self.faults.set(pages::faults());
+            0
+        })
+    }
+
+    fn list(&self) {
+        let (old, mut new) = (self.private.take(), RangeMap::new());
+        let own = Origin { era: self.era.get(), moved_by: 0 };
+        let add = |new: &mut RangeMap<_, _>, run: Range<usize>, state| {
+            if matches!(state, State::Exclusive | State::Swapped) {
+                new.insert(run.clone(), own);
             }
-            _ => None,
+            // A common page with no name is the page of zeroes.
+            if matches!(state, State::Common | State::Swapped) {
+                new.extend(old.overlapping(&run).map(|(named, origin)| (common(named, &run), *origin)));
+            }
+        };
+        let (opened, is_listed) = (self.opened.borrow(), |run: &&Range<usize>| run.len() <= LONGEST_LISTED_BYTES);
+        for run in opened.iter().filter(is_listed) {
+            pages::list(run.clone(), |run, state| add(&mut new, run, state));
         }
+        if !opened.iter().all(|run| is_listed(&run)) {
+            let rest = pages::private_bytes().saturating_sub(new.iter().map(|(run, _)| run.len()).sum());
+            add(&mut new, UNLISTED..UNLISTED + rest.max(PAGE), State::Swapped);
+        }
+        self.private.replace(new);
     }
 }
 
-impl Region {
-    /// Whether a census counts its pages.
-    pub(super) fn is_own_memory(&self) -> bool {
-        self.is_writable() && matches!(self.backing, Backing::Zero)
-    }
-}
-
+/// None of these leaves a trace, so they may be asked at any time.
 impl AddressSpace {
-    /// Leaves no trace, so that it may be asked at any time.
-    pub fn private_bytes(&self, precision: Precision) -> usize {
+    /// Brings its list near enough, and gives the most that it may have beside that.
+    fn unlisted_bytes(&self, precision: Precision) -> usize {
         let census = &self.census;
-        if let Some((bytes, _)) = census.standing.get().filter(|&(_, had)| had == precision || had == Precision::Exact)
-        {
-            return bytes;
-        }
-        let answer = self.visit(|| {
-            let map::Usage { peak_bytes, faults } = map::usage();
-            let (bytes, had) = census.last.get().and_then(|last| last.bound(faults, precision)).unwrap_or_else(|| {
-                let regions = self.regions.borrow();
-                let bytes = regions.iter().filter(|it| it.is_own_memory()).map(Region::measure_resident_bytes).sum();
-                census.last.set(Some(Count { bytes, faults, opened_bytes: 0, closed_bytes: 0 }));
-                (bytes, Precision::Exact)
-            });
-            // The host lists a page that was only read as resident, though it costs nothing. Its own count leaves those out.
-            (bytes.min(peak_bytes), had)
-        });
-        census.standing.set(Some(answer).filter(|_| !self.is_entered()));
-        answer.0
+        census.gained_bytes.get().filter(|bytes| census.allows(*bytes, precision)).unwrap_or_else(|| {
+            let bytes = self.visit(|| census.refresh(precision));
+            census.gained_bytes.set(Some(bytes).filter(|_| !self.is_entered()));
+            bytes
+        })
     }
+
+    /// Its private pages, whoever has them too.
+    pub fn private_bytes(&self, precision: Precision) -> usize {
+        self.unlisted_bytes(precision) + self.census.bytes_where(|_| true)
+    }
+
+    /// Those and the shared memory that it uses, by which Linux chooses whom to kill.
+    pub fn used_bytes(&self) -> usize {
+        self.survey();
+        self.census.bytes_where(|_| true) + self.census.used.borrow().iter().map(Range::len).sum::<usize>()
+    }
+
+    /// Learns all that the host will not tell after a fork of the member.
+    pub(super) fn survey(&self) {
+        let census = &self.census;
+        if census.is_surveyed.get() {
+            return;
+        }
+        let is_listed = |it: &Region| matches!(it.backing, Backing::Shared(_)) && it.bytes() <= LONGEST_LISTED_BYTES;
+        self.visit(|| {
+            census.refresh(Precision::Exact);
+            for region in self.regions_where(is_listed) {
+                let mut used = census.used.borrow_mut();
+                pages::list(region.start..region.end, |run, state| {
+                    used.extend((state != State::Absent).then_some(run))
+                });
+            }
+        });
+        census.is_surveyed.set(!self.is_entered());
+    }
+}
+
+/// What some spaces hold together: each private page once, and all the shared memory that any of them maps a part of.
+pub fn held_bytes(spaces: impl Iterator<Item = Rc<AddressSpace>>, precision: Precision) -> u64 {
+    let spaces: BTreeMap<_, _> = spaces.map(|space| (Rc::as_ptr(&space), space)).collect();
+    let (mut eras, mut shared) = (BTreeMap::<u64, RangeSet<usize>>::new(), BTreeMap::new());
+    let mut bytes = 0;
+    for space in spaces.values() {
+        bytes += space.unlisted_bytes(precision);
+        for (run, origin) in space.census.private.borrow().iter() {
+            eras.entry(origin.era).or_default().insert(shifted(run.clone(), origin.moved_by.wrapping_neg()));
+        }
+        for region in space.regions.borrow().iter() {
+            if let Backing::Shared(memory) = &region.backing {
+                shared.insert(Rc::as_ptr(memory), memory.clone());
+            }
+        }
+    }
+    bytes += eras.values().flat_map(RangeSet::iter).map(Range::len).sum::<usize>();
+    bytes as u64 + shared.values().map(|memory| SharedMemory::bytes(memory)).sum::<u64>()
 }

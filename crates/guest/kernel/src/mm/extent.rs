@@ -18,8 +18,8 @@ use smallvec::SmallVec;
 const LEAST_CHUNK_BYTES: u64 = 64 << 10;
 /// Chunks grow with their offset, since a mapping may need a host mapping for each, and a host allows about 65,000.
 const CHUNKS_PER_DOUBLING: u64 = 2048;
-/// A file with this many separate runs open is opened by the chunk from then on.
-const MAX_SMALL_OPENINGS: usize = 8192;
+/// Stores that go through a file in order open this share of their run ahead, which saves most of their faults.
+const AHEAD_SHARE: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Home {
@@ -42,15 +42,17 @@ pub struct Extent {
     written: RefCell<RangeSet<u64>>,
     /// The pages that shared mappings may store to unseen, while they are in the top layer.
     pub(super) open: RefCell<RangeSet<u64>>,
-    /// A private mapping has been given its pages as they were, so a change must not reach them.
+    /// A private mapping has been given pages that stay where they are, whatever becomes of their home.
     pub(super) was_borrowed: Cell<bool>,
     /// Some of those are in the top layer.
     pub(super) top_is_borrowed: Cell<bool>,
+    /// Its holes may have been given pages.
+    pub(super) top_was_mapped: Cell<bool>,
     /// Once it has been mapped as code, and until it changes.
     pub(super) telltales: RefCell<Option<Rc<[Telltale]>>>,
 }
 
-pub(super) fn chunk_at(offset: u64) -> Range<u64> {
+fn chunk_at(offset: u64) -> Range<u64> {
     let bytes = ((1 << offset.max(1).ilog2()) / CHUNKS_PER_DOUBLING).max(LEAST_CHUNK_BYTES);
     let start = offset & !(bytes - 1);
     start..start + bytes
@@ -176,16 +178,15 @@ impl Extent {
         }
         let start = self.window()?.locate(offset, (range.end - offset) as usize)?;
         self.clear_tail(offset)?;
-        view::change_for_borrowers(self, &range, || {
-            self.lift(&range)?;
-            let written = from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))?;
-            let range = offset..offset + written as u64;
-            if written > 0 {
-                self.written.borrow_mut().insert(pages_around(&range));
-                self.set_size(self.size().max(range.end))?;
-            }
-            Ok(written)
-        })
+        self.telltales.take();
+        self.lift(&range)?;
+        let written = from.drain_with(most, |source, moved| Ok(store::write(start + moved as u64, source)?))?;
+        let range = offset..offset + written as u64;
+        if written > 0 {
+            self.written.borrow_mut().insert(pages_around(&range));
+            self.set_size(self.size().max(range.end))?;
+        }
+        Ok(written)
     }
 
     pub fn resize(self: &Rc<Self>, size: u64) -> Result<()> {
@@ -217,10 +218,7 @@ impl Extent {
         if range.is_empty() || self.homes.borrow().is_empty() {
             return Ok(());
         }
-        view::change_for_borrowers(self, &range, || self.make_hole(range.clone()))
-    }
-
-    fn make_hole(self: &Rc<Self>, range: Range<u64>) -> Result<()> {
+        self.telltales.take();
         let start = self.window()?.start;
         for edge in [range.start, range.end] {
             if chunk_at(edge).start != edge && self.homes.borrow().contains_key(&edge) {
@@ -235,9 +233,18 @@ impl Extent {
         for run in self.runs_below_top(&range) {
             self.homes.borrow_mut().remove(run.clone());
             view::outdate(self, &run, view::follows)?;
+            view::lend_again(self, &run)?;
         }
         store::discard(start + range.start, range.end - range.start);
         Ok(())
+    }
+
+    /// Frees what the top layer has for its holes.
+    pub(super) fn free_holes(&self) {
+        let Some(window) = self.window.get() else { return };
+        for hole in self.written.borrow().gaps(&(0..Self::BYTES)) {
+            store::discard(window.start + hole.start, hole.end - hole.start);
+        }
     }
 
     fn runs_below_top(&self, range: &Range<u64>) -> Vec<Range<u64>> {
@@ -247,11 +254,20 @@ impl Extent {
 
     /// Moves the chunks around a range to the top layer.
     pub(super) fn lift(self: &Rc<Self>, range: &Range<u64>) -> Result<()> {
+        self.window()?;
+        let mut elsewhere = self.runs(&chunks_around(range));
+        elsewhere.retain(|(_, home)| *home != Some(Home::Store(Layer::top())));
+        elsewhere.iter().try_for_each(|(run, _)| self.move_to_top(run).and_then(|()| view::lend_again(self, run)))
+    }
+
+    /// Lifts the chunk that has an offset, and gives its range.
+    pub(super) fn lift_around(self: &Rc<Self>, offset: u64) -> Result<Range<u64>> {
+        self.lift(&chunk_at(offset)).map(|()| chunk_at(offset))
+    }
+
+    /// As [`lift`](Self::lift), with no word to borrowers.
+    pub(super) fn move_to_top(self: &Rc<Self>, range: &Range<u64>) -> Result<()> {
         let (chunks, top, start) = (chunks_around(range), Home::Store(Layer::top()), self.window()?.start);
-        if self.homes.borrow().get_key_value(&chunks.start).is_some_and(|run| *run.1 == top && run.0.end >= chunks.end)
-        {
-            return Ok(());
-        }
         let moved = self.runs_below_top(&chunks);
         for data in moved.iter().flat_map(|run| self.data_in(run)) {
             let mut buffer = vec![0; (data.end - data.start).min(LEAST_CHUNK_BYTES) as usize];
@@ -265,19 +281,16 @@ impl Extent {
         moved.iter().try_for_each(|run| view::outdate(self, run, view::follows))
     }
 
-    /// The pages to open for a store to `page`: that one alone, or more where the faults or the host's mappings would add up.
+    /// The pages to open for a store to `page`. They count as data, so few may be left with no store.
     pub fn pages_to_open(&self, page: u64) -> Range<u64> {
-        let (open, chunk) = (self.open.borrow(), overlap(&chunk_at(page), &(0..self.mappable_bytes())));
-        match page.checked_sub(1) {
-            _ if open.len() >= MAX_SMALL_OPENINGS => chunk,
-            Some(before) if before > chunk.start + PAGE as u64 * 2 && open.contains(&before) => page..chunk.end,
-            _ => page..page + PAGE as u64,
-        }
+        let run_start = page.checked_sub(1).and_then(|before| self.open.borrow().get(&before).map(|run| run.start));
+        let ahead = (page - run_start.unwrap_or(page)) / AHEAD_SHARE / PAGE as u64 * PAGE as u64;
+        page..(page + PAGE as u64 + ahead).min(chunk_at(page).end).min(self.mappable_bytes())
     }
 
     /// Lets shared mappings store to whole pages.
     pub fn open(self: &Rc<Self>, pages: Range<u64>) -> Result<()> {
-        view::detach_borrowers(self, &pages)?;
+        self.telltales.take();
         self.lift(&pages)?;
         self.written.borrow_mut().insert(pages.clone());
         self.open.borrow_mut().insert(pages);
@@ -289,7 +302,7 @@ impl Extent {
         let closed = parts(&self.open.borrow(), pages);
         let (Some(first), Some(last)) = (closed.first(), closed.last()) else { return Ok(()) };
         self.open.borrow_mut().remove(pages.clone());
-        view::outdate(self, &(first.start..last.end), |region| region.shared && region.is_writable())
+        view::refuse_stores(self, &(first.start..last.end))
     }
 }
 

@@ -16,14 +16,10 @@ fn stored_to(fault: &Fault) -> Option<Region> {
     is_store.then(|| AddressSpace::current().region_at(fault.address as usize))?.filter(Region::is_writable)
 }
 
-/// Whether serving a fault would make a page of a file dirty. The time of that shows, so it ends a burst.
+/// Whether serving a fault would make a page of a file dirty, or stamp the file. The time of that shows, so it ends a burst.
 pub fn is_first_store(fault: &Fault) -> bool {
-    stored_to(fault).is_some_and(|region| match &region.backing {
-        Backing::File(extent) if region.shared => {
-            !extent.open.borrow().contains(&region.offset_of(fault.address as usize))
-        }
-        _ => false,
-    })
+    stored_to(fault).is_some_and(|region| region.is_shared_file())
+        && !AddressSpace::current().stored.borrow().contains(&(fault.address as usize))
 }
 
 /// As [`serve_fault`], for one that has ended a burst. Others may have run since. One that `is_early` only comes again.

@@ -23,7 +23,7 @@ pub(super) fn forget(window: &Window) {
 }
 
 /// Freezes the top layer if a fork gains by that or needs it, and says whether it did. No program can tell.
-pub fn freeze_store() -> bool {
+pub(super) fn freeze_store() -> bool {
     let mut used_bytes = BTreeMap::new();
     // A private mapping cannot be pointed at another file, so its pages must be in one that never changes.
     let mut is_borrowed = false;
@@ -56,13 +56,22 @@ pub fn freeze_store() -> bool {
     true
 }
 
-/// Moves all that is left in these layers to the top one.
+/// Moves all that is left in these layers to the top one. Borrowers keep the old pages, which are as good.
 fn vacate(layers: &[Layer]) {
     for extent in EXTENTS.borrow().values().filter(|_| !layers.is_empty()).filter_map(Weak::upgrade) {
         for (run, home) in extent.runs(&(0..Extent::BYTES)) {
             if matches!(home, Some(Home::Store(layer)) if layers.contains(&layer)) {
-                extent.lift(&run).expect("the store takes what it holds");
+                extent.move_to_top(&run).expect("the store takes what it holds");
             }
+        }
+    }
+}
+
+/// Frees the pages of zeroes that the host has made for holes which were read through a mapping.
+pub(super) fn reclaim_holes() {
+    for extent in EXTENTS.borrow().values().filter_map(Weak::upgrade) {
+        if extent.top_was_mapped.replace(extent.top_was_mapped.get() && Rc::strong_count(&extent) > 2) {
+            extent.free_holes();
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod census;
+mod chores;
 mod extent;
 mod fault;
 mod layers;
@@ -16,10 +17,10 @@ mod view;
 mod window;
 mod writes;
 
-pub use census::Precision;
+pub use census::{Precision, held_bytes};
+pub use chores::do_chore;
 pub use extent::{Extent, overlap, parts};
 pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault, serve_fault_late};
-pub use layers::freeze_store;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
 pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};

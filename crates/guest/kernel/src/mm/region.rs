@@ -50,6 +50,10 @@ impl Region {
         self.protection & PROT_WRITE != 0
     }
 
+    pub(super) fn is_own_memory(&self) -> bool {
+        self.is_writable() && matches!(self.backing, Backing::Zero)
+    }
+
     pub(super) fn is_shared_file(&self) -> bool {
         self.shared && self.extent().is_some()
     }

@@ -2,13 +2,13 @@
 
 use super::{
     Backing, Region,
-    census::Census,
+    census::{self, Census},
     limits::are_too_many,
     page_ceil,
     region::{Regions, Wishes},
     view,
     window::SharedMemory,
-    writes::Writes,
+    writes::{self, Writes},
 };
 use crate::{file::OpenFile, prelude::*, sched, vfs};
 use core::ops::Range;
@@ -101,6 +101,8 @@ pub struct AddressSpace {
     pub(super) locks_new_mappings: Cell<Option<u32>>,
     /// How many runs of its shared mappings have been made writable, since all were last read-only.
     pub(super) openings: Cell<u32>,
+    /// The pages of its shared mappings of files to which it may store with no effect on the file's state.
+    pub(super) stored: RefCell<RangeSet<usize>>,
     pub(super) traps: super::patch::TrapCounts,
 }
 
@@ -109,7 +111,7 @@ impl AddressSpace {
     pub fn new() -> Result<Rc<Self>> {
         let host = Space::blank();
         return_to_own_space();
-        Ok(Self::register(host?, Regions::default(), 0..0, Writes::default()))
+        Ok(Self::register(host?, Regions::default(), 0..0, Writes::default(), Census::default()))
     }
 
     /// The running task's space.
@@ -122,7 +124,10 @@ impl AddressSpace {
         self.enter();
         let mut regions = self.regions.borrow().clone();
         regions.unlock_all();
-        let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone());
+        let census = sched::off_the_clock(|| self.census.fork());
+        let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone(), census);
+        // As on Linux, its own first store to a page of a file is a fault.
+        self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -143,17 +148,18 @@ impl AddressSpace {
         self.unmap(LOWEST_ADDRESS..GUEST_END)
     }
 
-    fn register(host: Space, regions: Regions, heap: Range<usize>, writes: Writes) -> Rc<Self> {
+    fn register(host: Space, regions: Regions, heap: Range<usize>, writes: Writes, census: Census) -> Rc<Self> {
         let space = Rc::new(Self {
             host,
             regions: RefCell::new(regions),
             heap: RefCell::new(heap),
             stub_rooms: RefCell::default(),
             writes,
-            census: Census::default(),
+            census,
             outdated: RefCell::default(),
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
+            stored: RefCell::default(),
             traps: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
@@ -306,6 +312,7 @@ impl AddressSpace {
             Region { start, end, protection, shared, may_write, backing, offset, file, borrows: false, wishes };
         let region = with_protection(region, protection);
         self.check_room(&region)?;
+        self.forget_pages(&(start..end));
         self.install(region)?;
         Ok(start)
     }
@@ -319,25 +326,34 @@ impl AddressSpace {
     /// Gives a region fresh pages from its backing.
     pub(super) fn map_on_host(&self, region: &Region) -> Result<()> {
         self.unguard(&(region.start..region.end));
+        self.census.note_emptied(&(region.start..region.end));
         let pages = match &region.backing {
             Backing::Zero => Pages::Zero,
             Backing::File(extent) => return view::present(extent, region),
             Backing::Shared(memory) => Pages::Shared(memory.0.locate(region.offset, region.bytes())?),
         };
-        Ok(map::map(region.start, region.bytes(), region.protection, pages)?)
+        map::map(region.start, region.bytes(), region.protection, pages)?;
+        writes::prepare_for_guards(region)
     }
 
     pub(super) fn record(&self, region: Region) {
-        let _replaced = self.forget(&(region.start..region.end));
+        let _replaced = self.regions.borrow_mut().remove(&(region.start..region.end));
+        self.census.note_region(&region);
         self.regions.borrow_mut().insert(region);
     }
 
-    /// Takes a range out of the record.
-    fn forget(&self, range: &Range<usize>) -> Vec<Region> {
-        let removed = self.regions.borrow_mut().remove(range);
-        let bytes_in_range = |it: &Region| it.end.min(range.end) - it.start.max(range.start);
-        self.census.note_closed(removed.iter().filter(|it| it.is_own_memory()).map(bytes_in_range).sum());
-        removed
+    /// Forgets what is known of a range's pages, since it is no longer the same mapping.
+    pub(super) fn forget_pages(&self, range: &Range<usize>) {
+        if !range.is_empty() {
+            self.census.note_unmapped(range);
+            self.stored.borrow_mut().remove(range.clone());
+        }
+    }
+
+    /// The host has moved a range's pages.
+    pub(super) fn note_moved(&self, from: &Range<usize>, to: usize) {
+        self.census.note_moved(from, to);
+        census::copy_within(&self.stored, from, to);
     }
 
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
@@ -345,14 +361,15 @@ impl AddressSpace {
             self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
             self.unguard(&range);
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
-            let _removed = self.forget(&range);
+            self.forget_pages(&range);
+            let _removed = self.regions.borrow_mut().remove(&range);
         }
         Ok(())
     }
 
     /// Gives a region's private pages back to the host.
     pub(super) fn discard(&self, region: &Region) -> Result<()> {
-        self.census.note_closed(region.bytes());
+        self.census.note_emptied(&(region.start..region.end));
         Ok(map::advise(region.start, region.bytes(), MADV_DONTNEED)?)
     }
 
@@ -398,12 +415,14 @@ impl AddressSpace {
             let part = with_protection(part, protection);
             if !was_writable {
                 self.check_room(&part).or(Err(Errno::ENOMEM))?;
-                self.census.note_opened(if part.is_own_memory() { part.bytes() } else { 0 });
             }
             match &part.backing {
                 Backing::File(extent) if borrowed => view::protect_borrowed(extent, &part)?,
                 Backing::File(extent) => view::present(extent, &part)?,
                 _ => map::protect(part.start, part.bytes(), protection)?,
+            }
+            if !self.census.has_opened(&(part.start..part.end)) {
+                writes::prepare_for_guards(&part)?;
             }
             self.record(part);
         }
@@ -448,7 +467,6 @@ pub fn remap_shared() {
         Backing::Shared(_) => true,
     };
     for space in spaces() {
-        space.census.forget();
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
         for region in moved {
             space.enter();

@@ -3,14 +3,13 @@
 //! Pages past the file's end have no access, and a fault there becomes `SIGBUS`. A shared mapping starts read-only, and
 //! so is each page again once it is written back. So the kernel hears of the store that makes a page dirty.
 //!
-//! A private mapping that has been writable or executable *borrows*: it is given the file's pages as they are, for
-//! the host to copy at a store, and gets copies before the file changes. A write then updates those copies that were
-//! still the same as the file. Every other mapping *follows* its file.
+//! A private mapping that has been writable or executable *borrows*: it is given a private view of wherever the file's pages
+//! are, for the host to copy at a store. When they get another home it is given that, and keeps its copies. Every other
+//! mapping *follows* its file.
 
 use super::{
     AddressSpace, Backing, Extent, Region,
     extent::{Home, overlap},
-    pages_around,
     space::spaces,
     telltales,
 };
@@ -19,11 +18,14 @@ use core::ops::Range;
 use linux_raw_sys::general::{PROT_NONE, PROT_READ, PROT_WRITE};
 use lockstep_platform::{
     map::{self, Pages},
+    pages::{self, State},
     store::Layer,
 };
 
 /// Each page that is made writable may cut a host mapping in three, and a host allows a process about 65,000.
 const OPENINGS_BEFORE_RESET: u32 = 12_000;
+/// A borrower's copies pass through the kernel's memory in pieces of this size.
+const KEPT_AT_ONCE_BYTES: usize = 1 << 20;
 
 pub(super) fn follows(region: &Region) -> bool {
     !region.borrows
@@ -39,10 +41,7 @@ fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()
     let show = |run: &Range<u64>, protection, pages: Pages| {
         Ok::<_, Errno>(map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?)
     };
-    if region.borrows {
-        extent.was_borrowed.set(true);
-        extent.close(&region.offsets())?;
-    }
+    extent.was_borrowed.update(|before| before || region.borrows);
     if let Some(base) = extent.pristine() {
         // The host itself has nothing past the end of this one.
         return show(&region.offsets(), guarded, Pages::Base(base, region.offset));
@@ -64,6 +63,7 @@ fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()
             _ => Pages::Zero,
         };
         extent.top_is_borrowed.update(|before| before || is_top && matches!(pages, Pages::Layer(..)));
+        extent.top_was_mapped.update(|before| before || is_top);
         show(&run, guarded, pages)?;
     }
     Ok(())
@@ -121,63 +121,51 @@ pub(super) fn outdate(extent: &Rc<Extent>, pages: &Range<u64>, is_affected: impl
     })
 }
 
-/// Calls `each` with the address and the offset of every page that a borrower has of a range, while it may be written.
-fn for_each_borrowed_page(
-    extent: &Rc<Extent>,
-    pages: &Range<u64>,
-    mut each: impl FnMut(Ptr<[u8; PAGE]>, u64) -> Result<()>,
-) -> Result<()> {
-    if !extent.was_borrowed.get() {
-        return Ok(());
-    }
+/// Makes the next store to some pages a first one, in every shared mapping.
+pub(super) fn refuse_stores(extent: &Rc<Extent>, pages: &Range<u64>) -> Result<()> {
     for_each_mapping(extent, pages, |space, region| {
-        if follows(&region) {
-            return Ok(());
+        space.stored.borrow_mut().remove(region.start..region.end);
+        if region.shared && region.is_writable() {
+            space.outdate(region.start..region.end);
         }
-        space.visit(|| {
-            space.unguard(&(region.start..region.end));
-            protect(&region, &region.offsets(), PROT_READ | PROT_WRITE)?;
-            for offset in region.offsets().step_by(PAGE) {
-                each(Addr::new(region.address_of(offset)).cast(), offset)?;
-            }
-            protect(&region, &region.offsets(), region.protection)
-        })
+        Ok(())
     })
 }
 
-fn mappable_pages(extent: &Extent, range: &Range<u64>) -> Range<u64> {
-    overlap(&pages_around(range), &(0..extent.mappable_bytes()))
+/// Shows each borrower the new home of a run, but for the pages that it has stored to.
+pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
+    if !extent.was_borrowed.get() {
+        return Ok(());
+    }
+    for_each_mapping(extent, &overlap(run, &(0..extent.mappable_bytes())), |space, region| {
+        let starts = (region.start..region.end).step_by(KEPT_AT_ONCE_BYTES);
+        let mut pieces = starts.map(|start| region.clipped(&(start..start + KEPT_AT_ONCE_BYTES)));
+        match follows(&region) {
+            true => Ok(()),
+            false => space.visit(|| pieces.try_for_each(|piece| present_around_copies(space, extent, &piece))),
+        }
+    })
 }
 
-/// Gives the borrowers of a range copies of it, before it changes unseen.
-pub(super) fn detach_borrowers(extent: &Rc<Extent>, range: &Range<u64>) -> Result<()> {
-    extent.telltales.take();
-    for_each_borrowed_page(extent, &mappable_pages(extent, range), |page, _| page.write(&page.read()?))
-}
-
-/// Changes a range, and shows that to each borrower in the pages that it has not changed itself.
-pub(super) fn change_for_borrowers<T>(
-    extent: &Rc<Extent>,
-    range: &Range<u64>,
-    change: impl FnOnce() -> Result<T>,
-) -> Result<T> {
-    extent.telltales.take();
-    let (pages, mut are_unchanged) = (mappable_pages(extent, range), VecDeque::new());
-    let in_file = |offset| {
-        let mut bytes = [0; PAGE];
-        extent.read(offset, &mut Writer::kernel(&mut bytes)).map(|_| bytes)
-    };
-    for_each_borrowed_page(extent, &pages, |page, offset| {
-        let bytes = page.read()?;
-        are_unchanged.push_back(bytes == in_file(offset)?);
-        page.write(&bytes)
-    })?;
-    let outcome = change();
-    for_each_borrowed_page(extent, &pages, |page, offset| match are_unchanged.pop_front() {
-        Some(true) => page.write(&in_file(offset)?),
-        _ => Ok(()),
-    })?;
-    outcome
+fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
+    space.unguard(&(region.start..region.end));
+    protect(region, &region.offsets(), PROT_READ | PROT_WRITE)?;
+    let (mut private, mut copies) = (Vec::new(), Vec::new());
+    pages::list(region.start..region.end, |run, state| {
+        if !matches!(state, State::Absent | State::Backed) {
+            private.extend(run.step_by(PAGE).map(|page| (page, state)));
+        }
+    });
+    for (page, state) in private {
+        let bytes = Addr::new(page).read_vec(PAGE)?;
+        // A hole that was only read is the page of zeroes. Patched code is on no list.
+        if state != State::Common || space.census.lists(page) || bytes.iter().any(|byte| *byte != 0) {
+            copies.push((page, bytes));
+        }
+    }
+    present_with(extent, region, PROT_READ | PROT_WRITE)?;
+    copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
+    protect(region, &region.offsets(), region.protection)
 }
 
 impl Extent {
@@ -191,21 +179,20 @@ impl Extent {
     }
 }
 
-/// Makes one page of a shared mapping writable, with what else is open around it. It returns the end of all that.
+/// Makes one page of a shared mapping writable, and perhaps some around it. It returns the end of all that.
 pub(super) fn admit_store(space: &AddressSpace, region: &Region, page: usize) -> Result {
     let (Backing::File(extent), Some(file)) = (&region.backing, &region.file) else { return Err(Errno::EFAULT) };
     let offset = region.offset_of(page);
     if offset >= extent.mappable_bytes() {
         return Err(Errno::EFAULT);
     }
-    let opened = if extent.open.borrow().contains(&offset) {
-        // Another process opened it, or a fork has frozen it since.
-        extent.lift(&(offset..offset + 1))?;
-        extent.open.borrow().get(&offset).map(|open| overlap(open, &super::extent::chunk_at(offset)))
-    } else {
-        Some(crate::vfs::admit_stores(file, offset)?)
+    let stored = space.stored.borrow().get(&page).map(|run| region.clipped(run).offsets());
+    let opened = match stored {
+        // It lost the right to a guard, to a change of its mapping, or to a fork that has frozen the page since.
+        Some(stored) => overlap(&extent.lift_around(offset)?, &stored),
+        None => overlap(&crate::vfs::admit_stores(file, offset)?, &region.offsets()),
     };
-    let opened = overlap(&opened.ok_or(Errno::EFAULT)?, &region.offsets());
+    space.stored.borrow_mut().insert(region.address_of(opened.start)..region.address_of(opened.end));
     space.unguard(&(region.address_of(opened.start)..region.address_of(opened.end)));
     protect(region, &opened, region.protection)?;
     space.openings.update(|count| count + 1);

@@ -45,6 +45,11 @@ impl SharedMemory {
         Ok(Rc::new(Self(Window::new()?)))
     }
 
+    /// What it holds. As on Linux, that includes pages which are no longer mapped.
+    pub(super) fn bytes(&self) -> u64 {
+        store::shared_bytes_in(self.0.start, Window::BYTES).expect("a window is in the store")
+    }
+
     /// Zeroes a range and frees its memory.
     pub(super) fn discard(&self, range: Range<u64>) {
         store::discard_shared(self.0.start + range.start, range.end - range.start).expect("a window is in the store");

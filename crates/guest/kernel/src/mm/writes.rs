@@ -6,7 +6,7 @@
 use super::{AddressSpace, Backing, Region, overlap, page_floor};
 use crate::{prelude::*, sched, user::Sink};
 use core::ops::Range;
-use linux_raw_sys::general::{PROT_READ, PROT_WRITE};
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
 use lockstep_platform::{map, meter};
 use rangemap::RangeSet;
 
@@ -32,6 +32,8 @@ const LONGEST_REGION_BYTES: usize = 64 << 30;
 /// Each run of untouched pages takes a host call to guard, and a program is unlikely to be filling a shorter one.
 const SHORTEST_UNTOUCHED_BYTES: usize = 128 << 10;
 const MOST_COPIES: usize = 24;
+/// Guards cut a shorter mapping into too few pieces to matter.
+const SHORTEST_PREPARED_BYTES: usize = 1 << 20;
 
 /// A page's address, and its words before a store.
 pub type PageCopy = (usize, Vec<u32>);
@@ -69,6 +71,17 @@ impl Writes {
         let dense = BLOCKS.iter().filter(|_| self.faults.get() > MANY_FAULTS).find(is_dense);
         block(dense.map_or(CHUNK_BYTES, |(bytes, _)| *bytes))
     }
+}
+
+/// Readies a region that is all zeroes. Linux joins the pieces of a mapping again only if it had a page before it was cut,
+/// and otherwise they would add up to the host's limit.
+pub(super) fn prepare_for_guards(region: &Region) -> Result<()> {
+    if region.is_own_memory() && region.bytes() >= SHORTEST_PREPARED_BYTES {
+        let last = region.end - PAGE;
+        Addr::new(last).write(&0)?;
+        map::advise(last, PAGE, MADV_DONTNEED)?;
+    }
+    Ok(())
 }
 
 impl AddressSpace {
@@ -209,7 +222,12 @@ impl AddressSpace {
     /// Ends what [`begin_undo`](Self::begin_undo) began, if anything. No mapping may have changed since.
     pub fn end_undo(&self, goes_back: bool) {
         for (address, bytes) in self.writes.undo.take().into_iter().flatten().rev().filter(|_| goes_back) {
-            Addr::new(address).write_slice(&bytes).expect("it was writable");
+            // A store to any other page would make it the program's own.
+            for (page, old) in (address..).step_by(PAGE).map(Addr::new).zip(bytes.chunks(PAGE)) {
+                if page.read_vec(PAGE).as_deref() != Ok(old) {
+                    page.write_slice(old).expect("it was writable");
+                }
+            }
         }
     }
 

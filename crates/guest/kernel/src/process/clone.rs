@@ -187,7 +187,6 @@ fn new_process(thread: &Thread, pid: &Pid, request: &Request, group: &Rc<Cgroup>
         exit_signal: exit_signal.into(),
         program: source.program.clone(),
         oom_adjustment: source.oom_adjustment.clone(),
-        lineage: source.lineage_of_child(request.has(CLONE_VM), group).into(),
         limits: source.limits.clone(),
         ..Process::new(pid.clone())
     });

@@ -35,7 +35,7 @@ pub use groups::{in_group, is_orphaned};
 pub use inspect::{offer_to_tracer, open_files};
 pub use launch::{Launch, kill_all, kill_session, launch};
 pub use loader::Program;
-pub use memory::{shown_precision, total_bytes};
+pub use memory::{member_bytes, shown, total_bytes};
 pub use model::{
     MAX_THREADS, Process, State, Status, Thread, all, current, find, find_thread, thread_count, try_current,
 };

@@ -1,6 +1,6 @@
 //! Threads, processes, and the tables that name them.
 
-use super::{Credentials, Program, inspect::Tracing, limits::Limits, memory::Lineage, oom::Adjustment, run};
+use super::{Credentials, Program, inspect::Tracing, limits::Limits, oom::Adjustment, run};
 use crate::{
     cgroup::Cgroup,
     file::FdTable,
@@ -103,7 +103,6 @@ pub struct Process {
     pub(super) tracees: RefCell<Vec<Rc<Thread>>>,
     pub(super) ended_threads_cpu_ns: Cell<u64>,
     pub(super) children_cpu_ns: Cell<u64>,
-    pub(super) lineage: RefCell<Lineage>,
     pub(super) peak_bytes: Cell<usize>,
     pub(super) memory_sample: Cell<Option<super::memory::Sample>>,
     /// Announces that one of its threads ended, and `HUP` when it is reaped.

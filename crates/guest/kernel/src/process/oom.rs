@@ -1,6 +1,6 @@
 //! Choosing a process to kill when memory runs out.
 
-use super::{Process, all};
+use super::{Process, all, shown};
 use crate::{cgroup, machine, prelude::*};
 use linux_raw_sys::general::CAP_SYS_RESOURCE;
 
@@ -57,9 +57,10 @@ pub fn choose_victim(among: &[Rc<Process>], out_of_bytes: u64, measure: Measure)
 /// The member is over its memory. Kills a process, with a notice.
 pub fn kill_largest() {
     let (processes, memory_bytes) = (all(), machine::boot().memory_bytes);
+    let size = |process: &Process| shown(|_| process.used_bytes() as u64) as usize;
     // Linux would panic if all were exempt. The host needs its memory back regardless.
-    let any = || processes.iter().find(|process| process.is_alive()).map(|it| (it.resident_bytes(), it.clone()));
-    if let Some((bytes, victim)) = choose_victim(&processes, memory_bytes, Process::resident_bytes).or_else(any) {
+    let any = || processes.iter().find(|process| process.is_alive()).map(|it| (size(it), it.clone()));
+    if let Some((bytes, victim)) = choose_victim(&processes, memory_bytes, size).or_else(any) {
         let buffers = match crate::system::buffered_bytes() >> 20 {
             0 => String::new(),
             mebibytes => format!(", beside {mebibytes} MiB in pipes and sockets"),

@@ -51,7 +51,7 @@ impl Upkeep {
         let check = real_ns / SPOT_CHECK_NS;
         if std::mem::replace(&mut self.spot_check, check) != check && !books.world.members.is_empty() {
             let slot = check as usize % turns.slots.len();
-            turns.slots[slot].is_over_memory_cap(&books.world, slot)?;
+            turns.slots[slot].measure_memory(&books.world, slot)?;
         }
         self.update_gauges(books, turns);
         Ok(turns.seating.review(&turns.slots, books.world.control.paused, PERIOD_NS)?)
@@ -80,7 +80,7 @@ impl Upkeep {
         // Forks and kept trunks go by these figures. Whatever is amiss is found again at the member's next turn.
         for (slot, own) in turns.slots.iter_mut().enumerate() {
             if !running && own.memory.is_stale() {
-                let _ = own.is_over_memory_cap(&books.world, slot);
+                let _ = own.measure_memory(&books.world, slot);
             }
         }
         self.update_gauges(books, turns);

@@ -42,8 +42,7 @@ pub const PROC: Table = Table(&[
 
 /// What is left of the member's memory.
 pub fn free_memory_bytes() -> u64 {
-    let resident: usize = process::all().iter().map(|process| process.recent_memory_bytes().1).sum();
-    Quota::memory().free_bytes().saturating_sub((resident + crate::system::buffered_bytes()) as u64)
+    Quota::memory().free_bytes().saturating_sub(process::shown(process::member_bytes))
 }
 
 fn memory_info() -> String {

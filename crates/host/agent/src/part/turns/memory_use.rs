@@ -1,16 +1,25 @@
-//! Holding a member to its memory caps.
+//! Holding a member to its `memory`, and guarding the host against its kernel.
+//!
+//! Only the guest kernel's own count decides a kill. The host's figures say when to ask for it, and whether to give up on
+//! a kernel that takes far more than any use of its caps explains.
 
 use super::Slot;
-use crate::part::{Flow, real_ns, world::World};
-use lockstep_device::layout::MOST_BYTES_PER_NS;
-use lockstep_episode::units::format_size;
-use std::ops::RangeInclusive;
+use crate::{
+    files,
+    part::{Flow, real_ns, world::World},
+};
+use lockstep_device::{ClusterPage, Phase, layout::MOST_BYTES_PER_NS};
+use lockstep_episode::{Member, units::format_size};
+use std::{ops::RangeInclusive, sync::atomic::AtomicBool};
+use walkdir::WalkDir;
 
 /// A member's memory is measured when it has run for long enough to reach its cap, within these limits. The first bounds
 /// how far it can get past the cap, and the second how old the host's figures are.
 const MEASURE_AFTER_NS: RangeInclusive<u64> = 10_000_000..=200_000_000;
 /// One large read can take an honest member far past its caps. This is how long its kernel has to kill the reader.
 const OVERRUN_NS: u64 = 3_000_000_000;
+/// Between two measurements, programs may get past `memory` by this and as much again as it is.
+const OVERSHOOT_BYTES: u64 = 192 << 20;
 /// What a guest's kernel may take for itself, beside the member's memory and disk.
 const KERNEL_ALLOWANCE_BYTES: u64 = 256 << 20;
 
@@ -23,6 +32,10 @@ pub struct MemoryUse {
     unmeasured_ns: u64,
     /// How far it then was from its caps.
     spare_bytes: u64,
+    /// The least that its store has held since it last freed its cache.
+    least_store_bytes: u64,
+    /// The size of its image and its `files`, once that has been needed.
+    given_bytes: Option<u64>,
     /// Every measurement since then has found it far past its caps.
     overrun_since_real_ns: Option<u64>,
 }
@@ -45,30 +58,74 @@ impl MemoryUse {
     }
 }
 
+/// How much a member's store may grow before it is told to free its cache.
+fn cache_bytes(spec: &Member) -> u64 {
+    spec.memory_bytes / 2
+}
+
+/// The most that an honest member takes of the host, apart from copies of what it was given.
+fn whole_cap_bytes(spec: &Member) -> u64 {
+    // Memory files have a cap of their own. Each 4 KiB of a cap allows an inode, which takes under 2 KiB.
+    let files_bytes = (spec.disk_bytes + spec.memory_bytes) * 3 / 2;
+    // These are the bytes that unflushed writes replaced.
+    let replaced_bytes = spec.memory_bytes / 5;
+    let programs_bytes = 2 * spec.memory_bytes + OVERSHOOT_BYTES;
+    programs_bytes + files_bytes + replaced_bytes + cache_bytes(spec) + KERNEL_ALLOWANCE_BYTES
+}
+
 impl Slot {
-    /// Measures a member. One that stays or grows far past its caps is lost.
-    pub fn is_over_memory_cap(&mut self, world: &World, slot: usize) -> Flow<bool> {
-        let Self { guest, memory, .. } = self;
+    /// Measures a member that is parked, and has had a turn.
+    pub fn is_over_memory_cap(
+        &mut self,
+        world: &World,
+        slot: usize,
+        page: &ClusterPage,
+        cancelled: &AtomicBool,
+    ) -> Flow<bool> {
         let (member, spec) = (&world.members[slot], world.spec(slot));
-        let (mut private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
-        let room_bytes = spec.memory_bytes.saturating_sub(member.activity.buffered_bytes);
-        if private_bytes > room_bytes {
-            // The quick figure counts a page once for each process that shares it.
-            private_bytes = guest.processes.distinct_bytes()?;
+        let mut store_bytes = self.guest.store_bytes()?;
+        if store_bytes > self.memory.least_store_bytes + cache_bytes(spec) {
+            self.guest.order(Phase::Reclaim, page, cancelled).map_err(|why| member.lost(why))?;
+            store_bytes = self.guest.store_bytes()?;
+            self.memory.least_store_bytes = store_bytes;
         }
-        let before_bytes = std::mem::replace(&mut memory.bytes, private_bytes + file_bytes);
-        // The kernel keeps the disk within its own cap. Shared mappings are in the same file, and count from here on.
-        // So do the bytes that unflushed writes replaced, which take up to a fifth of `memory` more.
-        let whole_cap_bytes = spec.memory_bytes + spec.memory_bytes / 5 + spec.disk_bytes + KERNEL_ALLOWANCE_BYTES;
-        memory.spare_bytes =
-            spec.memory_bytes.saturating_sub(private_bytes).min(whole_cap_bytes.saturating_sub(memory.bytes));
-        let is_far_past = memory.bytes > whole_cap_bytes + spec.memory_bytes + KERNEL_ALLOWANCE_BYTES;
+        self.memory.least_store_bytes = self.memory.least_store_bytes.min(store_bytes);
+        // This counts a page once for each process that has it, and the kernel's heap with the shared memory.
+        let mut held_bytes =
+            self.measure_memory(world, slot)?.saturating_sub(store_bytes) + member.activity.buffered_bytes;
+        if held_bytes > spec.memory_bytes {
+            held_bytes = self.guest.held_bytes(page, cancelled).map_err(|why| member.lost(why))?;
+        }
+        self.memory.spare_bytes = (spec.memory_bytes + member.activity.buffered_bytes).saturating_sub(held_bytes);
+        Ok(held_bytes > spec.memory_bytes)
+    }
+
+    /// Measures what a member takes of the host, and gives a bound on that. One that stays or grows far past its caps is lost.
+    pub fn measure_memory(&mut self, world: &World, slot: usize) -> Flow<u64> {
+        let (guest, member, spec) = (&self.guest, &world.members[slot], world.spec(slot));
+        let (private_bytes, file_bytes) = (guest.processes.private_bytes()?, guest.file_bytes()?);
+        let share_bytes =
+            if private_bytes > spec.memory_bytes { guest.processes.share_bytes()? } else { private_bytes };
+        let bytes = share_bytes + file_bytes;
+        let past_bytes = bytes.saturating_sub(whole_cap_bytes(spec));
+        let is_far_past = past_bytes > 0 && past_bytes > self.given_bytes(spec);
+
+        let memory = &mut self.memory;
+        let has_grown = bytes > std::mem::replace(&mut memory.bytes, bytes) + KERNEL_ALLOWANCE_BYTES;
         let since_ns = memory.overrun_since_real_ns.filter(|_| is_far_past);
         memory.overrun_since_real_ns = since_ns.or(is_far_past.then(real_ns));
-        let has_grown = memory.bytes > before_bytes + KERNEL_ALLOWANCE_BYTES;
         if since_ns.is_some_and(|since_ns| has_grown || real_ns() - since_ns > OVERRUN_NS) {
-            return Err(member.lost(format!("it took {}, far past its caps", format_size(memory.bytes))));
+            return Err(member.lost(format!("it took {}, far past its caps", format_size(bytes))));
         }
-        Ok(private_bytes > room_bytes || memory.bytes > whole_cap_bytes)
+        Ok(private_bytes + file_bytes)
+    }
+
+    /// A change to a file that it was given copies more of that file than counts against its disk.
+    fn given_bytes(&mut self, spec: &Member) -> u64 {
+        *self.memory.given_bytes.get_or_insert_with(|| {
+            let image = spec.image.as_ref().and_then(|image| files::local(image).ok()).map(Into::into);
+            let entries = self.files.iter().map(|tree| tree.root()).chain(image).flat_map(WalkDir::new).flatten();
+            entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+        })
     }
 }

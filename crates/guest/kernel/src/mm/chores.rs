@@ -1,0 +1,27 @@
+//! What the agent has a parked member do about its memory. No program can tell.
+
+use super::{Precision, layers, space};
+use crate::{machine, process, sched};
+use core::sync::atomic::Ordering;
+use lockstep_device::Phase;
+use lockstep_platform::turn::device;
+
+/// Gives the phase to answer with.
+#[cold]
+pub fn do_chore(chore: Phase) -> Phase {
+    sched::off_the_clock(|| {
+        let (before, mut answer) = (space::in_view(), Phase::Usual);
+        match chore {
+            Phase::Freeze if layers::freeze_store() => answer = Phase::Frozen,
+            Phase::Count => {
+                let held_bytes = Precision::exact_past(machine::boot().memory_bytes, process::member_bytes);
+                device().held_bytes.store(held_bytes, Ordering::Relaxed);
+            }
+            Phase::Survey => space::spaces().iter().for_each(|space| space.survey()),
+            Phase::Reclaim => layers::reclaim_holes(),
+            _ => {}
+        }
+        before.inspect(|space| space.enter());
+        answer
+    })
+}
