@@ -32,6 +32,7 @@ before it runs it, so there is nothing to measure at the moment of the kill. And
 `mincore` cannot tell a page that a fork shares from one that it has copied, and `/proc/self/pagemap` would widen the sandbox. Counting both
 kills a Redis that saves in the background at half its limit, which Linux would not do. So what a child had at birth counts once. That misses
 the copies, and errs toward letting a program live. Shared anonymous memory is counted once by its object, for the same reason with PostgreSQL.
+Those misses were false passes, so the kernel now [does read its page map](bugs/branches-escape-memory-cap.md).
 
 ## CPU time
 

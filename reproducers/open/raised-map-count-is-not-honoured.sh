@@ -1,7 +1,7 @@
 #!/bin/bash
-# Known issue: A raised `vm.max_map_count` is taken and not honoured.
+# Known issue: A raised `vm.max_map_count` is not honoured for code, writable views of files, shared memory or large anonymous mappings.
 # Expects: "Listed /proc/sys settings act, and any other change gets EINVAL" (G8). The program raises vm.max_map_count to 262,144,
-# as Elasticsearch requires, and makes 70,000 mappings. Either the setting is refused or the mappings are made.
+# as Elasticsearch requires, and makes 70,000 mappings, half of them executable. Either the setting is refused or the mappings are made.
 # CONTROL=1 makes 60,000. The program changes a setting, so it runs only in the guest.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
@@ -21,7 +21,7 @@ mkdir -p app; cat > a.c <<'END'
 int main(void) {
     int wanted = atoi(getenv("CONTROL")) ? 60000 : 70000, made = 0;
     if (write(open("/proc/sys/vm/max_map_count", O_WRONLY), "262144", 6) < 0) return !puts("RIGHT: the setting was refused");
-    while (made < wanted && mmap(0, 4096, made % 2 ? PROT_READ : PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) made++;
+    while (made < wanted && mmap(0, 4096, made % 2 ? PROT_READ | PROT_EXEC : PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) made++;
     printf("%s: with vm.max_map_count = 262144, %d of %d mappings were made\n", made == wanted ? "RIGHT" : "WRONG", made, wanted);
 }
 END

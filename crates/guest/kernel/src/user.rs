@@ -36,6 +36,17 @@ pub fn fill(sink: Sink, most: usize, store: impl Fn(Sink) -> Result) -> Result {
     }
 }
 
+/// Has `load` take a program's bytes, and go on if it stopped at a page that a program's fault would have opened.
+/// It is also given how many it has taken already.
+#[inline]
+fn drain(address: usize, len: usize, mut load: impl FnMut(Source, usize) -> Result) -> Result {
+    match load(Source::User { address, len }, 0) {
+        outcome if outcome == Ok(len) || !mm::admit_loads(address..address.saturating_add(len)) => outcome,
+        Ok(taken) => Ok(taken + load(Source::User { address: address + taken, len: len - taken }, taken).unwrap_or(0)),
+        Err(_) => load(Source::User { address, len }, 0),
+    }
+}
+
 /// The address of a `T` in a program.
 #[repr(transparent)]
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -93,7 +104,7 @@ impl<T: FromBytes + IntoBytes> Ptr<T> {
     #[inline]
     pub fn read_slice(self, into: &mut [T]) -> Result<()> {
         let into = into.as_mut_bytes();
-        copy(Source::User { address: self.address, len: into.len() }, Sink::Kernel(into))?;
+        drain(self.address, into.len(), |source, taken| copy(source, Sink::Kernel(&mut into[taken..])))?;
         Ok(())
     }
 
@@ -275,7 +286,7 @@ impl<'a> Reader<'a> {
     pub fn drain_with(&mut self, most: usize, mut take: impl FnMut(Source, usize) -> Result) -> Result {
         self.cursor.advance(most, |span, moved| match self.kernel {
             Some(bytes) => take(Source::Kernel(&bytes[span]), moved),
-            None => take(Source::User { address: span.start, len: span.len() }, moved),
+            None => drain(span.start, span.len(), |source, taken| take(source, moved + taken)),
         })
     }
 

@@ -50,6 +50,29 @@ static void mappings_are_counted(void) {
     FAILS(put("vm/max_map_count", "1"), EACCES);
 }
 
+// Small pieces of memory alternate with views of a file.
+static void a_raised_count_of_mappings_is_honoured(void) {
+    enum { COUNT = 70000 };
+    static int *pages[COUNT];
+    int file = OK(memfd_create("", 0)), ends[2], word;
+    PUT("vm/max_map_count", "262144");
+    OK(pipe(ends)), EQ(write(file, &(int){-1}, sizeof word), sizeof word);
+    for (int nth = 0; nth < COUNT; nth++) {
+        pages[nth] = OK(nth % 2 ? mmap(NULL, 4096, PROT_READ, MAP_SHARED, file, 0) : map(4096, RW, MAP_PRIVATE));
+        if (nth % 16 == 0) *pages[nth] = nth;
+    }
+    for (int nth = 0; nth < COUNT; nth++) {
+        int expected = nth % 2 ? -1 : nth % 16 ? 0 : nth;
+        if (nth % 101 == 0) {
+            EQ(write(ends[1], pages[nth], sizeof word), sizeof word);
+            EQ(read(ends[0], pages[COUNT - 2 - nth / 2 * 2] + 1, sizeof word), sizeof word);
+            EQ(pages[COUNT - 2 - nth / 2 * 2][1], expected);
+        }
+        EQ(*pages[nth], expected);
+    }
+    EQ(WTERMSIG(wait_status(CHILD(*pages[1] = 0))), SIGSEGV);
+}
+
 static int exists(int segment) { return shmctl(segment, IPC_STAT, &(struct shmid_ds){0}) == 0; }
 
 static void segments_can_be_made_to_go_with_their_users(void) {
@@ -155,6 +178,7 @@ int main(void) {
     OK(chdir("/proc/sys"));
     RUN_APART(one_allocation_may_not_exceed_the_machine);
     RUN_APART(mappings_are_counted);
+    RUN_APART(a_raised_count_of_mappings_is_honoured);
     RUN_APART(segments_can_be_made_to_go_with_their_users);
     RUN_APART(the_limits_of_ipc_act);
     RUN_APART(a_users_queues_share_one_limit);

@@ -152,6 +152,7 @@ fn mremap(_: &Thread, address: usize, len: usize, new_len: usize, flags: u32, ta
     }
     let placement = if fixed { Placement::Replace(pages(target, new_len)?.start) } else { Placement::Near(0) };
     let start = space.place_in_exchange(placement, new_len, old.len())?.start;
+    space.make_room_on_host();
     space.forget_pages(&(start..start + new_len));
     if !old.is_empty() {
         [&old, &(start..start + new_len)].into_iter().for_each(|range| _ = space.unguard(range));

@@ -10,8 +10,10 @@
 use super::{AddressSpace, Backing, Region, window::SharedMemory};
 use crate::prelude::*;
 use core::ops::Range;
+use linux_raw_sys::general::PROT_READ;
 use lockstep_platform::{
     layout::GUEST_END,
+    map,
     pages::{self, State},
 };
 use rangemap::{RangeMap, RangeSet};
@@ -110,11 +112,6 @@ impl Census {
         self.opened.borrow().overlaps(range)
     }
 
-    /// Whether a page was the space's own at the last listing.
-    pub fn lists(&self, page: usize) -> bool {
-        self.private.borrow().contains_key(&page)
-    }
-
     /// A range has lost its private pages.
     pub fn note_emptied(&self, range: &Range<usize>) {
         let mut private = self.private.borrow_mut();
@@ -193,6 +190,29 @@ impl Census {
             add(&mut new, UNLISTED..UNLISTED + rest.max(PAGE), State::Swapped);
         }
         self.private.replace(new);
+    }
+}
+
+impl AddressSpace {
+    /// The address and the bytes of each private page of a range in view, which must then be mapped anew.
+    pub(super) fn copy_own_pages(&self, range: Range<usize>) -> Result<Vec<(usize, Vec<u8>)>> {
+        let (mut private, mut copies) = (Vec::new(), Vec::new());
+        pages::list(range.clone(), |run, state| {
+            if !matches!(state, State::Absent | State::Backed) {
+                private.extend(run.step_by(PAGE).map(|page| (page, state)));
+            }
+        });
+        if !private.is_empty() {
+            map::protect(range.start, range.len(), PROT_READ)?;
+        }
+        for (page, state) in private {
+            let (bytes, is_named) = (Addr::new(page).read_vec(PAGE)?, self.census.private.borrow().contains_key(&page));
+            // Patched code has no name either, but it is not the page of zeroes.
+            if state != State::Common || is_named || bytes.iter().any(|byte| *byte != 0) {
+                copies.push((page, bytes));
+            }
+        }
+        Ok(copies)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{AddressSpace, Backing, Region, page_ceil, page_floor, space::in_view, view};
 use core::ops::Range;
-use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SIGBUS, SIGSEGV};
+use linux_raw_sys::general::{BUS_ADRERR, BUS_MCEERR_AR, PROT_EXEC, PROT_NONE, SEGV_MAPERR, SIGBUS, SIGSEGV};
 use lockstep_platform::{Fault, HostError, host_failed};
 
 const PAGE_FAULT: u64 = 14;
@@ -34,7 +34,11 @@ pub fn serve_fault_late(fault: Fault, is_early: bool) -> Option<Fault> {
 /// Serves a program's fault, so that it can try again, or gives the fault that Linux would raise.
 pub fn serve_fault(fault: Fault) -> Option<Fault> {
     let (space, page) = (AddressSpace::current(), page_floor(fault.address as usize));
-    let refusal = if space.is_watched(page) { Some(fault) } else { serve(&space, page, fault) };
+    let refusal = if space.is_watched(page) && fault.error_code & IS_WRITE != 0 {
+        Some(fault)
+    } else {
+        serve(&space, page, fault)
+    };
     if refusal.is_none() {
         space.guard_watched();
     }
@@ -48,7 +52,10 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault) -> Option<Fault> {
     if (fault.signal, fault.trap_number) != (SIGSEGV, PAGE_FAULT) {
         return Some(fault);
     }
-    let Some(region) = space.region_at(page) else { return space.grow_down_to(page).is_err().then_some(fault) };
+    let Some(region) = space.region_at(page) else {
+        // The host may have a fold there.
+        return space.grow_down_to(page).is_err().then_some(Fault { code: SEGV_MAPERR as i32, ..fault });
+    };
     let is_write = fault.error_code & IS_WRITE != 0;
     let is_allowed = match fault.error_code & IS_FETCH {
         _ if is_write => region.is_writable(),
@@ -66,6 +73,7 @@ fn serve(space: &AddressSpace, page: usize, fault: Fault) -> Option<Fault> {
             view::admit_store(space, &region, page).err().map(|_| bus_error)
         }
         Backing::File(extent) if is_allowed && region.offset_of(page) >= extent.mappable_bytes() => Some(bus_error),
+        _ if is_allowed && !(is_write && space.is_guarded(page)) && space.unfold(&(page..page + 1)) => None,
         _ => Some(fault),
     }
 }
@@ -77,6 +85,7 @@ pub fn admit_stores(range: Range<usize>) -> bool {
     view::gather_pieces(&space);
     let mut page = page_floor(range.start);
     let mut changed = space.region_at(page).is_none() && space.grow_down_to(page).is_ok();
+    changed |= space.unfold(&range);
     changed |= space.unguard(&(page..page_ceil(range.end)));
     while let Some(region) = space.region_at(page).filter(|region| page < range.end && region.is_writable()) {
         page = match region {

@@ -11,21 +11,12 @@ use linux_raw_sys::general::{PROT_NONE, RLIMIT_DATA, RLIMIT_STACK};
 
 /// How near a mapping that grows down may come to the one below it.
 const STACK_GAP_BYTES: usize = 1 << 20;
-/// A little under the host's default limit, which also counts the kernel's own mappings.
+/// A little under the host's default limit, which also counts the kernel's own mappings. Only folding gets past it.
 const MAX_HOST_REGIONS: u64 = 65_000;
 
 /// Whether Linux would refuse to promise this much at once.
 pub fn is_past_all_memory(bytes: usize) -> bool {
     bytes as u64 > machine::boot().memory_bytes && tuned(|it| &it.overcommit_memory) == 0
-}
-
-/// Whether a space with this many regions may have no more.
-pub(super) fn are_too_many(regions: usize) -> bool {
-    let (regions, allowed) = (regions as u64, tuned(|it| &it.max_map_count));
-    if regions >= MAX_HOST_REGIONS && allowed > DEFAULT_MAX_MAP_COUNT {
-        machine::unsupported("more than 65,000 mappings", Errno::ENOMEM);
-    }
-    regions > allowed || regions >= MAX_HOST_REGIONS
 }
 
 /// Whether the machine's memory must back a region. The first stack is mapped whole, where on Linux it would grow.
@@ -35,6 +26,16 @@ fn is_promised(region: &Region) -> bool {
 }
 
 impl AddressSpace {
+    /// Whether with this many regions it may have no more.
+    pub(super) fn are_too_many(&self, regions: usize) -> bool {
+        let (regions, allowed) = (regions as u64, tuned(|it| &it.max_map_count));
+        let fills_the_host = regions >= MAX_HOST_REGIONS && self.fills_the_host();
+        if fills_the_host && allowed > DEFAULT_MAX_MAP_COUNT {
+            machine::unsupported("more than 65,000 mappings", Errno::ENOMEM);
+        }
+        regions > allowed || fills_the_host
+    }
+
     /// A child process needs the same promises again.
     pub fn check_copy(&self) -> Result<()> {
         let is_copied = |region: &&Region| is_promised(region) && !region.shared && !region.wishes.omit_on_fork;

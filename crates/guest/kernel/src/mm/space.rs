@@ -3,7 +3,7 @@
 use super::{
     Backing, Region,
     census::{self, Census},
-    limits::are_too_many,
+    folding::Folds,
     page_ceil,
     region::{Regions, Wishes},
     view,
@@ -103,6 +103,7 @@ pub struct AddressSpace {
     pub(super) openings: Cell<u32>,
     /// The pages of its shared mappings of files to which it may store with no effect on the file's state.
     pub(super) stored: RefCell<RangeSet<usize>>,
+    pub(super) folds: Cell<Option<Folds>>,
     pub(super) traps: super::patch::TrapCounts,
 }
 
@@ -128,6 +129,7 @@ impl AddressSpace {
         let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone(), census);
         // As on Linux, its own first store to a page of a file is a fault.
         self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
+        child.folds.set(self.folds.get());
         child.openings.set(self.openings.get());
         child.stub_rooms.replace(self.stub_rooms.borrow().clone());
         // These two are done here, since on the host they would also apply to a fork of the whole member.
@@ -145,7 +147,7 @@ impl AddressSpace {
     pub fn clear(&self) -> Result<()> {
         self.stub_rooms.take();
         self.locks_new_mappings.set(None);
-        self.unmap(LOWEST_ADDRESS..GUEST_END)
+        self.unmap(LOWEST_ADDRESS..GUEST_END).map(|()| self.folds.set(None))
     }
 
     fn register(host: Space, regions: Regions, heap: Range<usize>, writes: Writes, census: Census) -> Rc<Self> {
@@ -160,6 +162,7 @@ impl AddressSpace {
             locks_new_mappings: Cell::new(None),
             openings: Cell::new(0),
             stored: RefCell::default(),
+            folds: Cell::new(None),
             traps: Default::default(),
         });
         let mut spaces = SPACES.borrow_mut();
@@ -283,7 +286,9 @@ impl AddressSpace {
         let fits = |start: usize| start >= LOWEST_ADDRESS && at(start).end <= GUEST_END;
         let replaced = if let Placement::Replace(start) = placement { at(start) } else { 0..0 };
         let start = match placement {
-            _ if are_too_many(regions.count()) || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => None,
+            _ if self.are_too_many(regions.count()) || self.exceeds(RLIMIT_AS, |_| true, &replaced, len - moved) => {
+                None
+            }
             Placement::Near(start) if fits(start) && regions.is_free(&at(start)) => Some(start),
             Placement::Near(_) => regions.find_gap(len, LOWEST_ADDRESS..MAPPINGS_TOP),
             Placement::Below(end) => regions.find_gap(len, LOWEST_ADDRESS..end.min(MAPPINGS_TOP)),
@@ -318,6 +323,7 @@ impl AddressSpace {
     }
 
     pub(super) fn install(&self, region: Region) -> Result<()> {
+        self.make_room_on_host();
         self.map_on_host(&region)?;
         self.record(region);
         Ok(())
@@ -359,6 +365,7 @@ impl AddressSpace {
     pub fn unmap(&self, range: Range<usize>) -> Result<()> {
         if !range.is_empty() {
             self.check_cut(range.start, |region| region.start < range.start && range.end < region.end)?;
+            self.make_room_on_host();
             self.unguard(&range);
             map::unmap(range.start, range.len()).map_err(|_| Errno::EINVAL)?;
             self.forget_pages(&range);
@@ -376,7 +383,7 @@ impl AddressSpace {
     /// Refuses to cut the region at `address` if there are too many, before the host would.
     fn check_cut(&self, address: usize, is_cut: impl Fn(&Region) -> bool) -> Result<()> {
         let regions = self.regions.borrow();
-        if regions.at(address).is_some_and(is_cut) && are_too_many(regions.count().saturating_sub(SPARE_REGIONS)) {
+        if regions.at(address).is_some_and(is_cut) && self.are_too_many(regions.count().saturating_sub(SPARE_REGIONS)) {
             Err(Errno::ENOMEM)
         } else {
             Ok(())
@@ -411,6 +418,7 @@ impl AddressSpace {
                 return Err(Errno::EACCES);
             }
             next = part.end;
+            self.make_room_on_host();
             let (borrowed, was_writable) = (part.borrows, part.is_writable());
             let part = with_protection(part, protection);
             if !was_writable {
@@ -470,6 +478,7 @@ pub fn remap_shared() {
         let moved: Vec<_> = space.regions.borrow().iter().filter(is_moved).cloned().collect();
         for region in moved {
             space.enter();
+            space.make_room_on_host();
             space.map_on_host(&region).expect("what was mapped can be mapped again");
         }
     }

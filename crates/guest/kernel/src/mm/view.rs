@@ -18,7 +18,6 @@ use core::ops::Range;
 use linux_raw_sys::general::{PROT_NONE, PROT_READ, PROT_WRITE};
 use lockstep_platform::{
     map::{self, Pages},
-    pages::{self, State},
     store::Layer,
 };
 
@@ -149,20 +148,7 @@ pub(super) fn lend_again(extent: &Rc<Extent>, run: &Range<u64>) -> Result<()> {
 
 fn present_around_copies(space: &AddressSpace, extent: &Rc<Extent>, region: &Region) -> Result<()> {
     space.unguard(&(region.start..region.end));
-    protect(region, &region.offsets(), PROT_READ | PROT_WRITE)?;
-    let (mut private, mut copies) = (Vec::new(), Vec::new());
-    pages::list(region.start..region.end, |run, state| {
-        if !matches!(state, State::Absent | State::Backed) {
-            private.extend(run.step_by(PAGE).map(|page| (page, state)));
-        }
-    });
-    for (page, state) in private {
-        let bytes = Addr::new(page).read_vec(PAGE)?;
-        // A hole that was only read is the page of zeroes. Patched code is on no list.
-        if state != State::Common || space.census.lists(page) || bytes.iter().any(|byte| *byte != 0) {
-            copies.push((page, bytes));
-        }
-    }
+    let copies = space.copy_own_pages(region.start..region.end)?;
     present_with(extent, region, PROT_READ | PROT_WRITE)?;
     copies.iter().try_for_each(|(page, bytes)| Addr::new(*page).write_slice(bytes))?;
     protect(region, &region.offsets(), region.protection)

@@ -186,6 +186,10 @@ impl AddressSpace {
         self.guard_watched();
     }
 
+    pub(super) fn is_guarded(&self, page: usize) -> bool {
+        self.writes.guarded.borrow().contains(&page)
+    }
+
     pub(super) fn is_watched(&self, page: usize) -> bool {
         self.writes.watched.borrow().contains(&page)
     }
@@ -259,7 +263,7 @@ impl AddressSpace {
     /// Serves a program's store to a guarded page, off its clock. It says whether the store will now succeed.
     pub(super) fn serve_guard_fault(&self, region: &Region, address: usize) -> bool {
         let (writes, page) = (&self.writes, page_floor(address));
-        if !writes.guarded.borrow().contains(&page) {
+        if !self.is_guarded(page) {
             return false;
         }
         // A replay could not guard a page that its stack has yet to grow into.
