@@ -24,6 +24,9 @@ use conntrack::{Connections, Side};
 use core::net::IpAddr;
 use rules::{Counter, Name, RecentList, Ruleset, Run, Set, Stage};
 
+/// The index of every namespace's `lo`.
+pub const LOOPBACK: u32 = 1;
+
 const MILLISECOND: u64 = 1_000_000;
 const SECOND: u64 = 1_000 * MILLISECOND;
 /// About what Linux spends on a tracked connection, and on an element of a set.

@@ -124,6 +124,7 @@ impl Link {
                 rejection.and_then(|how| self.answer(now_ns, by, &packet, Cause::Rejected(how)));
                 return if has_left { Ok(()) } else { Err(Error::NotPermitted) };
             }
+            Fate::Martian => return Err(Error::Invalid),
             Fate::Lost => {}
         }
         Ok(())

@@ -22,6 +22,8 @@ pub enum Fate {
         rejection: Option<Rejection>,
         has_left: bool,
     },
+    /// A rule of its own namespace turned it toward a link that may not carry its loopback address.
+    Martian,
     /// Nobody hears of it again, unless it is waiting for a [neighbour](crate::neighbours).
     Lost,
 }
@@ -158,7 +160,7 @@ impl Journey<'_, '_> {
         if !self.hook(at, Hook::Output, 0, way.link)? {
             return Ok(way);
         }
-        self.way_anew(at).and_then(|way| if self.is_martian((at, way.link)) { Err(Fate::Lost) } else { Ok(way) })
+        self.way_anew(at).and_then(|way| if self.is_martian((at, way.link)) { Err(Fate::Martian) } else { Ok(way) })
     }
 
     /// Takes a packet that has been routed to its end. Each round spends a hop.

@@ -19,7 +19,7 @@ mod path;
 pub use ipnet::IpNet;
 pub use journey::{Audience, Fate};
 pub use links::{Change, Kind, Link};
-pub use lockstep_netfilter::{Context, Packet, Rejection};
+pub use lockstep_netfilter::{Context, LOOPBACK, Packet, Rejection};
 pub use lockstep_netlink::Refusal;
 pub use namespace::{Address, Namespace, Route, RouteKind};
 pub use path::{Destination, Reach, Unreachable};
@@ -32,8 +32,6 @@ use slab::Slab;
 
 /// The namespace that has the link to the other members.
 pub const INITIAL: NamespaceId = 0;
-/// The index of every namespace's `lo`.
-pub const LOOPBACK: u32 = 1;
 /// The index of `eth0` in the initial namespace.
 pub const ETHERNET: u32 = 2;
 /// The size of the largest packet between members.

@@ -70,7 +70,10 @@ impl Namespace {
     pub(crate) fn best_address(&self, link: u32, peer: IpAddr) -> Option<IpAddr> {
         let next_hop = self.route_to(peer).and_then(|route| route.gateway).unwrap_or(peer);
         let usable = self.addresses().iter().filter(|it| same_family(it.net.addr(), peer) && it.scope < SCOPE_HOST);
-        let unfitness = |it: &&Address| (it.link != link, it.scope, !it.net.contains(&next_hop));
+        // For IPv4, Linux borrows the first address of the first link, wherever the peer is.
+        let borrowed_from = |it: &Address| Some(it.link).filter(|&other| other != link && peer.is_ipv4());
+        let is_near = |it: &Address| borrowed_from(it).is_none() && it.net.contains(&next_hop);
+        let unfitness = |it: &&Address| (it.link != link, it.scope, borrowed_from(it), !is_near(it));
         usable.min_by_key(unfitness).map(|it| it.net.addr())
     }
 }

@@ -97,7 +97,16 @@ static void a_segment_far_past_the_tracked_window_is_invalid(void) {
     }
 }
 
+static void rules_on_loopback(void) {
+    build_router();
+    nft("table ip t { chain in { type filter hook prerouting priority 0; fib saddr oif missing drop; }\n"
+        " chain out { type nat hook output priority -100; udp dport 81 dnat to 10.9.0.2:80; }\n"
+        " chain last { type nat hook postrouting priority 100; masquerade; }\n}");
+    probe(router, TCP, "10.9.1.1", 80), probe(router, UDP, "127.0.0.1", 81);
+}
+
 int main(void) {
+    RUN_APART(rules_on_loopback);
     RUN_APART(a_source_must_be_the_hosts_own);
     RUN_APART(a_closed_raw_socket_leaves_nothing);
     RUN_APART(icmp_errors_end_a_connect_and_name_a_time_out);

@@ -2,7 +2,7 @@
 
 use super::{Family, Run};
 use crate::{
-    AddressKind, MILLISECOND,
+    AddressKind, LOOPBACK, MILLISECOND,
     conntrack::{Part, Side, Tracking},
     packet::with_octets,
 };
@@ -132,6 +132,8 @@ impl Run<'_, '_> {
                     Some(wanted) => link == wanted,
                     None => routes.kind_of(address, None) != AddressKind::Local,
                 });
+                // Linux looks up nothing for what came by `lo`.
+                let found = if self.visit.in_link == LOOPBACK { Some(LOOPBACK) } else { found };
                 match (as_flag, as_name) {
                     (true, _) => put(to, &[found.is_some().into()]),
                     (false, true) => self.put_name(to, found.unwrap_or(0)),
