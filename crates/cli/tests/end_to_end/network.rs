@@ -88,3 +88,37 @@ for _ in range(1200): own.sendto(bytes(60_000), ('10.0.0.2', 9))";
     let notices = scratch.report("episode")["notices"].to_string();
     assert_eq!(notices.matches("packets to far were dropped, since 64 MiB").count(), 1, "{notices}");
 }
+
+#[test]
+fn branches_draw_their_own_ports() {
+    let script = "import socket, time; time.sleep(5)
+print([socket.create_server(('', 0)).getsockname()[1] for _ in range(4)])";
+    let guest = member("guest", &["python3", "-c", script]) + "verdict = true\n";
+    let scratch = Scratch::new();
+    scratch.run(&format!("fork_at = '3s'\n{guest}[[branch]]\nname = 'one'\n[[branch]]\nname = 'two'\n"), &[]).exits(0);
+    assert_ne!(scratch.stdout("episode.one", "guest"), scratch.stdout("episode.two", "guest"));
+}
+
+/// Under this throttle, the packets come several times as fast as the member could take them in.
+#[test]
+fn a_flood_leaves_a_members_programs_running() {
+    let ticker = "import time
+def longest_nap(until):
+    longest = 0
+    while (last := time.monotonic()) < until: time.sleep(0.1); longest = max(longest, time.monotonic() - last)
+    return longest
+longest_nap(2); print(longest_nap(12))";
+    let flood = "import socket, time; own = socket.socket(type=socket.SOCK_DGRAM); time.sleep(4)
+while True: own.sendto(b'x', ('10.0.0.1', 9)); time.sleep(0.0002)";
+    let members =
+        member("ticker", &["python3", "-c", ticker]) + "verdict = true\n" + &member("flood", &["python3", "-c", flood]);
+    let scratch = Scratch::new();
+    scratch
+        .run(
+            &format!("limit = '10m'\n{members}[[fault]]\nat = '3s'\nthrottle = {{ member = 'ticker', by = 1000 }}\n"),
+            &[],
+        )
+        .exits(0);
+    let longest: f64 = scratch.stdout("episode", "ticker").trim().parse().unwrap();
+    assert!(longest < 5.0, "a nap of 0.1 s took {longest} s");
+}

@@ -124,6 +124,7 @@ pub(super) fn collect() {
 /// Takes the packets that other members have posted. They were sent after any that [`collect`] finds.
 #[inline]
 pub(super) fn collect_letters() -> u64 {
+    sched::receiving::note_turn_begun();
     cluster_page().post.collect(slot(), |letter| {
         add_packet(letter);
         note_next();
@@ -159,6 +160,7 @@ pub(super) fn receive_due_packets() {
     let next_landed = || INBOX.jitter.borrow_mut().release(clock::now());
     while let Some(bytes) = next_landed() {
         if power::is_on() {
+            sched::receiving::note_packet();
             net::receive(&bytes);
         }
     }
@@ -203,6 +205,7 @@ fn obey(message: ToGuest) {
         ToGuest::Branched { entropy, name } => {
             entropy::seed(entropy);
             sched::dice::reseed();
+            net::reseed();
             command::end_skew();
             crate::fs::lockstep::note_copied_generators();
             name.into_iter().for_each(power::set_branch);

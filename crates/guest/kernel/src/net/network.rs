@@ -227,6 +227,13 @@ pub fn power_off() {
     super::unix::power_off();
 }
 
+/// Has a branch draw other ports, and its rules other numbers, than its siblings.
+pub fn reseed() {
+    let networks = NETWORKS.borrow().values().filter_map(Weak::upgrade).collect::<Vec<_>>();
+    networks.iter().for_each(|network| network.stack.borrow_mut().reseed(entropy::random()));
+    find(INITIAL).inspect(|network| network.topology.borrow_mut().reseed(entropy::random()));
+}
+
 /// Takes an IP packet from the agent. It is called outside any task.
 pub fn receive(packet: &[u8]) {
     if let Some(network) = find(INITIAL) {

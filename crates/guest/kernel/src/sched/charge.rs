@@ -6,6 +6,7 @@
 use super::{
     Task, clock, cpu,
     measured::{self, Entry},
+    receiving,
     sampling::{self, Sampler, Step},
     spare,
     task::Waker,
@@ -218,6 +219,7 @@ pub(super) fn note_idle(idle_ns: u64) {
 /// A task's code is about to go on, in its own host process. Moving there has ended a lap.
 #[inline]
 pub(super) fn note_resumed(task: &Rc<Task>) {
+    receiving::note_resumed();
     count_fixed_costs();
     BOOKS.counted_ns.set(Some(clock::now()));
     let Some(tab) = &*task.tab.borrow() else { return };
@@ -329,6 +331,7 @@ fn book() -> (u64, u64) {
     if BOOKS.is_own_work.get() {
         return (used_ns, 0);
     }
+    let owed_ns = receiving::bounded(owed_ns);
     with_tab(|tab| {
         tab.sampler.note_lap(work_ns, is_measuring());
         if is_measuring() {

@@ -12,6 +12,7 @@ mod exposure;
 mod lap;
 mod measured;
 mod queue;
+pub mod receiving;
 mod sampling;
 mod spare;
 mod spinning;

@@ -1,0 +1,68 @@
+//! What the kernel's work between tasks may cost, which is mostly taking in packets.
+//!
+//! It is charged to the process that ran last, and more packets come while that pays. Unbounded, a flood would make each charge
+//! longer than the one before. Linux gives such work a fair share of a CPU, so here it costs at most half of the time that passes.
+
+use super::{charge, clock};
+use crate::prelude::*;
+use lockstep_platform::meter;
+
+/// Keeping packets' work apart from a task's takes two readings of the host's clock, so fewer than this are not.
+const MANY_PACKETS: u32 = 16;
+/// How far back unused time can be drawn on.
+const MEMORY_NS: u64 = 2_000_000;
+
+struct Share {
+    /// No task has run in the present lap.
+    is_apart: Cell<bool>,
+    /// Since a task last ran.
+    packets: Cell<u32>,
+    /// The share of the time before this has been used.
+    used_until_ns: Cell<u64>,
+}
+
+static SHARE: Global<Share> =
+    Global::new(Share { is_apart: Cell::new(false), packets: Cell::new(0), used_until_ns: Cell::new(0) });
+
+/// A lap has begun with the member's turn.
+#[inline]
+pub fn note_turn_begun() {
+    SHARE.is_apart.set(true);
+}
+
+/// A packet is about to be taken in.
+#[inline]
+pub fn note_packet() {
+    SHARE.packets.update(|count| count.saturating_add(1));
+    if SHARE.packets.get() >= MANY_PACKETS && !SHARE.is_apart.get() {
+        end_lap();
+        SHARE.is_apart.set(true);
+    }
+}
+
+/// A task is about to run.
+#[inline]
+pub(super) fn note_resumed() {
+    if SHARE.packets.take() >= MANY_PACKETS {
+        end_lap();
+    }
+    SHARE.is_apart.set(false);
+}
+
+#[cold]
+fn end_lap() {
+    meter::lap();
+    charge::book_laps();
+}
+
+/// How much of what a lap has cost is to be paid.
+#[inline]
+pub(super) fn bounded(owed_ns: u64) -> u64 {
+    if !SHARE.is_apart.get() {
+        return owed_ns;
+    }
+    let from_ns = SHARE.used_until_ns.get().max(clock::now().saturating_sub(MEMORY_NS));
+    let owed_ns = owed_ns.min(clock::now().saturating_sub(from_ns) / 2);
+    SHARE.used_until_ns.set(from_ns + 2 * owed_ns);
+    owed_ns
+}
