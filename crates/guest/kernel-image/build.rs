@@ -9,7 +9,7 @@ use std::{
 /// Naming it keeps the kernel's flags from build scripts.
 const TARGET: &str = "x86_64-unknown-linux-gnu";
 /// `benches/train.py` sets it, for a kernel that counts how often each branch is taken. Counting is slow, so turn it on only to
-/// remake the profile, which gains 1 to 10%: journal/cheaper-turns.md.
+/// remake the profile, which gains 2 to 8%: journal/cheaper-turns.md.
 const COUNTS: &str = "LOCKSTEP_COUNT_BRANCHES";
 /// Profiling values would need LLVM's runtime, which link.ld leaves out.
 const NO_VALUES: &str = "-Cllvm-args=-disable-vp";
