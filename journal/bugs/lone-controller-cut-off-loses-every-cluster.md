@@ -7,6 +7,7 @@
 **Cause.** Leases ran though the controller heard nobody at all.
 
 **Fix.** While none of several hosts is heard and no request has come since, hosts' and owners' leases stand still, and for up to 5 s after. That lasts at most ten minutes.
+The last two must have fallen silent within 5 s of each other. The first attempt lacked that, and kept a host that had been dead for 7 s once the other was paused too.
 
 **Test.** `a_lone_controller_that_hears_nobody_fences_nobody`, and a unit test of the rule.
 

@@ -43,6 +43,12 @@ impl Cut {
     }
 }
 
+/// A cut silences hosts at once. One that fell silent while another was still heard has trouble of its own.
+fn fell_silent_together(mut silences: Vec<Duration>) -> bool {
+    silences.sort();
+    matches!(silences[..], [last, before, ..] if before - last <= FINDING_TIME)
+}
+
 impl Leader {
     /// Returns once a silence is the fault of whoever is silent.
     pub(super) async fn may_blame(&self) -> Result<()> {
@@ -55,9 +61,10 @@ impl Leader {
         let (mut joined, mut has_told, mut cut) = (pin!(self.joined.notified()), false, Cut::default());
         loop {
             tokio::time::sleep(LOOK_GAP).await;
-            let states: Vec<_> = self.farm().hosts.values().map(|host| host.state()).collect();
-            let hears = states.iter().any(|state| matches!(state, HostState::Up | HostState::Draining));
-            let are_all_silent = !hears && states.iter().filter(|state| **state == HostState::Silent).count() > 1;
+            let states: Vec<_> = self.farm().hosts.values().map(|host| (host.state(), host.silence)).collect();
+            let hears = states.iter().any(|(state, _)| matches!(state, HostState::Up | HostState::Draining));
+            let silences = states.iter().filter(|(state, _)| *state == HostState::Silent).map(|(_, silence)| *silence);
+            let are_all_silent = !hears && fell_silent_together(silences.collect());
             self.is_cut_off.send_replace(cut.is_on(
                 Instant::now(),
                 are_all_silent,
@@ -84,6 +91,13 @@ mod tests {
         (0..1000)
             .filter(|now_s| cut.is_on(at(*now_s), *now_s >= 10, (*now_s >= request_s).then(|| at(request_s))))
             .collect()
+    }
+
+    #[test]
+    fn hosts_that_fall_silent_one_by_one_are_no_sign_of_a_cut() {
+        let are_together =
+            |seconds: &[u64]| fell_silent_together(seconds.iter().copied().map(Duration::from_secs).collect());
+        assert_eq!([&[3][..], &[9, 2], &[3, 2], &[9, 2, 3]].map(are_together), [false, false, true, true]);
     }
 
     #[test]

@@ -52,7 +52,7 @@ pub struct Host {
     pub record: HostRecord,
     link: Option<Arc<Link>>,
     /// Counted in ticks, so that a controller that was itself stalled does not blame its agents.
-    silence: Duration,
+    pub(super) silence: Duration,
     /// Its last report, without the parts and the trunks.
     load: Load,
     crowding: Crowding,
