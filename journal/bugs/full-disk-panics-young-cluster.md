@@ -10,4 +10,4 @@
 
 **Test.** `warp_log::tests::a_new_log_claims_its_disk_before_the_first_warp_and_takes_none_after_a_gap`.
 
-**Cost.** 256 KiB of disk for each live part.
+**Cost.** 160 KiB of disk for each live part.

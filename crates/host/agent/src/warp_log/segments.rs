@@ -25,6 +25,13 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    /// A little more than the reserve, so that not every block of warps needs a claim.
+    fn claim_bytes(self) -> u64 {
+        self.reserve_bytes + self.reserve_bytes / 4
+    }
+}
+
 pub struct Segments {
     folder: PathBuf,
     limits: Limits,
@@ -104,7 +111,7 @@ impl Segments {
             return false;
         }
         if self.reserved_len < self.len + self.limits.reserve_bytes {
-            let bytes = 2 * self.limits.reserve_bytes;
+            let bytes = self.limits.claim_bytes();
             if fallocate(&self.file, FallocateFlags::KEEP_SIZE, self.len, bytes).is_err() {
                 return false;
             }
@@ -116,7 +123,7 @@ impl Segments {
     fn rotate(&mut self) -> io::Result<()> {
         self.unsynced_folder = Some(File::open(&self.folder)?);
         // Warps that are under way must still fit, so the old reserve is left only for a new one.
-        let claim_bytes = 2 * self.limits.reserve_bytes;
+        let claim_bytes = self.limits.claim_bytes();
         (self.file, self.len) = begin(&self.folder, self.number + 1, self.end, claim_bytes)?;
         self.number += 1;
         self.reserved_len = self.len + claim_bytes;
