@@ -177,6 +177,19 @@ fn all_cluster_time_and_all_real_time_is_accounted_for() {
 }
 
 #[test]
+fn a_charge_that_a_fault_ends_keeps_nobody_busy() {
+    let spinner = member("m", &["perl", "-e", "select undef, undef, undef, 1.99; 1 while 1"]) + "may_crash = true\n";
+    for fault in ["freeze = 'm'", "crash = 'm'"] {
+        let plan = faults(&[(1, "throttle = { member = 'm', by = 1000 }"), (2, fault)]);
+        on_one_host_and_on(2, &format!("seed = 1\n{spinner}{}{plan}", judge(9)), |scratch| {
+            let record = scratch.record("episode");
+            let own_ns = record.members.iter().map(|member| member.busy_ns).sum::<u64>();
+            assert!(record.busy_ns < own_ns + 20 * MILLISECOND_NS, "{} {own_ns}", record.busy_ns);
+        });
+    }
+}
+
+#[test]
 fn only_a_packets_flight_is_transit() {
     let naps = verdict_member("naps", &["perl", "-e", "select undef, undef, undef, 0.0001 for 1 .. 3000"]);
     let sends = "for _ in $(seq 100); do echo > /dev/udp/naps/9; sleep 0.002; done";

@@ -105,7 +105,7 @@ impl Books {
             if member.activity.quiet_acks == QuietAcks::AWAITED {
                 local.awaiting.insert(member.record.index);
             }
-            local.busy_until_ns = local.busy_until_ns.max(member.activity.busy_until_ns);
+            local.busy_until_ns = local.busy_until_ns.max(member.busy_until_ns());
             local.flushing |= member.activity.flushing;
         }
         local

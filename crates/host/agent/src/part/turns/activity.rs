@@ -40,6 +40,11 @@ impl Member {
         self.activity.due_ns.min(self.inbox.due_ns()).min(ack_ns)
     }
 
+    /// Until when it computes. An order may end that, and the idle time after it must not pass as busy.
+    pub fn busy_until_ns(&self) -> u64 {
+        self.activity.busy_until_ns.min(self.inbox.order_due_ns())
+    }
+
     /// How a window finds it.
     pub fn rest(&self) -> Rest {
         let hearing = match self.power {
@@ -47,7 +52,7 @@ impl Member {
             Power::On if !self.frozen => Hearing::All,
             _ => Hearing::Nothing,
         };
-        Rest { due_ns: self.due_ns(), busy_until_ns: self.activity.busy_until_ns, hearing }
+        Rest { due_ns: self.due_ns(), busy_until_ns: self.busy_until_ns(), hearing }
     }
 
     /// Whether it is due only for a timer that a quiet acknowledgement may cancel.

@@ -27,6 +27,7 @@ pub struct Inbox {
     queue: VecDeque<Vec<u8>>,
     due_ns: u64,
     ack_due_ns: u64,
+    order_due_ns: u64,
     /// Encoded messages from outside callers, which have no time yet.
     outside: Vec<Vec<u8>>,
     /// By sender.
@@ -39,6 +40,7 @@ impl Default for Inbox {
             queue: VecDeque::new(),
             due_ns: NEVER,
             ack_due_ns: NEVER,
+            order_due_ns: NEVER,
             outside: Vec::new(),
             withheld: BTreeMap::new(),
         }
@@ -66,6 +68,11 @@ impl Inbox {
         self.ack_due_ns
     }
 
+    /// That of the earliest which is no packet.
+    pub fn order_due_ns(&self) -> u64 {
+        self.order_due_ns
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
@@ -76,6 +83,9 @@ impl Inbox {
             self.ack_due_ns = self.ack_due_ns.min(at_ns);
         } else if !message.is_timeless() {
             self.due_ns = self.due_ns.min(at_ns);
+            if !matches!(message, ToGuest::Packet { .. }) {
+                self.order_due_ns = self.order_due_ns.min(at_ns);
+            }
         }
         self.queue.push_back(encoded(&Delivery { at_ns, message: message.clone() }, message));
     }
@@ -122,7 +132,7 @@ impl Inbox {
     /// Hands messages over in order, for as long as `load` has room. It forgets when they are due.
     pub fn load(&mut self, mut load: impl FnMut(&[u8]) -> bool) {
         while self.queue.pop_front_if(|bytes| load(bytes)).is_some() {}
-        (self.due_ns, self.ack_due_ns) = (NEVER, NEVER);
+        (self.due_ns, self.ack_due_ns, self.order_due_ns) = (NEVER, NEVER, NEVER);
     }
 }
 

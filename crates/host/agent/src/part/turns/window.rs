@@ -154,7 +154,7 @@ impl Turns {
         for _ in 0..MAX_EXCHANGES {
             let (member, guest) = (&mut books.world.members[slot], &self.slots[slot].guest);
             if !member.inbox.is_empty() {
-                member.activity.due_ns = member.due_ns();
+                (member.activity.due_ns, member.activity.busy_until_ns) = (member.due_ns(), member.busy_until_ns());
                 member.inbox.load(|bytes| guest.offer(bytes));
             }
             if member.inbox.is_empty() {
