@@ -68,7 +68,7 @@ pub struct Record {
     /// all waited while a packet was in flight,
     #[serde(default)]
     pub transit_ns: u64,
-    /// Of one part: transit that some part has counted as a short gap. Joining the parts puts that right.
+    /// Of one part: transit that some part has counted as computing or as a short gap. Joining the parts puts that right.
     #[serde(default)]
     pub late_transit_ns: u64,
     /// all waited for something else within the base latency,
@@ -263,7 +263,10 @@ impl Record {
     /// Joins the records of a cluster's parts, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut whole = parts.into_iter().reduce(Self::join).unwrap_or_default();
-        let late_ns = std::mem::take(&mut whole.late_transit_ns).min(whole.short_gap_ns);
+        // Computing stays what it is, and is taken to have had its share of that.
+        let lived_ns = whole.short_gap_ns + whole.busy_ns;
+        let late_ns = u128::from(std::mem::take(&mut whole.late_transit_ns).min(lived_ns));
+        let late_ns = (late_ns * u128::from(whole.short_gap_ns) / u128::from(lived_ns.max(1))) as u64;
         (whole.transit_ns, whole.short_gap_ns) = (whole.transit_ns + late_ns, whole.short_gap_ns - late_ns);
         whole.members.sort_by_key(|member| member.index);
         // One part records all faults and forks, in their order. The rest must not depend on the placement either.
@@ -304,7 +307,7 @@ impl Record {
         // Each stretch of time is counted by the part that had the token.
         self.busy_ns += other.busy_ns;
         self.transit_ns += other.transit_ns;
-        self.late_transit_ns += other.late_transit_ns;
+        self.late_transit_ns = self.late_transit_ns.saturating_add(other.late_transit_ns);
         self.short_gap_ns += other.short_gap_ns;
         self.paced_ns += other.paced_ns;
         self.idle_ns = self.clock_ns.saturating_sub(self.busy_ns);

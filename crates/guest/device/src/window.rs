@@ -54,6 +54,8 @@ pub struct Tally {
     pub busy_ns: u64,
     /// How much more of it passed with no warp while a packet was on its way.
     pub transit_ns: u64,
+    /// The beginnings of flights that others had lived through already, and had counted as computing or as short gaps.
+    pub late_transit_ns: u64,
     /// Idle gaps that passed without a warp: while another member computed, while a packet was on its way, or as too short.
     pub busy_gaps: u64,
     pub transit_gaps: u64,
@@ -142,6 +144,7 @@ pub struct Window<const SLOTS: usize = MAX_SLOTS, const BASE_NS: u64 = BASE_LATE
     warps: Word,
     busy_ns: Word,
     transit_ns: Word,
+    late_transit_ns: Word,
     gaps: [Word; 3],
     host_ns: [Word; 2],
     is_closed: Word,
@@ -180,7 +183,7 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         self.is_closed.set((kind != TurnKind::Running).into());
         let counts = [&self.lanes, &self.busy_lanes, &self.busy_until_ns, &self.warps, &self.busy_ns, &self.transit_ns]
             .into_iter();
-        counts.chain(&self.gaps).chain(&self.host_ns).for_each(|word| word.set(0));
+        counts.chain([&self.late_transit_ns]).chain(&self.gaps).chain(&self.host_ns).for_each(|word| word.set(0));
         for (seat, (rest, lane)) in self.seats.iter().zip(members) {
             seat.has_run.set(0);
             seat.lane.set(1 << lane);
@@ -213,8 +216,19 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         let [busy_gaps, transit_gaps, short_gaps] = self.gaps.each_ref().map(Word::get);
         let [began_host_ns, ended_host_ns] = self.host_ns.each_ref().map(Word::get);
         let (now_ns, warps, busy_ns) = (self.front_ns.get(), self.warps.get(), self.busy_ns.get());
-        let transit_ns = self.transit_ns.get();
-        Tally { now_ns, warps, busy_ns, transit_ns, busy_gaps, transit_gaps, short_gaps, began_host_ns, ended_host_ns }
+        let (transit_ns, late_transit_ns) = (self.transit_ns.get(), self.late_transit_ns.get());
+        Tally {
+            now_ns,
+            warps,
+            busy_ns,
+            transit_ns,
+            late_transit_ns,
+            busy_gaps,
+            transit_gaps,
+            short_gaps,
+            began_host_ns,
+            ended_host_ns,
+        }
     }
 
     /// A packet is on its way until this time, so no warp begins before it. Members say so too.
@@ -223,11 +237,11 @@ impl<const SLOTS: usize, const BASE_NS: u64> Window<SLOTS, BASE_NS> {
         self.flight_until_ns.raise_at_once(until_ns);
     }
 
-    /// The same, for a packet that left at `sent_ns`. Others may have lived past that already, in what they took for a short gap.
+    /// The same, for a packet that left at `sent_ns`. Others may have lived past that already.
     #[inline]
     pub fn note_takeoff(&self, sent_ns: u64, until_ns: u64) {
         let counted_ns = sent_ns.max(self.flight_until_ns()).max(self.busy_until_ns.get());
-        self.transit_ns.add(self.front_ns.get().min(until_ns).saturating_sub(counted_ns));
+        self.late_transit_ns.add(self.front_ns.get().min(until_ns).saturating_sub(counted_ns));
         self.note_flight(until_ns);
     }
 

@@ -158,7 +158,7 @@ impl Barrier {
         window::end(&mut self.protocol, terms, now_ns, tally, read_slot, &mut self.loaned)?;
         self.loaned.iter().for_each(|record| self.meter.stats.pauses.record(record.pause_ns));
         self.meter.passed(mem::take(&mut self.protocol.passed));
-        self.meter.ran(tally, now_ns - terms.now_ns);
+        self.meter.ran(tally);
         self.note_unfree(tally.ended_host_ns.cast_signed(), false);
         Ok(())
     }

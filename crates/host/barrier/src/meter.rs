@@ -1,7 +1,7 @@
 //! Turns what the protocol does into [`Stats`].
 
 use crate::{Decline, Stats, protocol::Passed};
-use lockstep_device::{BASE_LATENCY_NS, Tally};
+use lockstep_device::Tally;
 
 /// A warp's pause that no member has ended yet.
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +38,8 @@ impl Meter {
         self.declined = 0;
     }
 
-    pub fn ran(&mut self, tally: &Tally, length_ns: u64) {
-        self.stats.late_transit_ns +=
-            tally.transit_ns.saturating_sub(length_ns.saturating_sub(tally.busy_ns)).min(BASE_LATENCY_NS);
+    pub fn ran(&mut self, tally: &Tally) {
+        self.stats.late_transit_ns = self.stats.late_transit_ns.saturating_add(tally.late_transit_ns);
         self.woke();
         self.close_pause(tally.began_host_ns.cast_signed());
         let counts = &mut self.stats.declined;

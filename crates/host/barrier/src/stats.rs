@@ -39,7 +39,7 @@ pub struct Stats {
     pub busy_ns: u64,
     /// all waited while a packet was in flight,
     pub transit_ns: u64,
-    /// Flights that began before their window, in what some host had already counted as a short gap.
+    /// The beginnings of flights, which some host had already counted as computing or as short gaps.
     pub late_transit_ns: u64,
     /// all waited for something else within the base latency,
     pub short_gap_ns: u64,

@@ -58,7 +58,7 @@ impl Report {
         record.real_time.hosts = 1;
         record.busy_ns += stats.busy_ns;
         record.transit_ns += stats.transit_ns;
-        record.late_transit_ns += stats.late_transit_ns;
+        record.late_transit_ns = record.late_transit_ns.saturating_add(stats.late_transit_ns);
         record.short_gap_ns += stats.short_gap_ns;
         record.paced_ns += stats.paced_ns;
         record.idle_ns = record.clock_ns - record.busy_ns;
