@@ -17,6 +17,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [branch-forgets-its-lost-attempts](branch-forgets-its-lost-attempts.md) | A cancelled branch's report forgot its lost attempts | mended |
 | [branch-toml-runs-another-command](branch-toml-runs-another-command.md) | `branch.toml` ran another command than its branch | mended |
 | [branch-with-many-faults-cannot-be-replayed](branch-with-many-faults-cannot-be-replayed.md) | A branch with many faults could not be replayed | mended |
+| [branches-draw-the-same-ports](branches-draw-the-same-ports.md) | Every branch drew the same ports | mended |
+| [branches-escape-memory-cap](branches-escape-memory-cap.md) | Forked branches passed over their memory cap | mended |
 | [brief-cut-between-agents-loses-episodes](brief-cut-between-agents-loses-episodes.md) | A cut of 3 s between agents failed the whole queue of spread episodes | mended |
 | [briefly-held-lock-looks-always-held](briefly-held-lock-looks-always-held.md) | A lock that was held briefly looked always held (narrowed) | open |
 | [broken-core-replaces-the-old-one](broken-core-replaces-the-old-one.md) | A `core` that broke off destroyed the old file | mended |
@@ -25,9 +27,13 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [cancel-before-late-mount-loses-verdicts](cancel-before-late-mount-loses-verdicts.md) | A cancel before a late mount lost every confirmed verdict of the batch | mended |
 | [cancelled-episode-on-a-lost-host-has-no-verdict](cancelled-episode-on-a-lost-host-has-no-verdict.md) | A cancelled episode whose host was lost got no verdict | mended |
 | [cancelled-thread-skips-destructors](cancelled-thread-skips-destructors.md) | A cancelled thread skipped its destructors | mended |
+| [cgroup-kills-for-pages-only-read](cgroup-kills-for-pages-only-read.md) | A control group killed for pages that were only read | mended |
+| [cgroup-misses-pages-copied-after-fork](cgroup-misses-pages-copied-after-fork.md) | A control group missed pages that were copied after a fork | mended |
+| [cgroup-misses-private-file-pages](cgroup-misses-private-file-pages.md) | A control group missed the private pages of files | mended |
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
+| [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that reads itself sees a replay's patch (open) | open |
 | [collect-drops-kept-warp-logs](collect-drops-kept-warp-logs.md) | `collect` dropped warp logs that were asked for | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
 | [collect-merges-episodes-of-one-name](collect-merges-episodes-of-one-name.md) | Two episodes of one name shared a folder | mended |
@@ -50,6 +56,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | mended |
 | [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others (narrowed) | open |
 | [empty-etcd-before-late-mount-forgets-the-farm](empty-etcd-before-late-mount-forgets-the-farm.md) | An empty etcd and a late mount together forgot the farm | mended |
+| [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
 | [etcd-member-on-old-disk-loses-batch](etcd-member-on-old-disk-loses-batch.md) | One etcd member on an old disk made the farm forget a confirmed batch | mended |
@@ -64,6 +71,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
+| [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |
@@ -86,6 +94,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
+| [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (open) | open |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
 | [image-folder-replaced-by-file-refused](image-folder-replaced-by-file-refused.md) | An image in which a file replaces a folder was refused | mended |
 | [image-owner-lost-beside-line-feed](image-owner-lost-beside-line-feed.md) | An image's file lost its owner beside a line feed | mended |
@@ -124,6 +133,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
 | [lost-hold-leaves-commands-children-running](lost-hold-leaves-commands-children-running.md) | A lost hold left its command's children running | mended |
 | [lost-host-strands-episodes-with-large-caps](lost-host-strands-episodes-with-large-caps.md) | A lost host left an episode with large caps queued beside an idle one | mended |
+| [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |
+| [mapped-store-keeps-old-mtime](mapped-store-keeps-old-mtime.md) | A mapped store changed a file and not its times | mended |
 | [memory-caps-spread-a-small-cluster](memory-caps-spread-a-small-cluster.md) | Memory caps alone spread a small cluster | mended |
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
@@ -135,27 +146,37 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [one-unreadable-object-keeps-every-controller-from-leading](one-unreadable-object-keeps-every-controller-from-leading.md) | One unreadable object kept the whole farm down | mended |
 | [one-unreadable-result-hangs-collect](one-unreadable-result-hangs-collect.md) | One unreadable result hung `collect` | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
+| [out-of-memory-kills-the-wrong-process](out-of-memory-kills-the-wrong-process.md) | A small supervisor was killed for its worker's memory | mended |
 | [overlay-fifo-splits-on-copy-up](overlay-fifo-splits-on-copy-up.md) | A FIFO on an overlay split in two at its copy-up | mended |
 | [overlay-grants-one-lock-twice](overlay-grants-one-lock-twice.md) | An overlay granted one exclusive lock twice | mended |
 | [overlay-not-flushed-when-namespace-ends](overlay-not-flushed-when-namespace-ends.md) | An overlay that went with its namespace was never flushed | mended |
+| [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
 | [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | mended |
 | [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
+| [patched-calls-fail-a-self-check](patched-calls-fail-a-self-check.md) | A program that checks its own code sees patched calls (open) | open |
 | [paused-host-hangs-exec-logs-and-forward](paused-host-hangs-exec-logs-and-forward.md) | A paused host hung `exec`, `logs` and `forward` | mended |
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
 | [paused-trunks-fill-the-host](paused-trunks-fill-the-host.md) | More trunks booted while branches waited, until the host had no memory | mended |
 | [posix-timer-loses-its-phase](posix-timer-loses-its-phase.md) | A periodic absolute timer lost its phase | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
+| [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
+| [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
+| [private-mapping-keeps-truncated-bytes](private-mapping-keeps-truncated-bytes.md) | A private mapping kept truncated bytes for good | mended |
+| [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |
 | [python-forward-block-stops-running](python-forward-block-stops-running.md) | A Python `forward` block stopped running after a wait in it | mended |
 | [python-hold-is-never-renewed](python-hold-is-never-renewed.md) | Python never renewed a hold | mended |
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
+| [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | open |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
 | [read-only-agent-disk-fails-the-queue](read-only-agent-disk-fails-the-queue.md) | A read-only disk on an agent failed the queue in seconds | mended |
+| [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
+| [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
 | [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
@@ -176,6 +197,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
+| [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
 | [run-takes-verdicts-of-another-batch](run-takes-verdicts-of-another-batch.md) | `run` took the verdicts of a later batch of the same name | mended |
@@ -190,6 +212,8 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | mended |
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
+| [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
+| [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
 | [short-race-never-shows](short-race-never-shows.md) | A short race never showed (narrowed) | open |
 | [shortage-on-second-host-uses-up-attempts](shortage-on-second-host-uses-up-attempts.md) | A full disk on a spread cluster's second host was blamed on the episode | mended |
 | [shrink-gives-another-failure](shrink-gives-another-failure.md) | `shrink` exited 0 with another failure | mended |
@@ -206,6 +230,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [slow-reader-cuts-exec-and-logs](slow-reader-cuts-exec-and-logs.md) | A reader that paused for 8 s was cut off | mended |
 | [sockets-differ-in-small-ways](sockets-differ-in-small-ways.md) | Sockets differed from Linux in five small ways | mended |
 | [space-after-comma-splits-a-partitions-side](space-after-comma-splits-a-partitions-side.md) | A space after a comma split a partition's side | mended |
+| [sparse-mapped-stores-fill-the-disk](sparse-mapped-stores-fill-the-disk.md) | 13 MiB of mapped stores filled a disk of 4 GiB | mended |
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | open |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` is the same in every branch (open) | open |
