@@ -46,6 +46,25 @@ fn files_are_found_through_later_folders_links_mounts_and_namespaces() {
 }
 
 #[test]
+fn a_folder_that_moves_is_followed_only_where_it_matches() {
+    let script = "mkdir -p /logs/a/in /away; cd /logs; echo one > a/in/1; mv a b; echo two > b/in/2
+        mv b /away; echo unseen > /away/b/in/3; rm /away/b/in/3; ln -s /away/b c; ln -s c d; rm c; ln -s /away/b e
+        echo three > e/in/4; ln -s /later f; mkdir -p /later/in; echo four > /later/in/5";
+    let expected = ["[/logs/a/in/1] one", "[/logs/b/in/2] two", "[/logs/e/in/4] three", "[/logs/f/in/5] four"];
+    assert_followed(script, &["/logs/*/in/*"], &expected);
+}
+
+/// Searching all of it at each change would take many minutes.
+#[test]
+fn many_logs_and_looping_links_cost_little() {
+    let script = "mkdir /logs; cd /logs; for name in a b c d e f g h; do ln -s . $name; done
+        for n in $(seq 10000); do echo $n > $n.log; done";
+    let scratch = Scratch::new();
+    scratch.run(&following(script, &["/logs/*.log", "/logs/**/*/*/*/*/*/*.log"]), &["--real-limit", "1m"]).exits(0);
+    assert_eq!(scratch.read("out/episode/m.stderr").lines().count(), 10_000);
+}
+
+#[test]
 fn lines_go_on_through_a_fork_and_a_restart_and_are_in_logs_summaries_and_replays() {
     let script = "printf 'boot ' >> /var/log/app; sleep 2; cat /run/lockstep/branch >> /var/log/app; sleep 2; exit 1";
     let branches = "[[branch]]\nname = 'calm'\n[[branch]]\nname = 'hit'\nfault = [{ at = '3s', restart = 'm', lose_unsynced = false }]";

@@ -145,3 +145,19 @@ fn no_warp_passes_a_frozen_members_flush_and_they_go_on_after_it() {
         assert!(thaw_at != "10m" || spans_ms.iter().any(|&[from, to]| from < 1600 && to > 500_000), "{spans_ms:?}");
     }
 }
+
+#[test]
+fn a_fatal_signal_ends_every_thread_though_the_first_waits_for_the_disk() {
+    let server = python(
+        "import threading
+def answer():
+    while True: time.sleep(1); print('answer', flush=True)
+disk('flush = \"1500ms\"'); threading.Thread(target=answer).start()
+if not os.fork(): time.sleep(0.5); os.kill(os.getppid(), 15); os._exit(0)
+os.sync()",
+    );
+    let scratch = Scratch::new();
+    scratch.write("script.sh", server).run(&format!("guest_faults = true\ncomputing = 'free'\n{MEMBER}"), &[]).exits(1);
+    assert_eq!(scratch.report("episode")["exit_codes"]["m"], 143);
+    assert_eq!(scratch.stdout("episode", "m"), "");
+}

@@ -93,6 +93,11 @@ pub trait File: Any {
         String::new()
     }
 
+    /// Whether a splice that must not block on its pipe does not block on reading this either.
+    fn heeds_nonblocking_splice(&self) -> bool {
+        false
+    }
+
     fn ioctl(&self, _open: &OpenFile, _request: u32, _argument: Addr) -> Result {
         Err(Errno::ENOTTY)
     }

@@ -79,7 +79,7 @@ fn fcntl(thread: &Thread, fd: i32, command: u32, argument: usize) -> Result {
         F_GETPIPE_SZ => Ok(pipe::of(&open).ok_or(Errno::EBADF)?.capacity()),
         F_SETPIPE_SZ => pipe::of(&open).ok_or(Errno::EBADF)?.resize(thread, number as usize),
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW | F_ADD_SEALS | F_GET_SEALS => {
-            vfs::lock_command(&open, command, argument)
+            vfs::lock_command(&open, fd, command, argument)
         }
         F_GETOWN | F_SETOWN | F_GETOWN_EX | F_SETOWN_EX | F_GETSIG | F_SETSIG => {
             sigio::command(&open, command, argument)

@@ -17,8 +17,6 @@ use linux_raw_sys::{
 
 pub const CALLS: &[Call] = calls![__NR_pipe => create_plain, __NR_pipe2 => create];
 
-/// A write of up to this many bytes is never split.
-const PIPE_BUF: usize = 4096;
 const DEFAULT_CAPACITY: usize = 64 << 10;
 /// Linux's default `pipe-max-size`.
 const MAX_CAPACITY: usize = 1 << 20;
@@ -31,10 +29,8 @@ static RESERVED_BYTES: Global<RefCell<BTreeMap<u32, usize>>> = Global::new(RefCe
 
 pub struct Pipe {
     bytes: RefCell<VecDeque<u8>>,
-    /// How many bytes have left it.
-    consumed: Cell<usize>,
-    /// What was written under `O_DIRECT` and is not yet read, as places in all that was ever written.
-    packets: RefCell<VecDeque<Range<usize>>>,
+    /// How Linux would hold those bytes, which says how many more fit.
+    pages: RefCell<VecDeque<Page>>,
     buffered: Buffered,
     capacity: Cell<usize>,
     /// Who made it, if that user's pipes are limited.
@@ -43,6 +39,17 @@ pub struct Pipe {
     writers: Side,
     inode: u64,
     queue: WaitQueue,
+    /// Those who wait for a splice to let go of a side.
+    turns: WaitQueue,
+}
+
+struct Page {
+    /// Its unread bytes.
+    len: usize,
+    /// How many a later write may add.
+    room: usize,
+    /// It was written under `O_DIRECT`.
+    is_packet: bool,
 }
 
 /// Counts the ends of one kind.
@@ -51,13 +58,14 @@ struct Side {
     open: Cell<usize>,
     /// Those that have closed again too, so that a waiting `open` cannot miss a short visit.
     ever: Cell<u64>,
+    is_held: Cell<bool>,
 }
 
 impl Default for Pipe {
     fn default() -> Self {
-        let (bytes, consumed, packets, buffered, user, readers, writers, queue) = Default::default();
+        let (bytes, pages, buffered, user, readers, writers, queue, turns) = Default::default();
         let (capacity, inode) = (Cell::new(DEFAULT_CAPACITY), new_inode_number());
-        Self { bytes, consumed, packets, buffered, capacity, user, readers, writers, inode, queue }
+        Self { bytes, pages, buffered, capacity, user, readers, writers, inode, queue, turns }
     }
 }
 
@@ -100,7 +108,7 @@ impl Pipe {
             _ if bytes > 1 << 31 => Err(Errno::EINVAL),
             capacity if capacity > MAX_CAPACITY && !thread.credentials().can(CAP_SYS_RESOURCE) => Err(Errno::EPERM),
             capacity if capacity > self.capacity() && !self.may_grow_to(capacity) => Err(Errno::EPERM),
-            capacity if capacity < self.len() => Err(Errno::EBUSY),
+            capacity if capacity < self.pages.borrow().len() * PAGE => Err(Errno::EBUSY),
             capacity => {
                 self.set_capacity(capacity);
                 self.queue.notify(Events::OUT);
@@ -113,52 +121,112 @@ impl Pipe {
         self.bytes.borrow().len()
     }
 
-    /// A packet takes a page, however short it is.
-    fn room(&self) -> usize {
-        self.capacity().saturating_sub(self.len().max(self.packets.borrow().len() * PAGE))
+    fn free_pages(&self) -> usize {
+        (self.capacity() / PAGE).saturating_sub(self.pages.borrow().len())
+    }
+
+    /// Repeats an attempt at a moment when no splice holds this side. As on Linux, even a non-blocking call waits for that.
+    fn retry(&self, side: &Side, interest: Events, deadline_ns: u64, attempt: impl Fn() -> Result) -> Result {
+        loop {
+            self.turns.retry(Events::IN, NEVER, || if side.is_held.get() { Err(Errno::EAGAIN) } else { Ok(()) })?;
+            let unless_held = || (!side.is_held.get()).then(&attempt).transpose();
+            if let Some(count) = self.queue.retry(interest, deadline_ns, unless_held)? {
+                return Ok(count);
+            }
+        }
+    }
+
+    /// Keeps all others from one side, during a step that may block.
+    fn hold<T>(&self, side: &Side, step: impl FnOnce() -> T) -> T {
+        side.is_held.set(true);
+        let outcome = step();
+        side.is_held.set(false);
+        self.turns.notify(Events::IN);
+        outcome
     }
 
     /// Waits for data. Gives how much there is, which is zero at the end.
-    pub(super) fn await_data(&self, deadline_ns: u64) -> Result {
-        self.queue.retry(Events::IN, deadline_ns, || match self.len() {
+    fn await_data(&self, deadline_ns: u64) -> Result {
+        self.retry(&self.readers, Events::IN, deadline_ns, || match self.len() {
             0 if self.writers.open.get() > 0 => Err(Errno::EAGAIN),
             len => Ok(len),
         })
     }
 
-    /// Waits for room for `least` bytes, and gives how much there is.
-    pub(super) fn await_room(&self, least: usize, deadline_ns: u64) -> Result {
-        self.queue.retry(Events::OUT, deadline_ns, || match self.room() {
+    /// Waits until at least this many pages are free, and gives how many are.
+    fn await_pages(&self, least: usize, deadline_ns: u64) -> Result {
+        self.retry(&self.writers, Events::OUT, deadline_ns, || match self.free_pages() {
             _ if self.readers.open.get() == 0 => {
                 signal::raise(SIGPIPE);
                 Err(Errno::EPIPE)
             }
-            room if room < least => Err(Errno::EAGAIN),
-            room => Ok(room),
+            free if free < least => Err(Errno::EAGAIN),
+            free => Ok(free),
         })
     }
 
     /// A copy of the first bytes.
-    pub(super) fn peek(&self, most: usize) -> Vec<u8> {
+    fn peek(&self, most: usize) -> Vec<u8> {
         self.bytes.borrow().iter().take(most).copied().collect()
     }
 
     pub(super) fn consume(&self, most: usize) {
-        let (was_full, len) = (self.room() < PIPE_BUF, most.min(self.len()));
-        self.bytes.borrow_mut().drain(..len);
-        self.consumed.update(|consumed| consumed + len);
-        while self.packets.borrow_mut().pop_front_if(|packet| packet.end <= self.consumed.get()).is_some() {}
+        let (was_full, mut left) = (self.free_pages() == 0, most.min(self.len()));
+        self.bytes.borrow_mut().drain(..left);
+        let mut pages = self.pages.borrow_mut();
+        while let Some(page) = pages.pop_front_if(|page| page.len <= left) {
+            left -= page.len;
+        }
+        pages.front_mut().into_iter().for_each(|page| page.len -= left);
+        drop(pages);
         self.buffered.set(self.len().next_multiple_of(PAGE));
-        if was_full {
+        if was_full && self.free_pages() > 0 {
             self.queue.notify(Events::OUT);
         }
     }
 
-    /// Adds bytes whether or not they fit.
-    pub(super) fn push(&self, bytes: &[u8]) {
+    /// Adds bytes, and the new pages that they take.
+    fn push(&self, bytes: &[u8], pages: impl IntoIterator<Item = Page>) {
         self.bytes.borrow_mut().extend(bytes);
+        self.pages.borrow_mut().extend(pages);
         self.buffered.set(self.len().next_multiple_of(PAGE));
         self.queue.notify(Events::IN);
+    }
+
+    /// Waits for room, and adds what `source` gives when it is told how much there is.
+    pub(super) fn fill(&self, deadline_ns: u64, source: impl FnOnce(usize) -> Result<Vec<u8>>) -> Result {
+        let room = self.await_pages(1, deadline_ns)? * PAGE;
+        let bytes = self.hold(&self.writers, || source(room))?;
+        self.push(&bytes, bytes.chunks(PAGE).map(|part| Page { len: part.len(), room: 0, is_packet: false }));
+        Ok(bytes.len())
+    }
+
+    /// Waits for data, and offers it to `sink`. Only what that takes leaves the pipe.
+    pub(super) fn drain(&self, most: usize, deadline_ns: u64, sink: impl FnOnce(&[u8]) -> Result) -> Result {
+        if self.await_data(deadline_ns)? == 0 {
+            return Ok(0);
+        }
+        self.hold(&self.readers, || sink(&self.peek(most)).inspect(|&taken| self.consume(taken)))
+    }
+
+    /// Copies its first pages to another pipe, and stays as it was.
+    pub(super) fn duplicate(&self, to: &Self, most: usize, deadline_ns: u64) -> Result {
+        while self.await_data(deadline_ns)? > 0 {
+            let free = to.await_pages(1, deadline_ns)?;
+            // Another reader may have come during the wait for room.
+            if self.len() > 0 && !self.readers.is_held.get() {
+                let mut left = most;
+                let clip = |page: &Page| {
+                    let len = Some(page.len.min(left)).filter(|&len| len > 0)?;
+                    left -= len;
+                    Some(Page { len, room: 0, ..*page })
+                };
+                let pages: Vec<_> = self.pages.borrow().iter().take(free).map_while(clip).collect();
+                to.push(&self.peek(most - left), pages);
+                return Ok(most - left);
+            }
+        }
+        Ok(0)
     }
 
     pub(super) fn read(&self, to: &mut Writer, deadline_ns: u64) -> Result {
@@ -167,8 +235,7 @@ impl Pipe {
         }
         let bytes = self.bytes.borrow();
         // A read ends with the first packet that it reaches, and what does not fit of that is lost.
-        let offset = |place: usize| place.saturating_sub(self.consumed.get());
-        let packet = self.packets.borrow().front().map(|packet| offset(packet.start)..offset(packet.end));
+        let packet = self.first_packet(to.remaining());
         let (end, (front, back)) = (packet.as_ref().map_or(bytes.len(), |packet| packet.end), bytes.as_slices());
         let mut len = to.write(&front[..end.min(front.len())])?;
         if len == front.len() {
@@ -179,23 +246,46 @@ impl Pipe {
         Ok(len)
     }
 
-    fn write(&self, from: &mut Reader, in_packets: bool, deadline_ns: u64) -> Result {
+    /// Where the first packet lies, if it starts within this many bytes.
+    fn first_packet(&self, within: usize) -> Option<Range<usize>> {
+        let pages = self.pages.borrow();
+        let placed = pages.iter().scan(0, |end, page| Some((core::mem::replace(end, *end + page.len), page)));
+        let (start, page) = placed.take_while(|&(start, _)| start < within).find(|(_, page)| page.is_packet)?;
+        Some(start..start + page.len)
+    }
+
+    /// As on Linux, the bytes beyond whole pages join the last page if they all fit, and the rest take new ones.
+    fn write(&self, from: &mut Reader, is_packet: bool, deadline_ns: u64) -> Result {
         let total = from.remaining();
-        let least = if total <= PIPE_BUF || in_packets { total.min(PIPE_BUF) } else { 1 };
-        let most = if in_packets { PIPE_BUF } else { usize::MAX };
-        while from.remaining() > 0 {
-            match self.await_room(least, deadline_ns).and_then(|room| from.read_vec(room.min(most))) {
-                Ok(bytes) => {
-                    let start = self.consumed.get() + self.len();
-                    self.packets.borrow_mut().extend(in_packets.then(|| start..start + bytes.len()));
-                    surcharge::add(bytes.len() as u64 * surcharge::PIPE_KIB_NS / 1024);
-                    self.push(&bytes);
-                }
-                Err(error) if from.remaining() == total => return Err(error),
-                Err(_) => break,
-            }
+        if total == 0 {
+            return Ok(0);
         }
-        Ok(total - from.remaining())
+        let mut take = |most| {
+            let bytes = from.read_vec(most)?;
+            surcharge::add(bytes.len() as u64 * surcharge::PIPE_KIB_NS / 1024);
+            Ok::<_, Errno>(bytes)
+        };
+        self.await_pages(0, deadline_ns)?;
+        let mut done = 0;
+        if self.pages.borrow().back().is_some_and(|last| (1..=last.room).contains(&(total % PAGE))) {
+            let bytes = take(total % PAGE)?;
+            done = bytes.len();
+            if let Some(last) = self.pages.borrow_mut().back_mut() {
+                (last.len, last.room) = (last.len + done, last.room - done);
+            }
+            self.push(&bytes, []);
+        }
+        while done < total {
+            let bytes = match self.await_pages(1, deadline_ns).and_then(|free| take(free * PAGE)) {
+                Err(error) if done == 0 => return Err(error),
+                Err(_) => break,
+                Ok(bytes) => bytes,
+            };
+            let page = |len| Page { len, room: if is_packet { 0 } else { PAGE - len }, is_packet };
+            self.push(&bytes, bytes.chunks(PAGE).map(|part| page(part.len())));
+            done += bytes.len();
+        }
+        Ok(done)
     }
 }
 
@@ -256,7 +346,7 @@ impl File for End {
         let mut events = Events::empty();
         events.set(Events::IN, self.reads && self.pipe.len() > 0);
         events.set(Events::HUP, self.reads && hung_up);
-        events.set(Events::OUT, self.writes && self.pipe.room() >= PIPE_BUF);
+        events.set(Events::OUT, self.writes && self.pipe.free_pages() > 0);
         events.set(Events::ERR, self.writes && readers.open.get() == 0);
         events
     }

@@ -121,9 +121,16 @@ fn deadline_ns(flags: u32, ends: &[&OpenFile]) -> Result<u64> {
 
 /// Reads once from a file into a pipe.
 fn fill(from: &Side, pipe: &pipe::Pipe, len: usize, deadline_ns: u64) -> Result {
-    let mut buffer = vec![0; len.min(pipe.await_room(1, deadline_ns)?)];
-    let read = from.open.read(from.offset, &mut Writer::kernel(&mut buffer))?;
-    pipe.push(&buffer[..read]);
+    let open = match deadline_ns == 0 && from.open.file.heeds_nonblocking_splice() {
+        true => OpenFile::new(from.open.file.clone(), from.open.flags.get() | O_NONBLOCK),
+        false => from.open.clone(),
+    };
+    let read = pipe.fill(deadline_ns, |room| {
+        let mut buffer = vec![0; len.min(room)];
+        let read = open.read(from.offset, &mut Writer::kernel(&mut buffer))?;
+        buffer.truncate(read);
+        Ok(buffer)
+    })?;
     from.advance(read).map(|()| read)
 }
 
@@ -133,28 +140,13 @@ fn drain(pipe: &pipe::Pipe, to: &Side, len: usize, deadline_ns: u64) -> Result {
     if to.open.has_flag(O_APPEND) || to.open.file.stat()?.mode & S_IFMT == 0 {
         return Err(Errno::EINVAL);
     }
-    if pipe.await_data(deadline_ns)? == 0 {
-        return Ok(0);
-    }
-    let written = to.open.write(to.offset, &mut Reader::kernel(&pipe.peek(len)))?;
-    pipe.consume(written);
+    let written = pipe.drain(len, deadline_ns, |bytes| to.open.write(to.offset, &mut Reader::kernel(bytes)))?;
     to.advance(written).map(|()| written)
 }
 
 /// Copies from one pipe to another, and leaves the first as it was.
 fn duplicate(from: &Rc<pipe::Pipe>, to: &Rc<pipe::Pipe>, len: usize, deadline_ns: u64) -> Result {
-    if Rc::ptr_eq(from, to) {
-        return Err(Errno::EINVAL);
-    }
-    while from.await_data(deadline_ns)? > 0 {
-        let bytes = from.peek(len.min(to.await_room(1, deadline_ns)?));
-        // Another reader may have emptied it during the wait for room.
-        if !bytes.is_empty() {
-            to.push(&bytes);
-            return Ok(bytes.len());
-        }
-    }
-    Ok(0)
+    if Rc::ptr_eq(from, to) { Err(Errno::EINVAL) } else { from.duplicate(to, len, deadline_ns) }
 }
 
 fn splice(thread: &Thread, from: i32, from_at: Ptr<i64>, to: i32, to_at: Ptr<i64>, len: usize, flags: u32) -> Result {
@@ -190,7 +182,6 @@ fn vmsplice(thread: &Thread, fd: i32, vectors: Ptr<IoVec>, count: usize, flags: 
     if !open.is_writable() {
         return pipe.read(&mut Writer::vectored(vectors, count)?, deadline_ns);
     }
-    let bytes = Reader::vectored(vectors, count)?.read_vec(pipe.await_room(1, deadline_ns)?)?;
-    pipe.push(&bytes);
-    Ok(bytes.len())
+    let mut from = Reader::vectored(vectors, count)?;
+    pipe.fill(deadline_ns, |room| from.read_vec(room))
 }

@@ -1,11 +1,11 @@
 //! System V message queues.
 
-use super::registry::*;
+use super::{line::Line, registry::*};
 use crate::{
     machine,
     ns::{IpcNamespace, Pid},
     prelude::*,
-    sched::{Events, NEVER, WaitQueue},
+    sched::{self, Events, NEVER, WaitQueue},
     system::Buffered,
 };
 use linux_raw_sys::general::CAP_SYS_RESOURCE;
@@ -23,10 +23,20 @@ const MSG_STAT_ANY: u32 = 13;
 /// About what a message costs beyond its text.
 const OVERHEAD_BYTES: usize = 64;
 
+/// A type and a text.
+type Message = (i64, Vec<u8>);
+
+/// What a receiver asks for.
+struct Wish {
+    wanted: i64,
+    room: usize,
+    flags: u32,
+}
+
 #[derive(Default)]
 pub struct Queue {
-    /// Each with its type, oldest first.
-    messages: RefCell<VecDeque<(i64, Vec<u8>)>>,
+    /// Oldest first.
+    messages: RefCell<VecDeque<Message>>,
     bytes: Cell<usize>,
     /// The most bytes, and also the most messages.
     capacity: Cell<usize>,
@@ -34,7 +44,9 @@ pub struct Queue {
     /// When and by whom.
     last_sent: RefCell<(u64, Pid)>,
     last_received: RefCell<(u64, Pid)>,
-    changed: WaitQueue,
+    receivers: Line<Wish, Message>,
+    /// As on Linux, they are only woken, and try again.
+    senders: WaitQueue,
     removed: Cell<bool>,
 }
 
@@ -56,23 +68,39 @@ impl Queue {
         self.messages.borrow().len()
     }
 
-    /// Repeats an attempt until it gives something. Such a wait is never restarted after a handler.
-    fn wait<T>(&self, flags: u32, refusal: Errno, mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<T> {
-        let deadline_ns = if flags & IPC_NOWAIT == 0 { NEVER } else { 0 };
-        let attempt = || if self.removed.get() { Err(Errno::EIDRM) } else { attempt()?.ok_or(Errno::EAGAIN) };
-        self.changed.retry(Events::IN, deadline_ns, attempt).map_err(|error| match error {
-            Errno::EAGAIN => refusal,
-            Errno::ERESTARTSYS => Errno::ERESTARTNOHAND,
-            _ => error,
-        })
+    /// Gives each waiting receiver what it has asked for, if that is there.
+    fn settle(&self) {
+        while self.receivers.serve(|thread, wish| self.take(thread, wish)) {}
+    }
+
+    fn take(&self, thread: &Thread, &Wish { wanted, room, flags }: &Wish) -> Option<Result<Message>> {
+        if self.removed.get() {
+            return Some(Err(Errno::EIDRM));
+        }
+        let mut messages = self.messages.borrow_mut();
+        let Some(index) = choose(messages.iter().map(|&(kind, _)| kind), wanted, flags & MSG_EXCEPT != 0) else {
+            return (flags & IPC_NOWAIT != 0).then_some(Err(Errno::ENOMSG));
+        };
+        if messages[index].1.len() > room && flags & MSG_NOERROR == 0 {
+            return Some(Err(Errno::E2BIG));
+        }
+        let message = messages.remove(index)?;
+        drop(messages);
+        self.note_change(self.bytes.get() - message.1.len(), &self.last_received, thread);
+        self.senders.notify(Events::OUT);
+        Some(Ok(message))
     }
 
     fn note_change(&self, bytes: usize, last: &RefCell<(u64, Pid)>, thread: &Thread) {
         self.bytes.set(bytes);
         self.buffered.set(bytes + self.len() * OVERHEAD_BYTES);
         last.replace((date(), thread.process.numbers.clone()));
-        self.changed.notify(Events::IN);
     }
+}
+
+/// No wait here goes on after a handler.
+fn never_restart(error: Errno) -> Errno {
+    if error == Errno::ERESTARTSYS { Errno::ERESTARTNOHAND } else { error }
 }
 
 /// Which of these types a receiver takes: any for zero, the one named, or for a negative one the lowest up to its size.
@@ -101,9 +129,18 @@ fn msgsnd(thread: &Thread, id: i32, from: Ptr<i64>, len: usize, flags: u32) -> R
     let (text, object) = (from.at(1).cast().read_vec(len)?, thread.namespaces().ipc.message_queues.get(id)?);
     let queue = &object.body;
     let fits = || queue.bytes.get() + len <= queue.capacity.get() && queue.len() < queue.capacity.get();
-    queue.wait(flags, Errno::EAGAIN, || object.require(WRITE).map(|()| fits().then_some(())))?;
+    let attempt = || match object.require(WRITE) {
+        _ if queue.removed.get() => Err(Errno::EIDRM),
+        Ok(()) if !fits() => Err(Errno::EAGAIN),
+        allowed => allowed,
+    };
+    queue
+        .senders
+        .retry(Events::OUT, if flags & IPC_NOWAIT == 0 { NEVER } else { 0 }, attempt)
+        .map_err(never_restart)?;
     queue.messages.borrow_mut().push_back((kind, text));
     queue.note_change(queue.bytes.get() + len, &queue.last_sent, thread);
+    queue.settle();
     Ok(())
 }
 
@@ -114,15 +151,9 @@ fn msgrcv(thread: &Thread, id: i32, to: Ptr<i64>, room: isize, wanted: i64, flag
     let room = usize::try_from(room).or(Err(Errno::EINVAL))?;
     let object = thread.namespaces().ipc.message_queues.get(id)?;
     let queue = &object.body;
-    let (kind, mut text) = queue.wait(flags, Errno::ENOMSG, || {
-        object.require(READ)?;
-        let mut messages = queue.messages.borrow_mut();
-        match choose(messages.iter().map(|&(kind, _)| kind), wanted, flags & MSG_EXCEPT != 0) {
-            Some(index) if messages[index].1.len() > room && flags & MSG_NOERROR == 0 => Err(Errno::E2BIG),
-            index => Ok(index.and_then(|index| messages.remove(index))),
-        }
-    })?;
-    queue.note_change(queue.bytes.get() - text.len(), &queue.last_received, thread);
+    object.require(READ)?;
+    let waited = queue.receivers.wait(Wish { wanted, room, flags }, || queue.settle(), || sched::block(NEVER));
+    let (kind, mut text) = waited.map_err(never_restart)?;
     text.truncate(room);
     to.write(&kind).and(to.at(1).cast().write_slice(&text)).and(Ok(text.len()))
 }
@@ -167,14 +198,15 @@ fn msgctl(thread: &Thread, id: i32, command: u32, argument: Addr) -> Result {
             }
             object.set_permissions(argument.cast())?;
             object.body.capacity.set(capacity);
-            object.body.changed.notify(Events::IN);
+            object.body.senders.notify(Events::OUT);
             Ok(0)
         }
         IPC_RMID => {
             let object = queues.get(id)?;
             object.require_owner()?;
             object.body.removed.set(true);
-            object.body.changed.notify(Events::IN);
+            object.body.senders.notify(Events::OUT);
+            object.body.settle();
             queues.retain(|other| !other.body.removed.get());
             Ok(0)
         }

@@ -1,6 +1,7 @@
 //! System V shared memory, semaphores and message queues, and POSIX message queues.
 
 mod limits;
+mod line;
 mod messages;
 mod named_queues;
 mod registry;

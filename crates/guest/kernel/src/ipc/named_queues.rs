@@ -1,12 +1,15 @@
 //! POSIX message queues.
 
-use super::registry::{READ, WRITE};
+use super::{
+    line::Line,
+    registry::{READ, WRITE},
+};
 use crate::{
     file::{File, OpenFile, Stat, new_inode_number},
     net::Cookie,
     ns,
     prelude::*,
-    process::Process,
+    process::{self, Process},
     sched::{Events, WaitQueue, Woken},
     signal::{self, Info, LAST_SIGNAL, Notification},
     system::Buffered,
@@ -67,8 +70,10 @@ pub struct NamedQueue {
     sent: Cell<u64>,
     bytes: Cell<usize>,
     buffered: Buffered,
-    /// Threads that are blocked in a receive.
-    receivers: Cell<usize>,
+    /// Each is given a priority and a text.
+    receivers: Line<(), (u32, Vec<u8>)>,
+    /// Each brings those, and is told whether the queue was empty.
+    senders: Line<(u32, Cell<Vec<u8>>), bool>,
     listener: RefCell<Option<Listener>>,
     changed: WaitQueue,
 }
@@ -99,7 +104,7 @@ impl NamedQueue {
         }
         let mode = S_IFREG | mode & 0o777 & !thread.fs().umask();
         let stat = Stat { uid: who.uid, gid: who.gid, ..Stat::anonymous(new_inode_number(), mode) };
-        let (messages, sent, bytes, buffered, receivers, listener, changed) = Default::default();
+        let (messages, sent, bytes, buffered, receivers, senders, listener, changed) = Default::default();
         Ok(Rc::new(Self {
             name: name.into(),
             stat,
@@ -109,6 +114,7 @@ impl NamedQueue {
             bytes,
             buffered,
             receivers,
+            senders,
             listener,
             changed,
         }))
@@ -131,17 +137,30 @@ impl NamedQueue {
         events
     }
 
-    fn await_event(&self, thread: &Thread, event: Events, open: &OpenFile, deadline: Deadline) -> Result<()> {
-        let (_subscription, mut woken) = (self.changed.subscribe_current(event), Woken::Notified);
-        while !self.events().contains(event) {
-            woken = match woken {
-                _ if open.has_flag(O_NONBLOCK) => return Err(Errno::EAGAIN),
-                Woken::TimedOut => return Err(Errno::ETIMEDOUT),
-                Woken::Interrupted => return Err(Errno::ERESTARTSYS),
-                Woken::Notified => deadline.block(thread),
-            };
+    /// Completes every waiting call that can be.
+    fn settle(&self) {
+        let take = |_: &Thread, _: &()| {
+            let ((Reverse(priority), _), text) = self.messages.borrow_mut().pop_first()?;
+            self.note_change(self.bytes.get() - text.len(), Events::OUT);
+            Some(Ok((priority, text)))
+        };
+        let put = |_: &Thread, (priority, text): &(u32, Cell<Vec<u8>>)| {
+            let (text, is_first) = ((self.len() < self.sizes[0]).then(|| text.take())?, self.len() == 0);
+            let bytes = self.bytes.get() + text.len();
+            self.messages.borrow_mut().insert((Reverse(*priority), self.sent.replace(self.sent.get() + 1)), text);
+            self.note_change(bytes, Events::IN);
+            Some(Ok(is_first))
+        };
+        while self.receivers.serve(take) || self.senders.serve(put) {}
+    }
+
+    fn wait<R, A>(&self, line: &Line<R, A>, request: R, open: &OpenFile, deadline: Deadline) -> Result<A> {
+        let (thread, may_wait) = (process::current(), !open.has_flag(O_NONBLOCK));
+        match line.wait(request, || self.settle(), || if may_wait { deadline.block(&thread) } else { Woken::TimedOut })
+        {
+            Err(Errno::ETIMEDOUT) if !may_wait => Err(Errno::EAGAIN),
+            outcome => outcome,
         }
-        Ok(())
     }
 
     fn listening_process(&self) -> Option<Rc<Process>> {
@@ -158,7 +177,7 @@ impl NamedQueue {
 
 impl Drop for Descriptor {
     fn drop(&mut self) {
-        let closer = crate::process::try_current().map(|thread| thread.process.pid);
+        let closer = process::try_current().map(|thread| thread.process.pid);
         if self.has_listener.get() && self.queue.listening_process().map(|process| process.pid) == closer {
             self.queue.listener.take();
         }
@@ -242,11 +261,10 @@ fn send(thread: &Thread, fd: i32, from: Addr, len: usize, priority: u32, until: 
         return Err(Errno::EMSGSIZE);
     }
     let text = from.read_vec(len)?;
-    queue.await_event(thread, Events::OUT, &open, deadline)?;
-    queue.messages.borrow_mut().insert((Reverse(priority), queue.sent.replace(queue.sent.get() + 1)), text);
-    queue.note_change(queue.bytes.get() + len, Events::IN);
-    if queue.len() == 1
-        && queue.receivers.get() == 0
+    let was_first = queue.wait(&queue.senders, (priority, text.into()), &open, deadline)?;
+    // A message that a waiting receiver took is no news.
+    if was_first
+        && queue.len() > 0
         && let Some(process) = queue.listening_process()
         && let Some(mut listener) = queue.listener.take()
     {
@@ -267,12 +285,7 @@ fn receive(thread: &Thread, fd: i32, to: Addr, room: usize, priority: Ptr<u32>, 
     if room < queue.sizes[1] {
         return Err(Errno::EMSGSIZE);
     }
-    queue.receivers.update(|count| count + 1);
-    let waited = queue.await_event(thread, Events::IN, &open, deadline);
-    queue.receivers.update(|count| count - 1);
-    waited?;
-    let ((Reverse(rank), _), text) = queue.messages.borrow_mut().pop_first().ok_or(Errno::EAGAIN)?;
-    queue.note_change(queue.bytes.get() - text.len(), Events::OUT);
+    let (rank, text) = queue.wait(&queue.receivers, (), &open, deadline)?;
     priority.write_optional(&rank).and(to.write_slice(&text)).and(Ok(text.len()))
 }
 

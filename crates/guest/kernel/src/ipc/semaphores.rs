@@ -1,11 +1,10 @@
 //! Semaphore sets.
 
-use super::registry::*;
+use super::{line::Line, registry::*};
 use crate::{
     ns::{IpcNamespace, Pid},
     prelude::*,
     process::Process,
-    sched::{Events, WaitQueue},
     signal,
     time::{self, Timespec},
 };
@@ -34,12 +33,20 @@ const MAX_VALUE: i32 = 32_767;
 const MAX_SET_LEN: u64 = 1 << 16;
 
 /// Linux's `sembuf`.
-#[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes)]
+#[derive(Clone, Copy, FromBytes, IntoBytes)]
 #[repr(C)]
 struct Operation {
     index: u16,
     change: i16,
     flags: u16,
+}
+
+struct Request {
+    operations: Vec<Operation>,
+    /// It does more than wait for zero.
+    alters: bool,
+    /// The operation that holds it up.
+    blocker: Cell<Operation>,
 }
 
 #[derive(Clone, Default)]
@@ -53,9 +60,7 @@ struct Semaphore {
 #[derive(Default)]
 pub struct Set {
     semaphores: RefCell<Vec<Semaphore>>,
-    /// The operation that holds up each blocked call.
-    blocked: RefCell<Vec<Operation>>,
-    changed: WaitQueue,
+    waiters: Line<Request, ()>,
     removed: Cell<bool>,
     operated_at: Cell<u64>,
 }
@@ -88,14 +93,27 @@ impl Set {
             }
         }
         self.operated_at.set(date());
-        self.changed.notify(Events::IN);
         Ok(None)
     }
 
-    fn stop_waiting(&self, operation: Option<Operation>) {
-        let mut blocked = self.blocked.borrow_mut();
-        if let Some(index) = blocked.iter().position(|other| Some(*other) == operation) {
-            blocked.swap_remove(index);
+    /// Completes every waiting call that can be. Those that only wait for zero go first, so that none misses it.
+    fn settle(&self) {
+        let serve = |alters: bool| {
+            self.waiters.serve(|thread, request| (request.alters == alters).then(|| self.attempt(thread, request))?)
+        };
+        while serve(false) || serve(true) {}
+    }
+
+    fn attempt(&self, thread: &Thread, request: &Request) -> Option<Result<()>> {
+        if self.removed.get() {
+            return Some(Err(Errno::EIDRM));
+        }
+        match self.try_apply(&request.operations, &thread.process.numbers) {
+            Ok(Some(operation)) => {
+                request.blocker.set(operation);
+                (operation.flags & IPC_NOWAIT != 0).then_some(Err(Errno::EAGAIN))
+            }
+            outcome => Some(outcome.map(drop)),
         }
     }
 }
@@ -107,9 +125,9 @@ pub fn undo_changes(namespace: &IpcNamespace, process: &Process) {
             if let Some(undo) = semaphore.undo.remove(&process.pid) {
                 semaphore.value = semaphore.value.saturating_add(undo).clamp(0, MAX_VALUE);
                 semaphore.last_pid = process.numbers.clone();
-                set.body.changed.notify(Events::IN);
             }
         }
+        set.body.settle();
     }
 }
 
@@ -141,29 +159,14 @@ fn semtimedop(thread: &Thread, id: i32, operations: Ptr<Operation>, count: u32, 
     if operations.iter().any(|operation| usize::from(operation.index) >= set.len()) {
         return Err(Errno::EFBIG);
     }
-    object.require(if operations.iter().any(|operation| operation.change != 0) { WRITE } else { READ })?;
-    let mut waiting = None;
-    let attempt = || {
-        set.stop_waiting(waiting.take());
-        if set.removed.get() {
-            return Err(Errno::EIDRM);
-        }
-        match set.try_apply(&operations, &thread.process.numbers)? {
-            Some(operation) if operation.flags & IPC_NOWAIT == 0 => {
-                set.blocked.borrow_mut().push(*waiting.insert(operation));
-                Err(Errno::EAGAIN)
-            }
-            refused => Ok(refused.is_none()),
-        }
-    };
-    let outcome = signal::retry_until_stopped(thread, (&set.changed, Events::IN), deadline_ns, attempt);
-    set.stop_waiting(waiting);
-    match outcome {
-        Ok(true) => Ok(()),
-        Ok(false) => Err(Errno::EAGAIN),
+    let alters = operations.iter().any(|operation| operation.change != 0);
+    object.require(if alters { WRITE } else { READ })?;
+    let request = Request { blocker: Cell::new(operations[0]), operations, alters };
+    match set.waiters.wait(request, || set.settle(), || signal::block_until_stopped(thread, deadline_ns)) {
+        Err(Errno::ETIMEDOUT) => Err(Errno::EAGAIN),
         // This call is never restarted.
         Err(Errno::ERESTARTSYS) => Err(Errno::EINTR),
-        Err(error) => Err(error),
+        outcome => outcome,
     }
 }
 
@@ -176,7 +179,7 @@ fn assign(object: &Object<Set>, first: usize, values: &[i32], pid: &Pid) -> Resu
         *semaphore = Semaphore { value, last_pid: pid.clone(), undo: BTreeMap::new() };
     }
     object.changed_at.set(date());
-    object.body.changed.notify(Events::IN);
+    object.body.settle();
     Ok(())
 }
 
@@ -196,10 +199,10 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
         GETPID => return Ok(chosen()?.last_pid.number_in(thread.process.pid_namespace()) as usize),
         GETVAL => return Ok(chosen()?.value as usize),
         GETNCNT | GETZCNT => {
-            let counts = |blocked: &&Operation| {
-                usize::from(blocked.index) == index && (blocked.change == 0) == (command == GETZCNT)
+            let counts = |blocker: Operation| {
+                usize::from(blocker.index) == index && (blocker.change == 0) == (command == GETZCNT)
             };
-            return chosen().map(|_| set.blocked.borrow().iter().filter(counts).count());
+            return chosen().map(|_| set.waiters.count(|request| counts(request.blocker.get())));
         }
         GETALL => {
             let values: Vec<u16> = set.semaphores.borrow().iter().map(|semaphore| semaphore.value as u16).collect();
@@ -221,7 +224,7 @@ fn semctl(thread: &Thread, id: i32, index: u32, command: u32, argument: Addr) ->
         _ => {
             object.require_owner()?;
             set.removed.set(true);
-            set.changed.notify(Events::IN);
+            set.settle();
             thread.namespaces().ipc.semaphores.retain(|other| !other.body.removed.get());
         }
     }

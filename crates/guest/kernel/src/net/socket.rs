@@ -339,6 +339,10 @@ impl File for SocketFile {
         self.family.poll()
     }
 
+    fn heeds_nonblocking_splice(&self) -> bool {
+        self.common.kind.domain == AF_UNIX
+    }
+
     fn wait_queue(&self) -> Option<&WaitQueue> {
         Some(&self.common.queue)
     }

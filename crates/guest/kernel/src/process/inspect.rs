@@ -49,6 +49,11 @@ impl Thread {
         self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
     }
 
+    /// Whether on Linux it would have left the call that it waits in, for a signal, a stop or its group's freeze.
+    pub fn is_called_away(&self) -> bool {
+        self.task.is_interrupted() || self.process.state() == State::Stopped || self.process.cgroup().is_frozen()
+    }
+
     pub fn require_may_inspect(&self, target: &Self) -> Result<()> {
         if target.process.pid == self.process.pid {
             return Ok(());

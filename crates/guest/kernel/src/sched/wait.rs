@@ -77,10 +77,6 @@ impl WaitQueue {
         }
     }
 
-    pub fn is_watched(&self) -> bool {
-        !self.0.borrow().is_empty()
-    }
-
     /// Repeats `attempt` until it gives anything but `EAGAIN`, sleeping between tries.
     /// Gives `EAGAIN` at the deadline, so a deadline of zero never blocks, and `ERESTARTSYS` on a signal.
     pub fn retry<T>(&self, interest: Events, deadline_ns: u64, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {

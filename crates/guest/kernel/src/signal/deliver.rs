@@ -21,9 +21,7 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
     while !thread.is_ending()
         && let Some(info) = send::take(thread, !thread.signals.blocked())
     {
-        if machine::boot().strace {
-            machine::trace(&format!("[{}] --- {} ---", thread.tid(), SignalName(info.signal)));
-        }
+        trace(thread.tid(), info.signal);
         let Some(info) = process::offer_to_tracer(thread, info) else { continue };
         match process.signals.effect(info.signal) {
             Effect::Nothing => {}
@@ -51,6 +49,12 @@ pub fn deliver(thread: &Thread, mut unfinished: Option<Errno>) {
     }
     if let Some(mask) = thread.signals.saved_mask.take() {
         send::set_mask(thread, mask);
+    }
+}
+
+pub(super) fn trace(tid: u32, signal: u32) {
+    if machine::boot().strace {
+        machine::trace(&format!("[{tid}] --- {} ---", SignalName(signal)));
     }
 }
 

@@ -19,7 +19,7 @@ pub use deliver::{deliver, force, raise_fault};
 pub use frame::FRAME_BYTES;
 pub use info::Info;
 pub use send::retarget;
-pub use send::{raise, retry_until_stopped, send, send_from_kernel, send_to_group};
+pub use send::{block_until_stopped, raise, retry_until_stopped, send, send_from_kernel, send_to_group};
 pub use set::{LAST_SIGNAL, SignalName, SignalSet};
 pub use state::{ProcessSignals, ThreadSignals};
 pub use timers::{Notification, watch_cpu_limit};

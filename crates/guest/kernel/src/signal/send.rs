@@ -1,6 +1,6 @@
 //! Queueing a signal, choosing the thread that takes it, and job control.
 
-use super::{Info, SignalSet, signalfd, state::Effect};
+use super::{Info, SignalSet, deliver, signalfd, state::Effect};
 use crate::{
     prelude::*,
     process::{self, Process, State, Status},
@@ -34,8 +34,9 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
     };
     match signals.effect(signal) {
         Effect::Nothing if !is_held() => return Ok(()),
-        // A frozen process would not get to take it.
-        Effect::Kill if !is_held() && !SignalSet::CRASHES.has(signal) && process.cgroup().is_frozen() => {
+        // Every thread ends at once, though the one that would take it is frozen or waits for the disk.
+        Effect::Kill if !is_held() && !SignalSet::CRASHES.has(signal) && takes_signals(process) => {
+            deliver::trace(thread.map_or(process.pid, Thread::tid), signal);
             process::kill_by(process, Status::Killed(signal), &info);
             return Ok(());
         }
@@ -59,6 +60,11 @@ pub fn send(process: &Process, thread: Option<&Thread>, info: Info) -> Result<()
     signalfd::ARRIVALS.notify(Events::IN);
     retarget(process);
     Ok(())
+}
+
+/// A stopped one keeps them until it is continued.
+fn takes_signals(process: &Process) -> bool {
+    process.state() != State::Stopped || process.cgroup().is_frozen()
 }
 
 fn is_queue_full(process: &Process) -> bool {
@@ -155,7 +161,7 @@ pub fn retry_until_stopped<T>(
 }
 
 /// The same for [`sched::block`].
-pub(super) fn block_until_stopped(thread: &Thread, deadline_ns: u64) -> Woken {
+pub fn block_until_stopped(thread: &Thread, deadline_ns: u64) -> Woken {
     until_stopped(thread, || Some(sched::block(deadline_ns)).filter(|_| !was_stopped(thread)))
         .unwrap_or(Woken::Interrupted)
 }

@@ -6,6 +6,7 @@ use super::{
     anchor,
     generated::{Changes, Text},
     inotify,
+    listing::Listing,
     tree::{
         Body, Inode, Listed, Regular, SECTOR_BYTES,
         durability::{self, Metadata},
@@ -27,14 +28,13 @@ use linux_raw_sys::{general::*, ioctl::FIONREAD};
 
 pub struct Handle {
     path: Path,
-    /// In bytes, or for a folder in entries.
+    /// In bytes, or for a folder as a [`Listing`] gives it.
     position: Cell<u64>,
     /// A generated file's text, as it was when reading began.
     text: RefCell<Option<Vec<u8>>>,
     /// How many changes it had had by then.
     seen_changes: Cell<u64>,
-    /// A folder's entries, as they were when listing began, so that removing some skips no others.
-    entries: RefCell<Option<Vec<Listed>>>,
+    listing: Cell<Option<Box<Listing>>>,
     /// How many of the file's failed write-backs it has been told of.
     heard_errors: Cell<u32>,
 }
@@ -67,9 +67,9 @@ pub fn only_reads_generated(open: &OpenFile) -> bool {
 impl Handle {
     pub fn new(path: Path) -> Rc<Self> {
         path.dentry.count_open(1);
-        let (position, text, seen_changes, entries) = Default::default();
+        let (position, text, seen_changes, listing) = Default::default();
         let heard_errors = Cell::new(path.inode().regular().map_or(0, |file| file.errors.past()));
-        let handle = Self { heard_errors, path, position, text, seen_changes, entries };
+        let handle = Self { heard_errors, path, position, text, seen_changes, listing };
         handle.note_changes_seen();
         Rc::new(handle)
     }
@@ -121,24 +121,16 @@ impl Handle {
     }
 
     /// Offers entries, each with the position after it, until `take` declines one.
-    pub fn list(&self, mut take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
+    pub fn list(&self, take: impl FnMut(&Listed, u64) -> Result<bool>) -> Result<()> {
         self.inode().directory()?;
         if self.path.dentry.is_nameless() {
             return Err(Errno::ENOENT);
         }
-        if self.position.get() == 0 || self.entries.borrow().is_none() {
-            let dot = |name: &[u8], inode: &Inode| Listed { name: name.into(), number: inode.number, kind: S_IFDIR };
-            let (own, above) = (self.path.dentry.own_inode(), self.path.dentry.parent());
-            let dots = [dot(b".", own), dot(b"..", above.as_ref().map_or(own, |above| above.own_inode()))];
-            self.entries.replace(Some(dots.into_iter().chain(own.list()?).collect()));
-        }
-        let entries = self.entries.borrow();
-        for entry in entries.as_ref().and_then(|all| all.get(self.position.get() as usize..)).unwrap_or_default() {
-            if !take(entry, self.position.get() + 1)? {
-                break;
-            }
-            self.position.update(|position| position + 1);
-        }
+        let begun = self.listing.take().filter(|_| self.position.get() != 0);
+        let mut listing = begun.map_or_else(|| Listing::new(&self.path.dentry).map(Box::new), Ok)?;
+        let offered = listing.offer(&self.path.dentry, &self.position, take);
+        self.listing.set(Some(listing));
+        offered?;
         self.path.note_accessed();
         inotify::event(&self.path.dentry, IN_ACCESS);
         Ok(())

@@ -47,8 +47,14 @@ pub struct Locks {
     changed: WaitQueue,
 }
 
-/// For each blocked POSIX request: who made it, and whom it waits for.
-static WAITS: Global<RefCell<Vec<(Owner, Owner)>>> = Global::new(RefCell::new(Vec::new()));
+/// A blocked POSIX request.
+struct Wait {
+    thread: Rc<Thread>,
+    owner: Owner,
+    holder: Owner,
+}
+
+static WAITS: Global<RefCell<Vec<Wait>>> = Global::new(RefCell::new(Vec::new()));
 
 /// Linux's `flock` structure.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -87,34 +93,28 @@ impl Locks {
     }
 
     fn acquire(&self, table: &Table, owner: Owner, range: Range<u64>, lock: Lock, wait: bool) -> Result<()> {
-        let mut waiting = None;
+        let thread = process::current();
+        let forget_wait = || WAITS.borrow_mut().retain(|wait| !Rc::ptr_eq(&wait.thread, &thread));
         let outcome = self.changed.retry(Events::IN, if wait { NEVER } else { 0 }, || {
-            forget_wait(waiting.take());
+            forget_wait();
             let Some((holder, ..)) = table.conflict(owner, &range, lock) else { return Ok(()) };
             if wait && matches!(owner, Owner::Table(_)) {
                 if waits_for(holder, owner) {
                     return Err(Errno::EDEADLK);
                 }
-                WAITS.borrow_mut().push(*waiting.insert((owner, holder)));
+                WAITS.borrow_mut().push(Wait { thread: thread.clone(), owner, holder });
             }
             Err(Errno::EAGAIN)
         });
-        forget_wait(waiting);
+        forget_wait();
         outcome.map(|()| self.set(table, owner, range, Some(lock)))
-    }
-}
-
-fn forget_wait(wait: Option<(Owner, Owner)>) {
-    let mut waits = WAITS.borrow_mut();
-    if let Some(index) = waits.iter().position(|other| Some(*other) == wait) {
-        waits.swap_remove(index);
     }
 }
 
 /// Whether a chain of blocked requests leads from one owner to another.
 fn waits_for(from: Owner, to: Owner) -> bool {
     let waits = WAITS.borrow();
-    let next = |owner: &Owner| waits.iter().find(|(waiter, _)| waiter == owner).map(|&(_, holder)| holder);
+    let next = |&owner: &Owner| Some(waits.iter().find(|it| it.owner == owner && !it.thread.is_called_away())?.holder);
     core::iter::successors(Some(from), next).take(waits.len() + 1).any(|owner| owner == to)
 }
 
@@ -195,7 +195,7 @@ impl Request {
 }
 
 /// The `fcntl` commands for record locks and seals.
-pub fn lock_command(open: &Rc<OpenFile>, command: u32, argument: usize) -> Result {
+pub fn lock_command(open: &Rc<OpenFile>, fd: i32, command: u32, argument: usize) -> Result {
     if matches!(command, F_GET_SEALS | F_ADD_SEALS) {
         return seal_command(open, command, argument as u32);
     }
@@ -235,7 +235,12 @@ pub fn lock_command(open: &Rc<OpenFile>, command: u32, argument: usize) -> Resul
             return Err(Errno::EBADF);
         }
         (_, Some(lock)) => {
-            locks.acquire(&locks.records, owner, range, lock, matches!(command, F_SETLKW | F_OFD_SETLKW))?
+            locks.acquire(&locks.records, owner, range.clone(), lock, matches!(command, F_SETLKW | F_OFD_SETLKW))?;
+            // Only a close would end the lock, and another thread may have closed the descriptor during the wait.
+            if command == F_SETLKW && !process::current().files().get(fd).is_ok_and(|now| Rc::ptr_eq(&now, open)) {
+                locks.set(&locks.records, owner, range, None);
+                return Err(Errno::EBADF);
+            }
         }
     }
     Ok(0)

@@ -15,6 +15,7 @@ mod handle;
 pub mod inotify;
 pub mod layers;
 mod leases;
+mod listing;
 mod locks;
 mod missing;
 mod mount;

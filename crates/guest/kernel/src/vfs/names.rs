@@ -3,7 +3,7 @@
 use super::{
     Path, Volume, access,
     context::Context,
-    inotify, layers,
+    inotify, layers, listing,
     mount::is_mount_point,
     tree::{
         Body, Inode,
@@ -49,6 +49,7 @@ impl Last {
 
 /// Points names at inodes or at nothing, as one change. What has layers must have been copied up.
 fn assign<const COUNT: usize>(changes: [(&Last, Option<&Rc<Inode>>); COUNT]) {
+    changes.iter().filter(|(_, inode)| inode.is_none()).for_each(|(last, _)| listing::note_removed(&last.name));
     let stored = changes.map(|(last, inode)| match last.folder.dentry.layers() {
         Some(layers) => (last, layers.assign(last.folder.dentry.volume(), &last.name, inode)),
         None => (last, inode.cloned()),

@@ -102,7 +102,10 @@ impl End {
         let mut discipline = self.terminal.discipline.borrow_mut();
         match (request, action) {
             (TCFLSH, TCIFLUSH | TCIOFLUSH) if self.is_master() => discipline.output.clear(),
-            (TCFLSH, TCIFLUSH | TCIOFLUSH) => discipline.discard_input(),
+            (TCFLSH, TCIFLUSH | TCIOFLUSH) => {
+                self.terminal.typed.take();
+                discipline.discard_input();
+            }
             (TCXONC, TCOOFF | TCOON) if !self.is_master() => discipline.is_stopped = action == TCOOFF,
             (TCXONC, TCIOFF | TCION) if !self.is_master() => discipline.ask_to_pause(action == TCIOFF),
             (TCXONC, ..=TCION) => return Err(machine::unsupported("`tcflow` on a terminal's master", Errno::EINVAL)),

@@ -19,8 +19,16 @@ use linux_raw_sys::general::{O_ACCMODE, O_NOCTTY, O_WRONLY, S_IFCHR, SIGCONT, SI
 /// The terminals whose master is open, by the number of the inode that names each.
 static TERMINALS: Global<RefCell<BTreeMap<u64, Rc<Terminal>>>> = Global::new(RefCell::new(BTreeMap::new()));
 
+/// By session, the foreground group of a terminal that was closed. It is hung up on when the leader exits.
+static LEFT_BEHIND: Global<RefCell<BTreeMap<u32, u32>>> = Global::new(RefCell::new(BTreeMap::new()));
+
+/// What Linux's buffers hold before the line discipline.
+const MAX_TYPED_BYTES: usize = 16 << 10;
+
 #[derive(Default)]
 struct Terminal {
+    /// Input for which the discipline has no room yet.
+    typed: RefCell<VecDeque<u8>>,
     discipline: RefCell<Discipline>,
     /// Linux's `winsize`.
     size: Cell<[u16; 4]>,
@@ -49,7 +57,19 @@ impl Terminal {
     }
 
     fn changed(&self) {
+        self.feed();
         self.queue.notify(Events::IN | Events::OUT);
+    }
+
+    /// Gives the discipline what it has room for, and says whether that was anything.
+    fn feed(&self) -> bool {
+        let before = self.typed.borrow().len();
+        let next = || self.typed.borrow_mut().pop_front_if(|_| self.discipline.borrow().accepts_input());
+        while let Some(byte) = next() {
+            let signal = self.discipline.borrow_mut().press(byte);
+            signal.into_iter().for_each(|signal| self.signal_foreground(signal));
+        }
+        self.typed.borrow().len() < before
     }
 
     /// Becomes the controlling terminal of the caller's session, if it leads one that has none.
@@ -58,6 +78,7 @@ impl Terminal {
         if process.pid != process.session() || self.session.get() != 0 || of_session(process.session()).is_some() {
             return Err(Errno::EPERM);
         }
+        LEFT_BEHIND.borrow_mut().remove(&process.session());
         self.session.set(process.session());
         self.foreground.set(process.group());
         Ok(())
@@ -85,10 +106,8 @@ impl Terminal {
     }
 
     fn detach(&self) {
-        self.signal_foreground(SIGHUP);
-        self.signal_foreground(SIGCONT);
         self.session.set(0);
-        self.foreground.set(0);
+        hang_up(self.foreground.take());
     }
 
     fn open_slave(self: Rc<Self>, flags: u32) -> Result<Rc<dyn File>> {
@@ -122,7 +141,11 @@ impl Terminal {
                 self.require_foreground(SIGTTIN)?;
                 if self.is_hung_up.get() { Ok(0) } else { self.discipline.borrow_mut().read(to) }
             };
-            match self.queue.retry(Events::IN, deadline_ns, attempt) {
+            let read = self.queue.retry(Events::IN, deadline_ns, attempt);
+            if self.feed() {
+                self.changed();
+            }
+            match read {
                 Ok(0) => return Ok(done),
                 Ok(len) => done += len,
                 Err(Errno::EAGAIN) if deadline_ns != 0 => return Ok(done),
@@ -144,8 +167,8 @@ impl End {
     }
 
     fn is_writable(&self) -> bool {
-        let discipline = self.terminal.discipline.borrow();
-        if self.is_master() { discipline.accepts_input() } else { discipline.accepts_output() }
+        let Terminal { typed, discipline, .. } = &*self.terminal;
+        if self.is_master() { typed.borrow().len() < MAX_TYPED_BYTES } else { discipline.borrow().accepts_output() }
     }
 
     /// Writes as much as there is room for.
@@ -160,13 +183,11 @@ impl End {
         if !self.is_writable() {
             return Err(Errno::EAGAIN);
         }
-        for byte in from.read_vec(256)? {
-            if self.is_master() {
-                let signal = terminal.discipline.borrow_mut().press(byte);
-                signal.into_iter().for_each(|signal| terminal.signal_foreground(signal));
-            } else {
-                terminal.discipline.borrow_mut().print(byte);
-            }
+        let bytes = from.read_vec(256)?;
+        if self.is_master() {
+            terminal.typed.borrow_mut().extend(bytes);
+        } else {
+            bytes.into_iter().for_each(|byte| terminal.discipline.borrow_mut().print(byte));
         }
         terminal.changed();
         Ok(())
@@ -234,12 +255,11 @@ impl Drop for End {
         if let Some(name) = &self.name {
             TERMINALS.borrow_mut().remove(&name.path.inode().number);
             terminal.is_hung_up.set(true);
-            // The leader's group has its number. The foreground hears of it too, since no later hook will find it.
-            let leader = terminal.session.get();
-            if leader != terminal.foreground.get() {
-                [SIGHUP, SIGCONT].into_iter().for_each(|signal| signal::send_to_group(leader, signal));
+            terminal.typed.take();
+            if let Some(leader) = process::find(terminal.session.take()) {
+                LEFT_BEHIND.borrow_mut().insert(leader.pid, terminal.foreground.take());
+                [SIGHUP, SIGCONT].into_iter().for_each(|signal| signal::send_from_kernel(&leader, signal));
             }
-            terminal.detach();
         } else {
             terminal.slaves.update(|count| count.map(|count| count - 1));
         }
@@ -276,4 +296,12 @@ pub fn open_controlling() -> Result<Rc<dyn File>> {
 /// A session's leader has exited, so its terminal's foreground is hung up on.
 pub fn session_ended(session: u32) {
     of_session(session).inspect(|terminal| terminal.detach());
+    let left_behind = LEFT_BEHIND.borrow_mut().remove(&session);
+    left_behind.into_iter().for_each(hang_up);
+}
+
+fn hang_up(group: u32) {
+    if group != 0 {
+        [SIGHUP, SIGCONT].into_iter().for_each(|signal| signal::send_to_group(group, signal));
+    }
 }

@@ -11,6 +11,7 @@ use crate::{
         socket::{Incoming, Outgoing},
     },
     prelude::*,
+    sched::Events,
 };
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use linux_raw_sys::net::*;
@@ -49,7 +50,11 @@ impl Inet {
 
     pub(super) fn uncork(&self) -> Result<()> {
         let Some(Unsent { envelope, segment_bytes, bytes }) = self.unsent.take() else { return Ok(()) };
-        let send = |part: &[u8]| self.act(|stack, id, now_ns| stack.send_datagram(id, now_ns, envelope, part));
+        let send = |part: &[u8]| {
+            let sent = self.act(|stack, id, now_ns| stack.send_datagram(id, now_ns, envelope, part));
+            // It has left the socket's buffer, which is an edge for epoll.
+            sent.inspect(|()| self.common.queue.notify(Events::OUT))
+        };
         match segment_bytes {
             size if size == 0 || bytes.is_empty() => send(&bytes),
             size if bytes.len() > size * MAX_SEGMENTS => Err(Errno::EINVAL),

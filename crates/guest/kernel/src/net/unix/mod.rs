@@ -48,7 +48,7 @@ pub struct Unix {
     node: core::cell::OnceCell<crate::vfs::Path>,
     role: RefCell<Role>,
     incoming: RefCell<Queue>,
-    /// Sockets that wait for room in `incoming`, or in the backlog.
+    /// Sockets that have sent to `incoming`, or that wait for room there or in the backlog.
     waiting: RefCell<Vec<Weak<Unix>>>,
     /// A listener keeps its own here, for those who connect.
     peer_credentials: RefCell<Option<Credentials>>,
@@ -141,6 +141,7 @@ impl Unix {
     fn wait_for(&self, full: &Self) -> Errno {
         let mut waiting = full.waiting.borrow_mut();
         if !waiting.iter().any(|other| other.ptr_eq(&self.this)) {
+            waiting.retain(|other| other.strong_count() > 0);
             waiting.push(self.this.clone());
         }
         Errno::EAGAIN
@@ -299,6 +300,7 @@ impl SocketFamily for Unix {
         rings::note_sent(&receiver, &control.rights);
         let sender = self.common.inode;
         receiver.incoming.borrow_mut().push(Message { sender, data: bytes, from, control, arrived_ns: clock::now() });
+        self.wait_for(&receiver);
         receiver.common.queue.notify(Events::IN);
         Ok(())
     }
@@ -306,6 +308,7 @@ impl SocketFamily for Unix {
     fn receive(&self, flags: u32, data: &mut Writer) -> Result<Incoming> {
         let (peek, pass_credentials) = (flags & MSG_PEEK != 0, self.setting(SO_PASSCRED) != 0);
         let mut incoming = self.incoming.borrow_mut();
+        let count_before = incoming.count();
         let mut message = match (self.kind(), self.peer()) {
             (SOCK_STREAM, None) => return Err(Errno::EINVAL),
             (SOCK_SEQPACKET, None) => return Err(Errno::ENOTCONN),
@@ -318,10 +321,15 @@ impl SocketFamily for Unix {
             (SOCK_STREAM, _) => incoming.read_stream(peek, pass_credentials, data)?,
             _ => incoming.read_datagram(peek, data)?,
         };
+        let has_used_up = incoming.count() < count_before;
         drop(incoming);
         message.control.credentials.take_if(|_| !pass_credentials);
-        // Those that still find too little room sign up again.
-        for socket in self.waiting.take().iter().filter_map(Weak::upgrade) {
+        // Each message that is used up is an edge for epoll, so senders stay signed up until none of theirs is left.
+        let senders = if has_used_up { self.waiting.take() } else { Vec::new() };
+        for socket in senders.iter().filter_map(Weak::upgrade) {
+            if self.incoming.borrow().charge(socket.common.inode) > 0 {
+                socket.wait_for(self);
+            }
             if socket.has_room(self) {
                 socket.common.queue.notify(Events::OUT);
             }

@@ -1,14 +1,14 @@
 //! A member's `follow`: what is written to its log files also goes to its output.
 //!
-//! Nothing polls. A write to a followed file is passed on at once, and the paths are searched again only after a
-//! call that changed one of their names. None of it is charged, or leaves a trace that a program could see.
+//! Nothing polls. A write to a followed file is passed on at once, and after a call that changed a name the
+//! search goes on from that name alone. None of it is charged, or leaves a trace that a program could see.
 
 mod pattern;
 
-use super::tree::Inode;
+use super::tree::{Inode, Name};
 use crate::{fs, machine, prelude::*, sched};
 use core::ops::Range;
-use pattern::{Lookups, MAX_STEPS, Search};
+use pattern::{MAX_STEPS, Search};
 
 /// A longer line is given in pieces.
 const MAX_LINE_BYTES: usize = 16 << 10;
@@ -26,8 +26,9 @@ struct Log {
 struct Follower {
     /// By their inodes' numbers.
     logs: BTreeMap<u64, Log>,
-    lookups: Lookups,
-    /// How often the mounts had changed at the last search.
+    search: Search,
+    /// How many steps the search took before any change, and how often the mounts had changed by then.
+    first_steps: usize,
     mount_changes: u64,
     has_complained: bool,
 }
@@ -39,7 +40,10 @@ static MUST_SEARCH: Global<Cell<bool>> = Global::new(Cell::new(false));
 /// What files hold at boot is old.
 pub fn power_on() {
     if !machine::boot().follow.is_empty() {
-        FOLLOWER.borrow_mut().insert(Follower::default()).search(false);
+        let mut follower = Follower::default();
+        follower.start_again();
+        follower.take_found(false);
+        FOLLOWER.replace(Some(follower));
     }
 }
 
@@ -47,8 +51,8 @@ pub fn power_off() {
     FOLLOWER.take().iter_mut().flat_map(|follower| follower.logs.values_mut()).for_each(Log::finish_line);
 }
 
-pub(super) fn note_name_changed(folder: &Inode, name: &[u8]) {
-    if FOLLOWER.borrow().as_ref().is_some_and(|follower| follower.lookups.include(folder, name)) {
+pub(super) fn note_name_changed(folder: &Inode, name: &Name) {
+    if FOLLOWER.borrow_mut().as_mut().is_some_and(|follower| follower.search.note_change(folder, name)) {
         MUST_SEARCH.set(true);
     }
 }
@@ -66,21 +70,35 @@ pub(super) fn note_written(inode: &Inode, range: Range<u64>) {
 #[inline]
 pub fn catch_up() {
     if MUST_SEARCH.take() {
-        sched::off_the_clock(|| FOLLOWER.borrow_mut().iter_mut().for_each(|follower| follower.search(true)));
+        sched::off_the_clock(|| FOLLOWER.borrow_mut().iter_mut().for_each(Follower::update));
     }
 }
 
 impl Follower {
     #[cold]
-    fn search(&mut self, are_contents_new: bool) {
-        self.logs.extract_if(.., |_, log| log.inode.strong_count() == 0).for_each(|(_, mut log)| log.finish_line());
+    fn update(&mut self) {
         let mounts = fs::initial_namespace();
-        let Search { steps, lookups, found, .. } = Search::new(mounts.root(), &machine::boot().follow);
-        (self.lookups, self.mount_changes) = (lookups, mounts.change_count());
-        if steps > MAX_STEPS && !core::mem::replace(&mut self.has_complained, true) {
+        // A search grows with every change, so it starts again once that costs no more than the changes did.
+        let is_worn = self.search.steps > (2 * self.first_steps).max(1000);
+        let is_sound = !is_worn && self.mount_changes == mounts.change_count();
+        if !is_sound || self.search.update(&mounts.root()).is_none() {
+            self.start_again();
+        }
+        self.take_found(true);
+    }
+
+    fn start_again(&mut self) {
+        let mounts = fs::initial_namespace();
+        self.search = Search::new(&mounts.root(), &machine::boot().follow);
+        (self.first_steps, self.mount_changes) = (self.search.steps, mounts.change_count());
+        self.logs.extract_if(.., |_, log| log.inode.strong_count() == 0).for_each(|(_, mut log)| log.finish_line());
+        if self.first_steps > MAX_STEPS && !core::mem::replace(&mut self.has_complained, true) {
             machine::notice(&format!("its `follow` leads through over {MAX_STEPS} names, so some files are left out"));
         }
-        for (path, inode) in found {
+    }
+
+    fn take_found(&mut self, are_contents_new: bool) {
+        for (path, inode) in core::mem::take(&mut self.search.found) {
             self.logs.entry(inode.number).or_insert_with(|| {
                 let mut log = Log { inode: Rc::downgrade(&inode), path, unfinished: Vec::new(), next: 0 };
                 let mut offset = 0;

@@ -16,17 +16,38 @@ pub const MAX_STEPS: usize = 100_000;
 /// Stands for every folder. The names of an overlay's folder change in a layer that may not be there yet.
 const ANY_FOLDER: u64 = 0;
 
-/// The names, with `*`, on which a search depended, by their folders' numbers.
-#[derive(Default)]
-pub struct Lookups(BTreeMap<u64, BTreeSet<Name>>);
+/// A folder's mount and number, then the index of a pattern, and how many of its parts lead to that folder.
+type Stop = ((u32, u64), usize, usize);
 
+/// What must be looked at again when a name changes in one folder.
+#[derive(Default)]
+struct Dependents {
+    /// Those whose next part has a `*`.
+    listing: BTreeSet<Stop>,
+    /// For a name, the stops and the names there that lead through it, perhaps by links.
+    by_name: BTreeMap<Name, BTreeSet<(Stop, Name)>>,
+}
+
+/// It holds no path, which would keep a mount busy.
+#[derive(Default)]
 pub struct Search {
-    root: Path,
+    patterns: Vec<Vec<Name>>,
+    /// Each is expanded once, however many ways lead to it. It comes with one of those.
+    stops: BTreeMap<Stop, Vec<u8>>,
+    /// By the folders' numbers.
+    dependents: BTreeMap<u64, Dependents>,
+    /// The names that have changed, each with a stop to go on from.
+    changed: BTreeSet<(Stop, Name)>,
+    /// How many names it has looked up.
     pub steps: usize,
-    pub lookups: Lookups,
-    /// Each file, with the path by which it was reached.
+    /// How many of those came before the present update.
+    earlier_steps: usize,
+    /// Each file that is new to it, or may be, with the path by which it was reached.
     pub found: Vec<(Vec<u8>, Rc<Inode>)>,
 }
+
+/// A place, its path, the index of a pattern, and how many of its parts have been used.
+type Visit = (Path, Vec<u8>, usize, usize);
 
 fn parts(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     path.split(|&byte| byte == b'/').filter(|part| !part.is_empty())
@@ -44,72 +65,122 @@ fn matches(pattern: &[u8], name: &[u8]) -> bool {
         .is_some()
 }
 
-impl Lookups {
-    /// Whether a change of this name could change what the search finds.
-    pub fn include(&self, folder: &Inode, name: &[u8]) -> bool {
-        [folder.number, ANY_FOLDER].iter().filter_map(|key| self.0.get(key)).flatten().any(|it| matches(it, name))
-    }
+fn identity(place: &Path) -> (u32, u64) {
+    (place.mount.id, place.dentry.own_inode().number)
+}
+
+/// The folder, unless it is none or the kernel makes it up.
+fn stored_folder(place: &Path) -> Option<&Rc<Inode>> {
+    place.inode().directory().ok().filter(|it| it.generator().is_none()).map(|_| place.dentry.own_inode())
+}
+
+/// Where a name leads, through at most this many links. `look` hears of each name on the way, and may end the walk.
+fn step(
+    root: &Path,
+    folder: &Path,
+    name: &[u8],
+    links: &mut u32,
+    look: &mut dyn FnMut(&Path, &[u8]) -> bool,
+) -> Option<Path> {
+    stored_folder(folder).filter(|_| look(folder, name))?;
+    let found = match name {
+        b"." => folder.clone(),
+        b".." => folder.parent(root).unwrap_or_else(|| folder.clone()).topmost(),
+        _ => folder.child(name).ok()??.topmost(),
+    };
+    let Body::Symlink(target) = &found.inode().body else { return Some(found) };
+    *links = links.checked_sub(1)?;
+    let start = if target.starts_with(b"/") { root.clone() } else { folder.clone() };
+    parts(target).try_fold(start, |place, name| step(root, &place, name, links, look))
 }
 
 impl Search {
-    pub fn new(root: Path, patterns: &[String]) -> Self {
-        let mut search = Self { root, steps: 0, lookups: Lookups::default(), found: Vec::new() };
-        patterns.iter().for_each(|pattern| search.expand(&parts(pattern.as_bytes()).collect::<Vec<_>>()));
+    pub fn new(root: &Path, patterns: &[String]) -> Self {
+        let split = |pattern: &String| {
+            let mut parts: Vec<Name> = parts(pattern.as_bytes()).map(Name::from).collect();
+            parts.extend(parts.last().filter(|last| ***last == *ANY_FOLDERS).map(|_| b"*"[..].into()));
+            parts
+        };
+        let mut search = Self { patterns: patterns.iter().map(split).collect(), ..Self::default() };
+        (0..patterns.len()).for_each(|pattern| search.expand(root, [(root.clone(), Vec::new(), pattern, 0)].into()));
         search
     }
 
-    fn expand(&mut self, pattern: &[&[u8]]) {
-        // Folders can nest too deep for recursion.
-        let mut pending = VecDeque::from([(self.root.clone(), Vec::new(), pattern)]);
-        while let Some((place, path, rest)) = pending.pop_front() {
-            let [part, later @ ..] = rest else {
+    /// Says whether that could change what it finds.
+    pub fn note_change(&mut self, folder: &Inode, name: &Name) -> bool {
+        for dependents in [folder.number, ANY_FOLDER].iter().filter_map(|key| self.dependents.get(key)) {
+            let listing = dependents.listing.iter().filter(|&&(_, index, at)| matches(&self.patterns[index][at], name));
+            self.changed.extend(listing.map(|&stop| (stop, name.clone())));
+            self.changed.extend(dependents.by_name.get(name).into_iter().flatten().cloned());
+        }
+        !self.changed.is_empty()
+    }
+
+    /// Goes on from the names that have changed. It gives up if a folder is no longer where it was found, or the way is too long.
+    pub fn update(&mut self, root: &Path) -> Option<()> {
+        self.earlier_steps = self.steps;
+        for (stop, name) in core::mem::take(&mut self.changed) {
+            let place = self.place_of(root, stop)?;
+            let below = self.descend(root, &place, stop, &name);
+            self.expand(root, below.into_iter().collect());
+        }
+        self.has_steps_left().then_some(())
+    }
+
+    fn has_steps_left(&self) -> bool {
+        self.steps - self.earlier_steps <= MAX_STEPS
+    }
+
+    fn place_of(&self, root: &Path, stop: Stop) -> Option<Path> {
+        let next = |place: Path, name| step(root, &place, name, &mut { MAX_LINKS }, &mut |_, _| true);
+        parts(self.stops.get(&stop)?).try_fold(root.clone(), next).filter(|place| identity(place) == stop.0)
+    }
+
+    /// Folders can nest too deep for recursion.
+    fn expand(&mut self, root: &Path, mut pending: VecDeque<Visit>) {
+        while let Some((place, path, pattern, used)) = pending.pop_front() {
+            let Some(part) = self.patterns[pattern].get(used).cloned() else {
                 self.found.extend(place.inode().regular().map(|_| (path, place.inode().clone())));
                 continue;
             };
-            if *part == ANY_FOLDERS {
-                pending.push_back((place.clone(), path.clone(), if later.is_empty() { &[b"*"] } else { later }));
+            let stop = (identity(&place), pattern, used);
+            let is_new = |_: &_| self.has_steps_left() && self.place_of(root, stop).is_none();
+            let Some(folder) = stored_folder(&place).filter(is_new) else { continue };
+            if *part == *ANY_FOLDERS {
+                pending.push_back((place.clone(), path.clone(), pattern, used + 1));
             }
-            for name in self.names(&place, part) {
-                // As in a shell, `**` passes through no link.
-                let (links, rest) = if *part == ANY_FOLDERS { (0, rest) } else { (MAX_LINKS, later) };
-                let below = self.step(&place, &name, &mut { links });
-                pending.extend(below.map(|below| (below, [&path[..], b"/", &name].concat(), rest)));
+            self.stops.insert(stop, path);
+            let names = if part.contains(&b'*') {
+                self.steps += 1;
+                self.dependents_of(&place).listing.insert(stop);
+                let listed = folder.list().unwrap_or_default().into_iter();
+                listed.map(|entry| entry.name).filter(|name| matches(&part, name)).collect()
+            } else {
+                vec![part]
+            };
+            pending.extend(names.iter().filter_map(|name| self.descend(root, &place, stop, name)));
+        }
+    }
+
+    fn descend(&mut self, root: &Path, place: &Path, stop: Stop, name: &Name) -> Option<Visit> {
+        let (_, pattern, used) = stop;
+        let part = &self.patterns[pattern][used];
+        // As in a shell, `**` passes through no link.
+        let (mut links, used) = if **part == *ANY_FOLDERS { (0, used) } else { (MAX_LINKS, used + 1) };
+        let mut is_listed = part.contains(&b'*');
+        let below = step(root, place, name, &mut links, &mut |folder, through| {
+            self.steps += 1;
+            if !core::mem::take(&mut is_listed) {
+                self.dependents_of(folder).by_name.entry(through.into()).or_default().insert((stop, name.clone()));
             }
-        }
+            self.has_steps_left()
+        })?;
+        Some((below, [&self.stops.get(&stop)?[..], b"/", name].concat(), pattern, used))
     }
 
-    fn names(&mut self, folder: &Path, part: &[u8]) -> Vec<Name> {
-        if !part.contains(&b'*') {
-            return vec![part.into()];
-        }
-        let listed = self.depend_on(folder, part).and_then(|folder| folder.list().ok()).unwrap_or_default();
-        listed.into_iter().map(|entry| entry.name).filter(|name| matches(part, name)).collect()
-    }
-
-    /// Gives the folder, unless it is none or the kernel makes it up.
-    fn depend_on<'a>(&mut self, folder: &'a Path, name: &[u8]) -> Option<&'a Rc<Inode>> {
-        self.steps += 1;
-        folder.inode().directory().ok().filter(|it| it.generator().is_none() && self.steps <= MAX_STEPS)?;
-        let own = folder.dentry.own_inode();
-        let names = self.lookups.0.entry(if own.layers().is_some() { ANY_FOLDER } else { own.number }).or_default();
-        if !names.iter().any(|known| matches(known, name)) {
-            names.insert(name.into());
-        }
-        Some(own)
-    }
-
-    /// Where a name leads, through at most this many links.
-    fn step(&mut self, folder: &Path, name: &[u8], links: &mut u32) -> Option<Path> {
-        self.depend_on(folder, name)?;
-        let found = match name {
-            b"." => folder.clone(),
-            b".." => folder.parent(&self.root).unwrap_or_else(|| folder.clone()).topmost(),
-            _ => folder.child(name).ok()??.topmost(),
-        };
-        let Body::Symlink(target) = &found.inode().body else { return Some(found) };
-        *links = links.checked_sub(1)?;
-        let start = if target.starts_with(b"/") { self.root.clone() } else { folder.clone() };
-        parts(target).try_fold(start, |place, name| self.step(&place, name, links))
+    fn dependents_of(&mut self, folder: &Path) -> &mut Dependents {
+        let is_below = folder.dentry.layers().is_some_and(|layers| !layers.is_copied_up());
+        self.dependents.entry(if is_below { ANY_FOLDER } else { folder.inode().number }).or_default()
     }
 }
 

@@ -40,7 +40,7 @@ pub struct Listed {
     pub kind: u32,
 }
 
-pub(super) fn hash_name(seed: u64, name: &[u8]) -> u64 {
+pub fn hash_name(seed: u64, name: &[u8]) -> u64 {
     name.iter().fold(seed, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
 }
 
@@ -195,6 +195,11 @@ impl Inode {
             Entry::Absent => None,
         };
         Ok(entries.iter().filter_map(line).collect())
+    }
+
+    /// Whether a name that it listed is gone. As on Linux, an overlay's folder does not tell.
+    pub fn has_lost(&self, name: &[u8]) -> bool {
+        self.directory().is_ok_and(|it| it.generator().is_none() && !it.entries.borrow().contains_key(name))
     }
 
     pub fn is_empty_folder(&self) -> Result<bool> {

@@ -19,7 +19,7 @@ mod regular;
 mod unflushed;
 
 use super::Volume;
-pub use directory::{Directory, Listed};
+pub use directory::{Directory, Listed, hash_name};
 pub use errors::Errors;
 pub use held::Held;
 pub use inode::{Attributes, Body, Inode, Name, now_ns};

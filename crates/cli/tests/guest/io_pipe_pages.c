@@ -1,0 +1,61 @@
+// How much a pipe holds, where its packets end, and what a splice keeps others from.
+#include "check.h"
+#include <sys/socket.h>
+
+static char data[1 << 18];
+
+static void writes_take_whole_pages(void) {
+    for (const int *size = (int[]){1, 100, 2048, 2049, 4096, 4097, 10000, 0}; *size; size++) {
+        int ends[2], total = 0, more;
+        OK(pipe2(ends, O_NONBLOCK));
+        while ((more = write(ends[1], data, *size)) > 0) total += more;
+        EQ(read(ends[0], data, 1), 1);
+        printf("%d: %d, then %zd\n", *size, total, write(ends[1], data, *size));
+    }
+}
+
+static void a_first_packet_joins_the_page_before_it(void) {
+    int ends[2], copy[2];
+    OK(pipe(ends));
+    OK(pipe(copy));
+    EQ(write(ends[1], "ab", 2), 2);
+    OK(fcntl(ends[1], F_SETFL, O_DIRECT));
+    EQ(write(ends[1], "cd", 2), 2);
+    for (char letter = 'a'; letter <= 'd'; letter++) CHECK(read(ends[0], data, 1) == 1 && *data == letter);
+    CHECK(write(ends[1], "ef", 2) == 2 && write(ends[1], "g", 1) == 1);
+    EQ(splice(ends[0], NULL, copy[1], NULL, 9, 0), 3);
+    EQ(read(copy[0], data, 9), 2);
+}
+
+static void bytes_that_a_splice_is_writing_go_to_nobody_else(void) {
+    int ends[2], sockets[2], queued = 0, more;
+    OK(pipe(ends));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets));
+    while ((more = send(sockets[0], data, sizeof data, MSG_DONTWAIT)) > 0) queued += more;
+    EQ(write(ends[1], "ab", 2), 2);
+    pid_t splicer = CHILD(EQ(splice(ends[0], NULL, sockets[0], NULL, 1, 0), 1));
+    await_sleep(splicer);
+    pid_t reader = CHILD(EQ(read(ends[0], data, 1), 1); EQ(*data, 'b'));
+    // On Linux its sleep is one that no signal ends, so it does not show as asleep.
+    sleep_ms(20);
+    while (queued) queued -= OK(read(sockets[1], data, queued));
+    CHECK(read(sockets[1], data, 1) == 1 && *data == 'a');
+    EQ(wait_status(splicer) | wait_status(reader), 0);
+}
+
+static void a_splice_that_must_not_block_does_not_wait_for_a_unix_socket(void) {
+    int ends[2], sockets[2];
+    OK(pipe(ends));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets));
+    FAILS(splice(sockets[0], NULL, ends[1], NULL, 9, SPLICE_F_NONBLOCK), EAGAIN);
+    OK(fcntl(ends[1], F_SETFL, O_NONBLOCK));
+    FAILS(splice(sockets[0], NULL, ends[1], NULL, 9, 0), EAGAIN);
+}
+
+int main(void) {
+    alarm(100);
+    RUN(writes_take_whole_pages);
+    RUN(a_first_packet_joins_the_page_before_it);
+    RUN(bytes_that_a_splice_is_writing_go_to_nobody_else);
+    RUN(a_splice_that_must_not_block_does_not_wait_for_a_unix_socket);
+}
