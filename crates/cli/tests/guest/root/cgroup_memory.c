@@ -139,6 +139,16 @@ static void the_victim_is_the_largest_after_adjustment(void) {
     end(exempt);
 }
 
+static void a_memory_file_counts_for_the_one_that_fills_it(void) {
+    make("mapped", "32M");
+    pid_t bystander = holder("mapped", 8, 0);
+    EQ(wait_status(CHILD_IN("mapped",
+        int fd = OK(memfd_create("", 0)); OK(ftruncate(fd, 28 * MIB));
+        memset(OK(mmap(NULL, 28 * MIB, PROT_WRITE, MAP_SHARED, fd, 0)), 1, 28 * MIB), getppid())), SIGKILL);
+    EQ(waitpid(bystander, NULL, WNOHANG), 0);
+    end(bystander);
+}
+
 static void adjustments(void) {
     const char *path = "/proc/self/oom_score_adj";
     EQ(write(OK(open(path, O_WRONLY)), "-5", 3), 3);
@@ -181,6 +191,7 @@ int main(void) {
     RUN(files_in_memory_outlive_their_writer);
     RUN(the_one_over_its_limit_dies_and_its_neighbour_lives);
     RUN(the_victim_is_the_largest_after_adjustment);
+    RUN(a_memory_file_counts_for_the_one_that_fills_it);
     RUN_APART(adjustments);
     RUN(growth_past_high_is_slow);
     RUN(pages_that_are_only_read_cost_nothing);

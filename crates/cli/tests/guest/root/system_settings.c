@@ -71,6 +71,7 @@ static void a_raised_count_of_mappings_is_honoured(void) {
         EQ(*pages[nth], expected);
     }
     EQ(WTERMSIG(wait_status(CHILD(*pages[1] = 0))), SIGSEGV);
+    for (int nth = 0; nth < COUNT; nth += 1600) EQ(*(int *)OK(mremap(pages[nth], 4096, 2 << 20, MREMAP_MAYMOVE)), nth);
 }
 
 static int exists(int segment) { return shmctl(segment, IPC_STAT, &(struct shmid_ds){0}) == 0; }

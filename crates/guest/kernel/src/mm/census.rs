@@ -8,7 +8,11 @@
 //! list and the faults since give a bound, which will do while it is near.
 
 use super::{AddressSpace, Backing, Region, window::SharedMemory};
-use crate::prelude::*;
+use crate::{
+    file::OpenFile,
+    prelude::*,
+    vfs::{self, Storage},
+};
 use core::ops::Range;
 use linux_raw_sys::general::PROT_READ;
 use lockstep_platform::{
@@ -233,10 +237,14 @@ impl AddressSpace {
         self.unlisted_bytes(precision) + self.census.bytes_where(|_| true)
     }
 
-    /// Those and the shared memory that it uses, by which Linux chooses whom to kill.
+    /// Those and the shared memory and memory files that it uses, by which Linux chooses whom to kill.
     pub fn used_bytes(&self) -> usize {
         self.survey();
-        self.census.bytes_where(|_| true) + self.census.used.borrow().iter().map(Range::len).sum::<usize>()
+        let is_in_memory = |open: &Rc<OpenFile>| vfs::location_of(open).dentry.volume().kind.storage == Storage::Memory;
+        let stored: Vec<_> = self.stored.borrow().iter().flat_map(|run| self.within(run)).collect();
+        let in_files = stored.iter().filter(|part| part.file.as_ref().is_some_and(is_in_memory)).map(Region::bytes);
+        self.census.bytes_where(|_| true)
+            + self.census.used.borrow().iter().map(Range::len).chain(in_files).sum::<usize>()
     }
 
     /// Learns all that the host will not tell after a fork of the member.

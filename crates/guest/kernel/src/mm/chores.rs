@@ -17,7 +17,10 @@ pub fn do_chore(chore: Phase) -> Phase {
                 let held_bytes = Precision::exact_past(machine::boot().memory_bytes, process::member_bytes);
                 device().held_bytes.store(held_bytes, Ordering::Relaxed);
             }
-            Phase::Survey => space::spaces().iter().for_each(|space| space.survey()),
+            Phase::Survey => space::spaces().iter().for_each(|space| {
+                space.join_pieces();
+                space.survey();
+            }),
             Phase::Reclaim => layers::reclaim_holes(),
             _ => {}
         }

@@ -92,7 +92,8 @@ impl AddressSpace {
             return false;
         }
         let mut regions: Vec<_> = self.within(range).iter().filter_map(|part| self.region_at(part.start)).collect();
-        regions.retain(|region| self.may_fold(region));
+        // An anonymous one may have grown since it was folded.
+        regions.retain(|region| matches!(region.backing, Backing::Zero) || self.may_fold(region));
         regions.iter().for_each(|_| self.make_room_on_host());
         for region in &regions {
             self.unguard(&(region.start..region.end));

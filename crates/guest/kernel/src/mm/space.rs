@@ -125,7 +125,10 @@ impl AddressSpace {
         self.enter();
         let mut regions = self.regions.borrow().clone();
         regions.unlock_all();
-        let census = sched::off_the_clock(|| self.census.fork());
+        let census = sched::off_the_clock(|| {
+            self.join_pieces();
+            self.census.fork()
+        });
         let child = Self::register(self.host.fork()?, regions, self.heap.borrow().clone(), self.writes.clone(), census);
         // As on Linux, its own first store to a page of a file is a fault.
         self.stored.borrow().iter().for_each(|run| child.outdate(run.clone()));
@@ -339,7 +342,7 @@ impl AddressSpace {
             Backing::Shared(memory) => Pages::Shared(memory.0.locate(region.offset, region.bytes())?),
         };
         map::map(region.start, region.bytes(), region.protection, pages)?;
-        writes::prepare_for_guards(region)
+        if region.is_own_memory() { writes::prepare_for_guards(region.start..region.end) } else { Ok(()) }
     }
 
     pub(super) fn record(&self, region: Region) {
@@ -429,8 +432,8 @@ impl AddressSpace {
                 Backing::File(extent) => view::present(extent, &part)?,
                 _ => map::protect(part.start, part.bytes(), protection)?,
             }
-            if !self.census.has_opened(&(part.start..part.end)) {
-                writes::prepare_for_guards(&part)?;
+            if part.is_own_memory() && !self.census.has_opened(&(part.start..part.end)) {
+                writes::prepare_for_guards(part.start..part.end)?;
             }
             self.record(part);
         }

@@ -11,7 +11,7 @@ use super::{
     AddressSpace, Backing, Extent, Region,
     extent::{Home, overlap},
     space::spaces,
-    telltales,
+    telltales, writes,
 };
 use crate::prelude::*;
 use core::ops::Range;
@@ -38,7 +38,12 @@ pub(super) fn present(extent: &Rc<Extent>, region: &Region) -> Result<()> {
 
 fn present_with(extent: &Rc<Extent>, region: &Region, guarded: u32) -> Result<()> {
     let show = |run: &Range<u64>, protection, pages: Pages| {
-        Ok::<_, Errno>(map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?)
+        map::map(region.address_of(run.start), (run.end - run.start) as usize, protection, pages)?;
+        let inside = overlap(run, &(0..extent.mappable_bytes()));
+        if region.borrows && protection & PROT_WRITE != 0 && !inside.is_empty() {
+            writes::prepare_for_guards(region.address_of(inside.start)..region.address_of(inside.end))?;
+        }
+        Ok::<_, Errno>(())
     };
     extent.was_borrowed.update(|before| before || region.borrows);
     if let Some(base) = extent.pristine() {

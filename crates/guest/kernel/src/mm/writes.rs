@@ -32,6 +32,8 @@ const LONGEST_REGION_BYTES: usize = 64 << 30;
 /// Each run of untouched pages takes a host call to guard, and a program is unlikely to be filling a shorter one.
 const SHORTEST_UNTOUCHED_BYTES: usize = 128 << 10;
 const MOST_COPIES: usize = 24;
+/// So many runs of guards may stay through a fork.
+const MOST_FORKED_RUNS: usize = 1000;
 /// Guards cut a shorter mapping into too few pieces to matter.
 const SHORTEST_PREPARED_BYTES: usize = 1 << 20;
 
@@ -73,13 +75,12 @@ impl Writes {
     }
 }
 
-/// Readies a region that is all zeroes. Linux joins the pieces of a mapping again only if it had a page before it was cut,
-/// and otherwise they would add up to the host's limit.
-pub(super) fn prepare_for_guards(region: &Region) -> Result<()> {
-    if region.is_own_memory() && region.bytes() >= SHORTEST_PREPARED_BYTES {
-        let last = region.end - PAGE;
-        Addr::new(last).write(&0)?;
-        map::advise(last, PAGE, MADV_DONTNEED)?;
+/// Readies a writable private mapping that has no pages yet. Linux joins the pieces of a mapping again only if it had
+/// a page before it was cut, and otherwise they would add up to the host's limit.
+pub(super) fn prepare_for_guards(range: Range<usize>) -> Result<()> {
+    if range.len() >= SHORTEST_PREPARED_BYTES {
+        Addr::new(range.start).write(&0)?;
+        map::advise(range.start, PAGE, MADV_DONTNEED)?;
     }
     Ok(())
 }
@@ -148,6 +149,13 @@ impl AddressSpace {
                 let is_worth_it = |gap: &Range<usize>| gap.len() >= SHORTEST_UNTOUCHED_BYTES && !self.is_crowded();
                 written.gaps(&run).filter(is_worth_it).for_each(|gap| self.guard_run(gap, protection));
             }
+        }
+    }
+
+    /// Call it before a fork of any kind. The host never joins the pieces that a copy was born with.
+    pub(super) fn join_pieces(&self) {
+        if self.writes.guarded.borrow().len() > MOST_FORKED_RUNS {
+            self.visit(|| self.unguard(&(0..usize::MAX)));
         }
     }
 
