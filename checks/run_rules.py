@@ -32,7 +32,7 @@ def was_cancelled(batch: Batch, verdict: Json) -> bool:
 
 def was_lost_while_cancelled(report: Json) -> bool:
     """It then has a verdict, but not all that its hosts knew."""
-    return report["outcome"] == "incomplete" and report["reason"].startswith(f"{CANCELLED}, and ")
+    return bool(report["outcome"] == "incomplete" and report["reason"].startswith(f"{CANCELLED}, and "))
 
 
 def whole_verdicts(batch: Batch) -> list[Json]:
