@@ -13,6 +13,8 @@ use core::{any::Any, cell::LazyCell};
 
 /// A search waits this long, so that one serves all the sockets of a process that ends.
 const DELAY_NS: u64 = 1_000_000;
+/// It waits this much more for each socket to look at, so that searches take a small share of the time.
+const DELAY_PER_HOLDER_NS: u64 = 20_000;
 const MANY_HOLDERS: usize = 1000;
 
 /// By inode, the sockets that another may be on its way to.
@@ -42,7 +44,7 @@ pub fn note_closed(socket: &Unix) {
 
 fn collect_soon() {
     if !IS_DUE.replace(true) {
-        COLLECTOR.set(clock::now() + DELAY_NS);
+        COLLECTOR.set(clock::now() + DELAY_NS + HOLDERS.borrow().len() as u64 * DELAY_PER_HOLDER_NS);
     }
 }
 
