@@ -32,6 +32,7 @@ mod faults;
 mod follow;
 mod fork;
 mod generated_folders;
+mod hard_links;
 mod host_faults;
 mod host_files;
 mod host_signals;

@@ -54,6 +54,8 @@ pub enum ToGuest<'a> {
     MeasureAfresh,
     /// What the kernel would find if it searched these files for telltales: each one's offset, and the room that it has.
     Telltales(Vec<(FileId, Vec<(u64, u8)>)>),
+    /// One of several names of a file in the image, or else in `files`. Both paths are relative to that tree's root.
+    HardLink { is_in_base: bool, path: &'a [u8], first: &'a [u8] },
     /// What to find at an absolute path in the host's own system folders, whatever is there.
     StandIn {
         path: &'a [u8],
@@ -98,6 +100,7 @@ impl ToGuest<'_> {
                 | Self::RecordedOnOtherCpu
                 | Self::MeasureAfresh
                 | Self::Telltales(_)
+                | Self::HardLink { .. }
                 | Self::StandIn { .. }
         )
     }

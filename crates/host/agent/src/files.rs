@@ -1,12 +1,13 @@
 //! Lays out members' `files` at their guest paths, for the sandbox to show read-only.
 
+use crate::hard_links::HardLinks;
 use lockstep_episode::{GuestFile, Source};
 use parking_lot::Mutex;
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
@@ -21,8 +22,14 @@ pub struct FileTrees {
     trees: Mutex<HashMap<Key, Weak<FileTree>>>,
 }
 
-/// A private folder whose one entry is the tree.
-pub struct FileTree(TempDir);
+pub struct FileTree {
+    /// A private one, whose one entry is the tree.
+    folder: TempDir,
+    pub hard_links: HardLinks,
+}
+
+/// A file's device and inode.
+type FileId = (u64, u64);
 
 impl FileTrees {
     pub fn new(folder: PathBuf) -> Self {
@@ -36,8 +43,10 @@ impl FileTrees {
             return Ok(tree);
         }
         let private = Permissions::from_mode(0o700);
-        let tree = FileTree(tempfile::Builder::new().prefix("files-").permissions(private).tempdir_in(&self.folder)?);
+        let folder = tempfile::Builder::new().prefix("files-").permissions(private).tempdir_in(&self.folder)?;
+        let mut tree = FileTree { folder, hard_links: HardLinks::default() };
         tree.fill(files)?;
+        tree.hard_links = HardLinks::find(&tree.root());
         let (tree, mut trees) = (Arc::new(tree), lock());
         trees.retain(|_, tree| tree.strong_count() > 0);
         trees.insert(key, Arc::downgrade(&tree));
@@ -54,21 +63,22 @@ pub fn local(source: &Source) -> io::Result<&Path> {
 
 impl FileTree {
     pub fn root(&self) -> PathBuf {
-        self.0.path().join("root")
+        self.folder.path().join("root")
     }
 
     fn fill(&self, files: &[GuestFile]) -> io::Result<()> {
         let mut files: Vec<_> = files.iter().collect();
         // What is laid inside another entry's folder comes after it, and wins.
         files.sort_by_key(|file| file.path.len());
+        let mut used = HashSet::new();
         for file in files {
             let source = local(&file.source)?;
             let failed = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", source.display()));
             let source = source.canonicalize().map_err(failed)?;
             let target = self.root().join(file.path.trim_start_matches('/'));
-            let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| *path != self.0.path()).collect();
+            let parents: Vec<_> = target.ancestors().skip(1).take_while(|path| *path != self.folder.path()).collect();
             parents.into_iter().rev().try_for_each(make_folder)?;
-            copy_tree(&source, &target).map_err(failed)?;
+            copy_tree(&source, &target, &mut used).map_err(failed)?;
         }
         Ok(())
     }
@@ -85,7 +95,9 @@ fn make_folder(path: &Path) -> io::Result<()> {
     if path.is_dir() { Ok(()) } else { fs::create_dir(path).and_then(|()| lockstep_modes::set(path, 0o755)) }
 }
 
-fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
+/// The names of one file stay so within an entry. It shares no file with another entry, whose files are in `used`.
+fn copy_tree(source: &Path, target: &Path, used: &mut HashSet<FileId>) -> io::Result<()> {
+    let mut first_names = HashMap::<FileId, PathBuf>::new();
     for entry in WalkDir::new(source) {
         let entry = entry?;
         let below = entry.path().components().skip(source.components().count());
@@ -99,8 +111,14 @@ fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
         } else if metadata.is_symlink() {
             std::os::unix::fs::symlink(fs::read_link(entry.path())?, &path)?;
         } else if metadata.is_file() {
+            let id = (metadata.dev(), metadata.ino());
+            let first_name = first_names.entry(id).or_insert_with(|| path.clone());
+            if *first_name != path && fs::hard_link(first_name, &path).is_ok() {
+                continue;
+            }
             // What an agent has unpacked never changes, and has its mode already.
-            if metadata.permissions().mode() & 0o6400 == 0o400 && fs::hard_link(entry.path(), &path).is_ok() {
+            let may_share = used.insert(id) && metadata.permissions().mode() & 0o6400 == 0o400;
+            if may_share && fs::hard_link(entry.path(), &path).is_ok() {
                 continue;
             }
             let mut copy = File::create_new(&path)?;

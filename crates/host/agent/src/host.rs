@@ -5,6 +5,7 @@ use crate::{
     base::Digests,
     cores,
     files::FileTrees,
+    hard_links::ImageLinks,
     part::{self, PartRunner},
     peer::Network,
     telltales::Telltales,
@@ -29,6 +30,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub sandbox: Sandbox,
     pub file_trees: FileTrees,
+    pub image_links: ImageLinks,
     pub digests: Digests,
     pub telltales: Telltales,
     pub cores: Vec<usize>,
@@ -51,6 +53,7 @@ impl Host {
         let sandbox = Sandbox::start(kernel)?;
         Ok(Self(Arc::new(Shared {
             file_trees: FileTrees::new(config.scratch),
+            image_links: ImageLinks::default(),
             digests: Digests::new(sandbox.clone())?,
             sandbox,
             telltales: Telltales::new()?,

@@ -14,6 +14,7 @@ mod channel;
 mod cores;
 mod files;
 mod guest;
+mod hard_links;
 mod hooks;
 mod host;
 mod memory;

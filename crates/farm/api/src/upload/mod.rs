@@ -9,6 +9,7 @@ pub use shelf::{Archive, Shelf};
 use crate::{ByteStream, ErrorKind, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::{
+    collections::HashMap,
     fs::File,
     io::{self, BufWriter, Read, Seek, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
@@ -75,7 +76,7 @@ pub fn body_of(archive: File) -> ByteStream {
 pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into: impl Write) -> io::Result<()> {
     let name_of =
         |path: &Path| -> PathBuf { root.join(path.strip_prefix(source).unwrap_or(path)).components().collect() };
-    let mut archive = tar::Builder::new(into);
+    let (mut archive, mut first_names) = (tar::Builder::new(into), HashMap::new());
     for entry in
         walkdir::WalkDir::new(source).sort_by_file_name().into_iter().filter_entry(|entry| keep(&name_of(entry.path())))
     {
@@ -85,7 +86,14 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
         header.set_mode(metadata.permissions().mode() & 0o7777);
         // Guests never see a folder's time, and an editor's scratch file would change it.
         header.set_mtime(if metadata.is_file() { metadata.mtime().try_into().unwrap_or(0) } else { 0 });
-        if metadata.is_symlink() {
+        let is_linked = metadata.is_file() && metadata.nlink() > 1;
+        let first_name =
+            is_linked.then(|| &*first_names.entry((metadata.dev(), metadata.ino())).or_insert(name.clone()));
+        if let Some(first_name) = first_name.filter(|first_name| **first_name != name) {
+            header.set_entry_type(tar::EntryType::Link);
+            header.set_size(0);
+            archive.append_link(&mut header, name, first_name)?;
+        } else if metadata.is_symlink() {
             let target = entry.path().read_link()?;
             // The library would tidy a short target, as `a//b/.` to `a/b`.
             match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {

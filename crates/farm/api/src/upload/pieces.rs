@@ -3,6 +3,7 @@
 use super::{ROOT, cannot_pack, pack_into};
 use crate::Result;
 use std::{
+    collections::{HashMap, HashSet},
     fs::{File, Metadata},
     io,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
@@ -54,10 +55,12 @@ impl Piece {
             };
             let listed = walkdir::WalkDir::new(&root).sort_by_file_name().into_iter().map(list);
             let listed = listed.collect::<io::Result<Vec<_>>>()?;
+            let linked_out = linked_out(&listed);
             // An episode file must be able to name a piece, and there braces mark variables.
             let may_cut = |entry: &Listed| {
                 entry.below.to_str().is_some_and(|name| !name.contains(['{', '}']))
                     && !whole.iter().any(|whole| entry.below.starts_with(whole))
+                    && !linked_out.contains(&*entry.below)
             };
             let tries = std::iter::successors(Some(PIECE_BYTES), |bytes| Some(bytes * 2));
             let tops = tries.map(|bytes| tops(&listed, bytes, may_cut)).find(|tops| tops.len() <= MAX_PIECES);
@@ -71,6 +74,21 @@ impl Piece {
         let keep = |name: &Path| !self.left_out.iter().any(|other| other == name);
         pack_into(&self.path, keep, file).map_err(cannot_pack(&self.path))
     }
+}
+
+/// The files and folders that hold some of a file's names and not all. Only within one piece do those stay one file.
+fn linked_out(listed: &[Listed]) -> HashSet<&Path> {
+    let mut files = HashMap::<_, Vec<&Path>>::new();
+    for Listed { below, metadata, .. } in listed.iter().filter(|it| it.metadata.is_file() && it.metadata.nlink() > 1) {
+        files.entry((metadata.dev(), metadata.ino())).or_default().push(below);
+    }
+    let mut found = HashSet::new();
+    for names in files.values() {
+        // They are in the order of the walk, so what holds the first and the last holds all.
+        let holds_all = |path: &Path| names[0].starts_with(path) && names[names.len() - 1].starts_with(path);
+        found.extend(names.iter().flat_map(|name| name.ancestors().take_while(|path| !holds_all(path))));
+    }
+    found
 }
 
 /// The indexes at which pieces begin, in order. A folder weighs only what has not been cut out of it.
@@ -112,6 +130,8 @@ fn gather(root: &Path, listed: &[Listed], tops: &[usize], settled: SystemTime) -
         hasher.take_if(|_| changed_at > settled);
         if let Some(hasher) = hasher {
             let inode = (it.dev(), it.ino(), it.mode(), it.len(), it.mtime(), it.mtime_nsec(), changed_at);
+            // An archive that an earlier release left on the shelf has each name as a file.
+            hasher.update(if it.is_file() && it.nlink() > 1 { b"\0linked\0" } else { b"" });
             hasher.update(within(top).as_os_str().as_bytes()).update(format!("\0{inode:?}\0").as_bytes());
         }
     }

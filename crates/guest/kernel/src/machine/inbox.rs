@@ -7,7 +7,7 @@ use crate::{
     process,
     sched::{self, NEVER, clock},
     time,
-    vfs::tree::{add_stand_in, durability},
+    vfs::tree::{add_hard_link, add_stand_in, durability},
 };
 use lockstep_device::{Delivery, Letter, ToGuest, decode};
 use lockstep_platform::turn::{cluster_page, device, slot};
@@ -213,6 +213,7 @@ fn obey(message: ToGuest) {
         ToGuest::Recorded(bytes) => sched::add_to_follow(bytes),
         ToGuest::RecordedOnOtherCpu => sched::follow_loosely(),
         ToGuest::Telltales(files) => mm::learn_telltales(files),
+        ToGuest::HardLink { is_in_base, path, first } => add_hard_link(is_in_base, path, first),
         ToGuest::StandIn { path, part } => add_stand_in(path, part),
         ToGuest::MeasureAfresh => sched::measure_afresh(),
         ToGuest::OutOfMemory => {

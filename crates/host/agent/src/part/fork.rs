@@ -215,13 +215,16 @@ impl Fork<'_> {
 
 /// Gives the members that start later the new episode's commands and files, or has a replay follow its
 /// recording from here. The world is already that episode's.
-fn begin_sequel(PartRunner { host, books, turns, .. }: &mut PartRunner, spec: &PartSpec) -> io::Result<()> {
-    let group = host.0.sandbox.sandbox_group()?;
-    for slot in books.world.late_slots(books.barrier.now_ns()) {
+fn begin_sequel(runner: &mut PartRunner, spec: &PartSpec) -> io::Result<()> {
+    let group = runner.host.0.sandbox.sandbox_group()?;
+    for slot in runner.books.world.late_slots(runner.books.barrier.now_ns()) {
+        let PartRunner { host, books, turns, .. } = &mut *runner;
         let member = &spec.episode.members[usize::from(books.world.members[slot].record.index)];
         turns.slots.insert(slot, turns.launch(host, &group, books, member, slot)?);
         books.output.members.insert(slot, MemberOutput::new(&books.output.folder, member));
+        runner.tell_hard_links(slot)?;
     }
+    let books = &mut runner.books;
     if let Some(replay) = &spec.replay {
         books.recorder.follow(&mut books.world, replay.clone(), books.barrier.now_ns());
     }

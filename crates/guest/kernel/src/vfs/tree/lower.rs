@@ -1,6 +1,6 @@
 //! Reads inodes from the read-only layers.
 
-use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume, directory::hash_name};
+use super::{Attributes, Body, Directory, Inode, Name, Regular, Volume, directory::hash_name, hard_links::Linked};
 use crate::{machine, prelude::*, sched::clock};
 use alloc::ffi::CString;
 use core::ffi::CStr;
@@ -47,7 +47,16 @@ impl Lower {
     /// It comes from the path, so that what else a host's folders hold never shows. It is above all that are counted out,
     /// and still exact as a floating-point number.
     pub fn number(&self) -> u64 {
-        1 << 52 | hash_name(self.layer as u64 + 1, self.path.as_bytes()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 12
+        let linked = self.linked();
+        self.number_of(linked.as_ref().map_or(self.path.as_bytes(), |linked| &linked.first))
+    }
+
+    fn number_of(&self, path: &[u8]) -> u64 {
+        1 << 52 | hash_name(self.layer as u64 + 1, path).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 12
+    }
+
+    fn linked(&self) -> Option<Rc<Linked>> {
+        Linked::at(self.layer, self.path.as_bytes())
     }
 
     /// A folder's names and their types. One that the host does not let us read is empty.
@@ -84,7 +93,10 @@ impl Lower {
             machine::base_seen(path, look, found.as_ref().map_or(0, |(stat, _)| stat.st_ino));
         }
         let (stat, capabilities) = found?;
-        let (number, modified_ns) = (self.number(), self.modified_ns(&stat));
+        let modified_ns = self.modified_ns(&stat);
+        // Other volumes load their names anew at each boot, each as a file of its own.
+        let (linked, number) =
+            if volume.is_disk() { (self.linked(), self.number()) } else { (None, self.number_of(path)) };
         let body = match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Body::Directory(Directory::over(self)),
             FileType::RegularFile => {
@@ -112,7 +124,10 @@ impl Lower {
         if !capabilities.is_empty() {
             inode.extras().xattrs.borrow_mut().insert(crate::vfs::capabilities::XATTR.into(), capabilities);
         }
-        Some(inode)
+        Some(match linked {
+            Some(linked) => linked.load(&stat, inode),
+            None => inode,
+        })
     }
 
     /// A time that is the same on every host. An upload keeps its regular files' times, to the second.
