@@ -3,6 +3,7 @@
 #include <mqueue.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 
@@ -71,6 +72,21 @@ static void a_semaphore_serves_its_waiters_at_each_change(void) {
     EQ(wait_status(at_gate) | wait_status(first) | wait_status(second) | wait_status(third), 0);
 }
 
+static void a_priority_inheriting_mutex_goes_to_its_waiter(void) {
+    pthread_mutex_t *mutex = OK(mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    int *holders = (int *)(mutex + 1);
+    pthread_mutexattr_t kind = {};
+    EQ(pthread_mutexattr_setpshared(&kind, 1) | pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT), 0);
+    EQ(pthread_mutex_init(mutex, &kind) | pthread_mutex_lock(mutex), 0);
+    for (int round = 1; round <= 10; round++) {
+        pid_t waiter = asleep(CHILD(EQ(pthread_mutex_lock(mutex), 0); ++*holders; EQ(pthread_mutex_unlock(mutex), 0)));
+        EQ(pthread_mutex_unlock(mutex), 0);
+        EQ(pthread_mutex_lock(mutex), 0);
+        EQ(*holders, round);
+        EQ(wait_status(waiter), 0);
+    }
+}
+
 static void a_stopped_waiter_takes_no_exclusive_event(void) {
     for (int victim = 0; victim < 2; victim++) {
         int counter = OK(eventfd(0, 0));
@@ -93,5 +109,6 @@ int main(void) {
     RUN(a_message_reaches_its_receiver_before_the_queue_goes);
     RUN(no_later_message_overtakes_on_a_named_queue);
     RUN(a_semaphore_serves_its_waiters_at_each_change);
+    RUN(a_priority_inheriting_mutex_goes_to_its_waiter);
     RUN(a_stopped_waiter_takes_no_exclusive_event);
 }

@@ -63,7 +63,16 @@ static void watchers_hear_when_the_last_mount_goes(void) {
     FAILS(inotify_rm_watch(queue, file), EINVAL);
 }
 
+static void a_zombie_keeps_no_mount_busy(void) {
+    FOLDERS("volume");
+    OK(TMPFS("volume", 0, ""));
+    pid_t child = CHILD(OK(chdir("volume")));
+    OK(waitid(P_PID, child, &(siginfo_t){}, WEXITED | WNOWAIT));
+    OK(umount("volume"));
+}
+
 int main(void) {
+    RUN_ALONE(a_zombie_keeps_no_mount_busy);
     RUN_ALONE(a_mounted_file_outlives_its_name);
     RUN_ALONE(an_overlay_has_one_lock_for_all_names_of_a_file);
     RUN_ALONE(an_overlay_has_its_own_pipe_for_a_fifo);

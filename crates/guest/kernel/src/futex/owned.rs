@@ -15,11 +15,15 @@ type RobustHead = [usize; 3];
 
 /// With no deadline it only tries. Threads have no priorities to inherit, so this is a plain lock.
 pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline: Option<Deadline>) -> Result {
+    let mut has_waited = false;
     loop {
         let value = word.read()?;
         match value & FUTEX_TID_MASK {
             0 => return word.write(&(thread.own_tid() | value & FUTEX_OWNER_DIED)).and(Ok(0)),
-            owner if owner == thread.own_tid() => return Err(Errno::EDEADLK),
+            owner if owner == thread.own_tid() && !has_waited => return Err(Errno::EDEADLK),
+            owner if owner == thread.own_tid() => {
+                return if thread.is_ending() { unlock(thread, word, key) } else { Ok(0) };
+            }
             owner => thread.process.find_thread(owner).ok_or(Errno::ESRCH)?,
         };
         word.write(&(value | FUTEX_WAITERS))?;
@@ -28,15 +32,16 @@ pub(super) fn lock(thread: &Thread, word: Ptr<u32>, key: Key, deadline: Option<D
             Err(Errno::ERESTARTSYS) => return Err(Errno::ERESTARTNOINTR),
             outcome => outcome?,
         };
+        has_waited = true;
     }
 }
 
-/// Every waiter tries again, and those that lose set the waiters bit again.
+/// The oldest waiter is the owner from now on, so the last one cannot take the lock again first. The others wait anew.
 pub(super) fn unlock(thread: &Thread, word: Ptr<u32>, key: Key) -> Result {
     if word.read()? & FUTEX_TID_MASK != thread.own_tid() {
         return Err(Errno::EPERM);
     }
-    word.write(&0)?;
+    word.write(&table::first_waiter(key).map_or(0, |heir| heir.own_tid() | FUTEX_WAITERS))?;
     table::wake(key, ANY, usize::MAX);
     Ok(0)
 }

@@ -108,6 +108,12 @@ pub(super) fn wake(key: Key, bitset: u32, most: usize) -> usize {
     count
 }
 
+/// The oldest that is still in its wait.
+pub(super) fn first_waiter(key: Key) -> Option<Rc<Thread>> {
+    let bucket = key.bucket().borrow();
+    bucket.iter().find(|waiter| waiter.key == key && !waiter.thread.is_called_away()).map(|it| it.thread.clone())
+}
+
 pub(super) fn requeue(from: Key, to: Key, most: usize) -> usize {
     let mut waiters = Vec::from(from.bucket().take());
     let moved: Vec<_> = waiters.extract_if(.., |waiter| waiter.key == from).take(most).collect();

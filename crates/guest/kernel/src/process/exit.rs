@@ -8,6 +8,7 @@ use crate::{
     prelude::*,
     sched::{Events, NEVER},
     signal::{self, Info},
+    vfs,
 };
 use linux_raw_sys::general::{SI_USER, SIGCHLD, SIGKILL};
 
@@ -69,6 +70,7 @@ pub(super) fn end_thread(thread: &Thread) {
     let process = &thread.process;
     thread.leave_space();
     thread.files.replace(FdTable::new(0));
+    thread.fs.replace(Rc::new(vfs::Context::nowhere()));
     thread.task.set_space(None);
     process.ended_threads_cpu_ns.update(|total| total + thread.task.cpu_ns());
     process.threads.borrow_mut().retain(|other| !core::ptr::eq(&**other, thread));

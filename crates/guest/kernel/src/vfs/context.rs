@@ -1,6 +1,6 @@
 //! Where a thread stands in the tree.
 
-use super::Path;
+use super::{Mount, Path};
 use crate::{fs, prelude::*, process};
 
 /// A root, a working folder and a umask. Threads share one under `CLONE_FS`.
@@ -14,7 +14,16 @@ pub struct Context {
 impl Context {
     /// That of a command that the machine starts.
     pub fn initial() -> Self {
-        let root = RefCell::new(fs::initial_namespace().root());
+        Self::at(fs::initial_namespace().root())
+    }
+
+    /// That of a thread that has ended, which keeps no mount busy.
+    pub fn nowhere() -> Self {
+        Self::at(Mount::internal().root())
+    }
+
+    fn at(root: Path) -> Self {
+        let root = RefCell::new(root);
         Self { working: root.clone(), root, umask: Cell::new(0o022) }
     }
 
