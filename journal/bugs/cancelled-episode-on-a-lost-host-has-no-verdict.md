@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **What failed, or was rejected.** At first such a verdict's output was an empty reply, on which the checks crashed. It is now an archive of nothing.
+It also had a `digest` over no members, and so counted as replayable. It now has none.

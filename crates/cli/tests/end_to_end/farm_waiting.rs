@@ -39,6 +39,7 @@ fn a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict() {
     kill(&mut agent);
     let report = nodes.collect("batch", 1).remove(0);
     assert!(report["outcome"] == "incomplete" && report["reason"].to_string().contains("was lost"), "{report}");
+    assert!(report["digest"].is_null(), "{report}");
     let output = nodes.get(0, &format!("/v1/clusters/{}/output", report["cluster"].as_str().unwrap())).unwrap();
     assert!(output.ends_with(&"\0".repeat(1024)), "its output is no archive: {output}");
 }

@@ -279,6 +279,9 @@ impl Record {
     pub fn digest(&self) -> Option<String> {
         let outcome = self.outcome.filter(|outcome| *outcome != Outcome::ClusterFailed)?;
         let members: Vec<_> = self.members.iter().map(|member| member.digest.as_deref()).collect::<Option<_>>()?;
+        if members.is_empty() {
+            return None;
+        }
         let whole = format!("{} {outcome:?} {}", members.join(" "), self.clock_ns);
         Some(blake3::hash(whole.as_bytes()).to_hex()[..32].to_owned())
     }
