@@ -71,15 +71,31 @@ impl Node {
             tokio::time::sleep(CHECK_EVERY).await;
             let [to_pause, to_resume] = self.state.lock().next_turns(self.agent.cores);
             // A part that has ended refuses, and needs no turn.
-            join_all(to_pause.iter().map(|part| part.command(Command::Pause))).await;
-            join_all(to_resume.iter().map(|part| part.command(Command::Resume { until_ns: None }))).await;
+            hand_over(to_pause.iter().map(|part| part.command(Command::Pause))).await;
+            hand_over(to_resume.iter().map(|part| part.command(Command::Resume { until_ns: None }))).await;
         }
     }
+}
+
+/// A part that is stuck still gets its commands in order, and must not hold up the others.
+async fn hand_over(commands: impl IntoIterator<Item: Future>) {
+    let _ = tokio::time::timeout(CHECK_EVERY, join_all(commands)).await;
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_part_that_never_answers_holds_up_no_other() {
+        let sent = std::cell::Cell::new(0);
+        let command = async |_| {
+            sent.set(sent.get() + 1);
+            std::future::pending::<()>().await;
+        };
+        hand_over((0..3).map(command)).await;
+        assert_eq!(sent.get(), 3);
+    }
 
     #[test]
     fn ten_equal_clusters_keep_eight_cores_busy_almost_to_the_end() {
