@@ -1,6 +1,7 @@
 """The client and the `cluster` fixture, against a real farm."""
 
 import os
+import pickle
 import select
 import socket
 import subprocess
@@ -78,6 +79,35 @@ def test_a_wait_beside_a_command_runs_to_the_verdict(lockstep_farm: Farm, tmp_pa
         assert cluster.wait().outcome == "pass"
         with pytest.raises(ClusterEnded):
             cluster.advance(1)
+
+
+def test_a_hold_that_begins_beside_a_command_runs_on_after_it(cluster: Cluster) -> None:
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(cluster.exec, "redis", ["redis-cli", "blpop", "go", "0"])
+        while cluster.status().state == "paused" and not command.done():
+            time.sleep(0.01)
+        with cluster.hold():
+            cluster.exec("redis", ["redis-cli", "lpush", "go", "now"])
+            command.result()
+            assert cluster.status().state == "running"
+    deadline = time.monotonic() + 60
+    while cluster.status().state != "paused":
+        assert time.monotonic() < deadline
+
+
+def test_errors_can_cross_to_another_process(lockstep_farm: Farm, tmp_path: Path) -> None:
+    episode = tmp_path / "episode.toml"
+    episode.write_text("member = [{ name = 'm', verdict = true, command = ['sleep', '5'] }]")
+    with lockstep_farm.start(episode) as cluster, pytest.raises(ClusterEnded) as ended:
+        cluster.advance(10)
+    for error in ended.value, LockstepError("gone", "not_found"):
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+def test_the_token_never_goes_to_another_machine_in_the_clear() -> None:
+    with pytest.raises(LockstepError, match="needs https"):
+        Farm("https://127.0.0.1:1,http://farm.invalid:1", "x" * 32)
 
 
 def test_any_number_of_open_replies_leaves_a_connection_for_the_next_request(

@@ -252,7 +252,7 @@ class Cluster:
 
         It raises at the end if the hold was lost, since a warp may then have cut across a request.
         """
-        paused = _still_going(self.status()).state == "paused"
+        _still_going(self.status())
         lease = {"lease_ms": round(HOLD_LEASE_S * 1000)}
         path = f"/holds/{self._call('POST', '/holds', lease)['id']}"
         done = threading.Event()
@@ -269,8 +269,10 @@ class Cluster:
 
         threading.Thread(target=renew, name="lockstep hold", daemon=True).start()
         self._holds.append(path)
+        paused = False
         try:
-            if paused:
+            # Only now, since a cluster that ran for another caller's command may have paused before the hold began.
+            if paused := self.status().state == "paused":
                 self.resume()
             yield
         finally:

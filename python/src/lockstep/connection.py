@@ -45,10 +45,12 @@ class Connection:
         self.env = os.environ | {"LOCKSTEP_SERVER": server, "LOCKSTEP_TOKEN": token}
         servers = [url.strip().rstrip("/") for url in server.split(",")]
         trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if "https:" in server:
+        plain = [url for url in map(httpx.URL, servers) if url.scheme != "https"]
+        for url in plain:
+            if url.host not in ("localhost", "127.0.0.1", "::1"):
+                raise LockstepError(f"{url} is not on this machine, so it needs https://", "bad_input")
+        if len(plain) < len(servers):
             trust.load_verify_locations(cadata=self.run("controller", "--print-ca").decode())
-        elif any(httpx.URL(url).host not in ("localhost", "127.0.0.1", "::1") for url in servers):
-            raise LockstepError(f"{server} is not on this machine, so it needs https://", "bad_input")
         # Replies to `resume` and `wait` take as long as the cluster does.
         timeout = httpx.Timeout(None, connect=5)
         headers = {"Authorization": f"Bearer {token}"}

@@ -19,6 +19,9 @@ class ClusterEnded(LockstepError):
         super().__init__(f"the cluster ended as {report.outcome} at {report.cluster_seconds:.3f} s{reason}", "conflict")
         self.report = report
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.report,), self.__dict__
+
 
 class LogTimeout(AssertionError):
     """No log line matched in the cluster time allowed."""

@@ -12,7 +12,10 @@ use lockstep_api::link::{PartMember, PartStatus};
 use lockstep_device::NEVER;
 use lockstep_episode::limits::MAX_COMMAND_BYTES;
 use lockstep_record::{Cause, FaultSource};
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 /// Leases and channels together, in one part.
 const MAX_CALLERS: usize = 4096;
@@ -22,6 +25,8 @@ const REQUESTS_PER_ROUND: usize = 64;
 #[derive(Default)]
 pub struct Callers {
     leases: BTreeMap<u64, Lease>,
+    /// The holds that began while a paused cluster ran for other callers. It runs on for these.
+    visitors: BTreeSet<u64>,
     /// Those that wait for the barrier to grant a hold.
     entering: Vec<Entering>,
     /// Those that wait for this part to reach the fork's stop.
@@ -56,6 +61,11 @@ pub(super) fn expiry_after(lease_ms: u64) -> u64 {
     real_ns().saturating_add(lease_ms.saturating_mul(1_000_000))
 }
 
+/// A hold's number among visitors, which no channel has.
+fn as_channel(lease: u64) -> u64 {
+    u64::MAX - lease
+}
+
 fn refused<T>(why: impl Into<String>) -> Result<T, Error> {
     Err(Error::Refused(why.into()))
 }
@@ -79,8 +89,12 @@ impl Callers {
         self.leases.insert(lease, Lease { is_fork_stop: true, expiry_real_ns });
     }
 
-    fn begin_hold(&mut self, lease_ms: u64, answer: Responder<Answer>) {
+    fn begin_hold(&mut self, books: &mut Books, lease_ms: u64, answer: Responder<Answer>) {
         self.last_id += 1;
+        if !books.world.control.paused && books.world.control.runs_only_for_visitors() {
+            self.visitors.insert(self.last_id);
+            books.ask(StopReason::Visit { channel: as_channel(self.last_id) }, None);
+        }
         self.leases.insert(self.last_id, Lease { is_fork_stop: false, expiry_real_ns: expiry_after(lease_ms) });
         self.unread.push((self.last_id, AtReading::Begins, answer));
     }
@@ -103,7 +117,7 @@ impl Callers {
                 _ => Err(Error::LeaseLost),
             };
             if answer.send(reply).is_err() && matches!(then, AtReading::Begins) {
-                self.leases.remove(&lease);
+                let _ = self.release(books, lease);
             }
         }
         false
@@ -197,6 +211,8 @@ impl Callers {
     fn release(&mut self, books: &mut Books, lease: u64) -> Result<(), Error> {
         if self.leases.remove(&lease).ok_or(Error::LeaseLost)?.is_fork_stop {
             books.ask(StopReason::EndForkStop { id: lease }, None);
+        } else if self.visitors.remove(&lease) {
+            books.ask(StopReason::Leave { channel: as_channel(lease) }, None);
         }
         Ok(())
     }
@@ -257,7 +273,7 @@ impl Callers {
             books.log.flush()?;
             for entering in mem::take(&mut self.entering) {
                 match entering {
-                    Entering::Hold { lease_ms, answer } => self.begin_hold(lease_ms, answer),
+                    Entering::Hold { lease_ms, answer } => self.begin_hold(books, lease_ms, answer),
                     Entering::Channel { slot, to, answer } => {
                         let (channel, ends) = books.channels.open(&mut books.world, slot, to);
                         if books.world.plan.steered && books.world.control.runs_only_for_visitors() {
