@@ -12,3 +12,4 @@ that programs link against.
 
 **Cost.** A member that wants its own library must set `ANTITHESIS_SDK_LOCAL_OUTPUT`. A placeholder inside a container that the member runs,
 or one that it installs later, still swallows assertions.
+`reproducers/open/voidstar-placeholder-installed-later-swallows-assertions.sh` shows that.

@@ -15,3 +15,6 @@ that it took, which is searched again.
 
 **A failed attempt.** At first every plan in the snapshot was run again, since any may have begun after it. But a farm may hold hundreds of
 jobs that wait. One search of a right program in 12 under random kills had 1,694 plans left at its deadline, and exited 3.
+
+**Can a forgotten branch hide a failure?** By reading, not one that anybody was told of. Callers see only stored snapshots, and a snapshot has the counts, the findings and the time used
+as of one moment. The search goes on as one that had not yet begun that branch. It may draw others, and exit 0 on those.

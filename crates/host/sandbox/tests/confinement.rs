@@ -174,6 +174,19 @@ fn a_frozen_store_cannot_be_changed() {
 }
 
 #[test]
+#[should_panic = "the frozen store has changed"]
+fn known_issue_a_mapping_from_before_the_freeze_still_writes() {
+    let (probe, at) = (Probe::start(&sandbox_group(), None, None), 2 * PAGE as i32);
+    assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("ab"), 2]), Ok(2));
+    probe.call(SYS_mmap, &[at, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, STORE_FD]).unwrap();
+    probe.store.seal().unwrap();
+    probe.call(SYS_pread64, &[STORE_FD, at, 1, 1]).unwrap();
+    let mut first = [0];
+    rustix::io::pread(&probe.store, &mut first, 0).unwrap();
+    assert_eq!(&first, b"a", "the frozen store has changed");
+}
+
+#[test]
 fn memory_is_counted_and_processes_move() {
     let probe = Probe::start(&sandbox_group(), None, None);
     let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
