@@ -10,4 +10,4 @@
 
 **Test.** `what_another_farm_stores_between_its_marks_is_no_stray`.
 
-**Cost.** Farms that share objects delete no uploads and no strays. Two farms on different etcds with one prefix and one place for objects are still taken for one farm, since an empty etcd adopts the log that it finds.
+**Cost.** Farms that share objects delete no uploads and no strays. For farms that have one etcd prefix, see `farms-on-two-etcds-that-share-objects-become-one.md`.

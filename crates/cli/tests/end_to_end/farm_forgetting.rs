@@ -71,3 +71,23 @@ fn a_member_votes_on_an_old_disk_and_the_leader_dies() {
 fn every_member_that_is_left_has_an_empty_disk() {
     nothing_confirmed_is_undone("rm -r etcd1 etcd2", true);
 }
+
+#[test]
+fn a_controller_on_another_etcd_keeps_results_for_as_long_as_was_promised() {
+    let nodes = Nodes::new(1);
+    let flags = ["--etcd", &nodes.etcd_url(0), "--objects", "objects"];
+    let (mut etcd, mut first, _agent) = (nodes.lone_etcd(), nodes.controller(0, &flags), nodes.agent("a", 1));
+    for batch in ["kept", "removed"] {
+        nodes.submit(batch, &napper("e", 0.0, 0), &[]);
+    }
+    let [verdicts, _] = ["kept", "removed"].map(|batch| nodes.collect(batch, 0));
+    kill(&mut first);
+    kill(&mut etcd);
+    nodes.shell("rm -r default.etcd");
+
+    let (_etcd, _second) = (nodes.lone_etcd(), nodes.controller(0, &[&flags[..], &["--retention", "1s"]].concat()));
+    // A sweep goes by the batches' names.
+    nodes.lockstep(&["cancel", "removed", "--delete"]).ok();
+    eventually("it has swept", || (nodes.path("objects/v1/results").read_dir().unwrap().count() < 2).then_some(()));
+    assert_eq!(nodes.collect("kept", 0), verdicts);
+}

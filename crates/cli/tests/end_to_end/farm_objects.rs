@@ -55,7 +55,12 @@ fn nothing_is_stored_where_a_late_mount_would_hide_it() {
 
         // As systemd's ReadWritePaths does, this makes even the bare folder a mount point.
         let bare = controller(nodes, "mount --bind objects objects", store);
-        assert!(nodes.batch("early")["waiting_for"].as_str().unwrap().contains("is missing"));
+        if store.contains("--etcd") {
+            let says_why = |answer: &String| answer.contains("503") && answer.contains("is not mounted");
+            eventually("it does not vouch for etcd", || nodes.get(0, "/v1/batches/early").filter(says_why));
+        } else {
+            assert!(nodes.batch("early")["waiting_for"].as_str().unwrap().contains("is missing"));
+        }
         let upload = format!("/v1/files/{}", blake3::hash(b""));
         let refusal = nodes.ask(0, "PUT", &upload).unwrap();
         assert!(refusal.contains("503") && refusal.contains("is not mounted"), "{refusal}");

@@ -65,7 +65,8 @@ struct Controller {
 }
 
 impl Controller {
-    fn new(config: Config) -> Result<Arc<Self>> {
+    fn new(mut config: Config) -> Result<Arc<Self>> {
+        config.objects.set_token(&config.token);
         let (peers, role) = (Client::new(&config.url, &config.token)?, watch::Sender::new(Role::Waiting));
         Ok(Arc::new(Self { config, role, metrics: Metrics::default(), peers, last_request: Default::default() }))
     }

@@ -3,7 +3,7 @@
 //! An object that no key names is garbage only if the store has known of all that was stored: to an empty store, an older
 //! copy or another farm's, every result looks like that. So both stores keep a mark, which rises whenever objects are stored.
 
-use super::Leader;
+use super::{Leader, batches, clusters};
 use crate::{
     Objects, Store,
     objects::check_version,
@@ -34,6 +34,17 @@ struct Mark {
     origins: BTreeMap<String, String>,
     /// The store's. An earlier release drops it, and so shows that it has been used since.
     format: Option<u32>,
+    /// By the store that its leader was on. An empty etcd takes over the log that it finds, perhaps by mistake.
+    #[serde(default)]
+    retentions: BTreeMap<u64, Retention>,
+}
+
+/// For how long a leader has promised to keep results.
+#[derive(Serialize, Deserialize)]
+struct Retention {
+    life: Duration,
+    /// When the last of those may go.
+    until_s: u64,
 }
 
 /// When the last raise began, and the date that it gave.
@@ -43,6 +54,19 @@ pub type LastRaise = tokio::sync::Mutex<Option<(Instant, u64)>>;
 pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
     objects.expect_origin(&store.get::<Mark>(MARK).await?.map(|mark| mark.origins).unwrap_or_default());
     Ok(())
+}
+
+/// When a store last saw a batch begin or end, or a caller's cluster end.
+pub async fn last_work_s(store: &Store) -> Result<u64> {
+    #[derive(Deserialize)]
+    struct Dates {
+        submitted_at_ns: u64,
+        ended_at_s: Option<u64>,
+    }
+    let batches = store.all::<Dates>(batches::FOLDER).await?.into_iter();
+    let batches = batches.map(|(_, it)| it.ended_at_s.unwrap_or(it.submitted_at_ns / 1_000_000_000));
+    let clusters = store.all::<u64>(clusters::ENDED_FOLDER).await?.into_iter().map(|(_, date_s)| date_s);
+    Ok(batches.chain(clusters).max().unwrap_or(0))
 }
 
 impl Leader {
@@ -64,6 +88,7 @@ impl Leader {
             sure_since_s,
             origins: BTreeMap::new(),
             format: None,
+            retentions: BTreeMap::new(),
         };
         let mut mark = self.store().get(MARK).await?.unwrap_or_else(new);
         check_version("the store's mark", mark.version, VERSION)?;
@@ -84,6 +109,10 @@ impl Leader {
             mark.count = mark.count.max(count) + 1;
             mark.format = Some(FORMAT);
             mark.origins.extend(objects.origin());
+            let life = self.controller.config.retention;
+            mark.retentions.retain(|_, other| other.life > life && other.until_s > now_s);
+            let until_s = now_s.saturating_add(life.as_secs());
+            mark.retentions.extend(self.store_id().map(|store| (store, Retention { life, until_s })));
             self.journal.write([Write::put(MARK.to_owned(), &mark)]);
             self.journal.durable().await?;
         }
@@ -94,6 +123,17 @@ impl Leader {
         }
         *last = Some((began, mark.sure_since_s));
         Ok(mark.sure_since_s)
+    }
+
+    fn store_id(&self) -> Option<u64> {
+        Some(self.journal.head()?.logged?.store)
+    }
+
+    /// This controller's, or a longer one that was promised on another etcd and has not run out.
+    pub(super) async fn retention(&self) -> Result<Duration> {
+        let mut others = self.store().get::<Mark>(MARK).await?.map(|mark| mark.retentions).unwrap_or_default();
+        others.retain(|store, other| Some(*store) != self.store_id() && other.until_s > super::date().as_secs());
+        Ok(others.into_values().map(|other| other.life).fold(self.controller.config.retention, Duration::max))
     }
 
     /// Has a copy of the store from before now be noticed, if it can.

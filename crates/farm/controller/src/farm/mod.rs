@@ -34,7 +34,7 @@ mod uploads;
 pub use batches::{Batches, Searches, Verdicts};
 pub use clusters::{Inspector, Steering, unknown_cluster};
 pub use hosts::{Hosts, Link};
-pub use mark::expect_mount;
+pub use mark::{expect_mount, last_work_s};
 pub use solitude::hears_no_host;
 
 use crate::{Controller, Objects, Store, metrics::Gauges, term::Journal};
@@ -108,7 +108,7 @@ pub struct Leader {
 }
 
 /// The date, from the Unix epoch.
-fn date() -> Duration {
+pub fn date() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

@@ -127,7 +127,8 @@ impl<'a> Sweeper<'a> {
     /// What a key names goes whatever else fails, since that may be for want of room.
     pub async fn sweep_once(&self) -> Result<()> {
         let (leader, file_dates_s) = (self.leader, self.sure_dates(ago(self.leader.file_life())).await);
-        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(self.retention));
+        let retention = leader.retention().await?;
+        let is_old = |date_s: Option<u64>| date_s.is_some_and(|date_s| date_s < ago(retention));
         let (batches, clusters): (Vec<_>, Vec<_>) = {
             let farm = &mut *leader.farm();
             let mut in_use: HashSet<_> = farm.clusters.values().flat_map(|cluster| cluster.hosts()).collect();

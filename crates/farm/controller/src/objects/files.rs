@@ -9,10 +9,12 @@ use futures_util::{StreamExt, TryStreamExt, future, stream};
 use lockstep_api::{ByteStream, ErrorKind, Result, upload};
 use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
 use std::{ops::Range, os::unix::fs::MetadataExt, time::Duration};
 use tokio::time::Instant;
 
 const FILES: &str = "v1/files";
+const SPARE: &str = "spare.sealed";
 const BATCHES: &str = "v1/batches";
 const LOOKS_AT_ONCE: usize = 16;
 /// A larger file is checked only as it is fetched, since a caller that asks for it would wait too long.
@@ -203,13 +205,28 @@ impl Objects {
         self.put_by_digest(&folder_of(batch), json).await
     }
 
+    /// Stores a search's state, and a spare. Each snapshot soon goes, so a copy that lists the objects before it reads them
+    /// may get none, but the spare's name stays.
+    pub(crate) async fn put_snapshot(&self, batch: &str, json: Vec<u8>) -> Result<String> {
+        let spare = folder_of(batch).join(SPARE);
+        let stored = tokio::join!(self.write_sealed_bytes(&spare, json.clone()), self.put_in_batch(batch, json));
+        stored.0.and(stored.1)
+    }
+
+    /// With its digest, if it is there and whole.
+    pub(crate) async fn spare_snapshot(&self, batch: &str) -> Result<Option<(String, Box<RawValue>)>> {
+        let spare: Option<Box<RawValue>> = self.read_if_whole(folder_of(batch).join(SPARE)).await?;
+        Ok(spare.map(|spare| (blake3::hash(spare.get().as_bytes()).to_string(), spare)))
+    }
+
     pub(crate) async fn in_batch<T: DeserializeOwned>(&self, batch: &str, digest: &str) -> Result<T> {
         self.read_by_digest(&folder_of(batch), digest, is_refusal).await
     }
 
     pub(crate) async fn digests_in_batch(&self, batch: &str) -> Result<Vec<String>> {
         let objects = self.list(&folder_of(batch)).await?;
-        Ok(objects.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
+        let names = objects.iter().filter_map(|object| object.location.filename());
+        Ok(names.filter(|name| *name != SPARE).map(str::to_owned).collect())
     }
 
     /// The batches' folders whose objects are all from between two dates.

@@ -1,9 +1,10 @@
 //! The objects of a farm's log: numbered entries, and snapshots of the store.
 
-use super::{Objects, check_version, damage::errno, failed, found, not_stored, seal, unreadable};
+use super::{Objects, check_version, damage::errno, failed, found, label::LABEL, not_stored, seal, unreadable};
 use crate::store::Write;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use itertools::Itertools;
 use lockstep_api::{ErrorKind, Result};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use rustix::io::Errno;
@@ -38,8 +39,8 @@ pub struct Listing {
 }
 
 pub struct LogObjects<'a> {
-    objects: &'a Objects,
-    folder: Path,
+    pub(super) objects: &'a Objects,
+    pub(super) folder: Path,
 }
 
 impl Objects {
@@ -48,14 +49,24 @@ impl Objects {
         LogObjects { objects: self, folder: Path::from_iter(["log", farm, &log.to_string()]) }
     }
 
-    /// The log to which a farm of this name last wrote more than a claim.
-    pub(crate) async fn latest_log(&self, farm: &str, except: Option<u64>) -> Result<Option<u64>> {
+    /// The logs of this name that have more than claims, with the one that was last written to first.
+    pub(crate) async fn logs(&self, farm: &str) -> Result<Vec<u64>> {
         let mut objects = self.list(&Path::from_iter(["log", farm])).await?;
-        objects.retain(|object| object.size != CLAIM.len() as u64);
+        objects.retain(|object| object.size != CLAIM.len() as u64 && object.location.filename() != Some(LABEL));
         let logs = objects
             .into_iter()
             .filter_map(|object| Some((object.last_modified, object.location.parts().nth(2)?.as_ref().parse().ok()?)));
-        Ok(logs.filter(|(_, log)| Some(*log) != except).max().map(|(_, log)| log))
+        Ok(logs.sorted().rev().map(|(_, log)| log).unique().collect())
+    }
+
+    /// The first of those that is no other farm's.
+    pub(crate) async fn latest_log(&self, farm: &str, except: Option<u64>) -> Result<Option<u64>> {
+        for log in self.logs(farm).await?.into_iter().filter(|log| Some(*log) != except) {
+            if !self.log(farm, log).is_foreign().await? {
+                return Ok(Some(log));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails unless a log can be written.

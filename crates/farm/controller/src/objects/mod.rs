@@ -4,12 +4,13 @@
 //! |---|---|
 //! | `files/<digest>` | an upload, a submission or an episode |
 //! | `batches/<batch>/<digest>` | a chunk of a batch's verdicts, or its search's state |
+//! | `batches/<batch>/spare.sealed` | that state once more |
 //! | `results/<cluster>/{output,warps}-<part>.sealed` | what a part handed in |
 //! | `results/<cluster>/{status,record}-<term>.sealed` | how the cluster ended, as the leader of that term saw it |
 //! | `mark` | which store the objects belong to |
 //!
 //! Beside `v1/`, `log/<etcd prefix>/<log>/{entry,snapshot}-<number>.sealed` is the second copy of a store in etcd.
-//! In a folder, `log/reserve/` holds room for it.
+//! `label.sealed` beside those says whose it is. In a folder, `log/reserve/` holds room for it.
 //!
 //! A deposed leader may still write here, so nothing that it could write has the name of what its successor writes.
 //! Every object is checked as it is read, against the digest that is its name or that ends it.
@@ -17,11 +18,13 @@
 mod damage;
 mod files;
 mod folder;
+mod label;
 mod log;
 mod results;
 mod s3;
 mod seal;
 
+pub(crate) use label::Beginning;
 pub(crate) use log::{Changes, Listing, LogObjects};
 pub(crate) use results::Ending;
 
@@ -56,6 +59,8 @@ pub struct Objects {
     /// Objects that were lately found damaged, and when.
     damaged: Arc<Mutex<HashMap<Path, (Error, Instant)>>>,
     checked_files: Arc<Mutex<HashMap<String, files::Check>>>,
+    /// What tells this farm's logs from others of the same name.
+    owner: String,
     written: Arc<Notify>,
     writes: TaskTracker,
     stopping: CancellationToken,
@@ -90,8 +95,13 @@ impl Objects {
     }
 
     fn new(store: impl ObjectStore, folder: Option<Folder>) -> Self {
-        let (damaged, checked_files, written, writes, stopping) = Default::default();
-        Self { store: Arc::new(store), folder: folder.map(Arc::new), damaged, checked_files, written, writes, stopping }
+        let (damaged, checked_files, owner, written, writes, stopping) = Default::default();
+        let (store, folder) = (Arc::new(store), folder.map(Arc::new));
+        Self { store, folder, damaged, checked_files, owner, written, writes, stopping }
+    }
+
+    pub(crate) fn set_token(&mut self, token: &str) {
+        self.owner = blake3::Hash::from(blake3::derive_key("lockstep log owner v1", token.as_bytes())).to_string();
     }
 
     /// Its folder, if it is one, and where that is in its file system.

@@ -4,8 +4,9 @@ use super::{Objects, altered};
 use blake3::Hasher;
 use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use lockstep_api::{ByteStream, Result};
+use lockstep_api::{ByteStream, Error, ErrorKind, Result};
 use object_store::path::Path;
+use serde::de::DeserializeOwned;
 
 /// An object with no such ending is from before there were seals, and is read as it is.
 pub const EXTENSION: &str = "sealed";
@@ -39,6 +40,15 @@ impl Objects {
         self.write_bytes(path, sealed(path, bytes)).await
     }
 
+    /// A value that the farm can do without.
+    pub(super) async fn read_if_whole<T: DeserializeOwned>(&self, path: Path) -> Result<Option<T>> {
+        let read = async { Ok::<Vec<u8>, Error>(self.read_checked(path).await?.map_ok(Vec::from).try_concat().await?) };
+        match read.await {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged) => Ok(None),
+            bytes => Ok(serde_json::from_slice(&bytes?).ok()),
+        }
+    }
+
     /// An object's contents. The stream ends in an error if they are not as they were written.
     pub(super) async fn read_checked(&self, path: Path) -> Result<ByteStream> {
         let body = self.body(&path, self.get(&path).await?);
@@ -65,7 +75,6 @@ impl Objects {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lockstep_api::{Error, ErrorKind};
 
     proptest::proptest! {
         #![proptest_config(proptest::test_runner::Config::with_cases(32))]

@@ -25,6 +25,9 @@ pub struct Head {
 pub struct Logged {
     /// Which log, since another farm's may be in the same object store.
     pub log: u64,
+    /// Drawn by each store as it joins a log, which another etcd may have too.
+    #[serde(default)]
+    pub store: u64,
     /// The store has this entry and all before it.
     pub entry: u64,
     /// A snapshot is being restored, so the store is no state that the farm ever had.

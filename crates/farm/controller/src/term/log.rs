@@ -18,7 +18,7 @@ use crate::{
 use futures_util::{FutureExt, future};
 use lockstep_api::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use recovery::{GAP_ENTRIES, filled_gap, identify, lacking};
+use recovery::{GAP_ENTRIES, beginning, filled_gap, identify, lacking};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -100,7 +100,13 @@ impl<'a> Log<'a> {
         log.to_store.note(caught_up);
         log.to_store.durable().await?;
         // The log is new, or has lost objects.
-        if !listing.snapshots.last().is_some_and(|snapshot| listing.has_all_after(*snapshot)) {
+        let begins = !listing.snapshots.last().is_some_and(|snapshot| listing.has_all_after(*snapshot));
+        let beginning = if begins { Some(beginning(&log.store).await?) } else { None };
+        // A full disk must not keep a leader from deleting.
+        if let Err(error) = log.objects.relabel(beginning).await {
+            tracing::warn!(%error, "cannot label the log");
+        }
+        if begins {
             log.snapshot(claim).await?;
         }
         // The store did not know of the last leader, so that one's lease has not been waited out.

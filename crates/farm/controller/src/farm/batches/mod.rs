@@ -38,7 +38,7 @@ const MAX_SLOTS: u64 = 1_000_000;
 /// How long the reply to a cancellation waits for the output so far. A host that is silent takes longer.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
 const CANCELLED: &str = "its batch was cancelled";
-const FOLDER: &str = "batch/";
+pub const FOLDER: &str = "batch/";
 
 #[derive(Serialize, Deserialize)]
 pub struct BatchRecord {
@@ -120,6 +120,10 @@ impl BatchRecord {
             if rank >= least {
                 (latest, least) = (Some((digest, snapshot)), rank);
             }
+        }
+        if latest.is_none() {
+            latest = objects.spare_snapshot(folder).await?;
+            latest = latest.filter(|(_, spare)| source::rank_of(spare).is_ok_and(|rank| rank >= least));
         }
         damage.filter(|_| latest.is_none()).map_or(Ok(latest), Err)
     }

@@ -218,7 +218,7 @@ impl<'a> Searches<'a> {
         };
         // Nothing would ever delete the folder of a batch that the store does not get to know of.
         self.leader.journal.durable().await?;
-        let digest = self.leader.objects().put_in_batch(&folder, json).await?;
+        let digest = self.leader.objects().put_snapshot(&folder, json).await?;
         let (earlier, uploads) = self.commit(&mut self.leader.farm(), id, (digest, rank, status), is_last);
         self.leader.journal.durable().await?;
         if let Some(earlier) = earlier {

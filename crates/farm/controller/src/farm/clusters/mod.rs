@@ -18,7 +18,7 @@ pub use loss::Loss;
 pub use owners::Lease;
 pub use reached::Reached;
 pub use steering::Steering;
-pub use stored::ClusterRecord;
+pub use stored::{ClusterRecord, ENDED_FOLDER};
 
 use super::{
     Farm,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, sync::Arc};
 
 const FOLDER: &str = "cluster/";
-const ENDED_FOLDER: &str = "ended/";
+pub const ENDED_FOLDER: &str = "ended/";
 
 fn key(id: ClusterId) -> String {
     format!("{FOLDER}{id}")

@@ -110,6 +110,8 @@ async fn a_search_goes_on_from_its_latest_snapshot_and_from_no_earlier_one() {
     };
     stores.lead(begin).await;
     let cold = stores.backup().await;
+    let folder = stores.path("v1/batches").read_dir().unwrap().next().unwrap().unwrap().path();
+    let early_spare = fs::read(folder.join("spare.sealed")).unwrap();
     let go_on = async |leader: &Arc<Leader>| {
         Searches::of(leader).save(BATCH).await.unwrap();
         let record: Value = leader.store().get(&format!("batch/{BATCH}")).await.unwrap().unwrap();
@@ -118,6 +120,9 @@ async fn a_search_goes_on_from_its_latest_snapshot_and_from_no_earlier_one() {
     };
     let latest = stores.lead(go_on).await;
     fs::rename(&latest, stores.path("away")).unwrap();
+    // A slow copy has only the spare.
+    assert!(!stores.lead(async |leader| leader.farm().batches[BATCH].is_stranded()).await);
+    fs::write(latest.with_file_name("spare.sealed"), early_spare).unwrap();
     assert!(stores.lead(async |leader| leader.farm().batches[BATCH].is_stranded()).await);
     fs::rename(stores.path("away"), latest).unwrap();
 

@@ -5,8 +5,8 @@
 //! unless it has taken work of its own meanwhile. Then there are two histories, and a person must choose.
 
 use crate::{
-    Objects, Store,
-    objects::{Changes, Listing, LogObjects},
+    Objects, Store, farm,
+    objects::{Beginning, Changes, Listing, LogObjects},
     store::{Gap, Head, Logged, MARK},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -21,6 +21,8 @@ pub const GAP_ENTRIES: u64 = 1 << 36;
 #[derive(Deserialize)]
 struct Mark {
     farm: u64,
+    #[serde(default, rename = "sweeps")]
+    count: u64,
     /// Of the leader that wrote it. Those that kept no log gave none.
     format: Option<u32>,
 }
@@ -58,22 +60,42 @@ impl Listing {
     }
 }
 
+pub async fn beginning(store: &Store) -> Result<Beginning> {
+    let mark_count = store.get::<Mark>(MARK).await?.map_or(0, |mark| mark.count);
+    Ok(Beginning { date_s: farm::date().as_secs(), mark_count })
+}
+
 /// The place in a log of a store that names none, as it is empty or of an earlier format.
 pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
-    let start_of = |log| Logged { log, ..Logged::default() };
+    let start_of = |log| Logged { log, store: rand::random(), ..Logged::default() };
     if let Some(Mark { farm, .. }) = store.get(MARK).await? {
         let found = objects.mark().await?.and_then(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
-        let last = objects.log(store.name(), farm).list_own().await?.last();
+        let log = objects.log(store.name(), farm);
+        let last = log.list_own().await?.last();
         // An upgrade was undone, and the earlier release has gone on from a backup since this log was written.
-        let is_stale = last > 0 && found.is_some_and(|found| found.farm == farm && found.format.is_none());
+        // Its mark alone does not show that, since the backup has one too.
+        let found = found.filter(|found| last > 0 && found.farm == farm && found.format.is_none());
+        let is_stale = match (found, log.beginning().await?) {
+            (Some(found), Some(it)) => found.count > it.mark_count || farm::last_work_s(store).await? > it.date_s,
+            _ => false,
+        };
         return Ok(Logged { entry: if is_stale { last + GAP_ENTRIES } else { 0 }, ..start_of(farm) });
     }
     // Format 1 had no mark.
     if !store.contents().await?.is_empty() {
         return Ok(start_of(0));
     }
-    let new = || Logged { gaps: vec![Gap { entries: None, has_work: false }], ..start_of(rand::random()) };
-    Ok(objects.latest_log(store.name(), None).await?.map_or_else(new, start_of))
+    let is_first = objects.logs(store.name()).await?.is_empty();
+    match objects.latest_log(store.name(), None).await? {
+        Some(log) => Ok(start_of(log)),
+        None if is_first => {
+            Ok(Logged { gaps: vec![Gap { entries: None, has_work: false }], ..start_of(rand::random()) })
+        }
+        None => Err(ErrorKind::BadInput.because(
+            "etcd is empty, and the object store has the log of a farm with another token. Give a new farm its own \
+             --objects or --etcd-prefix; to go on with that farm, start a controller with the token that it last had",
+        )),
+    }
 }
 
 /// The first of a store's gaps in which commits have turned up, and the log that has them.
@@ -126,6 +148,10 @@ pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Re
     }
     let log = objects.log(store.name(), logged.log);
     let listing = log.list_own().await?;
+    // Without its log nothing shows that the store has not gone back.
+    if listing.last() < logged.entry {
+        return Err(ErrorKind::Damaged.because("the log is missing from the object store"));
+    }
     let mut writes = store.contents().await?;
     writes.extend(lacking(&log, &listing, &logged).await?.0.concat());
     let copy = Store::in_memory();

@@ -315,21 +315,64 @@ async fn a_store_whose_restoring_was_cut_short_does_not_begin_a_log() {
     assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
 }
 
+impl Stores {
+    /// Puts back both stores as a release with no log left them.
+    async fn restore_earlier_release(&self, name: &str, count: u64, ended_at_s: u64) {
+        let head = br#"{"format":3,"leader":"old","term":7,"process":1,"commits":9}"#;
+        let mark = serde_json::json!({"farm": 5, "sweeps": count});
+        let puts = [
+            (MARK.to_owned(), mark.clone()),
+            (format!("k/{name}"), 1.into()),
+            ("ended/1".to_owned(), ended_at_s.into()),
+        ];
+        self.restore(&(Some(head.to_vec()), puts.map(|(key, value)| Write::put(key, &value)).into())).await;
+        self.objects.put_mark(mark.to_string().into()).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn what_an_earlier_release_stored_after_an_undone_upgrade_is_kept() {
+    for (count, ended_at_s) in [(4, 0), (2, u64::MAX)] {
+        let stores = Stores::new();
+        stores.restore_earlier_release("before", 3, 0).await;
+        stores.term(false, async |journal| put(journal, "undone", 1).await).await.unwrap();
+        stores.restore_earlier_release("since", count, ended_at_s).await;
+        assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+        stores.restore(&(None, Vec::new())).await;
+        assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+    }
+}
+
+#[tokio::test]
+async fn a_backup_from_before_an_upgrade_catches_up() {
     let stores = Stores::new();
-    let (head, mark) =
-        (br#"{"format":3,"leader":"old","term":7,"process":1,"commits":9}"#, serde_json::json!({"farm": 5}));
-    let old = |name: &str| {
-        (Some(head.to_vec()), vec![Write::put(MARK.to_owned(), &mark), Write::put(format!("k/{name}"), &1)])
-    };
-    stores.restore(&old("before")).await;
-    stores.term(false, async |journal| put(journal, "undone", 1).await).await.unwrap();
-    stores.restore(&old("since")).await;
-    stores.objects.put_mark(mark.to_string().into()).await.unwrap();
-    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
-    stores.restore(&(None, Vec::new())).await;
-    assert_eq!(stores.all_values().await.unwrap(), ["since"]);
+    stores.restore_earlier_release("before", 3, 0).await;
+    stores.term(false, async |journal| put(journal, "after", 1).await).await.unwrap();
+    stores.restore_earlier_release("before", 3, 0).await;
+    assert_eq!(stores.all_values().await.unwrap(), ["after", "before"]);
+}
+
+#[tokio::test]
+async fn an_empty_store_takes_over_only_the_log_of_its_own_token() {
+    let mut stores = Stores::new();
+    let [empty, _] = stores.two_commits().await;
+    stores.objects.set_token("changed");
+    stores.all_values().await.unwrap();
+    stores.restore(&empty).await;
+    stores.objects.set_token("another farm's");
+    assert_eq!(stores.all_values().await.unwrap_err().kind, ErrorKind::BadInput);
+    stores.objects.set_token("changed");
+    assert_eq!(stores.all_values().await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test]
+async fn a_store_that_cannot_be_written_is_not_shown_while_its_log_is_away() {
+    let stores = Stores::new();
+    let [_, old] = stores.two_commits().await;
+    stores.restore(&old).await;
+    stores.rename("log", "away");
+    let head = old.0.map(|head| serde_json::from_slice(&head).unwrap());
+    assert!(preview(&stores.store, head, &stores.objects).await.is_err());
 }
 
 #[tokio::test]
