@@ -103,8 +103,8 @@ static void arenas(void) {
     long bytes = 4096 * MIB;
     EQ(pthread_create(&(pthread_t){0}, NULL, beat, NULL), 0);
     for (int nth = 0; nth < 12; nth++) {
-        volatile char *arena = map(bytes + PAGE, MAP_PRIVATE | MAP_NORESERVE, -1);
-        OK(mprotect((char *)arena + bytes, PAGE, PROT_NONE));
+        volatile char *arena = OK(mmap(NULL, bytes + PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+        OK(mprotect((char *)arena, bytes, RW));
         for (int until = beats + 2; beats < until;) {}
         for (int count = 0; count < 12000; count++) arena[random() % (bytes / PAGE) * PAGE] = 1;
     }
