@@ -6,10 +6,11 @@ use crate::{
     interrupt::Interrupt,
     print::Printer,
 };
+use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use lockstep_api::{Client, ClusterId};
+use lockstep_api::{Client, ClusterId, socket::Frame};
 use rustix::net::sockopt;
-use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
@@ -94,19 +95,25 @@ async fn serve(
         return Err(Exit::BAD_INPUT.because("it was refused, since no program of yours has it open"));
     }
     local.set_nodelay(true)?;
-    // However else it ends, the client gets a reset, so that it takes no cut reply for a whole one.
+    // Until the reply is whole, any end gives the client a reset, so that it takes no cut reply for a whole one.
     sockopt::set_socket_linger(&local, Some(Duration::ZERO)).map_err(io::Error::from)?;
     sockopt::set_socket_keepalive(&local, true).map_err(io::Error::from)?;
     sockopt::set_tcp_keepidle(&local, PROBE_GAP).map_err(io::Error::from)?;
     sockopt::set_tcp_keepintvl(&local, PROBE_GAP).map_err(io::Error::from)?;
-    let channel = client.connect(id, &member, port).await?;
-    let twin = TcpStream::from_std(local.as_fd().try_clone_to_owned()?.into())?;
+    let (sink, frames) = client.connect(id, &member, port).await?;
+    let twin = Arc::new(TcpStream::from_std(local.as_fd().try_clone_to_owned()?.into())?);
+    let watched = twin.clone();
+    // A reset would throw away what the client has yet to read.
+    let frames = frames.inspect_ok(move |frame| {
+        if matches!(frame, Frame::OutputEnd | Frame::Exit(_)) {
+            let _ = sockopt::set_socket_linger(&twin, None);
+        }
+    });
     let (input, output) = local.split();
     tokio::select! {
-        relayed = relay(channel, input, output, tokio::io::sink()) => drop(relayed?),
-        error = broken(&twin) => return Err(error.into()),
+        relayed = relay((sink, frames.boxed()), input, output, tokio::io::sink()) => relayed.map(drop),
+        error = broken(&watched) => Err(error.into()),
     }
-    Ok(sockopt::set_socket_linger(&local, None).map_err(io::Error::from)?)
 }
 
 /// Returns if a client is cut off, which a read cannot show while the member takes no input. What a client sent before

@@ -1,16 +1,13 @@
 //! `lockstep hold`: runs a local command while a cluster keeps to the stock clock.
 
-use super::Target;
+use super::{Target, family};
 use crate::{
-    exit::{Exit, Failure, Result},
+    exit::{Exit, Result},
     interrupt::Interrupt,
     print::Printer,
 };
 use lockstep_api::{Client, ClusterId};
-use procfs::process::{Stat, all_processes};
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, waitpid};
-use std::{ffi::OsString, io, ops::Range, os::unix::process::ExitStatusExt, path::Path};
-use tokio::process::Command;
+use std::{ffi::OsString, ops::Range};
 
 /// A caller that dies stops warps for at most this long.
 const LEASE_MS: u32 = 5000;
@@ -26,44 +23,16 @@ pub struct Hold {
 
 impl Hold {
     pub async fn run(self, printer: Printer) -> Result<Exit> {
-        let work = async { Interrupt::catch()?.or(self.run_command()).await };
+        if let Some(exit) = family::leave_strangers().await? {
+            return Ok(exit);
+        }
+        let work = async { Interrupt::catch()?.or(family::run(&self.command)).await };
         let (exit, span_ns) = during(&self.target.client()?, self.target.id, work).await?;
         if printer.json {
             let span = serde_json::json!({ "exit_code": exit.0, "from_ns": span_ns.start, "to_ns": span_ns.end });
             printer.value(&span, String::new)?;
         }
         Ok(exit)
-    }
-
-    /// Dropping this kills the command, and all that it has started.
-    async fn run_command(&self) -> Result<Exit> {
-        let program = Path::new(&self.command[0]);
-        // A process group of its own would take the command off the terminal, and a child may leave it.
-        set_child_subreaper(Some(getpid())).map_err(io::Error::from)?;
-        let mut child = Command::new(program).args(&self.command[1..]).spawn().map_err(Failure::bad_path(program))?;
-        let killer = KillDescendants;
-        let status = child.wait().await?;
-        std::mem::forget(killer);
-        Ok(Exit(status.code().unwrap_or(128 + status.signal().unwrap_or(0)) as u8))
-    }
-}
-
-struct KillDescendants;
-
-impl Drop for KillDescendants {
-    /// The children of each one that dies become this process's own.
-    fn drop(&mut self) {
-        let kill = |child: Stat| Pid::from_raw(child.pid).filter(|pid| kill_process(*pid, Signal::KILL).is_ok());
-        loop {
-            let all = all_processes().into_iter().flatten().filter_map(|process| process.ok()?.stat().ok());
-            let killed: Vec<_> = all.filter(|process| process.ppid == getpid().as_raw_pid()).filter_map(kill).collect();
-            if killed.is_empty() {
-                return;
-            }
-            for pid in killed {
-                let _ = waitpid(Some(pid), WaitOptions::empty());
-            }
-        }
     }
 }
 

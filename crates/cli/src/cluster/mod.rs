@@ -4,6 +4,7 @@ mod action;
 mod copy;
 mod core;
 mod exec;
+mod family;
 mod forward;
 mod hold;
 mod show;

@@ -1,7 +1,7 @@
 //! Streams into and out of a cluster: a slow end is waited for, a dead one is not, and a cut one never looks whole.
 
 use crate::support::{
-    Farm, Running, Scratch, eventually,
+    BINARY, Farm, Running, Scratch, eventually,
     members::*,
     nodes::{Nodes, napper, spawn},
 };
@@ -82,6 +82,17 @@ fn a_forwarded_connection_ends_one_direction_at_a_time() {
     await_pause(&farm, &id);
     farm.lockstep(&["resume", &id, "--until", "10m"]).ok();
     assert_eq!(farm.lockstep(&["logs", &id, "m"]).ok(), "3000000");
+}
+
+#[test]
+fn a_reply_that_was_whole_outlives_its_cluster_and_the_forwarder() {
+    let farm = Farm::up(1);
+    let episode = server("", "c.sendall(bytes(300000)); c.close(); break") + "verdict = true";
+    let id = farm.start(&episode, &["--until", "10s"]);
+    let (mut forward, address) = begun(farm.command(&["forward", &id, "m:80"]));
+    let mut client = TcpStream::connect(address).unwrap();
+    assert_eq!(exit_code(&mut forward), Some(0));
+    assert_eq!(io::copy(&mut client, &mut io::sink()).unwrap(), 300_000);
 }
 
 #[test]
@@ -174,6 +185,35 @@ fn a_lost_hold_kills_all_that_its_command_started() {
     farm.lockstep(&["rm", &id]).ok();
     assert_eq!(exit_code(&mut hold), Some(3));
     assert!(!std::path::Path::new("/proc").join(grandchild).exists());
+}
+
+#[test]
+fn a_hold_that_is_cut_short_spares_what_its_shell_had_started() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    // The stranger leaves an orphan while the hold is on.
+    let stranger = "(read _ < go; (sleep 100 & echo $! > orphan); echo > done; exec sleep 100) & echo $! > stranger";
+    let held = "echo > go; read _ < done; sleep 100 & echo $!; wait";
+    let script = format!("{stranger}; exec \"$0\" hold {id} -- sh -c '{held}'");
+    farm.shell("mkfifo go done");
+    for code in [130, 3] {
+        let (mut hold, own) = begun(farm.other_command("sh", &["-c", &script, BINARY]));
+        match code {
+            130 => hold.signal(Signal::TERM),
+            _ => drop(farm.lockstep(&["rm", &id]).ok()),
+        }
+        assert_eq!(exit_code(&mut hold), Some(code));
+        assert!(!std::path::Path::new("/proc").join(own).exists());
+        farm.shell("kill $(cat stranger orphan)");
+    }
+}
+
+#[test]
+fn a_daemon_that_ends_under_a_hold_is_gone() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let script = "pid=$(sleep 100 > /dev/null & echo $!); kill $pid; while kill -0 $pid; do sleep 0.01; done; exit 7";
+    assert_eq!(exit_code(&mut spawn(farm.command(&["hold", &id, "--", "sh", "-c", script]))), Some(7));
 }
 
 #[test]
