@@ -40,7 +40,7 @@ impl Entry {
         // Linux refuses a value of any other length.
         let capabilities = capabilities.filter(|(_, value)| matches!(value.len(), 20 | 24));
         Self {
-            kind: entry.entry_type,
+            kind: kind_of(entry),
             path: path(&entry.path),
             target: path(entry.link_target.as_deref().unwrap_or_default()),
             mode: entry.mode,
@@ -51,6 +51,19 @@ impl Entry {
             extents,
         }
     }
+}
+
+/// The oldest form has no kind for folders, and ends their names with a slash.
+fn kind_of(entry: &ParsedEntry) -> EntryType {
+    const KIND_AT: usize = 156;
+    let is_old_folder = entry.header.as_bytes()[KIND_AT] == 0 && entry.path.ends_with(b"/");
+    if is_old_folder { EntryType::Directory } else { entry.entry_type }
+}
+
+/// Container runtimes read no contents after these, whatever size their headers give.
+fn is_header_only(kind: EntryType) -> bool {
+    use EntryType::*;
+    matches!(kind, Link | Symlink | Char | Block | Directory | Fifo)
 }
 
 pub struct Layer<R> {
@@ -97,8 +110,8 @@ impl<R: Read> Layer<R> {
                     continue;
                 }
                 ParseEvent::Entry { consumed, entry } => {
-                    let whole = SparseEntry { offset: 0, length: entry.size };
-                    (consumed, entry.size, Entry::new(&entry, entry.size, vec![whole]))
+                    let length = if is_header_only(kind_of(&entry)) { 0 } else { entry.size };
+                    (consumed, length, Entry::new(&entry, length, vec![SparseEntry { offset: 0, length }]))
                 }
                 ParseEvent::SparseEntry { consumed, entry, sparse_map, real_size } => {
                     (consumed, entry.size, Entry::new(&entry, real_size, sparse_map))

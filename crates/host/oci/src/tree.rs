@@ -134,12 +134,17 @@ impl Tree {
             // The guest kernel has its own devices.
             _ => {}
         }
-        let _ = place.ancestors().all(|path| self.fresh.insert(path.to_owned()));
+        self.mark_fresh(&place);
         Ok(())
     }
 
+    fn mark_fresh(&mut self, place: &Path) {
+        let _ = place.ancestors().all(|path| self.fresh.insert(path.to_owned()));
+    }
+
     /// A whiteout of what is not there is done. Builders write those for all that was in a folder that they replaced.
-    fn white_out(&self, folder: &Path, name: &[u8]) -> io::Result<()> {
+    /// An opaque folder is one of this layer's, though it may have no entry of its own.
+    fn white_out(&mut self, folder: &Path, name: &[u8]) -> io::Result<()> {
         let hidden = &name[WHITEOUT.len()..];
         if matches!(hidden, b"" | b"." | b"..") || folder.components().any(|part| part == Component::ParentDir) {
             return Err(leads_outside());
@@ -149,13 +154,17 @@ impl Tree {
             if self.replaced.contains(&at.join(part)) {
                 return Ok(());
             }
-            at = match self.walk(at, part.as_ref(), false, &mut 0) {
+            at = match self.walk(at, part.as_ref(), name == OPAQUE, &mut 0) {
                 Ok(next) if is_folder(&next) => next,
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => return Ok(()),
             };
         }
-        if name == OPAQUE { self.hide_inside(&at) } else { self.hide(&at.join(OsStr::from_bytes(hidden))) }
+        if name != OPAQUE {
+            return self.hide(&at.join(OsStr::from_bytes(hidden)));
+        }
+        self.mark_fresh(&at);
+        self.hide_inside(&at)
     }
 
     /// Removes what lower layers put at a path.

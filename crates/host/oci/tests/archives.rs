@@ -350,3 +350,32 @@ fn settings_are_read_as_runtimes_read_them_or_are_the_images_fault() {
     }
     assert!(with("Env", json!([format!("LONG={}", "x".repeat(1 << 20))])).refusal(&[]).contains("are over"));
 }
+
+#[test]
+fn only_files_have_contents_whatever_size_a_header_gives() {
+    for kind in [b'1', b'2', b'3', b'4', b'5', b'6', 0] {
+        let (mut header, is_folder) = (tar::Header::new_ustar(), matches!(kind, b'5' | 0));
+        header.set_path(if is_folder { "odd/" } else { "odd" }).unwrap();
+        header.set_link_name("bin/serve").unwrap();
+        header.as_old_mut().linkflag = [kind];
+        header.set_size(1024);
+        header.set_cksum();
+        let upper = [header.as_bytes(), &tar_of(&[(Regular, "after", "kept")])[..]].concat();
+        let host = Host::with(&docker_save(&[tar_of(&[(Regular, "bin/serve", "")]), upper]));
+        let root = host.prepare(&[]).unwrap().1;
+        assert_eq!(fs::read_to_string(root.join("after")).unwrap(), "kept");
+        assert_eq!(root.join("odd").is_dir(), is_folder);
+    }
+}
+
+#[test]
+fn an_opaque_whiteout_alone_makes_its_folder() {
+    let lower = tar_of(&["bin/serve", "d/old/file", "d/gone/file"].map(|path| (Regular, path, "")));
+    let upper = ["d/new/.wh..wh..opq", "d/old/.wh..wh..opq", "d/.wh..wh..opq"].map(|path| (Regular, path, ""));
+    let host = Host::with(&docker_save(&[lower, tar_of(&upper)]));
+    let root = host.prepare(&[]).unwrap().1;
+    assert_eq!(
+        ["d/new", "d/old", "d/old/file", "d/gone"].map(|path| root.join(path).exists()),
+        [true, true, false, false]
+    );
+}
