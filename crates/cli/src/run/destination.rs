@@ -27,8 +27,8 @@ impl Destination {
     /// Finds out before anything runs whether the results have somewhere to go.
     pub fn prepare(&self) -> Result<()> {
         fs::create_dir_all(&self.out)
-            .and_then(|()| tempfile::tempfile_in(&self.out))
-            .and_then(|_| draft::sweep(&self.out))
+            .and_then(|()| draft::sweep(&self.out))
+            .and_then(|()| tempfile::tempfile_in(&self.out).map(drop))
             .map_err(Failure::bad_path(&self.out))
     }
 
@@ -89,10 +89,7 @@ impl Destination {
         for place in self.places(name)? {
             let is_spared = place.canonicalize().is_ok_and(|real| self.spared.borrow().contains(&real));
             let folder = ResultFolder::new(place);
-            if !is_spared
-                && !folder.is_finding()
-                && draft.move_to(folder.path()).map_err(Failure::writing(folder.path()))?
-            {
+            if !is_spared && draft.move_to(folder.path()).map_err(Failure::writing(folder.path()))? {
                 return self.keep(folder);
             }
         }

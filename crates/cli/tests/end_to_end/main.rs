@@ -57,6 +57,7 @@ mod programs;
 mod replay;
 mod reports;
 mod result_folders;
+mod result_moves;
 mod run;
 mod search;
 mod short_work;

@@ -92,6 +92,16 @@ fn a_detached_run_of_a_branchs_file_is_collected_beside_it() {
 }
 
 #[test]
+fn a_branch_that_is_collected_without_its_file_says_why() {
+    let farm = Farm::up(1);
+    farm.run(&format!("fork_at = '1m'\n{}[[branch]]\nname = 'b'", script("exit 1")), &["--batch", "b", "--detach"])
+        .ok();
+    let printed = farm.lockstep(&["collect", "b"]).exits(1).stdout;
+    assert!(printed.contains("it has no branch.toml: it ended before its fork"), "{printed}");
+    assert!(!printed.contains("this branch alone") && !farm.path("out/episode.b/branch.toml").exists(), "{printed}");
+}
+
+#[test]
 fn a_branch_with_more_faults_than_one_list_may_have_replays() {
     let (scratch, half) = (Scratch::new(), "{ at = '1s', heal = true },".repeat(5001));
     let member = script("sleep 2; exit 1");

@@ -2,7 +2,7 @@
 
 use crate::{
     exit::{Failure, Result},
-    run::ResultFolder,
+    run::{ResultFolder, draft::take_turn},
 };
 use std::{
     fs, io,
@@ -31,6 +31,7 @@ pub fn set_aside(
         fs::create_dir_all(&place)?;
         for name in names.iter().map(String::as_str).chain(files.iter().copied().filter(|file| out.join(file).exists()))
         {
+            let _turn = take_turn(&out.join(name))?.ok_or_else(|| io::Error::other(format!("{name} is in use")))?;
             fs::rename(out.join(name), place.join(name))?;
         }
         Ok(Some(place))
