@@ -5,7 +5,7 @@
 
 use lockstep_device::layout::{MAX_MODE_RECORD_BYTES, MODE_ATTRIBUTE};
 use rustix::{
-    fs::{Mode, XattrFlags, chmod, lgetxattr, lsetxattr},
+    fs::{CWD, Mode, XattrFlags, chmod, lgetxattr, lsetxattr, mkfifoat},
     io::Errno,
 };
 use std::{io, os::unix::fs::MetadataExt, path::Path};
@@ -46,6 +46,12 @@ pub fn set_owned(path: &Path, mode: u32, owners: Owners, capabilities: &[u8]) ->
         }
     }
     Ok(chmod(path, Mode::from_raw_mode(on_host))?)
+}
+
+/// A FIFO can have no attribute, and needs none: guests never open the host's.
+pub fn make_fifo(path: &Path, mode: u32) -> io::Result<()> {
+    mkfifoat(CWD, path, Mode::empty())?;
+    Ok(chmod(path, Mode::from_raw_mode(mode & 0o777))?)
 }
 
 /// The mode that guests should see for a file or folder: a user's own, or one that [`set`] has marked.

@@ -12,7 +12,7 @@ use std::{
     collections::HashMap,
     fs::File,
     io::{self, BufWriter, Read, Seek, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
@@ -102,7 +102,7 @@ pub fn write_tree(source: &Path, root: &Path, keep: impl Fn(&Path) -> bool, into
             }
         } else if metadata.is_file() {
             archive.append_data(&mut header, name, File::open(entry.path())?.take(metadata.len()))?;
-        } else if metadata.is_dir() && name != Path::new("") {
+        } else if metadata.is_dir() && name != Path::new("") || metadata.file_type().is_fifo() {
             archive.append_data(&mut header, name, io::empty())?;
         }
     }
@@ -121,7 +121,12 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
             return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name:?} is outside {ROOT}")));
         }
         // With a final slash, a name would lead through a link.
-        lockstep_modes::set(&folder.join(name.components().collect::<PathBuf>()), mode)?;
+        let path = folder.join(name.components().collect::<PathBuf>());
+        match entry.header().entry_type().is_fifo() {
+            // The library has made a plain file of it.
+            true => std::fs::remove_file(&path).and_then(|()| lockstep_modes::make_fifo(&path, mode))?,
+            false => lockstep_modes::set(&path, mode)?,
+        }
     }
     // A link here would be followed on the host.
     match content(folder).symlink_metadata() {
