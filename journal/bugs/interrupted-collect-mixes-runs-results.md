@@ -8,5 +8,8 @@
   free lock.
 - **Test:** `result_folders::the_draft_of_a_command_that_was_killed_is_never_taken_for_results` and
   `result_folders::what_the_farm_has_lost_is_told_and_costs_no_copy`, which shows that a failed download leaves no file. The reproducer waited for
-  half a download to appear in the folder itself, which no longer happens, so these replace it.
+  half a download to appear in the folder itself, which no longer happens, so these replaced it. The second tester of clients, a model, checked them and
+  found that neither interrupts anything. `result_moves::nothing_of_an_interrupted_download_or_move_is_left_in_the_next_runs_results` follows its
+  script: SIGTERM and SIGKILL during a real download, and SIGKILL during a real move. It also confirmed the replacement for
+  [slow-reader-cuts-exec-and-logs](slow-reader-cuts-exec-and-logs.md).
 - **Cost:** `record.json` gains `files`. Old and new results are on the disk together for a moment. Time was not measured.

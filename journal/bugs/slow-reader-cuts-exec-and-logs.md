@@ -8,7 +8,7 @@
   close resets what is still unread.
 - **Test:** `streams::readers_and_members_may_stop_reading_for_longer_than_a_dead_peer_is_waited_for`, end to end. It replaces the reproducer, whose
   `spawn` gave `started[-1]` to three threads, so that two could read one process: it once reported 1 byte and exit code 0. With that race removed it
-  passed 4 of 4.
+  passed 4 of 4. The second tester of clients, a model, confirmed the replacement.
 - **Cost:** A ping a second on an idle stream. A caller that waits for over a second asks a lone controller for `/healthz` each second, and gives up
   once it has taken no connection for 8 s. If only one connection is dropped silently while it has unacknowledged data, its caller waits for TCP to
   give up.
