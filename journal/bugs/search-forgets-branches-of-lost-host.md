@@ -16,3 +16,6 @@ was cut off is run again with its recording, which keeps a hang that came by cha
 
 **A failed attempt.** At first an owed branch only held the queue open. Under random kills, 236 branches that had never begun then ran ahead of
 32 that were owed, until the deadline. Now the queue passes over jobs that the search no longer wants, and their trunks give up their room.
+
+**A test that failed.** The farm's test first had its victim spin for 5 s. At a load of 130 that took over 15 s, and the search rightly cut it off. It now waits
+for a flush of 5 s, with the same faults and the same demand.
