@@ -145,6 +145,7 @@ class Submission:
             else:
                 self.follow(cancel_after, 0.02)
                 reply = persist(lambda: self.client.call("POST", f"{self.path}/cancel"), refusals=False)
+                self.entry["calm"] = calm
                 self.entry["stopping"] = reply["running"]
                 self.entry["cancelled_at"] = len(self.entry["readings"])
                 self.entry["states"].append("told to cancel")

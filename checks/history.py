@@ -89,6 +89,8 @@ class Batch(TypedDict):
     """As read time after time."""
     cancelled_at: int | None
     """How many readings came before it was cancelled."""
+    calm: NotRequired[bool]
+    """It was cancelled while the farm had no faults."""
     stopping: NotRequired[int]
     """How many episodes were still running, by the reply to its cancellation. That does not wait for a slow host."""
     collected: NotRequired[list[Json]]

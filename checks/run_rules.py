@@ -23,11 +23,16 @@ def last_verdicts(batch: Batch) -> list[Json]:
 
 
 def was_cancelled(batch: Batch, verdict: Json) -> bool:
-    """Only a verdict that came after the batch was told to cancel may give that as its reason."""
+    """Only a verdict that came after the batch was told to cancel may give that as its reason.
+
+    On a calm farm, a cluster that is lost as well has failed by itself.
+    """
     if batch["cancelled_at"] is None or verdict in batch["readings"][batch["cancelled_at"] - 1]:
         return False
     report = verdict["report"]
-    return report["outcome"] == "incomplete" and (report["reason"] == CANCELLED or was_lost_while_cancelled(report))
+    if was_lost_while_cancelled(report):
+        return not batch.get("calm", False)
+    return report["outcome"] == "incomplete" and report["reason"] == CANCELLED
 
 
 def was_lost_while_cancelled(report: Json) -> bool:
@@ -41,7 +46,7 @@ def whole_verdicts(batch: Batch) -> list[Json]:
 
 def planned_faults_happen(batch: Batch) -> Iterator[str]:
     """Each happens once, at its exact time, if the episode lasts until then. A pass lacks only optional ones."""
-    for verdict in whole_verdicts(batch):
+    for verdict in last_verdicts(batch):
         report = verdict["report"]
         planned = batch["planned"].get(report["name"], [])
         faults = [fault for fault in report["faults"] if fault["source"] != "guest"]
@@ -52,7 +57,7 @@ def planned_faults_happen(batch: Batch) -> Iterator[str]:
             if at_ns < report["cluster_seconds"] * 1e9 - END_NS or (report["outcome"] == "pass" and not optional)
         )
         surplus = happened - Counter((at_ns, action) for at_ns, action, _ in planned)
-        if due - happened or surplus:
+        if surplus or (due - happened and not was_lost_while_cancelled(report)):
             yield f"{report['name']} is {report['outcome']}, without {list(due - happened)}, with {list(surplus)}"
 
 

@@ -287,6 +287,15 @@ def cancellation_that_nobody_asked_for(record: Record) -> None:
     record.report("calm").update(outcome="incomplete", reason="its batch was cancelled")
 
 
+def crash_behind_a_cancellation(record: Record) -> None:
+    batch = record.cancelled_batch()
+    verdicts = batch["readings"][-1]
+    verdict = copy.deepcopy(next(it for it in record.batch()["readings"][-1] if it["report"]["name"] == "calm"))
+    verdict["report"].update(outcome="incomplete", reason="its batch was cancelled, and a kernel hit a bug")
+    batch["expected"]["calm"] = "pass"
+    verdicts.append(verdict | {"seq": len(verdicts)})
+
+
 def pass_before_its_fault(record: Record) -> None:
     record.report("unfinished")["outcome"] = "pass"
 
@@ -522,6 +531,7 @@ PLANTS = [
     (crash_that_passes, "verdicts_are_right"),
     (computing_that_is_not_charged, "verdicts_are_right"),
     (cancellation_that_nobody_asked_for, "verdicts_are_right"),
+    (crash_behind_a_cancellation, "verdicts_are_right"),
     (pass_before_its_fault, "planned_faults_happen"),
     (skipped_fault, "planned_faults_happen"),
     (fault_at_another_time, "planned_faults_happen"),

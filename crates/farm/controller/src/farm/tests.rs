@@ -273,6 +273,12 @@ async fn a_host_that_is_lost_while_its_cluster_is_being_stopped_gives_no_failure
                 }
             };
             tokio::join!(biased; stop, async { lose(leader, id) }).0.unwrap();
+            for line in Verdicts::of(leader).read(BATCH, 0).await.unwrap() {
+                let VerdictLine::Intact(verdict) = line else { panic!("its report is missing") };
+                let reason = verdict.report.reason.unwrap();
+                assert!(reason.ends_with(", and its host was lost"), "{reason}");
+                assert_eq!(reason.starts_with("its batch was cancelled"), is_cancelled, "{reason}");
+            }
             Batches::of(leader).describe(BATCH).unwrap()
         };
         let batch = Stores::new().term(usize::MAX, work).await.unwrap();
