@@ -67,13 +67,17 @@ impl Batches<'_> {
         // A second try at a replay could hide the difference.
         let Some(loss) = loss.filter(|_| !record.differed) else { return Some(retries) };
         let (may_be_sick, outgrew) = (!loss.of_host || loss.is_shortage(), loss.outgrew);
+        let starved = loss.starved_bytes > 0;
         let Some(write) = queue.requeue(id, slot, loss) else { return Some(retries) };
         tracing::warn!(%cluster, batch = id, reason = record.reason, "attempt lost");
         self.leader.controller.metrics.retries.inc();
-        if let Some(source) = source.filter(|_| outgrew || may_be_sick && !queue.suspects(slot).is_empty())
+        let is_misplaced = outgrew
+            || may_be_sick && !queue.suspects(slot).is_empty()
+            || starved && queue.open(slot)?.starved_bytes_of_boot(Instant::now()) > 0;
+        if let Some(source) = source
             && let Some(replica) = queue.open_mut(slot)?.replica_mut(source)
         {
-            replica.shunned = true;
+            replica.shunned |= is_misplaced || replica.is_cramped;
         }
         self.leader.discard(farm, cluster, vec![write]);
         None

@@ -22,7 +22,7 @@ use crate::{
 };
 use lockstep_api::{self as api, BatchState, Error, ErrorKind, Outcome, Result, SearchSettings, Submission};
 use lockstep_episode::{Episode, derive_seed};
-use queue::{loss_folder, recording_folder};
+use queue::{loss_folder, proven_folder, recording_folder};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::{
@@ -316,6 +316,10 @@ impl<'a> Batches<'a> {
         let (progress, later) = (batch.record.progress.clone(), later.iter().map(|verdict| verdict.slot).collect());
         batch.open(id, self.leader.objects().value(&batch.record.submission).await?);
         Searches::of(self.leader).restore(id, batch, Saved { progress, later, snapshot: None }).await?;
+        if let Some(queue) = &mut batch.queue {
+            let proven = self.leader.store().all::<(u32, HashSet<String>)>(&proven_folder(id)).await?;
+            queue.fitness.extend(proven.into_iter().map(|(_, (file, hosts))| (file, hosts.into())));
+        }
         let Some(queue) = batch.queue.as_mut().filter(|queue| queue.source.resumes()) else { return Ok(()) };
         queue.losses.extend(self.leader.store().all(&loss_folder(id)).await?.into_iter().map(|(_, losses)| losses));
         queue.recordings.extend(self.leader.store().all(&recording_folder(id)).await?.into_iter().map(|(_, own)| own));
@@ -450,6 +454,7 @@ impl<'a> Batches<'a> {
             batch.save(id),
             Write::delete_under(&loss_folder(id)),
             Write::delete_under(&recording_folder(id)),
+            Write::delete_under(&proven_folder(id)),
         ]);
         self.leader.packing.notify_one();
     }

@@ -15,7 +15,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::Bound::{Excluded, Unbounded},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 /// An episode that fails by itself this often, with all its hosts alive, always will.
@@ -28,6 +28,8 @@ const MAX_ATTEMPTS: usize = 30;
 const MAX_UNCOUNTED: usize = 10;
 /// After this many, it may be an agent that keeps dying and starting again.
 const SUSPECT_ANY_AFTER: usize = 10;
+/// For each attempt that it has lost, a slot waits this long for memory that others hold. It may need more than they have.
+const STARVED_WAIT: Duration = Duration::from_secs(5);
 
 /// A slot that waits for a cluster, after the time at which it forks.
 pub type Pending = (u64, Option<u32>);
@@ -44,6 +46,10 @@ pub struct Open {
     pub recording: Recording,
     /// The hosts that could not follow that recording.
     pub refused: HashSet<String>,
+    /// For each slot that has starved, the memory that it waits for, and until when.
+    starved: HashMap<Option<u32>, (u64, Instant)>,
+    /// How often its hosts could not reach each other, or its files. The least loaded hosts may be those that never can.
+    pub cuts: u64,
 }
 
 impl Open {
@@ -59,7 +65,23 @@ impl Open {
             replicas: Vec::new(),
             recording: Recording::None,
             refused: HashSet::new(),
+            starved: HashMap::new(),
+            cuts: 0,
         }
+    }
+
+    /// The memory that others must leave of a host for one of its slots.
+    pub fn starved_bytes(&self, branch: Option<u32>, now: Instant) -> u64 {
+        self.starved.get(&branch).filter(|(_, until)| now < *until).map_or(0, |(bytes, _)| *bytes)
+    }
+
+    /// The same for a boot, which is of use once any slot can run.
+    pub fn starved_bytes_of_boot(&self, now: Instant) -> u64 {
+        if self.starved.is_empty() {
+            return 0;
+        }
+        let least = self.pending.iter().map(|(_, branch)| self.starved_bytes(*branch, now)).min();
+        least.unwrap_or(0).max(self.starved_bytes(None, now))
     }
 
     fn is_wanted_by(&self, source: &dyn Source) -> bool {
@@ -112,6 +134,10 @@ pub fn loss_folder(id: &str) -> String {
 
 pub fn recording_folder(id: &str) -> String {
     format!("trunk/{id}/")
+}
+
+pub fn proven_folder(id: &str) -> String {
+    format!("proven/{id}/")
 }
 
 fn recording_key(id: &str, root: Slot) -> String {
@@ -265,6 +291,12 @@ impl Queue {
         slots.filter_map(|slot| self.losses.get(&slot)).flatten().cloned().collect()
     }
 
+    /// Takes in that these hosts have started an episode. If one is new, it gives the write that tells a later leader.
+    pub fn note_start(&mut self, id: &str, file: u32, hosts: &[String]) -> Option<Write> {
+        let proven = self.fitness.entry(file).or_default().note_start(hosts)?;
+        Some(Write::put(format!("{}{file}", proven_folder(id)), &(file, proven)))
+    }
+
     pub fn is_fit(&self, job: &Job, host: &str) -> bool {
         self.fitness.get(&job.file).is_none_or(|fitness| !fitness.has_refused(host))
     }
@@ -280,9 +312,14 @@ impl Queue {
     /// Puts a slot back and gives the write that records why, unless it has had its last attempt.
     pub fn requeue(&mut self, id: &str, slot: Slot, mut loss: Loss) -> Option<Write> {
         loss.reason.truncate(loss.reason.floor_char_boundary(400));
-        self.open(slot)?;
+        let open = self.open.get_mut(&slot.root())?;
         self.source.begin(slot);
         let losses = self.losses.entry(slot).or_default();
+        open.cuts += u64::from(matches!(loss.cause, Cause::LostPeer | Cause::Outage));
+        if loss.starved_bytes > 0 {
+            let wait = STARVED_WAIT * (losses.len() as u32 + 1);
+            open.starved.insert(slot.branch, (loss.starved_bytes, Instant::now() + wait));
+        }
         // With a store or a controller out of reach, nothing was attempted.
         losses.extend(Some(loss).filter(|loss| loss.cause != Cause::Outage));
         let counted = losses.iter().filter(|loss| loss.counts()).count();

@@ -48,6 +48,8 @@ pub struct Replica {
     pub activity: Activity,
     /// Its branches keep failing on its hosts, or those are being drained, so the trunk is to run on others.
     pub shunned: bool,
+    /// It was last forked on a host with little disk, so it is given up if a branch is lost.
+    pub is_cramped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +65,7 @@ pub enum Activity {
 
 impl Replica {
     pub fn heading_for(cluster: ClusterId, at_ns: u64) -> Self {
-        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false }
+        Self { cluster, at_ns, horizon_ns: None, activity: Activity::Moving, shunned: false, is_cramped: false }
     }
 
     pub fn inherited(cluster: ClusterId, horizon_ns: Option<u64>) -> Self {
@@ -125,9 +127,9 @@ impl Open {
     }
 
     /// The branch that an idle replica should fork now, or move on to. It leaves a time to a replica that is there first.
-    pub fn next_for(&self, replica: &Replica) -> Option<Pending> {
+    pub fn next_for(&self, replica: &Replica, can_run: impl Fn(Pending) -> bool) -> Option<Pending> {
         let is_taken = |at_ns| self.replicas.iter().any(|other| other.at_ns == at_ns);
-        self.ahead_of(replica).find(|(at_ns, _)| *at_ns == replica.at_ns || !is_taken(*at_ns))
+        self.ahead_of(replica).find(|next| (next.0 == replica.at_ns || !is_taken(next.0)) && can_run(*next))
     }
 
     pub fn is_spent(&self, replica: &Replica) -> bool {
@@ -222,7 +224,7 @@ mod tests {
         let mut queue = queue(&[30, 10, 20, 40]);
         let open = queue.open_mut(ROOT).unwrap();
         open.replicas = vec![idle(0, 10, None), idle(1, 5, Some(30)), idle(2, 31, Some(39))];
-        let next: Vec<_> = open.replicas.iter().map(|replica| open.next_for(replica)).collect();
+        let next: Vec<_> = open.replicas.iter().map(|replica| open.next_for(replica, |_| true)).collect();
         assert_eq!(next, [Some((10, Some(1))), Some((20, Some(2))), None]);
         assert!(open.is_spent(&open.replicas[2]) && !open.needs_boot());
     }

@@ -24,6 +24,9 @@ pub struct Loss {
     /// Its hosts are too small for it, and the next attempt gets more.
     #[serde(skip)]
     pub outgrew: bool,
+    /// Others held the memory that it lacked, and the next attempt waits for a host of which they leave this much.
+    #[serde(skip)]
+    pub starved_bytes: u64,
 }
 
 fn unknown() -> Cause {
@@ -34,7 +37,16 @@ impl Loss {
     pub fn new(cause: Cause, reason: String) -> Self {
         let bad_input = cause == Cause::Unfit;
         let of_host = cause.is_farms() || bad_input;
-        Self { cause, reason, of_host, bad_input, hosts: Vec::new(), wall: Duration::ZERO, outgrew: false }
+        Self {
+            cause,
+            reason,
+            of_host,
+            bad_input,
+            hosts: Vec::new(),
+            wall: Duration::ZERO,
+            outgrew: false,
+            starved_bytes: 0,
+        }
     }
 
     /// A failure that the cluster's own parts tell of.

@@ -77,9 +77,21 @@ impl Farm {
                 loss.of_host |= host.crowding.cut(paused.len(), working.len()) || host.load.available_processes == 0;
             }
         }
-        if is_alone && is_weighed {
+        if is_weighed && self.has_neighbours(id) {
+            loss.of_host = true;
+        } else if is_alone && is_weighed {
             self.note_memory_shortage(id, loss);
         }
+    }
+
+    /// Whether another agent on one of a cluster's machines has work from the queue, which draws on the same memory.
+    fn has_neighbours(&self, id: ClusterId) -> bool {
+        let machine = |part: &Part| self.hosts.get(&part.host).map(|host| host.record.agent.machine);
+        let own = &self.clusters[&id];
+        let is_near =
+            |part: &Part| own.part_on(&part.host).is_none() && own.parts.iter().any(|it| machine(it) == machine(part));
+        let working = self.clusters.values().filter(|other| other.batch().is_some() && !other.is_paused());
+        working.flat_map(|other| &other.parts).any(is_near)
     }
 
     /// A cluster that was alone is too large only if it could have most of its hosts' memory, and callers' clusters held little.
@@ -99,8 +111,9 @@ impl Farm {
             ran_short && (part_bytes.max(*left_bytes) < total_bytes / 2 || callers_bytes > total_bytes / 5)
         };
         if let Some((_, left_bytes)) = memories.iter().find(was_starved) {
-            loss.of_host = true;
-            return self.demands.learn_of_starving(cluster.kind, *left_bytes);
+            // A little more than it had would be the same shortage again.
+            (loss.of_host, loss.starved_bytes) = (true, left_bytes + left_bytes / 10);
+            return;
         }
         let hosts_bytes: u64 = memories.iter().map(|(total_bytes, _)| total_bytes).sum();
         // One that grows fast is killed before it is measured.

@@ -101,6 +101,25 @@ impl FakeAgent {
         }
     }
 
+    /// Serves the next request, if there is one, and gives the cluster that it has started. It refuses to prepare the
+    /// parts for which `refusal` has an error, and ends what it is told to give up.
+    pub fn serve(&mut self, refusal: impl Fn(u16) -> Option<lockstep_api::Error>) -> Option<ClusterId> {
+        match self.messages.try_recv().ok()? {
+            ToAgent::Abort(id) => self.end(id, Record::failed(Cause::Aborted, "it was given up")),
+            ToAgent::Call { call: number, cluster, request } => {
+                let error = if let Request::Prepare(spec) = &request { refusal(spec.part) } else { None };
+                let call = Call { number, cluster, request };
+                self.answer(&call, error.map_or(Ok(Answer::Done), Err));
+                if matches!(call.request, Request::Launch) {
+                    self.report(cluster, PartState::Running);
+                    return Some(cluster);
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
     /// Refuses the next request, and gives up the cluster that fails for it.
     pub async fn refuse(&mut self, error: lockstep_api::Error) {
         let call = self.next_call().await;

@@ -107,6 +107,11 @@ impl Host {
         self.is_heard() && self.has_disk()
     }
 
+    /// Whether it has too little disk for new work, though that disk takes writes.
+    pub fn is_cramped(&self) -> bool {
+        self.is_heard() && (1..LEAST_DISK_BYTES).contains(&self.load.available_disk_bytes)
+    }
+
     /// Whether it may be given new work.
     pub fn is_open(&self) -> bool {
         self.can_work() && !self.record.draining
@@ -156,6 +161,12 @@ impl Farm {
             self.hosts.range::<str, _>((Included(name), Unbounded)).chain(&self.hosts).take(self.hosts.len().min(16));
         let others = next.map(|(_, host)| host).filter(|host| host.is_heard() && host.record.agent.machine != machine);
         others.map(|host| host.record.agent.address).take(5).collect()
+    }
+
+    /// Whether a host has nothing from the queue that will end by itself, and so free its disk.
+    pub(super) fn is_at_rest(&self, host: &str) -> bool {
+        let mut here = self.clusters.values().filter(|cluster| cluster.part_on(host).is_some());
+        here.all(|cluster| cluster.batch().is_none() || cluster.is_paused() && cluster.source.is_none())
     }
 
     fn clusters_on(&self, host: &str) -> Vec<ClusterId> {

@@ -3,7 +3,7 @@
 use super::replicas;
 use crate::{
     farm::{
-        Batches, Farm, Leader, Searches,
+        Batches, Leader, Searches,
         clusters::{Cluster, Loss, Sharing},
     },
     source::Slot,
@@ -43,7 +43,7 @@ impl Boot {
     pub async fn run(self, leader: Arc<Leader>) {
         match self.launch(&leader).await {
             Ok(()) => {
-                self.note_start(&mut leader.farm());
+                self.note_start(&leader);
                 leader.controller.metrics.queue_waits.record(self.queued_since.elapsed());
                 match self.sharing.prefix.map(|prefix| prefix.stops_ns) {
                     Some(None) => return replicas::arrive_and_keep(&leader, self.cluster).await,
@@ -81,11 +81,13 @@ impl Boot {
         leader.launch(self.cluster, episode, self.until_ns, self.keeping, self.sharing).await
     }
 
-    fn note_start(&self, farm: &mut Farm) {
+    fn note_start(&self, leader: &Leader) {
+        let farm = &mut *leader.farm();
         let hosts = farm.clusters.get(&self.cluster).map(Cluster::hosts).unwrap_or_default();
-        if let Some(queue) = farm.queue_mut(&self.batch) {
-            let fitness = queue.fitness.entry(self.file).or_default();
-            hosts.into_iter().for_each(|host| fitness.note_start(host));
+        if let Some(write) =
+            farm.queue_mut(&self.batch).and_then(|queue| queue.note_start(&self.batch, self.file, &hosts))
+        {
+            leader.journal.write([write]);
         }
     }
 
@@ -94,10 +96,11 @@ impl Boot {
         // Its files were there when it was accepted, and one may be back by the time that it is looked for.
         let is_stores = matches!(error.kind, ErrorKind::NotFound | ErrorKind::Damaged);
         loss.of_host |= is_stores && matches!(self.past, Past::AsSubmitted);
+        let hosts = farm.clusters.get(&self.cluster).map(Cluster::hosts).unwrap_or_default();
         if let Some(queue) = farm.queue_mut(&self.batch).filter(|_| error.kind == ErrorKind::BadInput) {
             match self.past {
                 Past::AsSubmitted => {
-                    queue.fitness.entry(self.file).or_default().note_refusal(host);
+                    queue.fitness.entry(self.file).or_default().note_refusal(&hosts, &host);
                     if self.last_resort {
                         queue.give_up(self.root);
                     }

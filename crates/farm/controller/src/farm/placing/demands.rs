@@ -49,8 +49,6 @@ struct Known {
     has_ended: bool,
     /// The memory of the hosts that one had to itself, and that was too little.
     outgrown_bytes: u64,
-    /// What others had left of a host on which one ran short, if none has had a verdict since.
-    starved_bytes: u64,
 }
 
 /// What decides how many hosts a cluster gets, and which.
@@ -66,6 +64,8 @@ pub struct Size {
     pub feared_bytes: u64,
     /// It waits for a host of which others leave more than this.
     pub starved_bytes: u64,
+    /// Unless it is zero, this puts the hosts that have room in an order, in place of their loads.
+    pub shuffle: u64,
 }
 
 #[derive(Default)]
@@ -108,18 +108,12 @@ impl Demands {
     /// A spread cluster is slower and shares no boot. So caps spread an episode only once it has outgrown its hosts, or
     /// if it has never run to its end and this is its `only_attempt`.
     pub fn size(&self, kind: Kind, only_attempt: bool) -> Size {
-        let Known { has_ended, outgrown_bytes, starved_bytes, .. } = self.known(kind);
+        let Known { has_ended, outgrown_bytes, .. } = self.known(kind);
         let goes_by_caps = outgrown_bytes > 0 || only_attempt && !has_ended;
         let wanted_bytes = if goes_by_caps { kind.asked_bytes.max(outgrown_bytes) } else { 0 };
         // A short peak may never have been measured.
         let feared_bytes = kind.asked_bytes;
-        Size {
-            seen_bytes: self.seen(kind).memory_bytes,
-            wanted_bytes,
-            outgrown_bytes,
-            feared_bytes,
-            starved_bytes: if only_attempt { 0 } else { starved_bytes },
-        }
+        Size { seen_bytes: self.seen(kind).memory_bytes, wanted_bytes, outgrown_bytes, feared_bytes, ..Size::default() }
     }
 
     pub fn learn(&mut self, kind: Kind, measured: Demand) {
@@ -131,13 +125,7 @@ impl Demands {
     }
 
     pub fn learn_of_verdict(&mut self, kind: Kind) {
-        let known = self.known_mut(kind);
-        (known.has_ended, known.starved_bytes) = (true, 0);
-    }
-
-    /// A little more than it had would be the same shortage again.
-    pub fn learn_of_starving(&mut self, kind: Kind, had_bytes: u64) {
-        self.known_mut(kind).starved_bytes = had_bytes + had_bytes / 10;
+        self.known_mut(kind).has_ended = true;
     }
 
     /// What its size would be after [`Demands::learn_of_shortage`].

@@ -1,30 +1,59 @@
 //! Which hosts can run an episode, as far as they have said. One that cannot may lack a program, or a recording's CPU.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     time::{Duration, Instant},
 };
 
 /// While an episode waits for a host that is away, the others are asked again this often.
 const ASK_AGAIN: Duration = Duration::from_secs(60);
 
+/// Which part of a cluster, and of how many. A host checks only its own part's members.
+type Share = (usize, usize);
+
 #[derive(Default)]
 pub struct Fitness {
-    refused: HashSet<String>,
+    refused: HashMap<String, HashSet<Share>>,
     last_refusal: Option<Instant>,
     /// The hosts that have started it.
     proven: HashSet<String>,
 }
 
+impl From<HashSet<String>> for Fitness {
+    fn from(proven: HashSet<String>) -> Self {
+        Self { proven, ..Self::default() }
+    }
+}
+
 impl Fitness {
-    pub fn note_refusal(&mut self, host: String) {
-        self.refused.insert(host);
+    /// Takes in that one of a cluster's hosts has refused its part.
+    pub fn note_refusal(&mut self, hosts: &[String], host: &str) {
+        let Some(part) = hosts.iter().position(|own| own == host) else { return };
+        self.refused.entry(host.to_owned()).or_default().insert((part, hosts.len()));
         self.last_refusal = Some(Instant::now());
     }
 
-    pub fn note_start(&mut self, host: String) {
-        self.refused.remove(&host);
-        self.proven.insert(host);
+    /// Gives all the hosts that have started it, if one of these is new.
+    pub fn note_start(&mut self, hosts: &[String]) -> Option<&HashSet<String>> {
+        for (part, host) in hosts.iter().enumerate() {
+            let Some(shares) = self.refused.get_mut(host) else { continue };
+            shares.retain(|(refused, parts)| *parts == hosts.len() && *refused != part);
+            if shares.is_empty() {
+                self.refused.remove(host);
+            }
+        }
+        let known = self.proven.len();
+        self.proven.extend(hosts.iter().cloned());
+        (self.proven.len() > known).then_some(&self.proven)
+    }
+
+    /// Gives each part one of these hosts that has not refused it, if there is a way.
+    pub fn arrange(&self, hosts: &[&String], parts: usize) -> Option<Vec<String>> {
+        let may =
+            |host: usize, part: usize| !self.refused.get(hosts[host]).is_some_and(|own| own.contains(&(part, parts)));
+        let mut part_on = vec![None; hosts.len()];
+        (0..parts).all(|part| seat(part, &may, &mut part_on, &mut vec![false; hosts.len()])).then_some(())?;
+        (0..parts).map(|part| Some(hosts[part_on.iter().position(|own| *own == Some(part))?].clone())).collect()
     }
 
     pub fn forget_old_refusals(&mut self) {
@@ -38,10 +67,24 @@ impl Fitness {
     }
 
     pub fn has_refused(&self, host: &str) -> bool {
-        self.refused.contains(host)
+        self.refused.contains_key(host)
     }
 
     pub fn is_proven(&self, host: &str) -> bool {
         self.proven.contains(host)
     }
+}
+
+/// Finds a host for a part, and moves other parts on if need be.
+fn seat(part: usize, may: &dyn Fn(usize, usize) -> bool, part_on: &mut [Option<usize>], tried: &mut [bool]) -> bool {
+    for host in 0..part_on.len() {
+        if !tried[host] && may(host, part) {
+            tried[host] = true;
+            if part_on[host].is_none_or(|other| seat(other, may, part_on, tried)) {
+                part_on[host] = Some(part);
+                return true;
+            }
+        }
+    }
+    false
 }

@@ -68,8 +68,8 @@ impl Plan {
         Some(self.room.left_bytes(self.index(host)?))
     }
 
-    pub fn would_starve(&self, host: &str, size: Size) -> bool {
-        self.index(host).is_some_and(|host| self.room.would_starve(host, size))
+    pub fn would_starve(&self, host: &str, starved_bytes: u64) -> bool {
+        self.index(host).is_some_and(|host| self.room.would_starve(host, starved_bytes))
     }
 
     pub fn is_all_kept(&self) -> bool {

@@ -48,22 +48,31 @@ pub async fn move_on(leader: Arc<Leader>, id: ClusterId, to_ns: u64) {
 }
 
 /// Gives up the idle replicas on hosts that are being drained or have no disk, if other hosts can take their branches.
+///
+/// A trunk may be what fills its disk. So it leaves a cramped host only once, and is otherwise forked there. It always
+/// leaves a disk that is quite full.
 pub fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
     let Some(queue) = farm.batches[batch].running_queue() else { return };
     let (mut drained, mut diskless) = (Vec::new(), Vec::new());
     for open in queue.waiting() {
         for replica in open.replicas.iter().filter(|replica| replica.activity == Activity::Idle) {
             let parts = &farm.clusters[&replica.cluster].parts;
-            let mut hosts = parts.iter().map(|part| (&part.host, &farm.hosts[&part.host]));
-            let Some((name, host)) = hosts.find(|(_, host)| host.is_heard() && !host.is_open()) else { continue };
+            let hosts = parts.iter().map(|part| (&part.host, &farm.hosts[&part.host]));
+            let closed = hosts.filter(|(_, host)| host.is_heard() && !host.is_open());
+            let worst = closed.min_by_key(|(_, host)| (host.can_work(), host.is_cramped()));
+            let Some((name, host)) = worst else { continue };
             let others = farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name));
-            if others.count() < parts.len() {
-                continue;
-            }
+            let can_move = others.count() >= parts.len();
+            // A follower's loss is not recorded, so it could move for ever.
+            let has_moved = || {
+                replica.horizon_ns.is_some()
+                    || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)
+            };
             if host.can_work() {
-                drained.push(replica.cluster);
-            } else if farm.clusters[&replica.cluster].loss.is_none()
-                && farm.clusters.values().all(|cluster| cluster.part_on(name).is_none() || cluster.is_paused())
+                drained.extend(can_move.then_some(replica.cluster));
+            } else if (!host.is_cramped() || can_move && !has_moved())
+                && farm.clusters[&replica.cluster].loss.is_none()
+                && farm.is_at_rest(name)
             {
                 // Nothing that ends there will free the disk. It counts as an attempt, since the trunk may be what filled it.
                 diskless.push((replica.cluster, format!("its trunk was on {}", host.why_closed())));

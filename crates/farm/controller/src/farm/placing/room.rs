@@ -7,7 +7,10 @@ use super::{
     demands::Size,
     refusal::{Refusal, Resource},
 };
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
 
 /// How far past its cores a machine may be filled, so that measuring noise does not leave a core empty.
 const SPARE_CORES: f64 = 0.3;
@@ -203,8 +206,8 @@ impl Room {
         self.offers[host].available_bytes + self.lasting.machines[self.machine_of[host]].given_back.memory_bytes
     }
 
-    pub fn would_starve(&self, host: usize, size: Size) -> bool {
-        self.left_bytes(host) < size.starved_bytes
+    pub fn would_starve(&self, host: usize, starved_bytes: u64) -> bool {
+        self.left_bytes(host) < starved_bytes
     }
 
     /// What a host has too little of for one more part, if anything.
@@ -289,7 +292,7 @@ impl Room {
         if hosts.len() < spread {
             return Err(Refusal::TooFewHosts(spread));
         }
-        hosts.retain(|host| !self.would_starve(*host, size));
+        hosts.retain(|host| !self.would_starve(*host, size.starved_bytes));
         if hosts.len() < spread { Err(Refusal::Starved) } else { Ok(hosts) }
     }
 
@@ -320,7 +323,9 @@ impl Room {
             let offer = &self.offers[*host];
             let may_be_outgrown = offer.usable_bytes() < size.feared_bytes / spread as u64;
             let share = machine(*host).used.cores / offer.cores as f64;
-            (!is_roomy(*host), may_be_outgrown, (share * 1000.0) as u64, self.now.descriptors[*host], *host)
+            let lot =
+                (size.shuffle != 0).then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one((size.shuffle, host)));
+            (!is_roomy(*host), may_be_outgrown, lot, (share * 1000.0) as u64, self.now.descriptors[*host], *host)
         };
         hosts.select_nth_unstable_by_key(spread - 1, load);
         hosts.truncate(spread);

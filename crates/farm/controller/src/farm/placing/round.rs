@@ -122,7 +122,9 @@ fn queue_of<'a>(farm: &'a Farm, batch: &str) -> &'a Queue {
 impl Farm {
     /// What it takes to boot a job.
     fn needs_of(&self, open: &Open) -> (Demand, Size) {
-        (self.demands.of_boot(open.kind, open.is_trunk(open.job.root)), self.demands.size(open.kind, false))
+        let (starved_bytes, shuffle) = (open.starved_bytes_of_boot(Instant::now()), open.cuts);
+        let size = Size { starved_bytes, shuffle, ..self.demands.size(open.kind, false) };
+        (self.demands.of_boot(open.kind, open.is_trunk(open.job.root)), size)
     }
 }
 
@@ -133,16 +135,19 @@ impl Round<'_> {
 
     /// Has a replica whose hosts have room fork a branch, or move on to one.
     fn use_replica(&mut self, batch: &str, urgency: Urgency) -> bool {
-        let (farm, plan, forks) = (&*self.farm, &mut self.plan, &self.forks);
+        let (farm, plan, forks, now) = (&*self.farm, &mut self.plan, &self.forks, Instant::now());
         let mut take = |open: &Open, replica: &Replica| {
             let cluster = farm.clusters.get(&replica.cluster).filter(|cluster| cluster.is_paused())?;
-            let next = open.next_for(replica).filter(|_| replica.activity == Activity::Idle)?;
             let (hosts, demand) = (cluster.hosts(), farm.demands.of_copy(cluster.kind));
+            let is_fed =
+                |(_, branch)| !hosts.iter().any(|host| plan.would_starve(host, open.starved_bytes(branch, now)));
+            let next = open.next_for(replica, is_fed).filter(|_| replica.activity == Activity::Idle)?;
             let (demand, is_there) = (demand.at_least(cluster.size()), next.0 == replica.at_ns);
             let needed = if is_there { demand } else { Demand { cores: demand.cores, ..Demand::default() } };
             let is_needed_here = forks.contains_key(&replica.cluster) || open.recording == Recording::Taking;
-            let size = farm.demands.size(cluster.kind, false);
-            let can_work = |host: &String| farm.hosts[host].can_work() && !plan.would_starve(host, size);
+            // Only its own branches can use up a trunk that fills a disk, so they go on one at a time.
+            let can_work =
+                |host: &String| farm.hosts[host].can_work() || farm.hosts[host].is_cramped() && farm.is_at_rest(host);
             let may = (is_there || !is_needed_here) && hosts.iter().all(can_work);
             (may && plan.take_beside(cluster.kin.unwrap_or(replica.cluster), &hosts, needed, urgency))
                 .then(|| (*replica, next.0, open.slot(next), demand))
@@ -159,6 +164,8 @@ impl Round<'_> {
         let mut copy =
             Cluster::new(origin, trunk.episode.clone(), trunk.kind, trunk.hosts(), demand).forked_from(source);
         copy.kin = trunk.kin;
+        let is_cramped = copy.parts.iter().any(|part| self.farm.hosts[&part.host].is_cramped());
+        self.farm.replica_mut(source).into_iter().for_each(|replica| replica.is_cramped = is_cramped);
         self.leader.add_cluster(self.farm, id, copy);
         self.forks.entry(source).or_default().push(id);
         true
@@ -167,16 +174,17 @@ impl Round<'_> {
     /// Says so if a batch's branches wait for their trunk's host.
     fn note_held_replica(&mut self, batch: &str) {
         let (farm, plan) = (&*self.farm, &self.plan);
-        let why_held = |trunk: &Cluster| {
+        let why_held = |open: &Open, trunk: &Cluster| {
             trunk.parts.iter().find_map(|part| match &farm.hosts[&part.host] {
                 host if !host.can_work() => Some(format!("its trunk is on {}", host.why_closed())),
                 _ => plan
-                    .would_starve(&part.host, farm.demands.size(trunk.kind, false))
+                    .would_starve(&part.host, open.starved_bytes_of_boot(Instant::now()))
                     .then(|| Refusal::Starved.describe(&trunk.episode.name)),
             })
         };
-        let replicas = queue_of(farm, batch).waiting().flat_map(|open| &open.replicas);
-        let why = replicas.map(|replica| &farm.clusters[&replica.cluster]).find_map(why_held);
+        let why = queue_of(farm, batch)
+            .waiting()
+            .find_map(|open| open.replicas.iter().find_map(|own| why_held(open, &farm.clusters[&own.cluster])));
         let waiting_for = &mut self.queue(batch).waiting_for;
         *waiting_for = waiting_for.take().or(why);
     }
@@ -201,8 +209,9 @@ impl Round<'_> {
                 match self.boot_or_await(batch, root, may_pass_over) {
                     Some(Ok(())) => return true,
                     Some(Err(Refusal::Full)) => return false,
+                    // The episode's other jobs may need less memory.
+                    Some(Err(Refusal::Starved)) | None => {}
                     Some(Err(_)) => _ = self.blocked.entry(batch.to_owned()).or_default().insert(file),
-                    None => {}
                 }
             }
             // The batch's other episodes need not wait for what one of them lacks.
@@ -258,13 +267,21 @@ impl Round<'_> {
         let (unasked, spread) = (Fitness::default(), plan.spread(&job.episode, size));
         let fitness = queue.fitness.get(&job.file).unwrap_or(&unasked);
         let is_fit = |host: &str| !fitness.has_refused(host);
-        let may_serve =
-            |(name, host): &(&String, &Host)| is_fit(name) && (host.is_expected() || fitness.is_proven(name));
-        let hopes = || farm.hosts.iter().filter(may_serve);
-        // Once too few hosts have not refused it, the next refusal is its verdict.
-        let last_resort = fitness.has_refusals() && hopes().take(spread).count() < spread;
-        let choices: [&dyn Fn(&str) -> bool; 2] = match last_resort {
-            true => [&|host| fitness.is_proven(host), &|_| true],
+        let awaited = || farm.hosts.iter().filter(|(name, host)| host.is_expected() || fitness.is_proven(name));
+        let hopes = || awaited().filter(|(name, _)| is_fit(name));
+        let lacks_hosts = fitness.has_refusals() && hopes().take(spread).count() < spread;
+        // A host that has refused one part may take another.
+        let arrange = |is_usable: fn(&Host) -> bool| {
+            let usable = awaited().filter(|(_, host)| is_usable(host)).map(|(name, _)| name);
+            fitness.arrange(&Vec::from_iter(usable), spread)
+        };
+        let arranged = lacks_hosts.then(|| arrange(Host::is_open).or_else(|| arrange(|_| true))).flatten();
+        let is_arranged = |host: &str| arranged.iter().flatten().any(|own| own == host);
+        // Once some part has no host left that has not refused it, the next refusal is its verdict.
+        let last_resort = lacks_hosts && arranged.is_none();
+        let choices: [&dyn Fn(&str) -> bool; 2] = match lacks_hosts {
+            true if last_resort => [&|host| fitness.is_proven(host), &|_| true],
+            true => [&is_arranged; 2],
             false => [&|host| is_fit(host) && !suspects.contains(host) && !open.refused.contains(host), &is_fit],
         };
         let hosts = match plan.place_or_keep(&job.episode, demand, size, choices[0]) {
@@ -280,7 +297,8 @@ impl Round<'_> {
             queue.waiting_for.get_or_insert(why);
             queue.fitness.entry(file).and_modify(Fitness::forget_old_refusals);
         }
-        self.boot(batch, root, hosts?, demand, last_resort);
+        let hosts = hosts?;
+        self.boot(batch, root, arranged.unwrap_or(hosts), demand, last_resort);
         Ok(())
     }
 

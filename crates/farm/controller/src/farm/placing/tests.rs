@@ -1,5 +1,7 @@
 //! Plays agents against a leader that places batches.
 
+mod retries;
+
 use crate::{
     farm::{
         Batches, Hosts, Inspector, Leader, Steering, Verdicts,

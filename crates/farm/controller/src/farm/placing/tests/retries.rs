@@ -1,0 +1,163 @@
+//! Where and when an episode is tried again.
+
+use super::*;
+use lockstep_api::Error;
+use std::time::Instant;
+
+const SPREAD: &str = "spread = 2\n[[member]]\nname = 'm'\ncount = 2\nverdict = true\ncommand = ['true']\n";
+
+/// Plays hosts until the batch has ended. `refusal` goes by host and part, and `ending` by a cluster's hosts.
+async fn play(
+    leader: &Arc<Leader>,
+    names: &[&str],
+    text: &str,
+    refusal: impl Fn(&str, u16) -> Option<Error>,
+    ending: impl Fn(&[String]) -> Record,
+) -> Report {
+    let mut agents = Vec::from_iter(names.iter().map(|name| (*name, FakeAgent::join(leader, name))));
+    submit(leader, BATCH, &[text], None).await;
+    while leader.farm().batches[BATCH].record.ended_at_s.is_none() {
+        for (name, agent) in &mut agents {
+            if let Some(id) = agent.serve(|part| refusal(name, part)) {
+                let hosts = leader.farm().clusters[&id].hosts();
+                agent.end(id, ending(&hosts));
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    reports(leader).await.remove(0)
+}
+
+#[tokio::test]
+async fn a_spread_episode_finds_the_hosts_that_reach_each_other() {
+    let ending = |hosts: &[String]| match hosts.iter().any(|host| host == "a") {
+        true => Record::failed(Cause::LostPeer, "the link is cut"),
+        false => passed(1),
+    };
+    let work = async |leader: &Arc<Leader>| play(leader, &["a", "b", "c"], SPREAD, |_, _| None, ending).await;
+    assert_eq!(placing(&Stores::new(), work).await.outcome, Outcome::Pass);
+}
+
+#[tokio::test]
+async fn an_episode_leaves_a_host_that_cannot_download() {
+    let refusal = |host: &str, _| (host == "a").then(|| ErrorKind::Unavailable.because("no download"));
+    let work = async |leader: &Arc<Leader>| play(leader, &["a", "b"], PLAIN, refusal, |_| passed(1)).await;
+    assert_eq!(placing(&Stores::new(), work).await.outcome, Outcome::Pass);
+}
+
+#[tokio::test]
+async fn a_spread_episode_is_bad_input_only_if_every_host_refuses_one_part() {
+    for (special, fit) in [0, 1].into_iter().flat_map(|part| ["a", "b", "c", "none"].map(|host| (part, host))) {
+        let refusal = |host: &str, part| (part == special && host != fit).then(|| ErrorKind::BadInput.because("no"));
+        let work = async |leader: &Arc<Leader>| play(leader, &["a", "b", "c"], SPREAD, refusal, |_| passed(1)).await;
+        let report = placing(&Stores::new(), work).await;
+        assert_eq!(
+            (report.outcome == Outcome::Pass, report.bad_input),
+            (fit != "none", fit == "none"),
+            "{special} {fit}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_waits_for_a_host_that_has_run_an_episode_however_long_it_is_lost() {
+    let stores = Stores::new();
+    let begin = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "new");
+        submit(leader, BATCH, &[PLAIN], None).await;
+        let id = agent.launch().await;
+        until(|| leader.farm().queue_mut(BATCH).unwrap().fitness.contains_key(&0)).await;
+        Hosts::of(leader).drain("new", true).unwrap();
+        agent.end(id, Record::failed(Cause::HostFault, "its host is going down"));
+    };
+    placing(&stores, begin).await;
+    let finish = async |leader: &Arc<Leader>| {
+        leader.farm().hosts.get_mut("new").unwrap().record.lost_at_s = Some(0);
+        FakeAgent::join(leader, "old").refuse(ErrorKind::BadInput.because("no such program")).await;
+        waits_for(leader, BATCH, "host new, which is lost").await;
+        let mut agent = FakeAgent::join(leader, "new");
+        Hosts::of(leader).drain("new", false).unwrap();
+        let id = agent.launch().await;
+        agent.end(id, passed(1));
+        assert_eq!(reports(leader).await[0].outcome, Outcome::Pass);
+        leader.journal.durable().await.unwrap();
+        assert!(leader.store().all::<serde_json::Value>("proven/").await.unwrap().is_empty());
+    };
+    placing(&stores, finish).await;
+}
+
+#[tokio::test]
+async fn a_trunk_that_leaves_the_only_host_little_disk_is_forked_until_a_branch_is_lost() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[&forking(&[1, 1, 1])], None).await;
+        let trunk = agent.launch().await;
+        agent.report_disk(20 << 20);
+        let settle = agent.next_call().await;
+        agent.report(trunk, PartState::Paused);
+        agent.answer(&settle, Ok(Answer::Done));
+        for record in [passed(1), Record::failed(Cause::Shortage, "the disk is full")] {
+            let copies = serve_fork(&mut agent, SECOND_NS, SECOND_NS).await;
+            assert_eq!(copies.len(), 1);
+            agent.end(copies[0], record);
+        }
+        until(|| leader.farm().clusters.is_empty()).await;
+        waits_for(leader, BATCH, "free disk").await;
+    };
+    placing(&Stores::new(), work).await;
+}
+
+#[tokio::test]
+async fn a_trunk_that_leaves_the_only_host_no_disk_is_given_up() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "a");
+        submit(leader, BATCH, &[&forking(&[1, 1])], Some(1)).await;
+        let trunk = pause_trunk(&mut agent).await;
+        let copy = serve_fork(&mut agent, SECOND_NS, SECOND_NS).await[0];
+        agent.report_disk(0);
+        agent.end(copy, passed(1));
+        until(|| leader.farm().clusters[&trunk].loss.is_some()).await;
+    };
+    placing(&Stores::new(), work).await;
+}
+
+#[tokio::test]
+async fn a_starved_branch_holds_up_neither_its_siblings_nor_its_kind() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agent = FakeAgent::join(leader, "a");
+        agent.report_memory(MEMORY_BYTES / 3);
+        submit(leader, "large", &[&forking(&[1, 1, 1])], Some(1)).await;
+        pause_trunk(&mut agent).await;
+        for (branch, record) in (0..).zip([Record::failed(Cause::Outgrown, "it was shed"), passed(1), passed(1)]) {
+            let copy = serve_fork(&mut agent, SECOND_NS, SECOND_NS).await[0];
+            let origin = leader.farm().clusters[&copy].origin.clone();
+            assert!(matches!(origin, Origin::Batch { slot, .. } if slot.branch == Some(branch)), "{origin:?}");
+            agent.end(copy, record);
+            if branch == 0 {
+                let lapse = Instant::now() + Duration::from_secs(5);
+                let farm = &mut *leader.farm();
+                let open = farm.queue_mut("large").unwrap().open_mut(ROOT).unwrap();
+                assert_eq!(open.starved_bytes(Some(0), lapse), 0, "it is tried again in the end");
+            }
+        }
+        waits_for(leader, "large", "other programs").await;
+        submit(leader, BATCH, &[PLAIN], None).await;
+        let id = agent.launch().await;
+        assert_eq!(leader.farm().clusters[&id].batch(), Some(BATCH));
+    };
+    placing(&Stores::new(), work).await;
+}
+
+#[tokio::test]
+async fn a_shortage_beside_another_agents_work_on_one_machine_is_not_the_episodes_own() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut first = FakeAgent::join(leader, "a");
+        let twin = lockstep_api::link::Agent { name: "b".into(), home: 0, ..FakeAgent::describe("a") };
+        let mut second = FakeAgent::join_as(leader, twin, Vec::new()).unwrap();
+        submit(leader, BATCH, &[PLAIN, &format!("name = 'other'\n{PLAIN}")], None).await;
+        let (id, _) = tokio::join!(first.launch(), second.launch());
+        first.end(id, Record::failed(Cause::Outgrown, "it was shed"));
+        assert!(leader.farm().queue_mut(BATCH).unwrap().retries(ROOT)[0].of_host);
+    };
+    placing(&Stores::new(), work).await;
+}
