@@ -52,7 +52,11 @@ pub type LastRaise = tokio::sync::Mutex<Option<(Instant, u64)>>;
 
 /// Keeps the objects from being changed while their folder is not the mount that the store knows.
 pub async fn expect_mount(store: &Store, objects: &Objects) -> Result<()> {
-    objects.expect_origin(&store.get::<Mark>(MARK).await?.map(|mark| mark.origins).unwrap_or_default());
+    match store.get::<Mark>(MARK).await? {
+        // An earlier release noted no mount, but left its mark there.
+        Some(Mark { format: None, .. }) => objects.expect_mark(),
+        mark => objects.expect_origin(&mark.map(|mark| mark.origins).unwrap_or_default()),
+    }
     Ok(())
 }
 
@@ -93,13 +97,18 @@ impl Leader {
         let mut mark = self.store().get(MARK).await?.unwrap_or_else(new);
         check_version("the store's mark", mark.version, VERSION)?;
         let read = |bytes: Vec<u8>| serde_json::from_slice::<Mark>(&bytes).ok().filter(|it| it.version == VERSION);
-        let (count, unknown_until_s) = match objects.mark().await?.map(read) {
+        let weigh = |found: Option<Vec<u8>>| match found.map(read) {
             None => (mark.count, None),
             Some(Some(found)) if found.farm == mark.farm => {
                 (found.count, (found.count > mark.count).then_some(now_s + 1))
             }
             Some(_) => (mark.count, Some(now_s + STRANGERS_TIME_S)),
         };
+        let (mut count, mut unknown_until_s) = weigh(objects.mark().await?);
+        if last.is_none() {
+            let (last_count, last_until_s) = weigh(objects.last_mark().await?);
+            (count, unknown_until_s) = (count.max(last_count), unknown_until_s.max(last_until_s));
+        }
         if let Some(date_s) = unknown_until_s {
             tracing::warn!("another store, or a later copy of this one, has used the object store; what it left stays");
             mark.sure_since_s = mark.sure_since_s.max(date_s);

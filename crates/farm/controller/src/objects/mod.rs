@@ -48,6 +48,8 @@ use tokio::{sync::Notify, time::Instant};
 use tokio_util::{io::ReaderStream, sync::CancellationToken, task::TaskTracker};
 
 const MARK: &str = "v1/mark";
+/// The same, where a backup that is copied over the objects does not set it back.
+const LAST_MARK: &str = "last-mark";
 /// How long a stopping controller waits for the object store to drop its unfinished uploads.
 const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -113,6 +115,11 @@ impl Objects {
     /// Takes what [`Self::origin`] has given before, to this controller and to others.
     pub(crate) fn expect_origin(&self, origins: &BTreeMap<String, String>) {
         self.folder.iter().for_each(|folder| folder.expect(origins.get(&folder.path.display().to_string()).cloned()));
+    }
+
+    /// Takes a folder that has no mark for one that is not mounted, wherever it is.
+    pub(crate) fn expect_mark(&self) {
+        self.folder.iter().for_each(|folder| folder.expect(Some(String::new())));
     }
 
     /// Nothing is written or deleted while this fails.
@@ -239,9 +246,15 @@ impl Objects {
         found(self.read_bytes(&MARK.into(), |_| false).await)
     }
 
+    pub(crate) async fn last_mark(&self) -> Result<Option<Vec<u8>>> {
+        found(self.read_bytes(&LAST_MARK.into(), |_| false).await)
+    }
+
     pub(crate) async fn put_mark(&self, mark: Vec<u8>) -> Result<()> {
         self.check_mounted().await?;
-        self.store.put(&MARK.into(), mark.into()).await.map(drop).map_err(not_stored)
+        let put = async |name: &str| self.store.put(&name.into(), mark.clone().into()).await.map_err(not_stored);
+        let (first, second) = tokio::join!(put(MARK), put(LAST_MARK));
+        first.and(second).map(drop)
     }
 }
 

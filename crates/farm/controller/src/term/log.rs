@@ -18,7 +18,7 @@ use crate::{
 use futures_util::{FutureExt, future};
 use lockstep_api::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use recovery::{GAP_ENTRIES, beginning, filled_gap, identify, lacking};
+use recovery::{beginning, filled_gap, identify, lacking, past_gap};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -71,8 +71,8 @@ impl<'a> Log<'a> {
             before.start_for(&logged)?;
         }
         if before.last() < logged.entry && !logged.is_torn {
-            let entries = logged.entry + 1..logged.entry + 1 + GAP_ENTRIES;
-            logged.entry += GAP_ENTRIES;
+            let entries = logged.entry + 1..past_gap(logged.entry) + 1;
+            logged.entry = entries.end - 1;
             logged.gaps.push(Gap { entries: Some(entries), has_work: false });
             to_store.note(logged.clone());
             to_store.durable().await?;

@@ -83,6 +83,33 @@ async fn a_copy_of_the_store_from_just_before_a_batch_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_copy_of_the_store_is_noticed_though_its_mark_is_put_back_too() {
+    let stores = Stores::new();
+    stores.lead(delete_strays).await;
+    let (backup, mark) = (stores.backup().await, fs::read(stores.path("v1/mark")).unwrap());
+    stores.lead(async |leader| end(leader, add_trunk(leader).await).await).await;
+    stores.restore(&backup).await;
+    fs::write(stores.path("v1/mark"), mark).unwrap();
+    stores.lead(delete_strays).await;
+    assert_eq!(stores.results().len(), 1);
+}
+
+#[tokio::test]
+async fn an_earlier_releases_store_waits_for_the_folder_that_it_has_marked() {
+    let stores = Stores::new();
+    let mark = serde_json::json!({"version": 1, "farm": 5, "sweeps": 3, "sure_since_s": 0});
+    stores.lead(async |_| ()).await;
+    stores.restore(&[Write::put("mark".to_owned(), &mark)]).await;
+    let work = async |leader: &Arc<Leader>| {
+        assert!(leader.objects().put_value(&"early").await.unwrap_err().message.contains("is not mounted"));
+        fs::create_dir_all(stores.path("v1")).unwrap();
+        fs::write(stores.path("v1/mark"), mark.to_string()).unwrap();
+        leader.objects().put_value(&"late").await.unwrap();
+    };
+    stores.lead(work).await;
+}
+
+#[tokio::test]
 async fn a_copy_of_the_store_from_just_before_a_result_is_noticed() {
     let stores = Stores::new();
     let work = async |leader: &Arc<Leader>| {

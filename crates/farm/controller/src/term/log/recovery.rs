@@ -14,8 +14,13 @@ use lockstep_api::{ErrorKind, Result};
 use serde::Deserialize;
 
 const ENTRIES_AT_ONCE: usize = 16;
-/// A log that is begun again leaves out this many numbers, so that it never shares one with the log that it replaces.
-pub const GAP_ENTRIES: u64 = 1 << 36;
+const GAP_ENTRIES: u64 = 1 << 36;
+
+/// Where a log is begun again, past every number that the one it replaces may have. That one may itself have been begun
+/// again from the same backup, so the date decides: no log gains an entry each microsecond.
+pub fn past_gap(entry: u64) -> u64 {
+    Some(farm::date().as_micros() as u64).filter(|date_us| *date_us > entry).unwrap_or(entry + GAP_ENTRIES)
+}
 
 /// What logs need of the mark that both stores have.
 #[derive(Deserialize)]
@@ -79,7 +84,7 @@ pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
             (Some(found), Some(it)) => found.count > it.mark_count || farm::last_work_s(store).await? > it.date_s,
             _ => false,
         };
-        return Ok(Logged { entry: if is_stale { last + GAP_ENTRIES } else { 0 }, ..start_of(farm) });
+        return Ok(Logged { entry: if is_stale { past_gap(last) } else { 0 }, ..start_of(farm) });
     }
     // Format 1 had no mark.
     if !store.contents().await?.is_empty() {

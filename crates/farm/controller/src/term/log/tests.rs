@@ -43,7 +43,12 @@ impl Stores {
         let swap = async || {
             self.store.swap(self.store.head().await?.as_deref(), head.as_ref().unwrap_or(&empty), &writes).await
         };
-        while !swap().await.unwrap() {}
+        for _ in 0..10 {
+            if swap().await.unwrap() {
+                return;
+            }
+        }
+        panic!("something is still writing");
     }
 
     async fn values(&self, journal: &Journal) -> Result<BTreeMap<String, usize>> {
@@ -279,6 +284,20 @@ async fn work_that_was_taken_without_the_log_is_never_overwritten() {
         }
         assert_eq!(stores.store.get::<usize>("k/new").await, Ok(Some(0)));
     }
+}
+
+#[tokio::test]
+async fn one_backup_that_goes_on_twice_without_its_log_makes_two_histories() {
+    let stores = Stores::new();
+    let [_, old] = stores.two_commits().await;
+    stores.rename("log", "deleted");
+    stores.restore(&old).await;
+    stores.term(false, accept).await.unwrap();
+    stores.rename("log", "away");
+    stores.restore(&old).await;
+    stores.term(false, accept).await.unwrap();
+    stores.bring_log_back(false);
+    assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
 }
 
 #[tokio::test]
