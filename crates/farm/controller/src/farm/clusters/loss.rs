@@ -15,6 +15,9 @@ pub struct Loss {
     pub of_host: bool,
     /// A host refused to start the episode as it is written.
     pub bad_input: bool,
+    /// Others held the memory that it lacked, and its hosts could have held its caps.
+    #[serde(default)]
+    pub would_fit: bool,
     /// Where the attempt ran.
     #[serde(default)]
     pub hosts: Vec<String>,
@@ -42,6 +45,7 @@ impl Loss {
             reason,
             of_host,
             bad_input,
+            would_fit: false,
             hosts: Vec::new(),
             wall: Duration::ZERO,
             outgrew: false,
@@ -68,7 +72,11 @@ impl Loss {
     /// Whether it brings the episode nearer to being given up. An episode may be what kills or exhausts its hosts, but
     /// it cannot cut a link or stop a store. A host's refusal is not repeated.
     pub fn counts(&self) -> bool {
-        !matches!(self.cause, Cause::Aborted | Cause::LostPeer | Cause::Uncommitted | Cause::Outage | Cause::Unfit)
+        !self.would_fit
+            && !matches!(
+                self.cause,
+                Cause::Aborted | Cause::LostPeer | Cause::Uncommitted | Cause::Outage | Cause::Unfit
+            )
     }
 
     /// Whether its hosts may do better with less work.

@@ -110,14 +110,15 @@ impl Farm {
             let ran_short = loss.cause != Cause::OutOfMemory || *left_bytes < (2 * part_bytes).max(total_bytes / 10);
             ran_short && (part_bytes.max(*left_bytes) < total_bytes / 2 || callers_bytes > total_bytes / 5)
         };
+        let hosts_bytes: u64 = memories.iter().map(|(total_bytes, _)| total_bytes).sum();
+        let caps_bytes: u64 = cluster.episode.members.iter().map(|member| member.memory_bytes).sum();
         if let Some((_, left_bytes)) = memories.iter().find(was_starved) {
             // A little more than it had would be the same shortage again.
             (loss.of_host, loss.starved_bytes) = (true, left_bytes + left_bytes / 10);
+            loss.would_fit = caps_bytes <= hosts_bytes;
             return;
         }
-        let hosts_bytes: u64 = memories.iter().map(|(total_bytes, _)| total_bytes).sum();
         // One that grows fast is killed before it is measured.
-        let caps_bytes: u64 = cluster.episode.members.iter().map(|member| member.memory_bytes).sum();
         let is_large = loss.cause == Cause::Outgrown || seen_bytes >= hosts_bytes / 4 || caps_bytes > hosts_bytes;
         if !loss.of_host
             && is_large

@@ -161,3 +161,19 @@ async fn a_shortage_beside_another_agents_work_on_one_machine_is_not_the_episode
     };
     placing(&Stores::new(), work).await;
 }
+
+#[tokio::test]
+async fn starving_uses_up_attempts_only_if_the_host_could_not_hold_the_caps() {
+    for (count, counts) in [(1, false), (101, true)] {
+        let work = async |leader: &Arc<Leader>| {
+            let mut agent = FakeAgent::join(leader, "a");
+            agent.report_memory(MEMORY_BYTES / 3);
+            submit(leader, BATCH, &[&format!("{PLAIN}count = {count}\nmemory = '1GiB'")], None).await;
+            let id = agent.launch().await;
+            agent.end(id, Record::failed(Cause::Outgrown, "it was shed"));
+            let loss = leader.farm().queue_mut(BATCH).unwrap().retries(ROOT).remove(0);
+            assert_eq!((loss.of_host, loss.counts()), (true, counts));
+        };
+        placing(&Stores::new(), work).await;
+    }
+}
