@@ -34,6 +34,11 @@ fn every_kind_of_memory_counts_against_the_process_that_took_it() {
 }
 
 #[test]
+fn a_vast_reservation_changes_no_count() {
+    passes("reservations", "memory = '64MiB'\n");
+}
+
+#[test]
 fn holes_that_are_read_through_a_mapping_are_only_cache() {
     passes("holes", "memory = '32MiB'\ndisk = '16MiB'\n");
 }

@@ -62,6 +62,18 @@ static void victims(void) {
     _exit(0);
 }
 
+// In a member of 64 MiB, a vast reservation neither doubles what a worker shares nor hides what it copies.
+static void reservations(void) {
+    long bytes = 40 << 10;
+    char *heap = take(20, MAP_PRIVATE, -1);
+    EQ(wait_status(CHILD(map(bytes * MIB, MAP_PRIVATE | MAP_NORESERVE, -1); EQ(used_mib() / 4, 5))), 0);
+    OK(munmap(heap, 20 * MIB));
+    char *arena = touch(map(bytes * MIB, MAP_PRIVATE | MAP_NORESERVE, -1) + bytes / 2 * MIB, 36 * MIB);
+    for (int nth = 1; nth <= 1024; nth++) arena[-nth * MIB] = 1;
+    EQ(wait_status(CHILD(EQ(used_mib() / 4, 10); work())), 0);
+    EQ(wait_status(CHILD(touch(arena, 36 * MIB); work())), SIGKILL);
+}
+
 static void holes(void) {
     long bytes = 1200 * MIB, sum = 0;
     int file = sized("/var/sparse", bytes);
@@ -114,6 +126,7 @@ int main(int count, char **arguments) {
 #define WAY(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     WAY(branch);
     WAY(victims);
+    WAY(reservations);
     WAY(holes);
     WAY(small_files);
     WAY(overwrites);

@@ -17,6 +17,8 @@ pub const HAS_JOINED: u8 = 0;
 pub const WANTS_USAGE: u8 = 1;
 /// Where a process puts the answer to [`WANTS_USAGE`], which is its own `pagemap` and `statm` of the host's `/proc`.
 pub const USAGE_FDS: [i32; 2] = [64, 65];
+/// The `ioctl` that finds the pages in a range of a `pagemap`, since Linux 6.7.
+pub const PAGEMAP_SCAN: u32 = 0xc060_6610;
 /// The root folder of the read-only base system.
 pub const BASE_FD: i32 = 6;
 /// The root of a read-only tree that holds the member's `files` at their guest paths.

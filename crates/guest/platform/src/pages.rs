@@ -6,10 +6,10 @@ use crate::{
     layout::PAGE,
     map,
 };
-use alloc::vec;
+use alloc::{vec, vec::Vec};
 use core::ops::Range;
-use linux_raw_sys::general::__NR_dup3;
-use lockstep_device::layout::{CONTROL_FD, USAGE_FDS, WANTS_USAGE};
+use linux_raw_sys::general::{__NR_dup3, __NR_ioctl, PAGE_IS_PRESENT, PAGE_IS_SWAPPED};
+use lockstep_device::layout::{CONTROL_FD, PAGEMAP_SCAN, USAGE_FDS, WANTS_USAGE};
 use rustix::{
     fd::{AsRawFd, BorrowedFd},
     io::{pread, retry_on_intr},
@@ -22,6 +22,7 @@ const IS_SWAPPED: u64 = 1 << 62;
 const IS_OF_A_FILE: u64 = 1 << 61;
 const IS_EXCLUSIVE: u64 = 1 << 56;
 const PAGES_AT_ONCE: usize = 4096;
+const RUNS_AT_ONCE: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -83,6 +84,23 @@ pub fn list(range: Range<usize>, mut each: impl FnMut(Range<usize>, State)) {
             at += alike.len() * PAGE;
         }
     }
+}
+
+/// The parts of a range that have pages. Empty parts take no time, but an old host cannot tell.
+pub fn populated(mut range: Range<usize>) -> Option<Vec<Range<usize>>> {
+    let ([page_map, _], mut found, mut runs) = (usage_files(), vec![[0_usize; 3]; RUNS_AT_ONCE], Vec::new());
+    while !range.is_empty() {
+        let (into, any_of) = (found.as_mut_ptr().expose_provenance(), (PAGE_IS_PRESENT | PAGE_IS_SWAPPED) as usize);
+        // Linux's `pm_scan_arg`.
+        let mut request = [96, 0, range.start, range.end, 0, into, RUNS_AT_ONCE, 0, 0, 0, any_of, 0];
+        let arguments =
+            [page_map.as_raw_fd() as usize, PAGEMAP_SCAN as usize, request.as_mut_ptr().expose_provenance()];
+        // SAFETY: it writes only to the request, and as many of Linux's `page_region` as `found` has room for.
+        let count = unsafe { host::call(__NR_ioctl, arguments) }.ok()?;
+        runs.extend(found[..count].iter().map(|&[start, end, _]| start..end));
+        range.start = if count == RUNS_AT_ONCE { found[count - 1][1] } else { range.end };
+    }
+    Some(runs)
 }
 
 /// All its private memory, by a count that the host keeps to within a few pages for each core.

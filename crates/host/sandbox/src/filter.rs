@@ -3,8 +3,8 @@
 use crate::confine::DESCRIPTOR_LIMIT;
 use libc::*;
 use lockstep_device::layout::{
-    ARCH_SET_CPUID, CLOCK_THREAD_TICKS, CONTROL_FD, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, STORE_FD, USAGE_FDS,
-    WARP_PAGE_FD,
+    ARCH_SET_CPUID, CLOCK_THREAD_TICKS, CONTROL_FD, MEMORY_FD, NEW_MEMORY_FD, NEW_STORE_FD, PAGEMAP_SCAN, STORE_FD,
+    USAGE_FDS, WARP_PAGE_FD,
 };
 use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
@@ -95,6 +95,7 @@ fn guarded() -> Vec<(c_long, Vec<Test>)> {
         (SYS_dup3, vec![is_own_descriptor(0), is(1, CONTROL_FD)]),
         (SYS_dup3, vec![is_own_descriptor(0), is(1, USAGE_FDS[0])]),
         (SYS_dup3, vec![is_own_descriptor(0), is(1, USAGE_FDS[1])]),
+        (SYS_ioctl, vec![is(0, USAGE_FDS[0]), is(1, PAGEMAP_SCAN.cast_signed())]),
         (SYS_lseek, vec![is(0, MEMORY_FD)]),
     ]
 }

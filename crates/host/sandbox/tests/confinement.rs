@@ -3,7 +3,7 @@
 mod probe;
 
 use libc::*;
-use lockstep_device::layout::*;
+use lockstep_device::layout::{PAGEMAP_SCAN, *};
 use lockstep_sandbox::{MAX_GROUP_PROCESSES, Sandbox};
 use probe::*;
 use rustix::process::{Pid, Signal};
@@ -98,6 +98,8 @@ fn calls_off_the_allowlist_kill_only_their_member() {
         (SYS_dup3, &[NEW_MEMORY_FD + 1, MEMORY_FD]),
         (SYS_dup3, &[WARP_PAGE_FD, STORE_FD]),
         (SYS_dup3, &[NEW_STORE_FD + 1, STORE_FD]),
+        (SYS_ioctl, &[USAGE_FDS[0], FIONREAD as i32]),
+        (SYS_ioctl, &[MEMORY_FD, PAGEMAP_SCAN as i32]),
         (SYS_lseek, &[WARP_PAGE_FD]),
         (SYS_close, &[STORE_FD]),
         (SYS_fstat, &[MEMORY_FD]),

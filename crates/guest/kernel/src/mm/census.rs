@@ -24,8 +24,10 @@ use rangemap::{RangeMap, RangeSet};
 
 /// A rough figure is too high by at most one part in this many.
 const ROUGH_PARTS: usize = 32;
-/// Listing a longer run would take too long, and sanitizers map terabytes. The host's total stands in for such runs.
-const LONGEST_LISTED_BYTES: usize = 32 << 30;
+/// Of a longer run, only the parts that the host finds pages in are listed.
+const LONGEST_PLAIN_BYTES: usize = 256 << 20;
+/// Where it cannot, listing a longer run would take too long, and sanitizers map terabytes. Its total stands in for such runs.
+const LONGEST_LISTED_BYTES: usize = 128 << 30;
 /// Their pages are on the list as if they lay side by side from here.
 const UNLISTED: usize = GUEST_END;
 
@@ -76,6 +78,12 @@ fn common(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
 
 fn shifted(range: Range<usize>, by: usize) -> Range<usize> {
     range.start.wrapping_add(by)..range.end.wrapping_add(by)
+}
+
+/// The parts of a run in view that are worth listing, if they can be found.
+fn parts_to_list(run: Range<usize>) -> Option<Vec<Range<usize>>> {
+    let populated = (run.len() > LONGEST_PLAIN_BYTES).then(|| pages::populated(run.clone())).flatten();
+    populated.or_else(|| (run.len() <= LONGEST_LISTED_BYTES).then(|| Vec::from([run])))
 }
 
 /// Gives a set the same addresses from `to` on as it has in `from`.
@@ -185,11 +193,16 @@ impl Census {
                 new.extend(old.overlapping(&run).map(|(named, origin)| (common(named, &run), *origin)));
             }
         };
-        let (opened, is_listed) = (self.opened.borrow(), |run: &&Range<usize>| run.len() <= LONGEST_LISTED_BYTES);
-        for run in opened.iter().filter(is_listed) {
-            pages::list(run.clone(), |run, state| add(&mut new, run, state));
+        let mut is_whole = true;
+        for run in self.opened.borrow().iter() {
+            let parts = parts_to_list(run.clone());
+            is_whole &= parts.is_some();
+            let named = || old.overlapping(run).map(|(named, _)| common(named, run)).collect();
+            for part in parts.unwrap_or_else(named) {
+                pages::list(part, |run, state| add(&mut new, run, state));
+            }
         }
-        if !opened.iter().all(|run| is_listed(&run)) {
+        if !is_whole {
             let rest = pages::private_bytes().saturating_sub(new.iter().map(|(run, _)| run.len()).sum());
             add(&mut new, UNLISTED..UNLISTED + rest.max(PAGE), State::Swapped);
         }
@@ -253,14 +266,12 @@ impl AddressSpace {
         if census.is_surveyed.get() {
             return;
         }
-        let is_listed = |it: &Region| matches!(it.backing, Backing::Shared(_)) && it.bytes() <= LONGEST_LISTED_BYTES;
         self.visit(|| {
             census.refresh(Precision::Exact);
-            for region in self.regions_where(is_listed) {
+            let shared = self.regions_where(|it| matches!(it.backing, Backing::Shared(_)));
+            for part in shared.iter().filter_map(|it| parts_to_list(it.start..it.end)).flatten() {
                 let mut used = census.used.borrow_mut();
-                pages::list(region.start..region.end, |run, state| {
-                    used.extend((state != State::Absent).then_some(run))
-                });
+                pages::list(part, |run, state| used.extend((state != State::Absent).then_some(run)));
             }
         });
         census.is_surveyed.set(!self.is_entered());
