@@ -10,3 +10,5 @@
 - **Cost:** Without reflinks each command copies its uploads once, and up to 256 MiB more. So a further kubeadm run takes 813 MB again, where it took
   under 1 MB. Time was not measured.
 - **Tried, and left:** A copy for every folder was argued and not built: 400 branches with 813 MB each would fill the disk, and so lose results.
+  So were a budget that grows with the free room, which only moves the limit and takes gigabytes, and a second shared copy for replays to fall back
+  on, which leaves the first one spoiled in every folder.

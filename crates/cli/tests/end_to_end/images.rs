@@ -162,11 +162,13 @@ fn images_from_umoci_and_skopeo_run_in_every_form() {
 fn an_image_that_cannot_be_used_is_bad_input() {
     let scratch = with_images();
     scratch.shell("head -c 20000 image.tar > short.tar; tar -cPf escaping.tar --transform 's|^|../|' config.json");
+    scratch.shell("mkdir piped; touch piped/oci-layout; mkfifo piped/index.json");
     for (keys, complaint) in [
         ("image = 'short.tar'", "damaged"),
         ("image = 'escaping.tar'", "leads outside the image"),
         ("image = 'image.tar'\ncommand = ['python3']", "has no program `python3`"),
         ("image = 'root'", "command"),
+        ("image = 'piped'\ncommand = ['sh']", "index.json: it is no file"),
     ] {
         let run = scratch.run(&format!("[[member]]\nname = 'box'\nverdict = true\n{keys}"), &[]).exits(2);
         assert!(run.stderr.contains(complaint), "{run:?}");

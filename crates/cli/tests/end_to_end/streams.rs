@@ -221,7 +221,7 @@ fn a_copy_keeps_times_modes_and_link_targets_but_no_set_id_bit() {
     let farm = Farm::up(1);
     let script =
         "mkdir -p /d/tmp; cd /d; echo > old; echo > tmp/zero; chmod 1777 tmp; chmod 6755 old; ln -s a//b/. link
-                  touch -d @0 tmp/zero; touch -h -d @1000000000 old link tmp .; sleep 9999";
+                  touch -d @0 tmp/zero; touch -d @-1000.5 early; touch -h -d @1000000000 old link tmp .; sleep 9999";
     let id = farm.start(&member("m", &["sh", "-c", script]), &["--until", "10s"]);
     farm.lockstep(&["cp", &format!("{id}:m:/d"), "d"]).ok();
     let look = |name| farm.path(name).symlink_metadata().map(|it| (it.mode() & 0o7777, it.mtime())).unwrap();
@@ -230,6 +230,7 @@ fn a_copy_keeps_times_modes_and_link_targets_but_no_set_id_bit() {
         ["d", "d/old", "d/tmp", "d/tmp/zero", "d/link"].map(look),
         [(0o755, old), (0o755, old), (0o1777, old), (0o644, 0), (0o777, old)]
     );
+    assert_eq!(look("d/early").1, -1001);
     assert_eq!(farm.path("d/link").read_link().unwrap().as_os_str(), "a//b/.");
 }
 

@@ -144,7 +144,11 @@ fn not_one_image(count: usize) -> io::Error {
 }
 
 pub fn open(contents: &Tree, path: &str) -> io::Result<File> {
-    contents.find(path.as_ref()).and_then(File::open).map_err(about(path))
+    // Opening a FIFO would wait for ever.
+    let open = |found: std::path::PathBuf| {
+        if found.is_file() { File::open(found) } else { Err(invalid("it is no file".to_owned())) }
+    };
+    contents.find(path.as_ref()).and_then(open).map_err(about(path))
 }
 
 /// Reads a file, which must match its name if that is a digest.

@@ -130,7 +130,7 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
     }
     // A link here would be followed on the host.
     match content(folder).symlink_metadata() {
-        Ok(top) if !top.is_symlink() => Ok(()),
+        Ok(top) if top.is_file() || top.is_dir() => Ok(()),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the upload has no file or folder named {ROOT}"))),
     }
 }

@@ -65,7 +65,7 @@ impl Copying {
                 send(Copied::Entry {
                     name: &name[self.top_len..],
                     mode: attributes.mode,
-                    modified_s: (attributes.modified_ns / 1_000_000_000).try_into().unwrap_or(0),
+                    modified_s: attributes.modified_ns.div_euclid(1_000_000_000) as u64,
                     size,
                     target: if let Body::Symlink(target) = &inode.body { target } else { &[] },
                 });

@@ -65,7 +65,11 @@ impl Archive {
         let path: PathBuf = self.top.join(below.strip_prefix("/").unwrap_or(below)).components().collect();
         let mut header = Header::new_gnu();
         header.set_mode(mode & 0o1777);
-        header.set_mtime(modified_s);
+        match modified_s.cast_signed() {
+            0.. => header.set_mtime(modified_s),
+            // A time before 1970 is in two's complement, here and for GNU tar.
+            early => header.as_old_mut().mtime.copy_from_slice(&i128::from(early).to_be_bytes()[4..]),
+        }
         header.set_size(0);
         match FileType::from_raw_mode(mode) {
             FileType::RegularFile => {
