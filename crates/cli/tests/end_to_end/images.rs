@@ -1,8 +1,13 @@
 //! Members that run on an image. `crates/host/oci/tests` has the archive formats one by one.
 
-use crate::support::{Farm, Scratch, TWO_HOSTS, members::verdict_member};
+use crate::support::{BINARY, Farm, Finished, Running, Scratch, TWO_HOSTS, members::verdict_member};
 use serde_json::json;
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    os::unix::fs::symlink,
+    process::Stdio,
+};
 
 /// A folder `root` with a static shell, and `image.tar`, which has that folder and another as its layers.
 fn with_images() -> Scratch {
@@ -62,6 +67,23 @@ fn a_root_folder_keeps_its_fifos() {
     scratch.run(&(verdict_member("box", &["sh", "-c", script]) + "image = 'root'"), &[]).exits(0);
     assert_eq!(scratch.stdout("episode", "box"), "prw--w----\nthrough\n");
     scratch.lockstep(&["replay", "out/episode"]).exits(0);
+}
+
+#[test]
+fn a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict() {
+    let scratch = with_images();
+    let mut config: serde_json::Value = serde_json::from_str(&scratch.read("config.json")).unwrap();
+    config["config"]["Volumes"] = (1000..3000).map(|nth| (format!("/v/{nth}"), json!({}))).collect();
+    scratch.write("config.json", config.to_string());
+    scratch.shell("tar -cf image.tar manifest.json config.json root.tar.gz upper.tar.gz; mkdir small");
+    scratch.write("e.toml", verdict_member("box", &["ls", "/v/2999"]) + "image = 'image.tar'");
+    let run = "mount -t tmpfs -o nr_inodes=$1 none small; export TMPDIR=$PWD/small XDG_CACHE_HOME=$PWD/small
+               exec unshare --map-user=1000 --map-group=1000 \"$0\" run e.toml";
+    let run = |inodes| scratch.other_command("unshare", &["-rm", "sh", "-ec", run, BINARY, inodes]);
+    Finished::of(run("9000")).exits(0);
+    let mut short = Running(run("1000").stderr(Stdio::piped()).spawn().unwrap());
+    let told = BufReader::new(short.0.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(["it tries again", "/v/", "No space left"].iter().all(|words| told.contains(words)), "{told}");
 }
 
 #[test]

@@ -262,6 +262,10 @@ impl<'a> Batches<'a> {
 
     /// Has a batch wait if a file of this episode has gone, and says whether one has.
     pub(in crate::farm) async fn wait_if_lacking(self, id: &str, episode: &Episode) -> bool {
+        // Such a farm reads large uploads from its caller's shelf, and never had them.
+        if self.leader.controller.config.shares_files {
+            return false;
+        }
         let uploads = Vec::from_iter(uploads_of(&mut [episode.clone()]));
         let Ok(Some(digest)) = self.leader.objects().missing_file(uploads).await else { return false };
         self.leader.farm().batches.entry(id.to_owned()).and_modify(|batch| batch.lacks = Some(digest));
