@@ -11,7 +11,7 @@ use crate::{
 };
 use lockstep_api::{ClusterId, Conclusion, FailureKind, Finding, Rate, Retried, RetrySettings};
 use lockstep_episode::{Computing, Episode, derive_seed, units::format_duration};
-use lockstep_record::Record;
+use lockstep_record::{Cause, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use target::{Aimed, Target};
@@ -131,7 +131,12 @@ impl Retry {
         let Some(mut trial) = self.trials.remove(&number) else { return };
         let Side { episode, rate, failures, aims } = &mut self.sides[number as usize % 2];
         let all = failure::all(record);
-        if !all.is_empty() {
+        let is_judged = all.is_empty() && lack_of_verdict(episode, record).is_none();
+        let step = (is_judged || !all.is_empty()).then(|| self.target.place_next(&mut trial.aimed, record)).flatten();
+        // A run that fails may only have lacked the next fault, which starts a server again, say. And a killed verdict
+        // member ends a run at once if no fault is to start it.
+        let step = step.filter(|step| is_judged || step.at_ns <= run.end_ns || record.cause() == Some(Cause::Killed));
+        if !all.is_empty() && step.is_none() {
             let it = all.into_iter().find(|failure| failure::alike(episode, failure, &self.failure));
             let is_it = it.is_some();
             *if is_it { &mut rate.failed } else { &mut rate.failed_otherwise } += 1;
@@ -146,7 +151,7 @@ impl Retry {
         } else if lack_of_verdict(episode, record).is_some() {
             rate.no_verdict += 1;
             rate.no_verdict_reason.clone_from(&record.reason);
-        } else if let Some(step) = self.target.place_next(&mut trial.aimed, record) {
+        } else if let Some(step) = step {
             rate.cued_faults += u32::from(step.found_cue.is_some());
             rate.cues_found += u32::from(step.found_cue == Some(true));
             if step.found_cue.is_some() {

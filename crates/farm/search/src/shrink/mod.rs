@@ -14,8 +14,8 @@ use crate::{
 };
 use cues::Cue;
 use lockstep_api::FailureKind;
-use lockstep_episode::{Computing, Episode, Span};
-use lockstep_record::Record;
+use lockstep_episode::{Action, Computing, Episode, Fault, Span};
+use lockstep_record::{Outcome, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -115,7 +115,7 @@ impl Shrinker {
 
     /// A try, unless all of this round's are under way.
     pub fn next(&mut self, base: &Episode) -> Option<(Ticket, Job, Plan)> {
-        let next = self.waiting.pop_front().map(|edit| self.spell_out(edit))?;
+        let next = self.waiting.pop_front().map(|edit| self.spell_out(base, edit))?;
         let (best, ticket) = (&self.best.run, Ticket(self.round, self.given));
         let plan = Plan { spans: next.spans.clone(), seed: best.plan.seed, forks: best.plan.forks.clone() };
         self.under_way.insert(self.given, next);
@@ -231,13 +231,18 @@ impl Shrinker {
         (0..times).flat_map(drops).collect()
     }
 
-    fn spell_out(&self, edit: Edit) -> Try {
+    fn spell_out(&self, base: &Episode, edit: Edit) -> Try {
         match edit {
             Edit::Whole(whole) => whole,
             Edit::Drop { first, count, follows_cues } => {
                 let kept = (0..first).chain(first + count..self.best.run.faults_that_happened());
                 let cues = kept.clone().filter(|_| follows_cues).map(|nth| self.best.cues[nth]).collect();
-                Try { spans: kept.map(|nth| self.best.run.plan.spans[nth].clone()).collect(), cues, losses: 0 }
+                let all = &self.best.run.plan.spans;
+                let mut spans = Vec::from_iter(kept.map(|nth| all[nth].clone()));
+                if self.best.failure.outcome == Outcome::Timeout {
+                    keep_undoings(base, &mut spans, first, &all[first..all.len().min(first + count)]);
+                }
+                Try { spans, cues, losses: 0 }
             }
         }
     }
@@ -267,6 +272,20 @@ impl Shrinker {
         // Many faults need not last at all. Otherwise the right length may be of any size, so halve the ratio.
         let middle_ns = (u128::from(too_short_ns) * u128::from(length_ns)).isqrt() as u64;
         Some(middle_ns.next_multiple_of(MILLISECOND_NS).max(too_short_ns + SHORTEST_NS))
+    }
+}
+
+/// One `heal` or `restart` may also end an earlier fault that has no undoing of its own. It becomes that, since a fault
+/// that is left for good gives a timeout whatever the bug is. The dropped faults came just before the one at `first`.
+fn keep_undoings(base: &Episode, spans: &mut [Span], first: usize, dropped: &[Span]) {
+    let lasts = |action: &Action| action.undoing(base.latency_ns).is_some() || matches!(action, Action::Signal { .. });
+    for nth in (0..first).rev() {
+        let Span { start, end } = &spans[nth];
+        let clashes = |fault: &Fault| start.action.clashes_with(&fault.action);
+        if end.is_none() && lasts(&start.action) && !spans[nth + 1..].iter().any(|later| clashes(&later.start)) {
+            let mut ends = dropped.iter().map(|span| span.end.as_ref().unwrap_or(&span.start));
+            spans[nth].end = ends.find(|fault| clashes(fault) && !lasts(&fault.action)).cloned();
+        }
     }
 }
 

@@ -195,6 +195,25 @@ fn shrinking_leaves_the_fewest_and_shortest_faults() {
 }
 
 #[test]
+fn shrinking_a_timeout_leaves_no_fault_without_the_heal_that_ended_it() {
+    let mut episode = episode("");
+    let lines = ["partition = [['node0'], ['node1']]", "partition = [['node0'], ['node2']]", "heal = true"];
+    let [first, second, heal] = lines.map(|line| episode.parse_fault(line).unwrap().remove(0));
+    episode.faults =
+        (1..).zip([&first, &second, &heal]).map(|(nth, it)| Fault::new(nth * SECOND, it.clone())).collect();
+    let mut farm = Farm::new(episode, Goal::Shrink, 1000, 1);
+    // The bug needs the second partition.
+    let status = farm.finish(|episode| {
+        let actions = Vec::from_iter(episode.faults.iter().map(|fault| &fault.action));
+        let hangs = actions.contains(&&second) || actions.last().is_some_and(|last| **last != heal);
+        let outcome = Some(if hangs { Outcome::Timeout } else { Outcome::Pass });
+        Record { outcome, clock_ns: 900 * SECOND, ..Record::default() }
+    });
+    let left = farm.kept[&status.findings[0].cluster].faults.iter().map(|fault| &fault.action);
+    assert_eq!(Vec::from_iter(left), [&second, &heal]);
+}
+
+#[test]
 fn a_try_that_the_farm_lost_is_made_again() {
     let lost = Record { outcome: Some(Outcome::ClusterFailed), ..Record::default() };
     let mut seen = BTreeMap::new();

@@ -93,3 +93,17 @@ fn no_fix_is_shown_by_runs_that_missed_a_fault_or_its_line() {
         [Conclusion::NoVerdict; 3]
     );
 }
+
+#[test]
+fn a_run_that_fails_for_want_of_its_later_faults_is_no_failure() {
+    for cause in [Cause::Limit, Cause::Killed] {
+        let needs_all = |episode: &Episode| {
+            let mut record = MENDED.run(episode);
+            if (1..6).contains(&episode.faults.len()) {
+                record.end(cause, "it was left down");
+            }
+            record
+        };
+        assert_eq!(retry(|episode| BROKEN.run(episode), needs_all).conclusion, Conclusion::Fixed);
+    }
+}
