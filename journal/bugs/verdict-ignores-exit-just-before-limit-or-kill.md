@@ -10,6 +10,6 @@ own verdict members, and the gravest word counts. Among equals the first member 
 
 **Test.** `an_exit_just_before_the_limit_or_a_kill_counts_on_any_placement` and `a_fault_that_came_after_the_last_exit_has_not_happened`.
 
-**Cost.** None. A `restart` of a verdict member within that latency still starts it again.
+**Cost.** None.
 
 **Not taken.** Stopping one latency after the limit would have changed every timeout's clock.

@@ -273,3 +273,30 @@ fn what_a_member_asserts_is_in_its_runs_digest() {
     });
     assert_ne!(digests[0], digests[1]);
 }
+
+#[test]
+fn threads_that_write_side_by_side_each_have_their_own_lines() {
+    for (condition, outcome) in [("true", "pass"), ("false", "fail")] {
+        let driver = format!(
+            r#"import os, threading
+line = b'{{"antithesis_assert":{{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":{condition}}}}}'
+file, both = os.open('/run/lockstep/assertions', os.O_WRONLY), threading.Barrier(2)
+def write(text):
+    for byte in text.ljust(len(line)): os.write(file, bytes([byte])); both.wait()
+for text in line, b'{{"progress":{{"done":1}}}}': threading.Thread(target=write, args=(text,)).start()"#
+        );
+        let scratch = Scratch::new();
+        scratch.run(&python_driver(&driver), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+    }
+}
+
+#[test]
+fn an_assertion_that_only_the_verdict_cuts_short_spoils_no_pass() {
+    for (then, outcome) in [("while sleep 0.1; do printf ' '; done", "pass"), ("true", "incomplete")] {
+        let script = format!(r#"exec > /run/lockstep/assertions; sleep 4.5; printf '{{"antithesis_assert":'; {then}"#);
+        let scratch = Scratch::new();
+        scratch.run(&(judge(5) + &member("m", &["sh", "-c", &script])), &[]);
+        assert_eq!(scratch.report("episode")["outcome"], outcome);
+    }
+}

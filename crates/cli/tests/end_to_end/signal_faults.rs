@@ -96,3 +96,41 @@ fn a_kill_for_memory_or_a_much_later_exit_is_not_the_signals_doing() {
         assert_eq!(scratch.report("episode")["reason"], format!("m exited with {code}"), "{script}");
     }
 }
+
+/// How an episode ends in which a server runs this script.
+fn reason_with(script: &str, faults: &str) -> String {
+    let scratch = Scratch::new();
+    scratch.run(&(judge(200) + &member("m", &["sh", "-c", script]) + faults), &[]);
+    let report = scratch.report("episode");
+    report["reason"].as_str().or(report["outcome"].as_str()).unwrap().to_owned()
+}
+
+#[test]
+fn a_program_that_never_got_the_signal_dies_by_itself() {
+    for (script, process, expected) in [
+        ("sleep 5; sh -c 'kill $$'; exit", "sleep", "m exited with 143"),
+        ("sleep 5; exec sh -c 'kill $$'", "sleep", "m exited with 143"),
+        ("sleep 5; sh -c '(kill $$); sleep 1'; exit", "sleep", "m exited with 143"),
+        ("trap '' TERM; sleep 5; exit 143", "sh", "m exited with 143"),
+        ("sleep 5; kill $$", "sleep", "pass"),
+        ("tail -f /dev/null & sleep 5; kill $!; wait; exit 143", "sleep", "pass"),
+    ] {
+        assert_eq!(reason_with(script, &faults(&[(2, &signal("m", process, "TERM"))])), expected, "{script}");
+    }
+}
+
+#[test]
+fn time_that_faults_take_from_a_wrapper_does_not_count_against_it() {
+    let [kill, stop, cont] =
+        [("tail", "KILL"), ("sh", "STOP"), ("sh", "CONT")].map(|(who, what)| signal("m", who, what));
+    let (freeze, thaw) = ("freeze = 'm'", "thaw = 'm'");
+    for (then, planned, expected) in [
+        ("", faults(&[(2, &kill), (2, freeze), (9, thaw)]), "pass"),
+        ("", faults(&[(1, &stop), (2, &kill), (9, &cont)]), "pass"),
+        ("echo > /f; sync /f;", faults(&[(1, "disk = { member = 'm', flush = '3s' }"), (2, &kill)]), "pass"),
+        ("python3 -c pass;", faults(&[(1, "throttle = { member = 'm', by = 500 }"), (2, &kill)]), "pass"),
+        ("sleep 5;", faults(&[(2, &kill), (5, freeze), (9, thaw)]), "m exited with 137"),
+    ] {
+        assert_eq!(reason_with(&format!("tail -f /dev/null; {then} exit 137"), &planned), expected, "{planned}");
+    }
+}

@@ -105,6 +105,7 @@ impl Record {
     /// Replaces how it ended.
     pub fn end(&mut self, cause: Cause, reason: impl ToString) {
         (self.outcome, self.cause, self.reason) = (Some(cause.outcome()), Some(cause), Some(reason.to_string()));
+        self.pending = None;
     }
 
     /// Gives a part that had to be stopped by force the ending that was asked for.

@@ -20,6 +20,7 @@ mod histogram;
 pub mod history;
 mod last_words;
 pub mod output;
+pub mod pending;
 mod record;
 pub mod recording;
 pub mod signs;

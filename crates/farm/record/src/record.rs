@@ -1,6 +1,10 @@
 //! The figures and findings of a cluster, or of one host's part of it. Times are cluster time unless they say otherwise.
 
-use crate::{Assertion, Cause, Histogram, Timeline, signs::Signs};
+use crate::{
+    Assertion, Cause, Histogram, Timeline,
+    pending::{self, Pending},
+    signs::Signs,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -101,6 +105,10 @@ pub struct Record {
     /// It did not end when it was asked to, and was stopped by force. It has output, but no results or recording.
     #[serde(default)]
     pub forced: bool,
+    /// Of one part: how its ending depends on the exits on the others. Joining the parts settles that.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(ignore, value_type = Option<Object>))]
+    pub pending: Option<Pending>,
 }
 
 /// Where the real time went, summed over the cluster's hosts.
@@ -262,6 +270,8 @@ impl Declined {
 impl Record {
     /// Joins the records of a cluster's parts, in any order.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut parts = Vec::from_iter(parts);
+        pending::settle(&mut parts);
         let mut whole = parts.into_iter().reduce(Self::join).unwrap_or_default();
         // Computing stays what it is, and is taken to have had its share of that.
         let lived_ns = whole.short_gap_ns + whole.busy_ns;

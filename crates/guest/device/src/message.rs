@@ -163,6 +163,11 @@ pub enum FromGuest<'a> {
         #[serde(serialize_with = "whole")]
         bytes: &'a [u8],
     },
+    /// A process that wrote there has ended.
+    AsserterEnded {
+        process: u32,
+        at_ns: u64,
+    },
     /// What pipes, sockets and message queues hold now, to within 1 MiB.
     Buffers {
         bytes: u64,

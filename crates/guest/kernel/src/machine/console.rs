@@ -6,6 +6,7 @@ use crate::{
     prelude::*,
     sched::{self, Events, WaitQueue, clock},
 };
+use alloc::collections::BTreeSet;
 use linux_raw_sys::general::{O_WRONLY, S_IFIFO};
 use lockstep_device::{FromGuest, Stream, layout::MAX_CHUNK_BYTES};
 
@@ -25,13 +26,24 @@ pub fn print_line(line: &[u8]) {
     outbox::send(&FromGuest::Line { at_ns: clock::now(), bytes: line });
 }
 
+/// The live processes that have written assertions.
+static ASSERTERS: Global<RefCell<BTreeSet<u32>>> = Global::new(RefCell::new(BTreeSet::new()));
+
 /// The agent makes lines of them, and may end the episode for one.
 pub fn report_assertions(from: &mut Reader) -> Result {
     let writer = crate::process::current();
     let (process, thread) = (writer.process.pid, writer.tid());
+    ASSERTERS.borrow_mut().insert(process);
     send_in_pieces(from, |bytes| {
         outbox::send_in_flight(&FromGuest::Assertions { process, thread, at_ns: clock::now(), bytes })
     })
+}
+
+/// Sees each process end, since the agent may wait for the rest of a line.
+pub fn end_assertions(process: u32) {
+    if ASSERTERS.borrow_mut().remove(&process) {
+        outbox::send(&FromGuest::AsserterEnded { process, at_ns: clock::now() });
+    }
 }
 
 fn send_in_pieces(from: &mut Reader, send: impl Fn(&[u8])) -> Result {

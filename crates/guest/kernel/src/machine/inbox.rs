@@ -187,16 +187,17 @@ fn obey(message: ToGuest) {
         }
         ToGuest::Freeze(is_frozen) => {
             sched::end_slices();
+            super::signal_faults::count_time();
             INBOX.is_frozen.set(is_frozen);
             durability::set_frozen(is_frozen);
-            if !is_frozen {
-                super::signal_faults::thaw();
-            }
         }
         ToGuest::Crash { relaunch } => command::crash(relaunch),
         ToGuest::Signal { process, signal } => super::signal_faults::send(process, signal.into()),
         ToGuest::StepDate { ahead_ns } => time::step_date(ahead_ns),
-        ToGuest::Throttle { percent } => sched::throttle(percent),
+        ToGuest::Throttle { percent } => {
+            super::signal_faults::count_time();
+            sched::throttle(percent);
+        }
         ToGuest::SlowDisk { flush_ns } => requests::set_flush_ns(flush_ns),
         ToGuest::DiskFault { full, fail_ppm } => durability::set_fault(full, fail_ppm),
         ToGuest::Packet { .. } => unreachable!("packets have a queue of their own"),

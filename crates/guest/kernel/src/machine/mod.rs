@@ -13,7 +13,7 @@ mod requests;
 mod signal_faults;
 mod turn;
 
-pub use console::{open as open_console, print_line, report_assertions};
+pub use console::{end_assertions, open as open_console, print_line, report_assertions};
 pub use fault_lines::FaultLines;
 pub use outbox::{
     astray, base_seen, base_used, missing_file, not_replayable, notice, panicked, report_buffers, scanned, send_core,

@@ -67,6 +67,7 @@ fn move_bytes(bytes: u64) -> u64 {
 fn keep_busy_until(end_ns: u64) {
     REQUESTS.flushed_ns.update(|flushed_ns| flushed_ns.max(end_ns));
     if end_ns > clock::now() + QUICK_NS {
+        super::signal_faults::count_time();
         REQUESTS.slow_until_ns.update(|until_ns| until_ns.max(end_ns));
         outbox::note_in_flight();
     }
@@ -88,6 +89,11 @@ pub(super) fn set_flush_ns(flush_ns: u64) {
 #[inline]
 pub(super) fn flushes() -> (u64, bool) {
     (REQUESTS.flushes.get(), clock::now() < REQUESTS.slow_until_ns.get())
+}
+
+/// When the latest slow request ends, or ended.
+pub(super) fn last_slow_end_ns() -> u64 {
+    REQUESTS.slow_until_ns.get()
 }
 
 /// When the slow requests that are in flight end, or [`NEVER`] if there is none.

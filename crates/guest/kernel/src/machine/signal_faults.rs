@@ -1,16 +1,17 @@
 //! The `signal` fault, and whether the command's end is its doing.
 //!
 //! That end has the code 128 plus the signal's number. A process that got the signal may die of it or shut down with that
-//! code, and a script or a wrapper may then pass the code on.
+//! code, and a script or a wrapper may then pass the code on. Both take limited time, which does not run out while faults
+//! hold them up.
 
-use super::{channel, outbox};
+use super::{channel, inbox, outbox, requests};
 use crate::{
     prelude::*,
-    process::{self, Process, Status},
-    sched::clock,
+    process::{self, Process, State, Status},
+    sched::{self, clock},
     signal::{self, Info},
 };
-use linux_raw_sys::general::{SI_TKILL, SI_USER, SIGCONT};
+use linux_raw_sys::general::{SI_TKILL, SI_USER};
 use lockstep_device::FromGuest;
 
 /// The longest shutdown, which is what systemd allows. A process that lives longer has survived the signal.
@@ -22,15 +23,42 @@ const PASSED_ON_NS: u64 = 1_000_000_000;
 struct Hit {
     process: Weak<Process>,
     signal: u32,
+    /// What is left of the time for its shutdown.
+    left_ns: u64,
+}
+
+/// A process has just ended for a fault.
+struct End {
+    code: i32,
     at_ns: u64,
+    /// Those that may pass the code on, and what is left of the time for that.
+    ancestors: Vec<Weak<Process>>,
+    left_ns: u64,
 }
 
 static HITS: Global<RefCell<Vec<Hit>>> = Global::new(RefCell::new(Vec::new()));
-/// The codes with which processes have just ended for a fault, and when.
-static ENDS: Global<RefCell<Vec<(i32, u64)>>> = Global::new(RefCell::new(Vec::new()));
+static ENDS: Global<RefCell<Vec<End>>> = Global::new(RefCell::new(Vec::new()));
+static COUNTED_UNTIL_NS: Global<Cell<u64>> = Global::new(Cell::new(0));
+
+/// Takes the time that has passed from what is left. Call it before a change to what holds processes up.
+pub(super) fn count_time() {
+    let from_ns = COUNTED_UNTIL_NS.replace(clock::now()).max(requests::last_slow_end_ns());
+    if inbox::is_frozen() || HITS.borrow().is_empty() && ENDS.borrow().is_empty() {
+        return;
+    }
+    let passed_ns = sched::unthrottled(clock::now().saturating_sub(from_ns).min(u64::MAX / 100));
+    let is_stopped = |process: &Weak<Process>| process.upgrade().is_some_and(|it| it.state() == State::Stopped);
+    for hit in HITS.borrow_mut().iter_mut().filter(|hit| !is_stopped(&hit.process)) {
+        hit.left_ns = hit.left_ns.saturating_sub(passed_ns);
+    }
+    for end in ENDS.borrow_mut().iter_mut().filter(|end| !end.ancestors.iter().any(is_stopped)) {
+        end.left_ns = end.left_ns.saturating_sub(passed_ns);
+    }
+}
 
 /// Signals each process of a name, as root would from outside all namespaces.
 pub(super) fn send(name: &str, signal: u32) {
+    count_time();
     let mut targets = process::all();
     targets.retain(|process| process.is_alive() && process.is_named(name.as_bytes()));
     outbox::send(&FromGuest::Signalled { any: !targets.is_empty() });
@@ -40,18 +68,16 @@ pub(super) fn send(name: &str, signal: u32) {
         let is_target = |hit: &Hit| hit.process.as_ptr() == Rc::as_ptr(process);
         let mut hits = HITS.borrow_mut();
         hits.retain(|hit| hit.process.strong_count() > 0 && !(is_target(hit) && hit.signal == signal));
-        hits.iter_mut().filter(|hit| signal == SIGCONT && is_target(hit)).for_each(|hit| hit.at_ns = clock::now());
         if !channel::runs_session(process.session()) {
-            hits.push(Hit { process: Rc::downgrade(process), signal, at_ns: clock::now() });
+            hits.push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS });
         }
     }
     // Only a real-time signal can be refused.
     targets.iter().for_each(|process| _ = signal::send(process, None, info));
-}
-
-/// No process could shut down while the member was frozen.
-pub(super) fn thaw() {
-    HITS.borrow_mut().iter_mut().for_each(|hit| hit.at_ns = clock::now());
+    // One that ignores it has nothing to shut down for.
+    for deaf in targets.iter().filter(|it| it.signals.ignored().has(signal) && !it.signals.pending().has(signal)) {
+        HITS.borrow_mut().retain(|hit| hit.signal != signal || hit.process.as_ptr() != Rc::as_ptr(deaf));
+    }
 }
 
 /// The command starts, with processes of its own.
@@ -62,30 +88,34 @@ pub(super) fn forget() {
 
 /// Sees each process end. `fatal` says who sent the signal that killed it, if one did.
 pub fn note_end(process: &Process, status: Status, fatal: Option<Sender>) {
-    let (code, now_ns) = (status.shell_code(), clock::now());
+    count_time();
+    let code = status.shell_code();
     let is_its_hit = |hit: &&Hit| core::ptr::eq(hit.process.as_ptr(), process) && 128 + hit.signal as i32 == code;
-    let hit_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.at_ns);
+    let left_ns = HITS.borrow().iter().find(is_its_hit).map(|hit| hit.left_ns);
+    let is_newer = ENDS.borrow().iter().any(|end| end.code == code && process.loaded_ns() >= end.at_ns);
     let is_by_fault = match (status, fatal) {
-        (Status::Exited(_), _) | (_, Some(Sender::Itself)) => {
-            if hit_ns.is_none_or(|hit_ns| now_ns > hit_ns + SHUTDOWN_NS) {
-                return;
-            }
-            true
-        }
-        (_, Some(Sender::Outside)) if hit_ns.is_some() => true,
+        (Status::Exited(_), _) | (_, Some(Sender::Itself)) if left_ns > Some(0) => true,
+        (_, Some(Sender::Outside)) if left_ns.is_some() => true,
+        // A wrapper passes the code on, or raises the signal again. But a program that began since has died by itself.
+        (Status::Exited(_), _) => return,
+        (_, Some(Sender::Itself)) if !is_newer => return,
         // A supervisor may end the others before it passes the code on.
-        (_, Some(_)) if !process.was_launched() => return,
+        (_, Some(_)) if !is_newer && !process.was_launched() => return,
         // It was killed for memory, say, and that is what a script would pass on.
         _ => false,
     };
     let mut ends = ENDS.borrow_mut();
-    ends.retain(|(earlier, _)| *earlier != code);
-    ends.extend(is_by_fault.then_some((code, now_ns)));
+    ends.retain(|end| end.code != code);
+    if is_by_fault {
+        let ancestors = core::iter::successors(process.parent(), |child| child.parent());
+        let ancestors = ancestors.map(|ancestor| Rc::downgrade(&ancestor)).collect();
+        ends.push(End { code, at_ns: clock::now(), ancestors, left_ns: PASSED_ON_NS });
+    }
 }
 
 /// Whether the command, which has just ended with this code, did so for a fault.
 pub(super) fn explain(code: i32) -> bool {
-    ENDS.borrow().iter().any(|(ended_with, at_ns)| *ended_with == code && clock::now() <= at_ns + PASSED_ON_NS)
+    ENDS.borrow().iter().any(|end| end.code == code && end.left_ns > 0)
 }
 
 /// Who sent a process a signal.

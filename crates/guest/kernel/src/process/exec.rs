@@ -91,7 +91,7 @@ pub(super) fn exec(thread: &Thread, file: Rc<OpenFile>, mut invocation: Invocati
     process.signals.reset_for_exec();
     process.program.replace(Some(Rc::new(program)));
     process.exit_signal.set(SIGCHLD);
-    process.has_execed.set(true);
+    process.execed_ns.set(Some(crate::sched::clock::now()));
     if thread.is_traced() {
         crate::signal::raise(SIGTRAP);
     }

@@ -156,6 +156,7 @@ fn release_init(namespace: &PidNamespace) {
 
 fn become_zombie(process: &Process, status: Status) {
     process.state.set(State::Zombie);
+    crate::machine::end_assertions(process.pid);
     crate::machine::note_end(process, status, process.killer.get());
     notify_parent(process, status);
     process.endings.notify(Events::IN);

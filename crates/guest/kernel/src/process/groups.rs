@@ -37,7 +37,7 @@ fn setpgid(thread: &Thread, pid: i32, group: i32) -> Result<()> {
     if !is_child && target.pid != caller.pid {
         return Err(Errno::ESRCH);
     }
-    if is_child && in_session(&target) && target.has_execed.get() {
+    if is_child && in_session(&target) && target.execed_ns.get().is_some() {
         return Err(Errno::EACCES);
     }
     let may_join = group.id() == target.pid || in_group(group.id()).iter().any(in_session);

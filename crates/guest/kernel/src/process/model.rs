@@ -97,7 +97,8 @@ pub struct Process {
     pub(super) session: RefCell<Pid>,
     /// What its parent is sent when it ends, or zero.
     pub(super) exit_signal: Cell<u32>,
-    pub(super) has_execed: Cell<bool>,
+    /// When it last began another program, if it has.
+    pub(super) execed_ns: Cell<Option<u64>>,
     pub(super) program: RefCell<Option<Rc<Program>>>,
     pub(super) limits: Limits,
     pub(super) tracees: RefCell<Vec<Rc<Thread>>>,
@@ -178,6 +179,11 @@ impl Process {
     /// Whether the machine started it, and no other process.
     pub fn was_launched(&self) -> bool {
         self.on_exit.borrow().is_some()
+    }
+
+    /// Since when it has run its present program.
+    pub fn loaded_ns(&self) -> u64 {
+        self.execed_ns.get().unwrap_or(self.started_ns)
     }
 
     /// What it runs. A zombie runs nothing.

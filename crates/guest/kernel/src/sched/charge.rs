@@ -185,7 +185,7 @@ pub fn resume_charge(task: &Task, put_off_ns: u64) {
 }
 
 /// How much CPU time takes this long on the clock, but no more than it would with no throttle.
-pub(super) fn unthrottled(cluster_ns: u64) -> u64 {
+pub fn unthrottled(cluster_ns: u64) -> u64 {
     cluster_ns * 100 / BOOKS.percent.get().max(100)
 }
 

@@ -25,7 +25,9 @@ mod wait;
 
 pub use account::accounts;
 pub use burst::{End as BurstEnd, hurry, run as run_burst, settle};
-pub use charge::{book_laps, note_timer_met, off_the_clock, put_off_charge, resume_charge, start_charging, throttle};
+pub use charge::{
+    book_laps, note_timer_met, off_the_clock, put_off_charge, resume_charge, start_charging, throttle, unthrottled,
+};
 pub use cpu::{Demand, LONG_CHARGE_NS, SLICE_NS, busy_ns, cpu_ns, current, demand, end_expired_slices, end_slices};
 pub use cpu::{all_cpus, cpu_of, leave_forbidden_cpu, set_cpu_count};
 pub use cpu::{note_woken, paid_by_ns, pay, run, run_killed, run_services, try_current, used_ns};

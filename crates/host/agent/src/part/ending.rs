@@ -25,6 +25,7 @@ impl PartRunner {
             });
             ending = finished.err().unwrap_or(ending);
         }
+        let pending = books.world.pending(&ending);
         ending = books.world.settle(ending);
         books.output.finish();
         // A verdict rests on the warps before it, so it does not leave unless they are durable.
@@ -41,6 +42,7 @@ impl PartRunner {
         {
             ending = error.into();
         }
+        record.pending = pending.filter(|_| ending.outcome != Outcome::ClusterFailed);
         record.culprit = ending.culprit.map(|index| books.world.plan.names[usize::from(index)].clone());
         (record.outcome, record.cause, record.reason) = (Some(ending.outcome), ending.cause, ending.reason);
 

@@ -96,6 +96,7 @@ impl Books {
                 }
                 heard.news.into_iter().for_each(|reason| self.ask_for_guest(slot, at_ns, reason, None));
             }
+            FromGuest::AsserterEnded { process, at_ns } => self.world.hear_writer_end(slot, process, at_ns),
             FromGuest::Buffers { bytes } => member.activity.buffered_bytes = bytes,
             FromGuest::Signalled { any } => member.signals.found_process = any,
             FromGuest::Unsupported { call, process } => validate::count_unsupported(&mut member.record, call, process),

@@ -47,6 +47,7 @@ pub fn next_message<'a>(outbox: &mut &'a [u8], turn_ns: &RangeInclusive<u64>) ->
     | FromGuest::Fault { at_ns, .. }
     | FromGuest::Exited { at_ns, .. }
     | FromGuest::Assertions { at_ns, .. }
+    | FromGuest::AsserterEnded { at_ns, .. }
     | FromGuest::Trace { at_ns, .. } = &mut message
     {
         *at_ns = (*at_ns).min(*turn_ns.end()).max(*turn_ns.start());

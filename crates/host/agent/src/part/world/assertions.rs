@@ -3,7 +3,7 @@
 use super::{
     Member, StopReason, World,
     history::{Finding, History},
-    lines::{Lines, MAX_UNFINISHED_BYTES, Writer},
+    lines::{self, Lines, MAX_UNFINISHED_BYTES, Writer, with_nulls},
     verdict::Failure,
 };
 use lockstep_record::{Assertion, AssertionKind, Cause};
@@ -13,6 +13,8 @@ use std::mem;
 
 const MAX_ASSERTIONS: usize = 10_000;
 const MAX_TEXT_BYTES: usize = 1000;
+/// A live process that has not added to its line for this long is not in the middle of writing it.
+const STALLED_NS: u64 = 1_000_000_000;
 /// The keys of the lines that can fail an episode, and what each line is.
 const CHECKS: [(&str, &str); 2] = [("lockstep_history", "a history"), ("antithesis_assert", "an assertion")];
 
@@ -24,8 +26,8 @@ pub struct AssertionLines {
     has_complained: bool,
     /// When the first check could not be made, and why.
     unchecked: Option<(u64, String)>,
-    /// A check that was still being written when its writer went.
-    unended: Option<&'static str>,
+    /// When a check was first left half written, by a process that has gone since, and what it was.
+    unended: Option<(u64, &'static str)>,
 }
 
 /// What some lines of a member call for.
@@ -75,10 +77,7 @@ struct Location {
 fn parse(line: &[u8]) -> serde_json::Result<Line> {
     serde_json::from_slice(line).or_else(|error| {
         let line = String::from_utf8_lossy(line);
-        // Python writes these for floats, though JSON has no such words.
-        let mended =
-            || ["NaN", "-Infinity", "Infinity"].iter().fold(line.to_string(), |line, word| line.replace(word, "null"));
-        let mended: Line = serde_json::from_str(&line).or_else(|_| serde_json::from_str(&mended()))?;
+        let mended: Line = serde_json::from_str(&line).or_else(|_| serde_json::from_str(&with_nulls(&line)))?;
         // Mending could make two of a history's values one.
         if mended.lockstep_history.is_some() { Err(error) } else { Ok(mended) }
     })
@@ -111,9 +110,16 @@ impl Report {
 }
 
 /// What a line that cannot be read was meant to be, if that could have failed the episode.
-fn check_in(line: &[u8]) -> Option<&'static str> {
-    let line = String::from_utf8_lossy(line);
-    CHECKS.into_iter().find(|(key, _)| line.contains(key)).map(|(_, what)| what)
+fn check_in(line: &lines::Line) -> Option<&'static str> {
+    let text = String::from_utf8_lossy(&line.bytes);
+    let named = CHECKS.into_iter().find(|(key, _)| text.contains(key)).map(|(_, what)| what);
+    named.or(line.is_torn.then_some("text from several threads"))
+}
+
+/// When the first of some unfinished checks was given up, if their writers went at this time, and what it was.
+fn first_unended(lines: &Lines, gone_ns: u64) -> Option<(u64, &'static str)> {
+    let unended = |(last_ns, line): (u64, _)| Some((gone_ns.min(last_ns.saturating_add(STALLED_NS)), check_in(line)?));
+    lines.unfinished().filter_map(unended).min()
 }
 
 impl AssertionLines {
@@ -121,22 +127,19 @@ impl AssertionLines {
         self.lines.unfinished_bytes()
     }
 
-    fn first_unended(&self) -> Option<&'static str> {
-        self.unended.or_else(|| self.lines.unfinished().find_map(check_in))
-    }
-
-    /// The threads are gone, and others will get their numbers.
-    pub(super) fn forget_unfinished(&mut self) {
-        (self.unended, self.lines) = (self.first_unended(), Lines::default());
+    /// A process has ended, or all have.
+    pub(super) fn forget_unfinished(&mut self, process: Option<u32>, at_ns: u64) {
+        self.unended = self.unended.into_iter().chain(first_unended(&self.lines.take(process), at_ns)).min();
     }
 }
 
 impl Member {
-    /// Why not all that it had checked by this time was checked, if it was not.
-    pub(super) fn unchecked_by(&self, until_ns: u64) -> Option<String> {
-        let unchecked = self.assertion_lines.unchecked.clone().filter(|(at_ns, _)| *at_ns <= until_ns);
-        let unended = |what| format!("{what} of {} was not checked, since its line never ended", self.record.name);
-        unchecked.map(|(_, why)| why).or_else(|| self.assertion_lines.first_unended().map(unended))
+    /// When the first of its checks could not be made, and why.
+    pub(super) fn first_unchecked(&self) -> Option<(u64, String)> {
+        let AssertionLines { lines, unchecked, unended, .. } = &self.assertion_lines;
+        let why = |what| format!("{what} of {} was not checked, since its line never ended", self.record.name);
+        let unended = first_unended(lines, u64::MAX).into_iter().chain(*unended);
+        unended.map(|(at_ns, what)| (at_ns, why(what))).chain(unchecked.clone()).min()
     }
 }
 
@@ -144,10 +147,11 @@ impl World {
     /// Takes a piece of what a thread wrote to the file of assertions.
     pub fn hear_assertions(&mut self, slot: usize, writer: Writer, at_ns: u64, bytes: &[u8]) -> Heard {
         let mut heard = Heard::default();
-        for line in self.members[slot].assertion_lines.lines.add(writer, bytes) {
+        for whole in self.members[slot].assertion_lines.lines.add(writer, at_ns, bytes) {
+            let line = &whole.bytes;
             // Outside its strings, JSON's line ends are only space.
             let flat = || Vec::from_iter(line.trim_ascii().iter().copied().filter(|byte| !b"\r\n".contains(byte)));
-            match parse(&line) {
+            match parse(line) {
                 Ok(Line { antithesis_assert: None, lockstep_history: None, antithesis_sdk, antithesis_guidance }) => {
                     heard.events.extend(antithesis_sdk.or(antithesis_guidance).is_none().then(flat));
                 }
@@ -156,7 +160,7 @@ impl World {
                     heard.histories.extend(history.is_some().then(flat));
                     heard.news.extend(history.and_then(|history| self.check(slot, at_ns, &history)));
                 }
-                Err(error) if let Some(what) = check_in(&line) => {
+                Err(error) if let Some(what) = check_in(&whole) => {
                     let (name, why) = (&self.members[slot].record.name, error.to_string());
                     let why = if line.len() > MAX_UNFINISHED_BYTES { "it is over 16 MiB" } else { clipped(&why) };
                     heard.news.extend(self.leave_unchecked(
@@ -173,6 +177,11 @@ impl World {
             }
         }
         heard
+    }
+
+    /// A process that wrote to the file of assertions has ended.
+    pub fn hear_writer_end(&mut self, slot: usize, process: u32, at_ns: u64) {
+        self.members[slot].assertion_lines.forget_unfinished(Some(process), at_ns);
     }
 
     /// The first such check ends the episode.
@@ -285,7 +294,8 @@ mod tests {
         let mut world = world_with_faults(&[]);
         (0..600).for_each(|_| assert_eq!(world.hear_assertions(1, ONE, 5, &[b'x'; 32 << 10]).news, []));
         assert!(
-            world.members[1].assertion_lines.lines.unfinished().map(<[u8]>::len).sum::<usize>() <= MAX_UNFINISHED_BYTES
+            world.members[1].assertion_lines.lines.unfinished().map(|(_, line)| line.bytes.len()).sum::<usize>()
+                <= MAX_UNFINISHED_BYTES
         );
         for nth in 0..MAX_ASSERTIONS + 10 {
             let line = line("sometimes", [true; 3], "null").replace("\"m\"", &format!("\"{nth:05}\""));

@@ -91,7 +91,7 @@ impl Member {
 
     fn go_off(&mut self, order: &ToGuest, at_ns: u64) {
         (self.power, self.frozen) = (Power::Off, false);
-        self.assertion_lines.forget_unfinished();
+        self.assertion_lines.forget_unfinished(None, at_ns);
         self.inbox.release_withheld();
         self.inbox.push(at_ns, order);
     }

@@ -8,8 +8,8 @@ use lockstep_episode::{Action, Fault, Signal, units::format_duration};
 pub struct Signals {
     /// Its kernel's answer to the latest signal.
     pub found_process: bool,
-    /// The first fault that a pass needs, and that found no process.
-    pub(super) missed: Option<String>,
+    /// The first fault that a pass needs, and that found no process, with its time.
+    pub(super) missed: Option<(u64, String)>,
 }
 
 impl World {
@@ -29,7 +29,7 @@ impl World {
         let why = format!("the fault `{line}` at {} found no such process", format_duration(*at_ns));
         // A process that was stopped may have been killed for that.
         if !optional && *signal != Signal::CONT {
-            member.signals.missed.get_or_insert_with(|| why.clone());
+            member.signals.missed.get_or_insert_with(|| (*at_ns, why.clone()));
         }
         Some(why)
     }

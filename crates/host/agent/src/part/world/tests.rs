@@ -60,14 +60,27 @@ fn outcome(world: &World, now_ns: u64) -> Option<Outcome> {
 }
 
 #[test]
-fn a_restart_that_overtakes_an_exit_undoes_a_success_and_never_a_failure() {
-    for (again, code, expected) in [(RESTART, 0, None), (RELAUNCH, 0, None), (RESTART, 1, Some(Outcome::Fail))] {
-        let mut world = world_with_faults(&[(10, again)]);
-        let news = world.exited(0, code, 9, false).unwrap();
-        stop(&mut world, 10, news);
-        assert_eq!(outcome(&world, 10), expected);
-        assert_eq!(outcome(&world, 100), expected.or(Some(Outcome::Timeout)));
-        assert_eq!(exit(&mut world, 20, 0, 0), expected.or(Some(Outcome::Pass)));
+fn a_restart_that_overtakes_an_exit_undoes_only_a_success_that_was_not_the_last() {
+    for (again, optional) in [(RESTART, false), (RESTART, true), (RELAUNCH, true)] {
+        let mut episode = episode(&[(10, again)]);
+        episode.faults[0].optional = optional;
+        let overtaken = |episode: &Episode, code| {
+            let mut world = world_of(episode, None);
+            let news = world.exited(0, code, 9, false).unwrap();
+            stop(&mut world, 10, StopReason::Tick);
+            stop(&mut world, 11, news);
+            world
+        };
+        assert_eq!(outcome(&overtaken(&episode, 1), 11), Some(Outcome::Fail));
+        let mut world = overtaken(&episode, 0);
+        world.exited(0, 1, 11, false);
+        let expected = if optional { Outcome::Pass } else { Outcome::Incomplete };
+        assert_eq!(world.settle(world.ending(11).unwrap()).outcome, expected);
+
+        episode.members[1].verdict = true;
+        let mut world = overtaken(&episode, 0);
+        assert_eq!([exit(&mut world, 15, 1, 0), outcome(&world, 100)], [None, Some(Outcome::Timeout)]);
+        assert_eq!(exit(&mut world, 20, 0, 0), Some(Outcome::Pass));
     }
 }
 
@@ -220,24 +233,26 @@ fn nothing_changes_while_any_fork_is_under_way() {
     );
 }
 
-/// How a cluster ends whose members are on these parts, if some exit with 0 and the stop comes before that is heard of.
+/// How a cluster ends whose members are on these parts, if some exit and the stop comes before that is heard of. An exit is
+/// a member, a code and a time.
 fn overtaken(
     episode: &Episode,
     placement: [u16; 3],
-    exits: &[u16],
-    exit_ns: u64,
+    exits: &[(u16, i32, u64)],
     stop_ns: u64,
 ) -> (Outcome, Option<u16>) {
     let part = |part| {
         let mut world = World::new(Plan::new(episode.clone(), Vec::new(), part, &placement, 0, false), None);
-        for slot in Vec::from_iter(exits.iter().filter_map(|member| world.slot_of(*member))) {
-            world.exited(slot, 0, exit_ns, false);
+        for &(member, code, at_ns) in exits {
+            stop(&mut world, at_ns, StopReason::Tick);
+            world.slot_of(member).into_iter().for_each(|slot| _ = world.exited(slot, code, at_ns, false));
         }
         stop(&mut world, stop_ns, StopReason::Tick);
+        let pending = world.pending(&world.ending(stop_ns).unwrap());
         let Ending { outcome, cause, culprit, .. } = world.settle(world.ending(stop_ns).unwrap());
         let culprit = culprit.map(|index| world.plan.names[usize::from(index)].clone());
         let members = world.members.into_iter().map(|member| member.record).collect();
-        Record { outcome: Some(outcome), cause, culprit, members, ..Record::default() }
+        Record { outcome: Some(outcome), cause, culprit, members, pending, ..Record::default() }
     };
     let Record { outcome, culprit, members, .. } = Record::merge((0..=*placement.iter().max().unwrap()).map(part));
     (outcome.unwrap(), members.iter().find(|member| Some(&member.name) == culprit.as_ref()).map(|member| member.index))
@@ -248,14 +263,55 @@ fn an_exit_just_before_the_limit_or_a_kill_counts_on_any_placement() {
     let (mut two_judges, mut optional_kill) = (episode(&[]), episode(&[(50, KILL)]));
     (two_judges.members[1].verdict, optional_kill.faults[0].optional) = (true, true);
     for placement in [[0, 0, 0], [0, 1, 2], [2, 1, 0]] {
-        let ends =
-            |episode: &Episode, exits: &[u16], stop_ns| overtaken(episode, placement, exits, stop_ns - 1, stop_ns);
+        let ends = |episode: &Episode, exits: &[u16], stop_ns: u64| {
+            overtaken(
+                episode,
+                placement,
+                &Vec::from_iter(exits.iter().map(|member| (*member, 0, stop_ns - 1))),
+                stop_ns,
+            )
+        };
         assert_eq!(ends(&two_judges, &[0, 1], 100), (Outcome::Pass, None));
         assert_eq!(ends(&two_judges, &[0], 100), (Outcome::Timeout, Some(1)));
         assert_eq!(ends(&two_judges, &[], 100), (Outcome::Timeout, Some(0)));
         assert_eq!(ends(&optional_kill, &[0], 50), (Outcome::Pass, None));
         assert_eq!(ends(&optional_kill, &[], 50), (Outcome::Fail, Some(0)));
         assert_eq!(ends(&episode(&[(50, KILL)]), &[0], 50), (Outcome::Incomplete, None));
+    }
+}
+
+#[test]
+fn what_comes_between_the_last_exit_and_the_limit_counts_on_no_placement() {
+    let mut two_judges = episode(&[(97, Action::Heal)]);
+    two_judges.members[1].verdict = true;
+    for placement in [[0, 0, 0], [0, 1, 2], [2, 1, 0]] {
+        let ends = |episode: &Episode, exits: &[_]| overtaken(episode, placement, exits, 100);
+        assert_eq!(ends(&episode(&[]), &[(0, 0, 98), (1, 3, 99)]), (Outcome::Pass, None));
+        assert_eq!(ends(&episode(&[]), &[(1, 3, 98), (0, 0, 99)]), (Outcome::Fail, Some(1)));
+        assert_eq!(ends(&two_judges, &[(0, 0, 96), (1, 0, 98)]), (Outcome::Pass, None));
+        assert_eq!(ends(&two_judges, &[(0, 0, 95), (1, 0, 96)]), (Outcome::Incomplete, None));
+        two_judges.faults.push(Fault { optional: true, ..Fault::new(99, RESTART) });
+        assert_eq!(ends(&two_judges, &[(0, 0, 96), (1, 0, 98)]), (Outcome::Pass, None));
+        assert_eq!(ends(&two_judges, &[(0, 0, 96), (1, 0, 99)]), (Outcome::Timeout, Some(0)));
+        two_judges.faults.pop();
+    }
+}
+
+#[test]
+fn a_half_written_check_spoils_a_pass_only_if_its_writer_had_gone_or_stalled_by_then() {
+    const DONE_NS: u64 = 5_000_000_000;
+    let (before_ns, after_ns) = (DONE_NS - 1, DONE_NS + 1);
+    for (written_ns, gone_ns, cause) in [
+        (after_ns, after_ns, None),
+        (before_ns, after_ns, None),
+        (before_ns, before_ns, Some(Cause::Unchecked)),
+        (DONE_NS / 2, after_ns, Some(Cause::Unchecked)),
+    ] {
+        let mut world = world_of(&Episode { limit_ns: 2 * DONE_NS, ..episode(&[]) }, None);
+        world.hear_assertions(1, Writer { process: 1, thread: 2 }, written_ns, b"{\"antithesis_assert\": {");
+        world.hear_writer_end(1, 1, gone_ns);
+        exit(&mut world, DONE_NS, 0, 0);
+        assert_eq!(world.settle(world.ending(after_ns).unwrap()).cause, cause, "{written_ns} {gone_ns}");
     }
 }
 
@@ -271,6 +327,7 @@ fn a_fault_that_came_after_the_last_exit_has_not_happened() {
 fn a_check_that_was_never_read_is_worse_than_an_early_verdict() {
     let mut world = world_with_faults(&[(50, Action::Heal)]);
     world.hear_assertions(1, Writer { process: 1, thread: 1 }, 4, b"{\"antithesis_assert\": {");
+    world.hear_writer_end(1, 1, 4);
     exit(&mut world, 5, 0, 0);
     assert_eq!(world.settle(world.ending(5).unwrap()).cause, Some(Cause::Unchecked));
 }

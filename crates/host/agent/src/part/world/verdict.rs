@@ -2,8 +2,12 @@
 
 use super::{Member, StopReason, World};
 use lockstep_episode::{Action, Fault, units::format_duration};
-use lockstep_record::{Cause, Outcome};
+use lockstep_record::{
+    Cause, Outcome,
+    pending::{self, Claim, Pending, Success},
+};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ending {
@@ -62,19 +66,33 @@ struct Fate {
     powered: Option<bool>,
     /// The file did not plan its kill, so the guest or caller that asked for it may yet ask for a restart.
     killed_on_request: bool,
-    /// How many times a fault has started its command again.
-    restarts: u32,
-    /// When its present command exited with 0. Only its own part knows, and the episode may end before the others hear.
-    own_success_ns: Option<u64>,
+    /// When faults have started its command again.
+    restarts_ns: Vec<u64>,
+    /// When its command exited with 0, by the number of restarts before that.
+    successes_ns: BTreeMap<u32, u64>,
+    /// The same of those that only its own part knows. The episode may end before the others hear.
+    unheard_ns: BTreeMap<u32, u64>,
+}
+
+impl Fate {
+    fn restarts(&self) -> u32 {
+        self.restarts_ns.len() as u32
+    }
+
+    /// Those that all parts have heard of, and the others that came before a time.
+    fn successes(&self, unheard_before_ns: u64) -> Vec<Success> {
+        let unheard = self.unheard_ns.iter().filter(|(_, at_ns)| **at_ns < unheard_before_ns);
+        let undone_ns = |restarts: u32| self.restarts_ns.get(restarts as usize).copied();
+        let success = |(restarts, at_ns): (&u32, &u64)| Success { at_ns: *at_ns, undone_ns: undone_ns(*restarts) };
+        self.successes_ns.iter().chain(unheard).map(success).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Command {
     #[default]
     Open,
-    Succeeded {
-        at_ns: u64,
-    },
+    Succeeded,
     Killed,
 }
 
@@ -84,27 +102,29 @@ impl Findings {
     }
 
     pub fn restarts(&self, member: u16) -> u32 {
-        self.fates[usize::from(member)].restarts
+        self.fates[usize::from(member)].restarts()
     }
 
     /// A restart can overtake this news. A kill that overtakes it found the command already ended.
     pub fn succeeded(&mut self, member: u16, restarts: u32, at_ns: u64) {
         let fate = &mut self.fates[usize::from(member)];
-        if fate.restarts == restarts {
-            fate.command = Command::Succeeded { at_ns };
+        fate.unheard_ns.remove(&restarts);
+        fate.successes_ns.insert(restarts, at_ns);
+        if fate.restarts() == restarts {
+            fate.command = Command::Succeeded;
         }
     }
 
     /// Returns what the other parts must hear.
     pub fn succeeded_here(&mut self, member: u16, at_ns: u64) -> StopReason {
         let fate = &mut self.fates[usize::from(member)];
-        fate.own_success_ns = Some(at_ns);
-        StopReason::Succeeded { member, restarts: fate.restarts, at_ns }
+        fate.unheard_ns.insert(fate.restarts(), at_ns);
+        StopReason::Succeeded { member, restarts: fate.restarts(), at_ns }
     }
 
     pub fn killed(&mut self, member: u16, restarts: u32) {
         let fate = &mut self.fates[usize::from(member)];
-        if fate.restarts == restarts {
+        if fate.restarts() == restarts {
             fate.command = Command::Killed;
         }
     }
@@ -148,7 +168,8 @@ impl World {
         let fate = &mut self.findings.fates[usize::from(member)];
         (fate.powered, fate.killed_on_request) = (Some(powered), requested);
         if starts {
-            (fate.command, fate.restarts, fate.own_success_ns) = (Command::Open, fate.restarts.wrapping_add(1), None);
+            fate.command = Command::Open;
+            fate.restarts_ns.push(now_ns);
         } else if fate.command == Command::Open {
             fate.command = Command::Killed;
         }
@@ -172,6 +193,15 @@ impl World {
         members.filter(|((_, member), _)| member.verdict).map(|((index, _), fate)| (index, fate.command))
     }
 
+    fn fate(&self, member: u16) -> &Fate {
+        &self.findings.fates[usize::from(member)]
+    }
+
+    /// When every verdict member first stood exited with 0, by all news and by this part's own exits before a time.
+    fn done_ns(&self, unheard_before_ns: u64) -> Option<u64> {
+        pending::done_ns(&Vec::from_iter(self.judges().map(|(index, _)| self.fate(index).successes(unheard_before_ns))))
+    }
+
     pub(super) fn awaits_restart(&self) -> bool {
         self.judges().any(|(_, command)| command == Command::Killed)
     }
@@ -183,7 +213,8 @@ impl World {
             (command == Command::Open || (command == Command::Killed && self.may_restart(index))).then_some(index)
         });
         // A cluster with no verdict member is there to be looked at, so even a failure leaves it running.
-        let decided = episode.has_verdict() && (open.is_none() || failure.is_some());
+        let done_ns = self.done_ns(0);
+        let decided = episode.has_verdict() && (open.is_none() || done_ns.is_some() || failure.is_some());
         let at_limit = now_ns >= episode.limit_ns;
         if let Some(failure) = failure.as_ref().filter(|_| decided || at_limit || cut_off.is_some()) {
             return Some(failure.clone().into());
@@ -191,10 +222,10 @@ impl World {
         if cut_off.is_some() || (!decided && !at_limit) {
             return cut_off.clone().map(|(cause, reason)| Ending::new(cause, reason, None));
         }
-        Some(match self.judges().find(|(_, command)| *command == Command::Killed) {
-            Some((index, _)) => self.killed(index),
-            None if !decided => self.timed_out(open),
-            None => self.passed(last_success_ns(self.judges()).unwrap_or(now_ns)),
+        Some(match (done_ns, self.judges().find(|(_, command)| *command == Command::Killed)) {
+            (Some(done_ns), _) => self.passed(done_ns),
+            (_, Some((index, _))) => self.killed(index),
+            _ => self.timed_out(open),
         })
     }
 
@@ -223,53 +254,56 @@ impl World {
         })
     }
 
-    /// The verdict members as this part knows them, with the exits that the limit or a kill overtook.
-    fn own_judges(&self) -> impl Iterator<Item = (u16, Command)> {
-        self.judges().map(|(index, heard)| {
-            let own_ns = self.findings.fates[usize::from(index)].own_success_ns;
-            let in_time_ns = own_ns.filter(|at_ns| *at_ns < self.plan.episode.limit_ns);
-            (index, in_time_ns.map_or(heard, |at_ns| Command::Succeeded { at_ns }))
-        })
-    }
-
-    /// How an episode ends that the limit or a kill has stopped. Any other part's verdict members may have been done just
-    /// before, so each part speaks for its own, and the gravest word counts.
-    fn second_thoughts(&self) -> Ending {
-        let first_here = |wanted| {
-            let mut here = self.own_judges().filter(|(index, _)| self.slot_of(*index).is_some());
-            here.find(|(_, command)| *command == wanted).map(|(index, _)| index)
-        };
-        let knows_more = !self.own_judges().eq(self.judges());
-        let done = self.own_judges().filter(|(_, command)| matches!(command, Command::Succeeded { .. }));
-        match (first_here(Command::Killed), first_here(Command::Open)) {
-            (Some(index), _) => self.killed(index),
-            (_, Some(index)) => self.timed_out(Some(index)),
-            _ => self.passed(last_success_ns(done).filter(|_| knows_more).unwrap_or(u64::MAX)),
-        }
-    }
-
-    /// This part's last word. A failure that the end overtook counts, unless the last verdict member was done by then. And
-    /// whatever could not be checked, or did not happen, is no pass.
-    pub fn settle(&self, mut ending: Ending) -> Ending {
+    /// What this part adds to an ending that all have agreed on, unless nothing can change it.
+    ///
+    /// Exits and failures may have come just before the stop. A failure counts unless the last verdict member was done by
+    /// then. And whatever could not be checked, or did not happen, is no pass.
+    pub fn pending(&self, ending: &Ending) -> Option<Pending> {
         if ending.outcome == Outcome::ClusterFailed || self.findings.failure.is_some() {
-            return ending;
+            return None;
         }
-        if matches!(ending.cause, Some(Cause::Killed | Cause::Limit)) && self.plan.episode.has_verdict() {
-            ending = self.second_thoughts();
+        let limit_ns = self.plan.episode.limit_ns;
+        let own_judges = Vec::from_iter(self.judges().filter(|(index, _)| self.slot_of(*index).is_some()));
+        let successes = Vec::from_iter(own_judges.iter().map(|(index, _)| self.fate(*index).successes(limit_ns)));
+        let mut claims = Vec::new();
+        let mut claim = |done_ns: [u64; 2], Ending { cause, reason, culprit, .. }: Ending| {
+            claims.extend(cause.zip(reason).map(|(cause, reason)| Claim { done_ns, cause, reason, culprit }));
+        };
+        if let Some(failure) = self.findings.own_failure.clone() {
+            claim([failure.at_ns, u64::MAX], failure.into());
         }
-        let done_ns = last_success_ns(self.own_judges()).unwrap_or(u64::MAX);
-        if let Some(overtaken) = self.findings.own_failure.clone().filter(|failure| failure.at_ns <= done_ns) {
-            return overtaken.into();
+        let may_be_done = matches!(ending.cause, Some(Cause::Killed | Cause::Limit)) && self.plan.episode.has_verdict();
+        if may_be_done {
+            let is_undone = |own: &[Success]| own.last().is_none_or(|last| last.undone_ns.is_some());
+            let undone = own_judges.iter().zip(&successes).filter(|(_, own)| is_undone(own)).map(|(judge, _)| *judge);
+            match undone.min_by_key(|(_, command)| *command != Command::Killed) {
+                Some((index, Command::Killed)) => claim([u64::MAX; 2], self.killed(index)),
+                Some((index, _)) => claim([u64::MAX; 2], self.timed_out(Some(index))),
+                None => {}
+            }
+        } else if ending.cause != Some(Cause::Early) {
+            claim([0, u64::MAX], ending.clone());
         }
-        let unchecked = |member: &Member| Some(Ending::new(Cause::Unchecked, member.unchecked_by(done_ns)?, None));
-        let missed = |member: &Member| Some(Ending::new(Cause::MissedFault, member.signals.missed.clone()?, None));
-        let flaw = self.members.iter().find_map(unchecked).or_else(|| self.members.iter().find_map(missed));
-        flaw.filter(|_| matches!(ending.cause, None | Some(Cause::Early))).unwrap_or(ending)
+        let unchecked = self.members.iter().filter_map(Member::first_unchecked).map(|flaw| (Cause::Unchecked, flaw));
+        let missed =
+            self.members.iter().filter_map(|member| Some((Cause::MissedFault, member.signals.missed.clone()?)));
+        for (cause, (at_ns, why)) in unchecked.chain(missed) {
+            claim([at_ns, u64::MAX], Ending::new(cause, why, None));
+        }
+        if may_be_done {
+            // Had all heard of the last exit, it would have ended the episode.
+            let unheard_ns = own_judges.iter().flat_map(|(index, _)| self.fate(*index).unheard_ns.values());
+            unheard_ns.for_each(|at_ns| claim([*at_ns; 2], self.passed(*at_ns)));
+        } else if ending.cause == Some(Cause::Early) {
+            claim([0, u64::MAX], ending.clone());
+        }
+        Some(Pending { successes, claims })
     }
-}
 
-/// When the last of some verdict members exited with 0, if all have.
-fn last_success_ns(judges: impl Iterator<Item = (u16, Command)>) -> Option<u64> {
-    let success_ns = |(_, command)| if let Command::Succeeded { at_ns } = command { Some(at_ns) } else { None };
-    judges.map(success_ns).reduce(|one, other| Some(one?.max(other?)))?
+    /// How the episode ends by all that this part knows. Joining the parts' records has the last word.
+    pub fn settle(&self, ending: Ending) -> Ending {
+        let Some(pending) = self.pending(&ending) else { return ending };
+        let claim = pending.claim(self.done_ns(self.plan.episode.limit_ns));
+        claim.map_or(Ending::PASS, |Claim { cause, reason, culprit, .. }| Ending::new(cause, reason, culprit))
+    }
 }

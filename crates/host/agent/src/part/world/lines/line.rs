@@ -1,0 +1,72 @@
+//! Where one line ends, and what can be told of it before that.
+
+use serde::de::IgnoredAny;
+use std::mem;
+
+#[derive(Clone, Default)]
+pub struct Line {
+    pub bytes: Vec<u8>,
+    /// A sibling thread may have written a part of it, which could not be put in its place.
+    pub is_torn: bool,
+    /// How many braces are open. It stays 0 in a line that is no object.
+    depth: usize,
+    in_string: bool,
+    is_escaped: bool,
+}
+
+impl Line {
+    /// Says whether the byte ends it.
+    pub fn push(&mut self, byte: u8) -> bool {
+        self.bytes.push(byte);
+        match byte {
+            b'{' if self.bytes.len() == 1 => self.depth = 1,
+            b'\n' => return self.depth == 0 || self.in_string,
+            _ if self.depth == 0 || mem::take(&mut self.is_escaped) => {}
+            b'"' => self.in_string ^= true,
+            _ if self.in_string => self.is_escaped = byte == b'\\',
+            b'{' => self.depth += 1,
+            b'}' => {
+                self.depth -= 1;
+                return self.depth == 0;
+            }
+            _ => {}
+        }
+        false
+    }
+
+    pub fn is_object(&self) -> bool {
+        self.bytes.starts_with(b"{")
+    }
+
+    /// Whether it is a JSON object, or the start of one.
+    pub fn is_sound(&self) -> bool {
+        // A number that is cut short may pass for a wrong one.
+        let is_of_number = |byte: &u8| !self.in_string && b"+-.eE".contains(byte);
+        let end = self.bytes.iter().rposition(|byte| !is_of_number(byte)).map_or(0, |last| last + 1);
+        let is_json = |text: &[u8]| serde_json::from_slice(text).map_or_else(|error| error.is_eof(), |IgnoredAny| true);
+        let text = &self.bytes[..end];
+        self.is_object() && (is_json(text) || is_json(with_nulls(&String::from_utf8_lossy(text)).as_bytes()))
+    }
+
+    /// Whether its writer has left it open, and begins another with this text.
+    pub fn is_given_up_for(&self, text: &[u8]) -> bool {
+        let wants_value = || matches!(self.bytes.trim_ascii_end().last(), Some(b'[' | b':' | b','));
+        text.starts_with(b"{") && self.bytes.ends_with(b"\n") && (has_known_key(text) || !wants_value())
+    }
+}
+
+pub fn has_known_key(object: &[u8]) -> bool {
+    [&b"\"antithesis_"[..], b"\"lockstep_history"].iter().any(|key| object[1..].trim_ascii_start().starts_with(key))
+}
+
+/// Whether a piece is the start of a line, and not a part of an object that happens to start with a brace.
+pub fn begins_line(piece: &[u8]) -> bool {
+    let first_line = piece.iter().position(|byte| *byte == b'\n').map(|end| &piece[..end]);
+    let is_whole = |line: &[u8]| line == b"{" || serde_json::from_slice::<IgnoredAny>(line).is_ok();
+    piece.starts_with(b"{") && (has_known_key(piece) || first_line.is_some_and(is_whole))
+}
+
+/// Python writes these words for floats, though JSON has none such.
+pub fn with_nulls(text: &str) -> String {
+    ["NaN", "-Infinity", "Infinity"].iter().fold(text.to_owned(), |text, word| text.replace(word, "null"))
+}

@@ -1,0 +1,167 @@
+//! Joins what a member's threads write to the file of assertions into *lines*: JSON objects, however they are laid out, and
+//! any other text up to its newline.
+
+mod line;
+mod process;
+
+pub use line::{Line, with_nulls};
+
+use process::ProcessLines;
+use std::collections::BTreeMap;
+
+/// The most that one member's unfinished lines may take, and how many there may be.
+pub const MAX_UNFINISHED_BYTES: usize = 16 << 20;
+const MAX_UNFINISHED_LINES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Writer {
+    pub process: u32,
+    pub thread: u32,
+}
+
+/// One member's lines that are still being written.
+#[derive(Clone, Default)]
+pub struct Lines {
+    /// Of the processes that have any.
+    processes: BTreeMap<u32, ProcessLines>,
+    pieces: u64,
+}
+
+impl Lines {
+    /// The memory that they take.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.unfinished().map(|(_, line)| size_of::<Line>() + line.bytes.len()).sum()
+    }
+
+    /// Takes a thread's next bytes, and returns the lines that they finish. One that finds no room is cut short.
+    pub fn add(&mut self, Writer { process, thread }: Writer, at_ns: u64, piece: &[u8]) -> Vec<Line> {
+        let (mut own, mut lines) = (self.processes.remove(&process).unwrap_or_default(), Vec::new());
+        self.pieces += 1;
+        own.add(thread, (at_ns, self.pieces), piece, &mut lines);
+        let sizes = self.processes.values().map(ProcessLines::size);
+        let (count, bytes) = sizes.fold(own.size(), |sums, size| (sums.0 + size.0, sums.1 + size.1));
+        if count > MAX_UNFINISHED_LINES || bytes > MAX_UNFINISHED_BYTES {
+            own.cut_short(thread, &mut lines);
+        }
+        if own.unfinished().next().is_some() {
+            self.processes.insert(process, own);
+        }
+        lines
+    }
+
+    /// Each with the time of its last piece.
+    pub fn unfinished(&self) -> impl Iterator<Item = (u64, &Line)> {
+        self.processes.values().flat_map(ProcessLines::unfinished)
+    }
+
+    /// Takes out those of one process, or of all.
+    pub fn take(&mut self, process: Option<u32>) -> Self {
+        let taken = self.processes.extract_if(.., |own, _| process.is_none_or(|process| process == *own));
+        Self { processes: taken.collect(), pieces: self.pieces }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+    fn join(pieces: &[(u32, &str)]) -> Vec<String> {
+        let mut lines = Lines::default();
+        let add = |&(thread, piece): &(u32, &str)| lines.add(Writer { process: 1, thread }, 0, piece.as_bytes());
+        pieces.iter().flat_map(add).map(|line| String::from_utf8(line.bytes).unwrap()).collect()
+    }
+
+    #[test]
+    fn an_object_ends_with_its_brace_and_other_text_with_its_line() {
+        let indented = "{\n\"a\": [\n{\n\"b\": \"}\\\"\\\\\"\n}\n]\n}";
+        assert_eq!(join(&[(1, indented), (1, "\n no } {\n{}{}")]), [indented, "no } {\n", "{}", "{}"]);
+    }
+
+    #[test]
+    fn an_object_that_is_left_open_does_not_swallow_the_next() {
+        for (open, next) in [("{\"a\n", "{}"), ("{\"a\": 1\n", "{}"), ("{\"a\": [\n", "{\"antithesis_assert\": 1}")] {
+            assert_eq!(join(&[(1, open), (1, next)]), [open, next]);
+        }
+    }
+
+    #[test]
+    fn a_line_may_pass_from_thread_to_thread_while_others_write_their_own() {
+        let pieces =
+            [(1, "{\"a\": ["), (2, "{\"event\": 1}\n"), (3, "{}"), (4, "{\"antithesis_"), (4, "x\": 1}"), (2, "]}")];
+        assert_eq!(join(&pieces), ["{\"event\": 1}", "{\"antithesis_x\": 1}", "{\"a\": [{}]}"]);
+    }
+
+    #[test]
+    fn text_that_threads_have_torn_is_marked() {
+        let mut lines = Lines::default();
+        for (thread, piece) in [(1, "{\"antith"), (2, "esis_assert\": ?}")] {
+            lines.add(Writer { process: 1, thread }, 0, piece.as_bytes());
+        }
+        assert!(lines.unfinished().any(|(_, line)| line.is_torn));
+    }
+
+    const OBJECTS: [&str; 5] = [
+        r#"{"antithesis_assert":{"message":"a{b}\"c","details":[{"x":-1.5e3},{}],"condition":false}}"#,
+        r#"{"lockstep_history":{"operations":[{"write":1},{"read":null},{"read":2}]}}"#,
+        r#"{"state":{"of":[10,20,{"y":true}]}}"#,
+        r#"{"}":"{"}"#,
+        "{}",
+    ];
+
+    /// Some objects as one text, cut into pieces of these lengths.
+    fn cut(objects: &[usize], end: &str, lengths: &[usize]) -> Vec<String> {
+        let text: String = objects.iter().flat_map(|nth| [OBJECTS[*nth], end]).collect();
+        let mut rest = &text[..];
+        let next = |length: &usize| {
+            let piece;
+            (piece, rest) = rest.split_at(rest.len().min(*length));
+            (!piece.is_empty()).then(|| piece.to_owned())
+        };
+        lengths.iter().cycle().map_while(next).collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 5000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn threads_that_each_write_whole_objects_cut_anywhere_are_kept_apart(
+            writers in vec((vec(0..OBJECTS.len(), 1..4), any::<bool>(), vec(1..30usize, 1..4)), 2..4),
+            mut turns in vec(0..3usize, 0..200),
+        ) {
+            let pieces = Vec::from_iter(writers.iter().map(|(objects, newline, lengths)| {
+                cut(objects, if *newline { "\n" } else { "" }, lengths)
+            }));
+            turns.extend(pieces.iter().enumerate().flat_map(|(thread, own)| vec![thread; own.len()]));
+            let mut left = Vec::from_iter(pieces.iter().map(|own| own.iter()));
+            let next = |thread: usize| Some((thread as u32, left.get_mut(thread)?.next()?.as_str()));
+            let mut found = join(&Vec::from_iter(turns.into_iter().filter_map(next)));
+            let mut written = Vec::from_iter(writers.iter().flat_map(|(objects, ..)| objects).map(|nth| OBJECTS[*nth]));
+            found.sort();
+            written.sort();
+            prop_assert_eq!(found, written);
+        }
+
+        #[test]
+        fn one_text_cut_anywhere_may_pass_from_thread_to_thread(objects in vec(0..3usize, 1..4), lengths in vec(1..30usize, 1..4)) {
+            let pieces = cut(&objects, "\n", &lengths);
+            let found = join(&Vec::from_iter((0..).zip(pieces.iter().map(String::as_str))));
+            prop_assert_eq!(found, Vec::from_iter(objects.iter().map(|nth| OBJECTS[*nth])));
+        }
+
+        /// A piece that starts with a brace can leave both readings open. Then the check must be seen to be unread.
+        #[test]
+        fn a_check_that_a_pool_of_threads_writes_is_never_misread(
+            object in 0..2usize, lengths in vec(1..30usize, 1..4), threads in vec(0..4u32, 1..20),
+        ) {
+            let (pieces, mut lines) = (cut(&[object], "\n", &lengths), Lines::default());
+            let add = |(thread, piece): (u32, &String)| lines.add(Writer { process: 1, thread }, 0, piece.as_bytes());
+            let found = Vec::from_iter(threads.into_iter().cycle().zip(&pieces).flat_map(add));
+            if !matches!(&found[..], [line] if line.bytes == OBJECTS[object].as_bytes()) {
+                let mut unread = found.iter().filter(|line| !line.is_sound()).chain(lines.unfinished().map(|it| it.1));
+                prop_assert!(pieces[1..].iter().any(|piece| piece.starts_with('{')), "nothing was in doubt");
+                prop_assert!(unread.any(|line| line.is_torn || line::has_known_key(&line.bytes)));
+            }
+        }
+    }
+}
