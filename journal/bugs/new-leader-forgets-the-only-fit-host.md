@@ -8,7 +8,7 @@
 
 **Fix.** They are stored under `proven/BATCH/EPISODE` until the batch ends.
 
-**Test.** In `farm/placing/tests/retries.rs`: `a_new_leader_waits_for_a_host_that_has_run_an_episode_however_long_it_is_lost`. The script takes 11 minutes, and was not run again.
+**Test.** In `farm/placing/tests/retries.rs`: `a_new_leader_waits_for_a_host_that_has_run_an_episode_however_long_it_is_lost`. The script, which takes 11 minutes, passed once.
 
 **Cost.** One small write for each submitted episode and each host that starts it, whatever its repeats and branches. Its time was not measured.
 
