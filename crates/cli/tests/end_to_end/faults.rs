@@ -361,7 +361,7 @@ fn a_crash_ends_a_member_in_the_middle_of_computing() {
 #[test]
 fn a_guest_can_ask_for_these_faults_too_and_they_replay_exactly() {
     let members = talkers(&[("a", &["b", "c"]), ("b", &["a", "c"]), ("c", &["a", "b"])])
-        .replace("files", "may_crash = true\nfiles");
+        .replace("\nfiles", "\nmay_crash = true\nfiles");
     let lines = [
         "crash = 'a'",
         "relaunch = 'a'",

@@ -57,7 +57,25 @@ static void a_stopped_waiter_is_in_no_deadlock(void) {
     EQ(wait_status(killer), 0);
 }
 
+// Any order that came from the kernel's addresses would differ in a replay.
+static void the_first_holder_is_the_one_that_is_named(void) {
+    int fd = OK(open("shared", O_RDWR | O_CREAT, 0600)), ready[2];
+    OK(pipe(ready));
+    for (int round = 0; round < 20; round++) {
+        pid_t holders[6];
+        for (int i = 0; i < 6; i++) {
+            holders[i] = CHILD(OK(lock(fd, F_SETLK, F_RDLCK)); EQ(write(ready[1], "", 1), 1); pause());
+            EQ(read(ready[0], (char[1]){}, 1), 1);
+        }
+        struct flock asked = {F_WRLCK};
+        OK(fcntl(fd, F_GETLK, &asked));
+        for (int i = 0; i < 6; i++) OK(kill(holders[i], SIGKILL)), wait_status(holders[i]);
+        EQ(asked.l_pid, holders[0]);
+    }
+}
+
 int main(void) {
+    RUN(the_first_holder_is_the_one_that_is_named);
     RUN(a_position_outlasts_its_descriptor_and_the_entries_before_it);
     RUN(a_lock_is_not_granted_through_a_closed_descriptor);
     RUN(a_stopped_waiter_is_in_no_deadlock);

@@ -43,6 +43,34 @@ static void bytes_that_a_splice_is_writing_go_to_nobody_else(void) {
     EQ(wait_status(splicer) | wait_status(reader), 0);
 }
 
+static void stop(pid_t child) {
+    await_sleep(child);
+    OK(kill(child, SIGSTOP));
+    EQ(waitpid(child, NULL, WUNTRACED), child);
+}
+
+static void a_stopped_splice_lets_go_of_its_pipe_and_loses_nothing(void) {
+    int ends[2], sockets[2];
+    OK(pipe(ends));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets));
+    pid_t splicer = CHILD(splice(sockets[0], NULL, ends[1], NULL, 9, 0));
+    await_sleep(splicer);
+    pid_t writer = CHILD(EQ(write(ends[1], "ab", 2), 2));
+    sleep_ms(20);
+    stop(splicer);
+    EQ(wait_status(writer), 0);
+    OK(kill(splicer, SIGKILL));
+    EQ(wait_status(splicer), SIGKILL);
+
+    while (send(sockets[0], data, sizeof data, MSG_DONTWAIT) > 0) {}
+    stop(splicer = CHILD(splice(ends[0], NULL, sockets[0], NULL, 1, 0)));
+    EQ(read(ends[0], data, 1), 1);
+    OK(kill(splicer, SIGKILL));
+    EQ(wait_status(splicer), SIGKILL);
+    EQ(read(ends[0], data + 1, 9), 1);
+    CHECK(!memcmp(data, "ab", 2) || !memcmp(data, "ba", 2));
+}
+
 static void a_splice_that_must_not_block_does_not_wait_for_a_unix_socket(void) {
     int ends[2], sockets[2];
     OK(pipe(ends));
@@ -57,5 +85,6 @@ int main(void) {
     RUN(writes_take_whole_pages);
     RUN(a_first_packet_joins_the_page_before_it);
     RUN(bytes_that_a_splice_is_writing_go_to_nobody_else);
+    RUN(a_stopped_splice_lets_go_of_its_pipe_and_loses_nothing);
     RUN(a_splice_that_must_not_block_does_not_wait_for_a_unix_socket);
 }

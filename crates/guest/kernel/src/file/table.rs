@@ -12,6 +12,8 @@ pub struct Descriptor {
 
 /// Files are dropped with no borrow held, since closing one can wake or close others.
 pub struct FdTable {
+    /// It counts up, so an order by it is the same in a replay.
+    pub id: u64,
     slots: RefCell<Vec<Option<Descriptor>>>,
     /// No slot below this is free.
     lowest_free: Cell<usize>,
@@ -19,14 +21,25 @@ pub struct FdTable {
     pub limit: Cell<usize>,
 }
 
+fn new_id() -> u64 {
+    static LAST: Global<Cell<u64>> = Global::new(Cell::new(0));
+    LAST.update(|last| last + 1);
+    LAST.get()
+}
+
 impl FdTable {
     pub fn new(limit: usize) -> Rc<Self> {
-        Rc::new(Self { slots: RefCell::default(), lowest_free: Cell::new(0), limit: Cell::new(limit) })
+        Rc::new(Self { id: new_id(), slots: RefCell::default(), lowest_free: Cell::new(0), limit: Cell::new(limit) })
     }
 
     /// A separate table with the same open files.
     pub fn duplicate(&self) -> Rc<Self> {
-        Rc::new(Self { slots: self.slots.clone(), lowest_free: self.lowest_free.clone(), limit: self.limit.clone() })
+        Rc::new(Self {
+            id: new_id(),
+            slots: self.slots.clone(),
+            lowest_free: self.lowest_free.clone(),
+            limit: self.limit.clone(),
+        })
     }
 
     /// The descriptor, even one opened with `O_PATH`.

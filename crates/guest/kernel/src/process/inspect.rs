@@ -47,6 +47,9 @@ impl Thread {
         self.task.cgroup.replace(Some(self.process.cgroup()).filter(|group| !group.is_root()));
         let is_stopped = self.tracing.stop.get().is_some() || self.process.state() == State::Stopped;
         self.task.set_held(!self.is_ending() && (is_stopped || self.process.cgroup().holds_threads()));
+        if self.task.is_held() {
+            crate::io::pipe::review_holds();
+        }
     }
 
     /// Whether on Linux it would have left the call that it waits in, for a signal, a stop or its group's freeze.

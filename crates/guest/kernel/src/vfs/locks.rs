@@ -18,14 +18,14 @@ const END: u64 = 1 << 63;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Owner {
-    /// POSIX locks belong to a descriptor table, named by its address.
-    Table(usize),
+    /// POSIX locks belong to a descriptor table.
+    Table(u64),
     Description(u64),
 }
 
 impl Owner {
     pub fn of_table(table: &FdTable) -> Self {
-        Self::Table(core::ptr::from_ref(table).addr())
+        Self::Table(table.id)
     }
 }
 
