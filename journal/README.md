@@ -118,4 +118,5 @@ their day, and [the performance page](../docs/performance.md) has the current on
 - [Figures for 3e5d2b2](first-release-figures.md)
 - [The same episodes on Linux and in Lockstep](comparison-with-linux.md)
 - [Figures for 596ea74](second-release-figures.md)
+- [What the fixes after 82a61bc cost](cost-of-the-fixes.md)
 - [Figures for a7cb0ad, against 596ea74](third-release-figures.md)

@@ -12,6 +12,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [agent-upgraded-first-stays-down](agent-upgraded-first-stays-down.md) | An agent that was upgraded before its controller stayed down | mended |
 | [altered-upload-is-never-replaced](altered-upload-is-never-replaced.md) | An altered upload was never replaced by a good one | mended |
 | [api-ignores-unknown-query-and-body](api-ignores-unknown-query-and-body.md) | The API ignored queries and bodies where it took none | mended |
+| [backup-from-before-upgrade-discards-the-log](backup-from-before-upgrade-discards-the-log.md) | Restoring a backup from before the upgrade discarded the log | mended |
 | [batch-that-cannot-fit-starves-the-rest](batch-that-cannot-fit-starves-the-rest.md) | A batch that did not fit beside a paused cluster stopped all later ones | mended |
 | [bind-mounted-file-loses-its-data](bind-mounted-file-loses-its-data.md) | A bind-mounted file lost its data when its source was replaced | mended |
 | [branch-forgets-its-lost-attempts](branch-forgets-its-lost-attempts.md) | A cancelled branch's report forgot its lost attempts | mended |
@@ -33,6 +34,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [check-fails-correct-register-while-threads-run](check-fails-correct-register-while-threads-run.md) | `History.check()` failed a right history while threads still ran | mended |
 | [cleaned-shelf-gives-member-missing-files](cleaned-shelf-gives-member-missing-files.md) | A partly cleaned shelf gave a member missing files | mended |
 | [closed-raw-socket-crashes-kernel](closed-raw-socket-crashes-kernel.md) | A raw socket that was bound and closed panicked the guest kernel | mended |
+| [closed-terminal-kills-leaders-children](closed-terminal-kills-leaders-children.md) | Closing a terminal killed a living leader's children | mended |
 | [code-that-reads-itself-spoils-replay](code-that-reads-itself-spoils-replay.md) | Code that reads itself sees a replay's patch (open) | open |
 | [collect-drops-kept-warp-logs](collect-drops-kept-warp-logs.md) | `collect` dropped warp logs that were asked for | mended |
 | [collect-exits-0-with-lost-upload](collect-exits-0-with-lost-upload.md) | `collect` exited with 0 though an upload was lost | mended |
@@ -45,7 +47,9 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [correct-history-with-timeouts-is-undecided](correct-history-with-timeouts-is-undecided.md) | A right history with time-outs was `incomplete` | mended |
 | [cp-loses-times-and-modes](cp-loses-times-and-modes.md) | `cp` kept neither times nor all modes | mended |
 | [cp-of-run-folder-destroys-cluster](cp-of-run-folder-destroys-cluster.md) | `cp` of `/run` panicked the guest's kernel | mended |
+| [cp-turns-early-times-into-1970](cp-turns-early-times-into-1970.md) | `cp` turned times before 1970 into 1970 | mended |
 | [cpu-timer-signals-the-sleeping-thread](cpu-timer-signals-the-sleeping-thread.md) | A CPU timer's signal went to a sleeping thread | mended |
+| [crash-in-recovery-is-excused-by-the-signal](crash-in-recovery-is-excused-by-the-signal.md) | A second server's own death was excused by the first one's signal | mended |
 | [cut-at-the-end-hangs-episode-for-ever](cut-at-the-end-hangs-episode-for-ever.md) | A cut between agents as an episode ended hung it for ever | mended |
 | [cut-link-defeats-real-limit-and-cancel](cut-link-defeats-real-limit-and-cancel.md) | While a link between agents was cut, neither `real_limit` nor `cancel` ended an episode | mended |
 | [cut-off-leader-keeps-the-lead](cut-off-leader-keeps-the-lead.md) | A leader that reached only etcd kept the lead, and failed healthy hosts' clusters | mended |
@@ -54,8 +58,10 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [doctor-fails-without-tmpdir](doctor-fails-without-tmpdir.md) | `doctor` gave no finding if `TMPDIR` was missing | mended |
 | [drained-host-fails-episodes-that-need-two](drained-host-fails-episodes-that-need-two.md) | Draining one of two hosts failed an episode that needs both | mended |
 | [drained-host-keeps-taking-queued-branches](drained-host-keeps-taking-queued-branches.md) | A drained host kept taking a sweep's queued branches | mended |
+| [edge-triggered-epoll-misses-repeats](edge-triggered-epoll-misses-repeats.md) | Edge-triggered epoll missed Linux's repeats of `EPOLLOUT` | mended |
 | [editing-one-result-spoils-the-others](editing-one-result-spoils-the-others.md) | An edit of one folder's upload spoiled all others (narrowed) | open |
 | [empty-etcd-before-late-mount-forgets-the-farm](empty-etcd-before-late-mount-forgets-the-farm.md) | An empty etcd and a late mount together forgot the farm | mended |
+| [end-cuts-an-assertion-and-spoils-the-pass](end-cuts-an-assertion-and-spoils-the-pass.md) | The cluster's own stop cut an assertion, and spoiled the pass | mended |
 | [ended-charge-passes-as-busy](ended-charge-passes-as-busy.md) | Idle time after a fault passed as busy, with no warp on record | mended |
 | [ended-cluster-loses-its-files-before-retention](ended-cluster-loses-its-files-before-retention.md) | An ended cluster's uploads were deleted before its results | mended |
 | [episode-that-needs-two-hosts-waits-for-an-empty-one](episode-that-needs-two-hosts-waits-for-an-empty-one.md) | An episode that needs two hosts waited for an empty one | mended |
@@ -68,19 +74,24 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [failed-cluster-serves-short-warp-log](failed-cluster-serves-short-warp-log.md) | A failed cluster's warp log lacked warps whose effects were seen | mended |
 | [failed-fork-keeps-some-copies](failed-fork-keeps-some-copies.md) | A fork that failed in a stall of etcd kept some live copies | mended |
 | [false-assertion-is-dropped-and-episode-passes](false-assertion-is-dropped-and-episode-passes.md) | A false assertion passed if its line was long, split or indented | mended |
+| [farms-on-two-etcds-that-share-objects-become-one](farms-on-two-etcds-that-share-objects-become-one.md) | A new farm on an empty etcd took over another farm, and deleted its results | mended |
 | [farms-that-share-objects-delete-each-others-results](farms-that-share-objects-delete-each-others-results.md) | Two farms on one object store deleted each other's results | mended |
 | [file-calls-read-too-long](file-calls-read-too-long.md) | File calls read longer than on ext4 (open) | open |
+| [file-lock-outlives-its-process](file-lock-outlives-its-process.md) | A file lock outlived its process | mended |
 | [files-entry-fails-the-cluster](files-entry-fails-the-cluster.md) | Some entries of `files` failed the cluster | mended |
 | [flood-stalls-member-long-after-it-ends](flood-stalls-member-long-after-it-ends.md) | A flood stalled a member's programs long after it had ended | mended |
 | [flood-to-frozen-member-spoils-replay](flood-to-frozen-member-spoils-replay.md) | A flood to a frozen member spoiled replays | mended |
 | [folder-has-two-identities-after-undone-rename](folder-has-two-identities-after-undone-rename.md) | A folder had two identities after a power loss undid its rename | mended |
+| [follow-stalls-the-episode](follow-stalls-the-episode.md) | `follow` of 10,000 files, or over looping links, stalled the episode | mended |
 | [follow-until-drops-lines-of-spread-cluster](follow-until-drops-lines-of-spread-cluster.md) | `logs --follow --until` dropped lines of a spread cluster | mended |
 | [forgotten-multipart-upload-fails-a-pass](forgotten-multipart-upload-fails-a-pass.md) | One 404 from S3 in an upload turned a pass into `cluster-failed` | mended |
 | [fork-charges-copied-pages](fork-charges-copied-pages.md) | After a fork, the host's page copies were charged | mended |
 | [fork-ignores-the-agents-own-memory](fork-ignores-the-agents-own-memory.md) | A fork's estimate left out the agent's own memory | mended |
 | [fork-refused-after-child-was-reaped](fork-refused-after-child-was-reaped.md) | Near the process limit, `EAGAIN` depended on the host | mended |
 | [forward-drops-input-after-servers-half-close](forward-drops-input-after-servers-half-close.md) | `forward` dropped a client's bytes after the server's half-close | mended |
+| [forward-resets-a-reply-that-was-whole](forward-resets-a-reply-that-was-whole.md) | `forward` reset a reply that was whole | mended |
 | [forward-turns-reset-into-clean-end](forward-turns-reset-into-clean-end.md) | `forward` turned a reset into a clean end | mended |
+| [freeze-makes-a-signals-death-a-failure](freeze-makes-a-signals-death-a-failure.md) | Other faults used up a wrapper's time to pass a signal's code on | mended |
 | [frozen-member-still-writes-back](frozen-member-still-writes-back.md) | A frozen member's disk still wrote back | mended |
 | [full-disk-panics-young-cluster](full-disk-panics-young-cluster.md) | A full disk at the first block of warps panicked the agent's thread | mended |
 | [full-disk-refuses-overwrite-of-given-file](full-disk-refuses-overwrite-of-given-file.md) | A full disk refused an overwrite of a file from `files` | mended |
@@ -92,15 +103,21 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [full-old-etcd-denies-confirmed-batches](full-old-etcd-denies-confirmed-batches.md) | An etcd that was both full and old denied confirmed batches | mended |
 | [go-loop-is-never-preempted](go-loop-is-never-preempted.md) | Go could never preempt some loops | mended |
 | [guest-output-breaks-junit](guest-output-breaks-junit.md) | A guest's U+FFFF made the JUnit file invalid | mended |
+| [hard-links-in-the-base-come-apart](hard-links-in-the-base-come-apart.md) | Hard links in images and `files` came apart | mended |
 | [history-with-large-integers-passes](history-with-large-integers-passes.md) | A stale read passed if its values were over 64 bits | mended |
+| [hold-beside-a-command-stands-still](hold-beside-a-command-stands-still.md) | A hold stood still once another caller's command had ended | mended |
+| [hold-kills-what-its-command-did-not-start](hold-kills-what-its-command-did-not-start.md) | `hold` killed what its command had not started | mended |
+| [hold-never-reaps-its-commands-daemons](hold-never-reaps-its-commands-daemons.md) | `hold` never reaped its command's daemons | mended |
 | [hold-replies-give-stale-clock](hold-replies-give-stale-clock.md) | A spread cluster's hold replies were seconds behind its clock | mended |
 | [host-load-flips-verdict](host-load-flips-verdict.md) | The host's load can flip a verdict (open) | open |
 | [idle-connections-get-server-killed-for-memory](idle-connections-get-server-killed-for-memory.md) | Idle connections kept their buffers, so a small server was killed for memory | mended |
 | [image-folder-replaced-by-file-refused](image-folder-replaced-by-file-refused.md) | An image in which a file replaces a folder was refused | mended |
+| [image-loses-files-after-a-sized-folder](image-loses-files-after-a-sized-folder.md) | An image lost the files after a folder or link with a size | mended |
 | [image-owner-lost-beside-line-feed](image-owner-lost-beside-line-feed.md) | An image's file lost its owner beside a line feed | mended |
 | [image-sparse-file-misread](image-sparse-file-misread.md) | A sparse file in an image was garbled | mended |
 | [image-workdir-with-slash-fails](image-workdir-with-slash-fails.md) | An image's `WorkingDir` of `/app/` was `cluster-failed` | mended |
 | [image-zstd-layer-with-leading-frame-refused](image-zstd-layer-with-leading-frame-refused.md) | A zstd layer that starts with a skippable frame was refused | mended |
+| [inheriting-mutex-is-not-handed-over](inheriting-mutex-is-not-handed-over.md) | A priority-inheriting mutex was not handed over | mended |
 | [interrupt-hides-failure-to-save](interrupt-hides-failure-to-save.md) | After Ctrl-C, a failure to save was not told | mended |
 | [interrupted-collect-mixes-runs-results](interrupted-collect-mixes-runs-results.md) | An interrupted `collect` mixed two runs' results | mended |
 | [interrupted-fork-keeps-its-copies](interrupted-fork-keeps-its-copies.md) | A caller that hung up while the store stalled left its clusters behind | mended |
@@ -114,19 +131,23 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [large-blocking-read-hangs](large-blocking-read-hangs.md) | A blocking read that waited for more than the buffers hold hung | mended |
 | [large-cluster-goes-to-hosts-that-are-too-small](large-cluster-goes-to-hosts-that-are-too-small.md) | An episode failed on small hosts while a large one was idle | mended |
 | [large-commits-pass-etcds-limit](large-commits-pass-etcds-limit.md) | A commit of many large values could pass etcd's limit on a request | mended |
-| [large-heap-beats-its-time-out](large-heap-beats-its-time-out.md) | With a large heap, a task beat its time-out | mended |
+| [large-heap-beats-its-time-out](large-heap-beats-its-time-out.md) | With a large heap, a task beat its time-out | narrowed |
 | [large-record-loses-every-host](large-record-loses-every-host.md) | One large record locked out every host that ran its episode | mended |
 | [large-records-lock-host-out](large-records-lock-host-out.md) | A host whose ended records passed 64 MiB could not join again | mended |
+| [large-reservation-escapes-memory-cap](large-reservation-escapes-memory-cap.md) | Copies in a vast reservation escaped the memory cap | mended |
+| [large-reservation-kills-forked-workers](large-reservation-kills-forked-workers.md) | A vast reservation got forked workers killed | mended |
 | [large-sweep-breaks-agents-links](large-sweep-breaks-agents-links.md) | A large sweep kept breaking agents' links | mended |
 | [large-sweep-exhausts-the-controller](large-sweep-exhausts-the-controller.md) | A large sweep exhausted the controller's memory | mended |
-| [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | mended |
+| [late-mount-at-upgrade-strands-an-accepted-batch](late-mount-at-upgrade-strands-an-accepted-batch.md) | A late mount at the first start after an upgrade hid an accepted batch | mended |
+| [late-segment-corrupts-stream-after-4-gib](late-segment-corrupts-stream-after-4-gib.md) | After 4 GiB, a late TCP segment was read as new data | narrowed |
 | [late-writes-stay-for-ever](late-writes-stay-for-ever.md) | Writes that landed after their batch was deleted stayed for ever | mended |
 | [leader-change-gives-branches-their-trunks-verdict](leader-change-gives-branches-their-trunks-verdict.md) | A change of leader gave branches their trunk's verdict | mended |
 | [leader-cut-off-from-s3-keeps-the-lead](leader-cut-off-from-s3-keeps-the-lead.md) | A leader that had lost the object store kept the lead | mended |
 | [leader-on-the-old-etcd-answers-from-the-past](leader-on-the-old-etcd-answers-from-the-past.md) | While controllers moved to a new etcd, the leader on the old one answered from the past | mended |
 | [link-targets-are-rewritten](link-targets-are-rewritten.md) | A link's target was rewritten on its way into a member | mended |
+| [lock-holder-differs-in-replay](lock-holder-differs-in-replay.md) | Which holder of a lock was met first differed in a replay | mended |
 | [logs-of-large-ended-cluster-never-come](logs-of-large-ended-cluster-never-come.md) | The logs of a large ended cluster never came from a slow store | mended |
-| [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | mended |
+| [lone-controller-cut-off-loses-every-cluster](lone-controller-cut-off-loses-every-cluster.md) | A lone controller that was cut off for 10 s lost every caller's cluster | narrowed |
 | [long-branch-name-cannot-be-replayed](long-branch-name-cannot-be-replayed.md) | A branch with a long name could not be replayed, shrunk or run alone | mended |
 | [long-exec-says-the-farm-is-away](long-exec-says-the-farm-is-away.md) | A long `exec` said that the farm could not be reached | mended |
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
@@ -139,20 +160,26 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [mended-link-spoils-replay](mended-link-spoils-replay.md) | A link that was faulted, mended and faulted again spoiled replays | mended |
 | [missing-upload-at-takeover-fails-batch](missing-upload-at-takeover-fails-batch.md) | One upload that was restored late failed every episode of its batch | mended |
 | [muted-assertion-hides-another](muted-assertion-hides-another.md) | A muted assertion hid one that was not muted | mended |
+| [new-leader-forgets-the-only-fit-host](new-leader-forgets-the-only-fit-host.md) | A new leader forgot the only host that could run an episode | mended |
+| [nonblocking-splice-from-unix-socket-hangs](nonblocking-splice-from-unix-socket-hangs.md) | A nonblocking `splice` from a Unix socket blocked | mended |
 | [object-store-outage-uses-up-attempts](object-store-outage-uses-up-attempts.md) | An outage of the object store used up attempts | mended |
+| [objects-folder-swapped-by-rename-loses-a-batch](objects-folder-swapped-by-rename-loses-a-batch.md) | A batch loses its objects if their folder is swapped by a rename (open) | open |
 | [old-agent-joins-new-farm-and-fails-the-queue](old-agent-joins-new-farm-and-fails-the-queue.md) | An agent of the last release joined an upgraded farm, and failed its spread episodes | mended |
 | [old-data-lost-by-late-close-or-rename](old-data-lost-by-late-close-or-rename.md) | A close, rename or removal kept data unsafe past 40 s | mended |
 | [old-etcd-before-late-mount-splits-the-log](old-etcd-before-late-mount-splits-the-log.md) | An old etcd and a late mount together gave the log two histories | mended |
+| [one-large-episode-starves-its-whole-kind-for-ever](one-large-episode-starves-its-whole-kind-for-ever.md) | One large episode kept its whole kind from starting | mended |
 | [one-unreadable-object-keeps-every-controller-from-leading](one-unreadable-object-keeps-every-controller-from-leading.md) | One unreadable object kept the whole farm down | mended |
 | [one-unreadable-result-hangs-collect](one-unreadable-result-hangs-collect.md) | One unreadable result hung `collect` | mended |
+| [opaque-whiteout-makes-no-folder](opaque-whiteout-makes-no-folder.md) | A lone opaque whiteout made no folder | mended |
 | [other-programs-memory-fails-the-queue](other-programs-memory-fails-the-queue.md) | Another program's memory was blamed on episodes | mended |
 | [out-of-memory-kills-the-wrong-process](out-of-memory-kills-the-wrong-process.md) | A small supervisor was killed for its worker's memory | mended |
 | [overlay-fifo-splits-on-copy-up](overlay-fifo-splits-on-copy-up.md) | A FIFO on an overlay split in two at its copy-up | mended |
 | [overlay-grants-one-lock-twice](overlay-grants-one-lock-twice.md) | An overlay granted one exclusive lock twice | mended |
 | [overlay-not-flushed-when-namespace-ends](overlay-not-flushed-when-namespace-ends.md) | An overlay that went with its namespace was never flushed | mended |
 | [overwriting-given-file-runs-out-of-memory](overwriting-given-file-runs-out-of-memory.md) | Scattered overwrites of a given file gave a false kill for memory | mended |
-| [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | mended |
-| [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | mended |
+| [own-death-after-signal-is-excused](own-death-after-signal-is-excused.md) | A command's own death was excused after a `signal` fault | narrowed |
+| [own-exit-soon-after-a-signal-is-excused](own-exit-soon-after-a-signal-is-excused.md) | A command's own exit soon after a signal is excused | open |
+| [own-voidstar-library-swallows-assertions](own-voidstar-library-swallows-assertions.md) | A member's own `libvoidstar.so` swallowed its assertions | narrowed |
 | [packaged-agent-unit-serves-stale-trunks](packaged-agent-unit-serves-stale-trunks.md) | Under the packaged unit, no host file was ever seen to change | mended |
 | [panic-in-a-task-is-ignored](panic-in-a-task-is-ignored.md) | A panic in one of the leader's tasks was ignored | mended |
 | [passing-shortage-makes-a-kind-too-large-for-good](passing-shortage-makes-a-kind-too-large-for-good.md) | A passing shortage made a kind need a whole host for good | mended |
@@ -160,17 +187,21 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [paused-host-hangs-exec-logs-and-forward](paused-host-hangs-exec-logs-and-forward.md) | A paused host hung `exec`, `logs` and `forward` | mended |
 | [paused-leader-and-stalled-s3-lose-every-cluster](paused-leader-and-stalled-s3-lose-every-cluster.md) | A paused leader and a stalled S3 together lost every cluster | mended |
 | [paused-trunks-fill-the-host](paused-trunks-fill-the-host.md) | More trunks booted while branches waited, until the host had no memory | mended |
+| [pipe-packet-mode-loses-bytes](pipe-packet-mode-loses-bytes.md) | A pipe in packet mode lost bytes | mended |
 | [posix-timer-loses-its-phase](posix-timer-loses-its-phase.md) | A periodic absolute timer lost its phase | mended |
 | [power-loss-rewrites-flushed-robust-mutex](power-loss-rewrites-flushed-robust-mutex.md) | The kernel stored into a flushed file after the power was cut | mended |
 | [preemption-exhausts-host-mappings](preemption-exhausts-host-mappings.md) | Preemption used up the host's mappings | mended |
 | [private-copy-is-overwritten-by-write](private-copy-is-overwritten-by-write.md) | A private page that was stored to was overwritten by a later `write` | mended |
 | [private-mapping-keeps-truncated-bytes](private-mapping-keeps-truncated-bytes.md) | A private mapping kept truncated bytes for good | mended |
 | [private-mapping-misses-shared-stores](private-mapping-misses-shared-stores.md) | A private mapping missed stores through a shared one | mended |
+| [protected-results-are-half-deleted](protected-results-are-half-deleted.md) | Results that could not be replaced were half deleted | mended |
 | [python-advance-after-the-end-has-no-report](python-advance-after-the-end-has-no-report.md) | Python's `advance` after the verdict had no report | mended |
+| [python-cluster-ended-cannot-be-unpickled](python-cluster-ended-cannot-be-unpickled.md) | `ClusterEnded` could not be unpickled | mended |
 | [python-error-kind-is-unavailable-for-refusals](python-error-kind-is-unavailable-for-refusals.md) | Python called some refusals `unavailable` | mended |
 | [python-forward-block-stops-running](python-forward-block-stops-running.md) | A Python `forward` block stopped running after a wait in it | mended |
 | [python-hold-is-never-renewed](python-hold-is-never-renewed.md) | Python never renewed a hold | mended |
 | [python-hundred-waits-lose-every-cluster](python-hundred-waits-lose-every-cluster.md) | A hundred waiting Python threads lost every cluster | mended |
+| [python-sends-its-token-in-the-clear](python-sends-its-token-in-the-clear.md) | Python took a remote `http` URL beside an `https` one | mended |
 | [python-wait-hangs-beside-exec](python-wait-hangs-beside-exec.md) | Python's `wait` hung beside an `exec` | mended |
 | [raised-map-count-is-not-honoured](raised-map-count-is-not-honoured.md) | A raised `vm.max_map_count` was taken and not honoured | open |
 | [rdrand-spoils-replay-silently](rdrand-spoils-replay-silently.md) | `rdrand` spoiled a replay, and the report did not say so (narrowed) | open |
@@ -178,7 +209,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [read-only-memory-is-not-counted](read-only-memory-is-not-counted.md) | Memory that was made read-only was not counted | mended |
 | [reading-mapped-holes-runs-out-of-memory](reading-mapped-holes-runs-out-of-memory.md) | Reading holes through a mapping gave a false kill for memory | mended |
 | [reading-verdicts-exhausts-the-controller](reading-verdicts-exhausts-the-controller.md) | Reading large verdicts exhausted the controller's memory | mended |
-| [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | mended |
+| [recent-backup-is-not-noticed](recent-backup-is-not-noticed.md) | A recent backup was not noticed, and later results were swept | narrowed |
 | [reconnect-from-fixed-port-refused](reconnect-from-fixed-port-refused.md) | A client with a fixed port could not connect again for 60 s | mended |
 | [refused-upgrade-locks-out-both-versions](refused-upgrade-locks-out-both-versions.md) | A refused upgrade locked out both versions | mended |
 | [removed-address-still-sends](removed-address-still-sends.md) | A member went on sending from an address that it had deleted | mended |
@@ -190,19 +221,24 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [replay-x87-pointer](replay-x87-pointer.md) | Saving the x87 state spoiled a replay on AMD | mended |
 | [replayable-after-host-file-goes](replayable-after-host-file-goes.md) | A run whose host file went or was swapped was called replayable | mended |
 | [rerun-deletes-users-files](rerun-deletes-users-files.md) | A later run deleted the user's `.pcap`, `.core` and `.stdout` files | mended |
+| [restart-after-the-verdict-runs-it-again](restart-after-the-verdict-runs-it-again.md) | A `restart` just after the last exit ran the verdict member again | mended |
 | [restart-of-only-fit-host-fails-the-queue](restart-of-only-fit-host-fails-the-queue.md) | A restart of the only host with a program failed hundreds of episodes | mended |
+| [restored-mark-hides-an-old-store](restored-mark-hides-an-old-store.md) | Copying a backup over the objects hid that the store was old | mended |
 | [results-hold-edited-image](results-hold-edited-image.md) | An image that was edited in mid-run was saved as edited | mended |
 | [results-on-a-mount-are-silently-lost](results-on-a-mount-are-silently-lost.md) | `results` under a mount were left out with no notice | mended |
 | [results-with-odd-names-overwrite-each-other](results-with-odd-names-overwrite-each-other.md) | Results whose names are not UTF-8 overwrote each other | mended |
+| [resumed-listing-skips-files](resumed-listing-skips-files.md) | A listing that was resumed on a new descriptor skipped files | mended |
 | [retry-fixed-before-the-restart](retry-fixed-before-the-restart.md) | `retry` said `fixed` though no run reached the restart | mended |
 | [retry-fixed-by-rewording-a-line](retry-fixed-by-rewording-a-line.md) | `retry` said `fixed` though no fault found its line | mended |
 | [retry-fixed-though-signal-missed](retry-fixed-though-signal-missed.md) | `retry` said `fixed` though the signal found no process | mended |
+| [retry-judges-runs-with-half-the-faults](retry-judges-runs-with-half-the-faults.md) | `retry` counted the failure of a run that had only the first faults | mended |
+| [root-folder-loses-its-fifos](root-folder-loses-its-fifos.md) | A root folder lost its FIFOs | mended |
 | [rules-differ-on-loopback](rules-differ-on-loopback.md) | Rules differed from Linux on loopback | mended |
 | [run-deletes-folders-that-it-did-not-write](run-deletes-folders-that-it-did-not-write.md) | `run -o .` deleted the user's `uploads` and `results` | mended |
 | [run-swallows-users-capture-files](run-swallows-users-capture-files.md) | `run` merged a user's `capture-*.pcap` into its own capture | mended |
 | [run-takes-verdicts-of-another-batch](run-takes-verdicts-of-another-batch.md) | `run` took the verdicts of a later batch of the same name | mended |
 | [running-branch-toml-deletes-it](running-branch-toml-deletes-it.md) | Running a `branch.toml` deleted it, and the failure's recording | mended |
-| [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | mended |
+| [search-drops-branches-with-leader](search-drops-branches-with-leader.md) | A search dropped its running branches with the leader | narrowed |
 | [search-fails-killed-verdict-member](search-fails-killed-verdict-member.md) | A search failed a right program as "killed and not restarted" | mended |
 | [search-forgets-branches-of-lost-host](search-forgets-branches-of-lost-host.md) | A search forgot the branches of a lost host | mended |
 | [search-forgets-hung-boots](search-forgets-hung-boots.md) | A search exited 0 though boots were still spinning | mended |
@@ -211,10 +247,14 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [search-passes-unchecked-history](search-passes-unchecked-history.md) | A search counted unchecked branches as passed | mended |
 | [second-agent-of-one-name-takes-over-at-restart](second-agent-of-one-name-takes-over-at-restart.md) | A second agent of one name took over at a change of leader | mended |
 | [second-collect-destroys-only-good-copy](second-collect-destroys-only-good-copy.md) | A second `collect` destroyed the only good copy | mended |
+| [second-restore-reuses-the-gap-and-drops-a-batch](second-restore-reuses-the-gap-and-drops-a-batch.md) | A second restore of one backup reused the first one's numbers | mended |
 | [second-upgrade-restores-a-stale-log](second-upgrade-restores-a-stale-log.md) | A second upgrade restored the first one's log | mended |
+| [semaphore-waiter-misses-its-wake-up](semaphore-waiter-misses-its-wake-up.md) | System V semaphores' waiters missed their wake-up | mended |
+| [sent-message-lost-when-queue-is-removed](sent-message-lost-when-queue-is-removed.md) | A message that was sent to a waiting receiver was lost when its queue was removed | mended |
 | [shared-mapping-counts-twice-in-cgroup](shared-mapping-counts-twice-in-cgroup.md) | A control group counted a split shared mapping twice | mended |
 | [shared-memory-escapes-memory-cap](shared-memory-escapes-memory-cap.md) | Anonymous shared memory escaped the memory cap | mended |
 | [short-race-never-shows](short-race-never-shows.md) | A short race never showed (narrowed) | open |
+| [short-task-beats-its-time-out](short-task-beats-its-time-out.md) | A task of a few milliseconds can beat a shorter time-out | open |
 | [shortage-on-second-host-uses-up-attempts](shortage-on-second-host-uses-up-attempts.md) | A full disk on a spread cluster's second host was blamed on the episode | mended |
 | [shrink-gives-another-failure](shrink-gives-another-failure.md) | `shrink` exited 0 with another failure | mended |
 | [shrinking-many-faults-exhausts-the-controller](shrinking-many-faults-exhausts-the-controller.md) | Shrinking 2,000 faults exhausted the controller | mended |
@@ -222,6 +262,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signals-make-polling-work-free](signals-make-polling-work-free.md) | Signals made work that polls a flag free | mended |
 | [slack-branches-do-not-replay](slack-branches-do-not-replay.md) | In slack mode a fork changed its source | mended |
+| [slow-backup-loses-a-running-search](slow-backup-loses-a-running-search.md) | A slow backup had no snapshot of a running search | mended |
 | [slow-fork-reports-wrong-clock](slow-fork-reports-wrong-clock.md) | A slow fork replied with a clock ahead of its copy's | mended |
 | [slow-link-drops-packets-of-other-links](slow-link-drops-packets-of-other-links.md) | A latency fault on one link dropped packets of others | mended |
 | [slow-link-to-s3-never-stores-a-large-result](slow-link-to-s3-never-stores-a-large-result.md) | A slow link to S3 never stored a large result | mended |
@@ -232,26 +273,43 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [space-after-comma-splits-a-partitions-side](space-after-comma-splits-a-partitions-side.md) | A space after a comma split a partition's side | mended |
 | [sparse-mapped-stores-fill-the-disk](sparse-mapped-stores-fill-the-disk.md) | 13 MiB of mapped stores filled a disk of 4 GiB | mended |
 | [spin-wait-takes-milliseconds](spin-wait-takes-milliseconds.md) | A spin-wait took milliseconds (narrowed) | open |
+| [splice-duplicates-and-drops-pipe-data](splice-duplicates-and-drops-pipe-data.md) | `splice` repeated and dropped a pipe's bytes | mended |
+| [spread-episode-refused-before-every-host-was-asked](spread-episode-refused-before-every-host-was-asked.md) | A spread episode was bad input before every host was asked | mended |
+| [spread-episode-retries-the-same-cut-pair-for-ever](spread-episode-retries-the-same-cut-pair-for-ever.md) | A spread episode was tried on the same two hosts for ever | mended |
+| [spread-pauses-pass-a-millisecond](spread-pauses-pass-a-millisecond.md) | Spread clusters on crowded cores pause for over 1 ms at p99 | open |
 | [stalled-leader-hangs-exec-and-keeps-its-hold](stalled-leader-hangs-exec-and-keeps-its-hold.md) | A stalled leader kept the hold of an `exec` | mended |
 | [static-program-draws-same-numbers-in-branches](static-program-draws-same-numbers-in-branches.md) | A static program's `get_random()` is the same in every branch (open) | open |
 | [status-omits-ended-clusters-on-store-error](status-omits-ended-clusters-on-store-error.md) | `status` left out ended clusters while the object store failed | mended |
 | [statuses-starve-spread-cluster](statuses-starve-spread-cluster.md) | Eight callers who polled a spread cluster's status stopped it | mended |
 | [stepping-slows-every-warp](stepping-slows-every-warp.md) | Each `resume --until` left a stop on the schedule | mended |
+| [stopped-splice-keeps-its-pipe](stopped-splice-keeps-its-pipe.md) | A stopped `splice` kept its pipe from everyone | mended |
+| [stopped-worker-swallows-connection](stopped-worker-swallows-connection.md) | A stopped worker took the only `EPOLLEXCLUSIVE` wake-up | mended |
 | [stray-snapshot-stops-every-controller](stray-snapshot-stops-every-controller.md) | A stray file in the log kept every controller from leading | mended |
+| [stuck-part-stalls-the-rota](stuck-part-stalls-the-rota.md) | One stuck part could stall every part that waited for a turn | mended |
 | [syncfs-confirms-lost-data](syncfs-confirms-lost-data.md) | `syncfs` confirmed data whose write-back had failed | mended |
 | [table-name-takes-in-another-member](table-name-takes-in-another-member.md) | The table `db` took in a separate member `db3` | mended |
+| [taken-over-guest-changes-its-forks](taken-over-guest-changes-its-forks.md) | A guest that takes over its kernel before a fork can change its forks (open) | open |
+| [temporary-farm-waits-for-a-lent-file](temporary-farm-waits-for-a-lent-file.md) | A temporary farm waited for ever for a file that it had only been lent | mended |
+| [terminal-deadlocks-on-small-input](terminal-deadlocks-on-small-input.md) | A terminal deadlocked at 4 KiB of input | mended |
 | [thawed-member-stalls-for-seconds](thawed-member-stalls-for-seconds.md) | A thawed member stalled for seconds | mended |
+| [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
+| [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
 | [throttle-outlasts-its-end](throttle-outlasts-its-end.md) | A throttle outlasted its end | mended |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
+| [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | mended |
+| [two-commands-mix-one-folder-of-results](two-commands-mix-one-folder-of-results.md) | Two commands mixed one folder of results | mended |
 | [unix-sockets-in-a-ring-never-close](unix-sockets-in-a-ring-never-close.md) | Unix sockets in a ring never closed | mended |
+| [unmounted-reader-on-old-etcd-denies-batches](unmounted-reader-on-old-etcd-denies-batches.md) | A controller with an old etcd and no mount denied confirmed batches | mended |
 | [unreadable-false-assertion-passes](unreadable-false-assertion-passes.md) | An unreadable assertion passed if its keys came in another order | mended |
 | [unrelated-install-spoils-replay](unrelated-install-spoils-replay.md) | Installing an unused library, user or module lost a replay | mended |
 | [unused-cache-fills-a-small-disk-for-good](unused-cache-fills-a-small-disk-for-good.md) | An agent's cache never gave way to a full disk | mended |
 | [up-accepts-a-short-token](up-accepts-a-short-token.md) | `up` served other machines under a token of one letter | mended |
-| [vanished-exec-caller-holds-cluster-for-minutes](vanished-exec-caller-holds-cluster-for-minutes.md) | A caller that vanished held its cluster for minutes | mended |
+| [vanished-exec-caller-holds-cluster-for-minutes](vanished-exec-caller-holds-cluster-for-minutes.md) | A caller that vanished held its cluster for minutes | narrowed |
 | [variable-1-10-becomes-1-1](variable-1-10-becomes-1-1.md) | `version = 1.10` ran version 1.1 | mended |
 | [verdict-ignores-exit-just-before-limit-or-kill](verdict-ignores-exit-just-before-limit-or-kill.md) | An exit just before `limit` or a fault got the wrong outcome | mended |
+| [verdict-near-limit-depends-on-placement](verdict-near-limit-depends-on-placement.md) | A verdict just before `limit` depended on the placement | mended |
+| [voidstar-placeholder-installed-later-swallows-assertions](voidstar-placeholder-installed-later-swallows-assertions.md) | A placeholder library that comes after the boot swallows assertions | open |
 | [vsyscall-fails-the-cluster](vsyscall-fails-the-cluster.md) | A call into the vsyscall page failed the cluster | mended |
 | [wait-for-log-matches-output-from-before-fault](wait-for-log-matches-output-from-before-fault.md) | `wait_for_log` matched output from before the fault | mended |
 | [warp-passes-flush-after-freeze](warp-passes-flush-after-freeze.md) | After a freeze, warps passed a flush that was in flight | mended |
@@ -262,3 +320,4 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [work-under-one-lock-runs-side-by-side](work-under-one-lock-runs-side-by-side.md) | Work under one lock ran side by side (narrowed) | open |
 | [write-back-error-outlives-reboot](write-back-error-outlives-reboot.md) | `fsync` failed on a healthy disk after a reboot | mended |
 | [zeroing-on-full-disk-gives-up-blocks](zeroing-on-full-disk-gives-up-blocks.md) | A refused `FALLOC_FL_ZERO_RANGE` gave up the file's blocks | mended |
+| [zombie-keeps-its-mount-busy](zombie-keeps-its-mount-busy.md) | A zombie kept its mounts busy | mended |

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: False pass: a task of a few milliseconds can beat a shorter time-out, since a preempted thread is up to 8 ms ahead.
+# Known issue: A task of a few milliseconds can beat a shorter time-out, since a preempted thread is up to 8 ms ahead.
 # Expects: work does not finish before a time-out that it would lose to on Linux (B9, T12). A worker runs 30 tasks. Each computes
 # for about 3 ms, and has a time-out of 0.5 ms. On Linux nearly every task times out.
 # CONTROL=1 has tasks of 100 ms.
