@@ -3,7 +3,10 @@
 //! A moment is a delay after a line, its *cue*. Members of one table may have other roles in the other run, such as who
 //! leads. They are matched by the shapes of line that they have printed so far.
 
-use crate::run::{Plan, lines, met};
+use crate::{
+    failure,
+    run::{Plan, lines, met},
+};
 use lockstep_episode::{Episode, Fault, ForkPoint, Span};
 use lockstep_record::{Record, signs::Sign};
 use serde::{Deserialize, Serialize};
@@ -149,7 +152,11 @@ impl Target {
         let until_ns = after.iter().map(|(_, new_ns)| *new_ns).fold(latest_ns, u64::min);
 
         self.recast(aimed, step, record, usual_ns.max(from_ns));
-        let cued = step.cues.iter().enumerate().find_map(|(rank, (member, cue))| {
+        // A run that failed before the fault was due never got to its cue. An earlier line like it would bring the fault
+        // forward, where it may hide that failure.
+        let failed_first = record.clock_ns < usual_ns.min(self.limit_ns - 1) && !failure::all(record).is_empty();
+        let cues = if failed_first { &[][..] } else { &step.cues };
+        let cued = cues.iter().enumerate().find_map(|(rank, (member, cue))| {
             let (expected, delay_ns) = (aimed.cast[usize::from(*member)], old_ns - cue.at_ns);
             let peers = self.peers(expected).flat_map(|peer| lines(record, peer).iter().map(move |line| (peer, line)));
             let distance_ns = |(peer, line): &(u16, &Sign)| {

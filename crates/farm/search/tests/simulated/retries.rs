@@ -2,7 +2,11 @@
 
 use super::*;
 use lockstep_api::{Conclusion, Retried};
-use lockstep_record::IdleFault;
+use lockstep_record::{
+    IdleFault,
+    output::{Line, Stream},
+    signs::Signs,
+};
 
 const BROKEN: Ladder = Ladder { depth: 3, distractions: 0, ..PLAIN };
 const MENDED: Ladder = Ladder { depth: 7, ..BROKEN };
@@ -106,4 +110,36 @@ fn a_run_that_fails_for_want_of_its_later_faults_is_no_failure() {
         };
         assert_eq!(retry(|episode| BROKEN.run(episode), needs_all).conclusion, Conclusion::Fixed);
     }
+}
+
+#[test]
+fn no_fault_comes_forward_to_hide_a_failure() {
+    let mut old = episode("");
+    let restart = old.parse_fault("restart = 'node0'").unwrap().remove(0);
+    let restarts_ns = [2300, 10_600].map(|ms| ms * MILLISECOND);
+    old.faults = restarts_ns.map(|at_ns| Fault::new(at_ns, restart.clone())).into();
+    let new = Episode { limit_ns: old.limit_ns + 1, ..episode("") };
+    // The old programs fail at the second restart, and the new ones 3 s after the first unless the second has come by then.
+    let run = |episode: &Episode| {
+        let faults_ns = Vec::from_iter(episode.faults.iter().map(|fault| fault.at_ns));
+        let failed_ns = if episode.limit_ns == old.limit_ns {
+            faults_ns.get(1).map(|at_ns| at_ns + 1)
+        } else {
+            let due_ns = faults_ns.first().map(|at_ns| at_ns + 3 * SECOND);
+            due_ns.filter(|due_ns| faults_ns.get(1).is_none_or(|at_ns| at_ns > due_ns))
+        };
+        let clock_ns = failed_ns.unwrap_or(20 * SECOND);
+        let beat = |nth| Line { at_ns: nth * SECOND, stream: Stream::Stdout, text: "working".to_owned().into() };
+        let mut record = Record { clock_ns, ..MENDED.run(episode) };
+        record.members.iter_mut().for_each(|member| member.signs = None);
+        record.members[3].signs = Some(Signs::read(|| (0..=clock_ns / SECOND).map(beat), &faults_ns, clock_ns));
+        if failed_ns.is_some() {
+            record.end(Cause::Exited, "bad state");
+        }
+        record
+    };
+    let mut farm = Farm::new(new.clone(), Goal::Retry, 10_000, 1);
+    farm.search = farm.search.retrying(&old, &new, &RetrySettings { record: run(&old), runs: Some(6) });
+    let Retried { before, after, conclusion, .. } = farm.finish(run).retry.unwrap();
+    assert_eq!((before.failed, after.failed, conclusion), (6, 6, Conclusion::StillFails));
 }
