@@ -32,7 +32,7 @@ def was_cancelled(batch: Batch, verdict: Json) -> bool:
     report = verdict["report"]
     if was_lost_while_cancelled(report):
         return not batch.get("calm", False)
-    return report["outcome"] == "incomplete" and report["reason"] == CANCELLED
+    return bool(report["outcome"] == "incomplete" and report["reason"] == CANCELLED)
 
 
 def was_lost_while_cancelled(report: Json) -> bool:

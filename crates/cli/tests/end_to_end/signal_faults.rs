@@ -134,3 +134,10 @@ fn time_that_faults_take_from_a_wrapper_does_not_count_against_it() {
         assert_eq!(reason_with(&format!("tail -f /dev/null; {then} exit 137"), &planned), expected, "{planned}");
     }
 }
+
+#[test]
+fn a_second_signal_that_is_ignored_leaves_a_shutdown_excused() {
+    let server = member("m", &["bash", "-c", "trap 'trap \"\" TERM; sleep 5; exit 143' TERM; sleep 999 & wait"]);
+    let hit = signal("m", "bash", "TERM");
+    Scratch::new().run(&(judge(20) + &server + &faults(&[(2, &hit), (4, &hit)])), &[]).exits(0);
+}

@@ -64,19 +64,21 @@ pub(super) fn send(name: &str, signal: u32) {
     outbox::send(&FromGuest::Signalled { any: !targets.is_empty() });
     let mut info = Info::of_kernel(signal);
     info.code = SI_USER as i32;
+    HITS.borrow_mut().retain(|hit| hit.process.strong_count() > 0);
     for process in &targets {
-        let is_target = |hit: &Hit| hit.process.as_ptr() == Rc::as_ptr(process);
-        let mut hits = HITS.borrow_mut();
-        hits.retain(|hit| hit.process.strong_count() > 0 && !(is_target(hit) && hit.signal == signal));
+        let is_same = |hit: &mut Hit| hit.process.as_ptr() == Rc::as_ptr(process) && hit.signal == signal;
+        let earlier: Vec<_> = HITS.borrow_mut().extract_if(.., is_same).collect();
         if !channel::runs_session(process.session()) {
-            hits.push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS });
+            HITS.borrow_mut().push(Hit { process: Rc::downgrade(process), signal, left_ns: SHUTDOWN_NS });
         }
-    }
-    // Only a real-time signal can be refused.
-    targets.iter().for_each(|process| _ = signal::send(process, None, info));
-    // One that ignores it has nothing to shut down for.
-    for deaf in targets.iter().filter(|it| it.signals.ignored().has(signal) && !it.signals.pending().has(signal)) {
-        HITS.borrow_mut().retain(|hit| hit.signal != signal || hit.process.as_ptr() != Rc::as_ptr(deaf));
+        // Only a real-time signal can be refused.
+        let _ = signal::send(process, None, info);
+        // One that ignores it has nothing new to shut down for.
+        if process.signals.ignored().has(signal) && !process.signals.pending().has(signal) {
+            let mut hits = HITS.borrow_mut();
+            hits.retain_mut(|hit| !is_same(hit));
+            hits.extend(earlier);
+        }
     }
 }
 

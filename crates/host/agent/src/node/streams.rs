@@ -165,7 +165,10 @@ fn frames_of(output: ChannelOutput) -> BoxStream<'static, Frame> {
 /// A part's folder as a tar archive, without the warp log.
 pub fn output(folder: PathBuf) -> ByteStream {
     pipe(move |into| {
-        std::fs::create_dir_all(&folder)?;
+        // A part that could not start has none. Making it here could bring back one that has just been removed.
+        if !folder.try_exists()? {
+            return tar::Builder::new(into).finish();
+        }
         upload::write_tree(&folder, Path::new(""), |name| name != Path::new(WARPS_FOLDER), into)
     })
 }
@@ -201,4 +204,17 @@ fn follow_log(part: Part, folder: &Path, members: Vec<String>, query: LogQuery) 
         }
         Ok(())
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::TryStreamExt;
+
+    #[tokio::test]
+    async fn the_output_of_a_removed_part_is_empty_and_leaves_no_folder() {
+        let work = tempfile::tempdir().unwrap();
+        let bytes = super::output(work.path().join("part")).try_collect::<Vec<_>>().await.unwrap().concat();
+        assert!(!bytes.is_empty() && tar::Archive::new(&bytes[..]).entries().unwrap().next().is_none());
+        assert!(!work.path().join("part").exists());
+    }
 }

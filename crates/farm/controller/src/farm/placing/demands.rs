@@ -4,7 +4,7 @@ use super::Demand;
 use lockstep_episode::{Episode, limits::DEFAULT_MEMORY_BYTES};
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
 };
 
 /// What a member is taken to need until its episode has been measured.
@@ -66,6 +66,13 @@ pub struct Size {
     pub starved_bytes: u64,
     /// Unless it is zero, this puts the hosts that have room in an order, in place of their loads.
     pub shuffle: u64,
+}
+
+impl Size {
+    /// A host's place in the draw, if hosts are to be drawn by lot.
+    pub fn lot(&self, host: impl Hash) -> Option<u64> {
+        (self.shuffle != 0).then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one((self.shuffle, host)))
+    }
 }
 
 #[derive(Default)]

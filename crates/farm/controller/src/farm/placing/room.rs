@@ -7,10 +7,7 @@ use super::{
     demands::Size,
     refusal::{Refusal, Resource},
 };
-use std::{
-    collections::{HashMap, HashSet},
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-};
+use std::collections::{HashMap, HashSet};
 
 /// How far past its cores a machine may be filled, so that measuring noise does not leave a core empty.
 const SPARE_CORES: f64 = 0.3;
@@ -323,8 +320,7 @@ impl Room {
             let offer = &self.offers[*host];
             let may_be_outgrown = offer.usable_bytes() < size.feared_bytes / spread as u64;
             let share = machine(*host).used.cores / offer.cores as f64;
-            let lot =
-                (size.shuffle != 0).then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one((size.shuffle, host)));
+            let lot = size.lot(host);
             (!is_roomy(*host), may_be_outgrown, lot, (share * 1000.0) as u64, self.now.descriptors[*host], *host)
         };
         hosts.select_nth_unstable_by_key(spread - 1, load);

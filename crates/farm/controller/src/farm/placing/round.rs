@@ -272,8 +272,9 @@ impl Round<'_> {
         let lacks_hosts = fitness.has_refusals() && hopes().take(spread).count() < spread;
         // A host that has refused one part may take another.
         let arrange = |is_usable: fn(&Host) -> bool| {
-            let usable = awaited().filter(|(_, host)| is_usable(host)).map(|(name, _)| name);
-            fitness.arrange(&Vec::from_iter(usable), spread)
+            let mut usable = Vec::from_iter(awaited().filter(|(_, host)| is_usable(host)).map(|(name, _)| name));
+            usable.sort_by_key(|name| (size.lot(name), suspects.contains(name.as_str())));
+            fitness.arrange(&usable, spread)
         };
         let arranged = lacks_hosts.then(|| arrange(Host::is_open).or_else(|| arrange(|_| true))).flatten();
         let is_arranged = |host: &str| arranged.iter().flatten().any(|own| own == host);

@@ -39,6 +39,19 @@ async fn a_spread_episode_finds_the_hosts_that_reach_each_other() {
 }
 
 #[tokio::test]
+async fn it_finds_them_too_if_only_one_host_can_run_its_first_part() {
+    for cut in ["a", "b"] {
+        let ending = |hosts: &[String]| match hosts.iter().any(|host| host == cut) {
+            true => Record::failed(Cause::LostPeer, "the link is cut"),
+            false => passed(1),
+        };
+        let refusal = |host: &str, part| (part == 0 && host != "c").then(|| ErrorKind::BadInput.because("no"));
+        let work = async |leader: &Arc<Leader>| play(leader, &["a", "b", "c"], SPREAD, refusal, ending).await;
+        assert_eq!(placing(&Stores::new(), work).await.outcome, Outcome::Pass);
+    }
+}
+
+#[tokio::test]
 async fn an_episode_leaves_a_host_that_cannot_download() {
     let refusal = |host: &str, _| (host == "a").then(|| ErrorKind::Unavailable.because("no download"));
     let work = async |leader: &Arc<Leader>| play(leader, &["a", "b"], PLAIN, refusal, |_| passed(1)).await;
