@@ -12,11 +12,13 @@ use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, kill_process, set_child_subreaper,
     set_parent_process_death_signal, wait, waitid, waitpid,
 };
-use std::{env, ffi::OsString, io, path::Path, process::Command};
+use std::{env, ffi::OsString, io, path::Path, process::Command, time::Duration};
 use tokio::signal::unix::{self, SignalKind};
 
 /// Names the process that started this one to do its work.
 const STARTER: &str = "LOCKSTEP_STARTED_BY";
+/// A parent may have left `SIGCHLD` blocked.
+const LOOK_GAP: Duration = Duration::from_millis(100);
 
 /// A shell's children stay with its process across `exec`, and a first process adopts everybody's orphans. Either has
 /// its whole command line carried out by a fresh process, whose exit code this gives.
@@ -65,7 +67,7 @@ impl Child {
     /// Meanwhile it reaps the other children, since to `kill -0` a zombie is alive.
     async fn end(&mut self) -> io::Result<Exit> {
         loop {
-            self.ends.recv().await;
+            let _ = tokio::time::timeout(LOOK_GAP, self.ends.recv()).await;
             while let Some((pid, status)) = wait(WaitOptions::NOHANG)? {
                 if pid == self.pid {
                     let killed = 128 + status.terminating_signal().unwrap_or(0);

@@ -217,6 +217,14 @@ fn a_daemon_that_ends_under_a_hold_is_gone() {
 }
 
 #[test]
+fn a_hold_ends_with_its_command_even_if_sigchld_is_blocked() {
+    let farm = Farm::up(1);
+    let id = farm.start(&member("m", &["sleep", "9999"]), &["--until", "1s"]);
+    let args = ["--block-signal=CHLD", crate::support::BINARY, "hold", &id, "--", "sh", "-c", "exit 7"];
+    assert_eq!(exit_code(&mut spawn(farm.other_command("env", &args))), Some(7));
+}
+
+#[test]
 fn a_copy_keeps_times_modes_and_link_targets_but_no_set_id_bit() {
     let farm = Farm::up(1);
     let script =
