@@ -21,6 +21,9 @@ struct Label {
 pub struct Beginning {
     pub date_s: u64,
     pub mark_count: u64,
+    /// A digest of its batches, verdicts and clusters.
+    #[serde(default)]
+    pub work: [u8; 32],
 }
 
 impl LogObjects<'_> {

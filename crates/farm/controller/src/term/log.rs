@@ -6,6 +6,7 @@
 //! and by giving the store all that it lacks. Whatever a store goes back to is then a beginning of the one log.
 
 mod recovery;
+mod upgrade;
 
 pub use recovery::preview;
 
@@ -18,7 +19,7 @@ use crate::{
 use futures_util::{FutureExt, future};
 use lockstep_api::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use recovery::{beginning, filled_gap, identify, lacking, past_gap};
+use recovery::{filled_gap, identify, lacking, past_gap};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -70,8 +71,10 @@ impl<'a> Log<'a> {
             before = objects.list_own().await?;
             before.start_for(&logged)?;
         }
-        if before.last() < logged.entry && !logged.is_torn {
-            let entries = logged.entry + 1..past_gap(logged.entry) + 1;
+        // A store of an earlier format may be a backup, and have been upgraded before.
+        let is_upgrade = logged.entry == 0 && logged.gaps.is_empty() && before.snapshots.is_empty();
+        if (before.last() < logged.entry || is_upgrade) && !logged.is_torn {
+            let entries = logged.entry + 1..past_gap(logged.entry.max(before.last())) + 1;
             logged.entry = entries.end - 1;
             logged.gaps.push(Gap { entries: Some(entries), has_work: false });
             to_store.note(logged.clone());
@@ -101,7 +104,7 @@ impl<'a> Log<'a> {
         log.to_store.durable().await?;
         // The log is new, or has lost objects.
         let begins = !listing.snapshots.last().is_some_and(|snapshot| listing.has_all_after(*snapshot));
-        let beginning = if begins { Some(beginning(&log.store).await?) } else { None };
+        let beginning = if begins { Some(upgrade::beginning(&log.store).await?) } else { None };
         // A full disk must not keep a leader from deleting.
         if let Err(error) = log.objects.relabel(beginning).await {
             tracing::warn!(%error, "cannot label the log");

@@ -4,14 +4,14 @@
 //! store, and notes a [`Gap`]. If commits turn up there, they are the farm's true past: the store is restored from them,
 //! unless it has taken work of its own meanwhile. Then there are two histories, and a person must choose.
 
+use super::upgrade;
 use crate::{
     Objects, Store, farm,
-    objects::{Beginning, Changes, Listing, LogObjects},
+    objects::{Changes, Listing, LogObjects},
     store::{Gap, Head, Logged, MARK},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{ErrorKind, Result};
-use serde::Deserialize;
 
 const ENTRIES_AT_ONCE: usize = 16;
 const GAP_ENTRIES: u64 = 1 << 36;
@@ -20,16 +20,6 @@ const GAP_ENTRIES: u64 = 1 << 36;
 /// again from the same backup, so the date decides: no log gains an entry each microsecond.
 pub fn past_gap(entry: u64) -> u64 {
     Some(farm::date().as_micros() as u64).filter(|date_us| *date_us > entry).unwrap_or(entry + GAP_ENTRIES)
-}
-
-/// What logs need of the mark that both stores have.
-#[derive(Deserialize)]
-struct Mark {
-    farm: u64,
-    #[serde(default, rename = "sweeps")]
-    count: u64,
-    /// Of the leader that wrote it. Those that kept no log gave none.
-    format: Option<u32>,
 }
 
 impl Listing {
@@ -65,26 +55,12 @@ impl Listing {
     }
 }
 
-pub async fn beginning(store: &Store) -> Result<Beginning> {
-    let mark_count = store.get::<Mark>(MARK).await?.map_or(0, |mark| mark.count);
-    Ok(Beginning { date_s: farm::date().as_secs(), mark_count })
-}
-
 /// The place in a log of a store that names none, as it is empty or of an earlier format.
 pub async fn identify(store: &Store, objects: &Objects) -> Result<Logged> {
     let start_of = |log| Logged { log, store: rand::random(), ..Logged::default() };
-    if let Some(Mark { farm, .. }) = store.get(MARK).await? {
-        let found = objects.mark().await?.and_then(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
-        let log = objects.log(store.name(), farm);
-        let last = log.list_own().await?.last();
-        // An upgrade was undone, and the earlier release has gone on from a backup since this log was written.
-        // Its mark alone does not show that, since the backup has one too.
-        let found = found.filter(|found| last > 0 && found.farm == farm && found.format.is_none());
-        let is_stale = match (found, log.beginning().await?) {
-            (Some(found), Some(it)) => found.count > it.mark_count || farm::last_work_s(store).await? > it.date_s,
-            _ => false,
-        };
-        return Ok(Logged { entry: if is_stale { past_gap(last) } else { 0 }, ..start_of(farm) });
+    if let Some(mark) = store.get::<upgrade::Mark>(MARK).await? {
+        let entry = upgrade::place(store, &mark, objects).await?;
+        return Ok(Logged { entry, ..start_of(mark.farm) });
     }
     // Format 1 had no mark.
     if !store.contents().await?.is_empty() {
@@ -144,6 +120,7 @@ pub async fn lacking(log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -
 
 /// A copy in memory of a store that cannot be written, as the next leader will have it.
 pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Result<Store> {
+    objects.check_mounted().await?;
     let logged = match head.and_then(|head| head.logged) {
         Some(logged) => logged,
         None => identify(store, objects).await?,
@@ -157,8 +134,13 @@ pub async fn preview(store: &Store, head: Option<Head>, objects: &Objects) -> Re
     if listing.last() < logged.entry {
         return Err(ErrorKind::Damaged.because("the log is missing from the object store"));
     }
+    caught_up(store, &log, &listing, &logged).await
+}
+
+/// A copy in memory of a store, with all that it lacks.
+pub async fn caught_up(store: &Store, log: &LogObjects<'_>, listing: &Listing, logged: &Logged) -> Result<Store> {
     let mut writes = store.contents().await?;
-    writes.extend(lacking(&log, &listing, &logged).await?.0.concat());
+    writes.extend(lacking(log, listing, logged).await?.0.concat());
     let copy = Store::in_memory();
     copy.swap(None, &Head::default().to_bytes(), &writes).await?;
     Ok(copy)

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{store::MARK, term::campaign};
+use crate::{farm, store::MARK, term::campaign};
 use proptest::{collection::vec, prelude::any, sample::Index};
 use std::collections::BTreeMap;
 
@@ -181,10 +181,13 @@ async fn a_store_of_an_earlier_format_keeps_its_own_contents_and_terms() {
     let mark = Write::put(MARK.to_owned(), &serde_json::json!({"farm": 5}));
     let old = (Some(head), vec![mark, Write::put("k/old".to_owned(), &1)]);
     stores.restore(&old).await;
-    stores.term(false, async |journal| put(journal, "term", journal.term() as usize).await).await.unwrap();
+    let work =
+        async |journal: &Journal| put(journal, "term", journal.term() as usize).await.map(|()| journal.term() as usize);
+    let term = stores.term(false, work).await.unwrap();
+    assert!(term > 70);
     stores.restore(&old).await;
     let values = stores.term(false, async |journal| stores.values(journal).await).await.unwrap();
-    assert_eq!(values, [("old".to_owned(), 1), ("term".to_owned(), 71)].into());
+    assert_eq!(values, [("old".to_owned(), 1), ("term".to_owned(), term)].into());
 }
 
 #[tokio::test]
@@ -338,7 +341,7 @@ impl Stores {
     /// Puts back both stores as a release with no log left them.
     async fn restore_earlier_release(&self, name: &str, count: u64, ended_at_s: u64) {
         let head = br#"{"format":3,"leader":"old","term":7,"process":1,"commits":9}"#;
-        let mark = serde_json::json!({"farm": 5, "sweeps": count});
+        let mark = serde_json::json!({"version": 1, "farm": 5, "sweeps": count, "sure_since_s": 0});
         let puts = [
             (MARK.to_owned(), mark.clone()),
             (format!("k/{name}"), 1.into()),
@@ -354,12 +357,80 @@ async fn what_an_earlier_release_stored_after_an_undone_upgrade_is_kept() {
     for (count, ended_at_s) in [(4, 0), (2, u64::MAX)] {
         let stores = Stores::new();
         stores.restore_earlier_release("before", 3, 0).await;
-        stores.term(false, async |journal| put(journal, "undone", 1).await).await.unwrap();
+        stores.all_values().await.unwrap();
         stores.restore_earlier_release("since", count, ended_at_s).await;
         assert_eq!(stores.all_values().await.unwrap(), ["since"]);
         stores.restore(&(None, Vec::new())).await;
         assert_eq!(stores.all_values().await.unwrap(), ["since"]);
     }
+}
+
+impl Stores {
+    /// An upgrade that takes work, and then a store that the earlier release has left.
+    async fn undone_upgrade(name: &str, count: u64) -> Self {
+        let stores = Self::new();
+        stores.restore_earlier_release("before", 3, 0).await;
+        stores.term(false, accept).await.unwrap();
+        stores.restore_earlier_release(name, count, 0).await;
+        stores
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_release_that_took_no_work_leaves_the_log_in_force() {
+    assert_eq!(Stores::undone_upgrade("before", 4).await.all_values().await.unwrap(), ["before", "new"]);
+}
+
+#[tokio::test]
+async fn work_on_both_sides_of_an_undone_upgrade_makes_two_histories() {
+    for (count, has_label) in itertools::iproduct!([2, 4], [true, false]) {
+        let stores = Stores::undone_upgrade("since", count).await;
+        if !has_label {
+            stores.rename("log/embedded/5/label.sealed", "lost");
+        }
+        assert!(stores.all_values().await.unwrap_err().message.contains("Two histories"));
+        assert_eq!(stores.store.get::<usize>("k/since").await, Ok(Some(1)));
+        stores.restore(&(None, Vec::new())).await;
+        assert_eq!(stores.all_values().await.unwrap(), ["before", "new"]);
+    }
+}
+
+#[tokio::test]
+async fn a_backup_from_long_before_an_upgrade_catches_up() {
+    let stores = Stores::undone_upgrade("long before", 2).await;
+    stores.objects.put_mark(br#"{"farm":5,"sweeps":4,"format":4}"#.to_vec()).await.unwrap();
+    assert_eq!(stores.all_values().await.unwrap(), ["before", "new"]);
+
+    // With the backup's own mark, only its contents show that it has nothing to lose.
+    stores.restore_earlier_release("before", 2, 0).await;
+    let (head, mut puts) = stores.backup().await;
+    puts.push(Write::Delete("k/before".to_owned()));
+    stores.restore(&(head, puts)).await;
+    assert_eq!(stores.all_values().await.unwrap(), ["before", "new"]);
+}
+
+#[tokio::test]
+async fn a_backup_from_before_an_upgrade_notices_a_log_that_comes_late() {
+    for takes_work in [false, true] {
+        let stores = Stores::undone_upgrade("before", 3).await;
+        stores.rename("log", "away");
+        stores.term(false, async |journal| if takes_work { accept(journal).await } else { Ok(()) }).await.unwrap();
+        stores.bring_log_back(false);
+        match stores.all_values().await {
+            Ok(values) => assert!(!takes_work && values == ["before", "new"], "{values:?}"),
+            Err(error) => assert!(takes_work && error.message.contains("Two histories"), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_from_before_an_upgrade_is_not_shown_while_the_objects_are_not_mounted() {
+    let stores = Stores::undone_upgrade("before", 3).await;
+    stores.rename("log", "away");
+    stores.rename("v1", "away/v1");
+    farm::expect_mount(&stores.store, &stores.objects).await.unwrap();
+    let error = preview(&stores.store, None, &stores.objects).await.err().unwrap();
+    assert!(error.message.contains("not mounted"), "{error}");
 }
 
 #[tokio::test]

@@ -1,0 +1,71 @@
+//! Weighs a store of a release that kept no log against the log that an earlier upgrade began.
+//!
+//! Such a store is a backup, which must catch up, unless that release has gone on from it and taken work.
+
+use super::recovery::{caught_up, past_gap};
+use crate::{
+    Objects, Store, farm,
+    objects::Beginning,
+    store::{Logged, MARK, Write},
+};
+use lockstep_api::{ErrorKind, Result};
+use serde::Deserialize;
+use std::collections::BTreeSet;
+
+/// What logs need of a store's mark.
+#[derive(Deserialize)]
+pub struct Mark {
+    pub farm: u64,
+    #[serde(default, rename = "sweeps")]
+    count: u64,
+    /// Of the leader that wrote it. Those that kept no log gave none.
+    format: Option<u32>,
+}
+
+/// All keys and values but those that an idle leader changes.
+async fn work(store: &Store) -> Result<BTreeSet<(String, String)>> {
+    let record = |put| match put {
+        Write::Put(key, value) if key != MARK && key != "swept" && !key.starts_with("host/") => Some((key, value)),
+        _ => None,
+    };
+    Ok(store.contents().await?.into_iter().filter_map(record).collect())
+}
+
+fn digest(work: &BTreeSet<(String, String)>) -> Result<[u8; 32]> {
+    Ok(blake3::hash(&serde_json::to_vec(work)?).into())
+}
+
+pub async fn beginning(store: &Store) -> Result<Beginning> {
+    let mark_count = store.get::<Mark>(MARK).await?.map_or(0, |mark| mark.count);
+    Ok(Beginning { date_s: farm::date().as_secs(), mark_count, work: digest(&work(store).await?)? })
+}
+
+/// The entry that the store counts as having: none if it is to catch up, or one past a log that has nothing to give.
+pub async fn place(store: &Store, mark: &Mark, objects: &Objects) -> Result<u64> {
+    let log = objects.log(store.name(), mark.farm);
+    let listing = log.list_own().await?;
+    // An earlier release replaces the objects' mark as it leads, but so does a backup.
+    let found = objects.mark().await?.and_then(|bytes| serde_json::from_slice::<Mark>(&bytes).ok());
+    if listing.snapshots.is_empty() || found.is_some_and(|found| found.farm == mark.farm && found.format.is_some()) {
+        return Ok(0);
+    }
+    let (stored, first) = (work(store).await?, log.beginning().await?);
+    let first_work = first.map(|first| first.work);
+    if first_work == Some(digest(&stored)?) {
+        return Ok(0);
+    }
+    let logged = work(&caught_up(store, &log, &listing, &Logged::default()).await?).await?;
+    // What a store lacks that is surely no older than the log was deleted on purpose, or given up with the upgrade.
+    let last_work_s = farm::last_work_s(store).await?;
+    let is_later = first.is_some_and(|first| mark.count > first.mark_count || last_work_s > first.date_s);
+    if first_work == Some(digest(&logged)?) && (is_later || logged.is_subset(&stored)) {
+        Ok(past_gap(listing.last()))
+    } else if stored == logged || (!is_later && stored.is_subset(&logged)) {
+        Ok(0)
+    } else {
+        Err(ErrorKind::Damaged.because(
+            "the log in the object store has work that the store lacks, and an earlier release may have taken work \
+             without it; see `Two histories` in the manual",
+        ))
+    }
+}
