@@ -1,7 +1,10 @@
 //! Where one line ends, and what can be told of it before that.
 
 use serde::de::IgnoredAny;
-use std::mem;
+use std::{collections::BTreeMap, mem};
+
+/// How the keys start that mean something to the agent.
+const KNOWN_KEYS: [&str; 2] = ["antithesis_", "lockstep_history"];
 
 #[derive(Clone, Default)]
 pub struct Line {
@@ -48,6 +51,13 @@ impl Line {
         self.is_object() && (is_json(text) || is_json(with_nulls(&String::from_utf8_lossy(text)).as_bytes()))
     }
 
+    /// Whether one of a whole object's own keys is a known one, wherever it stands.
+    pub fn has_any_known_key(&self) -> bool {
+        let object = || serde_json::from_str(&with_nulls(&String::from_utf8_lossy(&self.bytes)));
+        let is_known = |key: &String| KNOWN_KEYS.iter().any(|known| key.starts_with(known));
+        has_known_key(&self.bytes) || object().is_ok_and(|it: BTreeMap<String, IgnoredAny>| it.keys().any(is_known))
+    }
+
     /// Whether its writer has left it open, and begins another with this text.
     pub fn is_given_up_for(&self, text: &[u8]) -> bool {
         let wants_value = || matches!(self.bytes.trim_ascii_end().last(), Some(b'[' | b':' | b','));
@@ -56,7 +66,8 @@ impl Line {
 }
 
 pub fn has_known_key(object: &[u8]) -> bool {
-    [&b"\"antithesis_"[..], b"\"lockstep_history"].iter().any(|key| object[1..].trim_ascii_start().starts_with(key))
+    let first_key = object[1..].trim_ascii_start().strip_prefix(b"\"");
+    first_key.is_some_and(|key| KNOWN_KEYS.iter().any(|known| key.starts_with(known.as_bytes())))
 }
 
 /// Whether a piece is the start of a line, and not a part of an object that happens to start with a brace.

@@ -43,7 +43,7 @@ impl Lines {
         if count > MAX_UNFINISHED_LINES || bytes > MAX_UNFINISHED_BYTES {
             own.cut_short(thread, &mut lines);
         }
-        if own.unfinished().next().is_some() {
+        if !own.is_empty() {
             self.processes.insert(process, own);
         }
         lines
@@ -99,6 +99,26 @@ mod tests {
             lines.add(Writer { process: 1, thread }, 0, piece.as_bytes());
         }
         assert!(lines.unfinished().any(|(_, line)| line.is_torn));
+    }
+
+    #[test]
+    fn a_whole_check_counts_at_once_wherever_its_key_stands() {
+        let check = r#"{"ts":NaN,"antithesis_assert":{}}"#;
+        assert_eq!(join(&[(1, r#"{"samples":["#), (2, check)]), [check]);
+    }
+
+    #[test]
+    fn a_siblings_pieces_renew_a_line_only_if_they_can_be_its_rest() {
+        let start = r#"{"antithesis_assert":["#.to_owned() + &"1,".repeat(4096);
+        for (between, expected_ns) in [("\n", 0), (",", 6)] {
+            let mut lines = Lines::default();
+            lines.add(Writer { process: 1, thread: 1 }, 0, start.as_bytes());
+            for (at_ns, piece) in (1..).zip([r#"{"tick":1}"#, between].repeat(3)) {
+                lines.add(Writer { process: 1, thread: 2 }, at_ns, piece.as_bytes());
+            }
+            let checks = lines.unfinished().filter(|(_, line)| line::has_known_key(&line.bytes));
+            assert_eq!(checks.map(|(at_ns, _)| at_ns).min(), Some(expected_ns));
+        }
     }
 
     const OBJECTS: [&str; 5] = [

@@ -4,7 +4,7 @@
 //! it is. So such text is read both ways. Each thread's own reading holds, unless it leaves text that is no JSON and the
 //! joint reading makes an object of it all.
 
-use super::line::{Line, begins_line, has_known_key};
+use super::line::{Line, begins_line};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -38,8 +38,8 @@ struct Joint {
     first_thread: u32,
     has_first_ended: bool,
     threads: BTreeSet<u32>,
-    /// What these threads have finished by their own readings meanwhile.
-    held: Vec<Line>,
+    /// What these threads have finished by their own readings meanwhile, and when.
+    held: Vec<(u64, Line)>,
     /// Whether they have written anything that is no JSON object by those readings.
     has_stray_text: bool,
     sound_bytes: usize,
@@ -115,7 +115,7 @@ impl ProcessLines {
 
     /// Keeps one of the two readings. The joint one can be it only if its line has ended.
     fn decide(&mut self, has_ended: bool, lines: &mut Vec<Line>) {
-        let Some(Joint { line, first_thread, threads, mut held, has_stray_text, .. }) = self.joint.take() else {
+        let Some(Joint { line, first_thread, threads, held, has_stray_text, .. }) = self.joint.take() else {
             return;
         };
         let mut open = threads.iter().filter_map(|thread| self.by_thread.get(thread));
@@ -127,8 +127,10 @@ impl ProcessLines {
         if let Some(first) = self.by_thread.get_mut(&first_thread) {
             (first.is_apart, first.line.is_torn) = (true, first.line.is_torn || has_stray);
         }
-        held.iter_mut().for_each(|line| line.is_torn |= has_stray && line.is_object());
-        lines.append(&mut held);
+        for (_, mut line) in held {
+            line.is_torn |= has_stray && line.is_object();
+            lines.push(line);
+        }
     }
 
     /// Takes a thread's line as it is, with all that waited for it.
@@ -137,18 +139,22 @@ impl ProcessLines {
         lines.extend(self.by_thread.remove(&thread).map(|open| open.line));
     }
 
-    /// Both readings of what is unfinished, each line with the time of its last piece.
+    pub fn is_empty(&self) -> bool {
+        self.by_thread.is_empty() && self.joint.is_none()
+    }
+
+    /// Both readings of what is unfinished, each line with the time of its last piece. A sibling's piece counts only while
+    /// the joint reading can be right, and never for a whole object.
     pub fn unfinished(&self) -> impl Iterator<Item = (u64, &Line)> {
-        let joint = self
-            .joint
-            .iter()
-            .flat_map(|joint| joint.held.iter().chain([&joint.line]).map(|line| (joint.last_piece.0, line)));
-        let is_own = |thread| self.joint.as_ref().is_none_or(|joint| !joint.threads.contains(thread));
-        let own = self.by_thread.iter().map(move |(thread, open)| match &self.joint {
-            Some(joint) if !is_own(thread) => (joint.last_piece.0, &open.line),
-            _ => (open.last_piece.0, &open.line),
+        let sound = self.joint.as_ref().filter(|joint| joint.line.is_sound());
+        let own = self.by_thread.iter().map(move |(thread, open)| {
+            let joint = sound.filter(|joint| joint.threads.contains(thread));
+            (joint.map_or(open.last_piece.0, |joint| joint.last_piece.0), &open.line)
         });
-        own.chain(joint)
+        let held = self.joint.iter().flat_map(|joint| &joint.held).map(move |(at_ns, line)| {
+            (sound.filter(|_| !line.is_sound()).map_or(*at_ns, |joint| joint.last_piece.0), line)
+        });
+        own.chain(held).chain(self.joint.iter().map(|joint| (joint.last_piece.0, &joint.line)))
     }
 
     /// How many lines are open, and how much was written of them.
@@ -167,9 +173,9 @@ impl Joint {
         let is_first = thread == self.first_thread && !mem::replace(&mut self.has_first_ended, true);
         // The first thread's line may have been closed by a brace that belongs to what a sibling has opened.
         let stands_alone =
-            is_sound && (!is_first && has_known_key(&line.bytes) || self.has_first_ended && !are_others_open);
+            is_sound && (!is_first && line.has_any_known_key() || self.has_first_ended && !are_others_open);
         self.has_stray_text |= !is_sound;
-        self.held.push(line);
+        self.held.push((self.last_piece.0, line));
         let bytes = self.line.bytes.len();
         if is_first || stands_alone || bytes < SHORT_BYTES || bytes >= 2 * self.sound_bytes {
             self.sound_bytes = bytes;
