@@ -270,6 +270,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [siblings-events-hide-a-stalled-assertion](siblings-events-hide-a-stalled-assertion.md) | A sibling's events hid a stalled assertion | mended |
 | [signal-during-lease-break-hangs-guest-kernel](signal-during-lease-break-hangs-guest-kernel.md) | A signal during a lease break spun the guest's kernel | mended |
 | [signals-make-polling-work-free](signals-make-polling-work-free.md) | Signals made work that polls a flag free | mended |
+| [simultaneous-close-test-rests-on-the-date](simultaneous-close-test-rests-on-the-date.md) | The test of a simultaneous close failed at some dates | mended |
 | [slack-branches-do-not-replay](slack-branches-do-not-replay.md) | In slack mode a fork changed its source | mended |
 | [slow-backup-loses-a-running-search](slow-backup-loses-a-running-search.md) | A slow backup had no snapshot of a running search | mended |
 | [slow-backup-names-findings-that-it-lacks](slow-backup-names-findings-that-it-lacks.md) | A slow backup of a running search names findings that it lacks | open |

@@ -64,7 +64,9 @@ cases! {
 
 #[test]
 fn both_ends_close_at_once_and_leave_no_timer() {
-    for report in run_case("cases.py", "both_ends_close_at_once", "latency = \"80ms\"") {
+    // Both aim at the same multiple of 5 s by the date, so none may fall between their ends of the handshake.
+    let settings = "latency = '80ms'\ndate = '2027-01-05T12:00:00Z'";
+    for report in run_case("cases.py", "both_ends_close_at_once", settings) {
         // Each packet's delay and each sleep is a warp. A timer that stayed armed would add at least 25.
         assert!(report["warps"].as_u64().unwrap() < 20, "{report}");
     }
