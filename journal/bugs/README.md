@@ -306,6 +306,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [threads-assertions-are-mixed](threads-assertions-are-mixed.md) | Assertions that threads wrote side by side were mixed | mended |
 | [threads-outlive-fatal-signal-during-flush](threads-outlive-fatal-signal-during-flush.md) | Threads ran on after a fatal signal during a flush | mended |
 | [throttle-outlasts-its-end](throttle-outlasts-its-end.md) | A throttle outlasted its end | mended |
+| [timed-tests-fail-on-crowded-cores](timed-tests-fail-on-crowded-cores.md) | Two tests of the clock failed on crowded cores | open |
 | [tiny-receive-buffer-closes-window](tiny-receive-buffer-closes-window.md) | A tiny receive buffer could close a window for good | mended |
 | [transit-is-counted-as-short-gaps](transit-is-counted-as-short-gaps.md) | Over half of packets' flights were reported as short gaps | mended |
 | [trunk-that-fills-the-only-disk-stops-the-farm](trunk-that-fills-the-only-disk-stops-the-farm.md) | A trunk that filled the only disk stopped the farm | mended |
