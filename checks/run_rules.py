@@ -90,6 +90,9 @@ def runs_are_replayable(batch: Batch) -> Iterator[str]:
     """No caller enters them, and they generate no code. That leaves the host's CPU as a reason."""
     for verdict in last_verdicts(batch):
         report = verdict["report"]
+        # Its recording went with its host, and its report must say so.
+        if was_cancelled(batch, verdict) and was_lost_while_cancelled(report) and report["not_replayable"]:
+            continue
         if batch["expected"].get(report["name"]) and "cpuid" not in (report["not_replayable"] or "cpuid"):
             yield f"{report['name']} cannot be replayed: {report['not_replayable']}"
 
