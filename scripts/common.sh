@@ -18,3 +18,14 @@ install_packages() {
     as_root "${apt[@]}" update >&2
     as_root "${apt[@]}" install --yes --no-install-recommends "${missing[@]}" >&2
 }
+
+# Runs each command, one more at once for every eight cores, and fails if any did. Each one's output comes whole, at its end.
+side_by_side() {
+    # shellcheck disable=SC2016
+    printf '%s\0' "$@" | xargs --null --max-args 1 --max-procs $(($(nproc) / 8 + 1)) bash -c '
+        output=$(mktemp)
+        bash -c "$0" &> "$output" < /dev/null && status=0 || status=1
+        cat "$output"
+        rm "$output"
+        exit $status'
+}
