@@ -5,13 +5,17 @@ every process that it can see is its own.
 """
 
 import contextlib
+import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+REJOIN_SECONDS = 60
+JOINS = "--initial-cluster-state=existing"
 SUBNET = "192.0.2"
 HOST_FOLDER = Path("/usr/src")
 """A system folder that the farm's mount namespace covers, so that a host's files can change under its trunks."""
@@ -155,6 +159,42 @@ class Farm:
         for node in self.nodes:
             node.start()
 
+    def rejoin(self, node: Node) -> None:
+        """Replaces an etcd member that has lost data, as its manual says. etcd refuses a change while it is unwell.
+
+        If that member's vote has crashed another, etcd has no majority left to change anything, and is started anew.
+        """
+        node.kill()
+        node.replace_disk(old=False)
+        etcdctl = ["etcdctl", f"--endpoints={self.store}", "--write-out=json", "member"]
+        peer = f"http://{node.address}:2380"
+
+        def is_added() -> bool:
+            listed = subprocess.run([*etcdctl, "list"], capture_output=True, check=False).stdout
+            own = [m for m in json.loads(listed or "{}").get("members", []) if m["peerURLs"] == [peer]]
+            if own and "name" not in own[0]:
+                return True
+            change = ["remove", f"{own[0]['ID']:x}"] if own else ["add", node.name, f"--peer-urls={peer}"]
+            subprocess.run([*etcdctl, *change], capture_output=True, check=False)
+            return False
+
+        def is_healthy() -> bool:
+            if node.process.poll() is not None:
+                node.command = [*dict.fromkeys([*node.command, JOINS])]
+                node.start()
+            health = ["etcdctl", f"--endpoints=http://{node.address}:2379", "endpoint", "health"]
+            return not subprocess.run(health, capture_output=True, check=False).returncode
+
+        deadline = time.monotonic() + REJOIN_SECONDS
+        for is_done in is_added, is_healthy:
+            while not is_done():
+                if any(other.process.poll() is not None for other in self.etcds if other is not node):
+                    self.renew_etcd(old=False)
+                    return
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"etcd does not take {node.name} back")
+                time.sleep(0.5)
+
     def renew_etcd(self, old: bool) -> None:
         """Starts all of etcd again, from its members' copies or from nothing."""
         for node in self.etcds:
@@ -163,4 +203,5 @@ class Farm:
             node.replace_disk(old)
             # A new etcd has the ids of the last, and would take such a copy for a part of its own history.
             shutil.rmtree(node.old_data, ignore_errors=True)
+            node.command = [word for word in node.command if word != JOINS]
             node.start()

@@ -11,7 +11,7 @@ from history import Crash, Entry, Fault
 
 LONG_SECONDS = (11, 16)
 """Longer than the 10 s after which a silent host is lost."""
-FORGETFUL_SECONDS = 3
+FORGETFUL_SECONDS = 5
 """How long an etcd member that has lost data is left to answer, and how much a backup of etcd lacks."""
 
 
@@ -21,7 +21,7 @@ def possible_faults(farm: Farm) -> list[tuple[list[Node], str]]:
     The embedded store's disk is left alone, since it is the only copy.
     """
     faults = [(nodes, action) for nodes in (farm.agents, farm.controllers, farm.etcds) for action in ("pause", "cut")]
-    faults += [(farm.agents, "freeze"), (farm.etcds, "backed-up-disk")]
+    faults += [(farm.agents, "freeze"), (farm.etcds, "every-backed-up-disk"), (farm.etcds, "every-empty-disk")]
     for action in "kill", "empty-disk", "old-disk":
         faults += [(farm.agents[1:], action), (farm.controllers[1:], action), (farm.etcds, action)]
     if not farm.etcds:
@@ -55,7 +55,7 @@ class Faults:
         with self.lock:
             nodes, action = next(self.order)
             self.begun += 1
-        # Raft allows for no loss of data, so the other members are left alone until all have been replaced.
+        # Raft allows for no loss of data, so the other members are left alone until etcd is whole again.
         taken = self._take(nodes, every=nodes is self.farm.etcds and action.endswith("disk"))
         node = taken[0]
         try:
@@ -93,13 +93,15 @@ class Faults:
             node.plug(False)
             time.sleep(seconds)
             node.plug(True)
-        elif action == "backed-up-disk":
+        elif action == "every-backed-up-disk":
             for member in self.farm.etcds:
                 member.kill()
                 member.copy_disk()
                 member.start()
             time.sleep(FORGETFUL_SECONDS + seconds)
             self.farm.renew_etcd(old=True)
+        elif action == "every-empty-disk":
+            self.farm.renew_etcd(old=False)
         else:
             if action == "old-disk" and not node.old_data.exists():
                 node.copy_disk()
@@ -113,4 +115,4 @@ class Faults:
             node.start()
             if action != "kill" and node.role == "etcd":
                 time.sleep(FORGETFUL_SECONDS)
-                self.farm.renew_etcd(old=False)
+                self.farm.rejoin(node)

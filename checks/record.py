@@ -185,7 +185,7 @@ class Recorder:
 
     def edit(self, free: bool, again: Callable[[], bool]) -> None:
         name, source = self.new_work()
-        host_file = None if self.options.server else HOST_FOLDER / name / "setting"
+        host_file = None if self.options.server else HOST_FOLDER / name
         scenario = Scenario(source.folder, host_file, source.draw.randrange(10**6) if free else None, source.draw)
         for entry in scenario.run(self.client, name, source.hosts, self.removals, again):
             self.emit(entry)

@@ -4,7 +4,6 @@ import hashlib
 import json
 import os
 import random
-import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from replays import replay
 
 GUEST = Path(__file__).with_name("scenario.py").resolve()
 BRANCHES = 8
-BLOB_BYTES = 4_300_000
+BLOB_BYTES = 5 << 20
 """Enough for the shelf to keep it, and for agents to get its chunks from each other."""
 
 LATE_EDITS: dict[str, list[Json]] = {
@@ -27,7 +26,7 @@ LATE_EDITS: dict[str, list[Json]] = {
     "cut_port": [7000, 7001],
 }
 EARLY_EDITS: dict[str, list[Json]] = {
-    "blob": [0, 1],
+    "blob": [0, 1, 2],
     "setting": ["one", "two", None],
     "argument": ["one", "two"],
     "variable": ["one", "two"],
@@ -78,6 +77,7 @@ fault = [{{ at = "3500ms", partition = [["server"], ["driver"]], port = {cut_por
 def overwrite(path: Path, contents: bytes | str | None) -> None:
     """An edit keeps the file's inode, size and date, so that only its contents tell."""
     contents = contents.encode() if isinstance(contents, str) else contents
+    # A folder that is touched before every run would leave no trunk to use again.
     if contents == (path.read_bytes() if path.exists() else None):
         return
     if contents is None:
@@ -92,8 +92,6 @@ class Scenario:
     def __init__(self, folder: Path, host_file: Path | None, seed: int | None, draw: random.Random) -> None:
         """`host_file` is in a system folder of every host. With a `seed`, computing is free."""
         (folder / "conf").mkdir(parents=True)
-        if host_file:
-            host_file.parent.mkdir()
         self.folder = folder
         self.host_file = host_file
         self.seed = seed
@@ -151,7 +149,7 @@ class Scenario:
             if reports and self.draw.random() < 0.25:
                 yield replay(client, Path(self.draw.choice(reports)["folder"]), self.draw.randint(1, hosts))
         if self.host_file:
-            shutil.rmtree(self.host_file.parent)
+            self.host_file.unlink(missing_ok=True)
         yield entry
 
     def read(self, number: int, step: str, report: Json) -> EditedRun:
