@@ -78,13 +78,18 @@ def check_services() -> socket.socket:
     return held
 
 
-def check_answers(pod: Any) -> None:
+def check_answers(pod: Any, replaced: Any = None) -> None:
     """Asks a pod of `web` which node it is on: from here, and from a pod on node1, directly and through its Service."""
     url, node = f"http://{pod['status']['podIP']}:8080/", pod["spec"]["nodeName"]
     with urllib.request.urlopen(url, timeout=10) as reply:
         check(f"web answers from {node}, at {url}", {reply.read().decode(), fetch(url)} == {f"{node}\n"})
-    # kube-proxy takes a moment to follow.
-    expect("its Service leads there", (0, 10), lambda: fetch("web") == f"{node}\n")
+
+    def once_kube_proxy_has_followed() -> str | None:
+        answer = fetch("web")
+        is_early = "refused" in answer or (replaced and answer == f"{replaced['spec']['nodeName']}\n")
+        return None if is_early else answer
+
+    check("its Service leads there", expect("it follows", (0, 10), once_kube_proxy_has_followed) == f"{node}\n")
 
 
 def start_pods() -> None:
@@ -133,7 +138,7 @@ def lose_and_regain_node2() -> None:
     again = expect(
         "it runs a new pod", (0, 30), lambda: (pod := serving()) and pod["spec"]["nodeName"] == "node2" and pod
     )
-    check_answers(again)
+    check_answers(again, replaced=replacement)
 
 
 def check_the_other_pods() -> None:
