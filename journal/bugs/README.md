@@ -157,6 +157,7 @@ One file for each bug, named after its reproducer: who found it, its cause, the 
 | [long-exec-says-the-farm-is-away](long-exec-says-the-farm-is-away.md) | A long `exec` said that the farm could not be reached | mended |
 | [long-guest-fault-is-refused](long-guest-fault-is-refused.md) | A guest's valid fault of over 4,096 bytes was refused | mended |
 | [loopback-source-leaves-host](loopback-source-leaves-host.md) | A socket with a loopback source could connect to another member | mended |
+| [loosened-checks](loosened-checks.md) | Four checks had been made gentler, with no second opinion | mended |
 | [lost-hold-leaves-commands-children-running](lost-hold-leaves-commands-children-running.md) | A lost hold left its command's children running | mended |
 | [lost-host-strands-episodes-with-large-caps](lost-host-strands-episodes-with-large-caps.md) | A lost host left an episode with large caps queued beside an idle one | mended |
 | [many-small-files-run-out-of-memory](many-small-files-run-out-of-memory.md) | Many small files gave a false kill for memory | mended |

@@ -52,3 +52,9 @@ def test_links_between_pages_lead_somewhere() -> None:
     links = [(page, link) for page in pages for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())]
     assert links
     assert [f"{page.name}: {link}" for page, link in links if not (page.parent / link).exists()] == []
+
+
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journals_index_names_each_entry(folder: str) -> None:
+    listed = re.findall(r"\]\(([^)/]+\.md)\)", (ROOT / folder / "README.md").read_text())
+    assert {*listed, "README.md"} == {entry.name for entry in (ROOT / folder).glob("*.md")}
