@@ -1,9 +1,9 @@
 #!/bin/bash
-# Known issue: A static program's `get_random()` is the same in every branch.
+# Known issue: `get_random()` is the same in every branch for a static program without glibc, as with musl or Go without cgo.
 # Expects: Antithesis's SDK works unchanged, and "`get_random()` differs between branches" (C14). A Rust program draws once before
-# the fork and once after it. It is linked statically, so it cannot load libvoidstar.so, and four branches then make the same
-# choice.
-# CONTROL=1 links it dynamically. It needs cargo, and the crate antithesis_sdk 0.4, which the project's tests use.
+# the fork and once after it. It is linked statically, and loses the note that names glibc, so that it is treated as one with
+# musl is. It does not get libvoidstar.so, and four branches then make the same choice.
+# CONTROL=1 leaves the note. It needs cargo, and the crate antithesis_sdk 0.4, which the project's tests use.
 # Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
 unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
@@ -20,9 +20,10 @@ cat > p/src/main.rs <<'E'
 use antithesis_sdk::random::get_random;
 fn main() { antithesis_sdk::antithesis_init(); get_random(); std::thread::sleep(std::time::Duration::from_secs(5)); println!("{}", get_random()); }
 E
-flags="-C target-feature=+crt-static"; [ "$CONTROL" = 1 ] && flags=
+flags="-C target-feature=+crt-static"
 build() { (cd p && RUSTFLAGS=$flags CARGO_TARGET_DIR=target cargo build -q -j4 --target x86_64-unknown-linux-gnu "$@") > log 2>&1; }
 build --offline || build || { cat log; echo "harness: cannot compile"; exit 2; }
+[ "$CONTROL" = 1 ] || objcopy -R .note.ABI-tag p/target/x86_64-unknown-linux-gnu/debug/draw 2> log || { cat log; echo "harness: objcopy failed"; exit 2; }
 cat > e.toml <<'E'
 fork_at = "2s"
 [[member]]

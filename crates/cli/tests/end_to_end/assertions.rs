@@ -112,6 +112,22 @@ fn events_are_logged_and_each_branch_draws_its_own_numbers() {
 }
 
 #[test]
+fn a_static_program_with_glibc_draws_other_numbers_in_each_branch() {
+    let program = r#"#include <dlfcn.h>
+#include <stdio.h>
+#include <unistd.h>
+int main(void) {
+    unsigned long (*draw)(void) = dlsym(dlopen("/usr/lib/libvoidstar.so", RTLD_LAZY), "fuzz_get_random");
+    draw(), sleep(2), printf("%lu\n", draw());
+}"#;
+    let scratch = Scratch::new();
+    scratch.write("server.c", program).shell("cc -static-pie -s -o server server.c");
+    let member = verdict_member("m", &["/server"]) + "files = { '/server' = 'server' }\n";
+    scratch.run(&format!("fork_at = '1s'\n{member}[[branch]]\nname = 'a'\n[[branch]]\nname = 'b'"), &[]).ok();
+    assert_ne!(scratch.stdout("episode.a", "m"), scratch.stdout("episode.b", "m"));
+}
+
+#[test]
 fn a_branch_says_if_it_has_copied_a_static_programs_generator() {
     let program = r#"#include <stdio.h>
 #include <unistd.h>
@@ -127,9 +143,9 @@ int main(void) { fputs("{\"started\":{}}\n", fopen("/run/lockstep/assertions", "
 
 #[test]
 fn an_assertion_that_stdio_is_never_told_to_flush_arrives() {
-    for (linking, sees_library) in [("", 1), ("-static", 0)] {
+    for (linking, sees_library) in [("", 1), ("-static", 1), ("-static && objcopy -R .note.ABI-tag server", 0)] {
         let scratch = Scratch::new();
-        scratch.shell(&format!("cc {linking} -o server {:?}", repository("crates/cli/tests/assertions/buffered.c")));
+        scratch.shell(&format!("cc -o server {:?} {linking}", repository("crates/cli/tests/assertions/buffered.c")));
         scratch
             .run(&format!("{}{}files = {{ '/server' = 'server' }}\n", judge(60), member("m", &["/server"])), &[])
             .exits(1);

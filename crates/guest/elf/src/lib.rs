@@ -13,7 +13,7 @@ use object::{
     LittleEndian as Le,
     elf::{self, FileHeader64, ProgramHeader64},
     pod,
-    read::elf::FileHeader,
+    read::elf::{FileHeader, NoteIterator},
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -55,6 +55,8 @@ pub struct Elf {
     pub header_count: u64,
     pub interpreter: Option<Vec<u8>>,
     pub executable_stack: bool,
+    /// It has the note that glibc's start-up code brings.
+    pub has_glibc: bool,
 }
 
 /// `read` gives exactly this many bytes from an offset in the file, or nothing.
@@ -90,7 +92,15 @@ pub fn parse(read: impl Fn(u64, usize) -> Option<Vec<u8>>) -> Option<Elf> {
         }
         None => None,
     };
+    let has_abi_tag = |entry: &ProgramHeader64<Le>| {
+        let bytes = read(entry.p_offset.get(Le), entry.p_filesz.get(Le).min(PAGE_BYTES))?;
+        let mut notes = NoteIterator::<FileHeader64<Le>>::new(Le, entry.p_align.get(Le), &bytes).ok()?;
+        core::iter::from_fn(|| notes.next().ok()?)
+            .find(|note| note.name() == elf::ELF_NOTE_GNU && note.n_type(Le) == elf::NT_GNU_ABI_TAG)
+            .map(drop)
+    };
     Some(Elf {
+        has_glibc: of_type(elf::PT_NOTE).find_map(has_abi_tag).is_some(),
         movable: kind == elf::ET_DYN,
         alignment: alignments.fold(PAGE_BYTES, u64::max).min(1 << 30),
         entry: Some(header.e_entry.get(Le)).filter(|entry| span.contains(entry))?,
@@ -140,7 +150,7 @@ mod tests {
     use proptest::{prelude::*, test_runner::RngSeed};
 
     fn parse_bytes(file: &[u8]) -> Option<Elf> {
-        parse(|offset, len| file.get(offset as usize..offset as usize + len).map(<[u8]>::to_vec))
+        parse(|offset, len| file.get(offset as usize..)?.get(..len).map(<[u8]>::to_vec))
     }
 
     fn real_headers() -> Vec<u8> {

@@ -24,7 +24,7 @@ const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so
 /// Puts the SDKs' library on a new disk, unless the member sends their lines elsewhere. It takes the place of the
 /// member's own, which would keep them from the agent.
 ///
-/// They find it through a link that only a program with a dynamic linker can follow, since one that sees the library and
+/// They find it through a link that only a program that can load libraries can follow, since one that sees the library and
 /// cannot load it gives up.
 pub fn install_voidstar(boot: &Boot) {
     let is_wanted = boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions");
@@ -39,6 +39,10 @@ pub fn install_voidstar(boot: &Boot) {
         let (mode, body) = link("/run/lockstep/.voidstar");
         place(&libraries, b"libvoidstar.so", mode, body);
     }
+}
+
+fn can_load_libraries() -> bool {
+    process::try_current().and_then(|thread| thread.process.program()).is_some_and(|program| program.can_load_libraries)
 }
 
 fn has_dynamic_linker() -> bool {
@@ -78,7 +82,7 @@ impl Generator for Files {
         let empty = Text::new(|| Ok(Vec::new()));
         match name {
             b"assertions" => Some(empty.streamed_to(take_assertions).like_a_terminal().entry()),
-            b".voidstar" => has_dynamic_linker().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
+            b".voidstar" => can_load_libraries().then(|| link("/usr/lib/lockstep/libvoidstar.so")),
             b"branch" => Some(text(|| Ok(branch().into()))),
             b"fault" => {
                 let lines = machine::FaultLines::default();

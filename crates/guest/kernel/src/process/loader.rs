@@ -32,6 +32,8 @@ pub struct Program {
     pub env: Range<usize>,
     pub auxv: Vec<[u64; 2]>,
     pub stack_pointer: usize,
+    /// It has a dynamic linker, or glibc, whose `dlopen` works in a static program too.
+    pub can_load_libraries: bool,
 }
 
 pub(super) struct Invocation {
@@ -178,6 +180,7 @@ pub(super) fn load(
             env,
             auxv: auxv.to_vec(),
             stack_pointer: stack.pointer,
+            can_load_libraries: linker.is_some() || elf.has_glibc,
         },
         context,
     ))
