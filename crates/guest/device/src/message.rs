@@ -64,8 +64,6 @@ pub enum ToGuest<'a> {
     },
     /// Answers [`FromGuest::Fault`]: the fault is in force, or was refused.
     FaultAnswered { id: u64, accepted: bool },
-    /// The first message that a fork's copy gets. Programs see nothing of it.
-    Forked,
     /// The run goes its own way from here, as the branch of this name if it has one. A replay gets it too, with no copy.
     Branched { entropy: [u8; 32], name: Option<&'a str> },
     /// The member is over its memory cap: its largest process is killed.
@@ -95,8 +93,7 @@ impl ToGuest<'_> {
     pub fn is_timeless(&self) -> bool {
         matches!(
             self,
-            Self::Forked
-                | Self::Recorded(_)
+            Self::Recorded(_)
                 | Self::RecordedOnOtherCpu
                 | Self::MeasureAfresh
                 | Self::Telltales(_)

@@ -29,6 +29,8 @@ pub enum Phase {
     Survey = 6,
     /// The guest frees what Linux would have as clean cache.
     Reclaim = 7,
+    /// A new copy maps its own files wherever it still has its source's.
+    Remap = 8,
 }
 
 /// Bytes that one side writes during its turn and the other reads during the next.
@@ -121,6 +123,7 @@ impl Device {
             5 => Ok(Phase::Count),
             6 => Ok(Phase::Survey),
             7 => Ok(Phase::Reclaim),
+            8 => Ok(Phase::Remap),
             _ => Err(Malformed),
         }
     }

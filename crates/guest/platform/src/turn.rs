@@ -82,7 +82,7 @@ pub fn serve_chores(serve: impl Fn(Phase) -> Phase) {
 }
 
 fn is_chore(phase: Phase) -> bool {
-    matches!(phase, Phase::Freeze | Phase::Count | Phase::Survey | Phase::Reclaim)
+    matches!(phase, Phase::Freeze | Phase::Count | Phase::Survey | Phase::Reclaim | Phase::Remap)
 }
 
 /// Gives the agent the turn, and never takes another.

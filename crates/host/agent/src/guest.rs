@@ -148,17 +148,31 @@ impl Guest {
             Ok(store) => store,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Freeze, page, cancelled)? {
-            Phase::Usual => Ok(Ok(())),
-            Phase::Frozen => Ok(std::mem::replace(&mut self.store, store).seal()),
-            _ => Err(garbled().into()),
-        }
+        // Its copies may inherit either, so the one that is not its top layer must never change again.
+        let other = match self.enter(Phase::Freeze, page, cancelled)? {
+            Phase::Usual => store,
+            Phase::Frozen => std::mem::replace(&mut self.store, store),
+            _ => return Err(garbled().into()),
+        };
+        other.seal(JOIN_TIMEOUT).map_err(|error| self.trouble("its frozen disk could not be sealed", &error))?;
+        Ok(Ok(()))
+    }
+
+    /// Makes sure that it has kept nothing of the other side of a fork.
+    fn part_from(&self, other: &Self) -> Result<(), Trouble> {
+        let parted = self.processes.await_rid_of(&other.processes, &other.store, JOIN_TIMEOUT);
+        parted.map_err(|error| self.trouble("it could not be parted from the other side of a fork", &error))
+    }
+
+    fn trouble(&self, what: &str, error: &io::Error) -> Trouble {
+        let cause = if error.raw_os_error().is_some() { Cause::of_host(error) } else { Cause::Broken };
+        self.processes.death().map_or_else(|| Trouble { cause, why: format!("{what}: {error}") }, Trouble::from)
     }
 
     /// Copies a parked guest that has had a turn. The outer error means that this guest itself is lost.
     pub fn fork(
         &self,
-        warp_page: BorrowedFd,
+        (warp_page, copys_page): (BorrowedFd, &ClusterPage),
         core: usize,
         page: &ClusterPage,
         cancelled: &AtomicBool,
@@ -173,11 +187,16 @@ impl Guest {
             Ok(copy) => copy,
             Err(error) => return Ok(Err(error)),
         };
-        match self.enter(Phase::Fork, page, cancelled)? {
-            Phase::Usual => Ok(copy.processes.await_processes(self.process_count, JOIN_TIMEOUT).map(|()| copy)),
-            Phase::ForkFailed => Ok(Err(io::Error::other("the host refused to start more processes"))),
-            _ => Err(garbled().into()),
-        }
+        let joined = match self.enter(Phase::Fork, page, cancelled)? {
+            Phase::Usual => copy.processes.await_processes(self.process_count, JOIN_TIMEOUT),
+            Phase::ForkFailed => Err(io::Error::other("the host refused to start more processes")),
+            _ => return Err(garbled().into()),
+        };
+        self.part_from(&copy)?;
+        Ok(joined.and_then(|()| {
+            let parted = copy.order(Phase::Remap, copys_page, cancelled).and_then(|()| copy.part_from(self));
+            parted.map(|()| copy).map_err(|trouble| io::Error::other(trouble.why))
+        }))
     }
 }
 

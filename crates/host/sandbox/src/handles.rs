@@ -1,7 +1,9 @@
 //! The agent's handles on the warden and on inits.
 
 use crate::{
-    Doing, Member, MemoryFile, raw,
+    Doing, Member, MemoryFile,
+    member::identify,
+    raw,
     wire::{self, Answer, ToInit, ToWarden, Tree},
 };
 use parking_lot::Mutex;
@@ -146,8 +148,9 @@ impl SandboxGroup {
             files.as_fd(),
             launch.store.as_fd(),
         ];
+        let own = identify(&[launch.memory.as_fd(), launch.warp_page, guest_end.as_fd()])?;
         let line = self.admit(&ToInit::Launch { cpu: launch.cpu }, &given)?;
-        Ok(Member::new(self.clone(), line, control))
+        Ok(Member::new(self.clone(), line, control, own))
     }
 
     fn tree(&self, folder: Option<&Path>, otherwise: Tree) -> io::Result<Arc<OwnedFd>> {

@@ -4,9 +4,11 @@
 //! some member's. When this process ends, the host kills everything in the namespace.
 
 use crate::{
-    Death, confine, raw,
+    Death,
+    audit::Auditor,
+    confine, raw,
     usage::HostProc,
-    wire::{self, Answer, Enclosed, News, ToInit},
+    wire::{self, Answer, Audit, Enclosed, News, ToInit},
 };
 use lockstep_device::layout::{HAS_JOINED, MAX_PROCESSES, WANTS_USAGE};
 use nix::sys::{
@@ -49,6 +51,8 @@ struct Member {
     joined: u32,
     /// How many processes a copy has once it is whole.
     expected: u32,
+    /// Once it has been audited it takes in no process, since that could bring a file along.
+    is_closed: bool,
     dead: bool,
 }
 
@@ -56,6 +60,7 @@ struct Init<'a> {
     kernel: BorrowedFd<'a>,
     filter: &'a BpfProgram,
     proc: HostProc,
+    auditor: Auditor,
     events: OwnedFd,
     /// The two ends of the pipe that is every guest's standard error.
     last_words: (OwnedFd, OwnedFd),
@@ -74,6 +79,7 @@ pub fn run(agent: &OwnedFd, kernel: BorrowedFd, filter: &BpfProgram, proc: HostP
         kernel,
         filter,
         proc,
+        auditor: Auditor::default(),
         events: epoll::create(epoll::CreateFlags::empty())?,
         last_words: pipe::pipe_with(PipeFlags::NONBLOCK)?,
         heard: None,
@@ -192,7 +198,7 @@ impl Init<'_> {
                     // One that keeps asking must not keep the others waiting. The rest is read at the next event.
                     break;
                 }
-                Ok((HAS_JOINED, Enclosed { sender: Some(pid), .. })) if (member.joined as usize) < MAX_PROCESSES => {
+                Ok((HAS_JOINED, Enclosed { sender: Some(pid), .. })) if member.has_room() => {
                     if let Err(error) = self.join(&mut member, pid) {
                         let _ = process::kill_process(pid, Signal::KILL);
                         member.die(Death::refused("a process of its copy could not be taken over", &error));
@@ -202,10 +208,13 @@ impl Init<'_> {
                 _ => self.forget(&mut member.control),
             }
         }
-        let closed = |line| rustix::net::recv(line, &mut [0], RecvFlags::DONTWAIT) != Err(rustix::io::Errno::AGAIN);
-        if member.line.as_ref().is_some_and(closed) {
-            self.forget(&mut member.line);
-            member.dead = true;
+        match member.line.as_ref().map(|line| wire::receive::<Audit>(line, RecvFlags::DONTWAIT)) {
+            Some(Ok((foreign, _))) => self.audit(&mut member, &foreign),
+            Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
+                self.forget(&mut member.line);
+                member.dead = true;
+            }
+            _ => {}
         }
         if member.dead {
             member.kill();
@@ -213,6 +222,15 @@ impl Init<'_> {
         if member.line.is_some() || member.control.is_some() {
             self.members.insert(number, member);
         }
+    }
+
+    fn audit(&mut self, member: &mut Member, foreign: &Audit) {
+        member.is_closed = true;
+        let answer = match (member.group, &member.control) {
+            (Some(group), Some(control)) => self.auditor.audit(&self.proc, group, control, foreign),
+            _ => Err(io::Error::other("it has let go of its socket")),
+        };
+        member.tell(&News::Audited(answer.map_err(|error| error.to_string())), &[]);
     }
 
     fn forget(&self, socket: &mut Option<OwnedFd>) {
@@ -224,6 +242,7 @@ impl Init<'_> {
         while let Some(pid) = raw::ended_child() {
             let group = process::getpgid(Some(pid))?;
             let Some((_, status)) = process::waitpid(Some(pid), WaitOptions::empty())? else { continue };
+            self.auditor.note_reaped(pid);
             if status.exit_status() == Some(0) {
                 continue;
             }
@@ -245,6 +264,10 @@ impl Init<'_> {
 }
 
 impl Member {
+    fn has_room(&self) -> bool {
+        !self.is_closed && (self.joined as usize) < MAX_PROCESSES
+    }
+
     fn tell(&self, news: &News, fds: &[BorrowedFd]) {
         if let Some(line) = &self.line {
             let _ = wire::send(line, news, fds, SendFlags::DONTWAIT);

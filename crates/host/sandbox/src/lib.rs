@@ -8,6 +8,7 @@
 //!
 //! Each level ends when its socket to the agent closes, so nothing outlives the agent.
 
+mod audit;
 mod confine;
 mod death;
 mod filter;
@@ -31,7 +32,23 @@ pub use raw::{
     limit_allocator, monotonic_ns, release_freed_memory, set_preempting, shorten_time_slice, trap_like_guests,
 };
 
-use std::io;
+use std::{
+    io, thread,
+    time::{Duration, Instant},
+};
+
+/// Tries again for a while, since what is in the way may be a process that has yet to get its core.
+fn patiently(timeout: Duration, mut attempt: impl FnMut() -> io::Result<io::Result<()>>) -> io::Result<()> {
+    let began = Instant::now();
+    loop {
+        // Only one that began late is the last, since the caller may have been stopped.
+        let waited = began.elapsed();
+        match attempt()? {
+            Err(_) if waited < timeout => thread::sleep((waited / 4).min(Duration::from_millis(100))),
+            outcome => return outcome,
+        }
+    }
+}
 
 /// Says what was being done when a call failed.
 trait Doing<T> {

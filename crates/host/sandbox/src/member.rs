@@ -1,9 +1,11 @@
 //! The agent's handle on one member's host processes.
 
 use crate::{
-    Death, Demise, Doing, MemoryFile, SandboxGroup, confine,
+    Death, Demise, Doing, MemoryFile, SandboxGroup,
+    audit::FileId,
+    confine, patiently,
     usage::field,
-    wire::{self, News, ToInit},
+    wire::{self, Answer, News, ToInit},
 };
 use parking_lot::{Mutex, MutexGuard};
 use rustix::{
@@ -21,12 +23,17 @@ use std::{
 
 /// How long a new process may go unseen by [`Member::private_bytes`].
 const CENSUS_AGE: Duration = Duration::from_millis(20);
+/// An init has two minutes to answer. Counting looks leaves out time for which the agent was stopped too.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const MOST_LOOKS: u32 = 6000;
 
 /// A running member or copy. Dropping it kills all its processes.
 pub struct Member {
     sandbox_group: SandboxGroup,
     line: OwnedFd,
     control: OwnedFd,
+    /// Its memory file, its warp page and its end of the control socket.
+    own: Vec<FileId>,
     known: Mutex<Known>,
 }
 
@@ -36,11 +43,12 @@ struct Known {
     group: Option<Pid>,
     joined: u32,
     death: Option<Death>,
+    audited: Option<Answer>,
 }
 
 impl Member {
-    pub(crate) fn new(sandbox_group: SandboxGroup, line: OwnedFd, control: OwnedFd) -> Self {
-        Self { sandbox_group, line, control, known: Mutex::default() }
+    pub(crate) fn new(sandbox_group: SandboxGroup, line: OwnedFd, control: OwnedFd, own: Vec<FileId>) -> Self {
+        Self { sandbox_group, line, control, own, known: Mutex::default() }
     }
 
     /// Why the member is dead, if a process of its ended abnormally. It does not block.
@@ -54,7 +62,8 @@ impl Member {
     }
 
     /// Hands a parked member the descriptors of its copy, which will have this many `processes`. The caller must then
-    /// pass it `Phase::Fork`, and wait for [`await_processes`](Self::await_processes) on the copy before either runs.
+    /// pass it `Phase::Fork`, and wait for [`await_processes`](Self::await_processes) on the copy. Neither
+    /// may run until it is [rid of](Self::await_rid_of) the other.
     pub fn fork(
         &self,
         memory: &MemoryFile,
@@ -64,6 +73,7 @@ impl Member {
         processes: u32,
     ) -> io::Result<Member> {
         let (control, guest_end) = wire::control_pair()?;
+        let own = identify(&[memory.as_fd(), warp_page, guest_end.as_fd()])?;
         let line = self.sandbox_group.admit(&ToInit::Adopt { cpu, processes }, &[control.as_fd()])?;
         wire::send(
             &self.control,
@@ -72,7 +82,7 @@ impl Member {
             SendFlags::DONTWAIT,
         )
         .doing("handing a member its copy's descriptors")?;
-        Ok(Self::new(self.sandbox_group.clone(), line, control))
+        Ok(Self::new(self.sandbox_group.clone(), line, control, own))
     }
 
     /// Waits until `count` processes of a copy have left their source's care.
@@ -89,6 +99,29 @@ impl Member {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "a member's processes did not all arrive"));
             }
         }
+    }
+
+    /// Waits until this parked member has no way to the files of `other`, whose top layer is `store`. Ask the source of a
+    /// fork first, and ask it even if the fork has failed. After an error the member must never run or be copied.
+    pub fn await_rid_of(&self, other: &Member, store: &MemoryFile, timeout: Duration) -> io::Result<()> {
+        let foreign = [&other.own[..], &[FileId::of(store)?]].concat();
+        patiently(timeout, || {
+            wire::send(&self.line, &foreign, &[], SendFlags::empty()).doing("reaching the sandbox")?;
+            for _ in 0..MOST_LOOKS {
+                match &mut *self.known() {
+                    Known { death: Some(death), .. } => return Err(io::Error::other(death.reason.clone())),
+                    Known { audited, .. } => {
+                        if let Some(answer) = audited.take() {
+                            return Ok(answer.map_err(io::Error::other));
+                        }
+                    }
+                }
+                // Another thread may take the answer off the line.
+                let _ =
+                    poll(&mut [PollFd::new(&self.line, PollFlags::IN)], Timespec::try_from(LOOK_EVERY).ok().as_ref());
+            }
+            Err(io::Error::new(io::ErrorKind::TimedOut, "its sandbox does not answer"))
+        })
     }
 
     /// The host's ids of the member's processes.
@@ -159,6 +192,7 @@ impl Member {
                     known.joined = count;
                     known.group = known.group.or_else(|| host_pid(enclosed.descriptors.first()?));
                 }
+                Ok((News::Audited(answer), _)) => known.audited = Some(answer),
                 Ok((News::Died(death), _)) => known.death = Some(death),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(_) => {
@@ -176,6 +210,10 @@ impl AsFd for Member {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.line.as_fd()
     }
+}
+
+pub(crate) fn identify(files: &[BorrowedFd]) -> io::Result<Vec<FileId>> {
+    files.iter().map(FileId::of).collect()
 }
 
 /// The init knows processes only by their ids in its own namespace.

@@ -8,6 +8,7 @@ use rustix::{
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
+    time::Duration,
 };
 
 /// A sparse file in memory, whose length nobody can change.
@@ -22,9 +23,9 @@ impl MemoryFile {
         Ok(Self(file))
     }
 
-    /// Refuses every later write, and every new mapping that could write.
-    pub fn seal(&self) -> io::Result<()> {
-        Ok(fs::fcntl_add_seals(self, SealFlags::FUTURE_WRITE)?)
+    /// Makes it unchangeable, once no process has a mapping that could write.
+    pub fn seal(&self, timeout: Duration) -> io::Result<()> {
+        crate::patiently(timeout, || Ok(fs::fcntl_add_seals(self, SealFlags::WRITE).map_err(io::Error::from)))
     }
 
     /// Copies the parts that hold data. The member must be parked.

@@ -6,7 +6,7 @@ use rustix::{process::Pid, thread::UnshareFlags};
 use std::{
     ffi::CStr,
     io,
-    os::fd::{AsRawFd, BorrowedFd, RawFd},
+    os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
     ptr::null,
     sync::{
         OnceLock,
@@ -72,6 +72,14 @@ pub fn ended_child() -> Option<Pid> {
         libc::waitid(libc::P_ALL, 0, &raw mut info, libc::WEXITED | libc::WNOHANG | libc::WNOWAIT);
         Pid::from_raw(info.si_pid())
     }
+}
+
+/// Whether the other end of a Unix socket has yet to take anything that this one has sent.
+pub fn has_unread_messages(socket: &OwnedFd) -> io::Result<bool> {
+    let mut bytes: c_int = 0;
+    // SAFETY: it writes one int, which is what `bytes` is.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) })?;
+    Ok(bytes != 0)
 }
 
 /// Keeps glibc from holding on to freed memory. By default it makes eight arenas a core, and once a large block has been freed,

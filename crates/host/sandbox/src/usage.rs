@@ -1,13 +1,14 @@
-//! The two files of the host's `/proc` by which a guest's process learns which pages it holds.
+//! An init's view of the host's `/proc`, with the two files by which a guest's process learns which pages it holds.
 //!
 //! An init opens them, and not the agent: a page map that root has opened shows physical addresses.
 
 use rustix::{
-    fs::{self, Mode, OFlags},
+    fs::{self, AtFlags, Dir, Mode, OFlags},
+    io::Errno,
     process::{self, DumpableBehavior, Pid, PidfdFlags},
 };
 use std::{
-    io,
+    io::{self, Read},
     os::fd::{AsRawFd, OwnedFd},
 };
 
@@ -25,6 +26,30 @@ impl HostProc {
         let info = self.read_own(&format!("self/fdinfo/{}", pidfd.as_raw_fd()))?;
         let host_pid: i32 = field(&info, "Pid:").ok_or(io::ErrorKind::InvalidData)?;
         Ok([self.file(&format!("{host_pid}/pagemap"))?, self.file(&format!("{host_pid}/statm"))?])
+    }
+
+    /// A guest's files may have names that are no text.
+    pub fn read(&self, path: &str) -> io::Result<String> {
+        let mut bytes = Vec::with_capacity(8192);
+        std::fs::File::from(self.file(path)?).read_to_end(&mut bytes)?;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    /// The device and the inode behind each of a process's descriptors.
+    pub fn open_files(&self, host_pid: u32) -> io::Result<Vec<(u64, u64)>> {
+        let (folder, mut files) = (self.file(&format!("{host_pid}/fd"))?, Vec::new());
+        for entry in Dir::read_from(&folder)? {
+            let entry = entry?;
+            if !entry.file_name().to_bytes().starts_with(b".") {
+                // A file that cannot be looked at, as on a disk that has failed, is none of a member's own.
+                let status = fs::statat(&folder, entry.file_name(), AtFlags::empty());
+                match status {
+                    Err(Errno::IO | Errno::STALE | Errno::NOTCONN) => {}
+                    status => files.push(status.map(|it| (it.st_dev, it.st_ino))?),
+                }
+            }
+        }
+        Ok(files)
     }
 
     /// Before Linux 5.14, a process that has changed its user may not read its own `fdinfo`.

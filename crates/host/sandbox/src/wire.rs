@@ -46,6 +46,9 @@ pub enum ToInit {
     Adopt { cpu: Option<usize>, processes: u32 },
 }
 
+/// To an init, on a member's line: the files that the member must not have. It is answered with [`News::Audited`].
+pub type Audit = Vec<crate::audit::FileId>;
+
 /// From an init, on a member's line.
 #[derive(Serialize, Deserialize)]
 pub enum News {
@@ -53,6 +56,7 @@ pub enum News {
     /// copy gets one more when it is whole. The agent may not be reading, and a full line would drop what matters.
     Joined(u32),
     Died(crate::Death),
+    Audited(Answer),
 }
 
 /// What came with a message.

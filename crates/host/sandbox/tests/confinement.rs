@@ -16,6 +16,7 @@ use std::{
     },
     path::Path,
     process::{Command, Stdio},
+    time::Duration,
 };
 
 fn proc_file(pid: Pid, name: &str) -> std::path::PathBuf {
@@ -167,7 +168,7 @@ fn a_frozen_store_cannot_be_changed() {
     let probe = Probe::start(&sandbox_group(), None, None);
     let map = |sharing| probe.call(SYS_mmap, &[0, 4096, PROT_READ | PROT_WRITE, sharing, STORE_FD]).unwrap();
     assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("a"), 1]), Ok(1));
-    probe.store.seal().unwrap();
+    probe.store.seal(PATIENCE).unwrap();
     assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("b"), 1]), Ok(-i64::from(EPERM)));
     let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
     assert_eq!(probe.call(SYS_fallocate, &[STORE_FD, punch, 0, 1]), Ok(-i64::from(EPERM)));
@@ -176,16 +177,54 @@ fn a_frozen_store_cannot_be_changed() {
 }
 
 #[test]
-#[should_panic = "the frozen store has changed"]
-fn known_issue_a_mapping_from_before_the_freeze_still_writes() {
+fn a_store_is_not_frozen_while_a_mapping_could_write_it() {
     let (probe, at) = (Probe::start(&sandbox_group(), None, None), 2 * PAGE as i32);
-    assert_eq!(probe.call(SYS_pwrite64, &[STORE_FD, probe.text("ab"), 2]), Ok(2));
-    probe.call(SYS_mmap, &[at, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, STORE_FD]).unwrap();
-    probe.store.seal().unwrap();
-    probe.call(SYS_pread64, &[STORE_FD, at, 1, 1]).unwrap();
-    let mut first = [0];
-    rustix::io::pread(&probe.store, &mut first, 0).unwrap();
-    assert_eq!(&first, b"a", "the frozen store has changed");
+    probe.call(SYS_mmap, &[at, 4096, PROT_READ, MAP_SHARED | MAP_FIXED, STORE_FD]).unwrap();
+    assert_eq!(probe.store.seal(Duration::ZERO).unwrap_err().raw_os_error(), Some(EBUSY));
+    probe.call(SYS_munmap, &[at, 4096]).unwrap();
+    probe.store.seal(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_copy_that_keeps_a_file_of_its_sources_is_found_out() {
+    let at = 2 * PAGE as i32;
+    let mapping =
+        |sharing, fd| (SYS_mmap, vec![at, 4096, PROT_NONE, sharing | MAP_FIXED, fd], SYS_munmap, vec![at, 4096]);
+    for (keep, kept, release, released) in [
+        mapping(MAP_SHARED, MEMORY_FD),
+        mapping(MAP_PRIVATE, MEMORY_FD),
+        mapping(MAP_SHARED, STORE_FD),
+        mapping(MAP_SHARED, WARP_PAGE_FD),
+        (SYS_dup3, vec![STORE_FD, 40], SYS_close, vec![40]),
+    ] {
+        let source = Probe::start(&sandbox_group(), None, None);
+        assert!(source.call(keep, &kept).unwrap() > 0);
+        let copy = source.fork();
+        source.await_rid_of(&copy, PATIENCE).unwrap();
+        eventually(|| copy.await_rid_of(&source, Duration::ZERO).unwrap_err().to_string().contains("has kept"));
+        copy.call(release, &released).unwrap();
+        copy.await_rid_of(&source, PATIENCE).unwrap();
+    }
+}
+
+#[test]
+fn a_source_that_keeps_the_files_of_its_copy_is_found_out() {
+    let source = Probe::start(&sandbox_group(), None, None);
+    let copy = source.offer_fork();
+    let refusal = || source.await_rid_of(&copy, Duration::ZERO).unwrap_err().to_string();
+    assert!(refusal().contains("on its socket"));
+    let header = [0, 0, 0, 0, PAGE + TEXT as i64 + 64, 64, 0].map(i64::to_ne_bytes).concat();
+    rustix::io::pwrite(&source.memory, &header, TEXT).unwrap();
+    source.call(SYS_recvmsg, &[CONTROL_FD, (PAGE + TEXT as i64) as i32]).unwrap();
+    for fd in NEW_MEMORY_FD..NEW_MEMORY_FD + 4 {
+        eventually(|| refusal().contains("has kept"));
+        if fd == NEW_MEMORY_FD + 3 {
+            assert_eq!(source.order(BOMB, &[0, 1]), Ok(1));
+        }
+        assert_eq!(source.call(SYS_close, &[fd]), Ok(0));
+    }
+    // Its child still has the last.
+    eventually(|| refusal().contains("has kept the other side's socket"));
 }
 
 #[test]

@@ -202,7 +202,6 @@ fn obey(message: ToGuest) {
         ToGuest::DiskFault { full, fail_ppm } => durability::set_fault(full, fail_ppm),
         ToGuest::Packet { .. } => unreachable!("packets have a queue of their own"),
         ToGuest::FaultAnswered { id, accepted } => requests::answer(id, accepted),
-        ToGuest::Forked => mm::remap_shared(),
         ToGuest::Branched { entropy, name } => {
             entropy::seed(entropy);
             sched::dice::reseed();

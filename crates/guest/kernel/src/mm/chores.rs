@@ -22,6 +22,7 @@ pub fn do_chore(chore: Phase) -> Phase {
                 space.survey();
             }),
             Phase::Reclaim => layers::reclaim_holes(),
+            Phase::Remap => space::remap_shared(),
             _ => {}
         }
         before.inspect(|space| space.enter());

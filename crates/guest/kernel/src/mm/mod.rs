@@ -25,7 +25,7 @@ pub use fault::{admit_stores, is_first_store, note_missing_page, serve_fault, se
 pub use folding::admit_loads;
 pub use limits::is_past_all_memory;
 pub use region::{Backing, Region};
-pub use space::{AddressSpace, Mapping, Placement, STACK_TOP, remap_shared};
+pub use space::{AddressSpace, Mapping, Placement, STACK_TOP};
 pub use telltales::{learn_telltales, note_mark, pass_mark};
 pub use writes::PageCopy;
 

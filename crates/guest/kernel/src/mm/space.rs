@@ -471,7 +471,7 @@ pub(super) fn in_view() -> Option<Rc<AddressSpace>> {
 }
 
 /// Points every mapping that follows the member's host files at those that it has now, after a freeze or in a new copy.
-pub fn remap_shared() {
+pub(super) fn remap_shared() {
     let is_moved = |region: &&Region| match &region.backing {
         Backing::Zero => false,
         Backing::File(extent) => view::follows(region) && extent.pristine().is_none(),

@@ -127,20 +127,22 @@ impl Fork<'_> {
             .zip(specs)
             .map(|((.., PartRunner { books, turns, .. }), spec)| {
                 let anew = if spec.sequel.is_some() { books.world.late_slots(books.now_ns()) } else { Vec::new() };
-                (books.log.page_file(), turns.seating.home, &books.output.folder, anew)
+                (books.log.page_file(), &*turns.page, turns.seating.home, &books.output.folder, anew)
             })
             .collect();
         let (all_cores, home, cancelled) = (cores::set_of(&self.host.0.cores), self.turns.seating.home, self.cancelled);
         let page = &*self.turns.page;
         let copy_member = |place: usize, member: &Member, slot: &Slot, output: &MemberOutput| {
             let mut made = Vec::new();
-            for (warp_page, core, folder, anew) in &targets {
+            for (warp_page, copys_page, core, folder, anew) in &targets {
                 if anew.contains(&place) {
                     made.push(None);
                     continue;
                 }
-                let guest =
-                    slot.guest.fork(warp_page.as_fd(), *core, page, cancelled).map_err(|why| member.lost(why))?;
+                let guest = slot
+                    .guest
+                    .fork((warp_page.as_fd(), copys_page), *core, page, cancelled)
+                    .map_err(|why| member.lost(why))?;
                 match guest.and_then(|guest| Ok((guest, output.fork(folder)?))) {
                     Ok((guest, output)) => {
                         made.push(Some((Slot { guest, memory: slot.memory, files: slot.files.clone() }, output)))

@@ -79,13 +79,23 @@ impl Probe {
         self.call(SYS_openat, &[folder, self.text(path), O_RDONLY]).unwrap() >= 0
     }
 
-    pub fn fork(&self) -> Self {
+    /// Sends it the files of a copy, which has no process yet.
+    pub fn offer_fork(&self) -> Self {
         let (memory, warp_page) = (self.memory.copy().unwrap(), tempfile::tempfile().unwrap());
         let store = self.store.copy().unwrap();
         let member = self.member.fork(&memory, &store, warp_page.as_fd(), None, 1).unwrap();
-        self.order(Phase::Fork, &[]).unwrap();
-        member.await_processes(1, PATIENCE).unwrap();
         Self { member, memory, store }
+    }
+
+    pub fn fork(&self) -> Self {
+        let copy = self.offer_fork();
+        self.order(Phase::Fork, &[]).unwrap();
+        copy.member.await_processes(1, PATIENCE).unwrap();
+        copy
+    }
+
+    pub fn await_rid_of(&self, other: &Self, timeout: Duration) -> std::io::Result<()> {
+        self.member.await_rid_of(&other.member, &other.store, timeout)
     }
 
     pub fn is_alive(&self) -> bool {

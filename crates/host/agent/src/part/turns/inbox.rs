@@ -175,7 +175,7 @@ mod tests {
     #[test]
     fn only_messages_that_have_a_time_call_for_a_turn() {
         let mut inbox = Inbox::default();
-        inbox.push(3, &ToGuest::Forked);
+        inbox.push(3, &ToGuest::MeasureAfresh);
         inbox.push_outside(&ToGuest::InputEnd { channel: 1 });
         assert!(inbox.due_ns() == NEVER && inbox.has_outside());
         inbox.stamp(7);

@@ -91,7 +91,6 @@ impl World {
     pub fn fork(&self, branch: Option<&Branch>, cluster: &str, now_ns: u64) -> Self {
         let mut copy = Self { control: Control::of_copy(), ..self.clone() };
         copy.become_copy(branch, cluster, now_ns);
-        copy.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::Forked));
         if let Some(branch) = branch {
             copy.is_branch = true;
             copy.faults.extend(branch.faults.iter().cloned());

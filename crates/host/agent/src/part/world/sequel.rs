@@ -1,7 +1,6 @@
 //! Going on from a paused run as another episode, which has had the same past.
 
 use super::{MAX_EVENTS, Member, Plan, World, control::Control, members::MOST_SKEW_NS};
-use lockstep_device::ToGuest;
 use lockstep_episode::Episode;
 use lockstep_record::{Event, EventKind};
 use std::sync::Arc;
@@ -40,7 +39,6 @@ impl World {
         let Episode { seed, date_ns, .. } = self.plan.episode;
         let episode = Episode { seed, date_ns, ..episode.clone() };
         let mut copy = Self { control: Control::of_copy(), is_branch: false, ..self.clone() };
-        copy.members.iter_mut().for_each(|member| member.inbox.push(now_ns, &ToGuest::Forked));
         for slot in self.late_slots(now_ns) {
             let index = self.members[slot].record.index;
             copy.members[slot] = Member::new(index, &episode.members[usize::from(index)]);
