@@ -11,4 +11,6 @@ in a write of its own. The episode passed 6 times of 6, where `incomplete` was d
 
 **Cost.** The joint line is parsed when unfinished lines are judged or counted. Not measured.
 
-**Left.** The sibling's events are still held until the joint line doubles, so the last of them can be missing from the results.
+**What that left.** The sibling's events were held until the joint line doubled, so the last of them could be missing. A line now notes at once when two
+tokens cannot follow each other, so a second event ends the joint reading: `a_siblings_events_do_not_wait_for_a_long_line_to_double`. A lone event that
+fits as the open line's next value still waits, since it may be one.

@@ -12,5 +12,17 @@ the sibling's last piece, so it never counted as stalled.
 
 **Cost.** A held object is parsed once more. Not measured.
 
-**Left.** By the code, a whole check stays held if the threads have also written text that is no object, and the joint reading is still sound. That gives
-`incomplete` after 1 s, and can pass if the verdict comes sooner.
+**What that left.** A whole check stayed held if the threads had also written text that is no object, or if it was the first thread's. It then had the
+second of grace that is meant for a line in mid-write, and passed if the verdict came sooner. Two rules ended that:
+
+- A check that is whole by either reading counts at once, also inside the joint line, and is never given up for a joint line that is no check.
+- Only a line that is plainly in mid-write has that second. One that is no JSON, or that began before a sibling wrote stray text with a closing
+  brace, is unchecked from its first byte. So is a joint line that reads as an event and has a check's fields.
+
+The property `a_false_assertion_is_no_pass_whatever_other_threads_have_half_written` tests them, and `true_assertions_side_by_side_spoil_no_pass_at_any_moment`
+guards the other side. The first found three holes in first attempts: a check's end that completed a sibling's object, a sibling's brace in the middle of the
+check's key, and a joint line that won over a thread's own whole check.
+
+**Cost.** A line that passes between threads, and that the verdict cuts after a nested object's end, is now `incomplete`. Speed was not measured.
+
+**Not taken.** Giving no line that second would again spoil passes that the cluster's own stop cuts.

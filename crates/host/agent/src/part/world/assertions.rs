@@ -13,10 +13,11 @@ use std::mem;
 
 const MAX_ASSERTIONS: usize = 10_000;
 const MAX_TEXT_BYTES: usize = 1000;
-/// A live process that has not added to its line for this long is not in the middle of writing it.
-const STALLED_NS: u64 = 1_000_000_000;
 /// The keys of the lines that can fail an episode, and what each line is.
 const CHECKS: [(&str, &str); 2] = [("lockstep_history", "a history"), ("antithesis_assert", "an assertion")];
+
+/// Fields that only those lines have.
+const FIELDS: [&str; 4] = ["assert_type", "must_hit", "call_ns", "return_ns"];
 
 /// What has become of one member's lines.
 #[derive(Clone, Default)]
@@ -83,6 +84,21 @@ fn parse(line: &[u8]) -> serde_json::Result<Line> {
     })
 }
 
+impl Line {
+    /// A sibling's text in the middle of a check's key makes it look like an event.
+    fn unless_spoiled(self, whole: &lines::Line) -> serde_json::Result<Self> {
+        let is_event = self.antithesis_assert.is_none() && self.lockstep_history.is_none();
+        let has_key = |key: &str| String::from_utf8_lossy(&whole.bytes).contains(key);
+        let is_spoiled = is_event && whole.is_torn && FIELDS.into_iter().any(has_key);
+        if is_spoiled { Err(serde::de::Error::custom("several threads' pieces are mixed in it")) } else { Ok(self) }
+    }
+}
+
+/// Whether it can be read as an assertion or a history.
+pub(super) fn is_check(line: &[u8]) -> bool {
+    parse(line).is_ok_and(|line| line.antithesis_assert.is_some() || line.lockstep_history.is_some())
+}
+
 fn clipped(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
 }
@@ -118,7 +134,7 @@ fn check_in(line: &lines::Line) -> Option<&'static str> {
 
 /// When the first of some unfinished checks was given up, if their writers went at this time, and what it was.
 fn first_unended(lines: &Lines, gone_ns: u64) -> Option<(u64, &'static str)> {
-    let unended = |(last_ns, line): (u64, _)| Some((gone_ns.min(last_ns.saturating_add(STALLED_NS)), check_in(line)?));
+    let unended = |(given_up_ns, line)| Some((gone_ns.min(given_up_ns), check_in(&line)?));
     lines.unfinished().filter_map(unended).min()
 }
 
@@ -151,7 +167,7 @@ impl World {
             let line = &whole.bytes;
             // Outside its strings, JSON's line ends are only space.
             let flat = || Vec::from_iter(line.trim_ascii().iter().copied().filter(|byte| !b"\r\n".contains(byte)));
-            match parse(line) {
+            match parse(line).and_then(|read| read.unless_spoiled(&whole)) {
                 Ok(Line { antithesis_assert: None, lockstep_history: None, antithesis_sdk, antithesis_guidance }) => {
                     heard.events.extend(antithesis_sdk.or(antithesis_guidance).is_none().then(flat));
                 }
@@ -165,7 +181,7 @@ impl World {
                     let why = if line.len() > MAX_UNFINISHED_BYTES { "it is over 16 MiB" } else { clipped(&why) };
                     heard.news.extend(self.leave_unchecked(
                         slot,
-                        at_ns,
+                        whole.began_ns,
                         format!("{what} of {name} cannot be read: {why}"),
                     ));
                 }
@@ -259,10 +275,12 @@ impl World {
 #[cfg(test)]
 mod tests {
     use super::{super::tests::world_with_faults, *};
-    use proptest::prelude::*;
+    use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
 
     const ONE: Writer = Writer { process: 7, thread: 7 };
     const OTHER: Writer = Writer { process: 8, thread: 8 };
+
+    const HALVES: [&str; 9] = [r#"{"list":["#, r#"{"state":"#, r#"{"text":""#, "{", "1,", "{}", "]}", "\"}", "\n"];
 
     fn line(assert_type: &str, [must_hit, hit, condition]: [bool; 3], details: &str) -> String {
         let fields = format!(r#""must_hit":{must_hit},"hit":{hit},"condition":{condition},"details":{details}"#);
@@ -305,6 +323,64 @@ mod tests {
             world.hear_assertions(1, OTHER, 6, line("always", [true, true, false], "null").as_bytes()).news.len() == 1
         );
         assert_eq!(world.assertions.len(), MAX_ASSERTIONS + 1);
+    }
+
+    /// Whether an episode whose verdict came right after these pieces would pass.
+    fn would_pass<'a>(pieces: impl IntoIterator<Item = (u32, &'a [u8])>) -> bool {
+        let mut world = world_with_faults(&[]);
+        let mut hear = |(thread, piece)| world.hear_assertions(1, Writer { process: 1, thread }, 5, piece).news;
+        let is_quiet = pieces.into_iter().all(|piece| hear(piece).is_empty());
+        is_quiet && world.members[1].first_unchecked().is_none_or(|(at_ns, _)| at_ns > 5)
+    }
+
+    #[test]
+    fn a_whole_assertion_is_judged_at_once_amid_half_written_text() {
+        for condition in [true, false] {
+            let check = line("always", [true, true, condition], "null");
+            let (late_key, (start, end)) = (check.replacen('{', r#"{"ts":1,"#, 1), check.split_at(check.len() - 6));
+            for pieces in [
+                vec![(1, r#"{"samples":["#), (2, "1,"), (3, &late_key)],
+                vec![(1, start), (2, r#"{"state":"#), (1, end)],
+            ] {
+                assert_eq!(would_pass(pieces.iter().map(|it| (it.0, it.1.as_bytes()))), condition, "{pieces:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_false_assertion_that_passes_between_threads_amid_a_siblings_list_fails() {
+        let (mut world, check) = (world_with_faults(&[]), line("always", [true, true, false], "null"));
+        let pieces = [r#"{"samples":["#, &check[..5], &check[5..]];
+        let hear = |(thread, piece): (u32, &str)| {
+            world.hear_assertions(1, Writer { process: 1, thread }, 5, piece.as_bytes()).news
+        };
+        assert!(matches!(Vec::from_iter((1..).zip(pieces).flat_map(hear))[..], [StopReason::Failed(_)]));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_false_assertion_is_no_pass_whatever_other_threads_have_half_written(
+            has_late_key: bool, length in 1..130usize, threads in vec(0..3u32, 1..4),
+            noise in vec((0..4usize, 3..6u32, select(&HALVES)), 0..6),
+        ) {
+            let check = line("always", [true, true, false], r#"{"a":[{}]}"#);
+            let check = check.replacen('{', if has_late_key { r#"{"ts":1,"# } else { "{" }, 1);
+            let mut pieces = Vec::from_iter(threads.into_iter().cycle().zip(check.as_bytes().chunks(length)));
+            for (place, thread, half) in noise {
+                pieces.insert(place.min(pieces.len()), (thread, half.as_bytes()));
+            }
+            prop_assert!(!would_pass(pieces.clone()), "{:?}", Vec::from_iter(pieces.iter().map(|it| (it.0, str::from_utf8(it.1)))));
+        }
+
+        /// The verdict comes in the middle of what each thread writes.
+        #[test]
+        fn true_assertions_side_by_side_spoil_no_pass_at_any_moment(turns in vec((0..3usize, 1..60usize), 0..30)) {
+            let text = (line("always", [true; 3], r#"{"a":[{}]}"#) + "\n").repeat(20);
+            let mut left = [text.as_bytes(); 3];
+            prop_assert!(would_pass(turns.iter().map(|&(nth, length)| (nth as u32, left[nth].split_off(..length).unwrap()))));
+        }
     }
 
     proptest! {

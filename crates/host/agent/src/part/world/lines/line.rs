@@ -11,6 +11,11 @@ pub struct Line {
     pub bytes: Vec<u8>,
     /// A sibling thread may have written a part of it, which could not be put in its place.
     pub is_torn: bool,
+    pub began_ns: u64,
+    /// Two of its tokens cannot follow each other. That is known at once, and with no parsing.
+    pub is_garbled: bool,
+    /// The last byte outside strings that is no space.
+    previous: u8,
     /// How many braces are open. It stays 0 in a line that is no object.
     depth: usize,
     in_string: bool,
@@ -18,9 +23,24 @@ pub struct Line {
 }
 
 impl Line {
+    /// The object that it ends with, from a place on.
+    pub fn tail(&self, start: usize) -> Self {
+        Self { bytes: self.bytes[start..].to_vec(), began_ns: self.began_ns, ..Self::default() }
+    }
+
+    pub fn depth(&self) -> usize {
+        self.depth
+    }
+
     /// Says whether the byte ends it.
     pub fn push(&mut self, byte: u8) -> bool {
         self.bytes.push(byte);
+        if !self.in_string && !byte.is_ascii_whitespace() {
+            self.is_garbled |= match mem::replace(&mut self.previous, byte) {
+                b'"' | b'}' => !b":,]}".contains(&byte),
+                previous => byte == b'{' && !b"\0[:,".contains(&previous),
+            };
+        }
         match byte {
             b'{' if self.bytes.len() == 1 => self.depth = 1,
             b'\n' => return self.depth == 0 || self.in_string,
@@ -49,6 +69,20 @@ impl Line {
         let is_json = |text: &[u8]| serde_json::from_slice(text).map_or_else(|error| error.is_eof(), |IgnoredAny| true);
         let text = &self.bytes[..end];
         self.is_object() && (is_json(text) || is_json(with_nulls(&String::from_utf8_lossy(text)).as_bytes()))
+    }
+
+    /// Whether it is no JSON, and may hold the end of another line.
+    pub fn may_end_another(&self) -> bool {
+        self.bytes.contains(&b'}') && !self.is_sound()
+    }
+
+    /// Whether it is no object, and would close none that was open before it, within a string or outside.
+    pub fn is_balanced(&self) -> bool {
+        let stays_open = |start: &[u8]| {
+            let mut line = Self::default();
+            !start.iter().chain(self.bytes.trim_ascii_end()).any(|byte| line.push(*byte))
+        };
+        !self.is_object() && stays_open(b"{") && stays_open(b"{\"")
     }
 
     /// Whether one of a whole object's own keys is a known one, wherever it stands.

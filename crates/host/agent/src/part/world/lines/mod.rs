@@ -30,7 +30,7 @@ pub struct Lines {
 impl Lines {
     /// The memory that they take.
     pub fn unfinished_bytes(&self) -> usize {
-        self.unfinished().map(|(_, line)| size_of::<Line>() + line.bytes.len()).sum()
+        self.processes.values().flat_map(ProcessLines::lines).map(|line| size_of::<Line>() + line.bytes.len()).sum()
     }
 
     /// Takes a thread's next bytes, and returns the lines that they finish. One that finds no room is cut short.
@@ -49,9 +49,9 @@ impl Lines {
         lines
     }
 
-    /// Each with the time of its last piece.
-    pub fn unfinished(&self) -> impl Iterator<Item = (u64, &Line)> {
-        self.processes.values().flat_map(ProcessLines::unfinished)
+    /// Each with the time from which it counts as given up, unless its writer goes sooner.
+    pub fn unfinished(&self) -> impl Iterator<Item = (u64, Line)> {
+        self.processes.values().cloned().flat_map(ProcessLines::unfinished)
     }
 
     /// Takes out those of one process, or of all.
@@ -117,7 +117,16 @@ mod tests {
                 lines.add(Writer { process: 1, thread: 2 }, at_ns, piece.as_bytes());
             }
             let checks = lines.unfinished().filter(|(_, line)| line::has_known_key(&line.bytes));
-            assert_eq!(checks.map(|(at_ns, _)| at_ns).min(), Some(expected_ns));
+            assert_eq!(checks.map(|(at_ns, _)| at_ns).min(), Some(expected_ns + process::STALLED_NS));
+        }
+    }
+
+    #[test]
+    fn a_siblings_events_do_not_wait_for_a_long_line_to_double() {
+        for open in ["[1,", "[1],", "\"text"] {
+            let start = format!(r#"{{"long":"{}","rest":{open}"#, "x".repeat(8192));
+            let events = [(2, r#"{"tick":1}"#), (2, "\n")].repeat(5);
+            assert_eq!(join(&[&[(1, &start[..])], &events[..]].concat()), [r#"{"tick":1}"#; 5], "{open}");
         }
     }
 
@@ -178,7 +187,7 @@ mod tests {
             let add = |(thread, piece): (u32, &String)| lines.add(Writer { process: 1, thread }, 0, piece.as_bytes());
             let found = Vec::from_iter(threads.into_iter().cycle().zip(&pieces).flat_map(add));
             if !matches!(&found[..], [line] if line.bytes == OBJECTS[object].as_bytes()) {
-                let mut unread = found.iter().filter(|line| !line.is_sound()).chain(lines.unfinished().map(|it| it.1));
+                let mut unread = found.into_iter().filter(|line| !line.is_sound()).chain(lines.unfinished().map(|it| it.1));
                 prop_assert!(pieces[1..].iter().any(|piece| piece.starts_with('{')), "nothing was in doubt");
                 prop_assert!(unread.any(|line| line.is_torn || line::has_known_key(&line.bytes)));
             }

@@ -2,9 +2,12 @@
 //!
 //! Threads may write lines side by side. But some runtimes do each write on another thread, and no one piece tells which
 //! it is. So such text is read both ways. Each thread's own reading holds, unless it leaves text that is no JSON and the
-//! joint reading makes an object of it all.
+//! joint reading makes an object of it all. A check that is whole by either reading does not wait for that.
 
-use super::line::{Line, begins_line};
+use super::{
+    super::assertions::is_check,
+    line::{Line, begins_line},
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -12,6 +15,8 @@ use std::{
 
 /// A longer joint line is looked over only as it doubles.
 const SHORT_BYTES: usize = 4096;
+/// A live process that has not added to its line for this long is not in the middle of writing it.
+pub const STALLED_NS: u64 = 1_000_000_000;
 
 #[derive(Clone, Default)]
 pub struct ProcessLines {
@@ -38,8 +43,10 @@ struct Joint {
     first_thread: u32,
     has_first_ended: bool,
     threads: BTreeSet<u32>,
-    /// What these threads have finished by their own readings meanwhile, and when.
-    held: Vec<(u64, Line)>,
+    /// What these threads have finished by their own readings meanwhile.
+    held: Vec<Line>,
+    /// Where in the line a thread began an object that is still open, and the depth outside that.
+    inner: Option<(usize, usize)>,
     /// Whether they have written anything that is no JSON object by those readings.
     has_stray_text: bool,
     sound_bytes: usize,
@@ -51,30 +58,61 @@ impl ProcessLines {
         let is_joint = self.join(thread, piece);
         let mut own = self.by_thread.remove(&thread).unwrap_or_default();
         if !own.line.bytes.is_empty() && !own.line.is_object() && !is_joint && begins_line(piece) {
-            lines.push(mem::take(&mut own).line);
+            self.release(mem::take(&mut own).line, lines);
         }
         for (nth, &byte) in piece.iter().enumerate() {
             let given_up = own.line.is_given_up_for(&piece[nth..]).then(|| mem::take(&mut own).line);
+            if own.line.bytes.is_empty() {
+                own.line.began_ns = stamp.0;
+            }
             let ends = !(own.line.bytes.is_empty() && byte.is_ascii_whitespace()) && own.line.push(byte);
             let finished = given_up.or_else(|| ends.then(|| mem::take(&mut own).line));
             let Some(joint) = self.joint.as_mut().filter(|_| is_joint) else {
-                lines.extend(finished);
+                finished.into_iter().for_each(|line| self.release(line, lines));
                 continue;
             };
             joint.last_piece = stamp;
             joint.has_stray_text |= own.line.bytes.len() == 1 && !own.line.is_object();
+            if own.line.bytes == b"{" && byte == b'{' {
+                joint.inner.get_or_insert((joint.line.bytes.len(), joint.line.depth()));
+            }
             let joint_ends = joint.line.push(byte);
+            // Siblings may have passed a check from one to the other, amid the first thread's line.
+            let inner = joint.inner.take_if(|(_, depth)| *depth == joint.line.depth());
+            let inner = inner.filter(|_| finished.as_ref().is_none_or(|line| !line.is_sound()));
+            lines.extend(inner.map(|(start, _)| joint.line.tail(start)).filter(|line| is_check(&line.bytes)));
+            // A thread's own check is never given up for a joint line that is none.
+            let is_own_check = joint_ends && finished.as_ref().is_some_and(|line| is_check(&line.bytes));
+            let may_hold = joint_ends && (!is_own_check || is_check(&joint.line.bytes));
             let is_refuted = finished.is_some_and(|line| {
                 let are_others_open = joint.threads.iter().any(|other| self.by_thread.contains_key(other));
-                joint.hold(thread, line, are_others_open)
+                let is_refuted = joint.is_refuted_by(thread, &line, are_others_open);
+                let cannot_wait = !joint_ends && !is_refuted && is_check(&line.bytes);
+                if cannot_wait { &mut *lines } else { &mut joint.held }.push(line);
+                is_refuted
             });
             if joint_ends || is_refuted {
                 self.keep(thread, stamp, own);
-                self.decide(joint_ends, lines);
+                self.decide(may_hold, lines);
                 own = self.by_thread.remove(&thread).unwrap_or_default();
             }
         }
         self.keep(thread, stamp, own);
+    }
+
+    /// Gives out a line as its thread wrote it.
+    fn release(&mut self, line: Line, lines: &mut Vec<Line>) {
+        if !self.by_thread.is_empty() && line.may_end_another() {
+            self.tear(u64::MAX);
+        }
+        lines.push(line);
+    }
+
+    /// A thread wrote text at this time that is no JSON by itself. It may be the rest of any object that had begun.
+    fn tear(&mut self, at_ns: u64) {
+        for line in self.by_thread.values_mut().map(|open| &mut open.line) {
+            line.is_torn |= line.is_object() && line.began_ns <= at_ns;
+        }
     }
 
     fn keep(&mut self, thread: u32, last_piece: Stamp, open: Open) {
@@ -105,6 +143,7 @@ impl ProcessLines {
                 has_first_ended: false,
                 threads: [*first].into(),
                 held: Vec::new(),
+                inner: None,
                 has_stray_text: false,
                 sound_bytes: 0,
             });
@@ -115,21 +154,23 @@ impl ProcessLines {
 
     /// Keeps one of the two readings. The joint one can be it only if its line has ended.
     fn decide(&mut self, has_ended: bool, lines: &mut Vec<Line>) {
-        let Some(Joint { line, first_thread, threads, held, has_stray_text, .. }) = self.joint.take() else {
+        let Some(Joint { mut line, first_thread, threads, held, has_stray_text, .. }) = self.joint.take() else {
             return;
         };
         let mut open = threads.iter().filter_map(|thread| self.by_thread.get(thread));
         let has_stray = has_stray_text || has_ended && open.any(|open| !open.line.is_sound());
         if has_ended && has_stray && line.is_sound() {
             self.by_thread.retain(|thread, _| !threads.contains(thread));
+            self.tear(u64::MAX);
+            line.is_torn = true;
             return lines.push(line);
         }
         if let Some(first) = self.by_thread.get_mut(&first_thread) {
             (first.is_apart, first.line.is_torn) = (true, first.line.is_torn || has_stray);
         }
-        for (_, mut line) in held {
+        for mut line in held {
             line.is_torn |= has_stray && line.is_object();
-            lines.push(line);
+            self.release(line, lines);
         }
     }
 
@@ -143,18 +184,44 @@ impl ProcessLines {
         self.by_thread.is_empty() && self.joint.is_none()
     }
 
-    /// Both readings of what is unfinished, each line with the time of its last piece. A sibling's piece counts only while
-    /// the joint reading can be right, and never for a whole object.
-    pub fn unfinished(&self) -> impl Iterator<Item = (u64, &Line)> {
-        let sound = self.joint.as_ref().filter(|joint| joint.line.is_sound());
-        let own = self.by_thread.iter().map(move |(thread, open)| {
-            let joint = sound.filter(|joint| joint.threads.contains(thread));
-            (joint.map_or(open.last_piece.0, |joint| joint.last_piece.0), &open.line)
-        });
-        let held = self.joint.iter().flat_map(|joint| &joint.held).map(move |(at_ns, line)| {
-            (sound.filter(|_| !line.is_sound()).map_or(*at_ns, |joint| joint.last_piece.0), line)
-        });
-        own.chain(held).chain(self.joint.iter().map(|joint| (joint.last_piece.0, &joint.line)))
+    /// Both readings of what is unfinished, each line with the time from which it counts as given up.
+    ///
+    /// Only a line that is plainly in the middle of being written has until it stalls. One that may be whole, or can never
+    /// be read, has no time. A sibling's piece renews a line only while the joint reading can be right.
+    pub fn unfinished(mut self) -> Vec<(u64, Line)> {
+        let (mut ended, mut unfinished) = (Vec::new(), Vec::new());
+        if self.joint.as_ref().is_some_and(|joint| !joint.line.is_sound()) {
+            self.decide(false, &mut ended);
+        }
+        let joint = self.joint.take();
+        let joint_of = |thread: u32| joint.as_ref().filter(|joint| joint.threads.contains(&thread));
+        let open =
+            self.by_thread.iter().map(|(thread, open)| (open.last_piece.0, &open.line, joint_of(*thread).is_some()));
+        let held = joint.iter().flat_map(|joint| joint.held.iter().map(|line| (joint.last_piece.0, line, true)));
+        // Whole items, as of a list, are no end of the line that they fit into.
+        let stray = open.chain(held).filter(|(_, line, fits)| line.may_end_another() && !(*fits && line.is_balanced()));
+        let stray_ns = stray.map(|(at_ns, ..)| at_ns).max();
+        stray_ns.into_iter().for_each(|at_ns| self.tear(at_ns));
+        let stalled_ns = |(at_ns, _): Stamp| at_ns.saturating_add(STALLED_NS);
+        for (thread, Open { line, last_piece, .. }) in self.by_thread {
+            match joint_of(thread) {
+                Some(joint) if !line.is_torn => unfinished.push((stalled_ns(joint.last_piece), line)),
+                None if !line.is_torn && line.is_sound() => unfinished.push((stalled_ns(last_piece), line)),
+                _ => ended.push(line),
+            }
+        }
+        if let Some(Joint { line, last_piece, held, .. }) = joint {
+            ended.extend(held);
+            unfinished.push((if stray_ns.is_some() { line.began_ns } else { stalled_ns(last_piece) }, line));
+        }
+        unfinished.extend(ended.into_iter().map(|line| (line.began_ns, line)));
+        unfinished
+    }
+
+    /// Of both readings.
+    pub fn lines(&self) -> impl Iterator<Item = &Line> {
+        let joint = self.joint.iter().flat_map(|joint| joint.held.iter().chain([&joint.line]));
+        self.by_thread.values().map(|open| &open.line).chain(joint)
     }
 
     /// How many lines are open, and how much was written of them.
@@ -167,20 +234,19 @@ impl ProcessLines {
 }
 
 impl Joint {
-    /// Takes a line that a thread has finished by its own reading. Says whether that shows the threads to write apart.
-    fn hold(&mut self, thread: u32, line: Line, are_others_open: bool) -> bool {
+    /// Sees a line that a thread has finished by its own reading. Says whether that shows the threads to write apart.
+    fn is_refuted_by(&mut self, thread: u32, line: &Line, are_others_open: bool) -> bool {
         let is_sound = line.is_sound();
         let is_first = thread == self.first_thread && !mem::replace(&mut self.has_first_ended, true);
         // The first thread's line may have been closed by a brace that belongs to what a sibling has opened.
         let stands_alone =
             is_sound && (!is_first && line.has_any_known_key() || self.has_first_ended && !are_others_open);
         self.has_stray_text |= !is_sound;
-        self.held.push((self.last_piece.0, line));
         let bytes = self.line.bytes.len();
         if is_first || stands_alone || bytes < SHORT_BYTES || bytes >= 2 * self.sound_bytes {
             self.sound_bytes = bytes;
             return !self.line.is_sound() || stands_alone && !self.has_stray_text;
         }
-        false
+        self.line.is_garbled
     }
 }
