@@ -10,6 +10,5 @@ that programs link against.
 
 **Test.** `a_members_own_library_does_not_keep_its_assertions`.
 
-**Cost.** A member that wants its own library must set `ANTITHESIS_SDK_LOCAL_OUTPUT`. A placeholder inside a container that the member runs,
-or one that it installs later, still swallows assertions.
-`reproducers/open/voidstar-placeholder-installed-later-swallows-assertions.sh` shows that.
+**Cost.** A member that wants its own library must set `ANTITHESIS_SDK_LOCAL_OUTPUT`. A placeholder that came later was
+[mended afterwards](voidstar-placeholder-installed-later-swallows-assertions.md).

@@ -253,6 +253,27 @@ library.fuzz_json_data(line, ctypes.c_size_t(len(line)))"#;
 }
 
 #[test]
+fn a_placeholder_that_comes_after_the_boot_does_not_keep_assertions() {
+    let scratch = Scratch::new();
+    scratch.write("stub.c", "void fuzz_json_data() {}").shell("cc -shared -fPIC stub.c -o stub.so");
+    // As in a container: the root is its own, and a filter refuses the calls that Linux lacks.
+    let contained = "os.makedirs('/box/usr/lib'); shutil.copy('/stub.so', '/box' + path); os.chroot('/box')
+rules = ctypes.create_string_buffer(struct.pack('HBBI' * 4, 32, 0, 0, 0, 21, 0, 1, 184, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(rules))) == 0";
+    for install in ["os.remove(path); shutil.copy('/stub.so', path)", "shutil.copy('/stub.so', path)", contained] {
+        let driver = format!(
+            r#"import ctypes, os, shutil, struct; path, stub = '/usr/lib/libvoidstar.so', open('/stub.so', 'rb').read()
+{install}
+assert open(path, 'rb').read() == stub
+line = b'{{"antithesis_assert":{{"assert_type":"always","message":"m","hit":true,"must_hit":true,"condition":false}}}}'
+ctypes.CDLL(path).fuzz_json_data(line, ctypes.c_size_t(len(line)))"#
+        );
+        scratch.run(&(python_driver(&driver) + "files = { '/stub.so' = 'stub.so' }\n"), &[]).exits(1);
+        assert_eq!(scratch.report("episode")["reason"], "m broke the assertion \"m\"", "{install}");
+    }
+}
+
+#[test]
 fn a_history_is_checked_exactly_and_as_it_was_at_one_moment() {
     let write = |value| format!("h.write('x', {value}, lambda: None)");
     // The swap is refused for a later write, both as soon as the check has begun to copy the operations.

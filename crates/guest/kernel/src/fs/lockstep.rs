@@ -19,7 +19,12 @@ use lockstep_device::Boot;
 
 const DRIVER_LIBRARY: &str = include_str!("../../../../../python/src/lockstep_guest.py");
 
-const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
+pub const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
+
+/// Whether the member sends the SDKs' lines to Lockstep.
+pub fn wants_voidstar(boot: &Boot) -> bool {
+    boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions")
+}
 
 /// Puts the SDKs' library on a new disk, unless the member sends their lines elsewhere. It takes the place of the
 /// member's own, which would keep them from the agent.
@@ -27,9 +32,8 @@ const VOIDSTAR: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so
 /// They find it through a link that only a program that can load libraries can follow, since one that sees the library and
 /// cannot load it gives up.
 pub fn install_voidstar(boot: &Boot) {
-    let is_wanted = boot.env.iter().any(|variable| variable == "ANTITHESIS_SDK_LOCAL_OUTPUT=/run/lockstep/assertions");
     let libraries = make_folders(b"usr/lib", 0o755);
-    if is_wanted {
+    if wants_voidstar(boot) {
         if !disk::lacks(&libraries, "libvoidstar.so") {
             machine::notice(
                 "Lockstep's /usr/lib/libvoidstar.so took the place of its own, so that its assertions count",

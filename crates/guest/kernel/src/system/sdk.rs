@@ -1,8 +1,65 @@
-//! The call through which `libvoidstar.so` hands over a line.
+//! How a program comes by `libvoidstar.so`, and the call through which that hands over a line.
 
-use crate::{machine, prelude::*};
+use crate::{
+    file::OpenFile,
+    fs::{
+        lockstep::{VOIDSTAR, wants_voidstar},
+        open_memory_file,
+    },
+    machine,
+    mm::AddressSpace,
+    prelude::*,
+    syscall::Arguments,
+    vfs,
+};
+use linux_raw_sys::{
+    auxvec::AT_BASE,
+    general::{__NR_tuxcall, O_CLOEXEC, O_LARGEFILE, O_RDONLY},
+};
 
 pub const CALLS: &[Call] = calls![__NR_tuxcall => report];
+
+static HAS_STOOD_IN: Global<Cell<bool>> = Global::new(Cell::new(false));
+
+/// What a thread gets for a file that it has opened. A placeholder of the library would swallow assertions, so whoever loads
+/// one gets the real one, in any root and wherever it came from. Those who only read the file see it as it is.
+pub fn unless_placeholder(thread: &Thread, path: &[u8], flags: u32, open: Rc<OpenFile>) -> Result<Rc<OpenFile>> {
+    let is_library = flags & !O_LARGEFILE == O_RDONLY | O_CLOEXEC && last_name(path) == b"libvoidstar.so";
+    if !is_library || !is_loading(thread) || !wants_voidstar(&machine::boot()) {
+        return Ok(open);
+    }
+    let mut start = vec![0; VOIDSTAR.len()];
+    if open.read(Some(0), &mut Writer::kernel(&mut start)).is_err() || start == VOIDSTAR {
+        return Ok(open);
+    }
+    if !HAS_STOOD_IN.replace(true) {
+        let path = path.escape_ascii();
+        machine::notice(&format!("Lockstep's library was loaded in place of {path}, so that its assertions count"));
+    }
+    let library = open_memory_file(b"libvoidstar.so", 0o755, 0, 0)?;
+    library.write(Some(0), &mut Reader::kernel(VOIDSTAR))?;
+    Ok(library)
+}
+
+fn last_name(path: &[u8]) -> &[u8] {
+    path.rsplit(|byte| *byte == b'/').next().unwrap_or(path)
+}
+
+/// Whether the call comes from a dynamic linker. A program that has none may be one, or hold one.
+fn is_loading(thread: &Thread) -> bool {
+    let Some(program) = thread.process.program() else { return false };
+    let file_at = |address: u64| AddressSpace::current().region_at(address as usize)?.file;
+    let Some(caller) = file_at(thread.context.borrow_mut().registers().rip) else { return false };
+    match program.auxv.iter().find(|&&[key, base]| key == AT_BASE.into() && base != 0) {
+        Some(&[_, base]) => file_at(base).is_some_and(|linker| Rc::ptr_eq(&linker, &caller)),
+        None => program.can_load_libraries || last_name(&vfs::path_of(&caller)).starts_with(b"ld-"),
+    }
+}
+
+/// No filter was written with this call in mind, and a container's would refuse it.
+pub(super) fn is_report(number: u32, arguments: &Arguments) -> bool {
+    number == __NR_tuxcall && arguments[0] == lockstep_voidstar::REPORT_KEY
+}
 
 fn report(_: &Thread, key: u64, line: Addr, len: usize) -> Result<()> {
     if key != lockstep_voidstar::REPORT_KEY {

@@ -3,6 +3,7 @@
 use crate::{
     fs::open_memory_file,
     prelude::*,
+    system,
     vfs::{
         Path,
         access::{Credentials, EXECUTE},
@@ -57,7 +58,8 @@ fn openat(thread: &Thread, fd: i32, path: Addr, flags: u32, mode: u32) -> Result
 
 fn install(thread: &Thread, walk: Walk, start: &Path, path: &[u8], flags: u32, mode: u32) -> Result<i32> {
     thread.files().require_room()?;
-    thread.files().install(open::open(walk, start, path, flags, mode)?, flags & O_CLOEXEC != 0)
+    let open = system::unless_placeholder(thread, path, flags, open::open(walk, start, path, flags, mode)?)?;
+    thread.files().install(open, flags & O_CLOEXEC != 0)
 }
 
 fn openat2(thread: &Thread, fd: i32, path: Addr, how: Ptr<[u64; 3]>, len: usize) -> Result<i32> {
