@@ -1,6 +1,6 @@
 //! A member's caps on memory and on processes.
 
-use crate::support::{Scratch, programs::program_episode};
+use crate::support::{Scratch, members::verdict_member, programs::program_episode};
 
 #[test]
 fn a_reaped_child_makes_room_for_another() {
@@ -46,6 +46,20 @@ fn holes_that_are_read_through_a_mapping_are_only_cache() {
 #[test]
 fn small_files_fill_the_disk_and_not_the_memory() {
     passes("small_files", "memory = '8MiB'\ndisk = '1GiB'\n");
+}
+
+#[test]
+fn a_program_that_grows_the_kernels_tables_without_bound_is_killed() {
+    let grower = "import os, resource, select
+resource.setrlimit(resource.RLIMIT_NOFILE, (1 << 20, 1 << 20))
+events, sets = [os.eventfd(0) for _ in range(4000)], []
+while True:
+    sets.append(select.epoll())
+    for event in events: sets[-1].register(event)";
+    let scratch = Scratch::new();
+    let member = verdict_member("m", &["sh", "-c", "python3 -c \"$0\"; [ $? = 137 ] && python3 -c pass", grower]);
+    scratch.run(&format!("seed = 1\ncomputing = 'free'\n{member}memory = '32MiB'\ndisk = '1MiB'\n"), &[]).exits(0);
+    assert!(scratch.report("episode")["notices"].to_string().contains("the kernel's own tables"));
 }
 
 #[test]

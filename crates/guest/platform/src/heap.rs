@@ -27,12 +27,14 @@ struct Spare {
 pub(crate) struct Heap {
     spare: Global<[Cell<Spare>; SIZES]>,
     rest: Talck<AssumeUnlockable, ErrOnOom>,
+    /// What `rest` has given out.
+    pub(crate) used_bytes: Global<Cell<usize>>,
 }
 
 impl Heap {
     pub(crate) const fn empty() -> Self {
         let spare = [const { Cell::new(Spare { first: ptr::null_mut(), count: 0 }) }; SIZES];
-        Self { spare: Global::new(spare), rest: Talc::new(ErrOnOom).lock() }
+        Self { spare: Global::new(spare), rest: Talc::new(ErrOnOom).lock(), used_bytes: Global::new(Cell::new(0)) }
     }
 
     /// # Safety
@@ -56,14 +58,23 @@ impl Heap {
         self.spare_for(layout).and(small.ok()).unwrap_or(layout)
     }
 
+    /// Notes a block's change of size, unless there was no room for it.
+    fn count(&self, block: *mut u8, old_bytes: usize, new_bytes: usize) -> *mut u8 {
+        if !block.is_null() {
+            self.used_bytes.update(|used| used - old_bytes + new_bytes);
+        }
+        block
+    }
+
     #[inline(never)]
     unsafe fn alloc_afresh(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as in `alloc`.
-        unsafe { self.rest.alloc(self.widened(layout)) }
+        self.count(unsafe { self.rest.alloc(self.widened(layout)) }, 0, self.widened(layout).size())
     }
 
     #[inline(never)]
     unsafe fn give_back(&self, block: *mut u8, layout: Layout) {
+        self.count(block, self.widened(layout).size(), 0);
         // SAFETY: as in `dealloc`.
         unsafe { self.rest.dealloc(block, self.widened(layout)) }
     }
@@ -102,7 +113,7 @@ unsafe impl GlobalAlloc for Heap {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             if self.spare_for(layout).or(self.spare_for(new_layout)).is_none() {
-                return self.rest.realloc(block, layout, new_size);
+                return self.count(self.rest.realloc(block, layout, new_size), layout.size(), new_size);
             }
             let new_block = self.alloc(new_layout);
             if !new_block.is_null() {

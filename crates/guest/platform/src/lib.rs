@@ -45,3 +45,11 @@ pub use global::Global;
 pub use host::{HostError, host_failed};
 pub use space::Space;
 pub use vdso::{CLOCK, MONOTONIC_CLOCKS, REAL_CLOCKS, vdso_address};
+
+/// What the kernel has allocated for itself.
+pub fn heap_bytes() -> usize {
+    #[cfg(feature = "runtime")]
+    return runtime::HEAP.used_bytes.get();
+    #[cfg(not(feature = "runtime"))]
+    0
+}

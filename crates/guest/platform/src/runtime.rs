@@ -19,7 +19,7 @@ const MAIN_STACK_BYTES: usize = 256 << 10;
 const HOST_USER_END: usize = 0x7fff_ffff_f000;
 
 #[global_allocator]
-static HEAP: Heap = Heap::empty();
+pub(crate) static HEAP: Heap = Heap::empty();
 
 /// Names the kernel's main function and its panic handler.
 #[macro_export]

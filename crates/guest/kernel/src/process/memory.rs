@@ -11,6 +11,8 @@ use crate::{
 /// A sample stands for this much of its process's CPU time, in which it could touch a few MiB, and for this much cluster time.
 const SAMPLE_CPU_NS: u64 = 2_000_000;
 const SAMPLE_AGE_NS: u64 = 10_000_000_000;
+/// The kernel has this much for its caches and tables. The agent gives up on a member that takes a little more.
+const KERNEL_BYTES: u64 = 384 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
@@ -27,7 +29,15 @@ pub fn total_bytes(processes: &[Rc<Process>], precision: Precision) -> u64 {
 
 /// What counts against the member's `memory`. This leaves no trace.
 pub fn member_bytes(precision: Precision) -> u64 {
-    total_bytes(&all(), precision) + system::buffered_bytes() as u64
+    total_bytes(&all(), precision) + system::buffered_bytes() as u64 + kernel_excess_bytes()
+}
+
+/// What programs have made the kernel hold beyond what it may have for nothing. Each 4 KiB of a cap allows an inode, which
+/// takes under 2 KiB.
+pub(super) fn kernel_excess_bytes() -> u64 {
+    let boot = machine::boot();
+    let free_bytes = KERNEL_BYTES + (boot.disk_bytes + boot.memory_bytes) / 2 + system::buffered_bytes() as u64;
+    (lockstep_platform::heap_bytes() as u64).saturating_sub(free_bytes)
 }
 
 /// A figure for a program to see.

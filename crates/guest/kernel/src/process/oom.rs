@@ -1,6 +1,6 @@
 //! Choosing a process to kill when memory runs out.
 
-use super::{Process, all, shown};
+use super::{Process, all, memory::kernel_excess_bytes, shown};
 use crate::{cgroup, machine, prelude::*};
 use linux_raw_sys::general::CAP_SYS_RESOURCE;
 
@@ -65,8 +65,12 @@ pub fn kill_largest() {
             0 => String::new(),
             mebibytes => format!(", beside {mebibytes} MiB in pipes and sockets"),
         };
+        let kernel = match shown(|_| kernel_excess_bytes() >> 20) {
+            0 => String::new(),
+            mebibytes => format!(", with the kernel's own tables {mebibytes} MiB past their share"),
+        };
         machine::notice(&format!(
-            "out of memory: {} was killed while using {} MiB{buffers}; raise the member's `memory`, which is {} MiB",
+            "out of memory: {} was killed while using {} MiB{buffers}{kernel}; raise the member's `memory`, which is {} MiB",
             victim.describe(),
             bytes >> 20,
             memory_bytes >> 20,
