@@ -1,16 +1,18 @@
 #!/bin/bash
-# Known issue: Past 256 MiB of copies, and without reflinks, one command's folders of results share a read-only copy of each upload, so a forced edit of one spoils the others.
-# Expects: each folder of results stands alone, and "holds all that a replay needs" (R3). Two repeats are given the same file of 270 MB.
-# One byte of the first result's copy is then changed in place, as an editor or a bad block would. The second result must still replay.
-# CONTROL=1 changes nothing.
-# Exits 1 if the fault shows, 0 if not, and 2 if the harness failed.
+# Known issue: On a disk that has no room for their copies and no reflinks, one command's folders of results share a read-only copy of each upload, so a forced edit of one spoils the others.
+# Expects: each folder of results stands alone, and "holds all that a replay needs". Eight repeats are given one file of 4 MB, on a disk of 24 MB.
+# One byte of a shared copy is then changed in place, as an editor or a bad block would. The other results must still replay.
+# CONTROL=1 gives the disk room. It mounts in a namespace of its own.
 case $LOCKSTEP_BIN in */*) LOCKSTEP_BIN=$(realpath "$LOCKSTEP_BIN");; esac
-unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; rm -rf "$work"' EXIT
-export XDG_CACHE_HOME="$work/cache" CONTROL=${CONTROL:-0}
-head -c 270000000 /dev/zero > data
+[ -n "${INSIDE:-}" ] || INSIDE=1 LOCKSTEP_BIN=$LOCKSTEP_BIN exec unshare -rm "$0"
+unset LOCKSTEP_SERVER; work=$(mktemp -d); cd "$work" || exit 2; trap 'cd /; umount "$work/out"; rm -rf "$work"' EXIT
+export XDG_CACHE_HOME="$work/cache"
+lockstep() { unshare --map-user=1000 --map-group=1000 "$LOCKSTEP_BIN" "$@"; }
+mkdir out; mount -t tmpfs -o size=24${CONTROL:+0}M none out || exit 2
+head -c 4000000 /dev/zero > data
 printf '[[member]]\nname = "m"\ncommand = ["cmp", "-n", "1000000", "/data", "/dev/zero"]\nfiles = { "/data" = "data" }\nverdict = true\n' > e.toml
-"$LOCKSTEP_BIN" run e.toml --repeat 2 > log 2>&1 || { cat log; exit 2; }
-tar=$(ls -S out/e-0/uploads/*.tar | head -n 1); ls -l "$tar"; chmod u+w "$tar"; rm -rf data cache
-[ "$CONTROL" = 1 ] || printf X | dd of="$tar" bs=1 seek=100000 conv=notrunc status=none || exit 2
-"$LOCKSTEP_BIN" replay out/e-1 > log 2>&1; replay=$?; head -n 2 log
-echo "the other result's replay exited $replay"; [ $replay = 0 ]
+lockstep run e.toml --repeat 8 > log 2>&1 || { cat log; exit 2; }
+tar=$(find out -name '*.tar' -printf '%n %p\n' | sort -n | tail -n 1 | cut -d' ' -f2); chmod u+w "$tar"
+printf X | dd of="$tar" bs=1 seek=100000 conv=notrunc status=none || exit 2
+rm -rf data "${tar%/uploads/*}"
+for folder in out/e-*; do rm -rf cache; lockstep replay $folder > log 2>&1 || { head -n 2 log; echo "$folder no longer replays"; exit 1; }; done

@@ -15,8 +15,9 @@ use std::{
 };
 use tokio::{sync::OnceCell, task::spawn_blocking};
 
-/// Once a command has copied this much, its further folders share a copy, or a sweep's thousands would fill the disk.
-const COPIED_BYTES: u64 = 256 << 20;
+/// Copies leave this much of the disk free, or half of what was free before them. Further folders share a copy, since a
+/// full disk would lose their results altogether.
+const SPARED_BYTES: u64 = 8 << 30;
 
 struct Upload {
     /// This command's own copy, to which folders may have hard links.
@@ -38,12 +39,14 @@ pub struct Uploads<'a> {
     client: &'a Client,
     out: &'a Path,
     fetched: RefCell<HashMap<String, Rc<OnceCell<Fetched>>>>,
-    copied_bytes: Cell<u64>,
+    spared_bytes: Cell<Option<u64>>,
+    /// Of the copies that are under way.
+    copying_bytes: Cell<u64>,
 }
 
 impl<'a> Uploads<'a> {
     pub fn new(client: &'a Client, out: &'a Path) -> Self {
-        Self { client, out, fetched: RefCell::default(), copied_bytes: Cell::new(0) }
+        Self { client, out, fetched: RefCell::default(), spared_bytes: Cell::new(None), copying_bytes: Cell::new(0) }
     }
 
     /// Says why a replay would lack one, if it could not copy all.
@@ -87,14 +90,25 @@ impl<'a> Uploads<'a> {
         }
     }
 
+    /// A file system that gives no figures is taken to have room.
+    fn has_room_for(&self, bytes: u64) -> bool {
+        let Some(disk) = rustix::fs::statvfs(self.out).ok().filter(|disk| disk.f_blocks > 0) else { return true };
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        let spared_bytes = self.spared_bytes.get().unwrap_or(SPARED_BYTES.min(free_bytes / 2));
+        self.spared_bytes.set(Some(spared_bytes));
+        free_bytes >= spared_bytes + self.copying_bytes.get() + bytes
+    }
+
     async fn give(&self, Upload { shared, archive }: &Upload, to: &Path) -> Result<()> {
         if clone(&archive.path, to).is_ok() {
             return Ok(());
         }
-        let copied_bytes = self.copied_bytes.get().saturating_add(archive.path.metadata()?.len());
-        if copied_bytes <= COPIED_BYTES {
-            self.copied_bytes.set(copied_bytes);
-            return copy(&archive.path, to).await;
+        let bytes = archive.path.metadata()?.len();
+        if self.has_room_for(bytes) {
+            self.copying_bytes.update(|copying| copying + bytes);
+            let copied = copy(&archive.path, to).await;
+            self.copying_bytes.update(|copying| copying - bytes);
+            return copied;
         }
         let path_in = |draft: &Draft| draft.path().join("shared.tar");
         let share = async || -> Result<Draft> {

@@ -1,6 +1,6 @@
 //! A folder of results is replaced only by a whole one, and nothing that Lockstep did not write is ever removed.
 
-use crate::support::{Farm, Finished, Running, Scratch, eventually, files_in, members::verdict_member};
+use crate::support::{BINARY, Farm, Finished, Running, Scratch, eventually, files_in, members::verdict_member};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::{fs, io::Read, os::unix::fs::MetadataExt, process::Stdio};
@@ -160,15 +160,25 @@ fn an_interrupt_tells_why_nothing_was_saved() {
 }
 
 #[test]
-fn folders_share_no_upload_until_the_copies_would_be_large() {
+fn folders_share_no_upload_while_the_disk_has_room() {
     let scratch = Scratch::new();
     let episode = script("true") + "files = { '/data' = 'data' }";
-    scratch.write("data", vec![7; 2 << 20]).run(&episode, &["--repeat", "2"]).ok();
-    let uploads = [0, 1].map(|nth| files_in(scratch.path(&format!("out/episode-{nth}/uploads"))).remove(0));
-    assert_eq!(uploads.each_ref().map(|path| path.metadata().unwrap().nlink()), [1, 1]);
+    scratch.shell("truncate -s 90M data");
+    scratch.run(&episode, &["--repeat", "4"]).ok();
+    let uploads = [0, 1, 2, 3].map(|nth| files_in(scratch.path(&format!("out/episode-{nth}/uploads"))).remove(0));
+    assert_eq!(uploads.each_ref().map(|path| path.metadata().unwrap().nlink()), [1; 4]);
     fs::write(&uploads[0], "edited").unwrap();
     fs::remove_dir_all(scratch.path(".cache")).unwrap();
     scratch.lockstep(&["replay", "out/episode-1"]).ok();
+}
+
+#[test]
+fn copies_of_uploads_leave_a_small_disk_room_for_all_results() {
+    let scratch = Scratch::new();
+    scratch.write("e.toml", script("true") + "files = { '/data' = 'data' }").shell("truncate -s 4M data; mkdir out");
+    let run = "mount -t tmpfs -o size=24M none out; user='unshare --map-user=1000 --map-group=1000'
+               $user \"$0\" run e.toml --repeat 8; rm data; $user \"$0\" replay out/e-7";
+    Finished::of(scratch.other_command("unshare", &["-rm", "sh", "-ec", run, BINARY])).exits(0);
 }
 
 #[test]
