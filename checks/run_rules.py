@@ -14,6 +14,7 @@ BOOT_NS = 1_000_000_000
 SURE_TO_FIND = 100
 """About one blind branch in five meets the known bug."""
 CANCELLED = "its batch was cancelled"
+LOST_WHILE_STOPPING = "it was lost while it was being stopped"
 UNJUDGED = ["incomplete", "lost", "cut_off"]
 REPLAYED = ["outcome", "reason", "culprit", "exit_codes", "cluster_seconds", "seed", "date", "faults", "digest"]
 
@@ -90,10 +91,11 @@ def runs_are_replayable(batch: Batch) -> Iterator[str]:
     """No caller enters them, and they generate no code. That leaves the host's CPU as a reason."""
     for verdict in last_verdicts(batch):
         report = verdict["report"]
-        # Its recording went with its host, and its report must say so.
-        if was_cancelled(batch, verdict) and was_lost_while_cancelled(report) and report["not_replayable"]:
-            continue
-        if batch["expected"].get(report["name"]) and "cpuid" not in (report["not_replayable"] or "cpuid"):
+        if was_cancelled(batch, verdict) and was_lost_while_cancelled(report):
+            # Its recording went with its host, and its report must say just that.
+            if report["not_replayable"] != LOST_WHILE_STOPPING:
+                yield f"{report['name']} was lost, and says of its replay: {report['not_replayable']}"
+        elif batch["expected"].get(report["name"]) and "cpuid" not in (report["not_replayable"] or "cpuid"):
             yield f"{report['name']} cannot be replayed: {report['not_replayable']}"
 
 

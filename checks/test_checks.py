@@ -364,6 +364,12 @@ def excuse_for_not_replaying(record: Record) -> None:
     record.report("calm")["not_replayable"] = "a caller used exec"
 
 
+def lost_run_that_claims_a_replay(record: Record) -> None:
+    crash_behind_a_cancellation(record)
+    record.cancelled_batch()["calm"] = False
+    record.cancelled_batch()["readings"][-1][-1]["report"]["not_replayable"] = None
+
+
 def session_that_replays_otherwise(record: Record) -> None:
     record.call("replay")[1]["lines"] = "others"
 
@@ -546,6 +552,7 @@ PLANTS = [
     (replay_with_other_output, "replays_are_exact"),
     (replay_that_is_refused, "replays_are_exact"),
     (excuse_for_not_replaying, "runs_are_replayable"),
+    (lost_run_that_claims_a_replay, "runs_are_replayable"),
     (session_that_replays_otherwise, "sessions_replay"),
     (exec_that_is_not_owned_up_to, "entering_is_reported"),
     (stream_that_is_cut_short, "streams_are_whole"),

@@ -18,4 +18,9 @@ It also had a `digest` over no members, and so counted as replayable. It now has
 **Second opinion,** by another model. Both changes are right: the manual and the API promise `incomplete` to each running episode. One verdict, and not the three of `rm`, is right too, since a cancelled batch drops the branches that are queued. Both were looser than they need be. The test only counted, and now reads each verdict's two reasons. The checks took any words after "its batch was cancelled, and", so a guest kernel's crash during a cancellation passed, and they skipped all of its faults. They now accept that reason only in a round with faults, and still refuse faults that were not planned. In such a round any second reason is still accepted, since a report does not carry the loss's cause.
 
 **A rule that was wrong.** Once such a verdict had no digest, its report said that it cannot be replayed, which is true, and `runs_are_replayable` objected.
-That rule now passes over exactly these verdicts. Nobody else has checked that change.
+That rule then passed over these verdicts.
+
+**Second opinion on that,** by another model. The old rule was wrong: the recording goes with its host, so no product can replay such a run. The new one was too
+loose. It took any excuse, and it also passed a lost run that claimed to be replayable. The product's excuse was wrong as well, "it has no verdict", and came
+only from the missing digest. The controller now says "it was lost while it was being stopped", and the rule demands just that.
+`lost_run_that_claims_a_replay` plants the case.

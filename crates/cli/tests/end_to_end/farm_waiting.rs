@@ -40,6 +40,7 @@ fn a_cancelled_episode_whose_host_is_lost_still_gets_its_verdict() {
     let report = nodes.collect("batch", 1).remove(0);
     assert!(report["outcome"] == "incomplete" && report["reason"].to_string().contains("was lost"), "{report}");
     assert!(report["digest"].is_null(), "{report}");
+    assert_eq!(report["not_replayable"], "it was lost while it was being stopped");
     let output = nodes.get(0, &format!("/v1/clusters/{}/output", report["cluster"].as_str().unwrap())).unwrap();
     assert!(output.ends_with(&"\0".repeat(1024)), "its output is no archive: {output}");
 }

@@ -61,6 +61,7 @@ impl Batches<'_> {
         if let Some(why) = cut_off {
             if let Some(loss) = loss {
                 record.end(Cause::Cancelled, format_args!("{why}, and {}", loss.reason));
+                record.not_replayable = Some("it was lost while it was being stopped".to_owned());
             }
             return Some(retries);
         }
