@@ -70,6 +70,15 @@ fn a_root_folder_keeps_its_fifos() {
 }
 
 #[test]
+fn a_folder_in_files_keeps_its_fifos() {
+    let scratch = Scratch::new();
+    scratch.shell("mkdir given; mkfifo -m 620 given/pipe");
+    let script = "cd /srv; stat -c %A pipe; echo through > pipe & cat pipe";
+    scratch.run(&(verdict_member("m", &["sh", "-ec", script]) + "files = { '/srv' = 'given' }"), &[]).exits(0);
+    assert_eq!(scratch.stdout("episode", "m"), "prw--w----\nthrough\n");
+}
+
+#[test]
 fn a_disk_that_fills_while_an_images_folders_are_made_gives_no_verdict() {
     let scratch = with_images();
     let mut config: serde_json::Value = serde_json::from_str(&scratch.read("config.json")).unwrap();

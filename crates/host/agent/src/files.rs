@@ -7,7 +7,7 @@ use std::{
     collections::{HashMap, HashSet},
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
@@ -125,6 +125,9 @@ fn copy_tree(source: &Path, target: &Path, used: &mut HashSet<FileId>) -> io::Re
             io::copy(&mut File::open(entry.path())?, &mut copy)?;
             copy.set_modified(metadata.modified()?)?;
         } else {
+            if metadata.file_type().is_fifo() {
+                lockstep_modes::make_fifo(&path, metadata.mode() & 0o7777)?;
+            }
             continue;
         }
         lockstep_modes::set(&path, lockstep_modes::get(entry.path())?)?;
