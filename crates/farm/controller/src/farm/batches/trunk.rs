@@ -7,7 +7,7 @@ use crate::farm::{
     Farm,
     clusters::{Loss, Origin},
 };
-use lockstep_api::ClusterId;
+use lockstep_api::{Cause, ClusterId};
 use lockstep_episode::Source;
 use serde::{Deserialize, Serialize};
 
@@ -185,6 +185,11 @@ impl Open {
             return loss.is_some_and(|loss| loss.of_host) && self.replicas.len() > 1;
         }
         match loss {
+            // It may be what fills or stops its hosts, and must not do so for ever.
+            Some(loss) if loss.of_host && loss.counts() && self.replicas.len() == 1 => return false,
+            Some(loss) if loss.of_host && matches!(loss.cause, Cause::HostFault | Cause::Shortage) => {
+                self.refused.extend(loss.hosts.iter().cloned());
+            }
             Some(loss) if loss.of_host && !loss.bad_input => {}
             Some(loss) if self.refused.len() + 1 < MAX_REFUSALS => self.refused.extend(loss.hosts.iter().cloned()),
             _ => self.recording = Recording::Impossible,
@@ -248,6 +253,18 @@ mod tests {
     }
 
     #[test]
+    fn a_follower_that_fills_its_disk_does_not_come_back_there_and_the_last_one_costs_an_attempt() {
+        let mut queue = queue(&[10]);
+        let open = queue.open_mut(ROOT).unwrap();
+        let loss = |cause| Loss { hosts: vec!["a".into()], of_host: true, ..Loss::new(cause, String::new()) };
+        open.replicas = vec![idle(0, 10, Some(10)), idle(1, 10, Some(10))];
+        assert!(open.can_spare(ClusterId(1), Some(&loss(Cause::HostFault))) && open.refused.contains("a"));
+        open.replicas.pop();
+        let causes = [Cause::HostFault, Cause::Shortage, Cause::LostHost, Cause::LostPeer];
+        assert_eq!(causes.map(|cause| open.can_spare(ClusterId(0), Some(&loss(cause)))), [false, false, false, true]);
+    }
+
+    #[test]
     fn a_follower_that_fails_gives_no_verdict_and_three_end_the_sharing() {
         let mut queue = queue(&[10]);
         let open = queue.open_mut(ROOT).unwrap();
@@ -255,10 +272,10 @@ mod tests {
         assert!(!open.can_spare(ClusterId(0), None));
         for host in ["a", "b", "c"] {
             assert_eq!(open.recording, Recording::None);
-            assert!(open.can_spare(ClusterId(1), Some(&Loss::new(lockstep_api::Cause::LostHost, String::new()))));
+            assert!(open.can_spare(ClusterId(1), Some(&Loss::new(Cause::LostHost, String::new()))));
             assert!(open.can_spare(
                 ClusterId(1),
-                Some(&Loss { hosts: vec![host.into()], ..Loss::new(lockstep_api::Cause::Broken, String::new()) })
+                Some(&Loss { hosts: vec![host.into()], ..Loss::new(Cause::Broken, String::new()) })
             ));
         }
         assert_eq!(open.recording, Recording::Impossible);

@@ -85,6 +85,13 @@ impl Plan {
         self.room.has_larger(size, self.spread(episode, size))
     }
 
+    /// Whether a host has room just now for a part of a cluster, and is not too small for it.
+    pub fn takes(&self, host: &str, episode: &Episode, demand: Demand, size: Size) -> bool {
+        let shape = (size, self.spread(episode, size));
+        self.index(host)
+            .is_some_and(|host| self.room.takes(host, demand, shape) && self.room.suits(host, demand, shape))
+    }
+
     /// Chooses hosts. `size` decides whether a cluster that did not ask to be spread must be.
     pub fn place(
         &mut self,

@@ -63,7 +63,7 @@ pub fn leave_closed_hosts(leader: &Arc<Leader>, farm: &mut Farm, batch: &str) {
             let Some((name, host)) = worst else { continue };
             let others = farm.hosts.iter().filter(|(name, host)| host.is_open() && queue.is_fit(&open.job, name));
             let can_move = others.count() >= parts.len();
-            // A follower's loss is not recorded, so it could move for ever.
+            // A follower's loss is not recorded while there are other replicas.
             let has_moved = || {
                 replica.horizon_ns.is_some()
                     || queue.retries(open.job.root).iter().any(|loss| loss.cause == Cause::HostFault)

@@ -293,8 +293,29 @@ impl Room {
         if hosts.len() < spread { Err(Refusal::Starved) } else { Ok(hosts) }
     }
 
-    /// Takes room on the `spread` least loaded hosts that are `allowed`. An empty machine takes a part of any size,
-    /// and one that has only callers' clusters asks for no room to grow.
+    /// Whether a host is open, and large enough for a part.
+    pub fn suits(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
+        self.offers[host].open
+            && self.is_larger(host, size, spread)
+            && self.offers[host].could_hold(demand.share(spread))
+    }
+
+    fn is_roomy(&self, host: usize, part: Demand) -> bool {
+        self.now.machines[self.machine_of[host]].parts == 0 || self.has_room(host, part, false)
+    }
+
+    /// Whether a host has room for a part just now. An empty machine takes one of any size, and one that has only
+    /// callers' clusters asks for no room to grow.
+    pub fn takes(&self, host: usize, demand: Demand, (size, spread): (Size, usize)) -> bool {
+        let (part, least, machine) = (demand.share(spread), demand.least_share(size, spread), self.machine_of[host]);
+        let is_idle = self.now.machines[machine].parts == self.lasting.machines[machine].parts;
+        !self.is_resting(host, part)
+            && !self.is_kept(host)
+            && !self.would_starve(host, size.starved_bytes)
+            && (self.is_roomy(host, part) || is_idle && self.has_room(host, least, false))
+    }
+
+    /// Takes room on the `spread` least loaded hosts that are `allowed`.
     pub fn take(
         &mut self,
         demand: Demand,
@@ -304,13 +325,7 @@ impl Room {
         let (part, least) = (demand.share(spread), demand.least_share(size, spread));
         let suitable = self.suitable(part, (size, spread), allowed)?;
         let machine = |host: usize| &self.now.machines[self.machine_of[host]];
-        let is_roomy = |host: usize| machine(host).parts == 0 || self.has_room(host, part, false);
-        let is_idle = |host: usize| machine(host).parts == self.lasting.machines[self.machine_of[host]].parts;
-        let takes = |host: &usize| {
-            !self.is_resting(*host, part)
-                && !self.is_kept(*host)
-                && (is_roomy(*host) || is_idle(*host) && self.has_room(*host, least, false))
-        };
+        let takes = |host: &usize| self.takes(*host, demand, (size, spread));
         let mut hosts: Vec<_> = suitable.iter().copied().filter(takes).collect();
         if hosts.len() < spread {
             let lacks: Vec<_> = suitable.iter().filter_map(|host| self.lasting_lack(*host, least)).collect();
@@ -321,7 +336,14 @@ impl Room {
             let may_be_outgrown = offer.usable_bytes() < size.feared_bytes / spread as u64;
             let share = machine(*host).used.cores / offer.cores as f64;
             let lot = size.lot(host);
-            (!is_roomy(*host), may_be_outgrown, lot, (share * 1000.0) as u64, self.now.descriptors[*host], *host)
+            (
+                !self.is_roomy(*host, part),
+                may_be_outgrown,
+                lot,
+                (share * 1000.0) as u64,
+                self.now.descriptors[*host],
+                *host,
+            )
         };
         hosts.select_nth_unstable_by_key(spread - 1, load);
         hosts.truncate(spread);

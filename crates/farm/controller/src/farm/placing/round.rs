@@ -15,7 +15,6 @@ use crate::{
         Batches, Farm, Leader,
         batches::{Activity, Open, Queue, Recording, Replica},
         clusters::{Cluster, Origin, Sharing},
-        hosts::Host,
     },
     source::{Job, Slot},
 };
@@ -271,12 +270,14 @@ impl Round<'_> {
         let hopes = || awaited().filter(|(name, _)| is_fit(name));
         let lacks_hosts = fitness.has_refusals() && hopes().take(spread).count() < spread;
         // A host that has refused one part may take another.
-        let arrange = |is_usable: fn(&Host) -> bool| {
-            let mut usable = Vec::from_iter(awaited().filter(|(_, host)| is_usable(host)).map(|(name, _)| name));
+        let arrange = |is_usable: &dyn Fn(&str) -> bool| {
+            let mut usable = Vec::from_iter(awaited().map(|(name, _)| name).filter(|name| is_usable(name)));
             usable.sort_by_key(|name| (size.lot(name), suspects.contains(name.as_str())));
             fitness.arrange(&usable, spread)
         };
-        let arranged = lacks_hosts.then(|| arrange(Host::is_open).or_else(|| arrange(|_| true))).flatten();
+        let has_room = |host: &str| !suspects.contains(host) && plan.takes(host, &job.episode, demand, size);
+        let usable: [&dyn Fn(&str) -> bool; 3] = [&has_room, &|host| farm.hosts[host].is_open(), &|_| true];
+        let arranged = lacks_hosts.then(|| usable.into_iter().find_map(arrange)).flatten();
         let is_arranged = |host: &str| arranged.iter().flatten().any(|own| own == host);
         // Once some part has no host left that has not refused it, the next refusal is its verdict.
         let last_resort = lacks_hosts && arranged.is_none();

@@ -190,3 +190,27 @@ async fn starving_uses_up_attempts_only_if_the_host_could_not_hold_the_caps() {
         placing(&Stores::new(), work).await;
     }
 }
+
+#[tokio::test]
+async fn an_episode_that_only_one_host_can_lead_does_not_wait_for_a_full_host_beside_an_idle_one() {
+    let work = async |leader: &Arc<Leader>| {
+        let mut agents = ["a", "b", "c"].map(|name| FakeAgent::join(leader, name));
+        for host in ["b", "c"] {
+            Hosts::of(leader).drain(host, true).unwrap();
+        }
+        submit(leader, "long", &[PLAIN; 4], None).await;
+        until(|| leader.farm().clusters.len() == 4).await;
+        submit(leader, BATCH, &[SPREAD], None).await;
+        for host in ["a", "b"] {
+            let mut farm = leader.farm();
+            let fitness = farm.queue_mut(BATCH).unwrap().fitness.entry(0).or_default();
+            fitness.note_refusal(&[host.to_owned(), "c".to_owned()], host);
+        }
+        for host in ["b", "c"] {
+            Hosts::of(leader).drain(host, false).unwrap();
+        }
+        let id = agents[2].next_call().await.cluster;
+        assert_eq!(leader.farm().clusters[&id].hosts(), ["c", "b"]);
+    };
+    placing(&Stores::new(), work).await;
+}
